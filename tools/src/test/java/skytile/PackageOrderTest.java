@@ -16,12 +16,12 @@ class PackageOrderTest {
   /** In the order of the data's way. */
   private static final List<String> ORDER =
       List.of(
-          """
-          world avro wire sky exposure coverage table arrow association alert filter adql client limit buffer cluster save.log save.rejoin
+"""
+          world avro wire sky exposure coverage table association alert arrow filter adql client limit buffer cluster save.log save.rejoin
           save.raft save.files save.ledger save.register save.access store.shard store.release1 store.replica match decide control owner publish.stream
           publish.send publish.lookup publish.kafka publish.feed follow mirror.feed mirror cluster.security cluster.transport serve.http serve.api
           serve.backup serve.feed node.settings node broker deployment archive export telescope verify survey bench cli\
-          """
+"""
               .split("\\s"));
 
   static final List<String> MODULES =

@@ -11,6 +11,7 @@ import skytile.alert.Assessor.Assessment;
 import skytile.exposure.Curve;
 import skytile.exposure.CurveSource;
 import skytile.exposure.DetectionCodec;
+import skytile.exposure.DetectionLayout;
 import skytile.exposure.Ids;
 import skytile.exposure.PagedCurve;
 import skytile.sky.Healpix;
@@ -20,6 +21,9 @@ import skytile.world.Invariants;
 
 /** Encodes the alerts of one recipe, reading an object's light curve once for all its alerts. */
 final class AlertBuilder {
+  private record Measured(Recipe recipe, long objectId, long exposureId) {}
+
+  private final Recipe recipe;
 
   private final long[] objectIds;
   private final long[] alertIds;
@@ -35,6 +39,7 @@ final class AlertBuilder {
   private final boolean isByObject;
 
   private final HeadWriter heads;
+  private final HistoryWriter histories;
   private final int[] headStarts;
   private final int[] headEnds;
   private final int[] historyStarts;
@@ -53,6 +58,7 @@ final class AlertBuilder {
       Assessor assessor,
       boolean withHistory) {
 
+    this.recipe = recipe;
     this.curves = curves;
     this.assessor = assessor;
     this.objectIds = objectIds;
@@ -66,6 +72,8 @@ final class AlertBuilder {
       IntArrays.mergeSort(order, (a, b) -> Long.compare(objectIds[a], objectIds[b]));
     }
     heads = new HeadWriter(recipe, withHistory, alertIds.length);
+    histories =
+        new HistoryWriter(withHistory ? recipe.schema().history() : DetectionLayout.CORE, curve);
     headStarts = new int[alertIds.length];
     headEnds = new int[alertIds.length];
     historyStarts = new int[alertIds.length];
@@ -82,7 +90,7 @@ final class AlertBuilder {
   private Alerts finish() {
     byte[] all = isByObject ? heads.bytes() : headsByRow();
     longHistories.sort(Comparator.comparingInt(Alerts.LeftOut::row));
-    return new Alerts(all, headEnds, curve.records, historyStarts, historyEnds, longHistories)
+    return new Alerts(all, headEnds, histories.bytes(), historyStarts, historyEnds, longHistories)
         .compact();
   }
 
@@ -106,10 +114,10 @@ final class AlertBuilder {
     objectId = objectIds[order[first]];
     anchor = assessor.startObject(object, objectId, exposureAt(end - 1));
     curve.startObject(exposureAt(first), exposureAt(end - 1));
-    int curveStart = curve.recordsEnd;
+    histories.startObject();
     Optional<PagedCurve> paged = curves.read(object, curve);
     for (int next = first; next < end; ) {
-      next = paged.isEmpty() ? addTwins(next, end, curveStart) : addTwins(next, end, paged.get());
+      next = paged.isEmpty() ? addTwins(next, end) : addTwins(next, end, paged.get());
     }
     assessor.endObject();
     return end;
@@ -120,14 +128,13 @@ final class AlertBuilder {
   }
 
   /** Adds the alerts of one object and exposure, whose whole curve is at hand. */
-  private int addTwins(int first, int end, int curveStart) {
+  private int addTwins(int first, int end) {
     int own = curve.firstRowOf(exposureAt(first));
     Invariants.check(own < curve.size, "an alert's detection is in its object's light curve");
-    int bytes = curve.recordStart(own) - curveStart;
-    boolean isLong = withHistory && own > LongHistory.MOST_SHORT;
-    Optional<LongHistory> leftOut =
-        isLong ? Optional.of(LongHistory.NONE.plus(curve, own, bytes)) : Optional.empty();
-    return write(first, end, own, assessor.of(curve, own, leftOut), curveStart);
+
+    boolean isLong = withHistory && own > LongHistory.mostShort(recipe.schema().history());
+    Optional<LongHistory> leftOut = isLong ? Optional.of(histories.measure(own)) : Optional.empty();
+    return write(first, end, own, assessor.of(curve, own, leftOut), leftOut);
   }
 
   /** The same for a page of them, from a curve that is too long to hold. */
@@ -135,7 +142,7 @@ final class AlertBuilder {
     long exposureId = exposureAt(first);
     Assessment shared = assessor.of(paged, exposureId);
     curve.startObject(exposureId, exposureId);
-    int curveStart = curve.recordsEnd;
+    histories.startObject();
     if (withHistory && shared.leftOut().isEmpty() && shared.detections() > 0) {
       curve.add(paged.page(0, exposureId - 1, shared.detections()), 0);
     }
@@ -144,12 +151,23 @@ final class AlertBuilder {
     Invariants.check(own < curve.size, "an alert's detection is in its object's light curve");
     long lastId = curve.id(curve.size - 1);
     int inPage = Bisection.first(end - first, it -> alertIds[order[first + it]] > lastId);
-    return write(first, first + inPage, own, shared, curveStart);
+    Optional<LongHistory> leftOut = shared.leftOut().map(it -> asEntries(it, paged, exposureId));
+    return write(first, first + inPage, own, shared, leftOut);
+  }
+
+  private LongHistory asEntries(LongHistory core, PagedCurve paged, long exposureId) {
+    DetectionLayout entries = recipe.schema().history();
+    return !withHistory || entries.isCore()
+        ? core
+        : paged.remembered(
+            new Measured(recipe, objectId, exposureId),
+            () -> core.as(entries, paged, exposureId - 1));
   }
 
   /** Writes the twins from a place in the {@link #order}, and returns the next place. */
-  private int write(int first, int end, int own, Assessment shared, int curveStart) {
-    boolean hasHistory = withHistory && shared.leftOut().isEmpty();
+  private int write(int first, int end, int own, Assessment shared, Optional<LongHistory> leftOut) {
+    boolean hasHistory = withHistory && leftOut.isEmpty();
+    int historyEnd = hasHistory ? histories.endBefore(own) : histories.start();
     DetectionCodec.Reader detection = curve.reader(own);
     int twin = own - 1;
     int next = first;
@@ -158,17 +176,12 @@ final class AlertBuilder {
       twin += seek(detection, alertIds[row]);
       headStarts[row] = heads.length();
       heads.write(
-          objectId,
-          anchor,
-          detection,
-          curve.confidence(twin),
-          shared,
-          hasHistory ? shared.detections() : 0);
+          objectId, anchor, detection, curve, twin, shared, hasHistory ? shared.detections() : 0);
       headEnds[row] = heads.length();
-      historyStarts[row] = curveStart;
-      historyEnds[row] = hasHistory ? curve.recordStart(own) : curveStart;
+      historyStarts[row] = histories.start();
+      historyEnds[row] = historyEnd;
       if (withHistory && !hasHistory) {
-        longHistories.add(new Alerts.LeftOut(row, shared.leftOut().get()));
+        longHistories.add(new Alerts.LeftOut(row, leftOut.get()));
       }
     } while (next < end && exposureAt(next) == exposureAt(first));
     return next;

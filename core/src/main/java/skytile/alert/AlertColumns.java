@@ -14,9 +14,15 @@ public final class AlertColumns {
   private final Map<AlertField, long[]> longs;
   private final Map<AlertField, double[]> doubles;
   private final int size;
+  private final DeclaredValues declared;
   private final Map<String, double[]> derived = new ConcurrentHashMap<>();
 
-  private AlertColumns(Map<AlertField, long[]> longs, Map<AlertField, double[]> doubles, int size) {
+  private AlertColumns(
+      Map<AlertField, long[]> longs,
+      Map<AlertField, double[]> doubles,
+      DeclaredValues declared,
+      int size) {
+    this.declared = declared;
     this.longs = longs;
     this.doubles = doubles;
     this.size = size;
@@ -24,7 +30,7 @@ public final class AlertColumns {
 
   public static AlertColumns of(
       Map<AlertField, long[]> longs, Map<AlertField, double[]> doubles, int size) {
-    return new AlertColumns(longs, doubles, size);
+    return new AlertColumns(longs, doubles, DeclaredValues.NONE, size);
   }
 
   /** Decodes all fields. */
@@ -55,10 +61,16 @@ public final class AlertColumns {
         longs.put(field, new long[size]);
       }
     }
-    if (!wanted.isEmpty()) {
-      new HeadReader(schema, heads, start, longs, doubles).read(size);
+    DeclaredValues declared = new DeclaredValues(schema, heads, size);
+    if (!wanted.isEmpty() || !schema.columns().isEmpty()) {
+      new HeadReader(schema, heads, start, longs, doubles, declared).read(size);
     }
-    return new AlertColumns(longs, doubles, size);
+    return new AlertColumns(longs, doubles, declared, size);
+  }
+
+  /** All of the survey's own columns, whichever fields were wanted. */
+  public DeclaredValues declared() {
+    return declared;
   }
 
   public int size() {

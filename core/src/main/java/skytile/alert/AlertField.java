@@ -1,6 +1,7 @@
 package skytile.alert;
 
 import java.util.List;
+import skytile.exposure.Column;
 
 /**
  * The scalar fields of an alert and of its detection, in the order in which they are encoded. A
@@ -50,6 +51,17 @@ public enum AlertField {
     BAND,
     FLOAT,
     DOUBLE;
+
+    /** That of a declared column. */
+    public static Type of(Column.Type declared) {
+      return switch (declared) {
+        case BOOLEAN -> BOOLEAN;
+        case INT -> INT;
+        case LONG -> ID;
+        case FLOAT -> FLOAT;
+        case DOUBLE -> DOUBLE;
+      };
+    }
 
     public boolean isReal() {
       return this == FLOAT || this == DOUBLE;

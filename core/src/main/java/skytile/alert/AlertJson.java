@@ -9,12 +9,15 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongPredicate;
+import java.util.stream.Stream;
 import org.apache.avro.io.BinaryDecoder;
 import org.apache.avro.io.DecoderFactory;
 import org.apache.commons.lang3.ArrayUtils;
 import skytile.exposure.Band;
-import skytile.exposure.DetectionCodec;
+import skytile.exposure.DetectionLayout;
 import skytile.world.Invariants;
 
 /**
@@ -35,7 +38,10 @@ public final class AlertJson {
   private static final Field[] IDS = fields(AlertField.ALERT_ID, AlertField.EXPOSURE_ID);
   private static final Field[] DETECTION = fields(AlertField.DETECTION_ID, AlertField.FLAGS);
 
-  private interface HistoryWriter {
+  /** The fields of detections that have declared columns. A survey has a handful of such kinds. */
+  private static final Map<DetectionLayout, Field[]> WIDE = new ConcurrentHashMap<>();
+
+  private interface Entries {
     void write(int detections) throws IOException;
   }
 
@@ -61,9 +67,9 @@ public final class AlertJson {
             hasMatches,
             count -> {
               int from = length - in.inputStream().available();
-              var records = new DetectionCodec.Reader(alerts, from, length);
+              var records = schema.history().reader(alerts, from, length);
               json.flush();
-              out.writeBytes(HistoryJson.of(records, count));
+              out.writeBytes(HistoryJson.of(schema.history(), records, count));
               in.skipFixed(records.end() - from);
             });
         json.writeRaw('\n');
@@ -86,26 +92,27 @@ public final class AlertJson {
         false,
         count -> {
           for (int at = 0; at < count; at++) {
-            writeDetection(json, in);
+            writeDetection(json, in, schema.history());
           }
         });
   }
 
   /** Turns Avro detections into elements of an array, which may follow others. */
-  public static byte[] elements(byte[] records, boolean areFirst) {
-    int count = DetectionCodec.count(records, 0, records.length);
-    byte[] json = HistoryJson.of(new DetectionCodec.Reader(records, 0, records.length), count);
+  public static byte[] elements(DetectionLayout layout, byte[] records, boolean areFirst) {
+    int count = layout.count(records);
+    byte[] json = HistoryJson.of(layout, layout.reader(records), count);
     return areFirst || count == 0 ? json : ArrayUtils.addFirst(json, (byte) ',');
   }
 
   /** Writes a light curve's Avro detections into an open array. */
-  public static void writeDetections(JsonGenerator json, byte[] records, LongPredicate isWithdrawn)
+  public static void writeDetections(
+      JsonGenerator json, DetectionLayout layout, byte[] records, LongPredicate isWithdrawn)
       throws IOException {
     BinaryDecoder in = DecoderFactory.get().binaryDecoder(records, null);
-    for (var detection = new DetectionCodec.Reader(records, 0, records.length);
-        detection.next(); ) {
+    Field[] fields = fieldsOf(layout);
+    for (var detection = layout.reader(records); detection.next(); ) {
       json.writeStartObject();
-      write(json, in, DETECTION);
+      write(json, in, fields);
       if (isWithdrawn.test(detection.id())) {
         json.writeBooleanField("withdrawn", true);
       }
@@ -119,12 +126,12 @@ public final class AlertJson {
       AlertSchema schema,
       Field[] summary,
       boolean hasMatches,
-      HistoryWriter history)
+      Entries history)
       throws IOException {
     json.writeStartObject();
     write(json, in, IDS);
     json.writeFieldName("detection");
-    writeDetection(json, in);
+    writeDetection(json, in, schema.detection());
     write(json, in, summary);
     if (schema.listsWithdrawn()) {
       writeWithdrawnIds(json, in);
@@ -166,9 +173,10 @@ public final class AlertJson {
     json.writeEndArray();
   }
 
-  private static void writeDetection(JsonGenerator json, BinaryDecoder in) throws IOException {
+  private static void writeDetection(JsonGenerator json, BinaryDecoder in, DetectionLayout layout)
+      throws IOException {
     json.writeStartObject();
-    write(json, in, DETECTION);
+    write(json, in, fieldsOf(layout));
     json.writeEndObject();
   }
 
@@ -208,6 +216,21 @@ public final class AlertJson {
 
   private static Field[] summary(AlertSchema schema) {
     return fields(AlertField.IS_PRIMARY, schema.fields().getLast());
+  }
+
+  private static Field[] fieldsOf(DetectionLayout layout) {
+    return layout.isCore() ? DETECTION : WIDE.computeIfAbsent(layout, AlertJson::newFields);
+  }
+
+  private static Field[] newFields(DetectionLayout layout) {
+    Stream<Field> declared =
+        layout.fields().stream()
+            .map(DetectionLayout.Field::column)
+            .map(
+                it ->
+                    new Field(
+                        new SerializedString(it.name()), AlertField.Type.of(it.type()), true));
+    return Stream.concat(Stream.of(DETECTION), declared).toArray(Field[]::new);
   }
 
   private static Field[] fields(AlertField first, AlertField last) {

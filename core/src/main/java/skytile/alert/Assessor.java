@@ -40,7 +40,7 @@ final class Assessor {
       Optional<LongHistory> leftOut) {}
 
   /** What had been withdrawn by an exposure never changes, so it is no part of this key. */
-  private record Visited(int recipe, long objectId, long exposureId) {}
+  private record Visited(Recipe recipe, long objectId, long exposureId) {}
 
   private final Recipe recipe;
   private final CurveSource curves;
@@ -130,7 +130,7 @@ final class Assessor {
   /** For an exposure of a curve that is too long to hold. */
   Assessment of(PagedCurve paged, long exposureId) {
     return paged.remembered(
-        new Visited(recipe.version(), objectId, exposureId), () -> readPages(paged, exposureId));
+        new Visited(recipe, objectId, exposureId), () -> readPages(paged, exposureId));
   }
 
   /** The limit on pile-ups keeps an exposure's twins few enough to hold. */
@@ -151,7 +151,8 @@ final class Assessor {
     }
     long[] detectedIn = pages.exposureIds();
     Optional<LongHistory> leftOut =
-        Optional.of(pages.size()).filter(it -> it.detections() > LongHistory.MOST_SHORT);
+        Optional.of(pages.size())
+            .filter(it -> it.detections() > LongHistory.mostShort(recipe.schema().history()));
     return assess(twins, 0, pages.size().detections(), detectedIn, detectedIn.length, leftOut);
   }
 

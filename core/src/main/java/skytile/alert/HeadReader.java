@@ -23,13 +23,20 @@ final class HeadReader {
   private final int skippedAtEnd;
   private final boolean listsWithdrawn;
   private final BinaryDecoder in;
+  private final DeclaredValues declared;
+  private final boolean hasColumns;
+  private final int length;
 
   HeadReader(
       AlertSchema schema,
       byte[] heads,
       int start,
       Map<AlertField, long[]> wholes,
-      Map<AlertField, double[]> reals) {
+      Map<AlertField, double[]> reals,
+      DeclaredValues declared) {
+    this.declared = declared;
+    hasColumns = !schema.columns().isEmpty();
+    length = heads.length;
     List<Stop> all = new ArrayList<>();
     int skipped = 0;
     for (AlertField field : schema.fields()) {
@@ -60,6 +67,10 @@ final class HeadReader {
     for (Stop stop : stops) {
       in.skipFixed(stop.skipped());
       AlertField field = stop.field();
+      if (hasColumns && field == AlertField.IS_PRIMARY) {
+        int at = length - in.inputStream().available();
+        in.skipFixed(declared.note(row, at) - at);
+      }
       if (!field.mayBeNull()) {
         long value = readWhole(field.type());
         long[] column = stop.wholes();

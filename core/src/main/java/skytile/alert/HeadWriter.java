@@ -5,6 +5,7 @@ import org.apache.avro.io.BinaryData;
 import org.jspecify.annotations.Nullable;
 import skytile.alert.Assessor.Assessment;
 import skytile.coverage.UpperLimit;
+import skytile.exposure.Curve;
 import skytile.exposure.DetectionCodec;
 import skytile.exposure.Exposure;
 import skytile.exposure.Ids;
@@ -25,7 +26,7 @@ final class HeadWriter {
   HeadWriter(Recipe recipe, boolean withHistory, int expectedHeads) {
     this.recipe = recipe;
     this.withHistory = withHistory;
-    heads = new byte[expectedHeads * Recipe.MAX_HEAD_BYTES];
+    heads = new byte[expectedHeads * recipe.schema().maxHeadBytes()];
   }
 
   /** They begin with the heads. */
@@ -41,20 +42,25 @@ final class HeadWriter {
     at = 0;
   }
 
-  /** Adds a head, which so many records of its history will follow. */
+  /** Adds the head of a curve's row, which so many records of its history will follow. */
   void write(
       long objectId,
       Vector anchor,
       DetectionCodec.Reader detection,
-      int confidence,
+      Curve curve,
+      int row,
       Assessment shared,
       int records) {
     int idBytes = withHistory ? shared.withdrawnIds().length * 2 * MAX_LONG_BYTES : 0;
-    heads = ByteArrays.grow(heads, Math.addExact(at, Recipe.MAX_HEAD_BYTES + idBytes));
+    heads = ByteArrays.grow(heads, Math.addExact(at, recipe.schema().maxHeadBytes() + idBytes));
     float flux = recipe.countsPrimaries() ? shared.primaryFlux() : detection.flux();
-    writeCommonFields(objectId, anchor, detection, flux, shared);
+    writeLong(detection.id());
+    writeLong(objectId);
+    writeLong(Ids.exposureOf(detection.id()));
+    at = recipe.schema().detection().write(curve.extras, row, heads, detection.copyTo(heads, at));
+    writeSummary(anchor, detection, flux, shared);
     if (!recipe.isFirst()) {
-      writeAddedFields(shared.rate().to(flux), confidence);
+      writeAddedFields(shared.rate().to(flux), curve.confidence(row));
       writeLimit(shared.lastLimit());
     }
     if (recipe.schema().listsWithdrawn()) {
@@ -64,21 +70,14 @@ final class HeadWriter {
   }
 
   /** The flux is the one that stands for the new exposure in the summary. */
-  private void writeCommonFields(
-      long objectId,
-      Vector anchor,
-      DetectionCodec.Reader detection,
-      float flux,
-      Assessment shared) {
+  private void writeSummary(
+      Vector anchor, DetectionCodec.Reader detection, float flux, Assessment shared) {
     Summary summary = shared.summary();
     Score score = recipe.isFirst() ? Score.RECIPE_1 : Score.RECIPE_2;
     float separationArcsec =
         (float) anchor.separationArcsec(Vector.of(detection.ra(), detection.dec()));
     double snr = Exposure.strength(detection.flux(), detection.fluxErr());
-    writeLong(detection.id());
-    writeLong(objectId);
-    writeLong(Ids.exposureOf(detection.id()));
-    at = detection.copyTo(heads, at);
+
     at += BinaryData.encodeBoolean(detection.id() == shared.primaryId(), heads, at);
     writeLong(shared.detections());
     writeFloat(score.of(snr, detection.flags(), separationArcsec, shared.flaggedShare(), summary));

@@ -3,7 +3,8 @@ package skytile.alert;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import skytile.exposure.Band;
-import skytile.exposure.DetectionCodec;
+import skytile.exposure.Column;
+import skytile.exposure.DetectionLayout;
 
 /** Detections as JSON. They are nearly all of a stream's text, and need no escaping. */
 final class HistoryJson {
@@ -17,7 +18,7 @@ final class HistoryJson {
   private HistoryJson() {}
 
   /** The reader's next records, with commas between them. */
-  static byte[] of(DetectionCodec.Reader record, int count) {
+  static byte[] of(DetectionLayout layout, DetectionLayout.Reader record, int count) {
     StringBuilder json = new StringBuilder(count * USUAL_BYTES);
     for (int at = 0; at < count && record.next(); at++) {
       json.append(at == 0 ? "{\"detectionId\":\"" : ",{\"detectionId\":\"").append(record.id());
@@ -27,9 +28,24 @@ final class HistoryJson {
       append(json.append(",\"dec\":"), record.dec());
       append(json.append(",\"flux\":"), record.flux());
       append(json.append(",\"fluxErr\":"), record.fluxErr());
-      json.append(",\"flags\":").append(Integer.toUnsignedLong(record.flags())).append('}');
+      json.append(",\"flags\":").append(Integer.toUnsignedLong(record.flags()));
+      for (int index = 0; index < layout.size(); index++) {
+        Column column = layout.column(index);
+        json.append(",\"").append(column.name()).append("\":").append(value(column, record, index));
+      }
+      json.append('}');
     }
     return json.toString().getBytes(ISO_8859_1);
+  }
+
+  /** A declared column's value. A long is a string, since many readers would round it. */
+  static String value(Column column, DetectionLayout.Reader record, int index) {
+    Column.Type type = column.type();
+    if (!record.isMeasured(index) || Double.isInfinite(type.toDouble(record.bits(index)))) {
+      return "null";
+    }
+    String text = type.toText(record.bits(index));
+    return type == Column.Type.LONG ? '"' + text + '"' : text;
   }
 
   private static String time(double mjd) {

@@ -145,7 +145,7 @@ final class HistoryPages {
   }
 
   private void read(long afterId, int rows) {
-    LightCurves records = source.page(afterId, through, rows);
+    LightCurves records = source.corePage(afterId, through, rows);
     page.startObject(0, through);
     page.add(records, 0);
   }

@@ -16,7 +16,7 @@ public record LightAlert(AlertSchema schema, byte[] bytes, int from, int to) {
   public boolean isJoinable() {
     // Their count comes before two empty arrays, and only the varint of 0 ends in a zero byte.
     boolean hasWithdrawn = schema.listsWithdrawn() && bytes[to - 3] != 0;
-    return !hasWithdrawn && historyLength() <= LongHistory.MOST_SHORT;
+    return !hasWithdrawn && historyLength() <= LongHistory.mostShort(schema.history());
   }
 
   public int historyLength() {
@@ -25,7 +25,7 @@ public record LightAlert(AlertSchema schema, byte[] bytes, int from, int to) {
 
   /** At least the length of its whole form. */
   public int mostWholeBytes() {
-    return to - from + MAX_COUNT_BYTES + historyLength() * DetectionCodec.MAX_BYTES;
+    return to - from + MAX_COUNT_BYTES + historyLength() * schema.history().maxBytes();
   }
 
   /** Appends its whole form, with a step that appends its history's records. */
@@ -47,6 +47,6 @@ public record LightAlert(AlertSchema schema, byte[] bytes, int from, int to) {
     }
     var detection = new DetectionCodec.Reader(bytes, at, to);
     detection.next();
-    return detection.end() + 1;
+    return schema.detection().skip(bytes, detection.end()) + 1;
   }
 }

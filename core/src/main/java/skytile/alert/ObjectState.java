@@ -113,7 +113,7 @@ public final class ObjectState {
   /** Whether it can be brought up to an exposure. A withdrawal nearby may change its past. */
   public boolean leadsTo(long exposureId, Recipe itsRecipe, Withdrawals withdrawals) {
     return through() < exposureId
-        && itsRecipe.equals(recipe)
+        && itsRecipe.version() == recipe.version()
         && !withdrawals.reachesAnew(anchor, through(), exposureId);
   }
 

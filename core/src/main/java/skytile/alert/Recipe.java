@@ -4,22 +4,25 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.apache.avro.Schema;
+import org.jspecify.annotations.Nullable;
 import skytile.coverage.LastLimits;
 import skytile.exposure.CurveSource;
+import skytile.exposure.Edition;
+import skytile.exposure.ExposureRecord;
 import skytile.exposure.Withdrawals;
 import skytile.world.Unavailable;
 
 /**
  * A version of the association rule and of the alert's schema, summary and scores. Each exposure
- * names its recipe in the log, so the bytes that a released recipe gives must never change.
+ * names its recipe in the log, so the bytes that a released recipe gives must never change. An
+ * instance also knows the columns of one {@link Edition}, and so is all that a build is given.
  */
 public final class Recipe {
   /** The latest that this release can build. */
   public static final int NEWEST = 3;
-
-  /** No alert's head is longer, but for its {@code withdrawnIds}. */
-  public static final int MAX_HEAD_BYTES = 160;
 
   static final List<Recipe> ALL =
       List.of(
@@ -27,12 +30,17 @@ public final class Recipe {
           new Recipe(2, new AlertSchema(read("alert-2.avsc"), 2)),
           new Recipe(3, new AlertSchema(read("alert-3.avsc"))));
 
+  /** A survey adds one for each column at most. */
+  private static final Map<Edition, Recipe> WITH_COLUMNS = new ConcurrentHashMap<>();
+
   private final int version;
   private final AlertSchema schema;
+  private final long columnsMark;
 
   private Recipe(int version, AlertSchema schema) {
     this.version = version;
     this.schema = schema;
+    columnsMark = Edition.markOf(schema.columns());
   }
 
   private static Schema read(String name) {
@@ -48,6 +56,25 @@ public final class Recipe {
       throw new Unavailable("this node does not know alert recipe " + version + ": upgrade it");
     }
     return ALL.get(version - 1);
+  }
+
+  /** Equal editions give the same instance. */
+  public static Recipe of(Edition edition) {
+    Recipe plain = of(edition.recipe());
+    return edition.columns().isEmpty()
+        ? plain
+        : WITH_COLUMNS.computeIfAbsent(
+            new Edition(edition.recipe(), List.copyOf(edition.columns())),
+            _ -> new Recipe(plain.version, plain.schema.with(edition.columns())));
+  }
+
+  public Edition edition() {
+    return new Edition(version, schema.columns());
+  }
+
+  /** Whether it is the one that this exposure's alerts are built with. */
+  public boolean isOf(ExposureRecord exposure) {
+    return version == exposure.recipe() && columnsMark == exposure.columnsMark();
   }
 
   public int version() {
@@ -102,5 +129,17 @@ public final class Recipe {
       ObjectState.Keeper keeper) {
     var assessor = new Assessor(this, curves, limits, withdrawals, isFirst() ? null : keeper);
     return new AlertBuilder(this, objectIds, alertIds, curves, assessor, false).build();
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Recipe recipe
+        && version == recipe.version
+        && schema.equals(recipe.schema);
+  }
+
+  @Override
+  public int hashCode() {
+    return schema.hashCode();
   }
 }

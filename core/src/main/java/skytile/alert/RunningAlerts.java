@@ -55,7 +55,7 @@ public final class RunningAlerts {
       for (int end = tail.endOfTwins(row); row < end; row++) {
         detection.next();
         head.clear();
-        head.write(state.objectId(), state.anchor(), detection, tail.confidence(row), shared, 0);
+        head.write(state.objectId(), state.anchor(), detection, tail, row, shared, 0);
         sink.add(detection.id(), head.bytes(), 0, head.length());
       }
     }

@@ -56,6 +56,7 @@ public final class CsvTableWriter implements TableWriter {
       return "";
     }
     return switch (field.schema().getType()) {
+      case BOOLEAN -> Boolean.toString(in.readBoolean());
       case LONG -> Long.toString(in.readLong());
       case INT -> field.isUnsigned() ? Integer.toUnsignedString(in.readInt()) : "" + in.readInt();
       case FLOAT -> measured(Float.toString(in.readFloat()));

@@ -4,9 +4,10 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import skytile.exposure.Band;
 import skytile.exposure.DetectionCodec;
+import skytile.exposure.DetectionLayout;
 
-/** The buffers of a column of detections, each of which can be made a page at a time. */
-public enum DetectionBuffer {
+/** The buffers of the core fields of a column of detections. */
+enum DetectionBuffer implements HistoryBuffer {
   ID(Long.SIZE),
   MJD(Double.SIZE),
   /** Where each band's letter ends. The offset before the first is not part of it. */
@@ -26,11 +27,17 @@ public enum DetectionBuffer {
     this.bits = bits;
   }
 
-  long length(int detections) {
+  @Override
+  public DetectionLayout layout() {
+    return DetectionLayout.CORE;
+  }
+
+  @Override
+  public long length(int detections) {
     return Math.ceilDiv((long) bits * detections, Byte.SIZE);
   }
 
-  /** The part for some Avro records, whose first row is a multiple of 8. */
+  @Override
   public byte[] of(byte[] records, int firstRow) {
     byte[] bytes = new byte[(int) length(DetectionCodec.count(records, 0, records.length))];
     ByteBuffer out = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);

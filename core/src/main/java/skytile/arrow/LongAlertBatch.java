@@ -19,6 +19,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.apache.avro.Schema;
+import skytile.alert.LongHistory;
+import skytile.exposure.DetectionLayout;
 
 /**
  * The record batch of one alert whose history is too long to hold. It is what an {@link
@@ -26,7 +28,7 @@ import org.apache.avro.Schema;
  */
 public final class LongAlertBatch {
   /** Some bytes, and then a buffer of the history. */
-  public record Part(byte[] before, DetectionBuffer buffer) {}
+  public record Part(byte[] before, HistoryBuffer buffer) {}
 
   private final int detections;
   private final List<ArrowEncoder.Node> nodes = new ArrayList<>();
@@ -39,13 +41,12 @@ public final class LongAlertBatch {
    *
    * @param light the alert in Avro, with an empty history
    */
-  public LongAlertBatch(
-      Schema alert, byte[] light, int detections, int nullFluxes, int nullErrors) {
-    this.detections = detections;
+  public LongAlertBatch(Schema alert, byte[] light, DetectionLayout entries, LongHistory history) {
+    detections = history.detections();
     ArrowField root = new ArrowField(alert.getName(), alert);
     for (ArrowColumn column : ArrowColumn.of(root, light, light.length).children()) {
       if (column.field().name().equals("history")) {
-        addHistory(nullFluxes, nullErrors);
+        addHistory(entries, history);
       } else {
         add(column);
       }
@@ -72,7 +73,7 @@ public final class LongAlertBatch {
     column.children().forEach(this::add);
   }
 
-  private void addHistory(int nullFluxes, int nullErrors) {
+  private void addHistory(DetectionLayout entries, LongHistory history) {
     addNode(1, 0);
     lengths.add(0);
     add(ArrowEncoder.littleEndian(2 * Integer.BYTES).putInt(0).putInt(detections).flip());
@@ -82,19 +83,26 @@ public final class LongAlertBatch {
     addColumn(BAND_ENDS, BAND);
     addColumn(RA);
     addColumn(DEC);
-    addColumn(nullFluxes, FLUX_VALIDITY, FLUX);
-    addColumn(nullErrors, FLUX_ERR_VALIDITY, FLUX_ERR);
+    addColumn(history.unmeasuredFluxes(), FLUX_VALIDITY, FLUX);
+    addColumn(history.unmeasuredErrors(), FLUX_ERR_VALIDITY, FLUX_ERR);
     addColumn(FLAGS);
+    for (int index = 0; index < entries.size(); index++) {
+      DetectionLayout one = entries.only(index);
+      addColumn(
+          history.unmeasuredColumns().get(index),
+          new DeclaredBuffer(one, true),
+          new DeclaredBuffer(one, false));
+    }
   }
 
   /** One that has no nulls, and so an empty bitmap. */
-  private void addColumn(DetectionBuffer... buffers) {
+  private void addColumn(HistoryBuffer... buffers) {
     addNode(detections, 0);
     lengths.add(0);
     List.of(buffers).forEach(this::add);
   }
 
-  private void addColumn(int nulls, DetectionBuffer validity, DetectionBuffer values) {
+  private void addColumn(int nulls, HistoryBuffer validity, HistoryBuffer values) {
     if (nulls == 0) {
       addColumn(values);
     } else {
@@ -115,7 +123,7 @@ public final class LongAlertBatch {
     endBuffer(bytes.length);
   }
 
-  private void add(DetectionBuffer buffer) {
+  private void add(HistoryBuffer buffer) {
     byte[] firstOffset = new byte[buffer == BAND_ENDS ? Integer.BYTES : 0];
     rest.writeBytes(firstOffset);
     parts.add(new Part(rest.toByteArray(), buffer));

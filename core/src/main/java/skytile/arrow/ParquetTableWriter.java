@@ -1,11 +1,11 @@
 package skytile.arrow;
 
-
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -77,11 +77,18 @@ public final class ParquetTableWriter implements TableWriter {
     List<ByteBuffer> buffers = column.buffers();
     ByteBuffer values = buffers.get(1).order(ByteOrder.LITTLE_ENDIAN);
     boolean isText = column.field().isText();
+    boolean isBoolean = column.field().schema().getType() == Schema.Type.BOOLEAN;
     int width = isText ? Integer.BYTES : values.remaining() / column.rows();
+    int count = column.rows() - column.nullCount();
     int bytes =
-        width * (column.rows() - column.nullCount()) + (isText ? buffers.get(2).remaining() : 0);
+        isBoolean
+            ? Math.ceilDiv(count, Byte.SIZE)
+            : width * count + (isText ? buffers.get(2).remaining() : 0);
     ByteBuffer page = ByteBuffer.allocate(Integer.BYTES + levels.size() + bytes);
     page.order(ByteOrder.LITTLE_ENDIAN).putInt(levels.size()).put(levels.toByteArray());
+    if (isBoolean) {
+      return page.put(withoutNulls(BitSet.valueOf(values), column).toByteArray()).array();
+    }
     if (!isText && column.nullCount() == 0) {
       return page.put(values).array();
     }
@@ -102,10 +109,21 @@ public final class ParquetTableWriter implements TableWriter {
     return page.array();
   }
 
+  private static BitSet withoutNulls(BitSet byRow, ArrowColumn column) {
+    BitSet packed = new BitSet();
+    for (int row = 0, at = 0; row < column.rows(); row++) {
+      if (!column.isNull(row)) {
+        packed.set(at++, byRow.get(row));
+      }
+    }
+    return packed;
+  }
+
   private static SchemaElement describe(ArrowField field) {
     SchemaElement element =
         new SchemaElement(field.name()).setRepetition_type(FieldRepetitionType.OPTIONAL);
     return switch (field.schema().getType()) {
+      case BOOLEAN -> element.setType(Type.BOOLEAN);
       case LONG -> element.setType(Type.INT64);
       case INT ->
           element

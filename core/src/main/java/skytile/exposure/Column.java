@@ -49,6 +49,25 @@ public record Column(String name, Type type, boolean history) {
       return bytes;
     }
 
+    /** A value as a real number, from what {@link ExtraCells#bits} gives. */
+    public double toDouble(long bits) {
+      return switch (this) {
+        case FLOAT -> Float.intBitsToFloat((int) bits);
+        case DOUBLE -> Double.longBitsToDouble(bits);
+        case BOOLEAN, INT, LONG -> (double) bits;
+      };
+    }
+
+    /** The same as text, which reads back exactly. */
+    public String toText(long bits) {
+      return switch (this) {
+        case BOOLEAN -> Boolean.toString(bits != 0);
+        case INT, LONG -> Long.toString(bits);
+        case FLOAT -> Float.toString(Float.intBitsToFloat((int) bits));
+        case DOUBLE -> Double.toString(Double.longBitsToDouble(bits));
+      };
+    }
+
     /** As users write it, which is also its name in Avro. */
     public String label() {
       return name().toLowerCase(Locale.ROOT);

@@ -93,16 +93,6 @@ public final class DetectionCodec {
     return (70 - Long.numberOfLeadingZeros((value << 1 ^ value >> 63) | 1)) / 7;
   }
 
-  /** Where those of some records end that are of this exposure or of earlier ones. */
-  public static int endOf(long exposureId, byte[] records, int from, int to) {
-    int end = from;
-    Reader record = new Reader(records, from, to);
-    while (record.next() && Ids.exposureOf(record.id()) <= exposureId) {
-      end = record.end();
-    }
-    return end;
-  }
-
   public static int count(byte[] records, int from, int to) {
     int count = 0;
     for (Reader reader = new Reader(records, from, to); reader.next(); ) {
@@ -112,12 +102,12 @@ public final class DetectionCodec {
   }
 
   /** A cursor over records that lie end to end. It starts before the first. */
-  public static final class Reader {
-    private final byte[] bytes;
+  public static sealed class Reader permits DetectionLayout.Reader {
+    final byte[] bytes;
     private final int limit;
     private int start;
     private int fixed;
-    private int end;
+    int end;
     private long id;
     private int flags;
 

@@ -69,6 +69,11 @@ public record ExposureRecord(
     return premises.map(Premises::riders).orElse(List.of());
   }
 
+  /** As in {@link Premises#columnsMark}. */
+  public long columnsMark() {
+    return premises.isPresent() ? premises.get().columnsMark() : 0;
+  }
+
   /** As in {@link Premises#losses}. */
   public int lossesBefore() {
     return premises.map(Premises::losses).orElse(0);

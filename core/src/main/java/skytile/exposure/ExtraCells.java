@@ -34,7 +34,7 @@ public final class ExtraCells {
   private final int end;
   private int at;
   private int more;
-  private int number;
+  private int number = -1;
   private int kind;
   private int width;
   private long bits;
@@ -61,6 +61,15 @@ public final class ExtraCells {
     bits = read(bytes, at, width);
     at += width;
     return true;
+  }
+
+  /** Moves on to a column, among values whose numbers rise, and says whether it has a value. */
+  boolean skipTo(int wanted) {
+    boolean hasMore = true;
+    while (hasMore && number < wanted) {
+      hasMore = next();
+    }
+    return number == wanted;
   }
 
   public int number() {

@@ -2,6 +2,7 @@ package skytile.exposure;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
 import skytile.wire.BitPacking;
 import skytile.wire.Wire;
 
@@ -42,6 +43,19 @@ public final class ExtrasCodec {
       Arrays.fill(present, 0, bitmapBytes(rows), (byte) 0);
     }
 
+    /** Moves each value to its row's place, in the form of {@link ExtraCells#bits}. */
+    Values spread(int rows) {
+      Column.Type type = ExtraCells.typeOf(kind);
+      for (int at = 0; at < count; at++) {
+        packable[at] = unpacked(type, packable[at]);
+      }
+      for (int row = rows - 1, left = count; left > 0 && left <= row; row--) {
+        packable[row] = packable[left - 1];
+        left -= has(row) ? 1 : 0;
+      }
+      return this;
+    }
+
     boolean has(int row) {
       return (present[row >> 3] >> (row & 7) & 1) != 0;
     }
@@ -49,6 +63,7 @@ public final class ExtrasCodec {
 
   private final Values[] byRank = new Values[RANKS];
   private final BitSet ranks = new BitSet();
+  private final ExtrasBuffer fewRows = new ExtrasBuffer();
   private byte[] out = {};
 
   /** Packs the rows from the first to just before the second. */
@@ -138,6 +153,38 @@ public final class ExtrasCodec {
     }
   }
 
+  /**
+   * Opens a block of so many rows, to write a layout's columns from it until the codec's next use.
+   * Packed columns are not turned into rows on the way.
+   */
+  public DetectionLayout.Cells cells(
+      byte[] in, int offset, int length, int rows, DetectionLayout layout) {
+    if (length == 0 || in[offset] != BY_COLUMNS) {
+      fewRows.clear();
+      unpack(in, offset, length, rows, fewRows, 0);
+      return layout.cellsOf(fewRows);
+    }
+    readColumns(in, offset + 1, offset + length, rows);
+    @Nullable Values[] columns = new Values[layout.size()];
+    for (int index = 0; index < columns.length; index++) {
+      DetectionLayout.Field field = layout.fields().get(index);
+      int rank = ExtraCells.rank(field.number(), ExtraCells.kindOf(field.column()));
+      columns[index] = ranks.get(rank) ? byRank[rank].spread(rows) : null;
+    }
+    return (row, record, start) -> {
+      int at = start;
+      for (int index = 0; index < columns.length; index++) {
+        Values column = columns[index];
+        if (column != null && (column.count == rows || column.has(row))) {
+          at = layout.write(index, column.packable[row], record, at);
+        } else {
+          record[at++] = DetectionLayout.NULL;
+        }
+      }
+      return at;
+    };
+  }
+
   private static void unpackRows(
       byte[] in, int from, int to, int rows, ExtrasBuffer into, int firstRow) {
     int at = from;
@@ -149,13 +196,17 @@ public final class ExtrasCodec {
     into.add(firstRow + rows - 1, in, at, to);
   }
 
-  private void unpackColumns(
-      byte[] in, int from, int to, int rows, ExtrasBuffer into, int firstRow) {
+  private void readColumns(byte[] in, int from, int to, int rows) {
     ranks.clear();
     byte[] padded = in.length < Long.BYTES ? Arrays.copyOf(in, Long.BYTES) : in;
     for (int at = from; at < to; ) {
       at = read(padded, at, rows);
     }
+  }
+
+  private void unpackColumns(
+      byte[] in, int from, int to, int rows, ExtrasBuffer into, int firstRow) {
+    readColumns(in, from, to, rows);
     Values[] columns = ranks.stream().mapToObj(rank -> byRank[rank]).toArray(Values[]::new);
     int[] taken = new int[columns.length];
     for (int row = 0; row < rows; row++) {

@@ -13,8 +13,10 @@ import java.util.Optional;
  * @param riders that take effect with this exposure, in order
  * @param losses how many the survey had had when this was saved as new, or 0 if it was saved by its
  *     receipt. No alert, digest or receipt depends on it
+ * @param columnsMark {@linkplain Edition#columnsMark names} all the columns that it has. It follows
+ *     from the riders so far, and spares a reader of this row the search for them
  */
-public record Premises(HistoryDigest past, List<Rider> riders, int losses) {
+public record Premises(HistoryDigest past, List<Rider> riders, int losses, long columnsMark) {
   /** The past of the exposure after this one. It is empty if that is the digest as of this one. */
   public static Optional<HistoryDigest> pastAfter(ExposureRecord exposure) {
     return exposure.premises().map(own -> own.past().thenUndecided(exposure));

@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import skytile.exposure.DetectionCodec;
+import skytile.exposure.DetectionLayout;
 
 class HistoryJsonTest {
   private static final double[] ODD = {
@@ -45,10 +46,11 @@ class HistoryJsonTest {
             .build()
             .createGenerator(expected)) {
       json.writeStartArray();
-      AlertJson.writeDetections(json, records, _ -> false);
+      AlertJson.writeDetections(json, DetectionLayout.CORE, records, _ -> false);
       json.writeEndArray();
     }
-    assertThat("[" + new String(AlertJson.elements(records, true), UTF_8) + "]")
+    assertThat(
+            "[" + new String(AlertJson.elements(DetectionLayout.CORE, records, true), UTF_8) + "]")
         .isEqualTo(expected.toString());
   }
 

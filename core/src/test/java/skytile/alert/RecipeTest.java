@@ -385,7 +385,7 @@ class RecipeTest {
     withdrawn = someOf(curve, new Random(3));
     byte[] bytes = build(curve, List.of(curve.getLast()), true).bytes(0);
     GenericRecord written = decode(bytes);
-    for (Schema schema : AlertSchema.all().stream().map(AlertSchema::avro).toList()) {
+    for (Schema schema : AlertSchema.all(List.of()).stream().map(AlertSchema::avro).toList()) {
       GenericRecord read =
           new GenericDatumReader<GenericRecord>(recipe.schema().avro(), schema)
               .read(null, DecoderFactory.get().binaryDecoder(bytes, null));

@@ -18,7 +18,7 @@ class UploadReceiptTest {
               5, new ContentHash(1, 1), new Footprint(0, 0, 1), List.of(0, 1, 2, 7), "any words"));
   private static final ExposureRecord SAVED =
       new ExposureRecord(7, 61_000, Band.R, 1, new ContentHash(-1, 5), new Footprint(0, 0, 0), 2)
-          .under(3, new Premises(ORIGIN, RIDERS, 4));
+          .under(3, new Premises(ORIGIN, RIDERS, 4, 0));
   private static final String TEXT =
       "r3.7.ffffffffffffffff0000000000000005.a06f129fc52abf6085679d7cd71dc41e"
           + ".column~width~float~history.withdrawal~5~0-2_7";

@@ -99,7 +99,7 @@ final class Frontend {
             own,
             BackupRoutes.routes(ledger, replicas),
             new FeedRoutes(follower.feed(), ledger, replicas, subscribers).routes(),
-            new RegistryRoutes(topics, ledger::nextRecipe).routes(),
+            new RegistryRoutes(topics, ledger::freshRecipe).routes(),
             reads.apply(
                 new StreamRoutes(follower.streams(), follower.sender(), subscribers).routes()),
             reads.apply(PublicApi.reading(ledger, lookups, publisher)))

@@ -5,7 +5,8 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.IntPredicate;
-import skytile.alert.Recipe;
+import skytile.alert.AlertSchema;
+import skytile.exposure.DetectionLayout;
 import skytile.exposure.Ids;
 import skytile.sky.SortedIds;
 import skytile.store.shard.ShardStore;
@@ -15,7 +16,7 @@ import skytile.world.Bisection;
  * Names some alerts, in the stream's order: by exposure, object and id.
  *
  * @param curveBytes a bound on the length of each object's light curve through the alert's
- *     exposure. Replicas may differ in it
+ *     exposure. A replica lists that of its core records, and replicas may differ in it
  */
 public record AlertKeys(long[] objectIds, long[] alertIds, int[] curveBytes) {
   public static final AlertKeys NONE = new AlertKeys(new long[0], new long[0], new int[0]);
@@ -32,8 +33,16 @@ public record AlertKeys(long[] objectIds, long[] alertIds, int[] curveBytes) {
   }
 
   /** A bound on what is held of an alert, and of its light curve. */
-  public long cost(int row) {
-    return (long) Recipe.MAX_HEAD_BYTES + Math.min(curveBytes[row], ShardStore.HELD_CURVE_BYTES);
+  public long cost(int row, AlertSchema schema) {
+    return (long) schema.maxHeadBytes() + Math.min(curveBytes[row], ShardStore.HELD_CURVE_BYTES);
+  }
+
+  /** The same as a replica listed, with the lengths of such records. */
+  AlertKeys measuredAs(DetectionLayout entries) {
+    return entries.isCore()
+        ? this
+        : new AlertKeys(
+            objectIds, alertIds, Arrays.stream(curveBytes).map(entries::mostBytes).toArray());
   }
 
   /** Those of these rows, in the order given. */
@@ -98,10 +107,10 @@ public record AlertKeys(long[] objectIds, long[] alertIds, int[] curveBytes) {
   }
 
   /** What a walk reads at most, leaving out pages. An object's twins share one light curve. */
-  long walkedBytes() {
+  long walkedBytes(AlertSchema schema) {
     long sum = 0;
     for (int row = 0; row < size(); row++) {
-      sum += row > 0 && objectIds[row - 1] == objectIds[row] ? 0 : cost(row);
+      sum += row > 0 && objectIds[row - 1] == objectIds[row] ? 0 : cost(row, schema);
     }
     return sum;
   }

@@ -21,6 +21,9 @@ import skytile.cluster.Peers;
 import skytile.cluster.Request;
 import skytile.cluster.Requester;
 import skytile.cluster.SharedCache;
+import skytile.exposure.Column;
+import skytile.exposure.DetectionLayout;
+import skytile.exposure.Edition;
 import skytile.exposure.Ids;
 import skytile.limit.Limiter;
 import skytile.limit.MemoryShare;
@@ -61,9 +64,15 @@ public final class AlertSource {
    * Builds alerts.
    *
    * @param onlyIfCached shards that the reply leaves out if their curves are not in the page cache
+   * @param columns those of their edition
    */
   public record BuildAlerts(
-      List<Order> orders, int recipe, boolean history, boolean live, List<Integer> onlyIfCached)
+      List<Order> orders,
+      int recipe,
+      boolean history,
+      boolean live,
+      List<Integer> onlyIfCached,
+      List<Column> columns)
       implements Request<ByShard<Built>> {
     @Override
     public Lane lane() {
@@ -76,11 +85,17 @@ public final class AlertSource {
       implements Request.Query<ByShard<Long>> {}
 
   /** Builds one alert, for a look-up. */
-  public record BuildAlert(int shard, long objectId, long alertId, int recipe)
+  public record BuildAlert(int shard, long objectId, long alertId, int recipe, List<Column> columns)
       implements Request.Query<Alerts> {}
 
   /** A page of an object's Avro records: those past an id, and up to an exposure. */
-  public record ReadDetections(int shard, long objectId, long afterId, long through, boolean live)
+  public record ReadDetections(
+      int shard,
+      long objectId,
+      long afterId,
+      long through,
+      boolean live,
+      List<DetectionLayout.Field> columns)
       implements Request<byte[]> {
     @Override
     public Lane lane() {
@@ -195,6 +210,7 @@ public final class AlertSource {
   /** The work on one request. */
   private final class Building {
     private final BuildAlerts request;
+    private final Recipe recipe;
     private final Requester asker;
     private final Set<Integer> onlyIfCached;
     private final Executor pool;
@@ -207,6 +223,7 @@ public final class AlertSource {
 
     Building(BuildAlerts request, Requester asker) {
       this.request = request;
+      recipe = Recipe.of(new Edition(request.recipe(), request.columns()));
       this.asker = asker;
       onlyIfCached = new IntOpenHashSet(request.onlyIfCached());
       pool = pool(request.live());
@@ -276,7 +293,7 @@ public final class AlertSource {
     }
 
     private Optional<Built> join(Order order, ShardStore store) {
-      Heads heads = new Heads(order.rows(), request.recipe(), order.heads(), order.headEnds());
+      Heads heads = new Heads(order.rows(), recipe, order.heads(), order.headEnds());
       int first = joined.size();
       return heads.join(store, onlyIfCached.contains(order.shard()), joined)
           ? Optional.of(new Built(order.shard(), Alerts.NONE, Optional.of(joined.since(first))))
@@ -290,17 +307,17 @@ public final class AlertSource {
           order.rows().lastExposure(),
           asker,
           on,
-          (store, coverage) -> {
-            Recipe recipe = Recipe.of(request.recipe());
-            return work.apply(
-                order, new Reading(store, recipe, coverage.lastLimits(), coverage.withdrawals()));
-          });
+          (store, coverage) ->
+              work.apply(
+                  order,
+                  new Reading(store, recipe, coverage.lastLimits(), coverage.withdrawals())));
     }
   }
 
   private CompletableFuture<Alerts> buildOne(BuildAlert asked, Requester asker) {
     long[] object = {asked.objectId()};
     long[] alert = {asked.alertId()};
+    DetectionLayout entries = DetectionLayout.of(asked.columns()).ofHistories();
     long exposureId = Ids.exposureOf(asked.alertId());
     return shards
         .read(
@@ -310,23 +327,30 @@ public final class AlertSource {
             world.queries(),
             store ->
                 List.of(
-                    new Order(asked.shard(), Listings.measured(store, object, alert, exposureId))))
+                    new Order(
+                        asked.shard(),
+                        Listings.measured(store, object, alert, exposureId).measuredAs(entries))))
         .thenCompose(
-            one -> build(new BuildAlerts(one, asked.recipe(), true, false, List.of()), asker))
+            one ->
+                build(
+                    new BuildAlerts(one, asked.recipe(), true, false, List.of(), asked.columns()),
+                    asker))
         .thenApply(built -> built.answers().getFirst().alerts());
   }
 
   private CompletableFuture<byte[]> page(ReadDetections asked, Requester asker) {
+    DetectionLayout layout = new DetectionLayout(asked.columns());
+    int rows = LongHistory.pageDetections(layout);
     return shards.read(
         asked.shard(),
         asked.through(),
         asker,
         pool(asked.live()),
         store ->
-            store
-                .detections(
-                    asked.objectId(), asked.afterId(), asked.through(), LongHistory.PAGE_DETECTIONS)
-                .bytes());
+            layout.records(
+                store.detections(
+                    asked.objectId(), asked.afterId(), asked.through(), rows, layout.wanted()),
+                0));
   }
 
   private CompletableFuture<ByShard<Long>> find(FindAlert asked, Requester asker) {

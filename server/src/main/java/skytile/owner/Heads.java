@@ -7,7 +7,6 @@ import org.apache.commons.lang3.ArrayUtils;
 import skytile.alert.LightAlert;
 import skytile.alert.Recipe;
 import skytile.buffer.AlertBytes;
-import skytile.exposure.DetectionCodec;
 import skytile.store.shard.Histories;
 import skytile.store.shard.ShardStore;
 import skytile.wire.ByteSink;
@@ -17,7 +16,7 @@ import skytile.wire.ByteSink;
  *
  * @param bytes begins with the light alerts, end to end
  */
-public record Heads(AlertKeys keys, int recipe, byte[] bytes, int[] ends) {
+public record Heads(AlertKeys keys, Recipe recipe, byte[] bytes, int[] ends) {
   private static final int ROW_BYTES = 24;
 
   /** Those of some keys, from those of their first rows and of the rest. */
@@ -51,7 +50,7 @@ public record Heads(AlertKeys keys, int recipe, byte[] bytes, int[] ends) {
   public Heads measured() {
     int[] curveBytes = new int[size()];
     for (int row = 0; row < size(); row++) {
-      long most = (alert(row).historyLength() + 1L) * DetectionCodec.MAX_BYTES;
+      long most = (alert(row).historyLength() + 1L) * recipe.schema().history().maxBytes();
       curveBytes[row] = Math.clamp(most, 0, Integer.MAX_VALUE);
     }
     return new Heads(
@@ -82,7 +81,7 @@ public record Heads(AlertKeys keys, int recipe, byte[] bytes, int[] ends) {
   }
 
   LightAlert alert(int row) {
-    return new LightAlert(Recipe.of(recipe).schema(), bytes, start(row), end(row));
+    return new LightAlert(recipe.schema(), bytes, start(row), end(row));
   }
 
   /** Whether each whole alert is just its head and its history. */
@@ -102,7 +101,8 @@ public record Heads(AlertKeys keys, int recipe, byte[] bytes, int[] ends) {
    */
   boolean join(ShardStore store, boolean onlyIfCached, AlertBytes.Builder out) {
     long[] objects = keys.where(row -> alert(row).historyLength() > 0).objects();
-    try (Histories histories = store.histories(objects, keys.lastExposure() - 1)) {
+    try (Histories histories =
+        store.histories(objects, keys.lastExposure() - 1, recipe.schema().history())) {
       if (onlyIfCached && !histories.isCached()) {
         return false;
       }

@@ -39,7 +39,7 @@ final class Owner {
   /** Some light alerts of one shard. It blocks. */
   Alerts heads(int shard, Reading reading, AlertKeys rows) {
     StoreTag tag = tagOf(shard, reading.store());
-    try (var draft = recent.new Draft(tag, reading.recipe().version(), rows)) {
+    try (var draft = recent.new Draft(tag, reading.recipe(), rows)) {
       AlertKeys lacking = draft.lacking();
       if (lacking.size() > 0) {
         long[] objects = lacking.objects();
@@ -58,7 +58,7 @@ final class Owner {
 
   /** The same if all were lately worked out. It changes nothing that live streams depend on. */
   Optional<Alerts> ready(int shard, Reading reading, AlertKeys rows) {
-    return recent.find(tagOf(shard, reading.store()), reading.recipe().version(), rows);
+    return recent.find(tagOf(shard, reading.store()), reading.recipe(), rows);
   }
 
   private StoreTag tagOf(int shard, ShardStore store) {

@@ -18,19 +18,25 @@ import skytile.world.Invariants;
  * state that has moved on cannot give them again. Any thread may use it.
  */
 final class RecentHeads {
-  private record Key(StoreTag tag, int recipe, long exposureId) {}
+  private record Key(StoreTag tag, Recipe recipe, long exposureId) {}
 
   /** Light alerts, end to end. */
   private static final class Bytes {
-    byte[] array;
+    /** What a head may have more than another: a last limit, and longer counts. */
+    private static final int SPARE_BYTES = 16;
+
+    private final int expectedRows;
+    byte[] array = {};
     int length;
 
+    /** The first alert tells how long they are, which declared columns make hard to foresee. */
     Bytes(int expectedRows) {
-      array = new byte[expectedRows * Recipe.MAX_HEAD_BYTES];
+      this.expectedRows = expectedRows;
     }
 
     void append(byte[] alert, int from, int to) {
-      array = ByteArrays.grow(array, length + to - from);
+      int expected = length == 0 ? expectedRows * ((to - from) * 9 / 8 + SPARE_BYTES) : 0;
+      array = ByteArrays.grow(array, Math.max(expected, length + to - from));
       System.arraycopy(alert, from, array, length, to - from);
       length += to - from;
     }
@@ -93,13 +99,13 @@ final class RecentHeads {
   /** One thread's work on some alerts of a shard. What it has seen stays until it is closed. */
   final class Draft implements AutoCloseable {
     private final StoreTag tag;
-    private final int recipe;
+    private final Recipe recipe;
     private final AlertKeys rows;
     private final Map<Key, Page> pages = new HashMap<>();
     private long exposureId;
     private @Nullable Page page;
 
-    Draft(StoreTag tag, int recipe, AlertKeys rows) {
+    Draft(StoreTag tag, Recipe recipe, AlertKeys rows) {
       this.tag = tag;
       this.recipe = recipe;
       this.rows = rows;
@@ -143,7 +149,7 @@ final class RecentHeads {
   }
 
   /** Some alerts of a shard, if it has them all. */
-  Optional<Alerts> find(StoreTag tag, int recipe, AlertKeys rows) {
+  Optional<Alerts> find(StoreTag tag, Recipe recipe, AlertKeys rows) {
     try (Draft draft = new Draft(tag, recipe, rows)) {
       for (int row = 0; row < rows.size(); row += rows.countOf(rows.exposureId(row))) {
         Key key = new Key(tag, recipe, rows.exposureId(row));

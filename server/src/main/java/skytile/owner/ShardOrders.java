@@ -7,6 +7,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import skytile.alert.Alerts;
 import skytile.alert.LongHistory;
+import skytile.alert.Recipe;
 import skytile.buffer.AlertBytes;
 import skytile.cluster.Charter;
 import skytile.owner.AlertSource.Built;
@@ -66,7 +67,7 @@ final class ShardOrders {
     return rowsOfShard[shard];
   }
 
-  Heads heads(AlertKeys keys, int recipe, List<Built> answers) {
+  Heads heads(AlertKeys keys, Recipe recipe, List<Built> answers) {
     Built[] byShard = byShard(answers);
     byte[] bytes = new byte[Math.toIntExact(answers.stream().mapToLong(Built::length).sum())];
     int[] ends = new int[shardOfRow.length];

@@ -13,12 +13,14 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import skytile.alert.Alerts;
+import skytile.alert.Recipe;
 import skytile.cluster.ByShard;
 import skytile.cluster.ClusterMap;
 import skytile.cluster.FeatureLevel;
 import skytile.cluster.ReplicaCalls;
 import skytile.cluster.ReplicaCalls.Patience;
 import skytile.cluster.Request;
+import skytile.exposure.DetectionLayout;
 import skytile.exposure.Ids;
 import skytile.owner.AlertSource.BuildAlert;
 import skytile.owner.AlertSource.BuildAlerts;
@@ -63,7 +65,7 @@ public final class TileOwners {
 
   /** Each shard's alerts in some exposures. Success shows that the last is published. */
   public CompletableFuture<List<AlertKeys>> list(
-      long first, long last, int recipe, ListScope scope, boolean live, boolean unmeasured) {
+      long first, long last, Recipe recipe, ListScope scope, boolean live, boolean unmeasured) {
     return withMap(
             live,
             known -> {
@@ -74,20 +76,25 @@ public final class TileOwners {
                   patience(live),
                   shards ->
                       new ListAlerts(
-                          shards, first, last, recipe, scope, live, empty, skipsLengths));
+                          shards, first, last, recipe.version(), scope, live, empty, skipsLengths));
             })
-        .thenApply(ByShard::join);
+        .thenApply(
+            replies ->
+                ByShard.join(replies).stream()
+                    .map(it -> it.measuredAs(recipe.schema().history()))
+                    .toList());
   }
 
   /**
    * The scalar fields of some alerts, from their owners, who may still have them ready for a stream
    * that is a little behind.
    */
-  public CompletableFuture<Heads> heads(AlertKeys keys, int recipe, boolean live) {
+  public CompletableFuture<Heads> heads(AlertKeys keys, Recipe recipe, boolean live) {
     return withMap(
         live,
         known -> {
-          if (!known.has(FeatureLevel.EDITIONS) && keys.walkedBytes() > RELEASE_3_BYTES) {
+          if (!known.has(FeatureLevel.EDITIONS)
+              && keys.walkedBytes(recipe.schema()) > RELEASE_3_BYTES) {
             return headsByHalves(keys, recipe, live);
           }
           Fetch fetch = new Fetch(known, keys, null, recipe, false, live);
@@ -97,7 +104,7 @@ public final class TileOwners {
         });
   }
 
-  private CompletableFuture<Heads> headsByHalves(AlertKeys keys, int recipe, boolean live) {
+  private CompletableFuture<Heads> headsByHalves(AlertKeys keys, Recipe recipe, boolean live) {
     int middle = keys.size() / 2;
     return heads(keys.where(row -> row < middle), recipe, live)
         .thenCompose(
@@ -112,7 +119,7 @@ public final class TileOwners {
   }
 
   /** Alerts with their histories, for a caller that needs no heads. */
-  public CompletableFuture<BuiltAlerts> whole(AlertKeys keys, int recipe, boolean live) {
+  public CompletableFuture<BuiltAlerts> whole(AlertKeys keys, Recipe recipe, boolean live) {
     // A walk decodes an object once for all its alerts, which suits a replay of a few objects.
     return keys.hasLongHistories() && (live || 2 * keys.objects().length > keys.size())
         ? heads(keys, recipe, live).thenCompose(heads -> whole(heads, live))
@@ -120,7 +127,7 @@ public final class TileOwners {
   }
 
   private CompletableFuture<BuiltAlerts> whole(
-      AlertKeys keys, @Nullable Heads heads, int recipe, boolean live) {
+      AlertKeys keys, @Nullable Heads heads, Recipe recipe, boolean live) {
     return withMap(
         live,
         known -> {
@@ -134,7 +141,7 @@ public final class TileOwners {
     private final ClusterMap known;
     private final AlertKeys keys;
     private final @Nullable Heads heads;
-    private final int recipe;
+    private final Recipe recipe;
     private final boolean history;
     private final boolean live;
     private final ShardOrders orders;
@@ -143,7 +150,7 @@ public final class TileOwners {
         ClusterMap known,
         AlertKeys keys,
         @Nullable Heads heads,
-        int recipe,
+        Recipe recipe,
         boolean history,
         boolean live) {
       this.known = known;
@@ -185,7 +192,12 @@ public final class TileOwners {
 
     private BuildAlerts request(List<Integer> shards, List<Integer> onlyIfCached) {
       return new BuildAlerts(
-          shards.stream().map(this::order).toList(), recipe, history, live, onlyIfCached);
+          shards.stream().map(this::order).toList(),
+          recipe.version(),
+          history,
+          live,
+          onlyIfCached,
+          recipe.schema().columns());
     }
 
     private Order order(int shard) {
@@ -199,17 +211,21 @@ public final class TileOwners {
     }
   }
 
-  public CompletableFuture<Alerts> build(long objectId, long alertId, int recipe) {
-    return askReplica(objectId, LOOK_UP, shard -> new BuildAlert(shard, objectId, alertId, recipe));
+  public CompletableFuture<Alerts> build(long objectId, long alertId, Recipe recipe) {
+    return askReplica(
+        objectId,
+        LOOK_UP,
+        shard ->
+            new BuildAlert(shard, objectId, alertId, recipe.version(), recipe.schema().columns()));
   }
 
   /** The next page of an object's Avro records. */
   public CompletableFuture<byte[]> detections(
-      long objectId, long afterId, long through, boolean live) {
+      long objectId, long afterId, long through, DetectionLayout layout, boolean live) {
     return askReplica(
         objectId,
         patience(live),
-        shard -> new ReadDetections(shard, objectId, afterId, through, live));
+        shard -> new ReadDetections(shard, objectId, afterId, through, live, layout.fields()));
   }
 
   private <R> CompletableFuture<R> askReplica(

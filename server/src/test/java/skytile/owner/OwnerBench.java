@@ -64,7 +64,8 @@ public final class OwnerBench {
         time(
             "join",
             () ->
-                new Heads(rows, 3, light.heads(), light.headEnds()).join(shard.store, false, out));
+                new Heads(rows, Recipe.of(3), light.heads(), light.headEnds())
+                    .join(shard.store, false, out));
         out.discard();
       }
       if (id % Math.min(VISITS_A_FLUSH, history / 2) == 0) {

@@ -79,7 +79,7 @@ class OwnerTest {
     for (int row = 0; row < rows.size(); row++) {
       assertThat(got.bytes(row)).isEqualTo(light.bytes(row));
     }
-    Heads heads = new Heads(rows, reading.recipe().version(), got.heads(), got.headEnds());
+    Heads heads = new Heads(rows, reading.recipe(), got.heads(), got.headEnds());
     if (heads.areJoinable()) {
       AlertBytes.Builder out = new AlertBytes.Builder(0, 0);
       assertThat(heads.join(reading.store(), false, out)).isTrue();

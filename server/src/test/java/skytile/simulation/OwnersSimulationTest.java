@@ -36,7 +36,7 @@ import skytile.sky.Position;
 /** A stare with coverage, whose live alerts are held against walked look-ups while owners die. */
 class OwnersSimulationTest {
   private static final int STARS = 24;
-  private static final int RECIPE = Recipe.NEWEST;
+  private static final Recipe RECIPE = Recipe.of(Recipe.NEWEST);
   private static final Duration LONGEST_WAIT = Duration.ofSeconds(3);
 
   private Site site;
@@ -138,8 +138,7 @@ class OwnersSimulationTest {
     var expected = walked.stream().map(it -> ByteBuffer.wrap(it.resultNow().bytes(0))).toList();
     assertThat(bytes(whole.join())).isNotEmpty().isEqualTo(expected);
     assertThat(bytes(behind.resultNow())).isEqualTo(expected);
-    var columns =
-        AlertColumns.decode(Recipe.of(RECIPE).schema(), heads.join().bytes(), keys.size());
+    var columns = AlertColumns.decode(RECIPE.schema(), heads.join().bytes(), keys.size());
     assertThat(Arrays.stream(columns.longs(AlertField.N_HISTORY)))
         .anyMatch(it -> it > ObjectState.LEAST_HISTORY);
     assertThat(Arrays.stream(columns.doubles(AlertField.LAST_LIMIT_MJD))).anyMatch(it -> it > 0);

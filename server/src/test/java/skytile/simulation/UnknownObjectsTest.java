@@ -8,6 +8,7 @@ import java.util.OptionalLong;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import skytile.cluster.ByShard;
+import skytile.exposure.DetectionLayout;
 import skytile.exposure.Exposure;
 import skytile.publish.lookup.CurveBatches;
 import skytile.publish.lookup.TileLookups.ListObjects;
@@ -50,7 +51,9 @@ class UnknownObjectsTest {
   private static Object unknownAmong(Drill drill, long asOf, long[] ids) {
     return drill.ask(
         node ->
-            new CurveBatches(drill.site.first.charter(), node.replicas(), asOf).firstUnknown(ids));
+            new CurveBatches(
+                    drill.site.first.charter(), node.replicas(), asOf, DetectionLayout.CORE)
+                .firstUnknown(ids));
   }
 
   private static long[] objects(Drill drill, long asOf) {

@@ -22,7 +22,7 @@ import skytile.cluster.ReplicaCalls;
 import skytile.cluster.Request;
 import skytile.cluster.Requester;
 import skytile.coverage.UpperLimit;
-import skytile.exposure.DetectionCodec;
+import skytile.exposure.DetectionLayout;
 import skytile.exposure.LightCurves;
 import skytile.publish.lookup.TileLookups.ListObjects;
 import skytile.store.replica.Shards;
@@ -35,8 +35,10 @@ import skytile.world.SharedPool;
  * given rising, and answers come in their order.
  *
  * @param asOf the exposure that every answer is complete through
+ * @param layout with all the survey's columns
  */
-public record CurveBatches(Charter charter, ReplicaCalls replicas, long asOf) {
+public record CurveBatches(
+    Charter charter, ReplicaCalls replicas, long asOf, DetectionLayout layout) {
   /** Some of a shard's objects. */
   public record ShardObjects(int shard, long[] objectIds) {}
 
@@ -155,16 +157,16 @@ public record CurveBatches(Charter charter, ReplicaCalls replicas, long asOf) {
   }
 
   /** A cursor over each object's detections. */
-  public CompletableFuture<DetectionCodec.Reader[]> read(long[] objectIds) {
+  public CompletableFuture<DetectionLayout.Reader[]> read(long[] objectIds) {
     return ask(objectIds, parts -> new ReadCurves(parts, asOf))
         .thenApply(
             answers -> {
-              DetectionCodec.Reader[] readers = new DetectionCodec.Reader[objectIds.length];
+              DetectionLayout.Reader[] readers = new DetectionLayout.Reader[objectIds.length];
               for (ShardCurves answer : answers) {
                 long[] ids = answer.curves().objectIds();
                 for (int object = 0; object < ids.length; object++) {
                   readers[Arrays.binarySearch(objectIds, ids[object])] =
-                      answer.curves().reader(object);
+                      layout.reader(answer.curves(), object);
                 }
               }
               return readers;

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import skytile.alert.AlertSchema;
+import skytile.alert.LongHistory;
 import skytile.alert.Recipe;
 import skytile.cluster.ByShard;
 import skytile.cluster.Charter;
@@ -14,6 +15,7 @@ import skytile.cluster.ReplicaCalls;
 import skytile.coverage.UpperLimit;
 import skytile.coverage.VisitPage;
 import skytile.coverage.VisitPage.VisitsWanted;
+import skytile.exposure.DetectionLayout;
 import skytile.exposure.ExposureRecord;
 import skytile.exposure.Ids;
 import skytile.exposure.Withdrawals;
@@ -24,6 +26,7 @@ import skytile.publish.stream.LongAlert;
 import skytile.publish.stream.LongHistories;
 import skytile.publish.stream.Streams;
 import skytile.save.access.LedgerClient;
+import skytile.save.ledger.Outlook;
 import skytile.sky.Cone;
 import skytile.sky.Healpix;
 import skytile.world.SharedPool;
@@ -48,7 +51,8 @@ public final class Lookups {
    * @param asOf the last exposure that it is complete through
    * @param first the first of its pages, which {@link #longHistories} goes on from
    */
-  public record LightCurve(long objectId, long asOf, LongHistories.Page first) {}
+  public record LightCurve(
+      long objectId, long asOf, DetectionLayout layout, LongHistories.Page first) {}
 
   /** A page of a cone, and the last exposure that it is complete through. */
   public record InCone(long asOf, ConePage page) {}
@@ -102,15 +106,17 @@ public final class Lookups {
         .objectOf(alertId)
         .thenCompose(
             object ->
-                object.map(id -> build(id, alertId, record.recipe())).orElseGet(Lookups::none));
+                object
+                    .map(id -> streams.recipeOf(record).thenCompose(it -> build(id, alertId, it)))
+                    .orElseGet(Lookups::none));
   }
 
-  private CompletableFuture<Optional<Alert>> build(long objectId, long alertId, int recipe) {
+  private CompletableFuture<Optional<Alert>> build(long objectId, long alertId, Recipe recipe) {
     return streams
         .build(objectId, alertId, recipe)
         .thenApply(
             built -> {
-              AlertSchema schema = Recipe.of(recipe).schema();
+              AlertSchema schema = recipe.schema();
               byte[] bytes = built.bytes(0);
               Optional<LongAlert> unread =
                   Optional.ofNullable(built.longHistory(0))
@@ -128,21 +134,34 @@ public final class Lookups {
   }
 
   public CompletableFuture<Optional<LightCurve>> lightCurve(long objectId) {
-    return ledger.freshDecided().thenCompose(decided -> lightCurve(objectId, decided));
+    return now().thenCompose(now -> lightCurve(objectId, now.decided(), now.layout()));
   }
 
-  private CompletableFuture<Optional<LightCurve>> lightCurve(long objectId, long decided) {
+  private CompletableFuture<Optional<LightCurve>> lightCurve(
+      long objectId, long decided, DetectionLayout layout) {
     int shard = charter().shardOf(objectId);
+    int rows = LongHistory.pageDetections(layout);
     return replicas
-        .ask(List.of(shard), PATIENCE, _ -> new ReadLightCurve(shard, decided, objectId))
+        .ask(List.of(shard), PATIENCE, _ -> new ReadLightCurve(shard, decided, objectId, rows))
         .thenApply(
             replies ->
                 Optional.of(replies.getFirst())
                     .filter(curve -> curve.bytes().length > 0)
-                    .map(
-                        curve ->
-                            new LightCurve(
-                                objectId, decided, LongHistories.Page.of(curve.bytes()))));
+                    .map(curve -> LongHistories.Page.of(layout, layout.records(curve, 0)))
+                    .map(first -> new LightCurve(objectId, decided, layout, first)));
+  }
+
+  /** The last decided exposure, and all the columns that were declared by then. */
+  private record Now(long decided, DetectionLayout layout) {}
+
+  /** The two reads go side by side, and the outlook is read again if it came too early. */
+  private CompletableFuture<Now> now() {
+    CompletableFuture<Long> decided = ledger.freshDecided();
+    CompletableFuture<Outlook> outlook = ledger.outlook();
+    return decided
+        .thenCompose(_ -> outlook)
+        .thenCompose(first -> first.lastSaved() < decided.join() ? ledger.outlook() : outlook)
+        .thenApply(it -> new Now(decided.join(), DetectionLayout.of(it.edition().columns())));
   }
 
   /** The upper limits that go with a light curve, by rising id. */
@@ -192,9 +211,8 @@ public final class Lookups {
 
   /** For reading many objects, all as of the exposure that is the last decided now. */
   public CompletableFuture<CurveBatches> batches() {
-    return ledger
-        .freshDecided()
-        .thenApply(decided -> new CurveBatches(charter(), replicas, decided));
+    return now()
+        .thenApply(now -> new CurveBatches(charter(), replicas, now.decided(), now.layout()));
   }
 
   /** Whether an object that is not found may exist all the same. */

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import skytile.alert.LongHistory;
 import skytile.cluster.ByShard;
 import skytile.cluster.Peers;
 import skytile.cluster.Request;
@@ -21,7 +22,6 @@ import skytile.exposure.Ids;
 import skytile.exposure.LightCurves;
 import skytile.exposure.Visit;
 import skytile.publish.lookup.CurveBatches.FindCovering;
-import skytile.publish.stream.LongAlert;
 import skytile.save.register.SkyIndex;
 import skytile.store.replica.Shards;
 import skytile.store.shard.ShardStore;
@@ -31,8 +31,12 @@ import skytile.world.Unavailable;
 
 /** A tile owner's side of look-ups. Each request names the exposure that it must have applied. */
 public final class TileLookups {
-  /** The first page of the object's detections up to that exposure; none if it is unknown. */
-  public record ReadLightCurve(int shard, long exposureId, long objectId)
+  /**
+   * The first page of the object's detections up to that exposure; none if it is unknown.
+   *
+   * @param rows of a full page. Release 3 names none
+   */
+  public record ReadLightCurve(int shard, long exposureId, long objectId, int rows)
       implements Request.Query<LightCurves> {}
 
   /** The object's upper limits up to that exposure, by rising id. */
@@ -140,7 +144,8 @@ public final class TileLookups {
   }
 
   private static LightCurves lightCurve(ShardStore store, ReadLightCurve read) {
-    return store.detections(read.objectId(), 0, read.exposureId(), LongAlert.PAGE_DETECTIONS);
+    int rows = read.rows() > 0 ? read.rows() : LongHistory.PAGE_DETECTIONS;
+    return store.detections(read.objectId(), 0, read.exposureId(), rows);
   }
 
   private static long[] chips(ShardStore store, SkyIndex sky, long exposureId) {
@@ -155,7 +160,7 @@ public final class TileLookups {
   /** Each page starts with a new exposure, so a pile of twins costs one page. */
   private static long[] detectedIn(ShardStore store, ReadLimits read) {
     LongArrayList ids = new LongArrayList();
-    for (int rows = LongAlert.PAGE_DETECTIONS; rows == LongAlert.PAGE_DETECTIONS; ) {
+    for (int rows = LongHistory.PAGE_DETECTIONS; rows == LongHistory.PAGE_DETECTIONS; ) {
       long afterId = ids.isEmpty() ? 0 : Ids.lastOf(ids.getLong(ids.size() - 1));
       byte[] page =
           store

@@ -8,10 +8,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.apache.avro.Schema;
 import skytile.alert.AlertSchema;
-import skytile.alert.LongHistory;
 import skytile.alert.MatchedAlert;
 import skytile.arrow.ArrowEncoder;
-import skytile.arrow.DetectionBuffer;
+import skytile.arrow.HistoryBuffer;
 import skytile.arrow.LongAlertBatch;
 import skytile.publish.stream.LongAlert;
 
@@ -56,25 +55,20 @@ public record ArrowStream(
   /** Arrow is columnar, so the history is read once for each of its buffers. */
   @Override
   public List<LongAlert.Section> sections(LongAlert alert) {
-    LongHistory history = alert.history();
+
     LongAlertBatch batch =
-        new LongAlertBatch(
-            schema(),
-            alert.withoutHistory(),
-            history.detections(),
-            history.unmeasuredFluxes(),
-            history.unmeasuredErrors());
+        new LongAlertBatch(schema(), alert.withoutHistory(), alerts.history(), alert.history());
     List<LongAlert.Section> sections = new ArrayList<>();
     sections.add(new LongAlert.Bytes(batch.metadata()));
     for (LongAlertBatch.Part part : batch.parts()) {
       sections.add(new LongAlert.Bytes(part.before()));
-      sections.add(new LongAlert.Pages(new BufferPages(part.buffer())));
+      sections.add(new LongAlert.Pages(part.buffer().layout(), new BufferPages(part.buffer())));
     }
     sections.add(new LongAlert.Bytes(batch.end()));
     return sections;
   }
 
-  private record BufferPages(DetectionBuffer buffer) implements LongAlert.PageFormat {
+  private record BufferPages(HistoryBuffer buffer) implements LongAlert.PageFormat {
     @Override
     public byte[] render(byte[] records, int firstRow) {
       return buffer.of(records, firstRow);

@@ -133,7 +133,7 @@ public record AvroContainer(String codec, boolean hasProgress, boolean hasMatche
     long pages = alert.history().bytes() + (long) alert.pages() * stored.bytesAPage();
     return List.of(
         new LongAlert.Bytes(ArrayUtils.addAll(opening(1, head.length + pages + tail.length), head)),
-        new LongAlert.Pages(stored),
+        new LongAlert.Pages(alert.schema().history(), stored),
         new LongAlert.Bytes(ArrayUtils.addAll(tail, SYNC)));
   }
 

@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.List;
 import skytile.alert.AlertJson;
 import skytile.alert.AlertSchema;
+import skytile.exposure.DetectionLayout;
 import skytile.publish.stream.LongAlert;
 
 /** One JSON object a line. */
@@ -16,8 +17,16 @@ public record JsonLines(AlertSchema schema, boolean hasProgress, boolean hasMatc
   public static final String MEDIA_TYPE = "application/x-ndjson";
 
   private static final String HISTORY = "\"history\":[";
-  private static final LongAlert.PageFormat ELEMENTS =
-      (records, firstRow) -> AlertJson.elements(records, firstRow == 0);
+
+  /** A null is one byte in Avro, and its text is as long as its name. So wide blocks end sooner. */
+  private static final int WIDE_COLUMNS = 16;
+
+  private record Elements(DetectionLayout layout) implements LongAlert.PageFormat {
+    @Override
+    public byte[] render(byte[] records, int firstRow) {
+      return AlertJson.elements(layout, records, firstRow == 0);
+    }
+  }
 
   @Override
   public String mediaType() {
@@ -27,6 +36,11 @@ public record JsonLines(AlertSchema schema, boolean hasProgress, boolean hasMatc
   @Override
   public byte[] header(AlertSchema same) {
     return new byte[0];
+  }
+
+  @Override
+  public int blockBytes() {
+    return StreamFormat.super.blockBytes() / (1 + schema.columns().size() / WIDE_COLUMNS);
   }
 
   @Override
@@ -42,7 +56,7 @@ public record JsonLines(AlertSchema schema, boolean hasProgress, boolean hasMatc
     int cut = new String(line, ISO_8859_1).indexOf(HISTORY) + HISTORY.length();
     return List.of(
         new LongAlert.Bytes(Arrays.copyOf(line, cut)),
-        new LongAlert.Pages(ELEMENTS),
+        new LongAlert.Pages(schema.history(), new Elements(schema.history())),
         new LongAlert.Bytes(Arrays.copyOfRange(line, cut, line.length)));
   }
 

@@ -4,6 +4,7 @@ import java.util.List;
 import skytile.alert.AlertSchema;
 import skytile.alert.Recipe;
 import skytile.exposure.DecidedExposure;
+import skytile.exposure.ExposureRecord;
 import skytile.publish.stream.ResumeDigest;
 import skytile.publish.stream.StreamRange;
 
@@ -14,7 +15,7 @@ final class ProgressTracker {
   private int next;
   private long completeThrough;
   private ResumeDigest digest;
-  private int recipe;
+  private Recipe recipe;
 
   ProgressTracker(StreamRange range) {
     this.range = range;
@@ -37,7 +38,10 @@ final class ProgressTracker {
       next++;
     }
     digest = ResumeDigest.of(ahead.get(next));
-    recipe = ahead.get(next).exposure().recipe();
+    ExposureRecord exposure = ahead.get(next).exposure();
+    if (exposureId <= range.lastSaved() && !recipe.isOf(exposure)) {
+      recipe = range.liveRecipe().edition().backAt(exposure).map(Recipe::of).orElse(recipe);
+    }
     return true;
   }
 
@@ -46,15 +50,15 @@ final class ProgressTracker {
     completeThrough = exposureId;
   }
 
-  /** That of the exposure reached, or the newest once only unpublished exposures remain. */
+  /** That of the exposure reached, or the newest once only unsaved exposures remain. */
   AlertSchema likelySchema() {
-    boolean isLive = completeThrough >= range.lastPublished() && completeThrough < range.until();
-    return isLive ? liveSchema() : Recipe.of(recipe).schema();
+    boolean isLive = completeThrough >= range.lastSaved() && completeThrough < range.until();
+    return isLive ? liveSchema() : recipe.schema();
   }
 
   /** That of the exposures that are still to be saved. */
   AlertSchema liveSchema() {
-    return Recipe.of(range.liveRecipe()).schema();
+    return range.liveRecipe().schema();
   }
 
   ProgressMark mark(boolean isLast) {

@@ -2,6 +2,7 @@ package skytile.publish.send;
 
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import skytile.alert.LongHistory;
 import skytile.exposure.DetectionCodec;
 import skytile.publish.stream.LongAlert;
 
@@ -34,7 +35,7 @@ enum StoredCodec implements LongAlert.PageFormat {
 
   /** A page always has this many blocks, however long its records are. */
   private static final int BLOCKS_A_PAGE =
-      Math.ceilDiv(LongAlert.PAGE_DETECTIONS * DetectionCodec.MAX_BYTES, BLOCK_BYTES);
+      Math.ceilDiv(LongHistory.PAGE_DETECTIONS * DetectionCodec.MAX_BYTES, BLOCK_BYTES);
 
   final byte[] opening;
   final byte[] closing;

@@ -37,7 +37,7 @@ final class ChunkMaker implements Stock.Maker {
   @Override
   public CompletableFuture<ChunkBytes> make(
       Stock.Kind kind, int[] rows, AlertKeys keys, List<Pick> picks) {
-    int recipe = kind.sheet().span().recipe();
+    Recipe recipe = kind.sheet().span().recipe();
     Optional<Heads> heads =
         sheets
             .find(kind.sheet(), true)
@@ -55,12 +55,12 @@ final class ChunkMaker implements Stock.Maker {
     return built.thenApply(
         alerts -> {
           builtBytes.increment((double) alerts.bytes().length(0, keys.size()));
-          return new ChunkBytes(keys, Recipe.of(recipe).schema(), alerts);
+          return new ChunkBytes(keys, recipe.schema(), alerts);
         });
   }
 
   /** The heads of some rows, if the picks have kept them all. */
-  private static Optional<Heads> kept(int[] rows, AlertKeys keys, int recipe, List<Pick> picks) {
+  private static Optional<Heads> kept(int[] rows, AlertKeys keys, Recipe recipe, List<Pick> picks) {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     int[] ends = new int[rows.length];
     for (int at = 0; at < rows.length; at++) {

@@ -8,9 +8,9 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import skytile.alert.Recipe;
 import skytile.cluster.Requester;
 import skytile.exposure.DecidedExposure;
-import skytile.owner.ListScope;
 import skytile.world.Futures;
 
 /**
@@ -91,15 +91,21 @@ final class Convoy implements Requester {
       rest();
     } else if (span == null && ahead.isEmpty()) {
       await(streams.ledger().awaitDecided(position.exposureId()), decided -> ahead = decided);
+    } else if (span == null && streams.recipes().find(ahead.getLast().exposure()).isEmpty()) {
+      await(streams.recipes().learn(ahead.getLast().exposure()), _ -> {});
     } else if (party.part().count() > 1 && !knowsParts) {
       await(streams.scopes().learnParts(), _ -> {});
     } else if (span == null || outline == null) {
-      ListScope scope = streams.scopes().of(party);
-      span = Span.first(ahead, party.range(), party::reaches, scope);
+      span = firstSpan(ahead, party);
       await(sheets.outline(span, party.asker(this)), known -> outline = known);
     } else {
       advance(party, span, outline);
     }
+  }
+
+  private Span firstSpan(List<DecidedExposure> exposures, Party party) {
+    Recipe recipe = streams.recipes().find(exposures.getFirst().exposure()).orElseThrow();
+    return Span.first(exposures, recipe, party.range(), party::reaches, streams.scopes().of(party));
   }
 
   private void seatNewcomers() {
@@ -158,10 +164,10 @@ final class Convoy implements Requester {
     int left = SHEETS_AHEAD - (known.sheets() - from);
     List<DecidedExposure> rest = after(at, ahead);
     for (Span last = at; left > 0 && !rest.isEmpty() && !party.range().mayEndAt(last.last()); ) {
-      last = Span.first(rest, party.range(), party::reaches, streams.scopes().of(party));
+      last = firstSpan(rest, party);
       int count = left;
       var _ = sheets.outline(last, party.asker(this)).thenAccept(it -> load(party, it, 0, count));
-      left -= 1 + (int) (last.rows() / sheets.sheetRows());
+      left -= 1 + (int) (last.rows() / sheets.sheetRows(last.recipe()));
       rest = after(last, rest);
     }
   }

@@ -6,6 +6,7 @@ import org.apache.avro.io.BinaryData;
 import org.apache.commons.lang3.ArrayUtils;
 import skytile.alert.AlertSchema;
 import skytile.alert.LongHistory;
+import skytile.exposure.DetectionLayout;
 
 /**
  * An alert whose history is too long to hold, and is read a page at a time as it is sent.
@@ -20,8 +21,6 @@ public record LongAlert(
     byte[] light,
     LongHistory history,
     byte[] suffix) {
-  /** Every page but the last has this many detections. A multiple of 8, so that bitmaps join. */
-  public static final int PAGE_DETECTIONS = LongHistory.PAGE_DETECTIONS;
 
   /** A way to write a page of detections. Equal ones give equal bytes. Safe on any thread. */
   public interface PageFormat {
@@ -36,8 +35,8 @@ public record LongAlert(
 
   public record Bytes(byte[] bytes) implements Section {}
 
-  /** The whole history. */
-  public record Pages(PageFormat format) implements Section {}
+  /** The whole history, as records that have the columns which the format reads. */
+  public record Pages(DetectionLayout layout, PageFormat format) implements Section {}
 
   public LongAlert(
       AlertSchema schema, long objectId, long alertId, byte[] light, LongHistory history) {
@@ -72,10 +71,11 @@ public record LongAlert(
   }
 
   public int pages() {
-    return Math.ceilDiv(history.detections(), PAGE_DETECTIONS);
+    return Math.ceilDiv(history.detections(), LongHistory.pageDetections(schema.history()));
   }
 
   List<Section> asAvro() {
-    return List.of(new Bytes(head()), new Pages(PageFormat.AVRO), new Bytes(tail()));
+    return List.of(
+        new Bytes(head()), new Pages(schema.history(), PageFormat.AVRO), new Bytes(tail()));
   }
 }

@@ -5,8 +5,9 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
+import skytile.alert.LongHistory;
 import skytile.cluster.SharedCache;
-import skytile.exposure.DetectionCodec;
+import skytile.exposure.DetectionLayout;
 import skytile.exposure.Ids;
 import skytile.limit.Limiter;
 import skytile.limit.MemoryShare;
@@ -20,24 +21,25 @@ import skytile.world.Invariants;
  * use it.
  */
 public final class LongHistories {
-  /** Some detections, as they are sent. */
-  public record Page(byte[] bytes, int detections, long lastId) {
-    public static Page of(byte[] records) {
+  /**
+   * Some detections, as they are sent.
+   *
+   * @param isFull if not, it is the last
+   */
+  public record Page(byte[] bytes, int detections, long lastId, boolean isFull) {
+    public static Page of(DetectionLayout layout, byte[] records) {
       int detections = 0;
-      var record = new DetectionCodec.Reader(records, 0, records.length);
+      var record = layout.reader(records);
       while (record.next()) {
         detections++;
       }
-      return new Page(records, detections, record.id());
-    }
-
-    /** If not, it is the last. */
-    public boolean isFull() {
-      return detections == LongAlert.PAGE_DETECTIONS;
+      return new Page(
+          records, detections, record.id(), detections == LongHistory.pageDetections(layout));
     }
   }
 
-  private record Key(PageFormat format, long objectId, long through, long afterId) {}
+  private record Key(
+      DetectionLayout layout, PageFormat format, long objectId, long through, long afterId) {}
 
   private final TileOwners owners;
   private final boolean isLive;
@@ -54,8 +56,9 @@ public final class LongHistories {
   }
 
   /** An object's next Avro records up to an exposure. Only the last page is not full. */
-  public CompletableFuture<Page> records(long objectId, long through, long afterId) {
-    return page(new Key(PageFormat.AVRO, objectId, through, afterId), 0);
+  public CompletableFuture<Page> records(
+      DetectionLayout layout, long objectId, long through, long afterId) {
+    return page(new Key(layout, PageFormat.AVRO, objectId, through, afterId), 0);
   }
 
   /** An alert's Avro bytes. */
@@ -78,13 +81,14 @@ public final class LongHistories {
                 executor,
                 () ->
                     owners
-                        .detections(key.objectId, key.afterId, key.through, isLive)
+                        .detections(key.objectId, key.afterId, key.through, key.layout, isLive)
                         .thenApplyAsync(records -> render(key, records, firstRow), executor)));
   }
 
   private static Page render(Key key, byte[] records, int firstRow) {
-    Page read = Page.of(records);
-    return new Page(key.format.render(records, firstRow), read.detections, read.lastId);
+    Page read = Page.of(key.layout, records);
+    return new Page(
+        key.format.render(records, firstRow), read.detections, read.lastId, read.isFull);
   }
 
   /** What is sent for one alert, in order. The next part is asked for once the last has come. */
@@ -113,9 +117,9 @@ public final class LongHistories {
           last = () -> CompletableFuture.completedFuture(bytes);
           yield CompletableFuture.completedFuture(Optional.of(bytes));
         }
-        case LongAlert.Pages(PageFormat format) -> {
+        case LongAlert.Pages(DetectionLayout layout, PageFormat format) -> {
           long through = Ids.exposureOf(alert.alertId()) - 1;
-          Key key = new Key(format, alert.objectId(), through, afterId);
+          Key key = new Key(layout, format, alert.objectId(), through, afterId);
           int firstRow = row;
           last = () -> page(key, firstRow).thenApply(Page::bytes);
           yield page(key, firstRow).thenApply(this::pass);
@@ -131,7 +135,7 @@ public final class LongHistories {
     private Optional<byte[]> pass(Page page) {
       int left = alert.history().detections() - row;
       Invariants.check(
-          page.detections == Math.min(left, LongAlert.PAGE_DETECTIONS),
+          page.detections == left || (page.isFull && page.detections < left),
           "a history's pages have the detections that its alert counts");
       boolean isLast = page.detections == left;
       section += isLast ? 1 : 0;

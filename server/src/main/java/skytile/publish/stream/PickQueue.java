@@ -182,7 +182,8 @@ final class PickQueue {
    * others, since they would cost far more later.
    */
   synchronized boolean isHungry() {
-    long sheetBytes = (long) convoys.sheets().sheetRows() * Pick.ROW_BYTES;
+    long sheetBytes =
+        (long) convoys.sheets().sheetRows(stream.start().liveRecipe()) * Pick.ROW_BYTES;
     boolean isShort = picks.size() < (heldBytes < sheetBytes ? PICKS_AHEAD : 2);
     boolean isFree = next.exposureId() <= convoys.sheets().newestLive() && stream.isLive();
     wasSated = !(isShort || isFree) || heldBytes > convoys.allowanceBytes() / 4 * 3;

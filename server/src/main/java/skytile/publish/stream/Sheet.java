@@ -8,7 +8,6 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import skytile.alert.AlertColumns;
 import skytile.alert.AlertField;
-import skytile.alert.Recipe;
 import skytile.filter.Filter;
 import skytile.filter.FilterIndex;
 import skytile.filter.Sieve;
@@ -126,7 +125,6 @@ final class Sheet {
   }
 
   private static AlertColumns decode(Heads some, Set<AlertField> fields) {
-    return AlertColumns.decode(
-        Recipe.of(some.recipe()).schema(), some.bytes(), some.size(), fields);
+    return AlertColumns.decode(some.recipe().schema(), some.bytes(), some.size(), fields);
   }
 }

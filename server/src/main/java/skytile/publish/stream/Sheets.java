@@ -9,6 +9,7 @@ import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.apache.commons.lang3.ArrayUtils;
+import skytile.alert.Recipe;
 import skytile.cluster.Requester;
 import skytile.cluster.SharedCache;
 import skytile.exposure.Ids;
@@ -78,9 +79,10 @@ final class Sheets {
     behind.sheets.alsoRead(live.sheets);
   }
 
-  /** The most rows that a sheet has. */
-  int sheetRows() {
-    return sheetRows;
+  /** The most rows that a sheet has. Declared columns make them fewer, and the sheet no larger. */
+  int sheetRows(Recipe recipe) {
+    return Math.ceilDiv(
+        sheetRows * FULL_ROW_BYTES, FULL_ROW_BYTES + recipe.schema().detection().maxAddedBytes());
   }
 
   /** The newest exposure whose heads live streams have asked for. */
@@ -94,7 +96,7 @@ final class Sheets {
   }
 
   /** The object of an alert, if a cached listing of its whole exposure has it. */
-  Optional<Long> objectOf(long alertId, int recipe) {
+  Optional<Long> objectOf(long alertId, Recipe recipe) {
     long exposureId = Ids.exposureOf(alertId);
     return behind
         .listings
@@ -177,7 +179,9 @@ final class Sheets {
                       keys -> {
                         boolean paysForHeads = getsHeads || keys.hasLongHistories();
                         return new Listing(
-                            keys, !getsHeads, new Outline(key, keys, sheetRows, paysForHeads));
+                            keys,
+                            !getsHeads,
+                            new Outline(key, keys, sheetRows(key.recipe()), paysForHeads));
                       });
       return listings.get(
           key,

@@ -2,6 +2,7 @@ package skytile.publish.stream;
 
 import java.util.List;
 import java.util.function.Predicate;
+import skytile.alert.Recipe;
 import skytile.exposure.DecidedExposure;
 import skytile.exposure.ExposureRecord;
 import skytile.owner.ListScope;
@@ -12,7 +13,7 @@ import skytile.owner.ListScope;
  *
  * @param isBlank whether nobody wants any of their alerts, which are then not listed
  */
-record Span(List<DecidedExposure> exposures, ListScope scope, boolean isBlank) {
+record Span(List<DecidedExposure> exposures, Recipe recipe, ListScope scope, boolean isBlank) {
   /** A larger exposure has a span to itself, which every subscriber then shares. */
   private static final int SMALL_DETECTIONS = 1000;
 
@@ -23,16 +24,18 @@ record Span(List<DecidedExposure> exposures, ListScope scope, boolean isBlank) {
    *
    * @param first past {@code last} if none are listed
    */
-  record Key(long first, long last, int recipe, ListScope scope) {}
+  record Key(long first, long last, Recipe recipe, ListScope scope) {}
 
   /**
    * The span that begins these exposures. It has none after one that ends the range, and unless it
    * is blank, none that lies outside the range.
    *
+   * @param recipe that of the first
    * @param isReached whether anybody may want an alert of an exposure
    */
   static Span first(
       List<DecidedExposure> ahead,
+      Recipe recipe,
       StreamRange range,
       Predicate<ExposureRecord> isReached,
       ListScope scope) {
@@ -46,15 +49,14 @@ record Span(List<DecidedExposure> exposures, ListScope scope, boolean isBlank) {
       boolean fits =
           isBlank
               ? !range.holds(next) || !isReached.test(next)
-              : range.holds(next)
-                  && detections <= SPAN_DETECTIONS
-                  && next.recipe() == first.recipe();
+              : range.holds(next) && detections <= SPAN_DETECTIONS && recipe.isOf(next);
       if (!fits) {
         break;
       }
       end = isBlank || isReached.test(next) ? at + 1 : end;
     }
-    return new Span(List.copyOf(ahead.subList(0, end)), isBlank ? ListScope.ALL : scope, isBlank);
+    return new Span(
+        List.copyOf(ahead.subList(0, end)), recipe, isBlank ? ListScope.ALL : scope, isBlank);
   }
 
   /** Whatever its size, an exposure has few alerts in a small patch. */
@@ -71,7 +73,7 @@ record Span(List<DecidedExposure> exposures, ListScope scope, boolean isBlank) {
 
   Key key() {
     long first = isBlank ? last().id() + 1 : exposures.getFirst().id();
-    return new Key(first, last().id(), last().recipe(), scope);
+    return new Key(first, last().id(), recipe, scope);
   }
 
   /** About how many alerts are listed. */

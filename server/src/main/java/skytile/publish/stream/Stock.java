@@ -21,7 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import skytile.alert.Recipe;
+import skytile.alert.AlertSchema;
 import skytile.owner.AlertKeys;
 import skytile.world.Futures;
 import skytile.world.Invariants;
@@ -54,7 +54,8 @@ final class Stock {
   /** What is built: a sheet's alerts, with their histories or without. */
   record Kind(Sheet.Key sheet, boolean history) {
     long cost(AlertKeys keys, int row) {
-      return history ? keys.cost(row) : Recipe.MAX_HEAD_BYTES;
+      AlertSchema schema = sheet.span().recipe().schema();
+      return history ? keys.cost(row, schema) : schema.maxHeadBytes();
     }
   }
 

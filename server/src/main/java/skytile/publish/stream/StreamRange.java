@@ -21,7 +21,8 @@ import skytile.world.BadInput;
  * @param digest of the history before the first alert
  * @param recipe of the first exposure, as far as that is known
  * @param liveRecipe of the next new exposure, when the stream was opened
- * @param lastPublished when the stream was opened
+ * @param lastSaved at that time
+ * @param lastPublished at that time
  * @param ahead the first few exposures from its start on, if that is before the last published
  */
 public record StreamRange(
@@ -31,8 +32,9 @@ public record StreamRange(
     ResumeDigest digest,
     long until,
     double untilMjd,
-    int recipe,
-    int liveRecipe,
+    Recipe recipe,
+    Recipe liveRecipe,
+    long lastSaved,
     long lastPublished,
     List<Long> ahead) {
 
@@ -50,7 +52,7 @@ public record StreamRange(
 
   /** That of the first exposure, as far as that is known. */
   public AlertSchema schema() {
-    return Recipe.of(recipe).schema();
+    return recipe.schema();
   }
 
   StreamRange resumingAfter(StreamKey mark) {
@@ -63,6 +65,7 @@ public record StreamRange(
         untilMjd,
         recipe,
         liveRecipe,
+        lastSaved,
         lastPublished,
         ahead);
   }
@@ -189,10 +192,15 @@ public record StreamRange(
               }
               return isByTime ? ledger.exposures(id, 0, AHEAD) : first;
             });
+    CompletableFuture<Recipe> live = ledger.freshRecipe();
+    CompletableFuture<Recipe> firstRecipe =
+        live.thenCompose(_ -> first)
+            .thenCompose(
+                found -> found.isEmpty() ? live : recipeOf(found.getFirst(), live.join(), ledger));
     return ahead
-        .thenCompose(_ -> first)
+        .thenCompose(_ -> firstRecipe)
         .thenCompose(
-            found ->
+            recipe ->
                 until.thenCombine(
                     digest,
                     (last, before) ->
@@ -203,10 +211,20 @@ public record StreamRange(
                             before,
                             last,
                             bounds.untilMjd(),
-                            found.isEmpty() ? ledger.nextRecipe() : found.getFirst().recipe(),
-                            ledger.nextRecipe(),
+                            recipe,
+                            live.join(),
+                            watermarks.lastSaved(),
                             watermarks.lastPublished(),
                             ahead.join().stream().map(ExposureRecord::id).toList())));
+  }
+
+  private static CompletableFuture<Recipe> recipeOf(
+      ExposureRecord exposure, Recipe live, LedgerClient ledger) {
+    return live.edition()
+        .backAt(exposure)
+        .map(CompletableFuture::completedFuture)
+        .orElseGet(() -> ledger.edition(exposure))
+        .thenApply(Recipe::of);
   }
 
   /** A stream that starts after every saved exposure must not wait for a time that has passed. */

@@ -7,8 +7,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.LongConsumer;
 import skytile.alert.Alerts;
+import skytile.alert.Recipe;
 import skytile.buffer.Slab;
 import skytile.cluster.ReplicaCalls;
+import skytile.exposure.ExposureRecord;
 import skytile.filter.FilterIndex;
 import skytile.limit.FairPool;
 import skytile.limit.Holder;
@@ -39,6 +41,7 @@ public final class Streams implements AutoCloseable {
   private final StreamSlots slots;
   private final StreamStarts starts;
   private final Scopes scopes;
+  private final Recipes recipes;
   private final Convoys convoys;
   private final Lane live;
   private final Lane replay;
@@ -65,6 +68,7 @@ public final class Streams implements AutoCloseable {
             world.loop()::nanoTime);
     FilterIndex filters = new FilterIndex();
     scopes = new Scopes(ledger);
+    recipes = new Recipes(ledger);
     Sheets sheets = new Sheets(world, owners, filters, scopes, limits);
     starts = new StreamStarts(ledger, owners, sheets, world.loop());
     convoys = new Convoys(this, world.loop(), filters, sheets, limits.live().sheetCacheBytes());
@@ -127,8 +131,13 @@ public final class Streams implements AutoCloseable {
     return owners.objectOf(alertId);
   }
 
+  /** What a saved exposure's alerts are built with. */
+  public CompletableFuture<Recipe> recipeOf(ExposureRecord exposure) {
+    return recipes.learn(exposure);
+  }
+
   /** One alert of a decided exposure, for a look-up. */
-  public CompletableFuture<Alerts> build(long objectId, long alertId, int recipe) {
+  public CompletableFuture<Alerts> build(long objectId, long alertId, Recipe recipe) {
     return owners.build(objectId, alertId, recipe);
   }
 
@@ -180,6 +189,10 @@ public final class Streams implements AutoCloseable {
 
   int chunkBytes() {
     return limits.chunkBytes();
+  }
+
+  Recipes recipes() {
+    return recipes;
   }
 
   Scopes scopes() {

@@ -4,10 +4,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import skytile.alert.Recipe;
 import skytile.cluster.ClusterMap;
 import skytile.cluster.FeatureLevel;
 import skytile.cluster.Timeouts;
 import skytile.exposure.DecidedExposure;
+import skytile.exposure.Edition;
 import skytile.exposure.ExposureRecord;
 import skytile.exposure.HistoryDigest;
 import skytile.save.ledger.Lineage;
@@ -159,8 +161,34 @@ public interface LedgerClient {
             });
   }
 
+  /** A saved exposure's edition. Unless it has no columns, this takes a quorum read. */
+  default CompletableFuture<Edition> edition(ExposureRecord exposure) {
+    if (exposure.columnsMark() == 0) {
+      return CompletableFuture.completedFuture(new Edition(exposure.recipe(), List.of()));
+    }
+    return outlook()
+        .thenApply(
+            outlook ->
+                outlook
+                    .edition()
+                    .backAt(exposure)
+                    .orElseThrow(
+                        () ->
+                            new Unavailable(
+                                "the columns of exposure "
+                                    + exposure.id()
+                                    + " are not known here yet")));
+  }
+
   /** The recipe of the next new exposure, as last heard. */
   int nextRecipe();
+
+  /** The same with its columns, after a quorum read. Only the newest recipe has any. */
+  default CompletableFuture<Recipe> freshRecipe() {
+    return outlook()
+        .thenApply(outlook -> outlook.edition().columns())
+        .thenApply(it -> Recipe.of(new Edition(it.isEmpty() ? nextRecipe() : Recipe.NEWEST, it)));
+  }
 
   /** The map, after a quorum read. */
   CompletableFuture<ClusterMap> freshMap();

@@ -112,8 +112,10 @@ final class Editions {
     Optional<UploadReceipt> receipt = save.given().receipt();
     int recipe = receipt.map(UploadReceipt::recipe).orElse(newestRecipe);
     int doubts = receipt.isPresent() ? 0 : losses.known().size();
+    List<Rider> taken = ridersOf(save);
+    long columnsMark = riders.edition(recipe, taken).columnsMark();
     return recipe == EarlierRelease.LAST_RECIPE
         ? save.exposure()
-        : save.exposure().under(recipe, new Premises(past, ridersOf(save), doubts));
+        : save.exposure().under(recipe, new Premises(past, taken, doubts, columnsMark));
   }
 }

@@ -19,6 +19,7 @@ import skytile.alert.Recipe;
 import skytile.arrow.TableWriter;
 import skytile.coverage.UpperLimit;
 import skytile.exposure.DetectionCodec;
+import skytile.exposure.DetectionLayout;
 import skytile.exposure.Ids;
 import skytile.exposure.Magnitudes;
 
@@ -36,6 +37,7 @@ final class CurveRows {
   private static final int MAX_ROW_BYTES = DetectionCodec.MAX_BYTES + ADDED_BYTES;
 
   private final TableWriter table;
+  private final DetectionLayout layout;
   private final boolean hasLimits;
   private final LongPredicate isWithdrawn;
   private final List<Supplier<byte[]>> batches = new ArrayList<>();
@@ -43,15 +45,21 @@ final class CurveRows {
   private int at;
 
   /** For about this many bytes of rows. */
-  CurveRows(TableWriter table, boolean hasLimits, LongPredicate isWithdrawn, long length) {
+  CurveRows(
+      TableWriter table,
+      DetectionLayout layout,
+      boolean hasLimits,
+      LongPredicate isWithdrawn,
+      long length) {
     this.isWithdrawn = isWithdrawn;
     this.table = table;
+    this.layout = layout;
     this.hasLimits = hasLimits;
     rows = new byte[(int) Math.min(length, BATCH_BYTES) + MAX_ROW_BYTES];
   }
 
   /** A missing float is NaN, which the table's writers take for null. */
-  static Schema schema(boolean hasLimits, boolean hasCones) {
+  static Schema schema(DetectionLayout layout, boolean hasLimits, boolean hasCones) {
     Schema detection = Recipe.of(Recipe.NEWEST).schema().avro().getField("detection").schema();
     SchemaBuilder.FieldAssembler<Schema> fields =
         SchemaBuilder.record("skytile.CurveRow")
@@ -72,6 +80,9 @@ final class CurveRows {
             .requiredFloat("mag")
             .requiredFloat("magErr")
             .requiredBoolean("withdrawn");
+    for (Schema.Field column : layout.avroFields()) {
+      fields = fields.name(column.name()).type(column.schema()).withDefault(null);
+    }
     fields = hasLimits ? fields.requiredFloat("limitFlux").requiredFloat("limitMag") : fields;
     return (hasCones ? fields.requiredInt("row").optionalString("name") : fields).endRecord();
   }
@@ -93,10 +104,10 @@ final class CurveRows {
   }
 
   /** At least the length of the rows that a light curve of this length and its limits give. */
-  static long length(int curveBytes, int limits, byte[] cone) {
-    return curveBytes
+  static long length(DetectionLayout layout, int curveBytes, int limits, byte[] cone) {
+    return layout.mostBytes(curveBytes)
         + (long) curveBytes / DetectionCodec.MIN_BYTES * (ADDED_BYTES + cone.length)
-        + (long) limits * (MAX_ROW_BYTES + cone.length);
+        + (long) limits * (MAX_ROW_BYTES + layout.size() + cone.length);
   }
 
   /**
@@ -106,7 +117,7 @@ final class CurveRows {
    *     that detected it gives no limit
    */
   void addDetections(
-      long objectId, DetectionCodec.Reader detection, Queue<UpperLimit> covering, byte[] cone) {
+      long objectId, DetectionLayout.Reader detection, Queue<UpperLimit> covering, byte[] cone) {
     while (detection.next()) {
       long exposureId = Ids.exposureOf(detection.id());
       while (!covering.isEmpty() && covering.element().exposureId() <= exposureId) {
@@ -130,6 +141,7 @@ final class CurveRows {
       putFloat(finite(Magnitudes.of(flux)));
       putFloat(finite(Magnitudes.errorOf(flux, detection.fluxErr())));
       at += BinaryData.encodeBoolean(isWithdrawn.test(detection.id()), rows, at);
+      at = detection.copyColumnsTo(rows, at);
       end(Float.NaN, cone);
     }
   }
@@ -172,7 +184,7 @@ final class CurveRows {
   }
 
   private void begin(byte[] cone) {
-    int needed = at + MAX_ROW_BYTES + cone.length;
+    int needed = at + MAX_ROW_BYTES + layout.maxAddedBytes() + cone.length;
     if (needed > rows.length) {
       rows = Arrays.copyOf(rows, needed + needed / 8);
     }
@@ -195,7 +207,7 @@ final class CurveRows {
     at = 0;
   }
 
-  /** From {@code ra} to {@code withdrawn}. */
+  /** From {@code ra} to the last declared column. */
   private void putNoMeasurement() {
     putDouble(Double.NaN);
     putDouble(Double.NaN);
@@ -205,6 +217,9 @@ final class CurveRows {
     putFloat(Float.NaN);
     putFloat(Float.NaN);
     at += BinaryData.encodeBoolean(false, rows, at);
+    for (int column = 0; column < layout.size(); column++) {
+      putNull();
+    }
   }
 
   private void putNull() {

@@ -15,7 +15,6 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import skytile.arrow.TableWriter;
 import skytile.coverage.UpperLimit;
-import skytile.exposure.DetectionCodec;
 import skytile.limit.Limiter;
 import skytile.publish.lookup.CurveBatches;
 import skytile.publish.stream.LongHistories;
@@ -95,11 +94,12 @@ final class CurveSender {
               ? Call.await(turns.run(1, 0, threads, () -> curves.mostLimits(some)))
               : new int[some.length];
       for (int object = 0; object < some.length; object++) {
-        boolean isLong = lengths[object] > PAGE_BYTES;
+        boolean isLong = curves.layout().mostBytes(lengths[object]) > PAGE_BYTES;
         if (lengths[object] > 0 && !isLong) {
           page.add(some[object]);
           cones.add(coneOf.apply(some[object]));
-          length += CurveRows.length(lengths[object], limits[object], cones.getLast());
+          length +=
+              CurveRows.length(curves.layout(), lengths[object], limits[object], cones.getLast());
         }
         if (length >= (isLong ? 1 : PAGE_BYTES)) {
           begin(page.toLongArray(), List.copyOf(cones), length);
@@ -116,7 +116,7 @@ final class CurveSender {
       begin(page.toLongArray(), cones, length);
     }
     sendAllAhead();
-    CurveRows rest = new CurveRows(table, hasLimits, isWithdrawn, 0);
+    CurveRows rest = new CurveRows(table, curves.layout(), hasLimits, isWithdrawn, 0);
     unmatched.forEachOrdered(
         cone -> {
           rest.addUnmatched(cone);
@@ -138,13 +138,13 @@ final class CurveSender {
     sendAllAhead();
     Queue<UpperLimit> covering =
         new ArrayDeque<>(Call.await(covering(new long[] {objectId})).getFirst());
-    CurveRows rows = new CurveRows(table, hasLimits, isWithdrawn, PAGE_BYTES);
-    LongHistories.Page first = Call.await(histories.records(objectId, curves.asOf(), 0));
-    LongAnswer.pages(histories, objectId, curves.asOf(), first)
+    CurveRows rows = new CurveRows(table, curves.layout(), hasLimits, isWithdrawn, PAGE_BYTES);
+    LongHistories.Page first =
+        Call.await(histories.records(curves.layout(), objectId, curves.asOf(), 0));
+    LongAnswer.pages(histories, curves.layout(), objectId, curves.asOf(), first)
         .forEachOrdered(
             page -> {
-              rows.addDetections(
-                  objectId, new DetectionCodec.Reader(page, 0, page.length), covering, cone);
+              rows.addDetections(objectId, curves.layout().reader(page), covering, cone);
               sendAll(rows.takeFull());
             });
     covering.forEach(limit -> rows.addLimit(objectId, limit, cone));
@@ -169,7 +169,8 @@ final class CurveSender {
                 .thenCombineAsync(
                     covering(objectIds),
                     (read, limits) -> {
-                      CurveRows rows = new CurveRows(table, hasLimits, isWithdrawn, length);
+                      CurveRows rows =
+                          new CurveRows(table, curves.layout(), hasLimits, isWithdrawn, length);
                       for (int object = 0; object < objectIds.length; object++) {
                         Queue<UpperLimit> covering = new ArrayDeque<>(limits.get(object));
                         rows.addDetections(

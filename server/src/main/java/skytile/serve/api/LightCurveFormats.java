@@ -21,6 +21,7 @@ import skytile.alert.AlertJson;
 import skytile.coverage.UpperLimit;
 import skytile.exposure.Band;
 import skytile.exposure.DetectionCodec;
+import skytile.exposure.DetectionLayout;
 import skytile.exposure.Ids;
 import skytile.exposure.Magnitudes;
 import skytile.publish.lookup.Lookups.LightCurve;
@@ -72,7 +73,7 @@ final class LightCurveFormats {
     json.writeNumberField("asOf", curve.asOf());
     json.writeArrayFieldStart("detections");
     for (Iterator<byte[]> page = pages.iterator(); page.hasNext(); ) {
-      AlertJson.writeDetections(json, page.next(), isWithdrawn);
+      AlertJson.writeDetections(json, curve.layout(), page.next(), isWithdrawn);
     }
     json.writeEndArray();
     if (limits.isPresent()) {
@@ -92,14 +93,15 @@ final class LightCurveFormats {
   }
 
   static void csv(
+      LightCurve curve,
       Stream<byte[]> pages,
       LongPredicate isWithdrawn,
       Optional<List<UpperLimit>> limits,
       OutputStream out)
       throws IOException {
     CsvWriter csv = CsvWriter.builder().lineDelimiter(LineDelimiter.LF).build(out, UTF_8);
-    csv.writeRecord(columns(limits).stream().map(Column::name).toList());
-    table(pages, isWithdrawn, limits).forEach(csv::writeRecord);
+    csv.writeRecord(columns(curve.layout(), limits).stream().map(Column::name).toList());
+    table(curve.layout(), pages, isWithdrawn, limits).forEach(csv::writeRecord);
     csv.close();
   }
 
@@ -109,21 +111,33 @@ final class LightCurveFormats {
       LongPredicate isWithdrawn,
       Optional<List<UpperLimit>> limits,
       OutputStream out) {
-    Iterator<List<String>> rows = table(pages, isWithdrawn, limits).iterator();
+    Iterator<List<String>> rows = table(curve.layout(), pages, isWithdrawn, limits).iterator();
     VoTable.write(
-        out, VoTable.Version.V1_4, "object_" + curve.objectId(), columns(limits), rows, false, "");
+        out,
+        VoTable.Version.V1_4,
+        "object_" + curve.objectId(),
+        columns(curve.layout(), limits),
+        rows,
+        false,
+        "");
   }
 
-  private static List<Column> columns(Optional<List<UpperLimit>> limits) {
-    return limits.isEmpty()
-        ? COLUMNS
-        : Stream.concat(COLUMNS.stream(), LIMIT_COLUMNS.stream()).toList();
+  private static List<Column> columns(DetectionLayout layout, Optional<List<UpperLimit>> limits) {
+    List<Column> columns = new ArrayList<>(COLUMNS);
+    for (DetectionLayout.Field field : layout.fields()) {
+      columns.add(new Column(field.column().name(), field.column().type().label(), "", ""));
+    }
+    limits.ifPresent(_ -> columns.addAll(LIMIT_COLUMNS));
+    return columns;
   }
 
   /** Detections and limits together, by rising exposure. */
   private static Stream<List<String>> table(
-      Stream<byte[]> pages, LongPredicate isWithdrawn, Optional<List<UpperLimit>> limits) {
-    Stream<List<String>> detections = pages.flatMap(page -> rows(page, isWithdrawn));
+      DetectionLayout layout,
+      Stream<byte[]> pages,
+      LongPredicate isWithdrawn,
+      Optional<List<UpperLimit>> limits) {
+    Stream<List<String>> detections = pages.flatMap(page -> rows(layout, page, isWithdrawn));
     if (limits.isEmpty()) {
       return detections;
     }
@@ -133,15 +147,15 @@ final class LightCurveFormats {
             (left, row, out) -> {
               long exposureId = Long.parseLong(row.get(EXPOSURE_COLUMN));
               while (!left.isEmpty() && left.element().exposureId() < exposureId) {
-                out.push(row(left.remove()));
+                out.push(row(layout, left.remove()));
               }
               return out.push(Stream.concat(row.stream(), Stream.of("", "")).toList());
             },
-            (left, out) -> left.forEach(limit -> out.push(row(limit)))));
+            (left, out) -> left.forEach(limit -> out.push(row(layout, limit)))));
   }
 
-  private static List<String> row(UpperLimit limit) {
-    List<String> row = new ArrayList<>(Collections.nCopies(COLUMNS.size(), ""));
+  private static List<String> row(DetectionLayout layout, UpperLimit limit) {
+    List<String> row = new ArrayList<>(Collections.nCopies(COLUMNS.size() + layout.size(), ""));
     row.set(EXPOSURE_COLUMN, Long.toString(limit.exposureId()));
     row.set(EXPOSURE_COLUMN + 1, Double.toString(limit.mjd()));
     row.set(EXPOSURE_COLUMN + 2, limit.band().letter());
@@ -151,24 +165,36 @@ final class LightCurveFormats {
     return row;
   }
 
-  private static Stream<List<String>> rows(byte[] records, LongPredicate isWithdrawn) {
-    var reader = new DetectionCodec.Reader(records, 0, records.length);
-    return Stream.iterate(reader, DetectionCodec.Reader::next, same -> same)
+  private static Stream<List<String>> rows(
+      DetectionLayout layout, byte[] records, LongPredicate isWithdrawn) {
+    return Stream.iterate(layout.reader(records), DetectionLayout.Reader::next, same -> same)
         .map(
-            detection ->
-                List.of(
-                    Long.toString(detection.id()),
-                    Long.toString(Ids.exposureOf(detection.id())),
-                    Double.toString(detection.mjd()),
-                    Band.ofCode(detection.bandCode()).letter(),
-                    Double.toString(detection.ra()),
-                    Double.toString(detection.dec()),
-                    measured(detection.flux()),
-                    measured(detection.fluxErr()),
-                    Integer.toUnsignedString(detection.flags()),
-                    measured((float) Magnitudes.of(detection.flux())),
-                    measured((float) Magnitudes.errorOf(detection.flux(), detection.fluxErr())),
-                    Boolean.toString(isWithdrawn.test(detection.id()))));
+            detection -> {
+              List<String> row = new ArrayList<>(coreCells(detection));
+              row.add(Boolean.toString(isWithdrawn.test(detection.id())));
+              for (int at = 0; at < layout.size(); at++) {
+                row.add(
+                    detection.isMeasured(at)
+                        ? layout.column(at).type().toText(detection.bits(at))
+                        : "");
+              }
+              return row;
+            });
+  }
+
+  private static List<String> coreCells(DetectionCodec.Reader detection) {
+    return List.of(
+        Long.toString(detection.id()),
+        Long.toString(Ids.exposureOf(detection.id())),
+        Double.toString(detection.mjd()),
+        Band.ofCode(detection.bandCode()).letter(),
+        Double.toString(detection.ra()),
+        Double.toString(detection.dec()),
+        measured(detection.flux()),
+        measured(detection.fluxErr()),
+        Integer.toUnsignedString(detection.flags()),
+        measured((float) Magnitudes.of(detection.flux())),
+        measured((float) Magnitudes.errorOf(detection.flux(), detection.fluxErr())));
   }
 
   private static String measured(float value) {

@@ -152,7 +152,7 @@ final class LightCurvesRoute {
     CurveBatches curves = found.curves();
     Map<String, String> headers = new HashMap<>(found.headers());
     headers.put("Skytile-As-Of", Long.toString(curves.asOf()));
-    Schema schema = CurveRows.schema(hasLimits, wanted instanceof ByCone);
+    Schema schema = CurveRows.schema(curves.layout(), hasLimits, wanted instanceof ByCone);
     Supplier<TableWriter> table =
         () ->
             switch (type) {

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
+import skytile.exposure.DetectionLayout;
 import skytile.publish.stream.LongHistories;
 import skytile.publish.stream.LongHistories.Page;
 import skytile.serve.http.Call;
@@ -21,12 +22,15 @@ final class LongAnswer extends OutputStream {
   }
 
   /** An object's Avro records, from this page on. Each further page is read when it is reached. */
-  static Stream<byte[]> pages(LongHistories histories, long objectId, long asOf, Page first) {
+  static Stream<byte[]> pages(
+      LongHistories histories, DetectionLayout layout, long objectId, long asOf, Page first) {
     return Stream.iterate(
             first,
             Objects::nonNull,
             last ->
-                last.isFull() ? Call.await(histories.records(objectId, asOf, last.lastId())) : null)
+                last.isFull()
+                    ? Call.await(histories.records(layout, objectId, asOf, last.lastId()))
+                    : null)
         .map(Page::bytes);
   }
 

@@ -14,6 +14,7 @@ import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import skytile.alert.AlertJson;
+import skytile.alert.LongHistory;
 import skytile.coverage.UpperLimit;
 import skytile.limit.Limiter;
 import skytile.limit.MemoryShare;
@@ -118,14 +119,16 @@ final class LookupRoutes {
     Content content =
         out -> {
           Stream<byte[]> pages =
-              LongAnswer.pages(lookups.longHistories(), id, curve.asOf(), curve.first());
+              LongAnswer.pages(
+                  lookups.longHistories(), curve.layout(), id, curve.asOf(), curve.first());
           switch (type) {
-            case CSV -> LightCurveFormats.csv(pages, isWithdrawn, limits, out);
+            case CSV -> LightCurveFormats.csv(curve, pages, isWithdrawn, limits, out);
             case VOTABLE -> LightCurveFormats.voTable(curve, pages, isWithdrawn, limits, out);
             default -> LightCurveFormats.json(curve, pages, isWithdrawn, limits, out);
           }
         };
-    if (curve.first().isFull() || limits.map(List::size).orElse(0) > LongAlert.PAGE_DETECTIONS) {
+    if (curve.first().isFull()
+        || limits.map(List::size).orElse(0) > LongHistory.pageDetections(curve.layout())) {
       return streamed(call, type, content);
     }
     ByteArrayOutputStream whole = new ByteArrayOutputStream();

@@ -5,10 +5,12 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.IntSupplier;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.avro.Schema;
+import org.apache.commons.lang3.math.NumberUtils;
 import skytile.alert.AlertSchema;
 import skytile.alert.Recipe;
 import skytile.publish.kafka.Topic;
@@ -20,7 +22,7 @@ import skytile.serve.http.Route;
 
 /**
  * As much of Confluent's schema registry as a Kafka consumer or a Kafka Connect sink asks for. A
- * schema's version is its place among the schemas, from 1.
+ * schema's version is its place among the schemas, from 1. Each declared column makes a version.
  */
 public final class RegistryRoutes {
   private static final int NO_SUCH_PATH = 404;
@@ -31,21 +33,22 @@ public final class RegistryRoutes {
   private static final int MAX_BODY_BYTES = 128 << 10;
   private static final int BUDGET_BYTES = 4 << 20;
 
-  // Several times what an alert's schema has.
-  private static final int MAX_TOKENS = 4000;
+  // Over twice what the widest alert's schema has.
+  private static final int MAX_TOKENS = 8000;
   private static final int MAX_NAME_CHARS = 256;
   private static final int MAX_DEPTH = 40;
-
-  private static final List<AlertSchema> SCHEMAS = AlertSchema.all();
 
   record Version(String subject, int version, int id, String schema) {}
 
   private final BodyReader bodies = new BodyReader(MAX_BODY_BYTES, BUDGET_BYTES);
   private final List<String> subjects;
-  private final IntSupplier nextRecipe;
+  private final Supplier<CompletableFuture<Recipe>> nextRecipe;
+
+  /** As last read. An id means one schema for ever, so a known one needs no quorum. */
+  private volatile List<AlertSchema> known = AlertSchema.all(List.of());
 
   /** The latest version is that of the next exposure's recipe, which an upgrade holds back. */
-  public RegistryRoutes(List<Topic> topics, IntSupplier nextRecipe) {
+  public RegistryRoutes(List<Topic> topics, Supplier<CompletableFuture<Recipe>> nextRecipe) {
     this.nextRecipe = nextRecipe;
     subjects = topics.stream().map(topic -> topic.name() + "-value").toList();
   }
@@ -53,7 +56,7 @@ public final class RegistryRoutes {
   public List<Route> routes() {
     Stream<Route> served =
         Stream.of(
-            Route.get("/schemas/ids/{id}", RegistryRoutes::schema),
+            Route.get("/schemas/ids/{id}", this::schema),
             Route.get("/subjects", _ -> Response.json(200, subjects)),
             Route.of("POST", "/subjects/{subject}", this::lookUp),
             Route.get("/subjects/{subject}/versions/{version}", this::version));
@@ -70,24 +73,40 @@ public final class RegistryRoutes {
         .toList();
   }
 
-  private static Response schema(Call call) {
-    return SCHEMAS.stream()
-        .filter(each -> String.valueOf(each.id()).equals(call.pathText()))
+  private Response schema(Call call) {
+    Predicate<AlertSchema> wanted = each -> String.valueOf(each.id()).equals(call.pathText());
+    return schemasFor(wanted).stream()
+        .filter(wanted)
         .findFirst()
         .map(found -> Response.json(200, Map.of("schema", found.avro().toString())))
         .orElseGet(() -> error(404, NO_SUCH_SCHEMA, "there is no schema " + call.pathText()));
   }
 
+  private List<AlertSchema> schemasFor(Predicate<AlertSchema> wanted) {
+    List<AlertSchema> schemas = known;
+    return schemas.stream().anyMatch(wanted) ? schemas : schemasUpTo(latest());
+  }
+
+  private AlertSchema latest() {
+    return Call.await(nextRecipe.get()).schema();
+  }
+
+  private List<AlertSchema> schemasUpTo(AlertSchema latest) {
+    List<AlertSchema> schemas = AlertSchema.all(latest.columns());
+    known = schemas;
+    return schemas;
+  }
+
   private Response version(Call call) {
     String version = call.pathText("version");
-    String number =
-        List.of("latest", "-1").contains(version)
-            ? "" + versionOf(Recipe.of(nextRecipe.getAsInt()).schema())
-            : version;
-    return answer(
-        call,
-        each -> String.valueOf(versionOf(each)).equals(number),
-        error(404, NO_SUCH_VERSION, "there is no version '" + version + "'"));
+    Response.Whole none = error(404, NO_SUCH_VERSION, "there is no version '" + version + "'");
+    if (List.of("latest", "-1").contains(version)) {
+      AlertSchema latest = latest();
+      return answer(call, schemasUpTo(latest), latest::equals, none);
+    }
+    int number = NumberUtils.toInt(version);
+    List<AlertSchema> schemas = number <= Recipe.NEWEST ? known : schemasUpTo(latest());
+    return answer(call, schemas, each -> schemas.indexOf(each) + 1 == number, none);
   }
 
   /** Finds the version of the schema in the body. It registers nothing. */
@@ -102,10 +121,9 @@ public final class RegistryRoutes {
     } catch (IOException | RuntimeException _) { // Avro's parser throws many kinds
       return error(422, INVALID_SCHEMA, "the body must be JSON whose 'schema' is an Avro schema");
     }
+    Predicate<AlertSchema> wanted = each -> asked.filter(each.avro()::equals).isPresent();
     return answer(
-        call,
-        each -> asked.filter(each.avro()::equals).isPresent(),
-        error(404, NO_SUCH_SCHEMA, "no alert has that schema"));
+        call, schemasFor(wanted), wanted, error(404, NO_SUCH_SCHEMA, "no alert has that schema"));
   }
 
   /**
@@ -128,26 +146,23 @@ public final class RegistryRoutes {
     return Optional.of(new Schema.Parser().setValidateDefaults(false).parse(schema));
   }
 
-  private Response answer(Call call, Predicate<AlertSchema> wanted, Response.Whole ifNone) {
+  private Response answer(
+      Call call, List<AlertSchema> schemas, Predicate<AlertSchema> wanted, Response.Whole ifNone) {
     String subject = call.pathText("subject");
     if (!subjects.contains(subject)) {
       return error(
           404, NO_SUCH_SUBJECT, "there is no subject '" + subject + "'; /subjects lists them");
     }
-    return SCHEMAS.stream()
+    return schemas.stream()
         .filter(wanted)
         .findFirst()
-        .map(it -> new Version(subject, versionOf(it), it.id(), it.avro().toString()))
+        .map(it -> new Version(subject, schemas.indexOf(it) + 1, it.id(), it.avro().toString()))
         .map(found -> Response.json(200, found))
         .orElse(ifNone);
   }
 
   private static Response other() {
     return error(404, NO_SUCH_PATH, "this registry has no such path: it only gives out schemas");
-  }
-
-  private static int versionOf(AlertSchema schema) {
-    return SCHEMAS.indexOf(schema) + 1;
   }
 
   /** The registry's form of an error, beside our own. */

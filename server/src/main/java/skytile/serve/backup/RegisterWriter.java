@@ -25,7 +25,7 @@ public final class RegisterWriter {
 
   /** Adds a loaded exposure, with the premises that an upload of it would have got. */
   public void add(ExposureRecord decided, int[] shifts, Coverage coverage) {
-    Premises premises = new Premises(contents.nextPast(), List.of(), 0);
+    Premises premises = new Premises(contents.nextPast(), List.of(), 0, 0);
     add(
         new RegisterRow(
             contents.next(decided.under(decided.recipe(), premises)), true, shifts, coverage));

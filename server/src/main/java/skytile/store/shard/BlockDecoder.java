@@ -2,6 +2,7 @@ package skytile.store.shard;
 
 import skytile.exposure.Curve;
 import skytile.exposure.DetectionCodec;
+import skytile.exposure.DetectionLayout;
 import skytile.exposure.Ids;
 import skytile.wire.ByteSink;
 
@@ -15,12 +16,23 @@ final class BlockDecoder {
   /** Room for records that are on their way to a sink. */
   final byte[] records = new byte[ROWS_AT_ONCE * DetectionCodec.MAX_BYTES];
 
-  void write(StoredPiece stored, long after, long through, ByteSink out) {
+  /** The same for records that have gained their columns. */
+  final byte[] room = new byte[DetectionLayout.ROOM_BYTES];
+
+  /** The layout has only columns of histories. */
+  void write(StoredPiece stored, long after, long through, DetectionLayout layout, ByteSink out) {
     BlockView block = stored.block();
+    int first = stored.endOf(Ids.lastOf(after));
     int end = stored.endOf(Ids.lastOf(through));
-    for (int row = stored.endOf(Ids.lastOf(after)); row < end; row += ROWS_AT_ONCE) {
-      out.append(
-          records, 0, block.writeRecords(row, Math.min(end, row + ROWS_AT_ONCE), records, 0));
+    DetectionLayout.Cells cells =
+        layout.isCore() || first >= end ? null : sides.cells(stored, layout);
+    for (int row = first; row < end; row += ROWS_AT_ONCE) {
+      int length = block.writeRecords(row, Math.min(end, row + ROWS_AT_ONCE), records, 0);
+      if (cells == null) {
+        out.append(records, 0, length);
+      } else {
+        layout.widen(records, 0, length, cells, row - stored.firstRow(), room, out);
+      }
     }
   }
 

@@ -2,17 +2,18 @@ package skytile.store.shard;
 
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import skytile.exposure.ExtrasWanted;
+import skytile.exposure.DetectionLayout;
 import skytile.wire.ByteSink;
 
 /**
- * One thread's writing of some objects' histories, as Avro records of the core columns. Of an
- * object that is {@linkplain HotHistories hot}, only what is new is looked up and decoded. Objects
- * are best taken in their order.
+ * One thread's writing of some objects' histories, as Avro records of one layout. Of an object that
+ * is {@linkplain HotHistories hot}, only what is new is looked up and decoded. Objects are best
+ * taken in their order.
  */
 public final class Histories implements AutoCloseable {
   private final HotHistories cache;
   private final long token;
+  private final DetectionLayout layout;
   private final long[] objectIds;
   private final @Nullable HotHistory[] hot;
   private final FoundCurves found;
@@ -20,17 +21,24 @@ public final class Histories implements AutoCloseable {
 
   /** The function finds each object's detections after an exposure. */
   Histories(
-      HotHistories cache, long token, long[] objectIds, Function<long[], FoundCurves> finder) {
+      HotHistories cache,
+      long token,
+      DetectionLayout layout,
+      long[] objectIds,
+      Function<long[], FoundCurves> finder) {
     this.cache = cache;
     this.token = token;
+    this.layout = layout;
     this.objectIds = objectIds;
     hot = cache.get(token, objectIds);
     long[] afters = new long[objectIds.length];
     for (int object = 0; object < afters.length; object++) {
+      HotHistory kept = hot[object];
+      hot[object] = kept != null && kept.columns() == layout.size() ? kept : null;
       afters[object] = HotHistory.markOf(hot[object]).through();
     }
     found = finder.apply(afters);
-    open = found.open(ExtrasWanted.NONE);
+    open = found.open(layout.wanted());
   }
 
   /** Whether writing them would leave the disk alone, going by a sample. */
@@ -41,18 +49,19 @@ public final class Histories implements AutoCloseable {
   /** Writes the detections of the object with this index, up to an exposure. */
   public void write(int object, long through, ByteSink out) {
     HotHistory history = hot[object];
-    if (history == null && open.recordBytes(object) >= HotHistories.LEAST_BYTES) {
-      history = cache.admit(token, objectIds[object], open.recordBytes(object));
+    int mostBytes = history == null ? layout.mostBytes(open.recordBytes(object)) : 0;
+    if (mostBytes >= HotHistories.LEAST_BYTES) {
+      history = cache.admit(token, objectIds[object], layout, mostBytes);
       hot[object] = history;
     }
     if (history == null) {
-      open.write(object, through, out);
+      open.write(object, through, layout, out);
       return;
     }
     long last = found.within(through);
     try {
       if (HotHistory.markOf(history).through() < last) {
-        open.write(object, last, history);
+        open.write(object, last, layout, history);
         history.completeThrough(last);
       }
     } finally {

@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
+import skytile.exposure.DetectionLayout;
 import skytile.world.Disposable;
 
 /**
@@ -35,8 +36,8 @@ final class HotHistories {
     long bytes;
     long lastUse;
 
-    Entry(long expectedBytes) {
-      history = new HotHistory(expectedBytes);
+    Entry(DetectionLayout layout, long expectedBytes) {
+      history = new HotHistory(layout, expectedBytes);
     }
   }
 
@@ -75,9 +76,19 @@ final class HotHistories {
   }
 
   /** Notes a use of a history of about this length, and gives its place if it is to be kept. */
-  synchronized @Nullable HotHistory admit(long token, long objectId, long bytes) {
+  synchronized @Nullable HotHistory admit(
+      long token, long objectId, DetectionLayout layout, long bytes) {
     Contents held = contents.get();
     Key key = new Key(token, objectId);
+    Entry kept = held.entries.get(key);
+    if (kept != null && kept.history.columns() != layout.size()) {
+      // A declaration outdates what is kept, but a replay from before one does not.
+      if (kept.history.columns() < layout.size()) {
+        held.entries.remove(key);
+        held.bytes -= kept.bytes;
+      }
+      return null;
+    }
     int gap = sinceLastUse(held, key.hash());
     if (gap <= 0 || bytes > maxBytes / 16) {
       return null;
@@ -89,7 +100,7 @@ final class HotHistories {
       }
       dropOldest(held);
     }
-    return held.entries.computeIfAbsent(key, _ -> new Entry(bytes)).history;
+    return held.entries.computeIfAbsent(key, _ -> new Entry(layout, bytes)).history;
   }
 
   /** It is 0 if that is not known. */

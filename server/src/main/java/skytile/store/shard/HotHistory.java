@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import skytile.exposure.DetectionCodec;
+import skytile.exposure.DetectionLayout;
 import skytile.exposure.Ids;
 import skytile.wire.ByteSink;
 
@@ -12,7 +13,7 @@ import skytile.wire.ByteSink;
  * Several may append the same tail at once, since a record that it has is passed over.
  */
 final class HotHistory implements ByteSink {
-  /** It has every detection up to this exposure, and those take so many bytes. */
+  /** It has every detection up to this exposure, whose core records take so many bytes. */
   record Mark(long through, long bytes) {}
 
   private static final Mark START = new Mark(0, 0);
@@ -32,14 +33,22 @@ final class HotHistory implements ByteSink {
   }
 
   private final List<Chunk> chunks = new ArrayList<>();
+  private final DetectionLayout layout;
   private final long expectedBytes;
   private Chunk last = new Chunk(0);
   private long bytes;
+  private long coreBytes;
   private long memoryBytes = 256;
   private volatile Mark mark = START;
 
-  HotHistory(long expectedBytes) {
+  HotHistory(DetectionLayout layout, long expectedBytes) {
+    this.layout = layout;
     this.expectedBytes = expectedBytes;
+  }
+
+  /** How many declared columns its records have. Within a survey, that tells which. */
+  int columns() {
+    return layout.size();
   }
 
   static Mark markOf(@Nullable HotHistory history) {
@@ -49,7 +58,7 @@ final class HotHistory implements ByteSink {
   /** If another thread has appended later rows meanwhile, the mark is left to that one. */
   synchronized void completeThrough(long exposureId) {
     if (exposureId > mark.through && last.lastId <= Ids.lastOf(exposureId)) {
-      mark = new Mark(exposureId, bytes);
+      mark = new Mark(exposureId, coreBytes);
     }
   }
 
@@ -57,7 +66,7 @@ final class HotHistory implements ByteSink {
   @Override
   public synchronized void append(byte[] records, int from, int to) {
 
-    for (var record = new DetectionCodec.Reader(records, from, to); record.next(); ) {
+    for (var record = layout.reader(records, from, to); record.next(); ) {
       int length = record.end() - record.start();
       if (record.id() > last.lastId) {
         if (last.end + length > last.bytes.length) {
@@ -69,6 +78,7 @@ final class HotHistory implements ByteSink {
         System.arraycopy(records, record.start(), last.bytes, last.end, length);
         last.end += length;
         bytes += length;
+        coreBytes += DetectionCodec.length(record.id(), record.flags());
         last.lastId = record.id();
       }
     }
@@ -77,8 +87,7 @@ final class HotHistory implements ByteSink {
   synchronized void write(long throughExposure, ByteSink out) {
     for (Chunk chunk : chunks) {
       if (chunk.lastId > Ids.lastOf(throughExposure)) {
-        out.append(
-            chunk.bytes, 0, DetectionCodec.endOf(throughExposure, chunk.bytes, 0, chunk.end));
+        out.append(chunk.bytes, 0, layout.endOf(throughExposure, chunk.bytes, 0, chunk.end));
         return;
       }
       out.append(chunk.bytes, 0, chunk.end);

@@ -2,6 +2,7 @@ package skytile.store.shard;
 
 import java.util.function.Predicate;
 import skytile.exposure.Curve;
+import skytile.exposure.DetectionLayout;
 import skytile.exposure.ExtrasWanted;
 import skytile.exposure.Visit;
 import skytile.wire.ByteSink;
@@ -92,6 +93,7 @@ sealed interface Layer permits MemoryLayer, Run {
     void appendTo(Curve curve, long after, BlockDecoder decoder);
 
     /** Writes its detections of some exposures, as whole Avro records. */
-    void write(long after, long through, BlockDecoder decoder, ByteSink out);
+    void write(
+        long after, long through, DetectionLayout layout, BlockDecoder decoder, ByteSink out);
   }
 }

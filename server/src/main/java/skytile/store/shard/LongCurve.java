@@ -26,6 +26,11 @@ record LongCurve(
   }
 
   @Override
+  public LightCurves corePage(long afterId, long throughExposure, int detections) {
+    return layers.detections(objectId, afterId, throughExposure, detections, ExtrasWanted.NONE);
+  }
+
+  @Override
   @SuppressWarnings("unchecked") // A kind of key goes with one kind of value.
   public <T> T remembered(Record key, Supplier<T> reading) {
     Object value = kept.get(key);

@@ -7,6 +7,7 @@ import java.util.stream.Stream;
 import skytile.association.KnownObjects;
 import skytile.association.SearchArea;
 import skytile.exposure.Curve;
+import skytile.exposure.DetectionLayout;
 import skytile.exposure.ExtrasWanted;
 import skytile.exposure.Ids;
 import skytile.exposure.Slice;
@@ -274,10 +275,13 @@ final class MemoryLayer implements Layer {
     }
 
     @Override
-    public void write(long after, long through, BlockDecoder decoder, ByteSink out) {
+    public void write(
+        long after, long through, DetectionLayout layout, BlockDecoder decoder, ByteSink out) {
       for (int entry = endOf(after), to = endOf(through); entry < to; entry++) {
+        Slice slice = held(entry).slice;
+        int core = slice.writeRecord(row(entry), decoder.records, 0);
         out.append(
-            decoder.records, 0, held(entry).slice.writeRecord(row(entry), decoder.records, 0));
+            decoder.records, 0, layout.write(slice.extras(), row(entry), decoder.records, core));
       }
     }
   }

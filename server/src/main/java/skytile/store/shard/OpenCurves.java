@@ -6,6 +6,7 @@ import java.util.Optional;
 import skytile.exposure.Curve;
 import skytile.exposure.CurveSource;
 import skytile.exposure.DetectionCodec;
+import skytile.exposure.DetectionLayout;
 import skytile.exposure.ExtraCells;
 import skytile.exposure.ExtrasWanted;
 import skytile.exposure.Ids;
@@ -97,9 +98,14 @@ public final class OpenCurves implements CurveSource, AutoCloseable {
 
   /** Writes a curve up to an exposure, as Avro records of the core columns. */
   public void write(int index, long through, ByteSink out) {
+    write(index, through, DetectionLayout.CORE, out);
+  }
+
+  /** The same as entries of a history, whose columns must have been asked for. */
+  void write(int index, long through, DetectionLayout layout, ByteSink out) {
     Part part = parts.get(index);
     for (int place = part.firstPlace, end = end(part, through); place < end; place++) {
-      piece(index, place).write(part.after, found.within(through), scratch.decoder, out);
+      piece(index, place).write(part.after, found.within(through), layout, scratch.decoder, out);
     }
   }
 
@@ -113,7 +119,8 @@ public final class OpenCurves implements CurveSource, AutoCloseable {
     Tally tally = new Tally();
     for (int place = part.firstPlace, end = end(part, through); place < end; place++) {
       if (!found.place(place).count(part.after, found.within(through), tally)) {
-        piece(index, place).write(part.after, found.within(through), scratch.decoder, tally);
+        piece(index, place)
+            .write(part.after, found.within(through), DetectionLayout.CORE, scratch.decoder, tally);
       }
     }
     return tally;

@@ -5,7 +5,8 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import skytile.exposure.Curve;
-import skytile.exposure.DetectionCodec;
+import skytile.exposure.DetectionLayout;
+import skytile.exposure.Extras;
 import skytile.exposure.ExtrasWanted;
 import skytile.exposure.Visit;
 import skytile.wire.ByteSink;
@@ -64,12 +65,20 @@ final class PlainRun extends Run {
     }
 
     @Override
-    public void write(long after, long through, BlockDecoder decoder, ByteSink out) {
-      out.append(batch.bytes(), endOf(after), endOf(Math.max(after, through)));
+    public void write(
+        long after, long through, DetectionLayout layout, BlockDecoder decoder, ByteSink out) {
+      layout.widen(
+          batch.bytes(),
+          endOf(after),
+          endOf(Math.max(after, through)),
+          layout.cellsOf(Extras.NONE),
+          0,
+          decoder.room,
+          out);
     }
 
     private int endOf(long exposureId) {
-      return DetectionCodec.endOf(
+      return DetectionLayout.CORE.endOf(
           exposureId, batch.bytes(), batch.start() + from, batch.start() + to);
     }
   }

@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import skytile.association.KnownObjects;
 import skytile.association.SearchArea;
+import skytile.exposure.DetectionLayout;
 import skytile.exposure.ExtrasWanted;
 import skytile.exposure.LightCurves;
 import skytile.exposure.Slice;
@@ -369,11 +370,15 @@ final class SegmentShard implements ShardStore {
   }
 
   @Override
-  public Histories histories(long[] objectIds, long through) {
+  public Histories histories(long[] objectIds, long through, DetectionLayout entries) {
     // What is kept of a history must be complete as far as it says.
     long last = Math.min(through, applied());
     return new Histories(
-        files.caches().histories(), token, objectIds, afters -> find(objectIds, afters, last));
+        files.caches().histories(),
+        token,
+        entries,
+        objectIds,
+        afters -> find(objectIds, afters, last));
   }
 
   @Override

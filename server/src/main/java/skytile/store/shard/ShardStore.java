@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import skytile.association.KnownObjects;
 import skytile.association.SearchArea;
+import skytile.exposure.DetectionLayout;
 import skytile.exposure.ExtrasWanted;
 import skytile.exposure.LightCurves;
 import skytile.exposure.Slice;
@@ -141,7 +142,7 @@ public interface ShardStore extends AutoCloseable {
   FoundCurves find(long[] objectIds, long after, long through);
 
   /** Prepares to write histories, up to an exposure at most. Ids rise strictly. */
-  Histories histories(long[] objectIds, long through);
+  Histories histories(long[] objectIds, long through, DetectionLayout entries);
 
   /**
    * Brings a few megabytes of the light curves in the ranges into the page cache, from an id on.

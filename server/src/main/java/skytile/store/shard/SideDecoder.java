@@ -1,5 +1,6 @@
 package skytile.store.shard;
 
+import skytile.exposure.DetectionLayout;
 import skytile.exposure.ExtrasBuffer;
 import skytile.exposure.ExtrasCodec;
 import skytile.exposure.ExtrasWanted;
@@ -19,6 +20,15 @@ final class SideDecoder {
     block.get(Side.HISTORY, wanted).unpack(detections, codec, history, 0);
     block.get(Side.OTHERS, wanted).unpack(detections, codec, others, 0);
     return !history.isEmpty() || !others.isEmpty();
+  }
+
+  /** A piece's columns of histories, by its own rows, until the next call. */
+  DetectionLayout.Cells cells(StoredPiece piece, DetectionLayout layout) {
+    SideReads.Asked asked = piece.extras();
+    PackedSide side =
+        asked == null ? PackedSide.NONE : asked.get(Side.HISTORY, ExtrasWanted.OF_HISTORIES);
+    return codec.cells(
+        side.bytes(), side.offset(), side.length(), piece.place().detections(), layout);
   }
 
   /** Copies what is wanted of one of its rows, which is of this exposure. */

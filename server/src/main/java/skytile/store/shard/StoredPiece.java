@@ -2,6 +2,7 @@ package skytile.store.shard;
 
 import org.jspecify.annotations.Nullable;
 import skytile.exposure.Curve;
+import skytile.exposure.DetectionLayout;
 import skytile.exposure.Ids;
 import skytile.wire.ByteSink;
 import skytile.world.Bisection;
@@ -40,7 +41,8 @@ record StoredPiece(
   }
 
   @Override
-  public void write(long after, long through, BlockDecoder decoder, ByteSink out) {
-    decoder.write(this, after, through, out);
+  public void write(
+      long after, long through, DetectionLayout layout, BlockDecoder decoder, ByteSink out) {
+    decoder.write(this, after, through, layout, out);
   }
 }

@@ -2,6 +2,7 @@ package skytile.publish.kafka;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.List;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.junit.jupiter.api.Test;
 import skytile.alert.LongHistory;
@@ -19,7 +20,7 @@ class TopicSubscriberTest {
             1,
             2,
             new byte[1],
-            new LongHistory(1_000_000, bytes, 0, 0));
+            new LongHistory(1_000_000, bytes, 0, 0, List.of()));
     assertThatThrownBy(() -> new TopicSubscriber.Unread("alerts", alert, null).read(Long.MAX_VALUE))
         .cause()
         .isInstanceOf(RecordTooLargeException.class)

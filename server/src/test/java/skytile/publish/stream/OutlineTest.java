@@ -10,6 +10,7 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import skytile.alert.Recipe;
 import skytile.cluster.Charter;
 import skytile.exposure.Ids;
 import skytile.filter.Filter;
@@ -20,7 +21,7 @@ import skytile.sky.Cone;
 import skytile.sky.Healpix;
 
 class OutlineTest {
-  private static final Span.Key SPAN = new Span.Key(1, 3, 2, ListScope.ALL);
+  private static final Span.Key SPAN = new Span.Key(1, 3, Recipe.of(2), ListScope.ALL);
 
   private record Row(long objectId, long alertId, int curveBytes) {}
 

@@ -21,6 +21,8 @@ import skytile.owner.ListScope;
 import skytile.owner.StreamPart;
 
 class SpanTest {
+  private static final Recipe RECIPE = Recipe.of(Recipe.NEWEST);
+
   @Test
   void anEmptyExposureIsPassedOverThoughTheFiltersHoldItsFootprint() {
     Party crowd =
@@ -47,11 +49,11 @@ class SpanTest {
     StreamRange all = range(1, 0, 9, Double.POSITIVE_INFINITY);
     Predicate<ExposureRecord> isReached = it -> it.id() == 4 || it.id() == 6;
 
-    Span blank = Span.first(ahead, all, isReached, ListScope.ALL);
-    Span listed = Span.first(ahead.subList(3, 9), all, isReached, ListScope.ALL);
+    Span blank = Span.first(ahead, RECIPE, all, isReached, ListScope.ALL);
+    Span listed = Span.first(ahead.subList(3, 9), RECIPE, all, isReached, ListScope.ALL);
 
-    assertThat(blank).isEqualTo(new Span(ahead.subList(0, 3), ListScope.ALL, true));
-    assertThat(listed).isEqualTo(new Span(ahead.subList(3, 6), ListScope.ALL, false));
+    assertThat(blank).isEqualTo(new Span(ahead.subList(0, 3), RECIPE, ListScope.ALL, true));
+    assertThat(listed).isEqualTo(new Span(ahead.subList(3, 6), RECIPE, ListScope.ALL, false));
   }
 
   @Test
@@ -70,7 +72,7 @@ class SpanTest {
       List<Long> listed = new ArrayList<>();
       for (int next = (int) from - 1; next < until; ) {
         var page = saved.subList(next, Math.min(saved.size(), next + random.nextInt(1, 9)));
-        Span.Key span = Span.first(decided(page), range, _ -> true, ListScope.ALL).key();
+        Span.Key span = Span.first(decided(page), RECIPE, range, _ -> true, ListScope.ALL).key();
         LongStream.rangeClosed(span.first(), span.last()).forEach(listed::add);
         next = (int) span.last();
       }
@@ -92,16 +94,7 @@ class SpanTest {
   private static StreamRange range(long from, double fromMjd, long until, double untilMjd) {
     ResumeDigest digest = new ResumeDigest(0, HistoryDigest.origin(2));
     return new StreamRange(
-        from,
-        fromMjd,
-        Optional.empty(),
-        digest,
-        until,
-        untilMjd,
-        Recipe.NEWEST,
-        Recipe.NEWEST,
-        1,
-        List.of());
+        from, fromMjd, Optional.empty(), digest, until, untilMjd, RECIPE, RECIPE, 1, 1, List.of());
   }
 
   private static ExposureRecord blank(long id, double mjd) {

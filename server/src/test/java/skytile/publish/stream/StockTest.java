@@ -41,6 +41,7 @@ class StockTest {
               new DecidedExposure(
                   ExposureRecord.of(Exposure.blank(1, 61_000, Band.R, 0), Recipe.NEWEST),
                   HistoryDigest.origin(2))),
+          Recipe.of(Recipe.NEWEST),
           ListScope.ALL,
           false);
 
@@ -217,7 +218,7 @@ class StockTest {
 
   private static Pick pick(int[] rows) {
     int[] curveBytes = new int[rows.length];
-    Arrays.fill(curveBytes, ALERT_BYTES - Recipe.MAX_HEAD_BYTES);
+    Arrays.fill(curveBytes, ALERT_BYTES - Recipe.of(Recipe.NEWEST).schema().maxHeadBytes());
     long[] ids = IntStream.of(rows).mapToLong(row -> Ids.alertId(1, row)).toArray();
     AlertKeys keys = new AlertKeys(ids, ids, curveBytes);
     return new Pick(SPAN, 0, keys, rows, rows.length == ROWS, true, null, StreamPoint.startOf(2));

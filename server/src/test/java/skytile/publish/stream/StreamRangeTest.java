@@ -23,7 +23,7 @@ import skytile.save.ledger.Watermarks;
 class StreamRangeTest {
   private static final ExposureRecord REPLACEMENT =
       new ExposureRecord(1, 61_000, Band.R, 1, new ContentHash(1, 1), new Footprint(0, 0, 0), 2)
-          .under(3, new Premises(HistoryDigest.origin(2), List.of(), 1));
+          .under(3, new Premises(HistoryDigest.origin(2), List.of(), 1, 0));
 
   private int reads;
 

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -30,7 +31,10 @@ class RegistryRoutesTest {
   @BeforeEach
   void start(@TempDir Path folder) throws IOException {
     List<Route> routes =
-        new RegistryRoutes(List.of(Topic.ALL_ALERTS), () -> Recipe.NEWEST).routes();
+        new RegistryRoutes(
+                List.of(Topic.ALL_ALERTS),
+                () -> CompletableFuture.completedFuture(Recipe.of(Recipe.NEWEST)))
+            .routes();
     server = new ProbeServer(folder, HttpLimits.DEFAULT, routes.toArray(Route[]::new));
   }
 

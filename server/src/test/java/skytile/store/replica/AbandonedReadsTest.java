@@ -94,13 +94,13 @@ class AbandonedReadsTest {
                 1, List.of(new AnchorService.Patches(0, SearchArea.of(0, 99))), 0),
             LIVE,
             new AlertSource.FindAlert(List.of(0), Ids.alertId(1, 0)),
-            new TileLookups.ReadLightCurve(0, 1, OBJECT),
+            new TileLookups.ReadLightCurve(0, 1, OBJECT, 0),
             new TileLookups.ListObjects(List.of(0), 1, new long[] {0, 99}, 9),
             new ShardPages.CopyCurves(0, 1, 0, 9),
             new ShardPages.CopyVisits(0, 1, 1, 9),
             new ListAlerts(List.of(0), 1, 1, Recipe.NEWEST, ListScope.ALL, false, List.of(), false),
-            new BuildAlerts(orders, Recipe.NEWEST, true, true, List.of()),
-            new BuildAlerts(orders, Recipe.NEWEST, false, true, List.of()))
+            new BuildAlerts(orders, Recipe.NEWEST, true, true, List.of(), List.of()),
+            new BuildAlerts(orders, Recipe.NEWEST, false, true, List.of(), List.of()))
         .flatMap(request -> Stream.of(true, false).map(isLocal -> Arguments.of(request, isLocal)));
   }
 

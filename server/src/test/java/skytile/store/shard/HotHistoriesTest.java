@@ -11,6 +11,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import skytile.exposure.DetectionLayout;
 import skytile.world.SimulatedDisk;
 
 class HotHistoriesTest {
@@ -24,7 +25,7 @@ class HotHistoriesTest {
 
   private static byte[] written(ShardStore shard, long[] ids, long through) {
     ByteArrayOutputStream out = new ByteArrayOutputStream();
-    try (Histories histories = shard.histories(ids, Long.MAX_VALUE)) {
+    try (Histories histories = shard.histories(ids, Long.MAX_VALUE, DetectionLayout.CORE)) {
       for (int object = 0; object < ids.length; object++) {
         histories.write(object, through, (bytes, from, to) -> out.write(bytes, from, to - from));
       }
@@ -125,7 +126,7 @@ class HotHistoriesTest {
     for (long id = first; id < first + 10_000; id++) {
       if (hot.get(1, new long[] {id})[0] != null) {
         kept++;
-      } else if (hot.admit(1, id, 10_000) != null) {
+      } else if (hot.admit(1, id, DetectionLayout.CORE, 10_000) != null) {
         admitted++;
       }
       hot.used(1, id, 10_000);

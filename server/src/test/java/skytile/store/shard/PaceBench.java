@@ -20,6 +20,7 @@ import skytile.association.SearchArea;
 import skytile.cluster.Charter;
 import skytile.exposure.Band;
 import skytile.exposure.Curve;
+import skytile.exposure.DetectionLayout;
 import skytile.exposure.Exposure;
 import skytile.exposure.ExtrasWanted;
 import skytile.exposure.Ids;
@@ -218,7 +219,7 @@ public final class PaceBench {
       }
       if (histories[at] > 0) {
         ShardStore shard = shards.get(CHARTER.shardOf(ids[at]));
-        try (Histories one = shard.histories(new long[] {ids[at]}, through)) {
+        try (Histories one = shard.histories(new long[] {ids[at]}, through, DetectionLayout.CORE)) {
           one.write(0, through, sink);
         }
       }
