@@ -34,7 +34,7 @@ class WireTagsTest {
           """
           exposure.ExposureFile$PackedRows exposure.ExposureFile$PackedDecision save.raft.LogSnapshot
           save.raft.LogFolder$Owner save.raft.Roster$Stored save.rejoin.HighWaterMark save.ledger.LogEntry
-          save.ledger.Ledger$Snapshot save.ledger.Register$Rows store.shard.Manifest store.shard.FlushList
+          save.ledger.Ledger$Snapshot save.ledger.Register$Rows save.ledger.FoundingBulk store.shard.Manifest store.shard.FlushList
           store.shard.PackedRun$Footer save.register.PageFile$Index save.register.PageFile$Heads save.register.PageFile$Details serve.backup.BackupContents serve.backup.RunRoutes$RunsOnOffer
           archive.CopyGoal archive.Increment$IncrementRows
           serve.backup.BackupRoutes$Head serve.backup.BackupRoutes$Curves serve.backup.BackupRoutes$Visits

@@ -7,7 +7,6 @@ import java.net.http.HttpRequest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -61,11 +60,11 @@ public final class Client implements AutoCloseable {
     Outcome outcome = put(upload, patience, witness);
     if (!(outcome instanceof Outcome.Refused(int status, String message))
         || status != 400
-        || !message.matches("(?s)unknown parameter '(previousR|r)eceipt'.*")) {
+        || !message.matches("(?s)unknown parameter '(previousReceipt|receipt|columns)'.*")) {
       return outcome;
     }
     // A node of release 3 cannot check receipts, and must not stop the survey during an upgrade.
-    // Only an exposure that was lost could get other alerts without its own.
+    // Only an exposure that was lost could get other alerts without its own. No column is declared.
     long id = upload.exposureId();
     if (upload.parameters().containsKey(Upload.RECEIPT)
         && exposures(id).stream().noneMatch(saved -> saved.exposureId() == id)) {
@@ -73,7 +72,7 @@ public final class Client implements AutoCloseable {
           status,
           "it was lost, and a node of release 3 cannot check its receipt; upgrade them all");
     }
-    return put(upload.withReceipts(Optional.empty(), Optional.empty()), patience, witness);
+    return put(upload.forRelease3(), patience, witness);
   }
 
   private Outcome put(Upload upload, Duration patience, Consumer<Reply> witness)
@@ -102,6 +101,11 @@ public final class Client implements AutoCloseable {
   /** The first final reply to a GET of a path with its query, or the last 503 or silence. */
   public Reply get(String target, String accept, Duration patience) throws InterruptedException {
     return get(target, accept, patience, _ -> true);
+  }
+
+  /** The same for JSON, where only a success with this field is a node's. */
+  public Reply get(String target, String field) throws InterruptedException {
+    return get(target, "application/json", READ_PATIENCE, reply -> reply.json().has(field));
   }
 
   private Reply get(String target, String accept, Duration patience, Predicate<Reply> isGenuine)
@@ -177,9 +181,7 @@ public final class Client implements AutoCloseable {
 
   /** The same, where only an answer with this field is a node's. */
   public JsonNode json(String target, String field) throws InterruptedException {
-    return get(target, "application/json", READ_PATIENCE, reply -> reply.json().has(field))
-        .succeeded()
-        .json();
+    return get(target, field).succeeded().json();
   }
 
   public Status status() throws InterruptedException {

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import skytile.world.BadInput;
 
@@ -93,6 +94,18 @@ public record Column(String name, Type type, boolean history) {
         "'%s' is not NAME:TYPE or NAME:TYPE:history, such as reliability:float"
             .formatted(declaration));
     return new Column(requireName(words.getFirst()), Type.parse(words.get(1)), history);
+  }
+
+  /** Reads what {@link #format} writes. */
+  public static List<Column> parseAll(String list) {
+    return list.isEmpty()
+        ? List.of()
+        : Arrays.stream(list.split(",", -1)).map(Column::parse).toList();
+  }
+
+  /** Their declarations, with commas between them. */
+  public static String format(List<Column> columns) {
+    return columns.stream().map(Column::toString).collect(Collectors.joining(","));
   }
 
   /** Avro, SQL, ADQL and URLs all take such a name as it is. */

@@ -3,7 +3,6 @@ package skytile.exposure;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.avro.SchemaNormalization;
@@ -31,7 +30,7 @@ public record Edition(int recipe, List<Column> columns) {
   }
 
   public static long markOf(List<Column> columns) {
-    String text = columns.stream().map(Column::toString).collect(Collectors.joining(","));
+    String text = Column.format(columns);
     return columns.isEmpty()
         ? 0
         : SchemaNormalization.fingerprint64(text.getBytes(StandardCharsets.US_ASCII));

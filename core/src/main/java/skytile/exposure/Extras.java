@@ -1,6 +1,7 @@
 package skytile.exposure;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -29,6 +30,19 @@ public record Extras(byte[] bytes, int[] ends) implements ExtraRows {
   @Override
   public int end(int row) {
     return row < ends.length ? ends[row] : bytes.length;
+  }
+
+  /** Whether each value's number is that of a column of its kind. */
+  public boolean fit(List<Column> columns) {
+    for (int row = 0; row < ends.length; row++) {
+      for (ExtraCells cell = cells(row); cell.next(); ) {
+        if (cell.number() >= columns.size()
+            || cell.kind() != ExtraCells.kindOf(columns.get(cell.number()))) {
+          return false;
+        }
+      }
+    }
+    return true;
   }
 
   /** About what they take of memory. */

@@ -1,6 +1,7 @@
 package skytile.exposure;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import skytile.world.BadInput;
 
@@ -31,13 +32,22 @@ public sealed interface Rider {
 
   /** Declares one of the survey's own columns. */
   record NewColumn(Column column) implements Rider {
+    private static final String MARK = "column~";
+
     public NewColumn {
       Column.requireName(column.name());
     }
 
+    /** The column that a label declares, if it is of one. */
+    public static Optional<Column> in(String label) {
+      return Optional.of(label)
+          .filter(it -> it.startsWith(MARK))
+          .map(it -> Column.parse(it.substring(MARK.length()).replace('~', ':')));
+    }
+
     @Override
     public String label() {
-      return "column~" + column.toString().replace(':', '~');
+      return MARK + column.toString().replace(':', '~');
     }
   }
 
@@ -78,6 +88,10 @@ public sealed interface Rider {
 
   /** A rider, and the exposure that it took effect with. */
   record Carried(long exposureId, Rider rider) {
+    public boolean isColumn() {
+      return rider instanceof NewColumn;
+    }
+
     public static List<Carried> by(ExposureRecord exposure) {
       return exposure.riders().stream().map(rider -> new Carried(exposure.id(), rider)).toList();
     }

@@ -1,7 +1,12 @@
 package skytile.table;
 
+import java.util.Arrays;
+import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.OptionalLong;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import skytile.exposure.Column;
 import skytile.exposure.ExtrasBuffer;
 import skytile.world.BadInput;
@@ -16,6 +21,22 @@ import skytile.world.BadInput;
 record DeclaredColumn(
     int number, Column column, String name, int slot, int maskSlot, Conversion storage) {
   private static final double EXACT_INTEGERS = 0x1p53;
+
+  /** Those of the found columns that are in this list, with its numbers, in the order of a row. */
+  static List<DeclaredColumn> among(List<DeclaredColumn> found, List<Column> counted) {
+    Map<Column, DeclaredColumn> byColumn =
+        found.stream().collect(Collectors.toMap(DeclaredColumn::column, it -> it));
+    return Arrays.stream(Column.inRowOrder(counted))
+        .boxed()
+        .flatMap(
+            number ->
+                Stream.ofNullable(byColumn.get(counted.get(number)))
+                    .map(
+                        it ->
+                            new DeclaredColumn(
+                                number, it.column, it.name, it.slot, it.maskSlot, it.storage)))
+        .toList();
+  }
 
   /** Adds the row's value, unless it has none. */
   void read(Row row, ExtrasBuffer into) {

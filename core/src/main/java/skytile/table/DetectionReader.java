@@ -1,9 +1,12 @@
 package skytile.table;
 
 import java.util.Arrays;
+import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 import skytile.exposure.Band;
+import skytile.exposure.Column;
 import skytile.exposure.Detection;
 import skytile.exposure.Extras;
 import skytile.exposure.ExtrasBuffer;
@@ -16,6 +19,11 @@ public final class DetectionReader {
   private final Binding binding;
   private final OptionalInt tableChip;
   private final ExtrasBuffer extras = new ExtrasBuffer();
+
+  /** By identity, so that a row does not pay for hashing its columns. */
+  private final IdentityHashMap<List<Column>, List<DeclaredColumn>> narrowed =
+      new IdentityHashMap<>();
+
   private @Nullable Field reading;
   private @Nullable DeclaredColumn readingOwn;
   private int chip;
@@ -43,6 +51,19 @@ public final class DetectionReader {
   }
 
   public Detection read(Row row) {
+    return readWith(row, binding.declared());
+  }
+
+  /** The same where only these of the declared columns count, numbered by this list. */
+  public Detection read(Row row, List<Column> counted) {
+    return binding.declared().isEmpty()
+        ? read(row)
+        : readWith(
+            row,
+            narrowed.computeIfAbsent(counted, it -> DeclaredColumn.among(binding.declared(), it)));
+  }
+
+  private Detection readWith(Row row, List<DeclaredColumn> own) {
     readingOwn = null;
     reading = null;
     otherChip = RowBatch.NO_CHIP;
@@ -59,12 +80,12 @@ public final class DetectionReader {
         Detection.checkFlux(real(row, Field.FLUX)),
         Detection.checkFlux(real(row, Field.FLUX_ERR)),
         readFlags(row),
-        binding.declared().isEmpty() ? Extras.NONE : readExtras(row));
+        own.isEmpty() ? Extras.NONE : readExtras(row, own));
   }
 
-  private Extras readExtras(Row row) {
+  private Extras readExtras(Row row, List<DeclaredColumn> own) {
     extras.clear();
-    for (DeclaredColumn column : binding.declared()) {
+    for (DeclaredColumn column : own) {
       readingOwn = column;
       column.read(row, extras);
     }

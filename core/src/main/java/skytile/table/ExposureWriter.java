@@ -94,14 +94,19 @@ public final class ExposureWriter {
       text.append(decimal(exposure.flux()[row])).append(',');
       text.append(decimal(exposure.fluxErr()[row])).append(',');
       text.append(Integer.toUnsignedLong(exposure.flags()[row]));
-      OptionalLong[] own = ownValues(exposure, row, declared);
-      for (int number = 0; number < own.length; number++) {
-        Column.Type type = declared.get(number).type();
-        text.append(',').append(own[number].isEmpty() ? "" : text(type, own[number].getAsLong()));
-      }
+      ownTexts(exposure, row, declared).forEach(cell -> text.append(',').append(cell));
       text.append('\n');
     }
     return text.toString().getBytes(US_ASCII);
+  }
+
+  /** A row's cells in these columns, as CSV has them. */
+  public static List<String> ownTexts(Exposure exposure, int row, List<Column> declared) {
+    OptionalLong[] own = ownValues(exposure, row, declared);
+    String[] cells = new String[own.length];
+    Arrays.setAll(
+        cells, at -> own[at].isEmpty() ? "" : text(declared.get(at).type(), own[at].getAsLong()));
+    return List.of(cells);
   }
 
   private static String text(Column.Type type, long bits) {

@@ -11,6 +11,7 @@ import skytile.association.Association;
 import skytile.association.KnownObjects;
 import skytile.cluster.Charter;
 import skytile.decide.ExposureBatch;
+import skytile.exposure.Column;
 import skytile.exposure.Coverage;
 import skytile.exposure.Decision;
 import skytile.exposure.DecisionHash;
@@ -61,13 +62,18 @@ public final class Loader {
     this.progress = progress;
   }
 
-  /** The exposures are valid, and their ids rise from the grid's last. */
+  /**
+   * The exposures are valid, and their ids rise from the grid's last. Their extras are in these
+   * columns.
+   */
   public BackupContents load(
       Stream<Exposure> exposures,
+      List<Column> columns,
       List<Target> targets,
       List<RegisterStore> registers,
       Store scratch) {
     RegisterWriter writer = new RegisterWriter(charter, registers);
+    writer.declare(columns);
     int firstStars = grid.emptyExposures() + 1;
     IntStream.range(1, firstStars)
         .forEach(id -> writer.add(gridRecord(id), new int[0], Coverage.NONE));

@@ -11,11 +11,13 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Stream;
 import skytile.exposure.Chips;
+import skytile.exposure.Column;
 import skytile.table.ExposureStamp;
 import skytile.world.BadInput;
 
@@ -31,6 +33,9 @@ final class Deliveries {
   private final SentLog sent;
   private final IngestOutput output;
   private final Set<String> saidLeftOut = new HashSet<>();
+
+  /** The columns that the cluster last listed, which nearly always are the next exposure's. */
+  private volatile List<Column> usualColumns = List.of();
 
   Deliveries(
       IngestSettings settings,
@@ -108,10 +113,21 @@ final class Deliveries {
     return read(arrival, parcel, settings.withoutDoubts());
   }
 
-  /** If its exposure is saved, it is read with the chips that the cluster has. */
+  /** Reads each exposure under the columns that count for it. */
   private Delivery read(Arrival arrival, Parcel parcel, IngestSettings rules)
       throws Hold, IOException, InterruptedException {
-    Delivery delivery = new Delivery(arrival, parcel);
+    try (SurveyColumns.Asked asked =
+        SurveyColumns.Asked.of(connection.get(), columns -> usualColumns = columns.all())) {
+      return read(arrival, parcel, rules, asked);
+    }
+  }
+
+  /** If its exposure is saved, it is read with the chips that the cluster has. */
+  private Delivery read(
+      Arrival arrival, Parcel parcel, IngestSettings rules, SurveyColumns.Asked columns)
+      throws Hold, IOException, InterruptedException {
+    Staging guess = stager -> stager.guess(usualColumns);
+    Delivery delivery = new Delivery(arrival, parcel, guess);
     try {
       List<SpooledExposure> groups = delivery.staged.groups();
       Optional<List<Integer>> saved =
@@ -125,7 +141,7 @@ final class Deliveries {
                 .except(file -> !hadCoverage && FileNames.isCoverage(file))
                 .without(saved.get());
         Delivery first = delivery;
-        delivery = new Delivery(arrival, asSaved);
+        delivery = new Delivery(arrival, asSaved, guess);
         first.close();
         delivery.number(rules);
         if (delivery.isNew()) {
@@ -134,11 +150,22 @@ final class Deliveries {
       } else {
         delivery.number(rules);
       }
+      Map<SpooledExposure, List<Column>> counted =
+          columns.await().ofEach(delivery.plan, sent.receipts);
+      if (!Stager.wereReadUnder(counted)) {
+        delivery.close();
+        delivery = new Delivery(arrival, delivery.parcel, stager -> stager.readUnder(counted));
+        delivery.number(rules);
+      }
       return delivery;
     } catch (Hold | IOException | InterruptedException | RuntimeException e) {
       delivery.close();
       throw e;
     }
+  }
+
+  private interface Staging {
+    Staged by(Stager stager) throws IOException;
   }
 
   /** An arrival that is read and numbered. */
@@ -150,14 +177,14 @@ final class Deliveries {
     private final long files;
     private final Instant came;
 
-    private Delivery(Arrival arrival, Parcel parcel) throws Hold {
+    private Delivery(Arrival arrival, Parcel parcel, Staging staging) throws Hold {
       this.arrival = arrival;
       this.parcel = parcel;
       try {
         // These come first, so that a change during the reading shows later.
         files = arrival.fingerprintWithout(parcel.missingChips());
         came = arrival.came();
-        staged = Staged.read(parcel, settings, arrival.isChips(), output);
+        staged = staging.by(new Stager(parcel, settings, arrival.isChips()));
       } catch (Seal.Mismatch e) {
         throw Hold.waiting(arrival, String.valueOf(e.getMessage()));
       } catch (BadInput e) {
@@ -230,6 +257,7 @@ final class Deliveries {
     }
 
     void send(Optional<Seal> seal) throws Hold, IOException, InterruptedException {
+      staged.reportSkipped(output);
       if (isNew()) {
         staged.leftOut().stream()
             .filter(line -> saidLeftOut.add(line.replaceFirst(", as in .*", "")))
@@ -245,7 +273,9 @@ final class Deliveries {
       } catch (Sender.Refusal refusal) {
         // The file has passed every check but the comparison with what is saved. Any other refusal
         // is about the token, a proxy or another sender.
-        if (refusal.status == 409 && !plan.repeats().isEmpty()) {
+        if (refusal.isOfColumns) {
+          throw Hold.waiting(arrival, "the survey's columns have changed, so it is read again");
+        } else if (refusal.status == 409 && !plan.repeats().isEmpty()) {
           throw Hold.faultIn(arrival, refusal);
         } else if (refusal.isOfAReceipt) {
           throw Hold.forAPerson(arrival, String.valueOf(refusal.getMessage()));

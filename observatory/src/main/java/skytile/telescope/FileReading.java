@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import skytile.exposure.BadRow;
 import skytile.exposure.CheckedExposure;
+import skytile.exposure.Column;
 import skytile.exposure.Detection;
 import skytile.table.Binding;
 import skytile.table.CoverageReader;
@@ -55,7 +56,7 @@ final class FileReading {
   /** The tables whose chip is given for the whole of them, by a keyword or by the file's name. */
   final BitSet ofOneChip = new BitSet();
 
-  /** By id, or by time and band where there are no ids. */
+  /** By {@link SpooledExposure#keyOf}. */
   final Map<Object, SpooledExposure> groups = new LinkedHashMap<>();
 
   /** The first bad rows that belong to an exposure, by their entries. */
@@ -68,6 +69,7 @@ final class FileReading {
 
   private final Spool spool;
   private final IngestSettings settings;
+  private final Map<Object, List<Column>> columns;
   private final Skipped skipped;
   private long rows;
   private EarlierReadings earlier = EarlierReadings.NONE;
@@ -75,7 +77,10 @@ final class FileReading {
   /** The file or table that a fault would be in. */
   private String reading = "";
 
-  FileReading(Spool spool, IngestSettings settings, Skipped skipped) {
+  /** An exposure whose key has no columns is read under all that the settings have. */
+  FileReading(
+      Spool spool, IngestSettings settings, Map<Object, List<Column>> columns, Skipped skipped) {
+    this.columns = columns;
     this.spool = spool;
     this.settings = settings;
     this.skipped = skipped;
@@ -165,7 +170,7 @@ final class FileReading {
     }
     Detection detection;
     try {
-      detection = reader.read(row);
+      detection = reader.read(row, spooled.columns);
     } catch (BadInput e) {
       BadRow fault = fault(row, reader, e);
       Spool.Entry entry =
@@ -188,9 +193,13 @@ final class FileReading {
   }
 
   private SpooledExposure groupOf(ExposureStamp stamp) {
-    Object key = stamp.id() == ExposureStamp.NO_ID ? stamp : Long.valueOf(stamp.id());
     return groups.computeIfAbsent(
-        key, _ -> new SpooledExposure(stamp, sources.size() - 1, earlier));
+        SpooledExposure.keyOf(stamp),
+        key -> {
+          SpooledExposure spooled = new SpooledExposure(stamp, sources.size() - 1, earlier);
+          spooled.columns = columns.getOrDefault(key, settings.mapping().declared());
+          return spooled;
+        });
   }
 
   private Spool.Entry append(SpooledExposure spooled, Row row, boolean bad, Detection detection) {

@@ -12,12 +12,15 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import skytile.client.Client;
 import skytile.exposure.Band;
+import skytile.exposure.Column;
 import skytile.exposure.ContentHash;
 import skytile.exposure.Exposure;
 import skytile.telescope.Numbering.Step;
@@ -25,7 +28,24 @@ import skytile.world.BadInput;
 
 /** Takes files and folders into a cluster, once. Doing so again changes nothing. */
 public final class Ingest {
-  private Ingest() {}
+  private final Inputs inputs;
+  private final IngestSettings settings;
+  private final Optional<Client> client;
+  private final Receipts receipts;
+  private final IngestOutput output;
+
+  private Ingest(
+      Inputs inputs,
+      IngestSettings settings,
+      Optional<Client> client,
+      Receipts receipts,
+      IngestOutput output) {
+    this.inputs = inputs;
+    this.settings = settings;
+    this.client = client;
+    this.receipts = receipts;
+    this.output = output;
+  }
 
   /** The client and the encoder load while the files are read: each takes tenths of a second. */
   public static void run(
@@ -36,46 +56,89 @@ public final class Ingest {
       Receipts receipts,
       IngestOutput output)
       throws IOException, InterruptedException, ExecutionException {
-    FutureTask<Inputs> listing = new FutureTask<>(() -> Inputs.of(paths, output::note));
-    FutureTask<Staged> reading =
-        new FutureTask<>(
-            () -> {
-              listing.run();
-              return Staged.read(listing.get().parcel(), settings, output);
-            });
-    Thread.ofPlatform().daemon().name("reading").start(reading);
-    Thread.ofPlatform()
-        .daemon()
-        .name("encoder")
-        .start(() -> Uploads.avro(Exposure.blank(1, 0, Band.R, 0)));
+    FutureTask<Inputs> listing = start("listing", () -> Inputs.of(paths, output::note));
+    FutureTask<Staged> plain =
+        start("reading", () -> stager(listing.get().parcel(), settings).guess(List.of()));
+    var _ = start("encoder", () -> Uploads.avro(Exposure.blank(1, 0, Band.R, 0)));
     try (Client client = opener.get();
-        Staged all = reading.get();
-        Staged staged = asSaved(all, listing.get().parcel(), settings, client, output)) {
+        SurveyColumns.Asked asked =
+            SurveyColumns.Asked.of(
+                client,
+                columns -> {
+                  if (!columns.all().isEmpty()) {
+                    plain.cancel(true);
+                  }
+                })) {
       Inputs inputs = listing.get();
-      Numbering plan = plan(inputs, staged, settings, Optional.of(client));
-      staged.leftOut().forEach(output::note);
-      Optional<Receipts.Content> lost = receipts.contradicted(staged, plan, 0);
-      if (lost.isPresent()) {
-        throw new BadInput(receipts.describe(lost.get()));
+      Ingest ingest = new Ingest(inputs, settings, Optional.of(client), receipts, output);
+      Sender sender = new Sender(() -> client, patience, receipts, output);
+      Optional<Staged> early = unlessCancelled(plain);
+      SurveyColumns columns = asked.await();
+      while (true) {
+        try (Staged guessed = early.isPresent() ? early.get() : ingest.guess(columns)) {
+          ingest.send(guessed, columns, sender);
+          return;
+        } catch (Sender.Refusal refusal) {
+          SurveyColumns before = columns;
+          columns = refusal.isOfColumns ? SurveyColumns.of(client) : before;
+          if (columns.equals(before)) {
+            throw refusal;
+          }
+          output.note("the survey's columns have changed, so the files are read again");
+          early = Optional.empty();
+        }
       }
-      inputs.awaitStillness();
-      new Sender(() -> client, patience, receipts, output)
-          .deliver(
-              staged,
-              plan,
-              settings.allowJumps(),
-              step -> receipts.nameFor(step.id(), staged.firstSource(step.group()).file()));
-      output.result(summary("saved", plan));
     } finally {
-      reading.cancel(true);
+      plain.cancel(true);
+      listing.cancel(true);
     }
   }
 
-  /** Leaves out the chips that saved exposures went without. */
-  private static Staged asSaved(
-      Staged all, Parcel parcel, IngestSettings settings, Client client, IngestOutput output)
+  private static <T> FutureTask<T> start(String name, Callable<T> work) {
+    FutureTask<T> task = new FutureTask<>(work);
+    Thread.ofPlatform().daemon().name(name).start(task);
+    return task;
+  }
+
+  private static Optional<Staged> unlessCancelled(FutureTask<Staged> reading)
+      throws InterruptedException, ExecutionException {
+    try {
+      return Optional.of(reading.get());
+    } catch (CancellationException _) {
+      return Optional.empty();
+    }
+  }
+
+  private static Stager stager(Parcel parcel, IngestSettings settings) {
+    return new Stager(parcel, settings, settings.expectsChips());
+  }
+
+  private Staged guess(SurveyColumns columns) throws IOException {
+    return stager(inputs.parcel(), settings).guess(columns.all());
+  }
+
+  private void send(Staged all, SurveyColumns columns, Sender sender)
       throws IOException, InterruptedException {
-    SavedExposures register = new SavedExposures(() -> client);
+    SavedExposures register = new SavedExposures(client::orElseThrow);
+    Set<Path> late = lateFiles(all, register);
+    Stager stager = stager(inputs.parcel().except(late::contains), settings);
+    try (Staged guessed = late.isEmpty() ? all : stager.guess(columns.all())) {
+      markMissingChips(guessed, register);
+      Numbering plan = plan(guessed);
+      Map<SpooledExposure, List<Column>> counted = columns.ofEach(plan, receipts);
+      if (Stager.wereReadUnder(counted)) {
+        deliver(guessed, plan, sender);
+        return;
+      }
+      try (Staged staged = stager.readUnder(counted)) {
+        markMissingChips(staged, register);
+        deliver(staged, plan(staged), sender);
+      }
+    }
+  }
+
+  /** Those of the chips that saved exposures went without. */
+  private Set<Path> lateFiles(Staged all, SavedExposures register) throws InterruptedException {
     Set<Path> late = new TreeSet<>();
     register
         .missingChips(all.groups())
@@ -85,12 +148,31 @@ public final class Ingest {
                     .filter(file -> FileNames.isOfChips(file, chips))
                     .forEach(late::add));
     late.forEach(file -> output.note(file + " was too late for its exposure, and is left out"));
-    Staged staged =
-        late.isEmpty() ? all : Staged.read(parcel.except(late::contains), settings, output);
+    return late;
+  }
+
+  private static void markMissingChips(Staged staged, SavedExposures register)
+      throws InterruptedException {
     register
         .missingChips(staged.groups())
         .forEach((spooled, chips) -> spooled.missingChips = chips);
-    return staged;
+  }
+
+  private void deliver(Staged staged, Numbering plan, Sender sender)
+      throws IOException, InterruptedException {
+    staged.reportSkipped(output);
+    staged.leftOut().forEach(output::note);
+    Optional<Receipts.Content> lost = receipts.contradicted(staged, plan, 0);
+    if (lost.isPresent()) {
+      throw new BadInput(receipts.describe(lost.get()));
+    }
+    inputs.awaitStillness();
+    sender.deliver(
+        staged,
+        plan,
+        settings.allowJumps(),
+        step -> receipts.nameFor(step.id(), staged.firstSource(step.group()).file()));
+    output.result(summary("saved", plan));
   }
 
   /** Shows what would be sent: to the cluster as it is now, or without one to an empty cluster. */
@@ -98,18 +180,31 @@ public final class Ingest {
       List<Path> paths, IngestSettings settings, Optional<Client> client, IngestOutput output)
       throws IOException, InterruptedException {
     Inputs inputs = Inputs.of(paths, output::note);
-    try (Staged staged = Staged.read(inputs.parcel(), settings, output)) {
-      Numbering plan = plan(inputs, staged, settings, client);
-      Map<String, String> firstWithColumns = new LinkedHashMap<>();
-      staged
-          .sources()
-          .forEach(table -> firstWithColumns.putIfAbsent(table.columns(), table.name()));
-      firstWithColumns.forEach((columns, name) -> output.note(name + ": " + columns));
-      staged.leftOut().forEach(output::note);
-      plan.repeats().forEach(step -> output.result(describe(staged, step) + ", already saved"));
-      plan.fresh().forEach(step -> output.result(describe(staged, step)));
-      output.result(summary("would save", plan));
+    Ingest ingest = new Ingest(inputs, settings, client, Receipts.in(Optional.empty()), output);
+    SurveyColumns columns =
+        client.isPresent() ? SurveyColumns.of(client.get()) : SurveyColumns.NONE;
+    try (Staged guessed = ingest.guess(columns)) {
+      Numbering plan = ingest.plan(guessed);
+      Map<SpooledExposure, List<Column>> counted = columns.ofEach(plan, ingest.receipts);
+      if (Stager.wereReadUnder(counted)) {
+        ingest.show(guessed, plan);
+        return;
+      }
+      try (Staged staged = stager(inputs.parcel(), settings).readUnder(counted)) {
+        ingest.show(staged, ingest.plan(staged));
+      }
     }
+  }
+
+  private void show(Staged staged, Numbering plan) {
+    staged.reportSkipped(output);
+    Map<String, String> firstWithColumns = new LinkedHashMap<>();
+    staged.sources().forEach(table -> firstWithColumns.putIfAbsent(table.columns(), table.name()));
+    firstWithColumns.forEach((columns, name) -> output.note(name + ": " + columns));
+    staged.leftOut().forEach(output::note);
+    plan.repeats().forEach(step -> output.result(describe(staged, step) + ", already saved"));
+    plan.fresh().forEach(step -> output.result(describe(staged, step)));
+    output.result(summary("would save", plan));
   }
 
   /** Reads and checks the files, then hands over what they would put into an empty cluster. */
@@ -118,7 +213,10 @@ public final class Ingest {
       throws IOException {
     Inputs inputs = Inputs.of(paths, output::note);
     try (Staged staged = Staged.read(inputs.parcel(), settings, output)) {
-      List<Step> steps = plan(inputs, staged, settings, Optional.empty()).fresh();
+      List<Step> steps =
+          new Ingest(inputs, settings, Optional.empty(), Receipts.in(Optional.empty()), output)
+              .plan(staged)
+              .fresh();
       staged.leftOut().forEach(output::note);
       inputs.awaitStillness();
       steps.stream()
@@ -135,9 +233,7 @@ public final class Ingest {
     void take(Stream<Exposure> exposures) throws IOException;
   }
 
-  private static Numbering plan(
-      Inputs inputs, Staged staged, IngestSettings settings, Optional<Client> client)
-      throws InterruptedException {
+  private Numbering plan(Staged staged) throws InterruptedException {
     List<SpooledExposure> spooled = staged.groups();
     Numbering plan =
         Numbering.of(

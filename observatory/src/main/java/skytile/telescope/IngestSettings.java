@@ -1,7 +1,9 @@
 package skytile.telescope;
 
 import java.util.BitSet;
+import java.util.List;
 import java.util.Optional;
+import skytile.exposure.Column;
 import skytile.table.Mapping;
 
 /**
@@ -22,6 +24,16 @@ public record IngestSettings(
     Optional<BitSet> chips) {
   public static final IngestSettings DEFAULT =
       new IngestSettings(Mapping.NONE, false, false, false, false, Optional.empty());
+
+  /** The same, keeping these of a survey's own columns. */
+  public IngestSettings with(List<Column> columns) {
+    return new IngestSettings(
+        mapping.with(columns), skipBadRows, allowGaps, allowJumps, partialCoverage, chips);
+  }
+
+  boolean expectsChips() {
+    return chips.filter(it -> !it.isEmpty()).isPresent();
+  }
 
   /** The same, but taking any time, id and coverage for meant. */
   IngestSettings withoutDoubts() {

@@ -14,9 +14,12 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
+import java.util.stream.Stream;
 import skytile.client.Upload;
+import skytile.exposure.Column;
 import skytile.exposure.ContentHash;
 import skytile.exposure.Exposure;
+import skytile.exposure.Rider;
 
 /**
  * What a sender knows to have been saved under each id. It outlasts a cluster that loses those
@@ -112,6 +115,16 @@ public final class Receipts {
   public String nameFor(long id, Path file) {
     Content known = contents.get(id);
     return known == null ? FileNames.nameOf(file) : known.name;
+  }
+
+  /** The columns that took effect with an exposure, if its receipt is known. */
+  Optional<List<Column>> newColumns(long id) {
+    return Optional.ofNullable(receipts.get(id))
+        .map(
+            receipt ->
+                Stream.of(receipt.split("\\.", -1))
+                    .flatMap(part -> Rider.NewColumn.in(part).stream())
+                    .toList());
   }
 
   boolean hasReceipt(long id) {

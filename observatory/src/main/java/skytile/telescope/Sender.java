@@ -38,6 +38,10 @@ final class Sender {
   static final class Refusal extends BadInput {
     final int status;
     final boolean isOfAReceipt;
+
+    /** Whether it only needs to be read again, since a column was declared meanwhile. */
+    final boolean isOfColumns;
+
     private final transient Step step;
 
     Refusal(Step step, String which, int status, String message, String ifOfAReceipt) {
@@ -48,6 +52,7 @@ final class Sender {
       this.isOfAReceipt = isOfAReceipt;
       this.status = status;
       this.step = step;
+      isOfColumns = status == 409 && message.startsWith("columns=");
     }
   }
 
@@ -78,7 +83,9 @@ final class Sender {
     BiFunction<Step, Exposure, Upload> upload =
         (step, exposure) -> {
           onTheirWay.put(step.id(), Receipts.Content.of(names.apply(step), exposure));
-          return receipts.attach(Uploads.checked(exposure), step.previous()).with("jump", jump);
+          return receipts
+              .attach(Uploads.checked(exposure, step.group().columns), step.previous())
+              .with("jump", jump);
         };
     Function<Step, Upload> encoder =
         step -> upload.apply(step, staged.exposure(step.group(), step.id()));

@@ -7,6 +7,7 @@ import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeSet;
 import skytile.exposure.Assembly;
+import skytile.exposure.Column;
 import skytile.exposure.Exposure;
 import skytile.table.ExposureStamp;
 import skytile.world.BadInput;
@@ -30,6 +31,9 @@ final class SpooledExposure {
   /** The chips that it goes without, since they were too late. */
   List<Integer> missingChips = List.of();
 
+  /** The survey's own that its rows are read under. */
+  List<Column> columns = List.of();
+
   // These are known once all files are read and checked.
   boolean spansFiles;
   int detections;
@@ -51,6 +55,11 @@ final class SpooledExposure {
     this.stamp = stamp;
     latestMjd = stamp.mjd();
     tables.add(firstTable);
+  }
+
+  /** What all rows of an exposure have in common: its id, or else its time and band. */
+  static Object keyOf(ExposureStamp stamp) {
+    return stamp.id() == ExposureStamp.NO_ID ? stamp : Long.valueOf(stamp.id());
   }
 
   /** Takes in the stamp of another row, unless it cannot be of this exposure. */

@@ -19,6 +19,7 @@ import java.util.stream.Stream;
 import skytile.exposure.Assembly;
 import skytile.exposure.BadRow;
 import skytile.exposure.CheckedExposure;
+import skytile.exposure.Column;
 import skytile.exposure.Detection;
 import skytile.exposure.Exposure;
 import skytile.exposure.Heading;
@@ -34,27 +35,37 @@ import skytile.world.BadInput;
 final class Staged implements Closeable {
   private final Spool spool;
   private final FileReading reading;
+  private final Skipped skipped = new Skipped();
 
-  private Staged(Spool spool, FileReading reading) {
+  private Staged(Spool spool, IngestSettings settings, Map<Object, List<Column>> columns) {
     this.spool = spool;
-    this.reading = reading;
+    reading = new FileReading(spool, settings, columns, skipped);
   }
 
+  /** Reads all under the columns that the settings have. */
   static Staged read(Parcel parcel, IngestSettings settings, IngestOutput output)
       throws IOException {
-    return read(
-        parcel, settings, settings.chips().filter(chips -> !chips.isEmpty()).isPresent(), output);
+    Staged staged = read(parcel, settings, settings.expectsChips(), Map.of());
+    staged.reportSkipped(output);
+    return staged;
   }
 
-  /** The same, where it is known whether a number in a file's name is likely to be its chip. */
+  /**
+   * Reads in silence.
+   *
+   * @param expectsChips whether a number in a file's name is likely to be its chip
+   * @param columns as for {@link FileReading}
+   */
   static Staged read(
-      Parcel parcel, IngestSettings settings, boolean expectsChips, IngestOutput output)
+      Parcel parcel,
+      IngestSettings settings,
+      boolean expectsChips,
+      Map<Object, List<Column>> columns)
       throws IOException {
     List<Path> files = parcel.files();
     Spool spool = new Spool();
     try {
-      Skipped skipped = new Skipped();
-      Staged staged = new Staged(spool, new FileReading(spool, settings, skipped));
+      Staged staged = new Staged(spool, settings, columns);
       Map<Path, String> unchecked = new HashMap<>(parcel.hashes());
       for (Path file : files.stream().filter(each -> !FileNames.isMissingChip(each)).toList()) {
         String hash = parcel.hashes().get(FileNames.absolute(file));
@@ -78,14 +89,17 @@ final class Staged implements Closeable {
         Exposure exposure = settings.skipBadRows() ? checked.exposure() : checked.whole();
         spooled.detections = exposure.size();
         Arrays.stream(exposure.keys()).map(Ids::chipOf).forEach(spooled.chips::set);
-        skipped.add(checked);
+        staged.skipped.add(checked);
       }
-      skipped.report(output);
       return staged;
     } catch (IOException | RuntimeException e) {
       spool.close();
       throw e;
     }
+  }
+
+  void reportSkipped(IngestOutput output) {
+    skipped.report(output);
   }
 
   List<SpooledExposure> groups() {

@@ -1,28 +1,108 @@
 package skytile.telescope;
 
+import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
+
 import com.fasterxml.jackson.databind.JsonNode;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import skytile.client.Client;
+import skytile.client.Reply;
 import skytile.exposure.Column;
+import skytile.telescope.Numbering.Step;
 
-/** A survey's own columns, as a cluster lists them. */
-public final class SurveyColumns {
-  private SurveyColumns() {}
+/**
+ * A survey's own columns, as a cluster listed them, and those that count for each exposure. This
+ * only foretells the ledger's choice. An upload names what it was read under, and is refused if the
+ * ledger chooses otherwise.
+ *
+ * @param all those of the next new exposure
+ * @param firstIds for each of the first of them, the saved exposure that it counts from
+ */
+public record SurveyColumns(List<Column> all, List<Long> firstIds) {
+  static final SurveyColumns NONE = new SurveyColumns(List.of(), List.of());
 
-  public static List<Column> of(Client client) throws InterruptedException {
-    return in(client.json("/v1/columns", "columns"));
+  /** A node of release 3 lacks the route, and while there is one, no column can be declared. */
+  public static SurveyColumns of(Client client) throws InterruptedException {
+    Reply reply = client.get("/v1/columns", "columns");
+    return reply.status() == HTTP_NOT_FOUND ? NONE : in(reply.succeeded().json());
   }
 
-  public static List<Column> in(JsonNode answer) {
-    return answer
-        .required("columns")
-        .valueStream()
-        .map(
-            it ->
-                new Column(
-                    it.required("name").asText(),
-                    Column.Type.parse(it.required("type").asText()),
-                    it.required("history").asBoolean()))
+  public static SurveyColumns in(JsonNode answer) {
+    List<JsonNode> listed = answer.required("columns").valueStream().toList();
+    return new SurveyColumns(
+        listed.stream()
+            .map(
+                it ->
+                    new Column(
+                        it.required("name").asText(),
+                        Column.Type.parse(it.required("type").asText()),
+                        it.required("history").asBoolean()))
+            .toList(),
+        listed.stream()
+            .map(it -> it.path("firstExposureId"))
+            .filter(JsonNode::isNumber)
+            .map(JsonNode::asLong)
+            .toList());
+  }
+
+  /** A request that runs while files are read, so that it delays no exposure. */
+  record Asked(Future<SurveyColumns> answer) implements AutoCloseable {
+    static Asked of(Client client, Consumer<SurveyColumns> onAnswer) {
+      FutureTask<SurveyColumns> request =
+          new FutureTask<>(
+              () -> {
+                SurveyColumns columns = SurveyColumns.of(client);
+                onAnswer.accept(columns);
+                return columns;
+              });
+      Thread.ofVirtual().name("columns").start(request);
+      return new Asked(request);
+    }
+
+    SurveyColumns await() throws InterruptedException {
+      try {
+        return answer.get();
+      } catch (ExecutionException e) {
+        throw e.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(e);
+      }
+    }
+
+    @Override
+    public void close() {
+      answer.cancel(true);
+    }
+  }
+
+  public List<Column> ofSaved(long exposureId) {
+    return all.subList(0, (int) firstIds.stream().filter(first -> first <= exposureId).count());
+  }
+
+  /** Those that this exposure gets if it is the next to be saved. */
+  public List<Column> ofNext(long exposureId, Receipts receipts) {
+    return after(ofSaved(exposureId), exposureId, receipts);
+  }
+
+  Map<SpooledExposure, List<Column>> ofEach(Numbering plan, Receipts receipts) {
+    Map<SpooledExposure, List<Column>> columns = new HashMap<>();
+    plan.repeats().forEach(step -> columns.put(step.group(), ofSaved(step.id())));
+    List<Column> counted = ofSaved(Long.MAX_VALUE);
+    for (Step step : plan.fresh()) {
+      counted = after(counted, step.id(), receipts);
+      columns.put(step.group(), counted);
+    }
+    return columns;
+  }
+
+  /** A lost exposure gains just those that its receipt names, and a new one all that wait. */
+  private List<Column> after(List<Column> before, long exposureId, Receipts receipts) {
+    return Stream.concat(before.stream(), receipts.newColumns(exposureId).orElse(all).stream())
+        .distinct()
         .toList();
   }
 }

@@ -1,7 +1,9 @@
 package skytile.telescope;
 
+import java.util.List;
 import skytile.client.Upload;
 import skytile.exposure.Chips;
+import skytile.exposure.Column;
 import skytile.exposure.Exposure;
 import skytile.table.ExposureWriter;
 import skytile.table.UploadFormat;
@@ -11,7 +13,12 @@ public final class Uploads {
   private Uploads() {}
 
   public static Upload avro(Exposure exposure) {
-    byte[] body = ExposureWriter.write(UploadFormat.AVRO, exposure);
+    return avro(exposure, List.of());
+  }
+
+  /** The same where its extras are in these columns. */
+  public static Upload avro(Exposure exposure, List<Column> columns) {
+    byte[] body = ExposureWriter.write(UploadFormat.AVRO, exposure, columns, 0, exposure.size());
     Upload rows =
         new Upload(exposure.id(), exposure.mjd(), exposure.band().letter(), Upload.AVRO, body);
     if (!exposure.missingChips().isEmpty()) {
@@ -22,10 +29,12 @@ public final class Uploads {
         : rows.withCoverage(ExposureWriter.write(exposure.coverage()));
   }
 
-  /** One whose coverage has been checked, and may since have lost the chips that give no limits. */
-  public static Upload checked(Exposure exposure) {
-    return exposure.coverage().isEmpty()
-        ? avro(exposure)
-        : avro(exposure).with("partialCoverage", true);
+  /**
+   * One that was read under just these columns, and must not be saved under others, whose values it
+   * would lack. Its coverage is checked, and may since have lost the chips that give no limits.
+   */
+  public static Upload checked(Exposure exposure, List<Column> columns) {
+    Upload upload = avro(exposure, columns).with("columns", Column.format(columns));
+    return exposure.coverage().isEmpty() ? upload : upload.with("partialCoverage", true);
   }
 }

@@ -100,7 +100,9 @@ class BackupWriterTest {
     SurveySnapshot waiting =
         with(
             plain,
-            plain.contents().with(new Outlook(4, none.edition(), List.of(rider), List.of())));
+            plain
+                .contents()
+                .with(new Outlook(4, none.edition(), List.of(), List.of(rider), List.of())));
     SurveySnapshot afterLoss = with(plain, plain.contents().after(Loss.at(1, 0)));
 
     assertRefused(plain, survey(2, 4), "another history");
@@ -304,6 +306,7 @@ class BackupWriterTest {
         new Loader(CHARTER, StarGrid.NONE, true, _ -> {})
             .load(
                 LongStream.rangeClosed(1, last).mapToObj(id -> columns.next(exposure(seed, id))),
+                List.of(),
                 List.of(new Loader.Target(store, SHARDS)),
                 List.of(RegisterStore.open(disks.apply(folder.resolve(RegisterStore.FOLDER)))),
                 new SegmentStore(new SimulatedDisk(3)));

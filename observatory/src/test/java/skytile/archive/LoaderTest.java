@@ -44,6 +44,7 @@ class LoaderTest {
         new Loader(CHARTER, grid, voter, _ -> {})
             .load(
                 exposures.stream(),
+                List.of(),
                 List.of(new Loader.Target(new SegmentStore(disk), shards)),
                 List.of(RegisterStore.open(register)),
                 new SegmentStore(new SimulatedDisk(2)));

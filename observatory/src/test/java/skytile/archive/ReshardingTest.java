@@ -94,7 +94,12 @@ class ReshardingTest {
 
   private static BackupContents load(Charter charter, Store store, List<RegisterStore> registers) {
     return new Loader(charter, StarGrid.NONE, true, _ -> {})
-        .load(survey(), target(charter, store), registers, new SegmentStore(new SimulatedDisk(3)));
+        .load(
+            survey(),
+            List.of(),
+            target(charter, store),
+            registers,
+            new SegmentStore(new SimulatedDisk(3)));
   }
 
   private static Stream<Exposure> survey() {

@@ -137,6 +137,8 @@ final class WatchRig implements AutoCloseable {
     } else if (path.equals("/v1/exposures")) {
       var tail = saved.tailMap(Long.valueOf(query.get("from"))).values();
       reply(exchange, 200, Map.of("exposures", tail.stream().map(WatchRig::entry).toList()));
+    } else if (path.equals("/v1/columns")) {
+      reply(exchange, isOfRelease3 ? 404 : 200, Map.of("columns", List.of()));
     } else if (refusesUploads) {
       reply(exchange, 401, Map.of("error", "no token"));
     } else if (isOfRelease3 && query.containsKey("missingChips")) {

@@ -1,13 +1,20 @@
 package skytile.survey;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import skytile.exposure.Band;
+import skytile.exposure.Column;
 import skytile.exposure.Exposure;
+import skytile.exposure.Heading;
 import skytile.sky.Pointing;
 import skytile.sky.Position;
+import skytile.table.ExposureWriter;
+import skytile.table.UploadFormat;
+import skytile.table.UploadReader;
 
 /**
  * A simulated survey with known truth. Each exposure is a function of the plan and its id, the same
@@ -20,7 +27,30 @@ public final class SimulatedSurvey {
   private static final String BANDS = "rgirzgriuy";
 
   /** An exposure, and what each of its rows truly was. */
-  public record Observation(Exposure exposure, List<SimulatedDetection> truth) {}
+  public record Observation(Exposure exposure, List<SimulatedDetection> truth) {
+    /** The exposure with extras in {@link PipelineColumns#ALL}. */
+    public Exposure withColumns() {
+      return exposure.with(PipelineColumns.of(exposure.id(), truth));
+    }
+
+    /** What a survey that has declared these columns keeps of an upload of that. */
+    public Exposure asSavedUnder(List<Column> declared) {
+      if (declared.isEmpty()) {
+        return exposure;
+      }
+      byte[] table =
+          ExposureWriter.write(
+              UploadFormat.AVRO, withColumns(), PipelineColumns.ALL, 0, exposure.size());
+      return UploadReader.read(
+              new Heading(exposure.id(), exposure.mjd(), exposure.band()),
+              List.of(UploadReader.Part.whole(UploadFormat.AVRO, ByteBuffer.wrap(table))),
+              Optional.empty(),
+              declared,
+              Exposure.MAX_DETECTIONS)
+          .whole()
+          .with(exposure.coverage());
+    }
+  }
 
   private final SurveyPlan plan;
   private final List<Position> fields;

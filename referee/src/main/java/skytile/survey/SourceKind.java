@@ -27,6 +27,9 @@ public enum SourceKind {
 
   private static final SourceKind[] ALL = values();
   private static final double LN_FLUX_PER_MAG = 0.4 * log(10);
+  private static final double VARIABLE_NJY = 700;
+  private static final double ASTEROID_NJY = 800;
+  private static final double STAR_NJY = 3000;
 
   private final double share;
   private final double flaggedShare;
@@ -68,7 +71,7 @@ public enum SourceKind {
    */
   double flux(SplittableRandom traits, SplittableRandom luck, double day) {
     return switch (this) {
-      case VARIABLE -> powerLaw(traits, 700) * wave(traits, day, 0.2, 30);
+      case VARIABLE -> powerLaw(traits, VARIABLE_NJY) * wave(traits, day, 0.2, 30);
       case FLARE_STAR -> luck.nextDouble() < 0.04 ? powerLaw(luck, 900) : 0;
       case LONG_PERIOD ->
           brightened(traits, traits.nextDouble(1, 4) / 2 * wave(traits, day, 100, 600));
@@ -81,15 +84,34 @@ public enum SourceKind {
         double age = (day - traits.nextDouble(-200, 1300)) / traits.nextDouble(10, 25);
         yield age <= 0 ? 0 : powerLaw(traits, 900) * age * exp(1 - age);
       }
-      case ASTEROID -> powerLaw(traits, 800) * (1 + 0.2 * luck.nextGaussian());
+      case ASTEROID -> powerLaw(traits, ASTEROID_NJY) * (1 + 0.2 * luck.nextGaussian());
       case RESIDUAL -> Math.min(powerLaw(traits, 450), 5000) * luck.nextGaussian();
       case COSMIC_RAY -> powerLaw(luck, 900);
       case NOISE -> (luck.nextBoolean() ? 1 : -1) * 5.3 * Camera.SKY_NOISE_NJY;
     };
   }
 
+  /**
+   * How bright a source with these traits is, in nJy, as {@link #flux} draws it: a variable's
+   * amplitude, an asteroid's mean, and the flux at rest of a star that rises by magnitudes.
+   */
+  double scale(SplittableRandom traits) {
+    return switch (this) {
+      case VARIABLE, FLARE_STAR, RESIDUAL -> powerLaw(traits, VARIABLE_NJY);
+      case ASTEROID -> powerLaw(traits, ASTEROID_NJY);
+      case LONG_PERIOD, OUTBURST -> {
+        // Three traits of the rise come first.
+        for (int drawn = 0; drawn < 3; drawn++) {
+          traits.nextDouble();
+        }
+        yield powerLaw(traits, STAR_NJY);
+      }
+      case SUPERNOVA, COSMIC_RAY, NOISE -> 0;
+    };
+  }
+
   /** Faint ones are commoner: half are under twice the least. */
-  private static double powerLaw(SplittableRandom random, double least) {
+  static double powerLaw(SplittableRandom random, double least) {
     return least / random.nextDouble(0.002, 1);
   }
 
@@ -99,6 +121,6 @@ public enum SourceKind {
   }
 
   private static double brightened(SplittableRandom traits, double mags) {
-    return powerLaw(traits, 3000) * (exp(LN_FLUX_PER_MAG * mags) - 1);
+    return powerLaw(traits, STAR_NJY) * (exp(LN_FLUX_PER_MAG * mags) - 1);
   }
 }

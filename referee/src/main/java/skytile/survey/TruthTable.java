@@ -8,6 +8,7 @@ import java.util.Locale;
 import java.util.stream.Stream;
 import skytile.exposure.Exposure;
 import skytile.exposure.Ids;
+import skytile.table.ExposureWriter;
 
 /** Simulated exposures as one CSV table, which {@code ingest} takes, with the truth alongside. */
 public final class TruthTable {
@@ -16,29 +17,31 @@ public final class TruthTable {
   public TruthTable(Writer out) {
     csv = CsvWriter.builder().lineDelimiter(LineDelimiter.LF).build(out);
     csv.writeRecord(
-        "exposureId mjd band chip source ra dec flux fluxErr flags truthId truthKind"
+        "exposureId mjd band chip source ra dec flux fluxErr flags truthId truthKind reliability templateFlux ssObjectId"
             .split(" ", -1));
   }
 
   public void write(SimulatedSurvey.Observation observation) throws IOException {
-    Exposure exposure = observation.exposure();
+    Exposure exposure = observation.withColumns();
     for (int row = 0; row < exposure.size(); row++) {
       SimulatedDetection truth = observation.truth().get(row);
       csv.writeRecord(
-          Stream.of(
-                  exposure.id(),
-                  exposure.mjd(),
-                  exposure.band().letter(),
-                  truth.chip(),
-                  Ids.sourceOf(exposure.keys()[row]),
-                  truth.position().raDeg(),
-                  truth.position().decDeg(),
-                  truth.flux(),
-                  truth.fluxErr(),
-                  truth.flags(),
-                  "s" + Long.toHexString(truth.sourceId()),
-                  truth.kind().name().toLowerCase(Locale.ROOT))
-              .map(String::valueOf)
+          Stream.concat(
+                  Stream.of(
+                          exposure.id(),
+                          exposure.mjd(),
+                          exposure.band().letter(),
+                          truth.chip(),
+                          Ids.sourceOf(exposure.keys()[row]),
+                          truth.position().raDeg(),
+                          truth.position().decDeg(),
+                          truth.flux(),
+                          truth.fluxErr(),
+                          truth.flags(),
+                          "s" + Long.toHexString(truth.sourceId()),
+                          truth.kind().name().toLowerCase(Locale.ROOT))
+                      .map(String::valueOf),
+                  ExposureWriter.ownTexts(exposure, row, PipelineColumns.ALL).stream())
               .toList());
     }
     csv.flush();

@@ -1,9 +1,12 @@
 package skytile.mirror;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import skytile.exposure.Edition;
 import skytile.exposure.RegisterRow;
@@ -40,7 +43,7 @@ final class MirrorOutlook {
   /** As of this mirror's last exposure. */
   Outlook asOf(long lastHeld) {
     Outlook now = outlook;
-    return new Outlook(lastHeld, now.edition(), now.waiting(), now.losses());
+    return new Outlook(lastHeld, now.edition(), now.declared(), now.waiting(), now.losses());
   }
 
   /** Takes the recipe of an upstream's next exposure, and its outlook if it sent that. */
@@ -50,6 +53,7 @@ final class MirrorOutlook {
     Outlook current = theirs.filter(it -> it.lastSaved() >= lastHeld).orElse(own);
     keep(
         new Edition(Math.max(recipe, own.edition().recipe()), current.edition().columns()),
+        current.declared(),
         Stream.concat(own.waiting().stream(), current.waiting().stream()).distinct().toList(),
         sum(own.losses(), theirs.orElse(own).losses()));
   }
@@ -63,19 +67,33 @@ final class MirrorOutlook {
   }
 
   void took(List<RegisterRow> rows) {
-    List<String> carried =
-        rows.stream()
-            .flatMap(it -> it.head().exposure().riders().stream())
-            .map(Rider::label)
+    List<Rider.Carried> taken =
+        rows.stream().flatMap(it -> Rider.Carried.by(it.head().exposure()).stream()).toList();
+    if (taken.isEmpty()) {
+      return;
+    }
+    Set<String> labels = taken.stream().map(it -> it.rider().label()).collect(Collectors.toSet());
+    // A row may overtake the news of its column.
+    List<Rider.Carried> declared =
+        Stream.concat(
+                outlook.declared().stream().filter(it -> !labels.contains(it.rider().label())),
+                taken.stream().filter(Rider.Carried::isColumn))
+            .sorted(Comparator.comparingLong(Rider.Carried::exposureId))
             .toList();
+    Stream<Rider> columns =
+        Stream.concat(
+            declared.stream().map(Rider.Carried::rider),
+            outlook.edition().columns().stream().map(Rider.NewColumn::new));
     keep(
-        outlook.edition(),
-        outlook.waiting().stream().filter(it -> !carried.contains(it.label())).toList(),
+        Edition.of(outlook.edition().recipe(), columns.distinct()),
+        declared,
+        outlook.waiting().stream().filter(it -> !labels.contains(it.label())).toList(),
         outlook.losses());
   }
 
-  private void keep(Edition edition, List<Rider> waiting, List<Loss> losses) {
-    Outlook next = new Outlook(0, edition, waiting, losses);
+  private void keep(
+      Edition edition, List<Rider.Carried> declared, List<Rider> waiting, List<Loss> losses) {
+    Outlook next = new Outlook(0, edition, declared, waiting, losses);
     if (!next.equals(outlook)) {
       outlook = next;
       written =

@@ -231,6 +231,8 @@ public final class Settlement {
                 noted.waiting().stream())
             .distinct()
             .toList();
-    return new Outlook(id, noted.edition(), waiting, noted.losses());
+    List<Rider.Carried> declared =
+        noted.declared().stream().filter(it -> it.exposureId() <= id).toList();
+    return new Outlook(id, noted.edition(), declared, waiting, noted.losses());
   }
 }

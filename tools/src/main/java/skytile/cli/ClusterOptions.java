@@ -50,6 +50,12 @@ final class ClusterOptions {
       description = "The PEM certificate to trust for HTTPS.")
   private @Nullable Path ca;
 
+  static ClusterOptions of(Path dir) {
+    ClusterOptions options = new ClusterOptions();
+    options.dir = dir;
+    return options;
+  }
+
   boolean isGiven() {
     return dir != null || !urls.isEmpty();
   }

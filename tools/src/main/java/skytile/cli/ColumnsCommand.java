@@ -1,7 +1,6 @@
 package skytile.cli;
 
 import java.util.List;
-import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -26,19 +25,21 @@ final class ColumnsCommand extends Subcommand {
           List<String> declarations,
       @Mixin ClusterOptions cluster)
       throws InterruptedException {
-    String list =
-        declarations.stream()
-            .map(text -> Column.parse(text).toString())
-            .collect(Collectors.joining(","));
-    List<Column> all = SurveyColumns.in(cluster.order("/v1/admin/columns?add=" + list));
+    List<Column> all = declare(declarations.stream().map(Column::parse).toList(), cluster);
     out().println("The next exposure has these columns:");
     all.forEach(out()::println);
+  }
+
+  /** Returns all that the survey then has. */
+  static List<Column> declare(List<Column> columns, ClusterOptions cluster)
+      throws InterruptedException {
+    return SurveyColumns.in(cluster.order("/v1/admin/columns?add=" + Column.format(columns))).all();
   }
 
   @Command(description = "Print each column as it was declared.")
   void list(@Mixin ClusterOptions cluster) throws InterruptedException {
     try (Client client = cluster.client()) {
-      SurveyColumns.of(client).forEach(out()::println);
+      SurveyColumns.of(client).all().forEach(out()::println);
     }
   }
 }

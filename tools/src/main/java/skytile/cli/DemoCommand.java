@@ -25,8 +25,10 @@ import skytile.client.Client;
 import skytile.client.StreamEvent;
 import skytile.client.Subscription;
 import skytile.client.Upload;
+import skytile.exposure.Column;
 import skytile.exposure.Ids;
 import skytile.node.settings.Setting;
+import skytile.survey.PipelineColumns;
 import skytile.survey.Player;
 import skytile.survey.SimulatedSurvey;
 import skytile.survey.SurveyPlan;
@@ -73,6 +75,9 @@ final class DemoCommand extends Subcommand implements Callable<Integer> {
           .kafkaBrokers()
           .ifPresent(
               kafka -> out.println("Alerts also go to the Kafka topic 'alerts' at " + kafka));
+      String columns = Column.format(PipelineColumns.ALL);
+      ColumnsCommand.declare(PipelineColumns.ALL, ClusterOptions.of(cluster.local().dir()));
+      out.println("The survey declares its own columns: " + columns.replace(",", " "));
       Path record = cluster.local().dir().resolve("record");
       try (Recorder recorder = new Recorder(record)) {
         show(play(client, recorder, out), out);
@@ -186,6 +191,6 @@ final class DemoCommand extends Subcommand implements Callable<Integer> {
   }
 
   private Upload upload(long id) {
-    return Uploads.avro(survey.observe(id).exposure());
+    return Uploads.avro(survey.observe(id).withColumns(), PipelineColumns.ALL);
   }
 }

@@ -20,6 +20,7 @@ import skytile.bench.Bench;
 import skytile.bench.BenchOptions;
 import skytile.bench.Case;
 import skytile.cluster.Charter;
+import skytile.exposure.Column;
 import skytile.exposure.Exposure;
 import skytile.node.settings.Settings;
 import skytile.serve.backup.BackupContents;
@@ -59,12 +60,17 @@ final class LoadCommand extends Subcommand {
       @Parameters(arity = "1..*", paramLabel = "FILE_OR_FOLDER", description = "What to load.")
           List<Path> paths,
       @Mixin NewNodesOptions nodes,
+      @Mixin DeclareOption declare,
       @Mixin IngestOptions options)
       throws IOException {
+    List<Column> columns = declare.columns();
     nodes.announce();
     IngestOutput output = new IngestOutput(out(), err());
     Ingest.offline(
-        paths, options.intake(), output, exposures -> load(nodes, StarGrid.NONE, exposures));
+        paths,
+        options.intake().with(columns),
+        output,
+        exposures -> load(nodes, StarGrid.NONE, columns, exposures));
   }
 
   @Command(description = "Load a simulated survey, which 'simulate --from' can go on with.")
@@ -77,6 +83,7 @@ final class LoadCommand extends Subcommand {
           int exposures,
       @Mixin GridOption stars,
       @Mixin NewNodesOptions nodes,
+      @Mixin DeclareOption declare,
       @Mixin SurveyOptions options)
       throws IOException {
     if (exposures < 0) {
@@ -84,9 +91,10 @@ final class LoadCommand extends Subcommand {
     }
     StarGrid grid = new StarGrid(stars.objects, stars.emptyExposures);
     SimulatedSurvey survey = options.survey();
+    List<Column> columns = declare.columns();
     nodes.announce();
     long last = (long) grid.exposures() + exposures;
-    load(nodes, grid, after(grid, last, id -> survey.observe(id).exposure()));
+    load(nodes, grid, columns, after(grid, last, id -> survey.observe(id).asSavedUnder(columns)));
   }
 
   @Command(description = "Load the past of a benchmark's case, so that 'bench' need not ingest it.")
@@ -101,7 +109,7 @@ final class LoadCommand extends Subcommand {
     StarGrid grid = new StarGrid(stars.objects, stars.emptyExposures);
     Bench.Past past = Bench.past(Case.named(name), options, grid.exposures(), grid.lastMjd());
     nodes.announce();
-    load(nodes, grid, after(grid, past.last(), past.exposure()));
+    load(nodes, grid, List.of(), after(grid, past.last(), past.exposure()));
     out().println("Then run 'bench' with these options and --after-exposure " + grid.exposures());
   }
 
@@ -111,7 +119,8 @@ final class LoadCommand extends Subcommand {
         .gather(Gatherers.mapConcurrent(SIMULATED_AHEAD, exposure::apply));
   }
 
-  private void load(NewNodesOptions options, StarGrid grid, Stream<Exposure> exposures)
+  private void load(
+      NewNodesOptions options, StarGrid grid, List<Column> columns, Stream<Exposure> exposures)
       throws IOException {
     List<Settings> nodes = options.get(Map.of());
     Charter charter = nodes.getFirst().charter();
@@ -120,7 +129,7 @@ final class LoadCommand extends Subcommand {
     try (Preload preload = Preload.begin(nodes)) {
       loaded =
           new Loader(charter, grid, preload.hasVoter(), this::progress)
-              .load(exposures, preload.targets(), preload.registers(), preload.scratch());
+              .load(exposures, columns, preload.targets(), preload.registers(), preload.scratch());
       preload.commit(loaded);
     }
     out().println("Loaded through exposure " + loaded.through() + ". " + options.nextStep());

@@ -17,11 +17,13 @@ import picocli.CommandLine.Parameters;
 import skytile.client.Client;
 import skytile.client.Outcome;
 import skytile.client.Upload;
+import skytile.exposure.Column;
 import skytile.exposure.ContentHash;
 import skytile.exposure.Exposure;
 import skytile.exposure.ExposureFile;
 import skytile.save.ledger.EarlierRelease;
 import skytile.telescope.Receipts;
+import skytile.telescope.SurveyColumns;
 import skytile.telescope.Uploads;
 import skytile.wire.Wire;
 import skytile.world.BadInput;
@@ -93,8 +95,16 @@ final class ResendCommand extends Subcommand implements Callable<Integer> {
   private Outcome.Saved send(Client client, Exposure rows, Receipts receipts)
       throws InterruptedException {
     long id = rows.id();
-    long previous = allowGaps ? Math.min(id - 1, client.status().lastSaved()) : id - 1;
-    Upload upload = receipts.attach(Uploads.checked(rows), previous);
+    long lastSaved = client.status().lastSaved();
+    long previous = allowGaps ? Math.min(id - 1, lastSaved) : id - 1;
+    SurveyColumns declared = SurveyColumns.of(client);
+    List<Column> columns = id <= lastSaved ? declared.ofSaved(id) : declared.ofNext(id, receipts);
+    BadInput.require(
+        rows.extras().fit(columns),
+        ("exposure %s has values in columns that do not count for it here. Send any earlier"
+                + " exposures, and declare the lost columns again, in the same order")
+            .formatted(id));
+    Upload upload = receipts.attach(Uploads.checked(rows, columns), previous);
     Outcome outcome = client.save(upload, PATIENCE);
     // Its time and id were admitted once, so only other bytes need the operator's word.
     if (outcome instanceof Outcome.Refused refused

@@ -18,6 +18,7 @@ import skytile.client.Outcome;
 import skytile.exposure.Coverage;
 import skytile.exposure.Exposure;
 import skytile.survey.Announcer;
+import skytile.survey.PipelineColumns;
 import skytile.survey.Player;
 import skytile.survey.SimulatedSurvey;
 import skytile.survey.TruthTable;
@@ -29,7 +30,8 @@ import skytile.world.BadInput;
     name = "simulate",
     description = {
       "Plays a seeded survey to a cluster; or, if none is named, prints it as CSV with its truth.",
-      "The same options give the same exposures, so running it twice changes nothing."
+      "The same options give the same exposures, so running it twice changes nothing.",
+      "Rows also have reliability:float, templateFlux:float and ssObjectId:long, for 'columns add'."
     })
 final class SimulateCommand extends Subcommand implements Callable<Integer> {
   @Mixin private ClusterOptions cluster = new ClusterOptions();
@@ -88,7 +90,7 @@ final class SimulateCommand extends Subcommand implements Callable<Integer> {
               ? client::save
               : (upload, patience) -> recorder.save(client, upload, patience);
       new Player(
-              id -> Uploads.avro(survey.observe(id).exposure()),
+              id -> Uploads.avro(survey.observe(id).withColumns(), PipelineColumns.ALL),
               id -> (long) ((id - from) * intervalSeconds * 1e9),
               orWithoutCoverage(sender, survey),
               saved -> {
@@ -113,8 +115,8 @@ final class SimulateCommand extends Subcommand implements Callable<Integer> {
     return (upload, patience) -> {
       Outcome outcome = sender.save(upload, patience);
       if (outcome instanceof Outcome.Refused refused && refused.status() == HTTP_CONFLICT) {
-        Exposure rows = survey.observe(upload.exposureId()).exposure().with(Coverage.NONE);
-        return sender.save(Uploads.avro(rows), patience);
+        Exposure rows = survey.observe(upload.exposureId()).withColumns().with(Coverage.NONE);
+        return sender.save(Uploads.avro(rows, PipelineColumns.ALL), patience);
       }
       return outcome;
     };

@@ -70,6 +70,15 @@ public final class ClusterLedger implements LedgerClient {
       return completedFuture(new Admission.Conflict(mixUp.get()));
     }
     long id = exposure.id();
+    if (!terms.columns().isEmpty() && !has(FeatureLevel.EDITIONS)) {
+      // Below that level the ledger checks no terms, and no column counts.
+      return knowsEditions()
+          .thenCompose(
+              does ->
+                  does
+                      ? Futures.unavailable("this node has yet to hear of the upgrade")
+                      : completedFuture(new Admission.OtherColumns(List.of())));
+    }
     if (!exposure.missingChips().isEmpty() && !has(FeatureLevel.EDITIONS)) {
       return Futures.unavailable(
           "missingChips needs release 4 on every node, and this node does not know yet that all"

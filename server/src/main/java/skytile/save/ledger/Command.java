@@ -22,7 +22,7 @@ public sealed interface Command {
    * Starts the cluster.
    *
    * @param base where the register that was loaded onto the nodes ends. If format 1 loaded them,
-   *     the payload has its {@link Register.Rows} instead
+   *     the {@link FoundingBulk} has its rows instead
    * @param restored the backup's, with the loss that a restore is
    */
   record Found(ClusterMap map, Optional<Register.Base> base, Optional<Outlook> restored)

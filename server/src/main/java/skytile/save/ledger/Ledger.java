@@ -124,7 +124,11 @@ public final class Ledger {
 
   public Outlook outlook() {
     return new Outlook(
-        lastSaved(), riders.edition(recipe(), riders.all()), riders.all(), losses.known());
+        lastSaved(),
+        riders.edition(recipe(), riders.all()),
+        register.riders().stream().filter(Rider.Carried::isColumn).toList(),
+        riders.all(),
+        losses.known());
   }
 
   WaitingRiders riders() {

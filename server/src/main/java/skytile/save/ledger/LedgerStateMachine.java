@@ -111,7 +111,9 @@ public final class LedgerStateMachine {
 
   /** Starts the cluster, with any exposures that format 1 loaded offline. */
   public CompletableFuture<Void> found(Command.Found command, List<ExposureRecord> loaded) {
-    return record(command, Wire.encode(Register.Rows.class, new Register.Rows(loaded)));
+    return record(
+        FoundingBulk.restOf(command),
+        Wire.encode(FoundingBulk.class, FoundingBulk.of(command, loaded)));
   }
 
   private CompletableFuture<Void> record(Command command, byte[] payload) {
@@ -240,10 +242,15 @@ public final class LedgerStateMachine {
     private void pass(long index, ChunkAssembler.Sealed whole, byte[] sealingEntry) {
       Command command = whole.command();
       Payload payload = whole.payload();
-      List<ExposureRecord> loaded =
-          command instanceof Command.Found
-              ? LogEntry.readPayload(Register.Rows.class, whole.bytes(), sealingEntry).exposures()
-              : List.of();
+      if (command instanceof Command.Found rest) {
+        FoundingBulk bulk = LogEntry.readPayload(FoundingBulk.class, whole.bytes(), sealingEntry);
+        pass(index, bulk.into(rest), payload, bulk.exposures());
+      } else {
+        pass(index, command, payload, List.of());
+      }
+    }
+
+    private void pass(long index, Command command, Payload payload, List<ExposureRecord> loaded) {
       world.loop().execute(() -> LedgerStateMachine.this.apply(index, command, payload, loaded));
     }
 

@@ -11,16 +11,27 @@ import skytile.exposure.Rider;
  *
  * @param lastSaved when it was read
  * @param edition of the next exposure that is saved as new
+ * @param declared those of its columns that saved exposures carry, which come first
  * @param waiting the riders that await their exposure, in order
  * @param losses oldest first. An exposure's premises count them, so the list only grows
  */
-public record Outlook(long lastSaved, Edition edition, List<Rider> waiting, List<Loss> losses) {
+public record Outlook(
+    long lastSaved,
+    Edition edition,
+    List<Rider.Carried> declared,
+    List<Rider> waiting,
+    List<Loss> losses) {
   /** That of every survey below the feature level of editions. */
   public static final Outlook EARLIER =
-      new Outlook(0, new Edition(EarlierRelease.LAST_RECIPE, List.of()), List.of(), List.of());
+      new Outlook(
+          0, new Edition(EarlierRelease.LAST_RECIPE, List.of()), List.of(), List.of(), List.of());
 
   public Outlook after(Loss loss) {
     return new Outlook(
-        lastSaved, edition, waiting, Stream.concat(losses.stream(), Stream.of(loss)).toList());
+        lastSaved,
+        edition,
+        declared,
+        waiting,
+        Stream.concat(losses.stream(), Stream.of(loss)).toList());
   }
 }

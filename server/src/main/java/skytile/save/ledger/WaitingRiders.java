@@ -8,11 +8,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
-import skytile.exposure.Column;
 import skytile.exposure.Edition;
 import skytile.exposure.ExposureRecord;
 import skytile.exposure.Rider;
-import skytile.table.Field;
+import skytile.table.NewColumns;
 
 /** The riders that are logged, and that no saved exposure carries. */
 final class WaitingRiders {
@@ -39,56 +38,26 @@ final class WaitingRiders {
 
   /** Why those of these riders that are not logged may not all be. */
   Optional<String> objection(List<Rider> riders) {
-    List<Rider> next = new ArrayList<>(waiting);
-    for (Rider rider : unlogged(riders)) {
-      Optional<String> why = objection(rider, next);
-      if (why.isPresent()) {
-        return why;
-      }
-      next.add(rider);
-    }
-    return Optional.empty();
+    List<Rider> added = unlogged(riders);
+    return NewColumns.objection(
+            edition(0, waiting).columns(), Edition.of(0, added.stream()).columns())
+        .or(() -> added.stream().flatMap(it -> unsaved(it).stream()).findFirst())
+        .or(() -> lackOfRoom(added));
   }
 
-  private Optional<String> objection(Rider rider, List<Rider> before) {
-    if (rider.label().length() + before.stream().mapToInt(it -> it.label().length()).sum()
-        > MAX_LABEL_CHARS) {
-      return Optional.of(
-          "%s columns and withdrawals await the next exposure, which can take no more; try again after it"
-              .formatted(waiting.size()));
-    }
-    return switch (rider) {
-      case Rider.NewColumn(Column column) -> objection(column, edition(0, before).columns());
-      case Rider.Withdrawal withdrawal ->
-          Optional.of("exposure " + withdrawal.exposureId() + " is not saved")
-              .filter(_ -> !mayBeSaved(withdrawal));
-    };
+  private Optional<String> unsaved(Rider rider) {
+    return rider instanceof Rider.Withdrawal withdrawal && !mayBeSaved(withdrawal)
+        ? Optional.of("exposure " + withdrawal.exposureId() + " is not saved")
+        : Optional.empty();
   }
 
-  private Optional<String> objection(Column added, List<Column> before) {
-    return before.stream()
-        .filter(it -> Field.areAlike(it.name(), added.name()))
-        .findAny()
-        .map(rival -> clash(added, rival))
-        .or(
-            () ->
-                Optional.of(
-                        "a survey may declare %s columns in all, and %s would be one more"
-                            .formatted(Column.MAX_COUNT, added.name()))
-                    .filter(_ -> before.size() >= Column.MAX_COUNT));
-  }
-
-  private String clash(Column added, Column rival) {
-    return "%s clashes with %s%s%s"
-        .formatted(
-            added,
-            rival,
-            edition(0, waiting).columns().contains(rival)
-                ? ", which is declared already, and cannot be changed"
-                : "",
-            rival.name().equals(added.name())
-                ? ""
-                : "; names must differ by more than letter case and _");
+  private Optional<String> lackOfRoom(List<Rider> added) {
+    int chars =
+        Stream.concat(waiting.stream(), added.stream()).mapToInt(it -> it.label().length()).sum();
+    return Optional.of(
+            "%s columns and withdrawals await the next exposure, which can take no more; try again after it"
+                .formatted(waiting.size()))
+        .filter(_ -> !added.isEmpty() && chars > MAX_LABEL_CHARS);
   }
 
   /** No loss reaches below the base, so there the look-up that gave its content still holds. */

@@ -1,8 +1,9 @@
 package skytile.serve.api;
 
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
 import skytile.exposure.Column;
 import skytile.exposure.Rider;
 import skytile.save.access.ClusterLedger;
@@ -15,7 +16,8 @@ import skytile.serve.http.Route;
 
 /** Lists and declares a survey's own columns. Both answer with those of the next new exposure. */
 public final class ColumnRoutes {
-  private record Listed(String name, String type, boolean history) {}
+  private record Listed(
+      String name, String type, boolean history, Optional<Long> firstExposureId) {}
 
   private ColumnRoutes() {}
 
@@ -31,18 +33,30 @@ public final class ColumnRoutes {
   }
 
   private static List<Rider> declared(Call call) {
-    String list = call.query().text("add").orElseThrow(() -> Query.missing("add"));
-    return Arrays.stream(list.split(",", -1))
-        .map(Column::parse)
+    String list =
+        call.query()
+            .text("add")
+            .filter(it -> !it.isEmpty())
+            .orElseThrow(() -> Query.missing("add"));
+    return Column.parseAll(list).stream()
         .map(TakenNames::requireFree)
         .<Rider>map(Rider.NewColumn::new)
         .toList();
   }
 
   private static Response answer(Outlook outlook) {
+    Map<Rider, Long> firstIds =
+        outlook.declared().stream()
+            .collect(Collectors.toMap(Rider.Carried::rider, Rider.Carried::exposureId));
     List<Listed> columns =
         outlook.edition().columns().stream()
-            .map(it -> new Listed(it.name(), it.type().label(), it.history()))
+            .map(
+                it ->
+                    new Listed(
+                        it.name(),
+                        it.type().label(),
+                        it.history(),
+                        Optional.ofNullable(firstIds.get(new Rider.NewColumn(it)))))
             .toList();
     return Response.json(200, Map.of("columns", columns));
   }

@@ -5,17 +5,20 @@ import java.util.List;
 import java.util.Optional;
 import skytile.exposure.Band;
 import skytile.exposure.Chips;
+import skytile.exposure.Column;
 import skytile.exposure.Heading;
 import skytile.exposure.Ids;
 import skytile.exposure.UploadReceipt;
 import skytile.serve.http.Call;
 import skytile.serve.http.Query;
+import skytile.table.NewColumns;
 
 /**
  * What the path and the query say of an exposure.
  *
  * @param chips the parts that the body must have, but for those of missing chips
  * @param partialCoverage whether the coverage may miss most of the detections
+ * @param columns the survey's own, as the sender read its files under them
  */
 record IngestParameters(
     Heading heading,
@@ -24,6 +27,7 @@ record IngestParameters(
     boolean jump,
     boolean skipBadRows,
     boolean partialCoverage,
+    Optional<List<Column>> columns,
     Optional<UploadReceipt> receipt,
     Optional<UploadReceipt> previousReceipt) {
   static IngestParameters of(Call call) {
@@ -38,8 +42,15 @@ record IngestParameters(
         query.flag("jump").orElse(false),
         query.oneOf("badRows", "skip", "refuse").equals(Optional.of("skip")),
         query.flag("partialCoverage").orElse(false),
+        query.text("columns").map(IngestParameters::columnsIn),
         receipt(query, "receipt"),
         receipt(query, "previousReceipt"));
+  }
+
+  private static List<Column> columnsIn(String list) {
+    List<Column> columns = Column.parseAll(list);
+    NewColumns.require(columns);
+    return columns;
   }
 
   private static Optional<UploadReceipt> receipt(Query query, String name) {

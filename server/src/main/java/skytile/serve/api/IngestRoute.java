@@ -115,6 +115,7 @@ final class IngestRoute {
             "jump",
             "badRows",
             "partialCoverage",
+            "columns",
             "receipt",
             "previousReceipt")
         .withBody()
@@ -147,8 +148,8 @@ final class IngestRoute {
    * fault under a guess may lie in a column that does not count, so it is not yet a refusal.
    */
   private Response save(IngestParameters parameters, Tables tables, BodyReader.Body body) {
-    List<Column> columns = usualColumns;
-    boolean isGuess = true;
+    List<Column> columns = parameters.columns().orElse(usualColumns);
+    boolean isGuess = parameters.columns().isEmpty();
     for (int reading = 0; reading < MAX_READINGS; reading++) {
       CheckedExposure checked;
       Exposure exposure;
@@ -169,7 +170,8 @@ final class IngestRoute {
       if (admission instanceof Admission.Saved) {
         usualColumns = columns;
       }
-      if (!(admission instanceof Admission.OtherColumns other)) {
+      if (!(admission instanceof Admission.OtherColumns other)
+          || parameters.columns().isPresent()) {
         return answer(admission, parameters, exposure, checked);
       }
       columns = other.columns();
@@ -301,7 +303,11 @@ final class IngestRoute {
       case Admission.Saved(var receipt) -> saved(201, receipt.orElseThrow(), exposure, checked);
       case Admission.AlreadySaved(var receipt) ->
           saved(200, receipt.orElseThrow(), exposure, checked);
-      case Admission.OtherColumns _ -> throw new IllegalStateException("it must be read again");
+      case Admission.OtherColumns _ ->
+          throw new HttpError(
+              409,
+              "columns= does not name those that count for exposure %s; see /v1/columns, and read it again"
+                  .formatted(exposure.id()));
       case Admission.Conflict conflict -> throw new HttpError(409, conflict.reason());
       case Admission.TooEarly early -> {
         String error =

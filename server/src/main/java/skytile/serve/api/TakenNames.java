@@ -1,9 +1,8 @@
 package skytile.serve.api;
 
-import java.util.Arrays;
 import java.util.List;
-import java.util.stream.Stream;
-import skytile.exposure.Band;
+import skytile.alert.ObjectColumn;
+import skytile.alert.ObjectSchema;
 import skytile.exposure.Column;
 import skytile.filter.Where;
 import skytile.table.Field;
@@ -29,18 +28,13 @@ public final class TakenNames {
           new Use(
               "a word of queries", "TRUE FALSE NULL SELECT TOP AS FROM WHERE ORDER BY ASC DESC"),
           new Use("a column of light curves", "row name magErr withdrawn limitFlux limitMag"),
-          new Use("a column of objects", "nDetections lastMjd lastBand lastFlux separation"),
           new Use(
-              "a column of objects", inEachBand("n", "lastFlux", "minFlux", "maxFlux", "meanFlux")),
+              "a column of objects",
+              ObjectSchema.PLAIN.columns().stream().map(ObjectColumn::name).toList()),
+          new Use("a function in queries of objects", "separation"),
           new Use("a column of HATS catalogs", "_healpix_29 Norder Dir Npix"));
 
   private TakenNames() {}
-
-  private static List<String> inEachBand(String... stems) {
-    return Stream.of(stems)
-        .flatMap(stem -> Arrays.stream(Band.values()).map(band -> stem + "_" + band.letter()))
-        .toList();
-  }
 
   public static Column requireFree(Column column) {
     for (Use use : USES) {

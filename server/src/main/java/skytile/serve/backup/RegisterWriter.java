@@ -2,11 +2,16 @@ package skytile.serve.backup;
 
 import java.util.ArrayList;
 import java.util.List;
+import skytile.alert.Recipe;
 import skytile.cluster.Charter;
+import skytile.exposure.Column;
 import skytile.exposure.Coverage;
+import skytile.exposure.Edition;
 import skytile.exposure.ExposureRecord;
 import skytile.exposure.Premises;
 import skytile.exposure.RegisterRow;
+import skytile.exposure.Rider;
+import skytile.save.ledger.Outlook;
 import skytile.save.register.RegisterStore;
 
 /**
@@ -17,15 +22,24 @@ public final class RegisterWriter {
   private final List<RegisterStore> stores;
   private final List<RegisterRow> batch = new ArrayList<>();
   private BackupContents contents;
+  private List<Rider> waiting = List.of();
+  private long columnsMark;
 
   public RegisterWriter(Charter charter, List<RegisterStore> stores) {
     this.stores = stores;
     this.contents = BackupContents.empty(charter);
   }
 
+  /** Declares columns, which wait for the next loaded exposure, or else for the cluster's first. */
+  public void declare(List<Column> columns) {
+    waiting = columns.stream().<Rider>map(Rider.NewColumn::new).toList();
+    columnsMark = Edition.markOf(columns);
+  }
+
   /** Adds a loaded exposure, with the premises that an upload of it would have got. */
   public void add(ExposureRecord decided, int[] shifts, Coverage coverage) {
-    Premises premises = new Premises(contents.nextPast(), List.of(), 0, 0);
+    Premises premises = new Premises(contents.nextPast(), waiting, 0, columnsMark);
+    waiting = List.of();
     add(
         new RegisterRow(
             contents.next(decided.under(decided.recipe(), premises)), true, shifts, coverage));
@@ -51,6 +65,9 @@ public final class RegisterWriter {
   /** Syncs them, and says what they hold. */
   public BackupContents finish() {
     write();
-    return contents;
+    Edition edition = Edition.of(Recipe.NEWEST, waiting.stream());
+    return waiting.isEmpty()
+        ? contents
+        : contents.with(new Outlook(0, edition, List.of(), waiting, List.of()));
   }
 }
