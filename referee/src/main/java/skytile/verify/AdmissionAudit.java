@@ -20,14 +20,15 @@ final class AdmissionAudit {
   private static final double MAX_DAYS_AHEAD = 366;
 
   private final RecordFolder folder;
-  private final Findings findings;
+  private final Orders orders;
+ private final Findings findings;
   private final Map<Long, List<Note.Request>> requests;
 
   AdmissionAudit(
       RecordFolder folder,
       List<Note.Request> all,
-      List<SavedExposure> register,
-      Findings findings) {
+      List<SavedExposure> register, Orders orders, Findings findings) {
+ this.orders = orders;
     this.folder = folder;
     this.findings = findings;
     this.requests = all.stream().collect(groupingBy(Note.Request::exposureId));
@@ -84,7 +85,7 @@ final class AdmissionAudit {
     Set<List<Object>> read = new HashSet<>();
     for (Note.Request each : candidates) {
       if (read.add(List.of(each.body(), each.mjd(), each.band()))) {
-        SentExposure sent = UploadBodies.read(each, folder.body(each.body()));
+        SentExposure sent = UploadBodies.read(each, folder.body(each.body()), orders.columnsOf(id));
         if (acknowledged || fits(sent, saved)) {
           contents.put(sent.digest(), sent);
         }

@@ -1,5 +1,6 @@
 package skytile.verify;
 
+import java.util.function.LongFunction;
 import static skytile.verify.Promise.HISTORY;
 import static skytile.verify.Promise.LAST_LIMIT;
 import static skytile.verify.Promise.ONE_ALERT;
@@ -20,19 +21,23 @@ final class Expected {
   private final ReceivedAlert.LastLimit[] limits;
   private final int[] nHistory;
   private final long[] histories;
-  private final int[] primaryRows;
+  private final long[] historyColumns;
+ private final List<List<Long>> withdrawn;
+ private final int[] primaryRows;
   private final long[] fullBytes;
   private final long[] lightBytes;
 
   /** Notes the objects' histories, which must not yet hold this exposure. */
   Expected(
-      SentExposure sent, ReferenceCatalog.Assignment assignment, ReceivedAlert.LastLimit[] limits) {
+      SentExposure sent, ReferenceCatalog.Assignment assignment, ReceivedAlert.LastLimit[] limits, LongFunction<List<Long>> withdrawnOf) {
     this.limits = limits;
     this.sent = sent;
     objects = assignment.objects();
     confidences = assignment.confidences();
     nHistory = Arrays.stream(objects).mapToInt(object -> object.detections).toArray();
     histories = Arrays.stream(objects).mapToLong(object -> object.history).toArray();
+    historyColumns = Arrays.stream(objects).mapToLong(object -> object.historyColumns).toArray();
+    withdrawn = Arrays.stream(objects).map(object -> withdrawnOf.apply(object.id)).toList();
     fullBytes = new long[sent.size()];
     lightBytes = new long[sent.size()];
     Comparator<Integer> order = sent.strongestFirst();
@@ -85,7 +90,18 @@ final class Expected {
             () ->
                 "%s: alert %s has nHistory %s, and not the history of %s detections that is due"
                     .formatted(who, id, alert.nHistory(), nHistory[row]));
-    if (isHistoryRight && !light && alert.summary().isPresent()) {
+    ReceivedAlert.Additions added = alert.additions();
+    List<Long> gone = withdrawn.get(row);
+    boolean isListRight = findings.check(Promise.WITHDRAWAL,
+        added.nWithdrawn() == gone.size() && added.withdrawnIds().equals(light ? List.of() : gone),
+        () -> "%s: alert %s has %s withdrawn, %s, but %s are".formatted(who, id, added.nWithdrawn(), added.withdrawnIds(), gone));
+    if (isHistoryRight && sent.columns().isPresent()) {
+      SentColumns own = sent.columns().get();
+      findings.check(Promise.COLUMNS,
+          added.names().equals(own.names()) && added.values() == own.values()[row] && (light || added.inHistory() == historyColumns[row]),
+          () -> "%s: alert %s has the columns %s, and not %s with the values that were sent".formatted(who, id, added.names(), own.names()));
+    }
+    if (isHistoryRight && isListRight && !light && alert.summary().isPresent()) {
       List<String> mistakes = alert.summary().get().mistakes(sent.flux()[primaryRows[row]]);
       findings.check(
           SUMMARY, mistakes.isEmpty(), () -> "%s: in alert %s, %s".formatted(who, id, mistakes));

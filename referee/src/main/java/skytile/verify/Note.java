@@ -16,7 +16,9 @@ import skytile.client.Client.SavedExposure;
   @JsonSubTypes.Type(Note.Heard.class),
   @JsonSubTypes.Type(Note.Left.class),
   @JsonSubTypes.Type(Note.LookedUp.class),
-  @JsonSubTypes.Type(Note.Outage.class)
+  @JsonSubTypes.Type(Note.Ordered.class),
+@JsonSubTypes.Type(Note.Listed.class),
+@JsonSubTypes.Type(Note.Outage.class)
 })
 sealed interface Note {
   /**
@@ -58,8 +60,18 @@ sealed interface Note {
   /** A subscriber chose to stop, and so is owed nothing past its last progress mark. */
   record Left(String name) implements Note {}
 
-  /** The limits that a look-up of an object gave, as of an exposure. */
-  record LookedUp(long objectId, long asOf, List<Limit> limits) implements Note {
+  /** An operator's order that was acknowledged, and the last saved exposure before and after it. */
+  record Ordered(String label, long savedBefore, long savedAfter) implements Note {}
+
+  /** The orders that the cluster said it had, once the sending was over. */
+  record Listed(Orders orders, long millis) implements Note {}
+
+  /**
+   * What a look-up of an object gave, as of an exposure.
+   *
+   * @param withdrawn the detections that it marked. It is null in a record from before release 4
+   */
+  record LookedUp(long objectId, long asOf, List<Limit> limits, @Nullable List<Long> withdrawn) implements Note {
     record Limit(long exposureId, double mjd, String band, float limitFlux) {}
   }
 

@@ -48,6 +48,9 @@ final class ReferenceCatalog {
     for (int row = 0; row < digests.length; row++) {
       assignment.objects[row].append(
           digests[row], assignment.directions[row], assignment.shifts[row]);
+      if (sent.columns().isPresent()) {
+        assignment.objects[row].historyColumns += sent.columns().get().inHistory()[row];
+      }
     }
   }
 

@@ -31,7 +31,7 @@ final class ReferenceLimits {
   }
 
   /** A chip, by the unit normals that point in from its edges. */
-  private record Outline(Point[] inward, float limitFlux) {
+  private record Outline(int chip, Point[] inward, float limitFlux) {
     static Outline of(SentChip chip) {
       Point[] inward = new Point[4];
       for (int edge = 0; edge < 4; edge++) {
@@ -39,7 +39,7 @@ final class ReferenceLimits {
         double side = Math.signum(normal.dot(chip.corner(edge + 2)));
         inward[edge] = normal.times(side / Math.sqrt(normal.dot(normal)));
       }
-      return new Outline(inward, chip.limitFlux());
+      return new Outline(chip.chip(), inward, chip.limitFlux());
     }
 
     boolean holds(Point anchor) {
@@ -55,10 +55,10 @@ final class ReferenceLimits {
   private record Visit(
       long id, double mjd, String band, Ball ball, List<Outline> deepestFirst, long[] detected) {
     /** Null if it did not cover the object, or detected it. */
-    @Nullable Limit limitOf(ReferenceObject object) {
+    @Nullable Limit limitOf(ReferenceObject object, WithdrawnChips withdrawn, long asOf) {
       if (ball.meets(object.anchor, 0) && Arrays.binarySearch(detected, object.id) < 0) {
         for (Outline chip : deepestFirst) {
-          if (chip.holds(object.anchor)) {
+          if (chip.holds(object.anchor) && !withdrawn.has(id, chip.chip, asOf)) {
             return new Limit(id, mjd, band, chip.limitFlux);
           }
         }
@@ -69,6 +69,12 @@ final class ReferenceLimits {
 
   /** By rising id. */
   private final List<Visit> visits = new ArrayList<>();
+
+  private final WithdrawnChips withdrawn;
+
+  ReferenceLimits(WithdrawnChips withdrawn) {
+    this.withdrawn = withdrawn;
+  }
 
   /** For each row of the next exposure, given its object. */
   LastLimit[] before(SentExposure sent, ReferenceObject[] objects) {
@@ -83,20 +89,20 @@ final class ReferenceLimits {
             .sorted(Comparator.comparingDouble(Visit::mjd))
             .toList()
             .reversed();
-    return sent.rows().mapToObj(row -> first(latestFirst, objects[row])).toArray(LastLimit[]::new);
+    return sent.rows().mapToObj(row -> first(latestFirst, objects[row], sent.exposureId())).toArray(LastLimit[]::new);
   }
 
   /** By rising id, up to this exposure. */
   List<Limit> all(ReferenceObject object, long asOf) {
     return visits.stream()
         .filter(visit -> visit.id <= asOf)
-        .flatMap(visit -> Stream.ofNullable(visit.limitOf(object)))
+        .flatMap(visit -> Stream.ofNullable(visit.limitOf(object, withdrawn, asOf)))
         .toList();
   }
 
-  private static LastLimit first(List<Visit> visits, ReferenceObject object) {
+  private LastLimit first(List<Visit> visits, ReferenceObject object, long asOf) {
     for (Visit visit : visits) {
-      Limit limit = visit.limitOf(object);
+      Limit limit = visit.limitOf(object, withdrawn, asOf);
       if (limit != null) {
         return new LastLimit(limit.mjd(), limit.band(), limit.limitFlux());
       }

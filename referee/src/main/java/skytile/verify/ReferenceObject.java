@@ -9,6 +9,10 @@ final class ReferenceObject {
   final Point anchor;
   int detections;
   long history = DetectionDigest.EMPTY;
+  
+  /** The sum of the digests of its detections' columns that histories have. */
+  long historyColumns = DetectionDigest.EMPTY;
+
   long eastSum;
   long northSum;
 

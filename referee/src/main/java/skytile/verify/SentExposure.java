@@ -1,5 +1,7 @@
 package skytile.verify;
 
+import java.util.stream.LongStream;
+import java.util.Optional;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -9,6 +11,7 @@ import java.util.stream.IntStream;
  *
  * @param keys {@code chip << 20 | source}, rising
  * @param coverage by rising chip
+ * @param columns absent if they are not to be checked
  */
 public record SentExposure(
     long exposureId,
@@ -20,7 +23,15 @@ public record SentExposure(
     float[] flux,
     float[] fluxErr,
     int[] flags,
-    List<SentChip> coverage) {
+    List<SentChip> coverage, Optional<SentColumns> columns) {
+  public SentExposure(long exposureId, double mjd, String band, int[] keys, double[] ra, double[] dec, float[] flux, float[] fluxErr, int[] flags, List<SentChip> coverage) {
+    this(exposureId, mjd, band, keys, ra, dec, flux, fluxErr, flags, coverage, Optional.empty());
+  }
+
+  long id(int row) {
+    return exposureId << 28 | keys[row];
+  }
+
   public int size() {
     return keys.length;
   }
@@ -53,9 +64,7 @@ public record SentExposure(
   }
 
   long digest(int row) {
-    long id = exposureId << 28 | keys[row];
-    return DetectionDigest.ofDetection(
-        id, mjd, band, ra[row], dec[row], flux[row], fluxErr[row], flags[row]);
+    return DetectionDigest.ofDetection(id(row), mjd, band, ra[row], dec[row], flux[row], fluxErr[row], flags[row]);
   }
 
   long digest() {
@@ -63,6 +72,7 @@ public record SentExposure(
     for (int row = 0; row < size(); row++) {
       all = DetectionDigest.append(all, digest(row));
     }
-    return DetectionDigest.append(all, coverage.hashCode());
+    all += columns.map(it -> LongStream.of(it.values()).sum()).orElse(0L);
+ return DetectionDigest.append(all, coverage.hashCode());
   }
 }

@@ -1,5 +1,10 @@
 package skytile.verify;
 
+import java.math.BigDecimal;
+import java.util.Optional;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.Objects;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import de.siegmar.fastcsv.reader.CsvReader;
@@ -24,7 +29,7 @@ import skytile.client.Upload;
 
 /** Reads a recorded upload as the HTTP interface defines its content. Every row must be valid. */
 final class UploadBodies {
-  private record Row(int key, double ra, double dec, float flux, float fluxErr, int flags) {}
+  private record Row(int key, double ra, double dec, float flux, float fluxErr, int flags, long columns, long inHistory) {}
 
   private static final Pattern BOUNDARY = Pattern.compile("(?i)^multipart/.*boundary=\"?([^\";]+)");
   private static final Pattern NAME = Pattern.compile("(?i); *name=\"?([^\";\r]*)");
@@ -33,10 +38,18 @@ final class UploadBodies {
   private final List<Row> rows = new ArrayList<>();
   private final int[] rowsOfChip = new int[256];
 
-  private UploadBodies() {}
+  private final long exposureId;
+  private final Map<String, String> types;
+  private final List<String> inHistory;
 
-  static SentExposure read(Note.Request request, Path file) throws IOException {
-    UploadBodies content = new UploadBodies();
+  private UploadBodies(long exposureId, List<Orders.Declared> columns) {
+    this.exposureId = exposureId;
+    types = columns.stream().collect(Collectors.toMap(Orders.Declared::name, Orders.Declared::type));
+    inHistory = columns.stream().filter(Orders.Declared::history).map(Orders.Declared::name).toList();
+  }
+
+  static SentExposure read(Note.Request request, Path file, List<Orders.Declared> columns) throws IOException {
+    UploadBodies content = new UploadBodies(request.exposureId(), columns);
     byte[] body = Files.readAllBytes(file);
     Matcher multipart = BOUNDARY.matcher(request.contentType());
     if (multipart.find()) {
@@ -81,7 +94,7 @@ final class UploadBodies {
                   name ->
                       row.findField(name)
                           .filter(cell -> !cell.isBlank())
-                          .map(Double::valueOf)
+                          .map(String::strip)
                           .orElse(null)));
     }
   }
@@ -101,22 +114,44 @@ final class UploadBodies {
     return wrapped == 360 ? 0 : wrapped;
   }
 
-  /** A double holds every column's values exactly. */
+  
   private void add(Function<String, @Nullable Object> cells, int chipOfPart) {
     int chip = (int) number(cells, "chip", chipOfPart);
-    rows.add(
-        new Row(
-            chip << 20 | (int) number(cells, "source", rowsOfChip[chip]++),
+    int key = chip << 20 | (int) number(cells, "source", rowsOfChip[chip]++);
+    long id = exposureId << 28 | key;
+    Function<String, @Nullable Object> own = name -> typed(cells.apply(name), Objects.requireNonNull(types.get(name)));
+    rows.add(new Row(key,
             wrapped(number(cells, "ra", Double.NaN)),
             number(cells, "dec", Double.NaN),
             (float) number(cells, "flux", Double.NaN),
             (float) number(cells, "fluxErr", Double.NaN),
-            (int) (long) number(cells, "flags", 0)));
+            (int) (long) number(cells, "flags", 0), DetectionDigest.ofColumns(id, types.keySet(), own), DetectionDigest.ofColumns(id, inHistory, own)));
   }
+
+  private static @Nullable Object typed(@Nullable Object cell, String type) {
+    if (cell == null || cell.toString().equalsIgnoreCase("nan")) {
+      return null;
+    }
+    String text = cell.toString();
+    return switch (type) {
+      case "boolean" -> text.matches("(?i)true|t|1");
+      case "int" -> new BigDecimal(text).intValueExact();
+      case "long" -> new BigDecimal(text).longValueExact();
+      case "float" -> cell instanceof Number it ? it.floatValue() : Float.parseFloat(text);
+      default -> real(cell);
+    };
+  }
+
+  private static double real(Object cell) {
+    return cell instanceof Number it ? it.doubleValue() : Double.parseDouble(cell.toString());
+  }
+
+  /** A double holds the values of every core column exactly. */
 
   private static double number(
       Function<String, @Nullable Object> cells, String name, double absent) {
-    return cells.apply(name) instanceof Number value ? value.doubleValue() : absent;
+    Object cell = cells.apply(name);
+ return cell == null ? absent : real(cell);
   }
 
   private SentExposure sent(Note.Request request) {
@@ -137,6 +172,6 @@ final class UploadBodies {
         flux,
         fluxErr,
         rows.stream().mapToInt(Row::flags).toArray(),
-        coverage.stream().sorted(Comparator.comparingInt(SentChip::chip)).toList());
+        coverage.stream().sorted(Comparator.comparingInt(SentChip::chip)).toList(), Optional.of(new SentColumns(types.keySet(), rows.stream().mapToLong(Row::columns).toArray(), rows.stream().mapToLong(Row::inHistory).toArray())));
   }
 }

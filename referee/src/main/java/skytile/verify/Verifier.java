@@ -1,5 +1,7 @@
 package skytile.verify;
 
+import java.util.Objects;
+import java.util.ArrayList;
 import static java.util.stream.Collectors.joining;
 import static skytile.verify.Promise.LAST_LIMIT;
 import static skytile.verify.Promise.ONE_ALERT;
@@ -29,12 +31,25 @@ public final class Verifier {
 
   private final Findings findings = new Findings();
   private final ReferenceCatalog catalog;
-  private final ReferenceLimits limits = new ReferenceLimits();
+  private final ReferenceLimits limits;
+  private final WithdrawnChips withdrawn;
+
+  /** By object, its detections that are ever withdrawn. */
+  private final Map<Long, List<Long>> doomed = new HashMap<>();
+
+
   private final NavigableMap<Long, Expected> open = new TreeMap<>();
   private final NavigableMap<Long, IdSet> due = new TreeMap<>();
   private long lastSaved;
 
+  /** For a survey that withdraws nothing. */
   public Verifier(double radiusArcsec) {
+    this(radiusArcsec, List.of());
+  }
+
+  Verifier(double radiusArcsec, List<Orders.Withdrawn> withdrawals) {
+    withdrawn = new WithdrawnChips(withdrawals);
+    limits = new ReferenceLimits(withdrawn);
     catalog = new ReferenceCatalog(radiusArcsec);
   }
 
@@ -49,7 +64,7 @@ public final class Verifier {
   /** Takes the next exposure, and the recipe under which it was decided. */
   public void saved(SentExposure sent, int recipe) {
     ReferenceCatalog.Assignment assignment = associate(sent, recipe);
-    Expected expected = new Expected(sent, assignment, limits.before(sent, assignment.objects()));
+    Expected expected = new Expected(sent, assignment, limits.before(sent, assignment.objects()), id -> withdrawnOf(id, sent.exposureId()));
     open.put(sent.exposureId(), expected);
     due.put(sent.exposureId(), expected.ids());
     append(sent, assignment);
@@ -63,6 +78,15 @@ public final class Verifier {
   private void append(SentExposure sent, ReferenceCatalog.Assignment assignment) {
     catalog.append(sent, assignment);
     limits.append(sent, assignment.objects());
+    for (int row = 0; row < sent.size(); row++) {
+      if (withdrawn.has(sent.exposureId(), sent.chip(row), Orders.WAITING)) {
+        doomed.computeIfAbsent(assignment.objects()[row].id, _ -> new ArrayList<>()).add(sent.id(row));
+      }
+    }
+  }
+
+  private List<Long> withdrawnOf(long objectId, long asOf) {
+    return withdrawn.among(doomed.getOrDefault(objectId, List.of()), asOf);
   }
 
   /** Frees the memory of the exposures up to this one. No more of their alerts may be shown. */
@@ -101,7 +125,7 @@ public final class Verifier {
             });
   }
 
-  /** Checks a look-up's limits, as far as exposures have been told. */
+  /** Checks a look-up's limits and marks, as far as exposures have been told. */
   void check(Note.LookedUp answer) {
     List<Limit> right = limits.all(new ReferenceObject(answer.objectId()), answer.asOf());
     List<Limit> got =
@@ -114,6 +138,9 @@ public final class Verifier {
         () ->
             "a look-up of object %s has %s limits, and not the %s that are due"
                 .formatted(answer.objectId(), got.size(), right.size()));
+    List<Long> marks = withdrawnOf(answer.objectId(), answer.asOf());
+    findings.check(Promise.WITHDRAWAL, marks.equals(Objects.requireNonNullElse(answer.withdrawn(), List.of())),
+        () -> "a look-up of object %s marks %s, and not %s".formatted(answer.objectId(), answer.withdrawn(), marks));
   }
 
   private ReferenceCatalog.Assignment associate(SentExposure sent, int recipe) {
