@@ -175,6 +175,7 @@ final class Check {
           fluxErr,
           0,
           0,
+          ReceivedAlert.Additions.NONE,
           length);
     } catch (IOException e) {
       throw new IllegalStateException("an alert is cut short", e);

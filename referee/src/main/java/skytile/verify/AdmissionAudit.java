@@ -21,14 +21,16 @@ final class AdmissionAudit {
 
   private final RecordFolder folder;
   private final Orders orders;
- private final Findings findings;
+  private final Findings findings;
   private final Map<Long, List<Note.Request>> requests;
 
   AdmissionAudit(
       RecordFolder folder,
       List<Note.Request> all,
-      List<SavedExposure> register, Orders orders, Findings findings) {
- this.orders = orders;
+      List<SavedExposure> register,
+      Orders orders,
+      Findings findings) {
+    this.orders = orders;
     this.folder = folder;
     this.findings = findings;
     this.requests = all.stream().collect(groupingBy(Note.Request::exposureId));

@@ -51,11 +51,17 @@ public record Audit(
                     new IOException(
                         "the record does not say what the cluster saved; name the cluster"))
             .exposures();
-    Orders orders = only(Note.Listed.class, notes).stream().max(Comparator.comparingLong(Note.Listed::millis)).map(Note.Listed::orders).orElse(Orders.NONE);
+    Orders orders =
+        only(Note.Listed.class, notes).stream()
+            .max(Comparator.comparingLong(Note.Listed::millis))
+            .map(Note.Listed::orders)
+            .orElse(Orders.NONE);
     Verifier verifier = new Verifier(radiusArcsec, orders.withdrawals());
     only(Note.Ordered.class, notes).forEach(it -> orders.check(it, saved, verifier.findings()));
     AdmissionAudit admissions =
-        new AdmissionAudit(folder, only(Note.Request.class, notes), saved, orders, verifier.findings()); Waits waits = new Waits(only(Note.Outage.class, notes));
+        new AdmissionAudit(
+            folder, only(Note.Request.class, notes), saved, orders, verifier.findings());
+    Waits waits = new Waits(only(Note.Outage.class, notes));
     List<RecordedStream> streams = streams(folder, notes, saved, verifier);
     try {
       long previous = 0;

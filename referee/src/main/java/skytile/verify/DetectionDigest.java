@@ -1,9 +1,9 @@
 package skytile.verify;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Collection;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import it.unimi.dsi.fastutil.HashCommon;
 
 /**
  * 64-bit digests of detections and of sequences of them. Comparing these in place of the values
@@ -19,18 +19,20 @@ final class DetectionDigest {
   }
 
   /** Of a detection's own columns, in any order. One that is null or NaN adds nothing. */
-  static long ofColumns(long id, Collection<String> names, Function<String, @Nullable Object> values) {
+  static long ofColumns(
+      long id, Collection<String> names, Function<String, @Nullable Object> values) {
     long sum = EMPTY;
     for (String name : names) {
       long place = append(id, name.hashCode());
-      sum += switch (values.apply(name)) {
-        case Float it when !it.isNaN() -> append(place + 1, Float.floatToIntBits(it));
-        case Double it when !it.isNaN() -> append(place + 2, Double.doubleToLongBits(it));
-        case Integer it -> append(place + 3, it);
-        case Long it -> append(place + 4, it);
-        case Boolean it -> append(place + 5, it ? 1 : 0);
-        case null, default -> 0;
-      };
+      sum +=
+          switch (values.apply(name)) {
+            case Float it when !it.isNaN() -> append(place + 1, Float.floatToIntBits(it));
+            case Double it when !it.isNaN() -> append(place + 2, Double.doubleToLongBits(it));
+            case Integer it -> append(place + 3, it);
+            case Long it -> append(place + 4, it);
+            case Boolean it -> append(place + 5, it ? 1 : 0);
+            case null, default -> 0;
+          };
     }
     return sum;
   }

@@ -1,6 +1,5 @@
 package skytile.verify;
 
-import java.util.function.LongFunction;
 import static skytile.verify.Promise.HISTORY;
 import static skytile.verify.Promise.LAST_LIMIT;
 import static skytile.verify.Promise.ONE_ALERT;
@@ -12,6 +11,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.function.LongFunction;
 
 /** What each alert of one saved exposure must say, and the bytes that it first came with. */
 final class Expected {
@@ -22,14 +22,17 @@ final class Expected {
   private final int[] nHistory;
   private final long[] histories;
   private final long[] historyColumns;
- private final List<List<Long>> withdrawn;
- private final int[] primaryRows;
+  private final List<List<Long>> withdrawn;
+  private final int[] primaryRows;
   private final long[] fullBytes;
   private final long[] lightBytes;
 
   /** Notes the objects' histories, which must not yet hold this exposure. */
   Expected(
-      SentExposure sent, ReferenceCatalog.Assignment assignment, ReceivedAlert.LastLimit[] limits, LongFunction<List<Long>> withdrawnOf) {
+      SentExposure sent,
+      ReferenceCatalog.Assignment assignment,
+      ReceivedAlert.LastLimit[] limits,
+      LongFunction<List<Long>> withdrawnOf) {
     this.limits = limits;
     this.sent = sent;
     objects = assignment.objects();
@@ -92,14 +95,24 @@ final class Expected {
                     .formatted(who, id, alert.nHistory(), nHistory[row]));
     ReceivedAlert.Additions added = alert.additions();
     List<Long> gone = withdrawn.get(row);
-    boolean isListRight = findings.check(Promise.WITHDRAWAL,
-        added.nWithdrawn() == gone.size() && added.withdrawnIds().equals(light ? List.of() : gone),
-        () -> "%s: alert %s has %s withdrawn, %s, but %s are".formatted(who, id, added.nWithdrawn(), added.withdrawnIds(), gone));
+    boolean isListRight =
+        findings.check(
+            Promise.WITHDRAWAL,
+            added.nWithdrawn() == gone.size()
+                && added.withdrawnIds().equals(light ? List.of() : gone),
+            () ->
+                "%s: alert %s has %s withdrawn, %s, but %s are"
+                    .formatted(who, id, added.nWithdrawn(), added.withdrawnIds(), gone));
     if (isHistoryRight && sent.columns().isPresent()) {
       SentColumns own = sent.columns().get();
-      findings.check(Promise.COLUMNS,
-          added.names().equals(own.names()) && added.values() == own.values()[row] && (light || added.inHistory() == historyColumns[row]),
-          () -> "%s: alert %s has the columns %s, and not %s with the values that were sent".formatted(who, id, added.names(), own.names()));
+      findings.check(
+          Promise.COLUMNS,
+          added.names().equals(own.names())
+              && added.values() == own.values()[row]
+              && (light || added.inHistory() == historyColumns[row]),
+          () ->
+              "%s: alert %s has the columns %s, and not %s with the values that were sent"
+                  .formatted(who, id, added.names(), own.names()));
     }
     if (isHistoryRight && isListRight && !light && alert.summary().isPresent()) {
       List<String> mistakes = alert.summary().get().mistakes(sent.flux()[primaryRows[row]]);

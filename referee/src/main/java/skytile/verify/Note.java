@@ -17,8 +17,8 @@ import skytile.client.Client.SavedExposure;
   @JsonSubTypes.Type(Note.Left.class),
   @JsonSubTypes.Type(Note.LookedUp.class),
   @JsonSubTypes.Type(Note.Ordered.class),
-@JsonSubTypes.Type(Note.Listed.class),
-@JsonSubTypes.Type(Note.Outage.class)
+  @JsonSubTypes.Type(Note.Listed.class),
+  @JsonSubTypes.Type(Note.Outage.class)
 })
 sealed interface Note {
   /**
@@ -71,7 +71,8 @@ sealed interface Note {
    *
    * @param withdrawn the detections that it marked. It is null in a record from before release 4
    */
-  record LookedUp(long objectId, long asOf, List<Limit> limits, @Nullable List<Long> withdrawn) implements Note {
+  record LookedUp(long objectId, long asOf, List<Limit> limits, @Nullable List<Long> withdrawn)
+      implements Note {
     record Limit(long exposureId, double mjd, String band, float limitFlux) {}
   }
 

@@ -1,13 +1,13 @@
 package skytile.verify;
 
-import java.util.Set;
-import java.util.stream.Collectors;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.zip.CRC32C;
 import org.apache.avro.Schema;
@@ -39,13 +39,16 @@ public record ReceivedAlert(
     float flux,
     float fluxErr,
     long detection,
-    long history, Additions additions, long bytes) {
+    long history,
+    Additions additions,
+    long bytes) {
   /**
    * What withdrawals and declared columns add to an alert.
    *
    * @param values a digest of the detection's columns, and {@code inHistory} one of its history's
    */
-  public record Additions(int nWithdrawn, List<?> withdrawnIds, Set<String> names, long values, long inHistory) {
+  public record Additions(
+      int nWithdrawn, List<?> withdrawnIds, Set<String> names, long values, long inHistory) {
     public static final Additions NONE = new Additions(0, List.of(), Set.of(), 0, 0);
 
     /** A detection's own columns follow so many fields. */
@@ -56,12 +59,21 @@ public record ReceivedAlert(
       List<?> history = (List<?>) alert.get("history");
       Set<String> names = namesIn(detection.getSchema());
       Set<String> kept = namesIn(alert.getSchema().getField("history").schema().getElementType());
-      return new Additions((Integer) alert.get("nWithdrawn"), List.copyOf((List<?>) alert.get("withdrawnIds")), names, digest(detection, names),
-          kept.isEmpty() ? 0 : history.stream().mapToLong(it -> digest((GenericRecord) it, kept)).sum());
+      return new Additions(
+          (Integer) alert.get("nWithdrawn"),
+          List.copyOf((List<?>) alert.get("withdrawnIds")),
+          names,
+          digest(detection, names),
+          kept.isEmpty()
+              ? 0
+              : history.stream().mapToLong(it -> digest((GenericRecord) it, kept)).sum());
     }
 
     private static Set<String> namesIn(Schema detection) {
-      return detection.getFields().stream().skip(CORE_FIELDS).map(Schema.Field::name).collect(Collectors.toSet());
+      return detection.getFields().stream()
+          .skip(CORE_FIELDS)
+          .map(Schema.Field::name)
+          .collect(Collectors.toSet());
     }
 
     private static long digest(GenericRecord detection, Set<String> names) {
@@ -133,7 +145,9 @@ public record ReceivedAlert(
         (Float) detection.get("flux"),
         (Float) detection.get("fluxErr"),
         digest(detection),
-        history, recipe(alert.getSchema()) >= 3 ? Additions.of(alert) : Additions.NONE, (long) bytes.length << 32 | checksum.getValue());
+        history,
+        recipe(alert.getSchema()) >= 3 ? Additions.of(alert) : Additions.NONE,
+        (long) bytes.length << 32 | checksum.getValue());
   }
 
   private static @Nullable Object optional(GenericRecord alert, String field) {

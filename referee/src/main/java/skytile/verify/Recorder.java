@@ -1,6 +1,5 @@
 package skytile.verify;
 
-import java.util.stream.Collectors;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -16,6 +15,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.function.IntConsumer;
+import java.util.stream.Collectors;
 import java.util.zip.CRC32C;
 import skytile.client.AlertStream;
 import skytile.client.Client;
@@ -125,30 +125,50 @@ public final class Recorder implements AutoCloseable {
     }
     folder.add(
         new Note.LookedUp(
-            object.required("objectId").asLong(), object.required("asOf").asLong(), limits,
-       object.path("detections").valueStream().filter(it -> it.path("withdrawn").asBoolean()).map(it -> it.required("detectionId").asLong()).toList()));
+            object.required("objectId").asLong(),
+            object.required("asOf").asLong(),
+            limits,
+            object
+                .path("detections")
+                .valueStream()
+                .filter(it -> it.path("withdrawn").asBoolean())
+                .map(it -> it.required("detectionId").asLong())
+                .toList()));
   }
 
-  /** Declares a new column, such as {@code a:int:history}, with a client that has the admin token. */
+  /**
+   * Declares a new column, such as {@code a:int:history}, with a client that has the admin token.
+   */
   public void declare(Client admin, String column, Duration patience) throws InterruptedException {
     order(admin, "/v1/admin/columns?add=" + column, column, patience);
   }
 
   /** The same for a new withdrawal of rising chips, or of none for all. */
-  public void withdraw(Client admin, long exposureId, List<Integer> chips, Duration patience) throws InterruptedException {
+  public void withdraw(Client admin, long exposureId, List<Integer> chips, Duration patience)
+      throws InterruptedException {
     String some = chips.stream().map(String::valueOf).collect(Collectors.joining(","));
-    order(admin, "/v1/admin/withdrawals/%s?reason=a+test&evenIfEmpty=true%s".formatted(exposureId, chips.isEmpty() ? "" : "&chips=" + some),
-        new Orders.Withdrawn(exposureId, chips, Orders.WAITING).label(), patience);
+    order(
+        admin,
+        "/v1/admin/withdrawals/%s?reason=a+test&evenIfEmpty=true%s"
+            .formatted(exposureId, chips.isEmpty() ? "" : "&chips=" + some),
+        new Orders.Withdrawn(exposureId, chips, Orders.WAITING).label(),
+        patience);
   }
 
-  private void order(Client admin, String target, String label, Duration patience) throws InterruptedException {
+  private void order(Client admin, String target, String label, Duration patience)
+      throws InterruptedException {
     long before = lastSaved(admin, patience);
     admin.post(target, patience).succeeded();
     folder.add(new Note.Ordered(label, before, lastSaved(admin, patience)));
   }
 
   private static long lastSaved(Client client, Duration patience) throws InterruptedException {
-    return client.get("/v1/status", "application/json", patience).succeeded().json().required("lastSaved").asLong();
+    return client
+        .get("/v1/status", "application/json", patience)
+        .succeeded()
+        .json()
+        .required("lastSaved")
+        .asLong();
   }
 
   /** Declares a time in which some tile had no majority, so that no wait counts it. */
@@ -168,8 +188,8 @@ public final class Recorder implements AutoCloseable {
       throws InterruptedException, ExecutionException {
     List<Client.SavedExposure> saved = client.exposures(1);
     register(saved);
- folder.add(new Note.Listed(Orders.of(client), clock.millis()));
- long last = saved.isEmpty() ? 0 : saved.getLast().exposureId();
+    folder.add(new Note.Listed(Orders.of(client), clock.millis()));
+    long last = saved.isEmpty() ? 0 : saved.getLast().exposureId();
     long deadlineNanos = System.nanoTime() + patience.toNanos();
     while (System.nanoTime() - deadlineNanos < 0
         && !listeners.stream()

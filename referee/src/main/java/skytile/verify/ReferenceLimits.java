@@ -89,7 +89,9 @@ final class ReferenceLimits {
             .sorted(Comparator.comparingDouble(Visit::mjd))
             .toList()
             .reversed();
-    return sent.rows().mapToObj(row -> first(latestFirst, objects[row], sent.exposureId())).toArray(LastLimit[]::new);
+    return sent.rows()
+        .mapToObj(row -> first(latestFirst, objects[row], sent.exposureId()))
+        .toArray(LastLimit[]::new);
   }
 
   /** By rising id, up to this exposure. */

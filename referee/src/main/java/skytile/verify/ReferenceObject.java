@@ -9,7 +9,7 @@ final class ReferenceObject {
   final Point anchor;
   int detections;
   long history = DetectionDigest.EMPTY;
-  
+
   /** The sum of the digests of its detections' columns that histories have. */
   long historyColumns = DetectionDigest.EMPTY;
 

@@ -1,6 +1,5 @@
 package skytile.verify;
 
-import java.util.Set;
 import static java.util.Comparator.comparingDouble;
 
 import java.util.ArrayList;
@@ -9,6 +8,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.apache.avro.generic.GenericRecord;
@@ -56,7 +56,8 @@ public final class ReferenceSummary {
 
   ReferenceSummary(GenericRecord alert) {
     Seen own = Seen.of(alert.get("detection"));
-    List<Seen> counted = primaries((List<?>) alert.get("history"), Set.copyOf((List<?>) alert.get("withdrawnIds")));
+    List<Seen> counted =
+        primaries((List<?>) alert.get("history"), Set.copyOf((List<?>) alert.get("withdrawnIds")));
     List<Seen> earlier = counted.stream().filter(it -> it.mjd <= own.mjd).toList();
     double[] inBand =
         counted.stream()
@@ -81,7 +82,6 @@ public final class ReferenceSummary {
         1e-6 * size + Float.MIN_VALUE);
     expect(
         alert, "score", score(own, counted, nights, (Float) alert.get("separationArcsec")), 1e-6);
-    
 
     peakFlux = (Float) alert.get("peakFlux");
     rise30 = (Float) alert.get("rise30");
@@ -116,7 +116,9 @@ public final class ReferenceSummary {
     Map<Long, Seen> byExposure = new TreeMap<>();
     for (Object each : history) {
       Seen seen = Seen.of(each);
-      if (!withdrawn.contains(seen.id)) { byExposure.merge(seen.id >>> 28, seen, (a, b) -> b.strength() > a.strength() ? b : a); }
+      if (!withdrawn.contains(seen.id)) {
+        byExposure.merge(seen.id >>> 28, seen, (a, b) -> b.strength() > a.strength() ? b : a);
+      }
     }
     return byExposure.values().stream()
         .sorted(comparingDouble(Seen::mjd).thenComparing(STRONGEST_FIRST))

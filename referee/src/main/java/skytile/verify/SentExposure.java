@@ -1,10 +1,10 @@
 package skytile.verify;
 
-import java.util.stream.LongStream;
-import java.util.Optional;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * An exposure's content, after defaults.
@@ -23,8 +23,19 @@ public record SentExposure(
     float[] flux,
     float[] fluxErr,
     int[] flags,
-    List<SentChip> coverage, Optional<SentColumns> columns) {
-  public SentExposure(long exposureId, double mjd, String band, int[] keys, double[] ra, double[] dec, float[] flux, float[] fluxErr, int[] flags, List<SentChip> coverage) {
+    List<SentChip> coverage,
+    Optional<SentColumns> columns) {
+  public SentExposure(
+      long exposureId,
+      double mjd,
+      String band,
+      int[] keys,
+      double[] ra,
+      double[] dec,
+      float[] flux,
+      float[] fluxErr,
+      int[] flags,
+      List<SentChip> coverage) {
     this(exposureId, mjd, band, keys, ra, dec, flux, fluxErr, flags, coverage, Optional.empty());
   }
 
@@ -64,7 +75,8 @@ public record SentExposure(
   }
 
   long digest(int row) {
-    return DetectionDigest.ofDetection(id(row), mjd, band, ra[row], dec[row], flux[row], fluxErr[row], flags[row]);
+    return DetectionDigest.ofDetection(
+        id(row), mjd, band, ra[row], dec[row], flux[row], fluxErr[row], flags[row]);
   }
 
   long digest() {
@@ -73,6 +85,6 @@ public record SentExposure(
       all = DetectionDigest.append(all, digest(row));
     }
     all += columns.map(it -> LongStream.of(it.values()).sum()).orElse(0L);
- return DetectionDigest.append(all, coverage.hashCode());
+    return DetectionDigest.append(all, coverage.hashCode());
   }
 }

@@ -1,25 +1,25 @@
 package skytile.verify;
 
-import java.math.BigDecimal;
-import java.util.Optional;
-import java.util.Map;
-import java.util.stream.Collectors;
-import java.util.Objects;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import de.siegmar.fastcsv.reader.CsvReader;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.apache.avro.file.DataFileConstants;
 import org.apache.avro.file.DataFileStream;
 import org.apache.avro.generic.GenericDatumReader;
@@ -29,7 +29,15 @@ import skytile.client.Upload;
 
 /** Reads a recorded upload as the HTTP interface defines its content. Every row must be valid. */
 final class UploadBodies {
-  private record Row(int key, double ra, double dec, float flux, float fluxErr, int flags, long columns, long inHistory) {}
+  private record Row(
+      int key,
+      double ra,
+      double dec,
+      float flux,
+      float fluxErr,
+      int flags,
+      long columns,
+      long inHistory) {}
 
   private static final Pattern BOUNDARY = Pattern.compile("(?i)^multipart/.*boundary=\"?([^\";]+)");
   private static final Pattern NAME = Pattern.compile("(?i); *name=\"?([^\";\r]*)");
@@ -44,11 +52,14 @@ final class UploadBodies {
 
   private UploadBodies(long exposureId, List<Orders.Declared> columns) {
     this.exposureId = exposureId;
-    types = columns.stream().collect(Collectors.toMap(Orders.Declared::name, Orders.Declared::type));
-    inHistory = columns.stream().filter(Orders.Declared::history).map(Orders.Declared::name).toList();
+    types =
+        columns.stream().collect(Collectors.toMap(Orders.Declared::name, Orders.Declared::type));
+    inHistory =
+        columns.stream().filter(Orders.Declared::history).map(Orders.Declared::name).toList();
   }
 
-  static SentExposure read(Note.Request request, Path file, List<Orders.Declared> columns) throws IOException {
+  static SentExposure read(Note.Request request, Path file, List<Orders.Declared> columns)
+      throws IOException {
     UploadBodies content = new UploadBodies(request.exposureId(), columns);
     byte[] body = Files.readAllBytes(file);
     Matcher multipart = BOUNDARY.matcher(request.contentType());
@@ -114,18 +125,22 @@ final class UploadBodies {
     return wrapped == 360 ? 0 : wrapped;
   }
 
-  
   private void add(Function<String, @Nullable Object> cells, int chipOfPart) {
     int chip = (int) number(cells, "chip", chipOfPart);
     int key = chip << 20 | (int) number(cells, "source", rowsOfChip[chip]++);
     long id = exposureId << 28 | key;
-    Function<String, @Nullable Object> own = name -> typed(cells.apply(name), Objects.requireNonNull(types.get(name)));
-    rows.add(new Row(key,
+    Function<String, @Nullable Object> own =
+        name -> typed(cells.apply(name), Objects.requireNonNull(types.get(name)));
+    rows.add(
+        new Row(
+            key,
             wrapped(number(cells, "ra", Double.NaN)),
             number(cells, "dec", Double.NaN),
             (float) number(cells, "flux", Double.NaN),
             (float) number(cells, "fluxErr", Double.NaN),
-            (int) (long) number(cells, "flags", 0), DetectionDigest.ofColumns(id, types.keySet(), own), DetectionDigest.ofColumns(id, inHistory, own)));
+            (int) (long) number(cells, "flags", 0),
+            DetectionDigest.ofColumns(id, types.keySet(), own),
+            DetectionDigest.ofColumns(id, inHistory, own)));
   }
 
   private static @Nullable Object typed(@Nullable Object cell, String type) {
@@ -147,11 +162,10 @@ final class UploadBodies {
   }
 
   /** A double holds the values of every core column exactly. */
-
   private static double number(
       Function<String, @Nullable Object> cells, String name, double absent) {
     Object cell = cells.apply(name);
- return cell == null ? absent : real(cell);
+    return cell == null ? absent : real(cell);
   }
 
   private SentExposure sent(Note.Request request) {
@@ -172,6 +186,11 @@ final class UploadBodies {
         flux,
         fluxErr,
         rows.stream().mapToInt(Row::flags).toArray(),
-        coverage.stream().sorted(Comparator.comparingInt(SentChip::chip)).toList(), Optional.of(new SentColumns(types.keySet(), rows.stream().mapToLong(Row::columns).toArray(), rows.stream().mapToLong(Row::inHistory).toArray())));
+        coverage.stream().sorted(Comparator.comparingInt(SentChip::chip)).toList(),
+        Optional.of(
+            new SentColumns(
+                types.keySet(),
+                rows.stream().mapToLong(Row::columns).toArray(),
+                rows.stream().mapToLong(Row::inHistory).toArray())));
   }
 }

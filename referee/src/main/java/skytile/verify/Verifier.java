@@ -1,17 +1,17 @@
 package skytile.verify;
 
-import java.util.Objects;
-import java.util.ArrayList;
 import static java.util.stream.Collectors.joining;
 import static skytile.verify.Promise.LAST_LIMIT;
 import static skytile.verify.Promise.ONE_ALERT;
 import static skytile.verify.Promise.ORDER;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import skytile.client.StreamEvent;
@@ -37,7 +37,6 @@ public final class Verifier {
   /** By object, its detections that are ever withdrawn. */
   private final Map<Long, List<Long>> doomed = new HashMap<>();
 
-
   private final NavigableMap<Long, Expected> open = new TreeMap<>();
   private final NavigableMap<Long, IdSet> due = new TreeMap<>();
   private long lastSaved;
@@ -47,7 +46,7 @@ public final class Verifier {
     this(radiusArcsec, List.of());
   }
 
-  Verifier(double radiusArcsec, List<Orders.Withdrawn> withdrawals) {
+  public Verifier(double radiusArcsec, List<Orders.Withdrawn> withdrawals) {
     withdrawn = new WithdrawnChips(withdrawals);
     limits = new ReferenceLimits(withdrawn);
     catalog = new ReferenceCatalog(radiusArcsec);
@@ -64,7 +63,12 @@ public final class Verifier {
   /** Takes the next exposure, and the recipe under which it was decided. */
   public void saved(SentExposure sent, int recipe) {
     ReferenceCatalog.Assignment assignment = associate(sent, recipe);
-    Expected expected = new Expected(sent, assignment, limits.before(sent, assignment.objects()), id -> withdrawnOf(id, sent.exposureId()));
+    Expected expected =
+        new Expected(
+            sent,
+            assignment,
+            limits.before(sent, assignment.objects()),
+            id -> withdrawnOf(id, sent.exposureId()));
     open.put(sent.exposureId(), expected);
     due.put(sent.exposureId(), expected.ids());
     append(sent, assignment);
@@ -80,7 +84,9 @@ public final class Verifier {
     limits.append(sent, assignment.objects());
     for (int row = 0; row < sent.size(); row++) {
       if (withdrawn.has(sent.exposureId(), sent.chip(row), Orders.WAITING)) {
-        doomed.computeIfAbsent(assignment.objects()[row].id, _ -> new ArrayList<>()).add(sent.id(row));
+        doomed
+            .computeIfAbsent(assignment.objects()[row].id, _ -> new ArrayList<>())
+            .add(sent.id(row));
       }
     }
   }
@@ -139,8 +145,12 @@ public final class Verifier {
             "a look-up of object %s has %s limits, and not the %s that are due"
                 .formatted(answer.objectId(), got.size(), right.size()));
     List<Long> marks = withdrawnOf(answer.objectId(), answer.asOf());
-    findings.check(Promise.WITHDRAWAL, marks.equals(Objects.requireNonNullElse(answer.withdrawn(), List.of())),
-        () -> "a look-up of object %s marks %s, and not %s".formatted(answer.objectId(), answer.withdrawn(), marks));
+    findings.check(
+        Promise.WITHDRAWAL,
+        marks.equals(Objects.requireNonNullElse(answer.withdrawn(), List.of())),
+        () ->
+            "a look-up of object %s marks %s, and not %s"
+                .formatted(answer.objectId(), answer.withdrawn(), marks));
   }
 
   private ReferenceCatalog.Assignment associate(SentExposure sent, int recipe) {

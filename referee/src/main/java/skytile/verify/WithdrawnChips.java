@@ -23,6 +23,10 @@ final class WithdrawnChips {
 
   /** Those of some detections that an exposure's alerts leave out. */
   List<Long> among(List<Long> detectionIds, long asOf) {
-    return detectionIds.isEmpty() ? List.of() : detectionIds.stream().filter(id -> has(id >>> 28, (int) (id >>> 20) & 255, asOf)).toList();
+    return detectionIds.isEmpty()
+        ? List.of()
+        : detectionIds.stream()
+            .filter(id -> has(id >>> 28, (int) (id >>> 20) & 255, asOf))
+            .toList();
   }
 }

@@ -104,7 +104,10 @@ class AuditTest {
         edit("rise180 is wrong", a -> with(a, "rise180", 0.5f), SUMMARY),
         edit("riseRate is wrong", a -> with(a, "riseRate", 50f), SUMMARY),
         edit("one is counted as withdrawn", a -> with(a, "nWithdrawn", 1), Promise.WITHDRAWAL),
-        edit("one is listed as withdrawn", a -> with(a, "withdrawnIds", List.of(1L)), Promise.WITHDRAWAL),
+        edit(
+            "one is listed as withdrawn",
+            a -> with(a, "withdrawnIds", List.of(1L)),
+            Promise.WITHDRAWAL),
         edit("nHistory is wrong", a -> with(a, "nHistory", 1), HISTORY),
         editHistory("a history is cut short", (a, h) -> h.removeFirst()),
         editHistory("a history was appended to twice", (a, h) -> h.add(h.getLast())),

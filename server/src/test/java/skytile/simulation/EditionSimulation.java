@@ -49,7 +49,13 @@ import skytile.world.SimulatedDisk;
 final class EditionSimulation {
   /** What a run met, to show that the seeds reach what they are meant to. */
   record Outcome(
-      boolean wasCut, long lostOfRecipe2, long lostRiders, int lacks, long terms, int trims) {}
+      boolean wasCut,
+      long lostOfRecipe2,
+      long lostRiders,
+      int lacks,
+      long terms,
+      int trims,
+      long marked) {}
 
   /** It never reports, and so holds the level back as a node of release 3 would. */
   static final Member OLD_NODE = new Member(90, "0", 8090, "", false);
@@ -63,15 +69,21 @@ final class EditionSimulation {
   private final KeptReceipts sender;
   private final boolean isCut;
   private final List<Rider> logged = new ArrayList<>();
+
+  /** With one, withdrawals are more, and of chips that have detections or coverage. */
+  private final Optional<AlertWitness> witness;
+
+  private long marked;
   private int orders;
   private int stormNumber;
 
-  private EditionSimulation(Timeline timeline) {
+  private EditionSimulation(Timeline timeline, boolean readsAlerts) {
     this.timeline = timeline;
     random = timeline.random;
     site = new Site(timeline, EditionSimulation::withOldNode);
     sender = new KeptReceipts(site, ALL);
     isCut = site.files.inlineBytes() == 0 && site.maxBacklog > ALL && random.nextBoolean();
+    witness = Optional.of(site).filter(_ -> readsAlerts).map(AlertWitness::new);
   }
 
   static ClusterMap withOldNode(ClusterMap map) {
@@ -80,10 +92,10 @@ final class EditionSimulation {
         1, map.charter(), members, map.voters(), map.replicas(), 1, map.leastMemoryMib());
   }
 
-  static Outcome run(long seed) {
+  static Outcome run(long seed, boolean readsAlerts) {
     Timeline timeline = new Timeline(seed);
     try {
-      return NodeLogs.heard(timeline, () -> new EditionSimulation(timeline).run());
+      return NodeLogs.heard(timeline, () -> new EditionSimulation(timeline, readsAlerts).run());
     } catch (RuntimeException | AssertionError e) {
       throw new AssertionError(
           "seed " + seed + " failed: " + e.getMessage() + "\n" + timeline.story(), e);
@@ -124,7 +136,8 @@ final class EditionSimulation {
         lost.stream().mapToLong(it -> it.riders().size()).sum(),
         sender.lacks.size(),
         site.log.terms() % ReplicatedLog.TERMS_A_GO_ON,
-        site.log.trims());
+        site.log.trims(),
+        marked);
   }
 
   private static List<?> edition(ExposureRecord row) {
@@ -174,7 +187,7 @@ final class EditionSimulation {
   }
 
   private void orderRiders() {
-    for (int left = random.nextInt(5); left > 0; left--) {
+    for (int left = random.nextInt(witness.isEmpty() ? 5 : 12); left > 0; left--) {
       orders++;
       timeline.after(random.nextLong(6 * SECOND), () -> order(anyRider()));
     }
@@ -184,6 +197,12 @@ final class EditionSimulation {
     int name = random.nextInt(1 << 30);
     if (sender.receipts.isEmpty() || random.nextBoolean()) {
       return new Rider.NewColumn(new Column("c" + name, Column.Type.FLOAT, random.nextBoolean()));
+    }
+    if (witness.isPresent()) {
+      int index = Math.max(0, sender.receipts.lastKey() - random.nextInt(3));
+      List<Integer> chips =
+          IntStream.range(0, 5).filter(_ -> random.nextInt(3) == 0).boxed().toList();
+      return Rider.Withdrawal.of(ExposureRecord.of(sender.exposures.get(index), 3), chips, "wind");
     }
     // The newest, so that a cut often strands a withdrawal together with its exposure.
     Exposure of = sender.exposures.get(sender.receipts.lastKey());
@@ -313,6 +332,11 @@ final class EditionSimulation {
     }
     Outlook _ = answer(node -> node.ledger().stateLastLost(last + 1));
     timeline.rest(Duration.ofSeconds(10));
+    if (witness.isPresent()) {
+      marked = witness.get().verify(() -> Listener.Server.of(site.any()), sender.exposures, rows());
+      assertThat(witness.get().verify(mirror::asServer, sender.exposures, rows()))
+          .isEqualTo(marked);
+    }
     mirror.path.isCut = true; // so it must answer from its own disk
     restartAll(mirror::restart);
     assertThat(rows().get(ALL).riders()).isEqualTo(waiting);
