@@ -3,6 +3,8 @@ import pytest
 import skytile
 from cluster import Cluster, mirror_of
 
+pytest_plugins = ["exported"]
+
 
 @pytest.fixture(scope="session")
 def cluster(tmp_path_factory):

@@ -103,8 +103,7 @@ final class DetectionTable {
       rows.set(row, fluxErr, Float.floatToRawIntBits(at.fluxErr()));
     }
     rows.set(row, flags, at.flags());
-    if (!withdrawals.isEmpty()
-        && withdrawals.has(Ids.exposureOf(at.id()), Ids.chipOf(Ids.keyOf(at.id())), asOf)) {
+    if (!withdrawals.isEmpty() && withdrawals.has(at.id(), asOf)) {
       rows.set(row, withdrawn, 1);
     }
   }

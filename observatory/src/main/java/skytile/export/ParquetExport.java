@@ -47,7 +47,7 @@ public final class ParquetExport {
     List<Rider.Carried> riders =
         snapshot.contents().base().map(Register.Base::riders).orElse(List.of());
     columns = Edition.of(Recipe.NEWEST, riders.stream().map(Rider.Carried::rider)).columns();
-    withdrawals = Withdrawals.NONE;
+    withdrawals = Withdrawals.of(riders);
   }
 
   /**

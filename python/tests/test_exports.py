@@ -1,0 +1,71 @@
+"""Exports, as stock pyarrow, pandas, polars and DuckDB read them."""
+
+import duckdb
+import pandas as pd
+import polars as pl
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from cluster import mirror_of
+from exported import OWN, TABLES, TYPES, ordered, run
+
+
+def test_detections_come_back_bit_for_bit(survey, plain):
+    table = ordered(pq.read_table(plain / "detections"))
+
+    assert [table.schema.field(name).type for name in OWN] == list(TYPES.values())
+    rows = table.select(list(survey.sent[0])).to_pylist()
+    assert list(map(repr, rows)) == list(map(repr, survey.sent))
+
+
+@pytest.mark.parametrize("name", TABLES)
+def test_stock_readers_agree(plain, name):
+    table = ordered(pq.read_table(plain / name))
+    files = f"{plain / name}/*.parquet"
+
+    for read in (
+        duckdb.read_parquet(files).to_arrow_table(),
+        pl.read_parquet(files).to_arrow(),
+        pa.Table.from_pandas(pd.read_parquet(plain / name)),
+    ):
+        assert ordered(read).to_pylist() == table.to_pylist()
+
+
+@pytest.mark.parametrize("name", TABLES)
+def test_statistics_are_exact(hats, name):
+    for path in sorted((hats / name).rglob("*.parquet"))[:20]:
+        file = pq.ParquetFile(path)
+        for at, column in enumerate(file.read().columns):
+            values = column.drop_null().to_pylist()
+            stated = file.metadata.row_group(0).column(at).statistics
+            assert stated.null_count == column.null_count
+            assert (stated.min, stated.max) == (
+                min(values, default=None),
+                max(values, default=None),
+            )
+
+
+def test_a_mirror_and_a_backup_give_the_same_files(survey, plain, tmp_path):
+    with mirror_of(survey, tmp_path / "mirror") as url:
+        token = tmp_path / "mirror/secrets/admin.token"
+        run("export", tmp_path / "a", "--url", url, "--token-file", token)
+    run("backup", tmp_path / "backup", "--dir", survey.folder)
+    run("export", tmp_path / "b", "--backup", tmp_path / "backup")
+
+    def files(folder):
+        return {it.relative_to(folder): it.read_bytes() for it in folder.rglob("*.parquet")}
+
+    assert files(tmp_path / "a") == files(tmp_path / "b") == files(plain)
+
+
+def test_withdrawn_detections_are_marked_and_left_out_of_objects(plain):
+    rows = pd.read_parquet(plain / "detections")
+    objects = pd.read_parquet(plain / "objects").set_index("objectId").sort_index()
+
+    expected = (rows.exposureId == 5) | (rows.exposureId == 2) & rows.chip.isin([1, 3])
+    assert rows.withdrawn.tolist() == expected.tolist()
+    kept = rows[~expected].groupby("objectId")
+    assert objects.nDetections.tolist() == kept.size().reindex(objects.index, fill_value=0).tolist()
+    assert objects.lastMjd.equals(kept.mjd.max().reindex(objects.index))
+    assert objects.lastMjd.isna().any()
