@@ -1,5 +1,8 @@
 package skytile.alert;
 
+import java.nio.LongBuffer;
+import java.util.BitSet;
+import java.util.List;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import skytile.alert.ObjectColumn.Type;
@@ -7,6 +10,7 @@ import skytile.exposure.Band;
 import skytile.exposure.Column;
 import skytile.sky.Healpix;
 import skytile.sky.Position;
+import skytile.world.Invariants;
 
 /**
  * Some objects' rows, as columns that are fetched when they are first wanted. For one thread at a
@@ -34,6 +38,32 @@ public final class ObjectRows {
     this.size = size;
     this.source = source;
     fetched = new long[schema.columns().size() - FIRST_MARKS][];
+  }
+
+  /** Rows of which only the ids and the positions can be read. */
+  public static ObjectRows ofIds(ObjectSchema schema, long[] ids) {
+    return new ObjectRows(
+        schema,
+        ids.length,
+        column -> {
+          Invariants.check(
+              column == ObjectSchema.OBJECT_ID || ids.length == 0,
+              "a column was asked for before it is read");
+          return ids;
+        });
+  }
+
+  /** The rows of each part in turn. */
+  public static ObjectRows join(ObjectSchema schema, List<ObjectRows> parts) {
+    int size = parts.stream().mapToInt(ObjectRows::size).sum();
+    return new ObjectRows(
+        schema,
+        size,
+        column -> {
+          LongBuffer all = LongBuffer.allocate(size);
+          parts.forEach(part -> all.put(part.cells(column)));
+          return all.array();
+        });
   }
 
   static long cellOf(float value) {
@@ -70,8 +100,7 @@ public final class ObjectRows {
   public long[] cells(int column) {
     long[] cells = fetched[column - FIRST_MARKS];
     if (cells == null) {
-      boolean isPosition = column == ObjectSchema.RA || column == ObjectSchema.DEC;
-      cells = isPosition ? place(column) : source.apply(column);
+      cells = ObjectSchema.isPosition(column) ? place(column) : source.apply(column);
       fetched[column - FIRST_MARKS] = cells;
     }
     return cells;
@@ -122,6 +151,29 @@ public final class ObjectRows {
       case DOUBLE -> realOf(Type.DOUBLE, cell);
       case BAND -> Band.ofCode((int) cell).letter();
     };
+  }
+
+  /** The same rows, which need their source no more. */
+  public ObjectRows detached() {
+    long[][] all = new long[fetched.length][];
+    for (int column = FIRST_MARKS; column < schema.columns().size(); column++) {
+      if (!ObjectSchema.isPosition(column)) {
+        all[column - FIRST_MARKS] = cells(column);
+      }
+    }
+    return new ObjectRows(schema, size, column -> all[column - FIRST_MARKS]);
+  }
+
+  public ObjectRows select(BitSet chosen) {
+    if (chosen.cardinality() == size) {
+      return this;
+    }
+    int[] rows = new int[chosen.cardinality()];
+    for (int each = 0, row = -1; each < rows.length; each++) {
+      row = chosen.nextSetBit(row + 1);
+      rows[each] = row;
+    }
+    return select(rows);
   }
 
   /** These of the rows, in this order. */

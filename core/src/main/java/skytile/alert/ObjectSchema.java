@@ -69,6 +69,11 @@ public final class ObjectSchema {
         .findFirst();
   }
 
+  /** Whether it follows from the id, and so is never stored. */
+  public static boolean isPosition(int column) {
+    return column == RA || column == DEC;
+  }
+
   /** Another column that this one equals in most rows, since most objects are seen once. */
   public static OptionalInt likeOf(int column) {
     int part = (column - FIRST_OF_BANDS) % PER_BAND;

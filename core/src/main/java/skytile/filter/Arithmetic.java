@@ -97,7 +97,7 @@ enum Arithmetic {
     return map(set, whole, value -> value == Term.NULL ? value : set.contains(value) ? 1 : 0);
   }
 
-  private static Whole map(Object operator, Whole whole, LongUnaryOperator function) {
+  static Whole map(Object operator, Whole whole, LongUnaryOperator function) {
     return new Whole(
         Form.of(operator, whole.form()),
         whole.values().andThen(v -> Arrays.stream(v).map(function).toArray()),

@@ -5,6 +5,20 @@ package skytile.filter;
  * Both are NaN where all are null.
  */
 public interface Extremes {
+  /** They rule nothing out. */
+  Extremes UNKNOWN =
+      new Extremes() {
+        @Override
+        public double lowest(int column) {
+          return Double.NEGATIVE_INFINITY;
+        }
+
+        @Override
+        public double highest(int column) {
+          return Double.POSITIVE_INFINITY;
+        }
+      };
+
   double lowest(int column);
 
   double highest(int column);

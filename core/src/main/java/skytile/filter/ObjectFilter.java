@@ -1,6 +1,5 @@
 package skytile.filter;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.stream.LongStream;
@@ -59,8 +58,11 @@ public final class ObjectFilter {
   public long[] cover() {
     Scope.Reach reach = condition.scope().mayHold();
     if (reach.objects().isPresent()) {
-      return rangesOf(
+      return Ranges.ofCells(
           Healpix.MAX_ORDER, reach.objects().get().stream().mapToLong(id -> id).sorted().toArray());
+    }
+    if (!ObjectNames.readsPlace(condition.form())) {
+      return Ranges.wholeSky();
     }
     long[] cells = LongStream.range(0, Healpix.cellCount(0)).toArray();
     int order = 0;
@@ -77,15 +79,7 @@ public final class ObjectFilter {
                           .test(new Cone(Healpix.centreVector(finer, cell), radiusArcsec)))
               .toArray();
     }
-    return rangesOf(order, cells);
-  }
-
-  private static long[] rangesOf(int order, long[] cells) {
-    LongArrayList ranges = new LongArrayList();
-    for (long cell : cells) {
-      Ranges.append(ranges, Healpix.firstId(order, cell), Healpix.firstId(order, cell + 1));
-    }
-    return ranges.toLongArray();
+    return Ranges.ofCells(order, cells);
   }
 
   private boolean isOutOfReach(Rung rung, Extremes extremes) {

@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import skytile.alert.ObjectRows;
+import skytile.exposure.Band;
 import skytile.filter.Term.Numeric;
 import skytile.filter.Term.Real;
 import skytile.filter.Term.Whole;
@@ -38,8 +39,7 @@ public final class ObjectOrder {
       String expression = direction.replaceFirst("");
       BadInput.require(
           !expression.isBlank(), "orderBy needs an expression, as in nDetections DESC");
-      Numeric value =
-          names.compiler("orderBy", expression).compile(it -> (Numeric) Typing.facing(it, it));
+      Numeric value = names.compiler("orderBy", expression).compile(ObjectOrder::sortable);
       BadInput.require(
           !value.form().isConstant(),
           "orderBy has a constant, which orders nothing. Name a column");
@@ -85,6 +85,14 @@ public final class ObjectOrder {
       return keyOf(least);
     }
     return Math.abs(least) < 0x1p53 ? keyOf((long) least) : Long.MIN_VALUE;
+  }
+
+  /** Bands go by their letters, as they would in a database. */
+  private static Numeric sortable(Term term) {
+    return term instanceof Term.BandOfAlert(Whole code)
+        ? Arithmetic.map(
+            "letter", code, it -> it == Term.NULL ? it : Band.ofCode((int) it).letter().charAt(0))
+        : (Numeric) Typing.facing(term, term);
   }
 
   /** A null, of either sign, wraps around to the highest key. */

@@ -20,6 +20,8 @@ public final class SkyRegion extends Filter {
 
   private static final int SEARCH_STEPS = 8;
 
+  private final long[] ranges;
+
   private SkyRegion(long[] ranges) {
     Keys keys = keysOf(ranges, FINEST_KEY_ORDER);
     super(
@@ -30,6 +32,12 @@ public final class SkyRegion extends Filter {
             keys),
         false,
         (long) Long.BYTES * ranges.length + keys.memoryBytes());
+    this.ranges = ranges;
+  }
+
+  /** Just the ids whose anchors lie in it, as {@link Ranges} that nobody changes. */
+  public long[] ranges() {
+    return ranges;
   }
 
   /** Reads a MOC in FITS, ASCII or JSON. */

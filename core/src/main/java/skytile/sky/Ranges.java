@@ -5,7 +5,38 @@ import java.util.Arrays;
 
 /** Sets of ids, as sorted, disjoint pairs of an inclusive start and an exclusive end. */
 public final class Ranges {
+  /** Where the sky's ids end. */
+  public static final long END = Healpix.cellCount(Healpix.MAX_ORDER);
+
   private Ranges() {}
+
+  public static long[] wholeSky() {
+    return new long[] {0, END};
+  }
+
+  /** The ids in some cells, which rise. */
+  public static long[] ofCells(int order, long[] cells) {
+    LongArrayList ranges = new LongArrayList();
+    for (long cell : cells) {
+      append(ranges, Healpix.firstId(order, cell), Healpix.firstId(order, cell + 1));
+    }
+    return ranges.toLongArray();
+  }
+
+  /** The ids that both hold. */
+  public static long[] common(long[] few, long[] many) {
+    LongArrayList both = new LongArrayList();
+    for (int at = 0; at < few.length; at += 2) {
+      both.addElements(both.size(), between(many, few[at], few[at + 1]));
+    }
+    return both.toLongArray();
+  }
+
+  /** The first id from this one on that they hold, or {@link #END}. */
+  public static long next(long[] ranges, long id) {
+    int bounds = boundsUpTo(ranges, id);
+    return bounds % 2 == 1 ? id : bounds < ranges.length ? ranges[bounds] : END;
+  }
 
   /** Adds a range that starts no earlier than the last one, and joins the two if they meet. */
   public static void append(LongArrayList ranges, long start, long end) {
@@ -31,11 +62,19 @@ public final class Ranges {
 
   /** The part of them from an id on. */
   public static long[] from(long[] ranges, long id) {
-    long[] rest = Arrays.copyOfRange(ranges, boundsUpTo(ranges, id) & ~1, ranges.length);
-    if (rest.length > 0) {
-      rest[0] = Math.max(rest[0], id);
+    return between(ranges, id, Long.MAX_VALUE);
+  }
+
+  /** The part of them from a start up to an exclusive end, which is no lower. */
+  public static long[] between(long[] ranges, long start, long end) {
+    int first = boundsUpTo(ranges, start) & ~1;
+    long[] part =
+        Arrays.copyOfRange(ranges, first, Math.max(first, (boundsUpTo(ranges, end - 1) + 1) & ~1));
+    if (part.length > 0) {
+      part[0] = Math.max(part[0], start);
+      part[part.length - 1] = Math.min(part[part.length - 1], end);
     }
-    return rest;
+    return part;
   }
 
   /** How many starts and ends are at or below an id. That is odd within a range. */

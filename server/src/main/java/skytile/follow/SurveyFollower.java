@@ -1,9 +1,12 @@
 package skytile.follow;
 
 import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import skytile.cluster.ClusterMap;
 import skytile.cluster.Peers;
 import skytile.cluster.ReplicaCalls;
 import skytile.owner.AlertSource;
@@ -11,6 +14,7 @@ import skytile.publish.feed.ExposureFiles;
 import skytile.publish.feed.Feed;
 import skytile.publish.lookup.KnownWithdrawals;
 import skytile.publish.lookup.TileLookups;
+import skytile.publish.objects.ObjectScans;
 import skytile.publish.send.StreamSender;
 import skytile.publish.stream.StreamLimits;
 import skytile.publish.stream.Streams;
@@ -19,6 +23,10 @@ import skytile.save.access.LedgerClient;
 import skytile.save.access.SliceService;
 import skytile.save.access.Supervision;
 import skytile.save.register.RegisterKeeper;
+import skytile.store.objects.ObjectTables;
+import skytile.store.objects.Standpoints;
+import skytile.store.objects.TableRoom;
+import skytile.store.objects.TableUpkeep;
 import skytile.store.replica.Pointings;
 import skytile.store.replica.ShardCopy;
 import skytile.store.replica.TileOwner;
@@ -63,6 +71,7 @@ public final class SurveyFollower {
   private final Streams streams;
   private final StreamSender sender;
   private final Feed feed;
+  private final TableRoom objectTables;
 
   public SurveyFollower(
       World world,
@@ -94,10 +103,33 @@ public final class SurveyFollower {
     KnownWithdrawals.serve(peers, disks.register());
     TileLookups.serve(peers, tiles.shards(), world.queries());
     new AlertSource(world, peers, tiles.shards());
+    objectTables =
+        new TableRoom(disks.shards().scratch(), disks.shards()::spareBytes, TableRoom.Sizes.USUAL);
+    serveObjects(world);
     streams = new Streams(world, ledger, replicas, limits);
     sender = new StreamSender(world, limits);
     feed = new Feed(world, ledger, source.files(), source.lastSaved());
     var _ = pointings.listen(feed::announce);
+  }
+
+  private void serveObjects(World world) {
+    ObjectTables tables = new ObjectTables(objectTables);
+    Standpoints standpoints = new Standpoints(tiles.shards());
+    TableUpkeep upkeep =
+        new TableUpkeep(
+            world, tiles.shards(), tables, standpoints, () -> ledger.map().map(this::ownedFirst));
+    ledger.decided().onAdvance(() -> upkeep.onDecided(ledger.decided().last()));
+    new ObjectScans(world, peers, tiles.shards(), tables, standpoints, upkeep::hurry);
+  }
+
+  private List<Integer> ownedFirst(ClusterMap map) {
+    return map.shardsOf(peers.self()).stream()
+        .sorted(Comparator.comparing(shard -> replicas.isLaterReplica(map, shard)))
+        .toList();
+  }
+
+  public TableRoom objectTables() {
+    return objectTables;
   }
 
   public Peers peers() {

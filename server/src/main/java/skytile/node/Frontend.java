@@ -72,6 +72,14 @@ final class Frontend {
         "The memory that streams' unsent blocks keep alive",
         follower.sender()::unsentBytes);
     metrics.gauge(
+        "objects.table.bytes",
+        "What the table of objects takes of the disk",
+        follower.objectTables()::diskBytes);
+    metrics.gauge(
+        "objects.table.unsaved.bytes",
+        "The changes to that table that are only in memory",
+        follower.objectTables()::heapBytes);
+    metrics.gauge(
         "kafka.stopped",
         "1 on a leader that cannot publish to Kafka",
         () -> publisher.filter(Publisher::isStopped).isPresent() ? 1 : 0);

@@ -103,6 +103,7 @@ final class Simulation {
     listen();
     listen();
     watchStatus();
+    Enquirer enquirer = new Enquirer(site, () -> Listener.Server.of(site.any()));
     telescope.observeUpTo(UNDER_FAULTS, SECOND);
     telescope.announceEvery(2 * SECOND);
     timeline.rest(Duration.ofSeconds(UNDER_FAULTS));
@@ -119,6 +120,8 @@ final class Simulation {
         group ->
             verifier.expectAll(
                 group.stream().map(listener -> listener.checked).toList(), 1, lastId));
+    demand("a query on objects is answered", () -> enquirer.hasAnswerAsOf(lastId));
+    enquirer.check(firstBytes.values());
     status = Optional.empty();
     demand(
         "every node is whole again",

@@ -16,7 +16,7 @@ import skytile.sky.Ranges;
  * are counted, and a page that runs out of them is short. Each shard would list a whole step's ids,
  * so a step also covers only as many tiles as seem to hold them.
  */
-final class ConeScan {
+public final class ConeScan {
   /** Gives the lowest ids in the ranges, rising, from the shards named. */
   interface Catalog {
     CompletableFuture<long[]> list(List<Integer> shards, long[] ranges, int limit);
@@ -101,7 +101,7 @@ final class ConeScan {
   /**
    * Tiles are hashed to shards, so a large cone reaches every shard in its first few hundred tiles.
    */
-  static List<Integer> shardsOf(Charter charter, long[] ranges) {
+  public static List<Integer> shardsOf(Charter charter, long[] ranges) {
     BitSet shards = new BitSet();
     for (int i = 0; i < ranges.length; i += 2) {
       long last = charter.tileOf(ranges[i + 1] - 1);

@@ -239,9 +239,13 @@ public final class Lookups {
         .freshDecided()
         .thenComposeAsync(
             decided ->
-                ConeScan.page(charter(), catalog(decided), cone, fromId, limit)
-                    .thenApply(page -> new InCone(decided, page)),
+                cone(cone, decided, fromId, limit).thenApply(page -> new InCone(decided, page)),
             threads);
+  }
+
+  /** The same as of a decided exposure. */
+  public CompletableFuture<ConePage> cone(Cone cone, long asOf, long fromId, int limit) {
+    return ConeScan.page(charter(), catalog(asOf), cone, fromId, limit);
   }
 
   private ConeScan.Catalog catalog(long decided) {

@@ -1,8 +1,5 @@
 package skytile.serve.api;
 
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -11,15 +8,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
-import org.apache.avro.Schema;
-import org.apache.avro.SchemaBuilder;
-import org.apache.avro.file.DataFileWriter;
-import org.apache.avro.generic.GenericData;
-import org.apache.avro.generic.GenericDatumWriter;
-import org.apache.avro.generic.GenericRecord;
 import skytile.publish.lookup.ConePage;
 import skytile.publish.lookup.Lookups;
-import skytile.publish.send.AvroContainer;
 import skytile.serve.api.VoTable.Column;
 import skytile.serve.http.Call;
 import skytile.serve.http.Query;
@@ -31,9 +21,8 @@ import skytile.sky.Position;
 import skytile.sky.Vector;
 import skytile.world.BadInput;
 
-/** Cone search, as paged JSON and as IVOA Simple Cone Search. */
+/** IVOA Simple Cone Search. */
 final class ConeRoutes {
-  private static final int DEFAULT_PAGE = 1000;
   private static final int MAX_PAGE = 10_000;
   private static final int MAX_VO_ROWS = 100_000;
   private static final int MAX_VO_PAGES = 30;
@@ -48,15 +37,6 @@ final class ConeRoutes {
           new Column("dec", "double", "deg", "POS_EQ_DEC_MAIN"),
           new Column("separationArcsec", "double", "arcsec", "pos.angDistance"));
 
-  private static final Schema FOUND =
-      SchemaBuilder.record("skytile.SkyObject")
-          .fields()
-          .requiredLong("objectId")
-          .requiredDouble("ra")
-          .requiredDouble("dec")
-          .requiredDouble("separationArcsec")
-          .endRecord();
-
   record Found(String objectId, double ra, double dec, double separationArcsec) {
     static Found of(long id, Vector centre) {
       Vector direction = Healpix.centreVector(id);
@@ -70,8 +50,6 @@ final class ConeRoutes {
     }
   }
 
-  record Page(long asOf, List<Found> objects, Optional<String> next) {}
-
   private final Lookups lookups;
   private final HandlerLimiter limiter = new HandlerLimiter("cone searches", 8);
 
@@ -81,47 +59,9 @@ final class ConeRoutes {
 
   List<Route> routes() {
     return List.of(
-        Route.get("/v1/objects", limiter.guard(this::page))
-            .taking("ra", "dec", "radius", "limit", "next", "format"),
         Route.get("/v1/scs", this::simpleConeSearch)
             .taking(VO_PARAMETERS.toArray(String[]::new))
             .withQueryUnchecked());
-  }
-
-  private Response page(Call call) {
-    Query query = call.query();
-    Vector centre = centre(query, "ra", "dec");
-    Cone cone = new Cone(centre, query.requiredDecimal("radius", 0, Cone.WHOLE_SKY_ARCSEC));
-    int limit = query.pageSize(DEFAULT_PAGE, MAX_PAGE);
-    long from = query.whole("next", 0, Long.MAX_VALUE).orElse(0L);
-    boolean isAvro = query.oneOf("format", "json", "avro").equals(Optional.of("avro"));
-    Lookups.InCone answer = Call.await(lookups.cone(cone, from, limit));
-    ConePage page = answer.page();
-    List<Found> found =
-        Arrays.stream(page.objectIds()).mapToObj(id -> Found.of(id, centre)).toList();
-    Page whole = new Page(answer.asOf(), found, page.next().map(String::valueOf));
-    return isAvro ? Response.of(AvroContainer.MEDIA_TYPE, avro(whole)) : Response.json(200, whole);
-  }
-
-  /** Numbers as text take most of a large cone's time, at both ends. */
-  private static byte[] avro(Page page) {
-    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-    try (var out = new DataFileWriter<GenericRecord>(new GenericDatumWriter<>(FOUND))) {
-      out.setMeta("skytile.asOf", page.asOf());
-      page.next().ifPresent(next -> out.setMeta("skytile.next", next));
-      out.create(FOUND, bytes);
-      GenericRecord record = new GenericData.Record(FOUND);
-      for (Found found : page.objects()) {
-        record.put(0, Long.parseLong(found.objectId()));
-        record.put(1, found.ra());
-        record.put(2, found.dec());
-        record.put(3, found.separationArcsec());
-        out.append(record);
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-    return bytes.toByteArray();
   }
 
   /** The protocol puts a user's mistake in a table, under a 200, where its clients look for it. */

@@ -18,9 +18,6 @@ import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.avro.Schema;
-import skytile.arrow.CsvTableWriter;
-import skytile.arrow.ParquetTableWriter;
-import skytile.arrow.TableWriter;
 import skytile.filter.Watchlist;
 import skytile.limit.BulkWork;
 import skytile.limit.Limiter;
@@ -28,7 +25,6 @@ import skytile.limit.MemoryShare;
 import skytile.publish.lookup.CurveBatches;
 import skytile.publish.lookup.Lookups;
 import skytile.publish.lookup.WatchedObjects;
-import skytile.publish.send.ArrowStream;
 import skytile.serve.http.BodyReader;
 import skytile.serve.http.Call;
 import skytile.serve.http.Part;
@@ -46,10 +42,6 @@ final class LightCurvesRoute {
   private static final int MAX_BODY_BYTES = MemoryShare.FILTER_BODIES.statedBytes();
   private static final int MEMORY_BYTES = MemoryShare.LIGHT_CURVE_TABLES.statedBytes();
   private static final int TURNS = 4;
-  private static final String PARQUET = "application/vnd.apache.parquet";
-  private static final String CSV = "text/csv";
-  private static final Map<String, String> FORMATS =
-      Map.of("parquet", PARQUET, "arrow", ArrowStream.MEDIA_TYPE, "csv", CSV);
 
   /** An object's id, and its place in the map of a watchlist's rows. */
   private static final int FOUND_BYTES = 40;
@@ -91,11 +83,12 @@ final class LightCurvesRoute {
   }
 
   private Response answer(Call call) {
-    String type =
+    TableFormat type =
         call.query()
             .oneOf("format", "parquet", "arrow", "csv")
-            .map(FORMATS::get)
-            .orElse(call.preferred(PARQUET, ArrowStream.MEDIA_TYPE, CSV));
+            .flatMap(TableFormat::named)
+            .or(() -> TableFormat.accepted(call, TableFormat.PARQUET.mediaType))
+            .orElseThrow();
     OptionalDouble radius = FilterFactory.radiusArcsec(call.query());
     boolean hasLimits = call.query().flag("limits").orElse(false);
     boolean hasUnmatched = call.query().flag("unmatched").orElse(false);
@@ -146,44 +139,27 @@ final class LightCurvesRoute {
   }
 
   private Response respond(
-      Call call, Wanted wanted, String type, boolean hasLimits, boolean hasUnmatched) {
+      Call call, Wanted wanted, TableFormat type, boolean hasLimits, boolean hasUnmatched) {
     Executor threads = lookups.threads().shareOf(Call.holder().origin());
     Found found = findVouched(wanted, threads, hasUnmatched);
     CurveBatches curves = found.curves();
     Map<String, String> headers = new HashMap<>(found.headers());
     headers.put("Skytile-As-Of", Long.toString(curves.asOf()));
     Schema schema = CurveRows.schema(curves.layout(), hasLimits, wanted instanceof ByCone);
-    Supplier<TableWriter> table =
-        () ->
-            switch (type) {
-              case PARQUET -> new ParquetTableWriter(schema);
-              case CSV -> new CsvTableWriter(schema);
-              default -> TableWriter.arrow(schema);
-            };
     LongPredicate isWithdrawn = Call.await(lookups.withdrawals(curves.asOf())).asOf(curves.asOf());
     Consumer<StreamConnection> send =
         body ->
             new CurveSender(
                     curves,
                     lookups.longHistories(),
-                    table.get(),
+                    type.writer(schema),
                     hasLimits,
                     isWithdrawn,
                     turns,
                     threads,
                     body)
                 .send(found.objectIds(), found.coneOf(), found.unmatched().get());
-    Limiter.Permit permit = wanted.memory();
-    return new Response.Streamed(
-        type.equals(CSV) ? CSV + "; charset=utf-8" : type,
-        headers,
-        false,
-        type.equals(CSV) ? DeclaredLength.ofCsv(call, send) : OptionalLong.empty(),
-        body -> {
-          try (permit) {
-            send.accept(body);
-          }
-        });
+    return type.respond(call, headers, send, wanted.memory()::close);
   }
 
   /** No rows for an id or a cone mean that there is no such object, which a mirror must confirm. */
@@ -244,17 +220,7 @@ final class LightCurvesRoute {
   /** All objects are found before the answer starts, so that too many are a refusal and no cut. */
   private Found find(ByCone cones, CurveBatches curves, Executor threads, boolean hasUnmatched) {
     Watchlist watchlist = cones.watchlist();
-    WatchedObjects search = new WatchedObjects(curves, watchlist, cones.cover(), MAX_OBJECTS);
-    Queue<WatchedObjects.Listing> pending = new ArrayDeque<>();
-    while (!pending.isEmpty() || pending.addAll(search.nextGroup())) {
-      Call.requireWanted();
-      var steps =
-          Stream.generate(pending::remove)
-              .limit(Math.min(TURNS, pending.size()))
-              .map(next -> turns.run(1, 0, threads, () -> search.step(next, threads)))
-              .toList();
-      Call.await(Futures.all(steps)).forEach(pending::addAll);
-    }
+    WatchedObjects search = watched(watchlist, cones.cover(), curves, turns, threads);
     Long2IntMap rows = search.rows();
     long[] ids = rows.keySet().toLongArray();
     Arrays.sort(ids);
@@ -266,5 +232,22 @@ final class LightCurvesRoute {
         id -> cone.apply(rows.get(id)),
         () -> hasUnmatched ? unmatched.stream().mapToObj(cone) : Stream.empty(),
         Map.of("Skytile-Unmatched", Integer.toString(unmatched.cardinality())));
+  }
+
+  /** Finds all the objects in a watchlist's cones, on a handler's thread. */
+  static WatchedObjects watched(
+      Watchlist watchlist, long[] cover, CurveBatches curves, Limiter turns, Executor threads) {
+    WatchedObjects search = new WatchedObjects(curves, watchlist, cover, MAX_OBJECTS);
+    Queue<WatchedObjects.Listing> pending = new ArrayDeque<>();
+    while (!pending.isEmpty() || pending.addAll(search.nextGroup())) {
+      Call.requireWanted();
+      var steps =
+          Stream.generate(pending::remove)
+              .limit(Math.min(TURNS, pending.size()))
+              .map(next -> turns.run(1, 0, threads, () -> search.step(next, threads)))
+              .toList();
+      Call.await(Futures.all(steps)).forEach(pending::addAll);
+    }
+    return search;
   }
 }

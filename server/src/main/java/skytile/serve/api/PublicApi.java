@@ -21,10 +21,12 @@ public final class PublicApi {
   /** All but ingest, as a mirror serves them. */
   public static List<Route> reading(
       LedgerClient ledger, Lookups lookups, Optional<Publisher> kafka) {
+    ObjectAnswers objects = new ObjectAnswers(ledger, lookups);
     return Stream.of(
             new StatusRoutes(ledger, kafka).routes(),
             List.of(ColumnRoutes.listing(ledger)),
             new LookupRoutes(lookups).routes(),
+            new ObjectRoutes(objects).routes(),
             new ConeRoutes(lookups).routes(),
             List.of(new OutburstRoute(ledger, lookups).route()),
             List.of(new CoverageRoute(ledger, lookups).route()),

@@ -86,7 +86,8 @@ public final class MirrorRoutes {
   /** A route that has named its exposure knows better. */
   private static Response with(Response response, String header, String value) {
     return switch (response) {
-      case Response.Whole whole -> whole.withHeader(header, value);
+      case Response.Whole whole ->
+          whole.withHeader(header, whole.headers().getOrDefault(header, value));
       case Response.Streamed(var type, var headers, var isLive, var length, var source) -> {
         Map<String, String> more = new HashMap<>(headers);
         more.putIfAbsent(header, value);

@@ -11,6 +11,7 @@ import skytile.association.KnownObjects;
 import skytile.association.SearchArea;
 import skytile.exposure.DetectionCodec;
 import skytile.exposure.ExtrasWanted;
+import skytile.exposure.Ids;
 import skytile.exposure.LightCurves;
 import skytile.exposure.Visit;
 import skytile.sky.Ranges;
@@ -91,6 +92,29 @@ record Layers(List<? extends Layer> layers) implements AutoCloseable {
       all = union(all, found, limit);
     }
     return all;
+  }
+
+  long[] detectedAfter(long[] ranges, long after, int limit) {
+    long[] all = {};
+    for (Layer layer : within(ranges, Long.MAX_VALUE).reversed()) {
+      LongArrayList found = new LongArrayList();
+      LongPredicate isLater =
+          layer.region().after() >= after ? _ -> true : endsAfter(layer, ranges, after);
+      scan(layer, ranges, id -> !isLater.test(id) || (found.add(id) && found.size() < limit));
+      all = union(all, found, limit);
+    }
+    return all;
+  }
+
+  /** Tells of rising objects whether the layer has a piece that ends after an exposure. */
+  private static LongPredicate endsAfter(Layer layer, long[] ranges, long after) {
+    PlaceCursor places =
+        new PlaceCursor(
+            List.of(layer), Region.ofExposures(0, Long.MAX_VALUE), SeekHints.ranges(ranges));
+    return id -> {
+      places.start(id, Ids.lastOf(after));
+      return places.next() != null;
+    };
   }
 
   /** Empties a list of objects into another, but for those that are later than an exposure. */

@@ -334,6 +334,13 @@ final class SegmentShard implements ShardStore {
   }
 
   @Override
+  public long[] detectedAfter(long[] ranges, long after, int limit) {
+    try (Layers layers = snapshot(after)) {
+      return layers.detectedAfter(ranges, after, limit);
+    }
+  }
+
+  @Override
   public int[] lightCurveBytes(long[] objectIds, long through) {
     @Nullable HotHistory[] hot = files.caches().histories().get(token, objectIds);
     long[] afters = new long[objectIds.length];

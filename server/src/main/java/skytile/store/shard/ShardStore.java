@@ -94,6 +94,13 @@ public interface ShardStore extends AutoCloseable {
   }
 
   /**
+   * The first ids in the ranges of the objects that have a detection after an exposure, rising. It
+   * reads only the indices of the levels that end later, and lists all objects of a run of format
+   * 1.
+   */
+  long[] detectedAfter(long[] ranges, long after, int limit);
+
+  /**
    * The objects in an area, with their counts and sums exactly as of an exposure that has been
    * applied: the first {@code limit} of them. Usually only the index is read.
    */

@@ -1,0 +1,127 @@
+package skytile.publish.objects;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.DoubleConsumer;
+import skytile.cluster.ByShard;
+import skytile.filter.ObjectFilter;
+import skytile.publish.lookup.ConeScan;
+import skytile.publish.objects.ObjectScans.ScanObjects;
+import skytile.publish.objects.ObjectScans.Scanned;
+import skytile.publish.objects.ObjectScans.ShardStart;
+import skytile.sky.Ranges;
+import skytile.world.BadInput;
+
+/** Puts a question to the owners of the shards that it can reach, turn by turn. */
+public final class ObjectSearch {
+  /**
+   * Some of an answer's objects, in its order.
+   *
+   * @param last the rank to go on after, which is empty at the end
+   */
+  public record Hits(long[] ids, long[] last) {}
+
+  private final ObjectView view;
+  private final Question question;
+  private final int keys;
+  private final long[] ranges;
+  private final DoubleConsumer betweenTurns;
+
+  /**
+   * Checks the question, and throws a mistake in it as {@link BadInput}.
+   *
+   * @param place {@link Ranges} that the objects must lie in
+   * @param betweenTurns is told what share of the scan is done, and may throw to end it
+   */
+  public ObjectSearch(
+      ObjectView view, Question question, long[] place, DoubleConsumer betweenTurns) {
+    this.view = view;
+    this.question = question;
+    this.betweenTurns = betweenTurns;
+    Question.Compiled compiled = question.compile(view.schema());
+    keys = compiled.order().keyCount();
+    ranges =
+        compiled.filters().stream()
+            .map(ObjectFilter::cover)
+            .reduce(place, (many, few) -> Ranges.common(few, many));
+  }
+
+  /** What finding so many takes here: the ranks of this node, and those that the owners send. */
+  public long memoryBytes(int limit, int owners) {
+    return FirstRanks.memoryBytes(keys, limit) * (4 + owners) / 4
+        + (long) Long.BYTES * ranges.length * (1 + owners);
+  }
+
+  public CompletableFuture<Long> count() {
+    return scan(starts(0), new long[0], 0, new FirstRanks(keys, 0, new long[0]), 0);
+  }
+
+  /** The first objects after a rank, or of all if that is empty. */
+  public CompletableFuture<Hits> find(long[] after, int limit) {
+    BadInput.require(
+        after.length == 0 || after.length == keys + 1, "next belongs to another order");
+    FirstRanks first = new FirstRanks(keys, limit + 1, after);
+    long from = keys == 0 && after.length > 0 ? Math.clamp(after[0], -1, Ranges.END - 1) + 1 : 0;
+    return scan(starts(from), after, limit + 1, first, 0)
+        .thenApplyAsync(
+            _ -> {
+              long[][] ranks = first.result();
+              return ranks[keys].length > limit
+                  ? new Hits(Arrays.copyOf(ranks[keys], limit), FirstRanks.rankAt(ranks, limit - 1))
+                  : new Hits(ranks[keys], new long[0]);
+            },
+            view.threads());
+  }
+
+  private List<ShardStart> starts(long from) {
+    return ConeScan.shardsOf(view.cluster().charter(), ranges).stream()
+        .map(shard -> new ShardStart(shard, from))
+        .toList();
+  }
+
+  /** Gives the count, to which it adds what it finds. */
+  private CompletableFuture<Long> scan(
+      List<ShardStart> starts, long[] after, int limit, FirstRanks first, long count) {
+    return view.cluster()
+        .replicas()
+        .askInOrder(
+            starts.stream().map(ShardStart::shard).toList(),
+            ObjectView.PATIENCE,
+            some ->
+                new ScanObjects(
+                    among(starts, Set.copyOf(some)),
+                    view.asOf(),
+                    view.schema().declared(),
+                    question,
+                    ranges,
+                    after,
+                    limit))
+        .thenComposeAsync(
+            replies -> {
+              List<Scanned> turns = ByShard.join(replies);
+              turns.stream()
+                  .filter(it -> !it.ranks().isEmpty())
+                  .forEach(it -> first.offer(it.ranks().toArray(long[][]::new)));
+              long counted = count + turns.stream().mapToLong(Scanned::count).sum();
+              List<ShardStart> left =
+                  turns.stream().flatMap(it -> it.unfinished().stream()).toList();
+              if (left.isEmpty()) {
+                return completedFuture(counted);
+              }
+              betweenTurns.accept(
+                  1
+                      - left.stream().mapToDouble(it -> 1 - (double) it.from() / Ranges.END).sum()
+                          / starts(0).size());
+              return scan(left, after, limit, first, counted);
+            },
+            view.threads());
+  }
+
+  private static List<ShardStart> among(List<ShardStart> starts, Set<Integer> shards) {
+    return starts.stream().filter(it -> shards.contains(it.shard())).toList();
+  }
+}

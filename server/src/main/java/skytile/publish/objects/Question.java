@@ -1,0 +1,41 @@
+package skytile.publish.objects;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import skytile.alert.ObjectSchema;
+import skytile.filter.ObjectFilter;
+import skytile.filter.ObjectNames;
+import skytile.filter.ObjectOrder;
+import skytile.sky.Cone;
+import skytile.sky.Position;
+
+/** What is asked of the objects, in words that each owner compiles for itself. */
+public record Question(Optional<String> where, Optional<String> orderBy, Optional<Circle> circle) {
+  /** A cone that the anchors must lie in. */
+  public record Circle(double raDeg, double decDeg, double radiusArcsec) {
+    public Position centre() {
+      return new Position(raDeg, decDeg);
+    }
+
+    public Cone cone() {
+      return new Cone(centre().vector(), radiusArcsec);
+    }
+
+    private String condition() {
+      return "cone(%s, %s, %s)".formatted(raDeg, decDeg, radiusArcsec);
+    }
+  }
+
+  /** A row must pass all the filters. */
+  record Compiled(List<ObjectFilter> filters, ObjectOrder order) {}
+
+  Compiled compile(ObjectSchema schema) {
+    ObjectNames names = new ObjectNames(schema, circle.map(Circle::centre));
+    return new Compiled(
+        Stream.concat(where.stream(), circle.map(Circle::condition).stream())
+            .map(text -> new ObjectFilter(names, text))
+            .toList(),
+        new ObjectOrder(names, orderBy));
+  }
+}

@@ -1,0 +1,226 @@
+package skytile.serve.api;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import skytile.alert.ObjectRows;
+import skytile.limit.Holder;
+import skytile.limit.Limiter;
+import skytile.limit.MemoryShare;
+import skytile.publish.lookup.ConePage;
+import skytile.publish.lookup.Lookups;
+import skytile.publish.objects.ObjectSearch;
+import skytile.publish.objects.ObjectSearch.Hits;
+import skytile.publish.objects.ObjectView;
+import skytile.publish.objects.Question;
+import skytile.save.access.LedgerClient;
+import skytile.serve.http.Call;
+import skytile.serve.http.Caller;
+import skytile.sky.Ranges;
+import skytile.world.Unavailable;
+
+/**
+ * Runs queries on objects within a node's limits, for any route. Calls block a handler's thread.
+ */
+final class ObjectAnswers {
+  /** One scan finds at most so many. A longer answer takes several. */
+  private static final int SCAN_ROWS =
+      Math.max(10_000, MemoryShare.rowsAt(MemoryShare.PROCESS_MIB, 100_000));
+
+  private static final Duration SCAN_TIME = Duration.ofSeconds(50);
+  private static final Duration PATIENCE = Duration.ofSeconds(5);
+
+  /** A query that scans counts for at least this much, which lets 16 run at once. */
+  private static final long SCAN_BYTES = MemoryShare.OBJECT_ANSWERS.bytes() / 16;
+
+  final LedgerClient ledger;
+  private final Lookups lookups;
+  private final HandlerLimiter compilings = new HandlerLimiter("readings of queries", 4);
+  private final Limiter memory =
+      new Limiter("bytes for queries on objects", MemoryShare.OBJECT_ANSWERS.bytes());
+
+  ObjectAnswers(LedgerClient ledger, Lookups lookups) {
+    this.ledger = ledger;
+    this.lookups = lookups;
+  }
+
+  /** The table as of the last decided exposure. */
+  ObjectView view() {
+    return view(Optional.empty());
+  }
+
+  /** The same, or as of an earlier one. */
+  ObjectView view(Optional<Long> asOf) {
+    return ObjectView.of(
+        Call.await(lookups.batches()), asOf, lookups.threads().shareOf(Call.holder().origin()));
+  }
+
+  /** A node of release 3 can only list the ids in a cone. */
+  boolean hasRows() {
+    return Call.await(ledger.knowsEditions());
+  }
+
+  /**
+   * Waits for the client's turn, and checks the question.
+   *
+   * @param place {@link Ranges} that the objects must lie in
+   * @param limit the most rows that are wanted
+   * @param ownBytes what the caller takes of memory until it closes the answer
+   */
+  Answer open(ObjectView view, Question question, long[] place, long limit, long ownBytes) {
+    return new Answer(view, question, place, limit, ownBytes);
+  }
+
+  /** One query, which holds its share until it is closed. */
+  final class Answer implements AutoCloseable {
+    private final ObjectView view;
+    private final long limit;
+    private final Holder client = Call.holder();
+    private final Question question;
+
+    /** A cone alone needs no scan, since the index has its ids in order. */
+    private final Optional<ObjectSearch> search;
+
+    private final Limiter.Permit permit;
+    private @Nullable Hits first;
+    private volatile long deadlineNanos;
+
+    private Answer(ObjectView view, Question question, long[] place, long limit, long ownBytes) {
+      this.view = view;
+      this.limit = limit;
+      this.question = question;
+      boolean isCone =
+          question.circle().isPresent()
+              && question.where().isEmpty()
+              && question.orderBy().isEmpty()
+              && Arrays.equals(place, Ranges.wholeSky());
+
+      search = isCone ? Optional.empty() : Optional.of(prepare(place));
+      int owners = ledger.map().map(map -> map.members().size()).orElse(1);
+      long bytes = ownBytes + ObjectView.batchBytes(limit);
+      permit =
+          memory.await(
+              client,
+              search
+                  .map(it -> Math.max(SCAN_BYTES, bytes + it.memoryBytes(scanRows(limit), owners)))
+                  .orElse(bytes),
+              0,
+              PATIENCE);
+    }
+
+    /** How many objects pass, whatever the limit. */
+    long count() {
+      return inTime(search.orElseGet(() -> prepare(Ranges.wholeSky()))::count);
+    }
+
+    /**
+     * What the first scan finds, which is all of a page. Asking early turns a cut into a refusal.
+     */
+    Hits first() {
+      if (first == null) {
+        first = find(new long[0], limit);
+      }
+      return first;
+    }
+
+    /** Makes it begin after a rank. */
+    void startAfter(long[] rank) {
+      first = find(rank, limit);
+    }
+
+    /**
+     * Gives the rows in order, a batch at a time, and says whether the limit left any out.
+     *
+     * @param hasValues false if only ids and positions will be read
+     */
+    boolean forEach(boolean hasValues, Consumer<ObjectRows> taker) {
+      Hits hits = first();
+      for (long left = limit; ; hits = find(hits.last(), left)) {
+        for (int from = 0; from < hits.ids().length; from += view.batchRows()) {
+          requireWanted();
+          long[] ids =
+              Arrays.copyOfRange(
+                  hits.ids(), from, Math.min(hits.ids().length, from + view.batchRows()));
+          taker.accept(
+              hasValues ? Call.await(view.rows(ids)) : ObjectRows.ofIds(view.schema(), ids));
+        }
+        left -= hits.ids().length;
+        if (left == 0 || hits.last().length == 0) {
+          return hits.last().length > 0;
+        }
+      }
+    }
+
+    @Override
+    public void close() {
+      permit.close();
+    }
+
+    private ObjectSearch prepare(long[] place) {
+      requireRows();
+      return compilings.pass(() -> new ObjectSearch(view, question, place, this::betweenTurns));
+    }
+
+    private Hits find(long[] after, long rows) {
+      return search.isPresent()
+          ? inTime(() -> search.get().find(after, scanRows(rows)))
+          : inCone(
+              after.length == 0 ? 0 : Math.clamp(after[0], -1, Ranges.END) + 1, scanRows(rows));
+    }
+
+    private Hits inCone(long from, int rows) {
+      LongArrayList ids = new LongArrayList();
+      Optional<Long> next = Optional.of(from);
+      while (next.isPresent() && ids.size() < rows) {
+        requireWanted();
+        ConePage page =
+            Call.await(
+                lookups.cone(
+                    question.circle().orElseThrow().cone(),
+                    view.asOf(),
+                    next.get(),
+                    rows - ids.size()));
+        ids.addElements(ids.size(), page.objectIds());
+        next = page.next();
+      }
+      return new Hits(ids.toLongArray(), next.stream().mapToLong(id -> id - 1).toArray());
+    }
+
+    private <T> T inTime(Supplier<CompletableFuture<T>> scan) {
+      deadlineNanos = System.nanoTime() + SCAN_TIME.toNanos();
+      return Call.await(scan.get());
+    }
+
+    private void betweenTurns(double done) {
+      requireWanted();
+      if (System.nanoTime() - deadlineNanos > 0) {
+        throw new Unavailable(
+            ("the query had scanned %s%% of the objects at the limit of %s s. The table of objects"
+                 + " is being remade, or the nodes are busy: ask again later, or narrow the query")
+                .formatted((int) (100 * done), SCAN_TIME.toSeconds()));
+      }
+    }
+
+    private void requireWanted() {
+      if (client instanceof Caller caller && caller.gone().isDone()) {
+        throw new Unavailable("the client has left");
+      }
+    }
+  }
+
+  void requireRows() {
+    if (!hasRows()) {
+      throw new Unavailable(
+          "until every node runs release 4, a query can only list the objects in a cone");
+    }
+  }
+
+  private static int scanRows(long wanted) {
+    return (int) Math.min(wanted, SCAN_ROWS);
+  }
+}

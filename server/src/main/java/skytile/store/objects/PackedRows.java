@@ -1,0 +1,164 @@
+package skytile.store.objects;
+
+import static skytile.alert.ObjectRows.FIRST_MARKS;
+
+import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.OptionalInt;
+import skytile.alert.ObjectColumn.Type;
+import skytile.alert.ObjectRows;
+import skytile.alert.ObjectSchema;
+import skytile.filter.Extremes;
+import skytile.wire.Checksum;
+
+/**
+ * A <em>block</em>: some objects' rows, packed by column, in memory or in a file. A column is read
+ * and checked only when it is wanted.
+ *
+ * <pre>
+ * for each column: where it ends (4), its checksum (4), its lowest and highest value (8, 8)
+ * each column but the positions, as {@link CellCodec} has it
+ * </pre>
+ */
+public record PackedRows(Label label, Bytes bytes) {
+  /**
+   * What it takes to read a block.
+   *
+   * @param columns with the marks
+   * @param checksum of its first part
+   */
+  public record Label(int rows, int columns, int length, int checksum) {}
+
+  /** Where a block lies. */
+  public interface Bytes {
+    /** Some of them, and then a spare word, which makes unpacking faster. */
+    byte[] read(int offset, int length);
+  }
+
+  /** A block in memory. */
+  public record Held(byte[] all) implements Bytes {
+    @Override
+    public byte[] read(int offset, int length) {
+      return Arrays.copyOfRange(all, offset, offset + length + Long.BYTES);
+    }
+  }
+
+  static final PackedRows NONE = new PackedRows(new Label(0, 0, 0, 0), new Held(new byte[0]));
+
+  private static final int ENTRY_BYTES = 24;
+
+  public static PackedRows of(ObjectRows rows) {
+    if (rows.size() == 0) {
+      return NONE;
+    }
+    int columns = rows.schema().columns().size() - FIRST_MARKS;
+    ByteBuffer entries = ByteBuffer.allocate(columns * ENTRY_BYTES);
+    ByteArrayOutputStream block = new ByteArrayOutputStream(entries.capacity() + 32 * rows.size());
+    block.writeBytes(entries.array());
+    ByteBuffer packed = ByteBuffer.allocate(CellCodec.maxBytes(rows.size()));
+    for (int column = FIRST_MARKS; column < columns + FIRST_MARKS; column++) {
+
+      Type type = column < 0 ? Type.LONG : rows.schema().columns().get(column).type();
+      long[] cells = ObjectSchema.isPosition(column) ? new long[0] : rows.cells(column);
+      OptionalInt like = ObjectSchema.likeOf(column);
+      CellCodec.write(
+          cells,
+          like.isPresent() ? rows.cells(like.getAsInt()) : null,
+          type == Type.DOUBLE,
+          packed.clear());
+      block.write(packed.array(), 0, packed.position());
+      entries.putInt(block.size()).putInt(Checksum.of(packed.array(), 0, packed.position()));
+      putExtremes(type, cells, entries);
+    }
+    byte[] all = block.toByteArray();
+    entries.get(0, all, 0, entries.capacity());
+    int checksum = Checksum.of(all, 0, entries.capacity());
+    return new PackedRows(new Label(rows.size(), columns, all.length, checksum), new Held(all));
+  }
+
+  private static void putExtremes(Type type, long[] cells, ByteBuffer entries) {
+    double lowest = Double.NaN;
+    double highest = Double.NaN;
+    for (long cell : cells) {
+      if (cell != ObjectRows.NULL) {
+        double value = ObjectRows.realOf(type, cell);
+        lowest = value >= lowest ? lowest : value;
+        highest = value <= highest ? highest : value;
+      }
+    }
+    entries.putDouble(lowest).putDouble(highest);
+  }
+
+  int rows() {
+    return label.rows();
+  }
+
+  int heapBytes() {
+    return bytes instanceof Held ? label.length() : 0;
+  }
+
+  /** A column that was declared after the block was made is null. */
+  public Reader open(ObjectSchema schema) {
+    return new Reader(this, schema);
+  }
+
+  private ByteBuffer checked(int offset, int length, int checksum) {
+    byte[] read = bytes.read(offset, length);
+    if (Checksum.of(read, 0, length) != checksum) {
+      throw new StretchFile.Unusable("a block fails its checksum");
+    }
+    return ByteBuffer.wrap(read);
+  }
+
+  /** One thread's reading of a block. */
+  public static final class Reader implements Extremes {
+    private final PackedRows block;
+    private final ByteBuffer entries;
+    private final ObjectRows rows;
+
+    private Reader(PackedRows block, ObjectSchema schema) {
+      this.block = block;
+      entries = block.checked(0, block.label.columns() * ENTRY_BYTES, block.label.checksum());
+      rows = new ObjectRows(schema, block.rows(), this::cells);
+    }
+
+    public ObjectRows rows() {
+      return rows;
+    }
+
+    @Override
+    public double lowest(int column) {
+      return has(column) ? entries.getDouble(entryOf(column) + 8) : Double.NaN;
+    }
+
+    @Override
+    public double highest(int column) {
+      return has(column) ? entries.getDouble(entryOf(column) + 16) : Double.NaN;
+    }
+
+    private long[] cells(int column) {
+      if (!has(column)) {
+        long[] nulls = new long[block.rows()];
+        Arrays.fill(nulls, ObjectRows.NULL);
+        return nulls;
+      }
+      int entry = entryOf(column);
+      int start =
+          entry == 0 ? block.label.columns() * ENTRY_BYTES : entries.getInt(entry - ENTRY_BYTES);
+      ByteBuffer packed =
+          block.checked(start, entries.getInt(entry) - start, entries.getInt(entry + 4));
+      OptionalInt like = ObjectSchema.likeOf(column);
+      return CellCodec.read(
+          packed, block.rows(), like.isPresent() ? () -> rows.cells(like.getAsInt()) : null);
+    }
+
+    private boolean has(int column) {
+      return column - FIRST_MARKS < block.label.columns();
+    }
+
+    private static int entryOf(int column) {
+      return (column - FIRST_MARKS) * ENTRY_BYTES;
+    }
+  }
+}

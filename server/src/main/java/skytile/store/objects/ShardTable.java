@@ -1,0 +1,214 @@
+package skytile.store.objects;
+
+import java.io.UncheckedIOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import skytile.alert.ObjectSchema;
+import skytile.filter.Extremes;
+import skytile.sky.Ranges;
+import skytile.store.objects.TablePass.Changes;
+import skytile.store.shard.ShardStore;
+import skytile.wire.Wire;
+import skytile.world.Unavailable;
+
+/**
+ * The rows of one shard's objects. It is only a cache of the walk: each stretch is true as of its
+ * own exposure, and a reader works out afresh the objects that were touched between that one and
+ * its own. docs/internals/objects.md has the design.
+ *
+ * <p>Calls block, take turns, and do a bounded step.
+ */
+public final class ShardTable {
+  private static final Logger LOG = LoggerFactory.getLogger(ShardTable.class);
+
+  private final int shard;
+  private final TableRoom room;
+  private final List<String> firstFiles;
+
+  /** By first id. Once they are loaded, they hold every id once. */
+  private final NavigableMap<Long, TablePart> parts = new TreeMap<>();
+
+  ShardTable(int shard, TableRoom room, List<String> firstFiles) {
+    this.shard = shard;
+    this.room = room;
+    this.firstFiles = firstFiles;
+  }
+
+  /** Shows the next rows of a pass. If it fails, it may have shown some of them. */
+  public synchronized void read(ShardStore store, TablePass pass, Consumer<Portion> reader) {
+    step(pass, () -> show(store, pass, false, reader));
+  }
+
+  /** The same for a pass whose ranges are single objects, and which wants all their columns. */
+  public synchronized void fetch(ShardStore store, TablePass pass, Consumer<Portion> reader) {
+    step(pass, () -> show(store, pass, true, reader));
+  }
+
+  /**
+   * Brings the next stretch up to a pass over all ids, and says whether there was room for that.
+   */
+  public synchronized boolean tend(ShardStore store, TablePass pass) {
+    boolean hasRoom = hasRoom();
+    step(pass, () -> catchUp(store, pass, hasRoom));
+    return hasRoom;
+  }
+
+  /** Deletes its files, and frees its memory. */
+  synchronized void clear() {
+
+    parts.values().forEach(TablePart::delete);
+    parts.clear();
+    add(TablePart.blank(room, 0, Ranges.END));
+  }
+
+  private void step(TablePass pass, Runnable step) {
+    load();
+    long start = pass.position();
+    try {
+      step.run();
+    } catch (StretchFile.Unusable e) {
+      LOG.warn(
+          "a part of the table of objects of shard {} will be remade: {}", shard, e.getMessage());
+      TablePart bad = partAt(start);
+      add(TablePart.blank(room, bad.from(), bad.to()));
+      bad.delete();
+      throw new Unavailable("the table of objects of shard " + shard + " is being remade");
+    }
+    // A part is best written once a pass has made all its changes.
+    boolean hasLeft = pass.position() >= partAt(start).to();
+    if (room.heapBytes() > room.sizes.heapBytes() / (hasLeft ? 2 : 1)) {
+      partAt(start).save(shard).forEach(this::add);
+    }
+  }
+
+  private void show(ShardStore store, TablePass pass, boolean isFetch, Consumer<Portion> reader) {
+    Stretch stretch = provedStretch(store, pass);
+    long[] within = Ranges.between(pass.ranges, pass.position(), stretch.to());
+    boolean isWhole = Arrays.equals(within, new long[] {stretch.from(), stretch.to()});
+    // Unpacking all of a block costs as much as walking one in some hundreds of its objects.
+    if (isFetch && !isWhole && 128 * within.length < stretch.mostRows()) {
+      stretch = Stretch.blank(stretch.from(), stretch.to());
+    }
+    Changes changes = changes(store, pass, stretch, within);
+    long[] shown =
+        isWhole && changes.end() == stretch.to()
+            ? new long[0]
+            : Ranges.between(within, 0, changes.end());
+    ObjectSchema schema = changes.rows().schema();
+    PackedRows.Reader base = stretch.base().open(schema);
+    PackedRows.Reader patch = stretch.patch().open(schema);
+    if (stretch.base().rows() > 0) {
+      reader.accept(
+          new Portion(base.rows(), base, shown, List.of(patch.rows()::ids, changes::ids)));
+    }
+    if (stretch.patch().rows() > 0) {
+      reader.accept(new Portion(patch.rows(), patch, shown, List.of(changes::ids)));
+    }
+    if (changes.rows().size() > 0) {
+      reader.accept(new Portion(changes.rows(), Extremes.UNKNOWN, new long[0], List.of()));
+    }
+    if (isWhole) {
+      keep(stretch, pass.standpoint, changes);
+    }
+    pass.moveTo(changes.end(), changes.work() + stretch.mostRows());
+  }
+
+  private void catchUp(ShardStore store, TablePass pass, boolean hasRoom) {
+    TablePart part = partAt(pass.position());
+    Stretch stretch = part.stretchAt(pass.position());
+    // After a restart, a table may be ahead of its shard for a moment.
+    if (!hasRoom || stretch.asOf().exposureId() > pass.standpoint.exposureId()) {
+      pass.moveTo(stretch.to(), 0);
+    } else {
+      stretch = provedStretch(store, pass);
+      Changes changes = changes(store, pass, stretch, new long[] {stretch.from(), stretch.to()});
+      keep(stretch, pass.standpoint, changes);
+      pass.moveTo(changes.end(), changes.work() + stretch.mostRows());
+    }
+    if (pass.position() >= part.to() && part.isWorthSaving()) {
+      part.save(shard).forEach(this::add);
+    }
+  }
+
+  private Changes changes(ShardStore store, TablePass pass, Stretch stretch, long[] within) {
+    Changes changes = pass.changesSince(stretch.asOf().exposureId(), within, store, room.sizes);
+    room.walkedObjects.addAndGet(changes.rows().size());
+    return changes;
+  }
+
+  /**
+   * The stretch that a pass has reached, or a blank one if the shard has not been through its
+   * history.
+   */
+  private Stretch provedStretch(ShardStore store, TablePass pass) {
+    Stretch stretch = partAt(pass.position()).stretchAt(pass.position());
+    boolean isProved =
+        stretch.asOf().equals(pass.standpoint.lineage())
+            || (stretch.asOf().exposureId() <= store.applied()
+                && pass.standpoint.history().test(stretch.asOf()));
+    return isProved ? stretch : Stretch.blank(stretch.from(), stretch.to());
+  }
+
+  /** A table only moves forward, so the later pages of an old answer cost nobody else. */
+  private void keep(Stretch stretch, Standpoint standpoint, Changes changes) {
+    if (stretch.asOf().exposureId() >= standpoint.exposureId()
+        || (!hasRoom() && changes.ids().length > 0)) {
+      return;
+    }
+    TablePart part = partAt(stretch.from());
+    List<Stretch> next =
+        stretch.advanced(
+            standpoint.lineage(), changes.end(), changes.rows(), room.sizes.blockRows());
+    part.put(next, changes.work());
+    if (stretch.from() > part.from() && changes.ids().length > 0) {
+      Stretch before = part.stretchAt(stretch.from() - 1);
+      if (before.asOf().equals(standpoint.lineage())
+          && before.mostRows() + next.getFirst().mostRows() <= room.sizes.blockRows()) {
+        part.put(List.of(before.joined(next.getFirst(), changes.rows().schema())), 0);
+      }
+    }
+  }
+
+  private boolean hasRoom() {
+    return room.heapBytes() <= room.sizes.heapBytes();
+  }
+
+  /** Any file is true by itself, so of two that a crash has left overlapping, either may stay. */
+  synchronized void load() {
+    if (!parts.isEmpty()) {
+      return;
+    }
+    long end = 0;
+    for (String name : firstFiles) {
+      try {
+        TablePart part = TablePart.open(room, shard, name);
+        if (part.from() < end || !name.equals(StretchFile.nameOf(shard, part.from()))) {
+          part.delete();
+          continue;
+        }
+        add(TablePart.blank(room, end, part.from()));
+        add(part);
+        end = part.to();
+      } catch (StretchFile.Unusable | UncheckedIOException | Wire.Malformed e) {
+        LOG.info("{} will be remade: {}", name, e.getMessage());
+        TablePart.delete(room, name);
+      }
+    }
+    add(TablePart.blank(room, end, Ranges.END));
+  }
+
+  private void add(TablePart part) {
+    if (part.from() < part.to()) {
+      parts.put(part.from(), part);
+    }
+  }
+
+  private TablePart partAt(long id) {
+    return parts.floorEntry(id).getValue();
+  }
+}

@@ -1,0 +1,93 @@
+package skytile.store.objects;
+
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import skytile.alert.ObjectSchema;
+import skytile.alert.ObjectWalk;
+import skytile.exposure.DecidedExposure;
+import skytile.exposure.Edition;
+import skytile.exposure.Rider;
+import skytile.exposure.Withdrawals;
+import skytile.save.ledger.Lineage;
+import skytile.save.ledger.RowQuery;
+import skytile.store.replica.Shards;
+import skytile.world.BoundedCache;
+import skytile.world.Unavailable;
+
+/**
+ * Makes standpoints from a node's register, for exposures that one of its proved shards has
+ * reached. Those rows never change while the process runs. Calls may block, and any thread may make
+ * them.
+ */
+public final class Standpoints {
+  private static final int KEPT_STANDPOINTS = 4;
+  private static final int KEPT_POSITIONS = 4096;
+
+  private final Shards shards;
+  private final BoundedCache<Long, Standpoint> standpoints = new BoundedCache<>(KEPT_STANDPOINTS);
+  private final BoundedCache<Lineage, Boolean> positions = new BoundedCache<>(KEPT_POSITIONS);
+
+  /**
+   * Each recipe's lowest and highest exposure so far. Recipes never fall, so it has all between.
+   */
+  private final NavigableMap<Long, Integer> recipes = new ConcurrentSkipListMap<>();
+
+  public Standpoints(Shards shards) {
+    this.shards = shards;
+  }
+
+  public Standpoint at(long exposureId) {
+    Standpoint known = standpoints.get(exposureId);
+    if (known == null) {
+      List<Rider.Carried> riders = shards.sky().riders(exposureId);
+      ObjectSchema schema =
+          ObjectSchema.of(Edition.of(0, riders.stream().map(Rider.Carried::rider)).columns());
+      known =
+          new Standpoint(
+              exposureId == 0 ? Lineage.NONE : Lineage.of(row(exposureId)),
+              new ObjectWalk(schema, withdrawals(exposureId), this::recipeOf, exposureId),
+              this::wasPassed,
+              this::withdrawals);
+      standpoints.put(exposureId, known, 1);
+    }
+    return known;
+  }
+
+  private Withdrawals withdrawals(long through) {
+    return shards.sky().upTo(through).withdrawals();
+  }
+
+  private boolean wasPassed(Lineage position) {
+    Boolean known = positions.get(position);
+    if (known == null) {
+      known = shards.register().continues(position);
+      positions.put(position, known, 1);
+    }
+    return known;
+  }
+
+  private int recipeOf(long exposureId) {
+    Map.Entry<Long, Integer> below = recipes.floorEntry(exposureId);
+    Map.Entry<Long, Integer> above = recipes.ceilingEntry(exposureId);
+    if (below != null && above != null && below.getValue().equals(above.getValue())) {
+      return below.getValue();
+    }
+    int recipe = row(exposureId).exposure().recipe();
+    recipes.put(exposureId, recipe);
+    List<Long> alike =
+        recipes.entrySet().stream()
+            .filter(it -> it.getValue() == recipe)
+            .map(Map.Entry::getKey)
+            .toList();
+    alike.stream().limit(alike.size() - 1L).skip(1).forEach(recipes::remove);
+    return recipe;
+  }
+
+  private DecidedExposure row(long id) {
+    return shards.register().exposures(RowQuery.between(id - 1, id, 1)).stream()
+        .findAny()
+        .orElseThrow(() -> new Unavailable("this node's register has no exposure " + id));
+  }
+}
