@@ -13,11 +13,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.ToDoubleBiFunction;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import skytile.exposure.ContentHash;
 import skytile.exposure.Exposure;
+import skytile.exposure.Extras;
 import skytile.exposure.Ids;
+import skytile.exposure.RandomColumns;
 import skytile.sky.Healpix;
 import skytile.sky.Position;
 
@@ -25,6 +30,28 @@ class SimulatedSurveyTest {
   /** The third of its four fields is the crowded one. */
   private static final SimulatedSurvey SURVEY =
       new SimulatedSurvey(new SurveyPlan(1, 4000, 4, 1, 4, 3, false));
+
+  @Test
+  void aPipelinesColumnsAreMostlyRightAndSometimesWrong() {
+    SimulatedSurvey.Observation seen = SURVEY.observe(3);
+    Extras extras = seen.withColumns().extras();
+    Predicate<Map<Integer, Long>> isReliable =
+        it -> Float.intBitsToFloat(it.get(0).intValue()) > 0.5;
+    ToDoubleBiFunction<Predicate<SourceKind>, Predicate<Map<Integer, Long>>> share =
+        (kind, says) ->
+            IntStream.range(0, seen.truth().size())
+                .filter(row -> kind.test(seen.truth().get(row).kind()))
+                .map(row -> says.test(RandomColumns.valuesOf(extras, row)) ? 1 : 0)
+                .average()
+                .orElseThrow();
+    assertThat(share.applyAsDouble(it -> !it.isArtefact(), isReliable)).isBetween(0.9, 0.99);
+    assertThat(share.applyAsDouble(SourceKind::isArtefact, isReliable)).isBetween(0.01, 0.1);
+    assertThat(share.applyAsDouble(_ -> true, it -> it.containsKey(1))).isBetween(0.97, 0.99);
+    assertThat(share.applyAsDouble(SourceKind.ASTEROID::equals, it -> it.containsKey(2)))
+        .isBetween(0.85, 0.95);
+    assertThat(share.applyAsDouble(it -> it != SourceKind.ASTEROID, it -> it.containsKey(2)))
+        .isBetween(0.0003, 0.003);
+  }
 
   @Test
   void anExposureDependsOnThePlanAndItsIdAlone() {

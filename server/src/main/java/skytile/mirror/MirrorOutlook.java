@@ -1,13 +1,14 @@
 package skytile.mirror;
 
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import skytile.exposure.Column;
 import skytile.exposure.Edition;
 import skytile.exposure.RegisterRow;
 import skytile.exposure.Rider;
@@ -27,6 +28,7 @@ final class MirrorOutlook {
   private final Disk disk;
   private final DiskWrites writes;
   private volatile Outlook outlook;
+  private long lastExpected;
   private CompletableFuture<Void> written = CompletableFuture.completedFuture(null);
 
   /** Blocks while it reads the disk. */
@@ -49,12 +51,20 @@ final class MirrorOutlook {
   /** Takes the recipe of an upstream's next exposure, and its outlook if it sent that. */
   void hear(int recipe, Optional<Outlook> theirs, long lastHeld) {
     Outlook own = outlook;
-    // One from before this mirror's last exposure may list riders that have left since.
-    Outlook current = theirs.filter(it -> it.lastSaved() >= lastHeld).orElse(own);
+    // One from before this mirror's last exposure may list riders that have left since. One of
+    // another history must not take away the columns of the alerts that this mirror has.
+    Outlook current =
+        theirs
+            .filter(it -> it.lastSaved() >= lastHeld)
+            .filter(
+                it ->
+                    it.declared()
+                        .containsAll(own.declaredThrough(Math.max(lastHeld, lastExpected))))
+            .orElse(own);
     keep(
         new Edition(Math.max(recipe, own.edition().recipe()), current.edition().columns()),
         current.declared(),
-        Stream.concat(own.waiting().stream(), current.waiting().stream()).distinct().toList(),
+        Stream.concat(own.waiting().stream(), current.waiting().stream()).distinct(),
         sum(own.losses(), theirs.orElse(own).losses()));
   }
 
@@ -66,33 +76,50 @@ final class MirrorOutlook {
     return List.copyOf(sum);
   }
 
-  void took(List<RegisterRow> rows) {
-    List<Rider.Carried> taken =
-        rows.stream().flatMap(it -> Rider.Carried.by(it.head().exposure()).stream()).toList();
-    if (taken.isEmpty()) {
-      return;
-    }
-    Set<String> labels = taken.stream().map(it -> it.rider().label()).collect(Collectors.toSet());
-    // A row may overtake the news of its column.
+  /**
+   * Takes the columns of the rows after this mirror's last, which may overtake the news of them.
+   * Completes once they are on disk, since no alert of those rows can be built without them.
+   */
+  CompletableFuture<Void> expect(long lastHeld, List<RegisterRow> rows) {
+    Outlook own = outlook;
+    lastExpected = rows.isEmpty() ? lastHeld : rows.getLast().id();
+    List<Rider.Carried> added = ridersOf(rows).filter(Rider.Carried::isColumn).toList();
     List<Rider.Carried> declared =
-        Stream.concat(
-                outlook.declared().stream().filter(it -> !labels.contains(it.rider().label())),
-                taken.stream().filter(Rider.Carried::isColumn))
-            .sorted(Comparator.comparingLong(Rider.Carried::exposureId))
-            .toList();
-    Stream<Rider> columns =
-        Stream.concat(
-            declared.stream().map(Rider.Carried::rider),
-            outlook.edition().columns().stream().map(Rider.NewColumn::new));
+        Stream.concat(own.declaredThrough(lastHeld).stream(), added.stream()).toList();
+    if (!declared.equals(own.declaredThrough(lastExpected))) {
+      Edition carried =
+          Edition.of(own.edition().recipe(), declared.stream().map(Rider.Carried::rider));
+      boolean wasForetold =
+          Collections.indexOfSubList(own.edition().columns(), carried.columns()) == 0;
+      keep(wasForetold ? own.edition() : carried, declared, own.waiting().stream(), own.losses());
+    }
+    return added.isEmpty() ? CompletableFuture.completedFuture(null) : written;
+  }
+
+  /** The mirror now has those rows, so their riders wait no longer. */
+  void took(List<RegisterRow> rows) {
+    Set<String> labels = ridersOf(rows).map(it -> it.rider().label()).collect(Collectors.toSet());
     keep(
-        Edition.of(outlook.edition().recipe(), columns.distinct()),
-        declared,
-        outlook.waiting().stream().filter(it -> !labels.contains(it.label())).toList(),
+        outlook.edition(),
+        outlook.declared(),
+        outlook.waiting().stream().filter(it -> !labels.contains(it.label())),
         outlook.losses());
   }
 
+  private static Stream<Rider.Carried> ridersOf(List<RegisterRow> rows) {
+    return rows.stream().flatMap(it -> Rider.Carried.by(it.head().exposure()).stream());
+  }
+
+  /** A column that the edition lacks was lost, and its name may since have gone to another. */
   private void keep(
-      Edition edition, List<Rider.Carried> declared, List<Rider> waiting, List<Loss> losses) {
+      Edition edition, List<Rider.Carried> declared, Stream<Rider> riders, List<Loss> losses) {
+    List<Rider> waiting =
+        riders
+            .filter(
+                it ->
+                    !(it instanceof Rider.NewColumn(Column column))
+                        || edition.columns().contains(column))
+            .toList();
     Outlook next = new Outlook(0, edition, declared, waiting, losses);
     if (!next.equals(outlook)) {
       outlook = next;

@@ -228,12 +228,14 @@ final class MirrorRegister {
    * since a mirror has no log to give them back after a kill.
    */
   CompletableFuture<Void> add(List<RegisterRow> rows) {
-    return writes
-        .persist(
-            () -> {
-              lostTail.note();
-              store().appendSynced(rows);
-            })
+    Runnable append =
+        () -> {
+          lostTail.note();
+          store().appendSynced(rows);
+        };
+    return outlook
+        .expect(end().exposureId(), rows)
+        .thenCompose(_ -> writes.persist(append))
         .thenRun(() -> outlook.took(rows))
         .thenRun(keeper::noteAppended)
         .thenRun(this::settleLostTail);

@@ -18,7 +18,6 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skytile.cluster.Charter;
 import skytile.exposure.DecidedExposure;
-import skytile.exposure.Rider;
 import skytile.exposure.Slice;
 import skytile.save.ledger.Lineage;
 import skytile.save.ledger.Outlook;
@@ -224,15 +223,7 @@ public final class Settlement {
 
   /** The riders of later rows wait again, as after a cut of the log. */
   private Outlook outlookAt(long id) {
-    Outlook noted = MirrorOutlook.read(storage.notes());
-    List<Rider> waiting =
-        Stream.concat(
-                rowsAfter(id).flatMap(row -> row.exposure().riders().stream()),
-                noted.waiting().stream())
-            .distinct()
-            .toList();
-    List<Rider.Carried> declared =
-        noted.declared().stream().filter(it -> it.exposureId() <= id).toList();
-    return new Outlook(id, noted.edition(), declared, waiting, noted.losses());
+    return MirrorOutlook.read(storage.notes())
+        .cutAfter(id, rowsAfter(id).flatMap(row -> row.exposure().riders().stream()));
   }
 }

@@ -22,8 +22,10 @@ import skytile.cluster.GivenUp;
 import skytile.cluster.Member;
 import skytile.exposure.Band;
 import skytile.exposure.Column;
+import skytile.exposure.ContentHash;
 import skytile.exposure.Exposure;
 import skytile.exposure.ExposureRecord;
+import skytile.exposure.Footprint;
 import skytile.exposure.HistoryDigest;
 import skytile.exposure.Ids;
 import skytile.exposure.Rider;
@@ -207,7 +209,8 @@ final class EditionSimulation {
     // The newest, so that a cut often strands a withdrawal together with its exposure.
     Exposure of = sender.exposures.get(sender.receipts.lastKey());
     List<Integer> chips = List.of(name % 100, 100 + name / 100 % 100);
-    return Rider.Withdrawal.of(ExposureRecord.of(of, 3), chips, "clouds");
+    ContentHash content = sender.receipts.lastEntry().getValue().content();
+    return new Rider.Withdrawal(of.id(), content, Footprint.of(of), chips, "clouds");
   }
 
   /** A withdrawal is refused until its exposure is back. */

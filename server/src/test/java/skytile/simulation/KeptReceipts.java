@@ -10,6 +10,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import skytile.exposure.Column;
 import skytile.exposure.Exposure;
+import skytile.exposure.ExtrasBuffer;
 import skytile.exposure.UploadReceipt;
 import skytile.save.ledger.Admission;
 import skytile.save.ledger.Terms;
@@ -84,8 +85,9 @@ final class KeptReceipts {
       Consumer<Admission> onAnswer) {
     Terms terms =
         new Terms(columns, own.map(KeptReceipts::stored), before.map(KeptReceipts::stored));
+    Exposure read = readUnder(columns, exposure);
     site.insist(
-        node -> node.ledger().save(exposure, previous, false, terms),
+        node -> node.ledger().save(read, previous, false, terms),
         answer -> {
           if (answer instanceof Admission.OtherColumns other) {
             columns = other.columns();
@@ -94,6 +96,21 @@ final class KeptReceipts {
             onAnswer.accept(answer);
           }
         });
+  }
+
+  /**
+   * Its table has values for any column, so its content depends on which count, and their order.
+   */
+  private static Exposure readUnder(List<Column> declared, Exposure table) {
+    ExtrasBuffer extras = new ExtrasBuffer();
+    int[] order = Column.inRowOrder(declared);
+    for (int row = 0; row < table.size(); row++) {
+      for (int number : order) {
+        Column column = declared.get(number);
+        extras.put(row, number, column, column.name().hashCode() ^ row);
+      }
+    }
+    return table.with(extras.build());
   }
 
   private static UploadReceipt stored(UploadReceipt receipt) {

@@ -26,6 +26,24 @@ public record Outlook(
       new Outlook(
           0, new Edition(EarlierRelease.LAST_RECIPE, List.of()), List.of(), List.of(), List.of());
 
+  public List<Rider.Carried> declaredThrough(long exposureId) {
+    return declared.stream().filter(it -> it.exposureId() <= exposureId).toList();
+  }
+
+  /**
+   * That of a copy which ends at an earlier exposure, so that later riders wait again.
+   *
+   * @param later those of the rows from there to {@link #lastSaved}. A mirror may know of columns
+   *     beyond even those
+   */
+  public Outlook cutAfter(long exposureId, Stream<Rider> later) {
+    Stream<Rider> columns =
+        declared.stream().filter(it -> it.exposureId() > exposureId).map(Rider.Carried::rider);
+    List<Rider> again =
+        Stream.of(later, columns, waiting.stream()).flatMap(it -> it).distinct().toList();
+    return new Outlook(exposureId, edition, declaredThrough(exposureId), again, losses);
+  }
+
   public Outlook after(Loss loss) {
     return new Outlook(
         lastSaved,

@@ -13,6 +13,7 @@ import skytile.exposure.ExposureRecord;
 import skytile.exposure.HistoryDigest;
 import skytile.exposure.Ids;
 import skytile.exposure.RegisterRow;
+import skytile.exposure.Rider;
 import skytile.save.access.LedgerClient;
 import skytile.save.ledger.EarlierRelease;
 import skytile.save.ledger.Lineage;
@@ -67,13 +68,7 @@ public final class BackupRoutes {
     ShardCopy.Source pages = ShardCopy.from(replicas);
     Stream<Route> own =
         Stream.of(
-            route(
-                "head",
-                _ ->
-                    new Head(
-                        Call.await(ledger.freshMap()).charter(),
-                        Optional.of(Call.await(ledger.outlook())),
-                        Call.await(ledger.ownStatus()).watermarks().lastSaved())),
+            route("head", _ -> head(ledger)),
             route("register", call -> heads(call, ledger)).taking("from", "premises"),
             route("rows", call -> rows(call, ledger, RegisterSource.from(replicas)))
                 .taking("asOf", "after"),
@@ -101,6 +96,28 @@ public final class BackupRoutes {
                     })
                 .taking("asOf", "from", "size"));
     return Stream.concat(own, RunRoutes.routes(ledger, pages).stream()).toList();
+  }
+
+  /**
+   * A mirror's register may be ahead of its tiles, and the riders of those rows must not be lost.
+   */
+  private static Head head(LedgerClient ledger) {
+    Charter charter = Call.await(ledger.freshMap()).charter();
+    Outlook outlook = Call.await(ledger.outlook());
+    long last = Call.await(ledger.ownStatus()).watermarks().lastSaved();
+    LongFunction<List<ExposureRecord>> pageAfter =
+        id ->
+            id < outlook.lastSaved()
+                ? Call.await(ledger.exposures(id + 1, 0, REGISTER_PAGE))
+                : List.of();
+    Stream<Rider> later =
+        Stream.iterate(
+                pageAfter.apply(last),
+                page -> !page.isEmpty(),
+                page -> pageAfter.apply(page.getLast().id()))
+            .flatMap(List::stream)
+            .flatMap(row -> row.riders().stream());
+    return new Head(charter, Optional.of(outlook.cutAfter(last, later)), last);
   }
 
   /** Release 3 would leave the premises out of its backup, in silence. */
