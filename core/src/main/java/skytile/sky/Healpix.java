@@ -44,7 +44,7 @@ public final class Healpix {
   /** The cell that holds a position, whose ra is in [0, 360] and dec within ±90. */
   public static long index(int order, double raDeg, double decDeg) {
     double colatitude = Math.PI / 2 - Math.toRadians(decDeg);
-    double z = StrictMath.cos(colatitude);
+    double z = Sines.cos(colatitude);
     double quarters = Math.toRadians(raDeg) * (2 / Math.PI);
     if (quarters >= 4) {
       quarters -= 4;
@@ -71,7 +71,7 @@ public final class Healpix {
     // Next to a pole, 1 - z has lost its digits, but the sine has not.
     double fromPole =
         Math.min(colatitude, Math.PI - colatitude) < NEAR_POLE_RADIANS
-            ? SIDE * StrictMath.sin(colatitude) / Math.sqrt((1 + height) / 3)
+            ? SIDE * Sines.sin(colatitude) / Math.sqrt((1 + height) / 3)
             : SIDE * Math.sqrt(3 * (1 - height));
     long east = Math.min((long) (across * fromPole), SIDE - 1);
     long west = Math.min((long) ((1 - across) * fromPole), SIDE - 1);
@@ -114,7 +114,7 @@ public final class Healpix {
     }
     int faceEighths = 2 * (face & 3) + (face / 4 == 1 ? 0 : 1);
     double ra = Math.PI / 4 * (faceEighths + (double) (x - y) / Math.min(fromPole, side));
-    return new Vector(cosDec * StrictMath.cos(ra), cosDec * StrictMath.sin(ra), z);
+    return new Vector(cosDec * Sines.cos(ra), cosDec * Sines.sin(ra), z);
   }
 
   /**

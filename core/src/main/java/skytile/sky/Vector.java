@@ -14,9 +14,8 @@ public record Vector(double x, double y, double z) {
   public static Vector of(double raDeg, double decDeg) {
     double ra = Math.toRadians(raDeg);
     double dec = Math.toRadians(decDeg);
-    double cosDec = StrictMath.cos(dec);
-    return new Vector(
-        cosDec * StrictMath.cos(ra), cosDec * StrictMath.sin(ra), StrictMath.sin(dec));
+    double cosDec = Sines.cos(dec);
+    return new Vector(cosDec * Sines.cos(ra), cosDec * Sines.sin(ra), Sines.sin(dec));
   }
 
   /** The direction of their sum, or any if that has none. */
@@ -45,7 +44,7 @@ public record Vector(double x, double y, double z) {
 
   /** 2 sin(r/2). From half a turn on it is longer than any chord, however that was rounded. */
   public static double chordOf(double arcsec) {
-    return arcsec >= Cone.WHOLE_SKY_ARCSEC ? 3 : 2 * StrictMath.sin(radians(arcsec) / 2);
+    return arcsec >= Cone.WHOLE_SKY_ARCSEC ? 3 : 2 * Sines.sin(radians(arcsec) / 2);
   }
 
   /** dx² + dy² + dz², summed in that order. */

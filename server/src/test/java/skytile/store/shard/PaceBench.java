@@ -37,15 +37,17 @@ import skytile.world.FolderDisk;
  *
  * <p>A stare sees the same stars each time, among noise that lies all over a wide field, and their
  * histories are written one object at a time. Otherwise four crowded fields take turns, each visit
- * sees some of the stars, and each tile's histories are walked together.
+ * sees some of the stars, and a few hundred histories are walked together.
  */
 public final class PaceBench {
   private static final Charter CHARTER = new Charter(10, 2, 256, 3);
   private static final int SHARDS = 32;
+  private static final int ORDER_ROWS = 300;
   private static final long FLUSH_BYTES = (96L << 20) * SHARDS / 256;
 
   private final SplittableRandom random = new SplittableRandom(1);
   private final Map<String, Long> nanos = new LinkedHashMap<>();
+  private final Map<String, Long> allocated = new LinkedHashMap<>();
   private final ByteBuffer out = ByteBuffer.allocateDirect(64 << 20);
   private final Long2IntOpenHashMap counts = new Long2IntOpenHashMap();
   private final Store store;
@@ -78,6 +80,7 @@ public final class PaceBench {
     for (int id = 1; id <= visits + timed; id++) {
       if (id == visits + 1) {
         bench.nanos.clear();
+        bench.allocated.clear();
         bench.detections = 0;
         bench.entries = 0;
       }
@@ -87,9 +90,10 @@ public final class PaceBench {
         (step, all) ->
             System.out.printf(
                 Locale.ROOT,
-                "%-8s %8.0f ns a detection %7.2f an entry%n",
+                "%-8s %6.0f ns and %4d bytes a detection %7.2f an entry%n",
                 step,
                 (double) all / bench.detections,
+                bench.allocated.getOrDefault(step, 0L) / bench.detections,
                 (double) all / bench.entries));
     double all = (double) bench.detections / timed * (visits + timed);
     long written =
@@ -158,16 +162,13 @@ public final class PaceBench {
     if (stares) {
       time("tails", () -> walk(shard, ids, id - 1, id));
     } else {
-      time("walk", () -> walkByTile(shard, ids, id));
+      time("walk", () -> walkByOrder(shard, ids, id));
     }
   }
 
-  private static void walkByTile(ShardStore shard, long[] ids, long id) {
-    for (int from = 0, to = 0; from < ids.length; from = to) {
-      while (to < ids.length && CHARTER.tileOf(ids[to]) == CHARTER.tileOf(ids[from])) {
-        to++;
-      }
-      walk(shard, Arrays.copyOfRange(ids, from, to), 0, id);
+  private static void walkByOrder(ShardStore shard, long[] ids, long id) {
+    for (int from = 0; from < ids.length; from += ORDER_ROWS) {
+      walk(shard, Arrays.copyOfRange(ids, from, Math.min(ids.length, from + ORDER_ROWS)), 0, id);
     }
   }
 
@@ -233,9 +234,11 @@ public final class PaceBench {
   }
 
   private void time(String step, Runnable work) {
-    long start = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+    var thread = (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long start = thread.getCurrentThreadCpuTime();
+    long startBytes = thread.getCurrentThreadAllocatedBytes();
     work.run();
-    nanos.merge(
-        step, ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - start, Long::sum);
+    nanos.merge(step, thread.getCurrentThreadCpuTime() - start, Long::sum);
+    allocated.merge(step, thread.getCurrentThreadAllocatedBytes() - startBytes, Long::sum);
   }
 }
