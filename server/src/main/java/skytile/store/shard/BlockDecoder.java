@@ -11,6 +11,9 @@ final class BlockDecoder {
   /** Their records stay in the core's first cache until they are copied out. */
   private static final int ROWS_AT_ONCE = 256;
 
+  /** Their columns are sooner read back from their records than unpacked in a second loop. */
+  private static final int FEW_ROWS = 4;
+
   private final SideDecoder sides = new SideDecoder();
 
   /** Room for records that are on their way to a sink. */
@@ -39,24 +42,37 @@ final class BlockDecoder {
   void add(StoredPiece stored, long after, Curve into) {
     BlockView block = stored.block();
     int from = stored.endOf(Ids.lastOf(after));
-    int past = Math.max(from, stored.endOf(Ids.lastOf(into.firstAlertExposure() - 1)));
-    boolean hasRecords = into.keepsRecords || past < stored.endRow();
-    into.reserve(stored.endRow() - from, hasRecords ? stored.place().recordBytes() : 0);
     int first = into.size;
-    block.addColumns(from, past, into);
-    if (into.keepsRecords) {
-      into.recordsEnd = block.writeRecords(from, past, into.records, into.recordsEnd);
-    }
-    boolean goesOn = true;
-    for (int row = past; goesOn && row < stored.endRow(); row++) {
-      block.writeRecords(row, row + 1, into.records, into.recordsEnd);
-      goesOn = into.addWritten((int) block.get(CurveBlock.CONFIDENCE, row));
+    if (stored.endRow() - from <= FEW_ROWS) {
+      into.reserve(
+          stored.endRow() - from,
+          Math.min(stored.place().recordBytes(), FEW_ROWS * DetectionCodec.MAX_BYTES));
+      addWithRecords(block, from, stored.endRow(), into);
+    } else {
+      int past = Math.max(from, stored.endOf(Ids.lastOf(into.firstAlertExposure() - 1)));
+      boolean hasRecords = into.keepsRecords || past < stored.endRow();
+      into.reserve(stored.endRow() - from, hasRecords ? stored.place().recordBytes() : 0);
+      block.addColumns(from, past, into);
+      if (into.keepsRecords) {
+        into.recordsEnd = block.writeRecords(from, past, into.records, into.recordsEnd);
+      }
+      if (past < stored.endRow()) {
+        addWithRecords(block, past, stored.endRow(), into);
+      }
     }
     SideReads.Asked extras = stored.extras();
     if (extras != null && sides.unpack(extras, stored.place().detections(), into.extrasWanted())) {
       for (int row = first; row < into.size; row++) {
         sides.copy(from - stored.firstRow() + row - first, into.exposureId[row], into.extras, row);
       }
+    }
+  }
+
+  private static void addWithRecords(BlockView block, int from, int to, Curve into) {
+    block.writeRecords(from, to, into.records, into.recordsEnd);
+    boolean goesOn = true;
+    for (int row = from; goesOn && row < to; row++) {
+      goesOn = into.addWritten((int) block.get(CurveBlock.CONFIDENCE, row));
     }
   }
 }

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Pieces that are read together, so that each run is asked once for all of its own. */
 final class Fetch {
-  private record Asked(Leaf leaf, int value, int inBatch, BlockView view) {}
+  private record Asked(StoredBlock stored, int inBatch, BlockView view) {}
 
   /** What is asked of one run, by rising position. */
   static final class OfRun {
@@ -24,11 +24,10 @@ final class Fetch {
     }
 
     /** The view is opened once the fetch is read. */
-    @SuppressWarnings("ReferenceEquality")
-    BlockView block(Leaf leaf, int value) {
-      if (last == null || last.leaf != leaf || last.value != value) {
-        int inBatch = values.add(leaf.position(value), leaf.length(value), leaf.checksum(value));
-        last = new Asked(leaf, value, inBatch, new BlockView());
+    BlockView block(StoredBlock block) {
+      if (last == null || last.stored.position() != block.position()) {
+        int inBatch = values.add(block.position(), block.length(), block.checksum());
+        last = new Asked(block, inBatch, new BlockView());
         blocks.add(last);
       }
       return last.view;
@@ -49,10 +48,15 @@ final class Fetch {
         }
       }
       // Last, since a time table that lies among the values has then come from the disk with them.
+      Times times = Times.NONE;
+      long timesPosition = -1;
       for (Asked block : blocks) {
-        int rows = (int) block.leaf.get(Leaf.Field.ROWS, block.value);
-        block.view.open(
-            values.bytes(), values.start() + block.inBatch, rows, block.leaf.times(file));
+        LeafLinks links = block.stored.links();
+        if (links.timesPosition() != timesPosition) {
+          timesPosition = links.timesPosition();
+          times = file.times(links);
+        }
+        block.view.open(values.bytes(), values.start() + block.inBatch, block.stored.rows(), times);
       }
       return used;
     }
@@ -61,7 +65,8 @@ final class Fetch {
   private final Map<RunFile, OfRun> runs = new LinkedHashMap<>();
 
   OfRun of(RunFile file) {
-    return runs.computeIfAbsent(file, OfRun::new);
+    OfRun known = runs.get(file);
+    return known != null ? known : runs.computeIfAbsent(file, OfRun::new);
   }
 
   /** Reads and checks all that was asked for, into this array as far as it has room. */

@@ -1,7 +1,9 @@
 package skytile.store.shard;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import skytile.exposure.ExtrasWanted;
@@ -24,7 +26,7 @@ public final class FoundCurves implements AutoCloseable {
   private final long[] afters;
   private final long through;
   private final BoundedCache<Record, Object> summaries;
-  private final List<Layer.Place> places;
+  private final Layer.Place[] places;
 
   /** Where each object's places begin, and then where the last one's end. */
   private final int[] starts;
@@ -43,40 +45,72 @@ public final class FoundCurves implements AutoCloseable {
     this.summaries = summaries;
     this.afters = afters;
     this.through = through;
-    Region region = Region.ofExposures(0, through).around(objectIds);
-    places = new ArrayList<>(2 * objectIds.length);
-    starts = new int[objectIds.length + 1];
-    PlaceCursor cursor = new PlaceCursor(layers.layers(), region, SeekHints.keys(objectIds));
+    List<Layer.Place> byLayer = new ArrayList<>(4 * objectIds.length);
+    IntArrayList objects = new IntArrayList(4 * objectIds.length);
+    int[] counts = new int[objectIds.length + 1];
+    layers.find(
+        objectIds,
+        afters,
+        through,
+        (place, object) -> {
+          byLayer.add(place);
+          objects.add(object);
+          counts[object]++;
+        });
+    starts = counts;
     for (int object = 0; object < objectIds.length; object++) {
-      Invariants.check(
-          object == 0 || objectIds[object - 1] < objectIds[object], "object ids rise strictly");
-      cursor.start(objectIds[object], Ids.lastOf(afters[object]));
-      for (Layer.Place place = cursor.next(); place != null; place = cursor.next()) {
-        places.add(place);
-      }
-      starts[object + 1] = places.size();
+      starts[object + 1] += starts[object];
     }
+    places = new Layer.Place[byLayer.size()];
+    for (int at = places.length - 1; at >= 0; at--) {
+      places[--starts[objects.getInt(at)]] = byLayer.get(at);
+    }
+  }
+
+  /** The lengths that would be found, but a block that goes on past their end may count whole. */
+  static long[] mostBytes(
+      Layers layers,
+      long[] objectIds,
+      long[] afters,
+      long through,
+      BoundedCache<Record, Object> summaries) {
+    long[] bytes = new long[objectIds.length];
+    Tally tally = new Tally();
+    BitSet cut = new BitSet();
+    layers.find(
+        objectIds,
+        afters,
+        through,
+        (place, object) -> {
+          tally.clear();
+          if (!place.count(afters[object], through, tally)
+              && !place.count(afters[object], Long.MAX_VALUE, tally)) {
+            cut.set(object);
+          }
+          bytes[object] += tally.bytes;
+        });
+    if (!cut.isEmpty()) {
+      long[] ids = cut.stream().mapToLong(it -> objectIds[it]).toArray();
+      long[] theirAfters = cut.stream().mapToLong(it -> afters[it]).toArray();
+      long[] exact =
+          new FoundCurves(layers, ids, theirAfters, through, summaries).sizes(through).bytes;
+      for (int at = 0, object = -1; at < exact.length; at++) {
+        object = cut.nextSetBit(object + 1);
+        bytes[object] = exact[at];
+      }
+    }
+    return bytes;
   }
 
   /** Of what was found, up to an exposure. It reads only blocks that one of the bounds may cut. */
   public Sizes sizes(long through) {
-    return sizes(through, true);
-  }
-
-  /** The same for all that was found, but a block that goes on past its end may count whole. */
-  long[] mostBytes() {
-    return sizes(through, false).bytes;
-  }
-
-  private Sizes sizes(long through, boolean isExact) {
     Sizes sizes = new Sizes(new int[objectIds.length], new long[objectIds.length]);
     List<OpenCurves.Part> cut = new ArrayList<>();
     for (int object = 0; object < objectIds.length; object++) {
       Tally tally = new Tally();
       for (int at = starts[object]; at < starts[object + 1]; at++) {
-        Layer.Place place = places.get(at);
-        if (!place.count(afters[object], within(through), tally)
-            && (isExact || !place.count(afters[object], Long.MAX_VALUE, tally))) {
+        Layer.Place place = places[at];
+        if (!place.count(afters[object], within(through), tally)) {
           cut.add(new OpenCurves.Part(object, afters[object], at, at + 1));
         }
       }
@@ -132,7 +166,7 @@ public final class FoundCurves implements AutoCloseable {
       long after = Math.max(afterExposures[at], afters[objects[at]]);
       int first = starts[objects[at]];
       int end = starts[objects[at] + 1];
-      while (first < end && places.get(first).lastId() <= Ids.lastOf(after)) {
+      while (first < end && places[first].lastId() <= Ids.lastOf(after)) {
         first++;
       }
       tails.add(new OpenCurves.Part(objects[at], after, first, end));
@@ -141,7 +175,7 @@ public final class FoundCurves implements AutoCloseable {
   }
 
   Layer.Place place(int index) {
-    return places.get(index);
+    return places[index];
   }
 
   /** A block may go on past the last exposure that was asked for. */

@@ -1,6 +1,8 @@
 package skytile.store.shard;
 
+import java.util.function.IntConsumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import skytile.exposure.Curve;
 import skytile.exposure.DetectionLayout;
 import skytile.exposure.ExtrasWanted;
@@ -30,7 +32,7 @@ sealed interface Layer permits MemoryLayer, Run {
   MergeInput mergeInput();
 
   /** A cursor over the objects that have a piece here. */
-  Cursor objects(SeekHints wanted);
+  Cursor objects(SeekHints wanted, LeafRoom room);
 
   /** Offers the visits in the range until one is refused, and says whether none was. */
   boolean visits(long first, long last, Predicate<Visit> taker);
@@ -46,6 +48,20 @@ sealed interface Layer permits MemoryLayer, Run {
       return seek(key);
     }
 
+    /**
+     * Moves to each of a range of rising ids that it has, and shows its place among them. The taker
+     * may move through that object's pieces.
+     */
+    default void find(long[] objectIds, int from, int to, IntConsumer found) {
+      long floor = 0;
+      for (int object = from; object < to; object++) {
+        floor = floor <= objectIds[object] ? seekExactly(objectIds[object]) : floor;
+        if (floor == objectIds[object]) {
+          found.accept(object);
+        }
+      }
+    }
+
     /** Moves to the same object's next piece, if it has one. */
     default boolean nextPiece() {
       return false;
@@ -57,6 +73,19 @@ sealed interface Layer permits MemoryLayer, Run {
     }
 
     Place place();
+
+    /**
+     * The object's next piece that may have a detection past the one id and up to the other.
+     *
+     * @param last what the call before gave, or null for the object's first call
+     */
+    default @Nullable Place placeAfter(@Nullable Place last, long afterId, long throughId) {
+      Place place = last == null || (last.lastId() < throughId && nextPiece()) ? place() : null;
+      while (place != null && place.lastId() <= afterId) {
+        place = place.lastId() < throughId && skipTo(afterId) ? place() : null;
+      }
+      return place;
+    }
   }
 
   /**

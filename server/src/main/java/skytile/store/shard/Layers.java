@@ -4,7 +4,9 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntConsumer;
 import java.util.function.LongPredicate;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import skytile.association.KnownObjects;
@@ -15,6 +17,7 @@ import skytile.exposure.Ids;
 import skytile.exposure.LightCurves;
 import skytile.exposure.Visit;
 import skytile.sky.Ranges;
+import skytile.world.Bisection;
 import skytile.world.Invariants;
 
 /**
@@ -56,7 +59,7 @@ record Layers(List<? extends Layer> layers) implements AutoCloseable {
   /** Shows each of a layer's objects in the ranges, for as long as it is asked to. */
   private static void scan(Layer layer, long[] ranges, LongPredicate goesOn) {
     Region region = layer.region();
-    Layer.Cursor cursor = layer.objects(SeekHints.ranges(ranges));
+    Layer.Cursor cursor = layer.objects(SeekHints.ranges(ranges), new LeafRoom());
     for (int range = 0; range < ranges.length; range += 2) {
       long end = Math.min(ranges[range + 1], region.toObjectId());
       long from = Math.max(ranges[range], region.fromKey());
@@ -144,28 +147,28 @@ record Layers(List<? extends Layer> layers) implements AutoCloseable {
    * Of a run's histories it reads only what is later than the exposure, or all if it has no sums.
    */
   KnownObjects objects(SearchArea area, long through, int limit) {
-    KnownObjects all = KnownObjects.NONE;
-    RunningSums sums = new RunningSums();
-    // Newest first, so that the largest list is copied only once.
-    for (Layer layer : within(area.ranges(), through).reversed()) {
-
-      all =
-          all.plus(
-              switch (layer) {
-                case MemoryLayer memory -> memory.sumsIn(area, through, sums);
-                case PackedRun run when run.region().through() <= through ->
-                    IndexSums.of(run, area, limit, sums);
-                case PackedRun run -> sumsBefore(run, area, through);
-                case PlainRun run -> new Layers(List.of(run)).sumHistories(area, through, limit);
-              });
-      all = all.resized(Math.min(all.size(), limit));
+    RunningSums sums = new RunningSums(Math.min(limit, 2 * area.size()));
+    for (Layer layer : within(area.ranges(), through)) {
+      switch (layer) {
+        case MemoryLayer memory -> memory.addSums(area, through, sums);
+        case PackedRun run when run.region().through() <= through ->
+            IndexSums.add(run, area, limit, sums);
+        case PackedRun run -> sums.addAll(sumsBefore(run, area, through));
+        case PlainRun run ->
+            sums.addAll(new Layers(List.of(run)).sumHistories(area, through, limit));
+      }
+      if (sums.objects() > limit) {
+        sums.addAll(sums.finish().resized(limit));
+      }
     }
-    return all;
+    return sums.finish();
   }
 
   /** The index's sums, less what the exposures after this one added. */
   private static KnownObjects sumsBefore(PackedRun run, SearchArea area, long through) {
-    KnownObjects all = IndexSums.of(run, area, Integer.MAX_VALUE, new RunningSums());
+    RunningSums sums = new RunningSums(area.size());
+    IndexSums.add(run, area, Integer.MAX_VALUE, sums);
+    KnownObjects all = sums.finish();
     Region since = Region.ofExposures(through, run.region().through());
     KnownObjects later = new Layers(List.of(run)).sumHistories(all.ids(), since, Integer.MAX_VALUE);
     for (int row = 0, at = 0; row < later.size(); row++) {
@@ -184,7 +187,7 @@ record Layers(List<? extends Layer> layers) implements AutoCloseable {
   }
 
   private KnownObjects sumHistories(long[] ids, Region exposures, int limit) {
-    RunningSums sums = new RunningSums();
+    RunningSums sums = new RunningSums(0);
     long afterId = CurveReader.WHOLE;
     for (int next = 0; next < ids.length && sums.objects() <= limit; ) {
       CurveReader reader =
@@ -197,6 +200,51 @@ record Layers(List<? extends Layer> layers) implements AutoCloseable {
       sums.addAll(OffsetSums.of(reader.read(false)));
     }
     return sums.finish();
+  }
+
+  /**
+   * Shows the pieces that may have a detection after each object's own exposure, and up to another.
+   * It takes one layer at a time, so an object's pieces come oldest first, but not together.
+   */
+  void find(long[] objectIds, long[] afters, long through, ObjIntConsumer<Layer.Place> taker) {
+    for (int object = 1; object < objectIds.length; object++) {
+      Invariants.check(objectIds[object - 1] < objectIds[object], "object ids rise strictly");
+    }
+    Region asked = Region.ofExposures(0, through).around(objectIds);
+    SeekHints wanted = SeekHints.keys(objectIds);
+    long throughId = Ids.lastOf(through);
+    try (Scratch scratch = Scratch.take()) {
+      for (Layer layer : layers) {
+        if (layer.meets(asked)) {
+          Layer.Cursor cursor = layer.objects(wanted, scratch.leaves);
+          find(
+              layer.region(),
+              cursor,
+              objectIds,
+              afters,
+              object -> {
+                long afterId = Ids.lastOf(afters[object]);
+                for (Layer.Place place = null;
+                    (place = cursor.placeAfter(place, afterId, throughId)) != null; ) {
+                  taker.accept(place, object);
+                }
+              });
+        }
+      }
+    }
+  }
+
+  /** It passes over the objects that want nothing of the region. */
+  private static void find(
+      Region region, Layer.Cursor cursor, long[] objectIds, long[] afters, IntConsumer found) {
+    int from = Bisection.first(objectIds.length, it -> objectIds[it] >= region.fromKey());
+    int end = Bisection.first(objectIds.length, it -> objectIds[it] >= region.toObjectId());
+    for (int to = from; from < end; from = ++to) {
+      while (to < end && afters[to] < region.through()) {
+        to++;
+      }
+      cursor.find(objectIds, from, to, found);
+    }
   }
 
   private CurveReader reader(long[] ids, long through, ExtrasWanted extras, long maxBytes) {

@@ -4,7 +4,6 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import skytile.association.SearchArea;
 import skytile.wire.BitPacking;
 
@@ -59,24 +58,18 @@ final class Leaf implements SortedKeys {
 
   private final long position;
   private final int size;
-  private final int timesLength;
-  private final int timesChecksum;
-  private final long timesPosition;
-  private volatile @Nullable Times times;
+  private final LeafLinks links;
   private final BitPacking.View[] fields = new BitPacking.View[FIELDS.length];
-
-  /** What follows the fields. */
-  private final ByteBuffer sides;
 
   /** Unpacked, since seeks look at most of them, and padded by a stride. */
   private final long[] keys;
 
-  Leaf(byte[] bytes, int offset, int length, boolean shares) {
+  Leaf(byte[] bytes, int offset, int length, boolean shares, LeafRoom room) {
     ByteBuffer header = ByteBuffer.wrap(bytes, offset, length).order(ByteOrder.LITTLE_ENDIAN);
     position = header.getLong();
     size = header.getInt();
-    timesLength = header.getInt();
-    timesChecksum = header.getInt();
+    int timesLength = header.getInt();
+    int timesChecksum = header.getInt();
     long shared = shares ? header.getLong() : 0;
     int values = shares ? header.getInt() : size;
     int stored = shares ? FIELDS.length : Field.VALUE_LAG.ordinal();
@@ -89,12 +82,25 @@ final class Leaf implements SortedKeys {
       Arrays.fill(fields, stored, fields.length, ZEROS);
       fields[Field.ROWS.ordinal()] = fields[Field.DETECTIONS.ordinal()];
     }
-    sides = header.position(at);
-    timesPosition = shares ? shared : position(size);
-    keys = new long[size + STRIDE];
+    header.position(at);
+    links =
+        new LeafLinks(
+            size,
+            shares ? shared : position(size),
+            timesLength,
+            timesChecksum,
+            nextSide(header),
+            nextSide(header));
+    keys = room.keys(size + STRIDE);
     BitPacking.View packed = fields[Field.KEY.ordinal()];
     BitPacking.unpackBits(bytes, packed.start(), packed.least(), packed.width(), keys, size);
     Arrays.fill(keys, size, size + STRIDE, Long.MAX_VALUE);
+  }
+
+  private static SideIndex.Place nextSide(ByteBuffer rest) {
+    return rest.hasRemaining()
+        ? new SideIndex.Place(rest.getLong(), rest.getInt(), rest.getInt())
+        : SideIndex.Place.NONE;
   }
 
   long get(Field field, int entry) {
@@ -131,6 +137,23 @@ final class Leaf implements SortedKeys {
     return entry;
   }
 
+  /**
+   * Finds those of a range of rising ids that it has, from an entry on, and counts them. None is
+   * past its last key.
+   *
+   * @param pairs gets each one's place among the ids and its first entry, in the high and the low
+   *     half
+   */
+  int match(int fromEntry, long[] ids, int from, int to, long[] pairs) {
+    int count = 0;
+    for (int at = from, entry = fromEntry; at < to; at++) {
+      entry = ceiling(ids[at], entry);
+      pairs[count] = (long) at << Integer.SIZE | entry;
+      count += (int) ((keys[entry] - ids[at] - 1) >>> 63);
+    }
+    return count;
+  }
+
   /** The least key that the next leaf may begin with. */
   long nextKey() {
     return keys[size - 1] + 1 - get(Field.CONTINUES, size - 1);
@@ -154,37 +177,8 @@ final class Leaf implements SortedKeys {
     return (int) get(Field.CHECKSUM, value);
   }
 
-  /** Read at its first use. Two threads may both do so, and get the same. */
-  Times times(RunFile file) {
-    Times known = times;
-    if (known == null) {
-      known = file.times(timesPosition, timesLength, timesChecksum);
-      times = known;
-    }
-    return known;
-  }
-
-  long timesPosition() {
-    return timesPosition;
-  }
-
-  int timesLength() {
-    return timesLength;
-  }
-
-  int timesChecksum() {
-    return timesChecksum;
-  }
-
-  boolean hasExtras() {
-    return sides.hasRemaining();
-  }
-
-  SideIndex.Place side(Side side) {
-    int at = sides.position() + side.at * SideIndex.Place.BYTES;
-    return hasExtras()
-        ? new SideIndex.Place(sides.getLong(at), sides.getInt(at + 8), sides.getInt(at + 12))
-        : SideIndex.Place.NONE;
+  LeafLinks links() {
+    return links;
   }
 
   /** Finishes a leaf whose position counted from the given one. */

@@ -12,11 +12,13 @@ final class LeafReader {
 
   private final RunFile file;
   private final SeekHints wanted;
+  private final LeafRoom room;
   private Extents held = new Extents(0);
   private byte[] bytes = {};
   private int next;
 
-  LeafReader(RunFile file, SeekHints wanted) {
+  LeafReader(RunFile file, SeekHints wanted, LeafRoom room) {
+    this.room = room;
     this.file = file;
     this.wanted = wanted;
   }
@@ -55,7 +57,7 @@ final class LeafReader {
           total);
       total += held.length(at);
     }
-    bytes = new byte[total];
+    bytes = room.bytes(total);
     file.read(held, bytes);
   }
 

@@ -4,7 +4,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
-import skytile.association.KnownObjects;
 import skytile.association.SearchArea;
 import skytile.exposure.Curve;
 import skytile.exposure.DetectionLayout;
@@ -145,14 +144,13 @@ final class MemoryLayer implements Layer {
     return ids.length > 0 && ids[0] < toKey && ids[ids.length - 1] >= fromKey;
   }
 
-  KnownObjects sumsIn(SearchArea area, long through, RunningSums sums) {
+  void addSums(SearchArea area, long through, RunningSums sums) {
     for (int entry : area.find(ids)) {
       if (exposureId(entry) <= through) {
         long[] offsets = held(entry).places().offsets();
         sums.add(ids[entry], 1, offsets[2 * row(entry)], offsets[2 * row(entry) + 1]);
       }
     }
-    return sums.finish();
   }
 
   /** The first entry from the given one on whose object is at or past this one. It gallops. */
@@ -175,7 +173,7 @@ final class MemoryLayer implements Layer {
   }
 
   @Override
-  public Cursor objects(SeekHints wanted) {
+  public Cursor objects(SeekHints wanted, LeafRoom room) {
     return new Cursor() {
       private int at;
 

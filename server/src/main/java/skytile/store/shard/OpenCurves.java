@@ -35,7 +35,10 @@ public final class OpenCurves implements CurveSource, AutoCloseable {
   /** How many places the parts before each one have, by which the window counts. */
   private final int[] placesBefore;
 
-  private final List<Layer.Piece> window = new ArrayList<>();
+  /** At least each part's length. */
+  private final long[] partBytes;
+
+  private List<Layer.Piece> window = List.of();
   private int windowStart;
 
   OpenCurves(FoundCurves found, List<Part> parts, ExtrasWanted extras) {
@@ -43,16 +46,17 @@ public final class OpenCurves implements CurveSource, AutoCloseable {
     this.parts = parts;
     this.extras = extras;
     placesBefore = new int[parts.size() + 1];
+    partBytes = new long[parts.size()];
     for (int at = 0; at < parts.size(); at++) {
       placesBefore[at + 1] = placesBefore[at] + parts.get(at).endPlace - parts.get(at).firstPlace;
+      partBytes[at] = recordBytes(parts.get(at));
     }
   }
 
   @Override
   public int recordBytes() {
     long all = 0;
-    for (Part part : parts) {
-      long bytes = recordBytes(part);
+    for (long bytes : partBytes) {
       all += bytes > ShardStore.HELD_CURVE_BYTES ? 0 : bytes;
     }
     return Math.toIntExact(all);
@@ -60,7 +64,7 @@ public final class OpenCurves implements CurveSource, AutoCloseable {
 
   /** At least the length of a curve that was opened. */
   long recordBytes(int index) {
-    return recordBytes(parts.get(index));
+    return partBytes[index];
   }
 
   private long recordBytes(Part part) {
@@ -75,7 +79,7 @@ public final class OpenCurves implements CurveSource, AutoCloseable {
   @Override
   public Optional<PagedCurve> read(int index, Curve into) {
     Part part = parts.get(index);
-    if (isTooLong(part)) {
+    if (isTooLong(part, partBytes[index])) {
       return Optional.of(found.inPages(part.object, extras));
     }
     for (int place = part.firstPlace; place < part.endPlace; place++) {
@@ -84,8 +88,8 @@ public final class OpenCurves implements CurveSource, AutoCloseable {
     return Optional.empty();
   }
 
-  private boolean isTooLong(Part part) {
-    long bytes = recordBytes(part);
+  private boolean isTooLong(Part part, long recordBytes) {
+    long bytes = recordBytes;
     long mostExtras = bytes / DetectionCodec.MIN_BYTES * ExtraCells.MAX_ROW_BYTES;
     if (bytes <= ShardStore.HELD_CURVE_BYTES && bytes + mostExtras > ShardStore.HELD_CURVE_BYTES) {
       Fetch neverRead = new Fetch();
@@ -140,8 +144,8 @@ public final class OpenCurves implements CurveSource, AutoCloseable {
   private Layer.Piece piece(int index, int place) {
     int number = placesBefore[index] + place - parts.get(index).firstPlace;
     if (number < windowStart || number >= windowStart + window.size()) {
-      window.clear();
-      window.addAll(fetchFrom(index, place));
+      window = List.of(); // for the case that the read fails
+      window = fetchFrom(index, place);
       windowStart = number;
     }
     return window.get(number - windowStart);
@@ -149,7 +153,8 @@ public final class OpenCurves implements CurveSource, AutoCloseable {
 
   private List<Layer.Piece> fetchFrom(int index, int firstPlace) {
     Invariants.check(!isClosed, "light curves are read while they are open");
-    List<Layer.Piece> pieces = new ArrayList<>();
+    int left = placesBefore[parts.size()] - placesBefore[index];
+    List<Layer.Piece> pieces = new ArrayList<>(Math.min(left, WINDOW_BYTES >> 7));
     Fetch fetch = new Fetch();
     long bytes = 0;
     for (int at = index; at < parts.size() && bytes < WINDOW_BYTES; at++) {
@@ -169,7 +174,7 @@ public final class OpenCurves implements CurveSource, AutoCloseable {
   public void close() {
     if (!isClosed) {
       isClosed = true;
-      window.clear();
+      window = List.of();
       scratch.close();
     }
   }

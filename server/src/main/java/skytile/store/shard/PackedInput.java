@@ -79,11 +79,9 @@ final class PackedInput implements MergeInput {
   }
 
   private void enter(Leaf leaf) {
-    if (leaf.timesPosition() != timesPosition) {
-      times =
-          new TimeTable.Stored(
-              run.file.readChecked(leaf.timesPosition(), leaf.timesLength(), leaf.timesChecksum()));
-      timesPosition = leaf.timesPosition();
+    if (leaf.links().timesPosition() != timesPosition) {
+      times = new TimeTable.Stored(leaf.links().readTimes(run.file));
+      timesPosition = leaf.links().timesPosition();
     }
     history.enter(leaf);
     others.enter(leaf);
@@ -137,7 +135,7 @@ final class PackedInput implements MergeInput {
     }
 
     void enter(Leaf leaf) {
-      SideIndex.Place place = leaf.side(side);
+      SideIndex.Place place = leaf.links().side(side);
       blocks = place.isEmpty() ? null : new SideIndex(run.file, place, leaf.size());
       end = place.position();
     }

@@ -2,9 +2,12 @@ package skytile.store.shard;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import skytile.exposure.Ids;
 import skytile.exposure.Visit;
+import skytile.sky.Ranges;
 import skytile.store.shard.Leaf.Field;
 import skytile.wire.Wire;
 
@@ -51,8 +54,8 @@ final class PackedRun extends Run {
   }
 
   @Override
-  public Cursor objects(SeekHints wanted) {
-    return new Blocks(index(wanted));
+  public Cursor objects(SeekHints wanted, LeafRoom room) {
+    return new Blocks(wanted, room);
   }
 
   @Override
@@ -65,16 +68,21 @@ final class PackedRun extends Run {
   }
 
   Leaf leaf(byte[] bytes) {
-    return new Leaf(bytes, 0, bytes.length, top().shares());
+    return new Leaf(bytes, 0, bytes.length, top().shares(), new LeafRoom());
   }
 
   TableCursor<Leaf> index(SeekHints wanted) {
+    return index(wanted, new LeafRoom());
+  }
+
+  TableCursor<Leaf> index(SeekHints wanted, LeafRoom room) {
     Top known = top();
     return new TableCursor<>(
         file,
         known.root(),
         wanted,
-        (bytes, offset, length) -> new Leaf(bytes, offset, length, known.shares()));
+        room,
+        (bytes, offset, length) -> new Leaf(bytes, offset, length, known.shares(), room));
   }
 
   @Override
@@ -94,9 +102,14 @@ final class PackedRun extends Run {
 
   private final class Blocks implements Cursor {
     private final TableCursor<Leaf> table;
+    private final LeafRoom room;
+    private final long firstExposure = region().after() + 1;
+    private @Nullable StoredBlock block;
+    private int valueOfBlock;
 
-    Blocks(TableCursor<Leaf> table) {
-      this.table = table;
+    Blocks(SeekHints wanted, LeafRoom room) {
+      this.room = room;
+      table = index(wanted, room);
     }
 
     private long get(Field field) {
@@ -112,6 +125,27 @@ final class PackedRun extends Run {
     @Override
     public long seekExactly(long key) {
       return key < Region.VISITS && table.seekExactly(key) ? table.key() : key + 1;
+    }
+
+    /** Within a leaf it first picks the objects that are there, which no branch could predict. */
+    @Override
+    public void find(long[] objectIds, int from, int to, IntConsumer found) {
+      for (int object = from; object < to; ) {
+        if (!table.seekExactly(objectIds[object])) {
+          object++;
+          continue;
+        }
+        Leaf leaf = table.leaf();
+        int end = Math.min(to, Ranges.boundsUpTo(objectIds, leaf.key(leaf.size() - 1)));
+        long[] pairs = room.pairs(leaf.size() + 1);
+        for (int at = 0, count = leaf.match(table.entry(), objectIds, object, end, pairs);
+            at < count;
+            at++) {
+          table.moveTo((int) pairs[at]);
+          found.accept((int) (pairs[at] >>> Integer.SIZE));
+        }
+        object = end;
+      }
     }
 
     @Override
@@ -130,8 +164,25 @@ final class PackedRun extends Run {
     }
 
     @Override
+    @SuppressWarnings("ReferenceEquality")
     public Place place() {
-      return new BlockPlace(PackedRun.this, table.leaf(), table.entry());
+      Leaf leaf = table.leaf();
+      int entry = table.entry();
+      int value = leaf.value(entry);
+      if (block == null || value != valueOfBlock || block.links() != leaf.links()) {
+        block = new StoredBlock(file, leaf, value);
+        valueOfBlock = value;
+      }
+      return new BlockPlace(
+          block,
+          entry,
+          (int) leaf.get(Field.FIRST_ROW, entry),
+          (int) leaf.get(Field.DETECTIONS, entry),
+          (int) leaf.get(Field.RECORD_BYTES, entry),
+          entry > 0 && leaf.key(entry - 1) == leaf.key(entry)
+              ? Ids.exposureOf(leaf.get(Field.LAST_ID, entry - 1))
+              : firstExposure,
+          leaf.get(Field.LAST_ID, entry));
     }
   }
 }

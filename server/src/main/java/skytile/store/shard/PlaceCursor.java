@@ -1,6 +1,5 @@
 package skytile.store.shard;
 
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import skytile.exposure.Ids;
@@ -23,15 +22,13 @@ final class PlaceCursor {
   private Layer.@Nullable Place place;
 
   PlaceCursor(List<? extends Layer> layers, Region region, SeekHints wanted) {
-    // A stream makes a cursor for every tile, and pipelines here were a twentieth of its cost.
-    List<Layer> some = new ArrayList<>(layers);
-    some.removeIf(it -> !it.meets(region));
+    List<? extends Layer> some = layers.stream().filter(it -> it.meets(region)).toList();
     regions = new Region[some.size()];
     cursors = new Layer.Cursor[some.size()];
     floors = new long[some.size()];
     for (int at = 0; at < cursors.length; at++) {
       regions[at] = some.get(at).region();
-      cursors[at] = some.get(at).objects(wanted);
+      cursors[at] = some.get(at).objects(wanted, new LeafRoom());
       floors[at] = regions[at].fromKey();
     }
     throughId = Ids.lastOf(region.through());
@@ -56,20 +53,11 @@ final class PlaceCursor {
 
   /** Null after the last. */
   Layer.@Nullable Place next() {
-    do {
-      place = goesOn() || findLayer() ? cursors[layer].place() : null;
-    } while (place != null && place.lastId() <= afterId);
-    return place;
-  }
-
-  /** Moves to the object's next piece in the same layer. */
-  private boolean goesOn() {
-    if (place == null) {
-      return false;
+    place = place == null ? null : cursors[layer].placeAfter(place, afterId, throughId);
+    while (place == null && findLayer()) {
+      place = cursors[layer].placeAfter(null, afterId, throughId);
     }
-    long lastId = place.lastId();
-    return lastId < throughId
-        && (lastId > afterId ? cursors[layer].nextPiece() : cursors[layer].skipTo(afterId));
+    return place;
   }
 
   /** Moves to the next layer that has the object. */

@@ -94,8 +94,8 @@ final class PlainRun extends Run {
   }
 
   @Override
-  public Cursor objects(SeekHints wanted) {
-    TableCursor<Block> table = new TableCursor<>(file, curves, wanted, Block::new);
+  public Cursor objects(SeekHints wanted, LeafRoom room) {
+    TableCursor<Block> table = new TableCursor<>(file, curves, wanted, room, Block::new);
 
     return new Cursor() {
       private int part;
@@ -138,7 +138,8 @@ final class PlainRun extends Run {
 
   @Override
   public boolean visits(long first, long last, Predicate<Visit> taker) {
-    TableCursor<Block> table = new TableCursor<>(file, visits, SeekHints.UNKNOWN, Block::new);
+    TableCursor<Block> table =
+        new TableCursor<>(file, visits, SeekHints.UNKNOWN, new LeafRoom(), Block::new);
     for (long next = first; table.seek(next) && table.key() <= last; next = table.key() + 1) {
       byte[] value = file.value(table.leaf(), table.entry());
       if (!taker.test(VisitCodec.decodeFormat1(table.key(), value))) {

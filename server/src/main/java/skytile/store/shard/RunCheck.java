@@ -57,12 +57,11 @@ public final class RunCheck {
 
   private void below(Leaf leaf) {
     values(leaf.value(leaf.size() - 1) + 1, leaf::position, leaf::checksum);
-    if (leaf.timesLength() > 0 && timeTables.add(leaf.timesPosition())) {
-      checkedBytes +=
-          file.readChecked(leaf.timesPosition(), leaf.timesLength(), leaf.timesChecksum()).length;
+    if (leaf.links().timesLength() > 0 && timeTables.add(leaf.links().timesPosition())) {
+      checkedBytes += leaf.links().readTimes(file).length;
     }
     for (Side side : Side.values()) {
-      SideIndex.Place place = leaf.side(side);
+      SideIndex.Place place = leaf.links().side(side);
       if (!place.isEmpty()) {
         SideIndex index = new SideIndex(file, place, leaf.size());
         checkedBytes += place.length();

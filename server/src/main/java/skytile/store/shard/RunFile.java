@@ -103,11 +103,11 @@ final class RunFile {
     return directory;
   }
 
-  Times times(long position, int length, int checksum) {
-    NodeKey key = new NodeKey(token, position);
+  Times times(LeafLinks links) {
+    NodeKey key = new NodeKey(token, links.timesPosition());
     Times times = caches.times().get(key);
     if (times == null) {
-      times = new Times(readChecked(position, length, checksum));
+      times = new Times(links.readTimes(this));
       caches.times().put(key, times, times.memoryBytes());
     }
     return times;

@@ -1,26 +1,39 @@
 package skytile.store.shard;
 
+import it.unimi.dsi.fastutil.Hash;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.Arrays;
 import skytile.association.KnownObjects;
+import skytile.sky.RadixSort;
 
-/** Adds up rows, whose ids never fall, by object. It keeps its room from one sum to the next. */
+/**
+ * Adds up rows by object. They come in any order, since merging each level's would copy them all.
+ */
 final class RunningSums {
-  private KnownObjects sums = KnownObjects.blank(64);
-  private int size;
+  /** For each object: its count, and its sums along east and north. */
+  private static final int SUMS = 3;
+
+  private final Long2IntOpenHashMap places;
+  private long[] ids;
+  private long[] sums;
+
+  RunningSums(int expectedObjects) {
+    places = new Long2IntOpenHashMap(expectedObjects, Hash.FAST_LOAD_FACTOR);
+    places.defaultReturnValue(Integer.MAX_VALUE);
+    ids = new long[expectedObjects];
+    sums = new long[SUMS * expectedObjects];
+  }
 
   void add(long id, long count, long eastSum, long northSum) {
-    if (size > 0 && sums.ids()[size - 1] == id) {
-      sums.counts()[size - 1] += count;
-      sums.eastSums()[size - 1] += eastSum;
-      sums.northSums()[size - 1] += northSum;
-      return;
+    int at = Math.min(places.size(), places.putIfAbsent(id, places.size()));
+    if (at == ids.length) {
+      ids = Arrays.copyOf(ids, 2 * at + 16);
+      sums = Arrays.copyOf(sums, SUMS * ids.length);
     }
-    if (size + 1 == sums.size()) {
-      sums = sums.resized(3 * size);
-    }
-    sums.ids()[size] = id;
-    sums.counts()[size] = count;
-    sums.eastSums()[size] = eastSum;
-    sums.northSums()[size++] = northSum;
+    ids[at] = id;
+    sums[SUMS * at] += count;
+    sums[SUMS * at + 1] += eastSum;
+    sums[SUMS * at + 2] += northSum;
   }
 
   void addAll(KnownObjects rows) {
@@ -29,15 +42,22 @@ final class RunningSums {
     }
   }
 
-  /** The last of them may be unfinished. */
   int objects() {
-    return size;
+    return places.size();
   }
 
-  /** Gives the sums, and starts afresh. They are a copy, since the room is never quite full. */
+  /** Gives the sums, and starts afresh. */
   KnownObjects finish() {
-    KnownObjects all = sums.resized(size);
-    size = 0;
+    int[] order = RadixSort.order(Arrays.copyOf(ids, objects()));
+    KnownObjects all = KnownObjects.blank(order.length);
+    for (int row = 0; row < order.length; row++) {
+      all.ids()[row] = ids[order[row]];
+      all.counts()[row] = sums[SUMS * order[row]];
+      all.eastSums()[row] = sums[SUMS * order[row] + 1];
+      all.northSums()[row] = sums[SUMS * order[row] + 2];
+    }
+    Arrays.fill(sums, 0, SUMS * order.length, 0);
+    places.clear();
     return all;
   }
 }

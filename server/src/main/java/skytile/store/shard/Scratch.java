@@ -13,6 +13,7 @@ final class Scratch implements AutoCloseable {
   final byte[] bytes = new byte[384 << 10];
 
   final BlockDecoder decoder = new BlockDecoder();
+  final LeafRoom leaves = new LeafRoom();
 
   private Scratch() {}
 

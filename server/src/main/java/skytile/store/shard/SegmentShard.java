@@ -352,8 +352,8 @@ final class SegmentShard implements ShardStore {
         bytes[object] = mark.bytes();
       }
     }
-    try (FoundCurves found = find(objectIds, afters, through)) {
-      long[] tails = found.mostBytes();
+    try (Layers layers = snapshot(afters, through)) {
+      long[] tails = FoundCurves.mostBytes(layers, objectIds, afters, through, summaries);
       int[] lengths = new int[objectIds.length];
       for (int object = 0; object < lengths.length; object++) {
         lengths[object] = Math.clamp(bytes[object] + tails[object], 0, Integer.MAX_VALUE);
@@ -396,11 +396,7 @@ final class SegmentShard implements ShardStore {
   }
 
   private FoundCurves find(long[] objectIds, long[] afters, long through) {
-    long after = through;
-    for (long each : afters) {
-      after = Math.min(after, each);
-    }
-    Layers layers = snapshot(after);
+    Layers layers = snapshot(afters, through);
     try {
       return new FoundCurves(layers, objectIds, afters, through, summaries);
     } catch (RuntimeException e) {
@@ -481,6 +477,14 @@ final class SegmentShard implements ShardStore {
 
   Layers snapshot() {
     return snapshot(-1);
+  }
+
+  private Layers snapshot(long[] afters, long through) {
+    long after = through;
+    for (long each : afters) {
+      after = Math.min(after, each);
+    }
+    return snapshot(after);
   }
 
   /** The layers that end after an exposure. They are in order, so the others are never touched. */

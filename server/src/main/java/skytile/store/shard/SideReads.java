@@ -29,7 +29,7 @@ final class SideReads {
   private final RunFile file;
   private final List<ReadBatch> batches;
   private final @Nullable SideIndex[] indexes = new SideIndex[Side.BOTH.size()];
-  private @Nullable Leaf indexed;
+  private @Nullable LeafLinks indexed;
 
   SideReads(RunFile file) {
     this.file = file;
@@ -40,8 +40,10 @@ final class SideReads {
     return batches;
   }
 
-  Asked ask(Leaf leaf, int entry, ExtrasWanted wanted) {
-    long lastExposure = Ids.exposureOf(leaf.get(Leaf.Field.LAST_ID, entry));
+  Asked ask(BlockPlace place, ExtrasWanted wanted) {
+    LeafLinks leaf = place.block().links();
+    int entry = place.entry();
+    long lastExposure = Ids.exposureOf(place.lastId());
     return new Asked(
         wanted,
         lastExposure,
@@ -49,7 +51,7 @@ final class SideReads {
         ask(leaf, entry, Side.OTHERS, Side.OTHERS.isIn(wanted, lastExposure)));
   }
 
-  private Part ask(Leaf leaf, int entry, Side side, boolean isWanted) {
+  private Part ask(LeafLinks leaf, int entry, Side side, boolean isWanted) {
     ReadBatch batch = batches.get(side.at);
     SideIndex index = isWanted ? index(leaf, side) : null;
     if (index == null || index.length(entry) == 0) {
@@ -61,14 +63,14 @@ final class SideReads {
 
   /** Read at its first use. */
   @SuppressWarnings("ReferenceEquality")
-  private @Nullable SideIndex index(Leaf leaf, Side side) {
+  private @Nullable SideIndex index(LeafLinks leaf, Side side) {
     if (leaf != indexed) {
       indexed = leaf;
       indexes[Side.HISTORY.at] = null;
       indexes[Side.OTHERS.at] = null;
     }
     if (indexes[side.at] == null && !leaf.side(side).isEmpty()) {
-      indexes[side.at] = new SideIndex(file, leaf.side(side), leaf.size());
+      indexes[side.at] = new SideIndex(file, leaf.side(side), leaf.entries());
     }
     return indexes[side.at];
   }

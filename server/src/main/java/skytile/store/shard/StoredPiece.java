@@ -8,11 +8,14 @@ import skytile.wire.ByteSink;
 import skytile.world.Bisection;
 
 /** Some rows of a block that a read has asked for. */
-record StoredPiece(
-    BlockPlace place, BlockView block, int firstRow, SideReads.@Nullable Asked extras)
+record StoredPiece(BlockPlace place, BlockView block, SideReads.@Nullable Asked extras)
     implements Layer.Piece {
+  int firstRow() {
+    return place.firstRow();
+  }
+
   int endRow() {
-    return firstRow + place.detections();
+    return firstRow() + place.detections();
   }
 
   /** Where its rows end that have this id or a lower one. They are nearly always all or none. */
@@ -21,8 +24,8 @@ record StoredPiece(
       return endRow();
     }
     return id <= Ids.lastOf(0)
-        ? firstRow
-        : firstRow + Bisection.first(place.detections(), row -> block.id(firstRow + row) > id);
+        ? firstRow()
+        : firstRow() + Bisection.first(place.detections(), row -> block.id(firstRow() + row) > id);
   }
 
   @Override

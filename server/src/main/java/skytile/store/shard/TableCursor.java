@@ -27,11 +27,11 @@ final class TableCursor<L extends SortedKeys> {
   private int inDirectory;
   private int inLeaf;
 
-  TableCursor(RunFile file, Block root, SeekHints wanted, Parser<L> parser) {
+  TableCursor(RunFile file, Block root, SeekHints wanted, LeafRoom room, Parser<L> parser) {
     this.file = file;
     this.root = root;
     this.wanted = wanted;
-    this.leaves = new LeafReader(file, wanted);
+    this.leaves = new LeafReader(file, wanted, room);
     this.parser = parser;
   }
 
@@ -135,6 +135,11 @@ final class TableCursor<L extends SortedKeys> {
 
   L leaf() {
     return Objects.requireNonNull(leaf);
+  }
+
+  /** Moves on to an entry of the same leaf. */
+  void moveTo(int entry) {
+    inLeaf = entry;
   }
 
   int entry() {

@@ -8,6 +8,11 @@ final class Tally implements ByteSink {
   int detections;
   long bytes;
 
+  void clear() {
+    detections = 0;
+    bytes = 0;
+  }
+
   void add(int moreDetections, int moreBytes) {
     detections = Math.addExact(detections, moreDetections);
     bytes += moreBytes;

@@ -58,13 +58,15 @@ final class Warming {
   /** Gives the last object that it has dealt with. */
   private long add(Leaf leaf, SearchArea area, long end) {
     int[] entries = leaf.entriesIn(area);
-    SideIndex.Place place = leaf.side(Side.HISTORY);
+    SideIndex.Place place = leaf.links().side(Side.HISTORY);
     SideIndex side =
         place.isEmpty() || entries.length == 0 ? null : new SideIndex(run.file, place, leaf.size());
     for (int at = 0; at < entries.length && leaf.key(entries[at]) < end; at++) {
       int entry = entries[at];
       if (at == 0) {
-        times.add(leaf.timesPosition(), leaf.timesPosition() + leaf.timesLength());
+        times.add(
+            leaf.links().timesPosition(),
+            leaf.links().timesPosition() + leaf.links().timesLength());
       }
       blocks.add(leaf.position(leaf.value(entry)), leaf.position(leaf.value(entry) + 1));
       if (side != null) {
