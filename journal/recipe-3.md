@@ -48,7 +48,7 @@ is out of order for it, and needs the plain walk.
 A withdrawal names the first exposure for which it holds, so one set serves a batch of alerts that spans it. Of twins on two chips, the one that is not withdrawn counts.
 An exposure with a withdrawn detection gives that object no limit, even from another chip, since it did see something there.
 
-- A light alert's read has no ids. Decoding them for all would cost every light alert, after the first withdrawal, what a whole one costs. So an object with a withdrawn exposure is read a second time.
+- A light alert's read has no ids. Decoding them for all would cost every light alert, after the first withdrawal, what a whole one costs. So an object with a withdrawn exposure was at first read a second time, which [cost five walks](withdrawal.md).
   The store's model test found that this second read asked for declared columns that the first had not fetched.
 - `withdrawnIds` after `history` would have kept heads bounded, and shared among twins. But the released Python package reads histories quickly, or lazily, only if they come last. So a head now has no bound.
 - `nWithdrawn` is an `int` with the default 0, and not a union with null, so `nWithdrawn = 0` passes older alerts, of which it is true.

@@ -64,7 +64,7 @@ final class AlertBuilder {
     this.objectIds = objectIds;
     this.alertIds = alertIds;
     this.withHistory = withHistory;
-    curve = new Curve(withHistory, withHistory ? curves.recordBytes() : 0);
+    curve = new Curve(withHistory, withHistory ? curves.recordBytes() : 0, assessor.withdrawals);
     order = new int[alertIds.length];
     Arrays.setAll(order, row -> row);
     isByObject = ArrayUtils.isSorted(objectIds);
@@ -112,7 +112,7 @@ final class AlertBuilder {
       end++;
     }
     objectId = objectIds[order[first]];
-    anchor = assessor.startObject(object, objectId, exposureAt(end - 1));
+    anchor = assessor.startObject(objectId);
     curve.startObject(exposureAt(first), exposureAt(end - 1));
     histories.startObject();
     Optional<PagedCurve> paged = curves.read(object, curve);

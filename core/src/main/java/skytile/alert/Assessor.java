@@ -6,7 +6,6 @@ import org.jspecify.annotations.Nullable;
 import skytile.coverage.LastLimits;
 import skytile.coverage.UpperLimit;
 import skytile.exposure.Curve;
-import skytile.exposure.CurveSource;
 import skytile.exposure.Exposure;
 import skytile.exposure.Ids;
 import skytile.exposure.PagedCurve;
@@ -24,11 +23,13 @@ final class Assessor {
    * What twins share.
    *
    * @param detections the length of the history, whichever of them the summary counts
+   * @param withdrawnIds none from a state, which makes only light alerts
    * @param primaryId that of the strongest twin
    * @param leftOut the size of a long history
    */
   record Assessment(
       int detections,
+      int nWithdrawn,
       long[] withdrawnIds,
       double flaggedShare,
       long primaryId,
@@ -43,9 +44,9 @@ final class Assessor {
   private record Visited(Recipe recipe, long objectId, long exposureId) {}
 
   private final Recipe recipe;
-  private final CurveSource curves;
+
   private final LastLimits limits;
-  private final Withdrawals withdrawals;
+  final Withdrawals withdrawals;
   private final History whole = new History();
   private final Primaries primaries;
   private final Outburst outburst;
@@ -53,13 +54,10 @@ final class Assessor {
   /** Without one, no state is made and every alert is walked. */
   private final ObjectState.@Nullable Keeper keeper;
 
-  /** The object's curve with every id, which is read only if it has a withdrawn exposure. */
-  private final Curve withIds = new Curve(false, 0);
-
   // The object at hand.
-  private int object;
+
   private long objectId;
-  private long lastExposure;
+
   private @Nullable ObjectState state;
   private Vector anchor = Healpix.centreVector(0);
 
@@ -69,25 +67,22 @@ final class Assessor {
 
   Assessor(
       Recipe recipe,
-      CurveSource curves,
       LastLimits limits,
       Withdrawals withdrawals,
       ObjectState.@Nullable Keeper keeper) {
     this.keeper = keeper;
     this.recipe = recipe;
-    this.curves = curves;
+
     this.limits = recipe.isFirst() ? LastLimits.NONE : limits;
     this.withdrawals = recipe.heeded(withdrawals);
     primaries = new Primaries(this.withdrawals);
     outburst = new Outburst(recipe.isFirst() ? OutburstFormula.RECIPE_1 : OutburstFormula.RECIPE_2);
   }
 
-  /** Turns to the object with this index in the source, and gives its anchor. */
-  Vector startObject(int index, long id, long lastAlertExposure) {
-    object = index;
+  /** Turns to an object, and gives its anchor. */
+  Vector startObject(long id) {
     objectId = id;
-    lastExposure = lastAlertExposure;
-    withIds.size = 0;
+
     anchor = Healpix.centreVector(id);
     return anchor;
   }
@@ -121,7 +116,7 @@ final class Assessor {
       withdrawnIds = LongArrays.EMPTY_ARRAY;
     } else {
       primaries.clear(exposureId);
-      primaries.add(hasWithdrawn ? withIds() : curve, own);
+      primaries.add(curve, own);
       readPrimaries(curve.mjd[own]);
     }
     return assess(curve, own, own, curve.exposureId, own, leftOut);
@@ -167,14 +162,6 @@ final class Assessor {
     return row < rows;
   }
 
-  private Curve withIds() {
-    if (withIds.size == 0) {
-      withIds.startIds(lastExposure);
-      curves.read(object, withIds);
-    }
-    return withIds;
-  }
-
   private void readWhole(double mjd) {
     if (!recipe.isFirst()) {
       whole.sortByTime(mjd);
@@ -204,6 +191,7 @@ final class Assessor {
     var walked =
         new Assessment(
             detections,
+            withdrawnIds.length,
             withdrawnIds,
             history.flaggedShare(),
             twins.id(primary),

@@ -64,7 +64,7 @@ final class HeadWriter {
       writeLimit(shared.lastLimit());
     }
     if (recipe.schema().listsWithdrawn()) {
-      writeWithdrawn(shared.withdrawnIds());
+      writeWithdrawn(shared.nWithdrawn(), shared.withdrawnIds());
     }
     writeLong(records);
   }
@@ -111,8 +111,8 @@ final class HeadWriter {
     writeOptional(limit.limitFlux());
   }
 
-  private void writeWithdrawn(long[] ids) {
-    writeLong(ids.length);
+  private void writeWithdrawn(int count, long[] ids) {
+    writeLong(count);
     if (withHistory && ids.length > 0) {
 
       writeLong(ids.length);

@@ -194,19 +194,16 @@ final class History {
     return count;
   }
 
-  /** Adds a row to a history that has always had arrays of its own. */
-  void append(double itsMjd, int bandCode, float itsFlux, float itsFluxErr) {
-    if (size == mjd.length) {
-      grow();
+  /** Adds a curve's rows to a history that has always had arrays of its own. */
+  void append(Curve curve, int from, int to) {
+    if (size + to - from > mjd.length) {
+      grow(Math.max(size + to - from, 2 * mjd.length + 16));
     }
-    mjd[size] = itsMjd;
-    band[size] = (byte) bandCode;
-    flux[size] = itsFlux;
-    fluxErr[size++] = itsFluxErr;
+    copy(curve, from, size, to - from);
+    size += to - from;
   }
 
-  private void grow() {
-    int capacity = 2 * mjd.length + 16;
+  private void grow(int capacity) {
     mjd = Arrays.copyOf(mjd, capacity);
     band = Arrays.copyOf(band, capacity);
     flux = Arrays.copyOf(flux, capacity);

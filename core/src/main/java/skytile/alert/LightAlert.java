@@ -1,37 +1,98 @@
 package skytile.alert;
 
 import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.function.LongPredicate;
 import org.apache.avro.io.BinaryData;
 import skytile.exposure.DetectionCodec;
+import skytile.world.Invariants;
 
 /** An encoded alert whose history is empty, as a range of bytes. */
 public record LightAlert(AlertSchema schema, byte[] bytes, int from, int to) {
   private static final int IDS = 3;
   private static final int MAX_COUNT_BYTES = 5;
+  private static final int MAX_ID_BYTES = 10;
+  private static final AlertField[] BEFORE_WITHDRAWN =
+      AlertField.ALL
+          .subList(
+              AlertField.ALL.indexOf(AlertField.N_HISTORY),
+              AlertField.ALL.indexOf(AlertField.N_WITHDRAWN))
+          .toArray(AlertField[]::new);
 
   /**
-   * Whether its whole form differs by its history's records alone. It does not if that history is
-   * {@linkplain LongHistory long}, or has withdrawn detections to list.
+   * Whether its whole form follows from its history's records. It does not if that history is
+   * {@linkplain LongHistory long}.
    */
   public boolean isJoinable() {
-    // Their count comes before two empty arrays, and only the varint of 0 ends in a zero byte.
-    boolean hasWithdrawn = schema.listsWithdrawn() && bytes[to - 3] != 0;
-    return !hasWithdrawn && historyLength() <= LongHistory.mostShort(schema.history());
+    return historyLength() <= LongHistory.mostShort(schema.history());
   }
 
   public int historyLength() {
     return (int) DetectionCodec.Reader.varint(bytes, startOfCount());
   }
 
-  /** At least the length of its whole form. */
-  public int mostWholeBytes() {
-    return to - from + MAX_COUNT_BYTES + historyLength() * schema.history().maxBytes();
+  public int nWithdrawn() {
+    // It comes before two empty arrays, and only the varint of 0 ends in a zero byte.
+    if (!schema.listsWithdrawn() || bytes[to - 3] == 0) {
+      return 0;
+    }
+    int at = startOfCount();
+    for (AlertField field : BEFORE_WITHDRAWN) {
+      if (!field.isOptional() || bytes[at++] != 0) {
+        at =
+            switch (field.type()) {
+              case FLOAT -> at + Float.BYTES;
+              case DOUBLE -> at + Double.BYTES;
+              default -> BinaryData.skipLong(bytes, at);
+            };
+      }
+    }
+    return (int) DetectionCodec.Reader.varint(bytes, at);
   }
 
-  /** Appends its whole form, with a step that appends its history's records. */
-  public void writeWith(Runnable records, ByteBuffer out) {
+  /** At least the length of its {@link #listWithdrawn list}. */
+  public long mostListBytes() {
+    int count = nWithdrawn();
+    return count == 0 ? 0 : MAX_COUNT_BYTES + (long) count * MAX_ID_BYTES;
+  }
+
+  /** The Avro block of its whole form's {@code withdrawnIds}, from its history's records. */
+  public byte[] listWithdrawn(byte[] records, int length, LongPredicate isWithdrawn) {
+    byte[] list = new byte[Math.toIntExact(mostListBytes())];
+    int left = nWithdrawn();
+    int at = left == 0 ? 0 : BinaryData.encodeInt(left, list, 0);
+    for (var record = schema.history().reader(records, 0, length); left > 0; ) {
+      Invariants.check(
+          record.next(), "a history has the withdrawn detections that its head counts");
+      if (isWithdrawn.test(record.id())) {
+        at += BinaryData.encodeLong(record.id(), list, at);
+        left--;
+      }
+    }
+    return Arrays.copyOf(list, at);
+  }
+
+  /**
+   * Whether the list of another alert of its object is its own. Lists only grow, so the count
+   * tells.
+   */
+  public boolean hasList(byte[] list) {
+    return (list.length == 0 ? 0 : DetectionCodec.Reader.varint(list, 0)) == nWithdrawn();
+  }
+
+  /** At least the length of its whole form. */
+  public int mostWholeBytes() {
+    return to
+        - from
+        + Math.toIntExact(mostListBytes())
+        + MAX_COUNT_BYTES
+        + historyLength() * schema.history().maxBytes();
+  }
+
+  /** Appends its whole form, with its list and a step that appends its history's records. */
+  public void writeWith(byte[] withdrawn, Runnable records, ByteBuffer out) {
     int count = startOfCount();
-    out.put(bytes, from, to - 1 - from);
+    out.put(bytes, from, to - 2 - from).put(withdrawn).put(bytes[to - 2]);
     if (bytes[count] != 0) {
       out.put(bytes, count, BinaryData.skipLong(bytes, count) - count);
       records.run();

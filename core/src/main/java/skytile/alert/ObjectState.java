@@ -43,7 +43,7 @@ public final class ObjectState {
   private final Recipe recipe;
   private final long objectId;
   private final Vector anchor;
-  private final long[] withdrawnIds;
+  private final int nWithdrawn;
   private final HistoryTotals totals = new HistoryTotals();
   private final Trail trail;
   private final OutburstBound outburst;
@@ -56,7 +56,7 @@ public final class ObjectState {
     this.objectId = objectId;
     this.last = last;
     anchor = Healpix.centreVector(objectId);
-    withdrawnIds = walked.withdrawnIds();
+    nWithdrawn = walked.nWithdrawn();
     detections = walked.detections();
     outburst = new OutburstBound(history, last.mjd());
     trail = new Trail(rowsAhead(history.size), Math.min(history.size, 8 * MOST_ROWS_AHEAD));
@@ -107,7 +107,7 @@ public final class ObjectState {
   }
 
   public long heapBytes() {
-    return FIXED_BYTES + trail.heapBytes() + (long) Long.BYTES * withdrawnIds.length;
+    return FIXED_BYTES + trail.heapBytes();
   }
 
   /** Whether it can be brought up to an exposure. A withdrawal nearby may change its past. */
@@ -145,7 +145,8 @@ public final class ObjectState {
     var assessment =
         new Assessment(
             detections,
-            withdrawnIds,
+            nWithdrawn,
+            LongArrays.EMPTY_ARRAY,
             totals.flaggedShare(),
             twins.id(primary),
             twins.flux[primary],

@@ -56,7 +56,7 @@ public record ObjectWalk(
       this.curves = curves;
       assessors =
           Recipe.ALL.stream()
-              .map(recipe -> new Assessor(recipe, curves, LastLimits.NONE, withdrawals, null))
+              .map(recipe -> new Assessor(recipe, LastLimits.NONE, withdrawals, null))
               .toList();
       cells = new long[schema.columns().size() - FIRST_MARKS][objectIds.length];
       cells[ObjectSchema.OBJECT_ID - FIRST_MARKS] = objectIds;
@@ -124,7 +124,7 @@ public record ObjectWalk(
       long exposureId = curve.exposureId[row];
       Recipe recipe = Recipe.of(recipes.applyAsInt(exposureId));
       Assessor assessor = assessors.get(recipe.version() - 1);
-      Vector anchor = assessor.startObject(object, objectId, exposureId);
+      Vector anchor = assessor.startObject(objectId);
       // It lacks the last limit, so a long curve must not remember it for the alert itself.
       Assessment alert =
           paged.isPresent()

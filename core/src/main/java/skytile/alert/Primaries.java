@@ -3,7 +3,6 @@ package skytile.alert;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import skytile.exposure.Curve;
 import skytile.exposure.Exposure;
-import skytile.exposure.Ids;
 import skytile.exposure.Withdrawals;
 
 /**
@@ -33,9 +32,10 @@ final class Primaries {
     withdrawnIds.clear();
   }
 
-  /** Takes a curve's first rows. Those of an exposure with a withdrawal must have their records. */
+  /** Takes a curve's first rows. Those of an exposure with a withdrawal must have their ids. */
   void add(Curve curve, int rows) {
-    for (int row = 0; row < rows; row++) {
+    for (int row = 0, end; row < rows; row = end) {
+      end = row + 1;
       if (isWithdrawn(curve, row)) {
         withdrawnIds.add(curve.id(row));
         continue;
@@ -48,18 +48,28 @@ final class Primaries {
         history.size--;
         history.flagged -= isFlagged ? 1 : 0;
       }
-      exposureId = curve.exposureId[row];
-      isFlagged = curve.isFlagged(row);
-      history.flagged += isFlagged ? 1 : 0;
-      history.append(curve.mjd[row], curve.band[row], curve.flux[row], curve.fluxErr[row]);
+      end = endOfPlain(curve.exposureId, end, rows);
+      exposureId = curve.exposureId[end - 1];
+      isFlagged = curve.isFlagged(end - 1);
+      history.flagged +=
+          curve.flaggedBefore[end - 1] - curve.flaggedBefore[row] + (isFlagged ? 1 : 0);
+      history.append(curve, row, end);
     }
   }
 
+  /** The next row that follows its twin, or may be withdrawn. */
+  private int endOfPlain(long[] exposures, int from, int rows) {
+    int row = from;
+    while (row < rows
+        && exposures[row] != exposures[row - 1]
+        && !withdrawals.mayTouch(exposures[row])) {
+      row++;
+    }
+    return row;
+  }
+
   private boolean isWithdrawn(Curve curve, int row) {
-    long itsExposure = curve.exposureId[row];
-    return !withdrawals.isEmpty()
-        && withdrawals.touches(itsExposure, asOf)
-        && withdrawals.has(itsExposure, Ids.chipOf(Ids.keyOf(curve.id(row))), asOf);
+    return withdrawals.mayTouch(curve.exposureId[row]) && withdrawals.has(curve.id(row), asOf);
   }
 
   /** All that was taken, in order of time, with a new detection placed among it. */

@@ -115,7 +115,7 @@ public final class Recipe {
       LastLimits limits,
       Withdrawals withdrawals,
       boolean withHistory) {
-    Assessor assessor = new Assessor(this, curves, limits, withdrawals, null);
+    Assessor assessor = new Assessor(this, limits, withdrawals, null);
     return new AlertBuilder(this, objectIds, alertIds, curves, assessor, withHistory).build();
   }
 
@@ -127,7 +127,7 @@ public final class Recipe {
       LastLimits limits,
       Withdrawals withdrawals,
       ObjectState.Keeper keeper) {
-    var assessor = new Assessor(this, curves, limits, withdrawals, isFirst() ? null : keeper);
+    var assessor = new Assessor(this, limits, withdrawals, isFirst() ? null : keeper);
     return new AlertBuilder(this, objectIds, alertIds, curves, assessor, false).build();
   }
 

@@ -1,6 +1,7 @@
 package skytile.exposure;
 
 import java.util.Arrays;
+import java.util.function.IntToLongFunction;
 
 /**
  * One object's detections by rising id, as the columns that an alert's summary reads, and as Avro
@@ -33,14 +34,24 @@ public final class Curve {
   public final ExtrasBuffer extras = new ExtrasBuffer();
 
   private long firstAlertExposure;
-  private long firstWithExtras;
+
   private long lastAlertExposure;
 
   // Known only from the first alert's exposure on.
   private byte[] confidence = new byte[FIRST_ROWS];
   private int[] recordStart = new int[FIRST_ROWS];
 
+  /** As those, and also for each exposure that the withdrawals may touch. */
+  private long[] ids = new long[FIRST_ROWS];
+
+  private final Withdrawals withdrawals;
+
   public Curve(boolean keepsRecords, int recordBytes) {
+    this(keepsRecords, recordBytes, Withdrawals.NONE);
+  }
+
+  public Curve(boolean keepsRecords, int recordBytes, Withdrawals withdrawals) {
+    this.withdrawals = withdrawals;
     this.keepsRecords = keepsRecords;
     records = new byte[recordBytes];
   }
@@ -48,7 +59,7 @@ public final class Curve {
   /** Empties the columns, for an object with alerts in this range of exposures. */
   public void startObject(long firstAlertExposure, long lastAlertExposure) {
     this.firstAlertExposure = firstAlertExposure;
-    firstWithExtras = firstAlertExposure;
+
     this.lastAlertExposure = lastAlertExposure;
     size = 0;
     flagged = 0;
@@ -56,10 +67,13 @@ public final class Curve {
     recordsEnd = keepsRecords ? recordsEnd : 0;
   }
 
-  /** Empties the columns, for every row's {@link #id} up to an exposure, and none of its extras. */
-  public void startIds(long lastExposure) {
-    startObject(0, lastExposure);
-    firstWithExtras = Long.MAX_VALUE;
+  /** Takes the ids that it needs of the last rows, if those were added as columns alone. */
+  public void addIds(int firstRow, IntToLongFunction idOfRow) {
+    for (int row = withdrawals.isEmpty() ? size : firstRow; row < size; row++) {
+      if (withdrawals.mayTouch(exposureId[row])) {
+        ids[row] = idOfRow.applyAsLong(row);
+      }
+    }
   }
 
   /** Rows from this exposure on must be added with their record and confidence. */
@@ -69,7 +83,7 @@ public final class Curve {
 
   /** The alerts' rows have all their columns, and those with records the columns of histories. */
   public ExtrasWanted extrasWanted() {
-    return new ExtrasWanted(firstWithExtras, keepsRecords);
+    return new ExtrasWanted(firstAlertExposure, keepsRecords);
   }
 
   /** Gives a row that was just added what is wanted of its extras. */
@@ -91,6 +105,7 @@ public final class Curve {
 
   private void grow(int rows) {
     exposureId = Arrays.copyOf(exposureId, rows);
+    ids = Arrays.copyOf(ids, rows);
     mjd = Arrays.copyOf(mjd, rows);
     band = Arrays.copyOf(band, rows);
     flux = Arrays.copyOf(flux, rows);
@@ -140,6 +155,7 @@ public final class Curve {
   private void addRow(DetectionCodec.Reader record, int itsConfidence) {
     int row = size++;
     exposureId[row] = Ids.exposureOf(record.id());
+    ids[row] = record.id();
     mjd[row] = record.mjd();
     band[row] = (byte) record.bandCode();
     flux[row] = record.flux();
@@ -183,9 +199,7 @@ public final class Curve {
   }
 
   public long id(int row) {
-    DetectionCodec.Reader record = reader(row);
-    record.next();
-    return record.id();
+    return ids[row];
   }
 
   /** A cursor over the records from a row on. */

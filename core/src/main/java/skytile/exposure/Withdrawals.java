@@ -1,5 +1,6 @@
 package skytile.exposure;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -43,11 +44,21 @@ public final class Withdrawals {
   private final Long2ObjectMap<List<Withdrawal>> byExposure = new Long2ObjectOpenHashMap<>();
   private final List<Withdrawal> bySince;
 
+  /** A bit for each hash of an exposure's id. Every row of every walk is tested against it. */
+  private final long[] sieve;
+
   public Withdrawals(Collection<Withdrawal> all) {
+    sieve = new long[HashCommon.nextPowerOfTwo(4 * all.size() + 1)];
     bySince = all.stream().sorted(Comparator.comparingLong(Withdrawal::since)).toList();
     for (Withdrawal each : bySince) {
       byExposure.computeIfAbsent(each.exposureId(), _ -> new ArrayList<>()).add(each);
+      int hash = hash(each.exposureId());
+      sieve[(hash >>> 6) & (sieve.length - 1)] |= 1L << hash;
     }
+  }
+
+  private static int hash(long exposureId) {
+    return (int) (exposureId * 0x9e3779b97f4a7c15L >>> Integer.SIZE);
   }
 
   /** Those among some riders. */
@@ -71,9 +82,15 @@ public final class Withdrawals {
     return bySince.isEmpty();
   }
 
+  /** True for every exposure that has a withdrawal, and for about one other in 256 or fewer. */
+  public boolean mayTouch(long exposureId) {
+    int hash = hash(exposureId);
+    return (sieve[(hash >>> 6) & (sieve.length - 1)] & 1L << hash) != 0;
+  }
+
   /** Whether the alerts of exposure {@code asOf} leave out any chip of an exposure. */
   public boolean touches(long exposureId, long asOf) {
-    List<Withdrawal> some = byExposure.get(exposureId);
+    List<Withdrawal> some = mayTouch(exposureId) ? byExposure.get(exposureId) : null;
     return some != null && some.getFirst().since() <= asOf;
   }
 
@@ -95,7 +112,8 @@ public final class Withdrawals {
 
   /** Whether they leave out this detection. */
   public boolean has(long detectionId, long asOf) {
-    return has(Ids.exposureOf(detectionId), Ids.chipOf(Ids.keyOf(detectionId)), asOf);
+    long exposureId = Ids.exposureOf(detectionId);
+    return mayTouch(exposureId) && has(exposureId, Ids.chipOf(Ids.keyOf(detectionId)), asOf);
   }
 
   /** The same test of detections' ids, for one exposure. */

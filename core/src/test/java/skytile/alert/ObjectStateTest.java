@@ -284,7 +284,7 @@ class ObjectStateTest {
 
   @Test
   void aLightAlertAndItsHistoryMakeTheWholeOne() {
-    int joined = 0;
+    int plain = 0;
     for (int seed = 0; seed < 9; seed++) {
       Star star = new Star(1 + seed % 3, false);
       Sky sky = new Sky(new Random(seed * 1_000_003L));
@@ -295,15 +295,16 @@ class ObjectStateTest {
         byte[] bytes = star.walked(id, false).bytes(0);
         LightAlert light = new LightAlert(star.recipe.schema(), bytes, 0, bytes.length);
         ByteBuffer whole = ByteBuffer.allocate(light.mostWholeBytes());
-        light.writeWith(() -> whole.put(history), whole);
-        boolean isSame =
-            Arrays.equals(
-                Arrays.copyOf(whole.array(), whole.position()), star.walked(id, true).bytes(0));
-        assertThat(light.isJoinable()).isEqualTo(isSame);
-        joined += isSame ? 1 : 0;
+        byte[] list =
+            light.listWithdrawn(
+                history, history.length, new Withdrawals(star.withdrawn).asOf(exposure));
+        light.writeWith(list, () -> whole.put(history), whole);
+        assertThat(Arrays.copyOf(whole.array(), whole.position()))
+            .isEqualTo(star.walked(id, true).bytes(0));
+        plain += list.length == 0 ? 1 : 0;
       }
     }
-    assertThat(joined).isBetween(1200, 1799);
+    assertThat(plain).isBetween(1200, 1799);
   }
 
   private static long[] objects(long[] alertIds) {

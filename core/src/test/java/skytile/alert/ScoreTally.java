@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import skytile.exposure.Curve;
 
 /** The highest outburst scores of a population, and the trade that they allow. */
 record ScoreTally(List<Best> outbursts, List<Best> others) {
@@ -49,7 +50,12 @@ record ScoreTally(List<Best> outbursts, List<Best> others) {
   }
 
   static void append(History history, Campaign.Point point) {
-    history.append(point.day(), point.band(), point.flux(), point.fluxErr());
+    Curve one = new Curve(false, 0);
+    one.mjd[0] = point.day();
+    one.band[0] = (byte) point.band();
+    one.flux[0] = point.flux();
+    one.fluxErr[0] = point.fluxErr();
+    history.append(one, 0, 1);
   }
 
   /** The lowest threshold that no more than this share of the others ever passes. */

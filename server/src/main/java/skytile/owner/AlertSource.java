@@ -25,6 +25,7 @@ import skytile.exposure.Column;
 import skytile.exposure.DetectionLayout;
 import skytile.exposure.Edition;
 import skytile.exposure.Ids;
+import skytile.exposure.Withdrawals;
 import skytile.limit.Limiter;
 import skytile.limit.MemoryShare;
 import skytile.store.replica.Shards;
@@ -241,8 +242,12 @@ public final class AlertSource {
     CompletableFuture<Optional<Built>> build(Order order) {
       int longest = order.rows().longestCurveBytes();
       if (order.headEnds().length > 0) {
-        return shards.read(
-            order.shard(), order.rows().lastExposure(), asker, joiner, store -> join(order, store));
+        return shards.readWithCoverage(
+            order.shard(),
+            order.rows().lastExposure(),
+            asker,
+            joiner,
+            (store, coverage) -> join(order, store, coverage.withdrawals()));
       }
       boolean isOwners = request.live() && !request.history();
       BiFunction<Order, Reading, Optional<Built>> work = isOwners ? this::heads : this::walk;
@@ -292,10 +297,10 @@ public final class AlertSource {
           .map(alerts -> new Built(order.shard(), alerts));
     }
 
-    private Optional<Built> join(Order order, ShardStore store) {
+    private Optional<Built> join(Order order, ShardStore store, Withdrawals withdrawals) {
       Heads heads = new Heads(order.rows(), recipe, order.heads(), order.headEnds());
       int first = joined.size();
-      return heads.join(store, onlyIfCached.contains(order.shard()), joined)
+      return heads.join(store, withdrawals, onlyIfCached.contains(order.shard()), joined)
           ? Optional.of(new Built(order.shard(), Alerts.NONE, Optional.of(joined.since(first))))
           : Optional.empty();
     }

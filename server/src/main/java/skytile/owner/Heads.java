@@ -1,5 +1,6 @@
 package skytile.owner;
 
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Collections;
@@ -7,6 +8,7 @@ import org.apache.commons.lang3.ArrayUtils;
 import skytile.alert.LightAlert;
 import skytile.alert.Recipe;
 import skytile.buffer.AlertBytes;
+import skytile.exposure.Withdrawals;
 import skytile.store.shard.Histories;
 import skytile.store.shard.ShardStore;
 import skytile.wire.ByteSink;
@@ -51,7 +53,7 @@ public record Heads(AlertKeys keys, Recipe recipe, byte[] bytes, int[] ends) {
     int[] curveBytes = new int[size()];
     for (int row = 0; row < size(); row++) {
       long most = (alert(row).historyLength() + 1L) * recipe.schema().history().maxBytes();
-      curveBytes[row] = Math.clamp(most, 0, Integer.MAX_VALUE);
+      curveBytes[row] = Math.clamp(most + alert(row).mostListBytes(), 0, Integer.MAX_VALUE);
     }
     return new Heads(
         new AlertKeys(keys.objectIds(), keys.alertIds(), curveBytes), recipe, bytes, ends);
@@ -99,7 +101,8 @@ public record Heads(AlertKeys keys, Recipe recipe, byte[] bytes, int[] ends) {
    *
    * @param onlyIfCached to do nothing if the histories would have to come from the disk
    */
-  boolean join(ShardStore store, boolean onlyIfCached, AlertBytes.Builder out) {
+  boolean join(
+      ShardStore store, Withdrawals withdrawals, boolean onlyIfCached, AlertBytes.Builder out) {
     long[] objects = keys.where(row -> alert(row).historyLength() > 0).objects();
     try (Histories histories =
         store.histories(objects, keys.lastExposure() - 1, recipe.schema().history())) {
@@ -107,12 +110,31 @@ public record Heads(AlertKeys keys, Recipe recipe, byte[] bytes, int[] ends) {
         return false;
       }
 
+      ByteBuffer room = ByteBuffer.allocate(0);
       for (int row = 0; row < keys.size(); row++) {
         int object = Arrays.binarySearch(objects, keys.objectIds()[row]);
         long through = keys.exposureId(row) - 1;
         LightAlert light = alert(row);
         ByteBuffer alert = out.begin(light.mostWholeBytes());
-        light.writeWith(() -> histories.write(object, through, ByteSink.into(alert)), alert);
+        byte[] list =
+            light.nWithdrawn() == 0 ? ByteArrays.EMPTY_ARRAY : histories.withdrawnList(object);
+        if (light.hasList(list)) {
+          light.writeWith(
+              list, () -> histories.write(object, through, ByteSink.into(alert)), alert);
+        } else {
+          // The list comes before the records that it is made from.
+          room =
+              room.capacity() < light.mostWholeBytes()
+                  ? ByteBuffer.allocate(2 * light.mostWholeBytes())
+                  : room;
+          ByteBuffer records = room.clear();
+          histories.write(object, through, ByteSink.into(records));
+          list =
+              light.listWithdrawn(
+                  records.array(), records.position(), withdrawals.asOf(through + 1));
+          histories.keepWithdrawnList(object, list);
+          light.writeWith(list, () -> alert.put(records.flip()), alert);
+        }
         out.end();
       }
       return true;

@@ -15,8 +15,11 @@ import skytile.alert.Alerts;
 import skytile.alert.Recipe;
 import skytile.buffer.AlertBytes;
 import skytile.coverage.LastLimits;
+import skytile.exposure.Chips;
 import skytile.exposure.Withdrawals;
 import skytile.exposure.Withdrawals.Withdrawal;
+import skytile.sky.Cone;
+import skytile.sky.Vector;
 import skytile.world.SimulatedDisk;
 
 class OwnerTest {
@@ -43,7 +46,9 @@ class OwnerTest {
         case 1 ->
             withdrawn.add(
                 new Withdrawal(
-                    random.nextLong(last) + 1, BitSet.valueOf(new long[] {1}), last + 1));
+                    random.nextLong(last) + 1,
+                    BitSet.valueOf(new long[] {1 + step % 3}),
+                    last + 1));
         case 2 -> recipe = step > 150 ? 3 : 2;
         case 3, 4, 5, 6, 7, 8, 9, 10, 11, 12 -> shard.flushAndMerge();
         default -> {}
@@ -80,16 +85,20 @@ class OwnerTest {
       assertThat(got.bytes(row)).isEqualTo(light.bytes(row));
     }
     Heads heads = new Heads(rows, reading.recipe(), got.heads(), got.headEnds());
-    if (heads.areJoinable()) {
-      AlertBytes.Builder out = new AlertBytes.Builder(0, 0);
-      assertThat(heads.join(reading.store(), false, out)).isTrue();
-      AlertBytes joined = out.build();
-      Alerts whole = reading.walk(rows, true, false).orElseThrow();
-      for (int row = 0; row < rows.size(); row++) {
-        assertThat(joined.bytes(row)).isEqualTo(whole.bytes(row));
-      }
-      joined.release();
+    if (!heads.areJoinable()) {
+      assertThat(heads.alert(0).historyLength()).isGreaterThan(16_384);
+      return;
     }
+    AlertBytes.Builder out = new AlertBytes.Builder(0, 0);
+    assertThat(heads.join(reading.store(), reading.withdrawals(), false, out)).isTrue();
+    AlertBytes joined = out.build();
+    Alerts whole = reading.walk(rows, true, false).orElseThrow();
+    for (int row = 0; row < rows.size(); row++) {
+      assertThat(joined.bytes(row)).isEqualTo(whole.bytes(row));
+      assertThat(heads.measured().keys().cost(row, reading.recipe().schema()))
+          .isGreaterThanOrEqualTo(joined.length(row));
+    }
+    joined.release();
   }
 
   @Test
@@ -106,6 +115,23 @@ class OwnerTest {
     assertThat(owner.ready(0, reading(aged(100, 200), 3), passed)).as("of another store").isEmpty();
     assertThat(heads("walk")).isEqualTo(100);
     assertThat(heads("state")).isEqualTo(400);
+  }
+
+  @Test
+  void aWithdrawalCostsOneWalkOfTheObjectsNearItAndNoneOfOthers() {
+    StaredShard shard = aged(20, 200);
+    Owner owner = owner(new HotObjects(1 << 20, () -> nowNanos), 0);
+    for (long exposure = 191; exposure <= 200; exposure++) {
+      // No object of the shard was detected on chip 9.
+      withdrawn.add(
+          exposure == 196
+              ? new Withdrawal(50, Chips.parse("1"), exposure, new Cone(Vector.of(10, 5), 3600))
+              : new Withdrawal(
+                  exposure - 1, Chips.parse("9"), exposure, new Cone(Vector.of(13, 5), 3600)));
+      AlertKeys rows = shard.alerts(exposure, exposure);
+      assertWalked(owner.heads(0, reading(shard, 3), rows), reading(shard, 3), rows);
+      assertThat(heads("walk")).isEqualTo(exposure < 196 ? 20 : 40);
+    }
   }
 
   @Test

@@ -37,7 +37,7 @@ final class StaredShard {
     Exposure exposure = Exposure.blank(id, mjd, Band.ofCode(random.nextInt(6)), objects.size());
     for (int row = 0; row < objects.size(); row++) {
       var place = Healpix.centreVector(objects.getLong(row)).position();
-      exposure.keys()[row] = Ids.key(0, row);
+      exposure.keys()[row] = Ids.key(2 * row / objects.size(), row);
       exposure.ra()[row] = place.raDeg() + random.nextGaussian(0, 2e-5);
       exposure.dec()[row] = place.decDeg() + random.nextGaussian(0, 2e-5);
       exposure.flux()[row] = isOdd(oddEvery) ? Float.NaN : (float) random.nextGaussian(2000, 500);

@@ -1,5 +1,6 @@
 package skytile.store.shard;
 
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import skytile.exposure.DetectionLayout;
@@ -68,6 +69,19 @@ public final class Histories implements AutoCloseable {
       cache.used(token, objectIds[object], history.memoryBytes());
     }
     history.write(last, out);
+  }
+
+  /** What was last kept of a hot object's {@code withdrawnIds}, or else no bytes. */
+  public byte[] withdrawnList(int object) {
+    HotHistory history = hot[object];
+    return history == null ? ByteArrays.EMPTY_ARRAY : history.withdrawnList;
+  }
+
+  public void keepWithdrawnList(int object, byte[] list) {
+    HotHistory history = hot[object];
+    if (history != null) {
+      history.withdrawnList = list;
+    }
   }
 
   @Override

@@ -1,5 +1,6 @@
 package skytile.store.shard;
 
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,9 @@ final class HotHistory implements ByteSink {
   private long coreBytes;
   private long memoryBytes = 256;
   private volatile Mark mark = START;
+
+  /** As {@link Histories#withdrawnList}. */
+  volatile byte[] withdrawnList = ByteArrays.EMPTY_ARRAY;
 
   HotHistory(DetectionLayout layout, long expectedBytes) {
     this.layout = layout;
@@ -95,6 +99,6 @@ final class HotHistory implements ByteSink {
   }
 
   synchronized long memoryBytes() {
-    return memoryBytes;
+    return memoryBytes + withdrawnList.length;
   }
 }

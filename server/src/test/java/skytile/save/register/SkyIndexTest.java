@@ -14,7 +14,9 @@ import skytile.exposure.DecidedExposure;
 import skytile.exposure.Exposure;
 import skytile.exposure.ExposureRecord;
 import skytile.exposure.HistoryDigest;
+import skytile.exposure.Premises;
 import skytile.exposure.RegisterRow;
+import skytile.exposure.Rider;
 import skytile.sky.Healpix;
 import skytile.sky.Position;
 import skytile.world.SimulatedDisk;
@@ -112,6 +114,32 @@ class SkyIndexTest {
 
     disk.restore(whole);
     assertThat(limits(sky, LAST)).hasSize(LAST / 3).isEqualTo(expected(rows));
+  }
+
+  @Test
+  void aWithdrawalComesFromASkyFileAndHoldsFromItsExposureOn() {
+    List<RegisterRow> plain = rows(0, 0);
+    Rider order = Rider.Withdrawal.of(plain.get(2).head().exposure(), List.of(), "clouds");
+    RegisterStore store = load();
+    HistoryDigest digest = HistoryDigest.origin(2);
+    for (RegisterRow row : plain) {
+      ExposureRecord record =
+          row.head()
+              .exposure()
+              .under(3, new Premises(digest, row.id() == 70 ? List.of(order) : List.of(), 0, 0));
+      digest = digest.then(record);
+      store.append(
+          List.of(
+              new RegisterRow(
+                  new DecidedExposure(record, digest), true, new int[0], row.coverage())));
+    }
+    store.sync();
+    assertThat(limits(restart(), 69)).isEqualTo(expected(plain.subList(0, 69)));
+    assertThat(limits(restart(), 70)).isEqualTo(expected(plain.subList(3, 70)));
+
+    files(".page").stream().limit(5L * SkyFiles.GROUP_PAGES).forEach(disk::spoil);
+    assertThat(restart().riders(69)).isEmpty();
+    assertThat(restart().riders(LAST)).containsExactly(new Rider.Carried(70, order));
   }
 
   @Test
