@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import skytile.cluster.ClusterMap;
@@ -36,7 +38,18 @@ public final class Pointings {
   /** By then the exposure has come, or was cancelled. */
   private static final Duration LIFETIME = Duration.ofSeconds(90);
 
-  private record Field(Pointing pointing, long[] ranges, long heardNanos) {}
+  /** In a backlog, a field is taken to be cached once so many shards have had no cold stretch. */
+  private static final int SAMPLED_SHARDS = 4;
+
+  /** A field with a smaller radius may miss those shards. */
+  private static final double LEAST_SAMPLED_DEG = 1;
+
+  private record Field(
+      Pointing pointing,
+      long[] ranges,
+      long heardNanos,
+      AtomicBoolean isReadWhole,
+      AtomicInteger shardsRead) {}
 
   /** What is left to read of one shard's share of a field. */
   private record Part(Field field, int shard, boolean isFirstReplica, long fromObjectId) {}
@@ -101,7 +114,13 @@ public final class Pointings {
       return;
     }
     shards.keeper().sky().prepare(pointing.cone());
-    Field field = new Field(pointing, pointing.cone().cover(), world.loop().nanoTime());
+    Field field =
+        new Field(
+            pointing,
+            pointing.cone().cover(),
+            world.loop().nanoTime(),
+            new AtomicBoolean(hasTimeToSpare || pointing.radiusDeg() < LEAST_SAMPLED_DEG),
+            new AtomicInteger());
     fields.add(field);
     if (fields.size() > MAX_FIELDS) {
       fields.removeFirst();
@@ -136,7 +155,11 @@ public final class Pointings {
             0,
             () -> false,
             world.background(),
-            store -> store.readAhead(part.field().ranges(), part.fromObjectId())),
+            store ->
+                store.readAhead(
+                    part.field().ranges(),
+                    part.fromObjectId(),
+                    () -> part.field().isReadWhole().set(true))),
         next -> goOn(part, next),
         _ -> goOn(part, Region.END));
   }
@@ -146,6 +169,12 @@ public final class Pointings {
     parts.replaceAll(
         it -> it.equals(part) ? new Part(it.field(), it.shard(), it.isFirstReplica(), next) : it);
     parts.removeIf(it -> it.fromObjectId() == Region.END);
+    Field field = part.field();
+    if (next == Region.END
+        && field.shardsRead().incrementAndGet() == SAMPLED_SHARDS
+        && !field.isReadWhole().get()) {
+      parts.removeIf(it -> it.field().equals(field));
+    }
     readNext();
   }
 }

@@ -217,7 +217,7 @@ final class ShardMaintenance {
    */
   private void mergeAWhile(ShardStore open) {
     for (int step = 0; step < MERGE_STEPS_A_TURN && !isGivingWay && !rests(); step++) {
-      if (!open.merge(pace)) {
+      if (!open.merge(pace == Pace.IDLE || open.isMuchRead() ? pace : Pace.UNREAD)) {
         if (step == 0) {
           return;
         }

@@ -17,7 +17,7 @@ final class FlushFile implements AutoCloseable {
   /** This much is packed at once, on all cores. */
   static final long GROUP_BYTES = 16 << 20;
 
-  private record Packed(Run.Label label, byte[] bytes) {}
+  private record Packed(Run.Label label, byte[] room) {}
 
   private final Disk disk;
   private final Tuning tuning;
@@ -63,12 +63,12 @@ final class FlushFile implements AutoCloseable {
   }
 
   private Packed pack(SegmentShard.Unflushed part) {
-    MemoryFile bytes = new MemoryFile((int) part.bytes());
+    MemoryFile bytes = new MemoryFile((int) (part.bytes() * 3 / 4));
     try (RunWriter writer = new RunWriter(number, tuning, bytes)) {
       for (MergeInput input = new MergeOrder(part.layers()); input.key() != Region.END; ) {
         input.copyTo(writer);
       }
-      return new Packed(writer.finish(Merge.regionOf(part.layers())), bytes.toByteArray());
+      return new Packed(writer.finish(Merge.regionOf(part.layers())), bytes.room());
     }
   }
 
@@ -81,7 +81,7 @@ final class FlushFile implements AutoCloseable {
     if (output == null) {
       output = disk.create(name(number));
     }
-    output.append(section.bytes(), 0, section.bytes().length);
+    output.append(section.room(), 0, Math.toIntExact(section.label().bytes()));
     Run.Label label = section.label().asSectionAt(position);
     position += label.bytes();
     return label;

@@ -271,12 +271,12 @@ record Layers(List<? extends Layer> layers) implements AutoCloseable {
   }
 
   /** The oldest run is the largest, so it mostly sets how far the others go. */
-  long readAhead(long[] ranges, long fromObjectId) {
+  long readAhead(long[] ranges, long fromObjectId, Runnable onCold) {
     SearchArea left = SearchArea.of(Ranges.from(ranges, fromObjectId));
     long end = Region.END;
     for (Layer layer : within(left.ranges(), Long.MAX_VALUE)) {
       if (layer instanceof PackedRun run) {
-        end = new Warming(run).read(left, end);
+        end = new Warming(run, onCold).read(left, end);
       }
     }
     return end;

@@ -15,6 +15,11 @@ final class MemoryFile extends ByteArrayOutputStream implements Disk.Output {
     write(bytes, offset, length);
   }
 
+  /** It begins with what was appended. */
+  byte[] room() {
+    return buf;
+  }
+
   /** Reads what was appended. */
   Disk.Input open() {
     return new Disk.Input() {

@@ -3,7 +3,7 @@ package skytile.store.shard;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
-import java.util.Arrays;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -71,15 +71,15 @@ final class Merge implements AutoCloseable {
 
   /** The most levels that a read of one place must open. */
   private static int depth(List<List<Run>> levels) {
-    int[] depths = new int[SkyCells.CELLS];
+    Int2IntOpenHashMap depths = new Int2IntOpenHashMap();
     for (List<Run> level : levels) {
       BitSet cells = new BitSet();
       level.forEach(
           run ->
               run.sky().cellsIn(run.region().fromKey(), run.region().toKey()).forEach(cells::set));
-      cells.stream().forEach(cell -> depths[cell]++);
+      cells.stream().forEach(cell -> depths.addTo(cell, 1));
     }
-    return Arrays.stream(depths).max().orElseThrow();
+    return depths.values().intStream().max().orElse(0);
   }
 
   List<Run> inputs() {

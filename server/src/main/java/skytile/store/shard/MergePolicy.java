@@ -23,6 +23,9 @@ final class MergePolicy {
   /** A backlog lets reads get so many times as deep. */
   private static final int BACKLOG_DEPTHS = 2;
 
+  /** It bounds what the first reads cost when such a replica must stand in for another. */
+  private static final int UNREAD_DEPTHS = 8;
+
   /** It bounds the manifest, and the flush files that a shard keeps alive. */
   static final int MAX_LEVELS = 96;
 
@@ -50,7 +53,8 @@ final class MergePolicy {
       return firstOutgrown(levels, 0, IDLE_RATIO, fitsFrom);
     }
     int first = firstOutgrown(levels, 0, BUSY_RATIO, fitsFrom);
-    int bound = pace == Pace.BACKLOG ? BACKLOG_DEPTHS * maxDepth : maxDepth;
+    int bound =
+        maxDepth * (pace == Pace.LIVE ? 1 : pace == Pace.BACKLOG ? BACKLOG_DEPTHS : UNREAD_DEPTHS);
     if (levels.size() <= MAX_LEVELS
         && (levels.size() - first <= bound || depthFrom.applyAsInt(first) <= bound)) {
       return levels.size();

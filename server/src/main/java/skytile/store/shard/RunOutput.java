@@ -6,7 +6,7 @@ import skytile.world.Invariants;
 
 /** A run's file while it is written. After a failure it can only be closed. */
 final class RunOutput implements AutoCloseable {
-  private static final int BUFFER_BYTES = 256 << 10;
+  private static final int BUFFER_BYTES = 64 << 10;
 
   /** Syncing as it goes keeps a large run from piling up writes in front of the log's. */
   private static final long SYNC_BYTES = 8 << 20;

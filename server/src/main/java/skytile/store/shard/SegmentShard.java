@@ -38,6 +38,8 @@ final class SegmentShard implements ShardStore {
     }
   }
 
+  private static final int APPENDS_A_SEARCH = 8;
+
   private final ShardFiles files;
   private final long token;
   private final Scrub scrub = new Scrub();
@@ -61,6 +63,10 @@ final class SegmentShard implements ShardStore {
   // Kept, since the control thread asks every shard for them at each exposure.
   private long unflushedBytes;
   private long diskBytes;
+
+  // Each flush halves these, so they tell of the last few.
+  private long appendedRows;
+  private long searchedRows;
 
   /** Takes over the runs, which the manifest names with this position. */
   SegmentShard(ShardFiles files, List<Run> runs, Lineage position, boolean justWritten) {
@@ -135,6 +141,9 @@ final class SegmentShard implements ShardStore {
     List<MemoryLayer> next = new ArrayList<>(batches);
     slices.forEach(slice -> MemoryLayer.push(next, flushingThrough, MemoryLayer.of(slice)));
     batches = next;
+    for (Slice slice : slices) {
+      appendedRows += slice.size();
+    }
     unflushedBytes = memoryBytes(next);
     applied = through;
   }
@@ -194,6 +203,15 @@ final class SegmentShard implements ShardStore {
 
   int shard() {
     return files.shard();
+  }
+
+  @Override
+  public synchronized boolean isMuchRead() {
+    return searchedRows * APPENDS_A_SEARCH >= appendedRows;
+  }
+
+  private synchronized void noteSearch(int rows) {
+    searchedRows += rows;
   }
 
   @Override
@@ -294,6 +312,10 @@ final class SegmentShard implements ShardStore {
   void adopt(List<Run> next, Lineage position) {
     synchronized (this) {
       runs = next;
+      if (!position.equals(synced)) {
+        appendedRows = Math.ceilDiv(appendedRows, 2);
+        searchedRows /= 2;
+      }
       synced = position;
       applied = position.exposureId() > applied.exposureId() ? position : applied;
       hasWrittenManifest = true;
@@ -371,6 +393,7 @@ final class SegmentShard implements ShardStore {
 
   @Override
   public KnownObjects objects(SearchArea area, long through, int limit) {
+    noteSearch(area.size());
     try (Layers layers = snapshot()) {
       return layers.objects(area, through, limit);
     }
@@ -414,9 +437,9 @@ final class SegmentShard implements ShardStore {
   }
 
   @Override
-  public long readAhead(long[] ranges, long fromObjectId) {
+  public long readAhead(long[] ranges, long fromObjectId, Runnable onCold) {
     try (Layers layers = snapshot()) {
-      return layers.readAhead(ranges, fromObjectId);
+      return layers.readAhead(ranges, fromObjectId, onCold);
     }
   }
 
@@ -480,6 +503,7 @@ final class SegmentShard implements ShardStore {
   }
 
   private Layers snapshot(long[] afters, long through) {
+    noteSearch(afters.length);
     long after = through;
     for (long each : afters) {
       after = Math.min(after, each);

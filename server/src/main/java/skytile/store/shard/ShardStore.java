@@ -74,6 +74,9 @@ public interface ShardStore extends AutoCloseable {
   /** Does a bounded step of merging if any is due at this pace, and says whether it did. */
   boolean merge(Pace pace);
 
+  /** Whether matching or alerts have lately searched it for a fair part of what it has gained. */
+  boolean isMuchRead();
+
   default boolean merge() {
     return merge(Pace.IDLE);
   }
@@ -155,7 +158,12 @@ public interface ShardStore extends AutoCloseable {
    * Brings a few megabytes of the light curves in the ranges into the page cache, from an id on.
    * Gives the id to go on from, or {@link Region#END}.
    */
-  long readAhead(long[] ranges, long fromObjectId);
+  default long readAhead(long[] ranges, long fromObjectId) {
+    return readAhead(ranges, fromObjectId, () -> {});
+  }
+
+  /** The same, and calls back for each stretch that was not cached. */
+  long readAhead(long[] ranges, long fromObjectId, Runnable onCold);
 
   /**
    * Some light curves with all their extras, none of them empty.

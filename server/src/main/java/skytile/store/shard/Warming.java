@@ -19,12 +19,14 @@ final class Warming {
   private static final int SMALL_RUN_BYTES = 8 << 20;
 
   private final PackedRun run;
+  private final Runnable onCold;
   private final Stretch blocks = new Stretch();
   private final Stretch times = new Stretch();
   private final Stretch sides = new Stretch();
   private long bytes;
 
-  Warming(PackedRun run) {
+  Warming(PackedRun run, Runnable onCold) {
+    this.onCold = onCold;
     this.run = run;
   }
 
@@ -98,6 +100,7 @@ final class Warming {
     void read() {
       int length = Math.toIntExact(end - start);
       if (length > 0 && !run.file.isCached(start, length)) {
+        onCold.run();
         run.file.read(start, length);
       }
     }

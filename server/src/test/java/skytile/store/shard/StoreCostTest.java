@@ -207,6 +207,25 @@ class StoreCostTest {
     assertThat(disk.list()).noneMatch(name -> name.endsWith(".runs"));
   }
 
+  @Test
+  void aReplicaThatNobodyReadsLetsItsLevelsPileUpUntilSomebodyDoes() {
+    Store store = new SegmentStore(disk);
+    ShardStore own = store.open(1);
+    for (int id = 1; id <= 40; id++) {
+      visit(store, own, id, 7);
+      assertThat(own.isMuchRead()).isFalse();
+      assertThat(own.merge(Pace.UNREAD)).isFalse();
+    }
+    own.lightCurveBytes(own.visits(40, 40, 1).getFirst().objectIds());
+    assertThat(own.isMuchRead()).isTrue();
+
+    for (int id = 41; id <= 45; id++) {
+      visit(store, own, id, 7);
+    }
+    assertThat(own.isMuchRead()).isFalse();
+    assertThat(own.merge(Pace.UNREAD)).isTrue();
+  }
+
   private static void visit(Store store, ShardStore into, int id, long field) {
     Slice slice =
         ModelShard.slice(

@@ -81,7 +81,7 @@ class WarmingTest {
     long[] ranges = {ids[0], ids[ids.length - 1] + 1};
     int steps = 0;
     for (long from = 0; from != Region.END; steps++) {
-      from = layers.readAhead(ranges, from);
+      from = layers.readAhead(ranges, from, () -> {});
     }
     return steps;
   }
