@@ -20,6 +20,13 @@ PROGRESS = {
     "fields": [{"name": "completeThrough", "type": "long"}, {"name": "padding", "type": "bytes"}],
 }
 NEW_FIELD = {"name": "new", "type": "string", "default": "a later recipe's"}
+OWN = {
+    "boolean": [True, False],
+    "long": [0, -(2**63), 2**63 - 1, 300],
+    "float": [math.nan, 0.0, 1e-40],
+    "int": [0, -(2**31), 64],
+    "double": [-0.0, math.inf, 0.1],
+}
 
 
 @pytest.fixture
@@ -40,7 +47,7 @@ def detection(chance):
         "flux": chance.choice([flux, math.nan]),
         "fluxErr": error,
         "flags": chance.choice([0, -(2**31), chance.randint(-(2**31), 2**31 - 1) >> bits % 32]),
-    }
+    } | {kind: chance.choice([None, *values]) for kind, values in OWN.items()}
 
 
 def container(schema):
@@ -73,6 +80,23 @@ def test_records_are_fastavros_wherever_the_schema_has_grown(schema, grown, lazy
             schema["fields"][3]["type"]["fields"].append(NEW_FIELD)
     encoded = container(schema)
     assert text(read(encoded, lazy)) == text(fastavro.reader(io.BytesIO(encoded)))
+
+
+@pytest.mark.parametrize("lazy", [False, True])
+def test_entries_with_a_surveys_own_columns_are_fastavros_too(schema, lazy):
+    core = [
+        field | {"type": "skytile.Band"} if field["name"] == "band" else field
+        for field in schema["fields"][3]["type"]["fields"]
+    ]
+    own = [{"name": kind, "type": ["null", kind], "default": None} for kind in OWN]
+    entry = {"type": "record", "name": "skytile.history.Detection", "fields": core + own}
+    entries = {"type": "array", "items": entry}
+    schema["fields"].insert(4, {"name": "historyType", "type": entries, "default": []})
+    schema["fields"][-1]["type"]["items"] = entry["name"]
+    encoded = container(schema)
+    records = read(encoded, lazy)
+    assert text(records) == text(fastavro.reader(io.BytesIO(encoded)))
+    assert isinstance(records[1]["history"], list) != lazy
 
 
 def test_alerts_are_plain_data_by_default(schema):

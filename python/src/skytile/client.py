@@ -15,7 +15,7 @@ from .connection import Connection, Node
 from .formats import Arrow
 from .look_ups import Headers, LookUps
 from .nodes import Nodes, Streamed, target_of
-from .records import Alert, SkyObject
+from .records import Alert, Detection, SkyObject
 from .selection import AnyPath, Selection, Watchlist, files_of
 from .stream import BatchStream, Stream
 
@@ -23,6 +23,17 @@ if TYPE_CHECKING:
     import pandas
 
 T = TypeVar("T")
+
+_CURVE_FLOATS = ("flux", "fluxErr", "mag", "magErr", "limitFlux", "limitMag")
+_CURVE_OTHERS = (*Detection.__annotations__, "objectId", "exposureId", "withdrawn", "row", "name")
+_DTYPES = {
+    "boolean": "boolean",
+    "int": "Int32",
+    "long": "Int64",
+    "float": "float32",
+    "double": "float64",
+}
+"""For a survey's own columns, any of which may have missing values."""
 
 
 class Client:
@@ -139,16 +150,17 @@ class Client:
         """
         import pandas
 
-        def read(body: io.BytesIO) -> pandas.DataFrame:
-            # With a missing value an id would otherwise be read as a float, and lose digits.
-            whole: Any = {"detectionId": "Int64", "flags": "Int64"} if limits else None
-            table = pandas.read_csv(body, float_precision="round_trip", dtype=whole)
-            floats = ("flux", "fluxErr", "mag", "magErr", "limitFlux", "limitMag")
-            table = table.sort_values("mjd", kind="stable", ignore_index=True)
-            return table.astype({name: "float32" for name in floats if name in table})
-
         query = {"limits": "true"} if arguments.flag("limits", limits) else {}
-        return self._get(f"/v1/objects/{_id(object_id)}", read, format="csv", **query)
+        path = f"/v1/objects/{_id(object_id)}"
+        csv = self._get(path, io.BytesIO.getvalue, format="csv", **query)
+        names = csv[: csv.index(b"\n")].decode().split(",")
+        has_own = not set(names) <= {*_CURVE_FLOATS, *_CURVE_OTHERS}
+        own = {each["name"]: _DTYPES[each["type"]] for each in self.columns()} if has_own else {}
+        # With a missing value an id would otherwise be read as a float, and lose digits.
+        whole = {"detectionId": "Int64", "flags": "Int64"} if limits else {}
+        types: Any = whole | dict.fromkeys(_CURVE_FLOATS, "float32") | own
+        table = pandas.read_csv(io.BytesIO(csv), float_precision="round_trip", dtype=types)
+        return table.sort_values("mjd", kind="stable", ignore_index=True)
 
     def light_curves(
         self,
@@ -205,7 +217,11 @@ class Client:
         # With a missing value an id would otherwise become a float, and lose digits.
         whole = {pyarrow.int64(): pandas.Int64Dtype(), pyarrow.uint32(): pandas.UInt32Dtype()}
         types = whole.get if limits or unmatched else None
-        return cast("pandas.DataFrame", table.to_pandas(types_mapper=types))
+        frame = cast("pandas.DataFrame", table.to_pandas(types_mapper=types))
+        whole |= {pyarrow.int32(): pandas.Int32Dtype(), pyarrow.bool_(): pandas.BooleanDtype()}
+        for own in set(table.column_names) - {*_CURVE_FLOATS, *_CURVE_OTHERS}:
+            frame[own] = table[own].to_pandas(types_mapper=whole.get)
+        return frame
 
     def cone(self, ra: Angle, dec: Angle, radius_arcsec: Angle) -> Iterator[SkyObject]:
         """The objects whose anchors are in a cone, by rising id."""
@@ -244,6 +260,10 @@ class Client:
     def exposures(self) -> Iterator[dict[str, Any]]:
         """Each saved exposure's id, time, band, count of alerts and footprint."""
         return self._pages("/v1/exposures", "exposures")
+
+    def columns(self) -> list[dict[str, Any]]:
+        """The survey's own columns, each with its ``name``, ``type`` and ``history``."""
+        return cast(list[dict[str, Any]], self._get_any("/v1/columns", json.load)["columns"])
 
     def status(self) -> dict[str, Any]:
         """The cluster's progress and health."""

@@ -7,7 +7,6 @@ from itertools import islice
 from typing import IO, Any
 
 import fastavro
-from fastavro.schema import to_parsing_canonical_form
 
 from . import history
 from .errors import SkytileError
@@ -21,9 +20,12 @@ def read_blocks(container: IO[bytes], *, lazy: bool) -> Iterator[Iterator[Any]]:
         alert, matches = (field["type"] for field in union[0]["fields"])
         union[0] = {"namespace": union[0]["namespace"]} | alert
         matches = fastavro.parse_schema(matches)
-    heads = _schema_of_heads(union)
-    for block in blocks:
-        yield map(_flat, block) if heads is None else _decode(block, heads, matches, lazy)
+    entries = _entries_of(union[0]["fields"])
+    if entries is None:
+        yield from (map(_flat, block) for block in blocks)
+    else:
+        heads = _schema_of_heads(union)
+        yield from (_decode(block, heads, entries, matches, lazy) for block in blocks)
 
 
 def _flat(record: Any) -> Any:
@@ -31,9 +33,11 @@ def _flat(record: Any) -> Any:
     return record["alert"] | {"matches": record["matches"]} if "alert" in record else record
 
 
-def _decode(block: Any, heads: Any, matches: Any, lazy: bool) -> Iterator[Any]:
-    records, histories = _split(block.bytes_, block.num_records, heads, matches)
-    eager = None if lazy or not any(histories) else history.detections(b"".join(histories))
+def _decode(
+    block: Any, heads: Any, entries: history.Entries, matches: Any, lazy: bool
+) -> Iterator[Any]:
+    records, histories = _split(block.bytes_, block.num_records, heads, entries, matches)
+    eager = None if lazy or not any(histories) else entries.read(b"".join(histories))
     # A block's records stay bare, so that each history is freed as soon as its user is done.
     for record, encoded in zip(records, histories, strict=True):
         if "history" not in record:
@@ -41,28 +45,32 @@ def _decode(block: Any, heads: Any, matches: Any, lazy: bool) -> Iterator[Any]:
         elif not encoded:
             yield record | {"history": []}
         elif eager is None:
-            yield record | {"history": history.LazyHistory(record["history"], encoded)}
+            yield record | {
+                "history": history.LazyHistory(record["history"], encoded, entries.schema)
+            }
         else:
             yield record | {"history": list(islice(eager, record["history"]))}
 
 
-def _schema_of_heads(union: list[Any]) -> Any:
-    """One that reads a history's count and stops there; or None, if histories have a new layout."""
-    fields = union[0]["fields"]
-    detection = next(field["type"] for field in fields if field["name"] == "detection")
-    known = to_parsing_canonical_form(history.DETECTION)
-    if fields[-1]["name"] != "history" or known != to_parsing_canonical_form(
-        {"namespace": union[0]["namespace"]} | detection
-    ):
+def _entries_of(fields: list[Any]) -> history.Entries | None:
+    """None if these fields of an alert give histories a new layout."""
+    if fields[-1]["name"] != "history":
         return None
-    fields[-1]["type"] = "long"
+    types = {field["name"]: field["type"] for field in fields}
+    entry = types.get("historyType", types["history"])["items"]
+    return history.Entries.of(types["detection"] if isinstance(entry, str) else entry)
+
+
+def _schema_of_heads(union: list[Any]) -> Any:
+    """One that reads a history's count and stops there."""
+    union[0]["fields"][-1]["type"] = "long"
     # fastavro parses a bare union again at every call.
     field = {"name": "record", "type": union}
     return fastavro.parse_schema({"type": "record", "name": "Head", "fields": [field]})
 
 
 def _split(
-    block: io.BytesIO, count: int, heads: Any, matches: Any
+    block: io.BytesIO, count: int, heads: Any, entries: history.Entries, matches: Any
 ) -> tuple[list[Any], list[bytes]]:
     data = block.getvalue()
     records, histories = [], []
@@ -71,7 +79,7 @@ def _split(
         records.append(head["record"])
         if not head["record"].get("history"):
             histories.append(b"")
-        elif items := history.ITEMS.match(data, block.tell()):
+        elif items := entries.items.match(data, block.tell()):
             histories.append(items[1])
             block.seek(items.end())
         else:

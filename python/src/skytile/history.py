@@ -2,9 +2,9 @@
 
 import io
 import re
-from collections.abc import Iterator, Sequence
-from functools import cached_property
-from typing import Any, cast, get_args
+from collections.abc import Iterator, Mapping, Sequence
+from functools import cached_property, partial
+from typing import Any, Self, cast, get_args
 
 import fastavro
 import numpy as np
@@ -23,49 +23,100 @@ _FIELDS = {
     "fluxErr": "float",
     "flags": "int",
 }
-DETECTION = fastavro.parse_schema(
-    {
-        "type": "record",
-        "name": "skytile.Detection",
-        "fields": [{"name": name, "type": kind} for name, kind in _FIELDS.items()],
-    }
-)
-"""The only layout that this module reads: a varint, 33 bytes of fixed fields, and a varint."""
+_CORE = {
+    "type": "record",
+    "name": "skytile.Detection",
+    "fields": [{"name": name, "type": kind} for name, kind in _FIELDS.items()],
+}
+"""How every detection starts: a varint, 33 bytes of fixed fields, and a varint."""
 
 _FIXED = np.dtype("<f8, u1, <f8, <f8, <f4, <f4")
 _BANDS = np.array(get_args(Band), dtype=object)
 
-# An id is at least 2^28, so its first byte is never the zero that ends the array.
-_ONE = re.compile(rb"[\x80-\xff]++..{33}[\x80-\xff]*+.", re.DOTALL)
-ITEMS = re.compile(rb"((?:%s)++)\0" % _ONE.pattern, re.DOTALL)
-"""What follows the count of a history that is not empty. Group 1 is its detections."""
+_VARINT = rb"[\x80-\xff]*+."
+_VALUES = {"boolean": rb".", "int": _VARINT, "long": _VARINT, "float": rb".{4}", "double": rb".{8}"}
+_DTYPES = {"boolean": "?", "float": "<f4", "double": "<f8"}
 
 
-def detections(encoded: bytes) -> Iterator[Detection]:
-    """Reads detections that lie end to end, a column at a time."""
-    sizes = np.fromiter(map(len, _ONE.findall(encoded)), np.intp)
-    data = np.frombuffer(encoded + bytes(_FIXED.itemsize), np.uint8)
-    ids, starts = _varints(data, sizes.cumsum() - sizes)
-    flags, _ = _varints(data, starts + _FIXED.itemsize)
-    at_any_byte = np.ndarray(len(encoded), f"V{_FIXED.itemsize}", data, strides=(1,))
-    fixed = at_any_byte[starts].view(_FIXED)
-    mjds, bands, *others = (fixed[name] for name in _FIXED.names or ())
-    columns = (ids, mjds, _BANDS[bands >> 1], *others, flags)
-    return (
-        {
-            "detectionId": detection_id,
-            "mjd": mjd,
-            "band": band,
-            "ra": ra,
-            "dec": dec,
-            "flux": flux,
-            "fluxErr": flux_err,
-            "flags": flags,
-        }
-        for detection_id, mjd, band, ra, dec, flux, flux_err, flags in zip(
-            *(column.tolist() for column in columns), strict=True
+class Entries:
+    """The layout of a history's detections, which may end with some of the survey's own columns.
+
+    Args:
+        columns: the Avro type of each, by name. It is in a union, after null.
+    """
+
+    def __init__(self, columns: Mapping[str, str]) -> None:
+        self._columns = columns
+        added = [{"name": name, "type": ["null", kind]} for name, kind in columns.items()]
+        self.schema = fastavro.parse_schema(_CORE | {"fields": [*_CORE["fields"], *added]})
+        # An id is at least 2^28, so its first byte is never the zero that ends the array.
+        one = rb"[\x80-\xff]++..{33}" + _VARINT
+        one += b"".join(rb"(?:\x00|\x02%s)" % _VALUES[kind] for kind in columns.values())
+        self._one = re.compile(one, re.DOTALL)
+        self.items = re.compile(rb"((?:%s)++)\0" % one, re.DOTALL)
+        """What follows the count of a history that is not empty. Group 1 is its detections."""
+
+    @classmethod
+    def of(cls, record: Mapping[str, Any]) -> Self | None:
+        """None for a record that this module cannot read."""
+        types = {field["name"]: field["type"] for field in record["fields"]}
+        added = {name: kind for name, kind in types.items() if name not in _FIELDS}
+        unions = [["null", kind] for kind in _VALUES]
+        if list(types) != [*_FIELDS, *added] or any(kind not in unions for kind in added.values()):
+            return None
+        return cls({name: kind[1] for name, kind in added.items()})
+
+    def read(self, encoded: bytes) -> Iterator[Detection]:
+        """Reads detections that lie end to end, a column at a time."""
+        sizes = np.fromiter(map(len, self._one.findall(encoded)), np.intp)
+        data = np.frombuffer(encoded + bytes(_FIXED.itemsize), np.uint8)
+        ids, starts = _varints(data, sizes.cumsum() - sizes)
+        fixed, starts = _fixed(data, starts, _FIXED)
+        flags, starts = _varints(data, starts)
+        mjds, bands, *others = (fixed[name] for name in _FIXED.names or ())
+        columns = [ids, mjds, _BANDS[bands >> 1], *others, flags]
+        for kind in self._columns.values():
+            column, starts = _optional(data, starts, kind)
+            columns.append(column)
+        rows = zip(*(column.tolist() for column in columns), strict=True)
+        if self._columns:
+            names = (*_FIELDS, *self._columns)
+            return cast(Iterator[Detection], map(dict, map(partial(zip, names), rows)))
+        return (
+            {
+                "detectionId": detection_id,
+                "mjd": mjd,
+                "band": band,
+                "ra": ra,
+                "dec": dec,
+                "flux": flux,
+                "fluxErr": flux_err,
+                "flags": flags,
+            }
+            for detection_id, mjd, band, ra, dec, flux, flux_err, flags in rows
         )
+
+
+def _optional(
+    data: NDArray[np.uint8], starts: NDArray[np.intp], kind: str
+) -> tuple[NDArray[Any], NDArray[np.intp]]:
+    """The values or Nones at these offsets, and the offsets after them."""
+    present, ends = data[starts] != 0, starts + 1
+    values = np.full(len(starts), None)
+    values[present], ends[present] = (
+        _fixed(data, ends[present], np.dtype(_DTYPES[kind]))
+        if kind in _DTYPES
+        else _varints(data, ends[present])
     )
+    return values, ends
+
+
+def _fixed(
+    data: NDArray[np.uint8], starts: NDArray[np.intp], kind: np.dtype[Any]
+) -> tuple[NDArray[Any], NDArray[np.intp]]:
+    """The same for values of one length."""
+    at_any_byte = np.ndarray(len(data) - kind.itemsize, f"V{kind.itemsize}", data, strides=(1,))
+    return at_any_byte[starts].view(kind), starts + kind.itemsize
 
 
 def _varints(
@@ -87,7 +138,8 @@ def _varints(
 class LazyHistory(Sequence[Detection]):
     """An alert's earlier detections, decoded when one is first asked for. It equals their list."""
 
-    def __init__(self, count: int, encoded: bytes) -> None:
+    def __init__(self, count: int, encoded: bytes, schema: Any) -> None:
+        self._schema = schema
         self._count = count
         self._encoded = encoded
 
@@ -95,7 +147,7 @@ class LazyHistory(Sequence[Detection]):
     def _list(self) -> list[Detection]:
         source = io.BytesIO(self._encoded)
         return [
-            cast(Detection, fastavro.schemaless_reader(source, DETECTION, None))
+            cast(Detection, fastavro.schemaless_reader(source, self._schema, None))
             for _ in range(self._count)
         ]
 

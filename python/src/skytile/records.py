@@ -6,6 +6,8 @@ Band: TypeAlias = Literal["u", "g", "r", "i", "z", "y"]
 
 
 class Detection(TypedDict):
+    """It may also have the survey's own columns, which `Client.columns` lists."""
+
     detectionId: int
     mjd: float
     band: Band
@@ -29,6 +31,8 @@ class Alert(TypedDict):
     objectId: int
     exposureId: int
     detection: Detection
+    # Always empty, and only where the detection has columns that the history lacks.
+    historyType: NotRequired[list[Detection]]
     isPrimary: bool
     nHistory: int
     score: float

@@ -132,6 +132,11 @@ public final class AlertJson {
     write(json, in, IDS);
     json.writeFieldName("detection");
     writeDetection(json, in, schema.detection());
+    if (schema.historyTypeBytes() > 0) {
+      in.skipFixed(schema.historyTypeBytes());
+      json.writeArrayFieldStart(AlertSchema.HISTORY_TYPE);
+      json.writeEndArray();
+    }
     write(json, in, summary);
     if (schema.listsWithdrawn()) {
       writeWithdrawnIds(json, in);

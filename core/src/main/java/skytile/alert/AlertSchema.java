@@ -25,6 +25,13 @@ public final class AlertSchema {
   /** Readers match records by their short names, so this keeps that of the entries. */
   private static final String HISTORY_SPACE = "skytile.history";
 
+  /**
+   * An array that is always empty. It follows a detection whose record the entries do not share,
+   * and defines theirs, so that {@code history} can name its type as it does in earlier schemas.
+   * fastavro matches no definition in a writer's schema with a name in a reader's.
+   */
+  static final String HISTORY_TYPE = "historyType";
+
   private final Schema avro;
   private final int id;
   private final List<AlertField> fields;
@@ -60,15 +67,23 @@ public final class AlertSchema {
   /** The same with a survey's columns, of a schema that has none. */
   AlertSchema with(List<Column> declared) {
     DetectionLayout all = DetectionLayout.of(declared);
+    Schema own = record(avro.getNamespace(), all);
+    boolean areAlike = all.ofHistories().equals(all);
+    Schema entries = Schema.createArray(areAlike ? own : record(HISTORY_SPACE, all.ofHistories()));
     List<Schema.Field> wider = new ArrayList<>();
     for (Schema.Field field : avro.getFields()) {
-      Schema type =
-          switch (field.name()) {
-            case "detection" -> record(avro.getNamespace(), all);
-            case "history" -> Schema.createArray(record(HISTORY_SPACE, all.ofHistories()));
-            default -> field.schema();
-          };
-      wider.add(new Schema.Field(field, type));
+      boolean isOwn = field.name().equals("detection");
+      wider.add(
+          new Schema.Field(
+              field, isOwn ? own : field.name().equals("history") ? entries : field.schema()));
+      if (isOwn && !areAlike) {
+        wider.add(
+            new Schema.Field(
+                HISTORY_TYPE,
+                entries,
+                "Always empty. It defines the type of the history",
+                List.of()));
+      }
     }
     Schema alert = Schema.createRecord(avro.getName(), null, avro.getNamespace(), false, wider);
     return new AlertSchema(alert, hash(alert), declared);
@@ -156,9 +171,14 @@ public final class AlertSchema {
     return history;
   }
 
+  /** The length of {@link #HISTORY_TYPE}, which is a zero byte if there is such a field. */
+  int historyTypeBytes() {
+    return history.size() < detection.size() ? 1 : 0;
+  }
+
   /** No alert's head is longer, but for its {@code withdrawnIds}. */
   public int maxHeadBytes() {
-    return MAX_CORE_HEAD_BYTES + detection.maxAddedBytes();
+    return MAX_CORE_HEAD_BYTES + detection.maxAddedBytes() + historyTypeBytes();
   }
 
   /** Whether {@code withdrawnIds} lies between the scalar fields and the history. */

@@ -41,7 +41,7 @@ public final class DeclaredValues {
     places = new int[Math.ceilDiv(layout.size(), STRIDE)][rows];
   }
 
-  /** Notes where a row's columns start, and gives their end. */
+  /** Notes where a row's columns start, and gives where its summary does. */
   int note(int row, int start) {
     int at = start;
     for (int index = 0; index < layout.size(); index++) {
@@ -50,7 +50,7 @@ public final class DeclaredValues {
       }
       at = layout.skip(index, heads, at);
     }
-    return at;
+    return at + schema.historyTypeBytes();
   }
 
   /** It is null in all rows if they are from before the column. */

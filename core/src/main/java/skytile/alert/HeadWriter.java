@@ -58,6 +58,9 @@ final class HeadWriter {
     writeLong(objectId);
     writeLong(Ids.exposureOf(detection.id()));
     at = recipe.schema().detection().write(curve.extras, row, heads, detection.copyTo(heads, at));
+    if (recipe.schema().historyTypeBytes() > 0) {
+      writeLong(0);
+    }
     writeSummary(anchor, detection, flux, shared);
     if (!recipe.isFirst()) {
       writeAddedFields(shared.rate().to(flux), curve.confidence(row));

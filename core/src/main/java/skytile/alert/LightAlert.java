@@ -108,6 +108,6 @@ public record LightAlert(AlertSchema schema, byte[] bytes, int from, int to) {
     }
     var detection = new DetectionCodec.Reader(bytes, at, to);
     detection.next();
-    return schema.detection().skip(bytes, detection.end()) + 1;
+    return schema.detection().skip(bytes, detection.end()) + schema.historyTypeBytes() + 1;
   }
 }

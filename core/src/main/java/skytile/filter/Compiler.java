@@ -154,7 +154,11 @@ final class Compiler {
 
   private Term field(Column column) {
     fieldsRead++;
-    return text.names.field(column.getColumnName()).orElseThrow(Compiler::unsupported);
+    return text.names.field(nameOf(column)).orElseThrow(Compiler::unsupported);
+  }
+
+  private String nameOf(Column column) {
+    return text.written(column.getColumnName(), column.getASTNode().jjtGetFirstToken().beginColumn);
   }
 
   private Term signed(SignedExpression signed) {
@@ -269,7 +273,7 @@ final class Compiler {
 
   private boolean isField(Expression node, String name) {
     return node instanceof Column column
-        && text.names.field(column.getColumnName()).equals(text.names.field(name));
+        && text.names.field(nameOf(column)).equals(text.names.field(name));
   }
 
   /** An object's id names its anchor, so its alerts lie in the fields around that. */

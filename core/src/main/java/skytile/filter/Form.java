@@ -4,6 +4,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import skytile.alert.AlertField;
+import skytile.exposure.Column;
 
 /** How a term is made. Terms of equal form have equal values, in whichever filter they stand. */
 final class Form {
@@ -36,6 +37,11 @@ final class Form {
 
   static Form field(AlertField field) {
     return new Form(field.fieldName(), 1, bit(field));
+  }
+
+  /** A survey's own column, which is part of the detection. */
+  static Form declared(Column column) {
+    return new Form(column.toString(), 1, bit(AlertField.DETECTION_ID));
   }
 
   /** A function of the detection's position. */

@@ -6,9 +6,12 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.commons.text.similarity.DamerauLevenshteinDistance;
 import skytile.alert.AlertField;
+import skytile.alert.DeclaredValues.Wholes;
+import skytile.exposure.Column;
 import skytile.filter.Term.BandOfAlert;
 import skytile.filter.Term.Real;
 import skytile.filter.Term.Whole;
@@ -49,6 +52,13 @@ final class Names {
     this.functions = functions;
   }
 
+  /** Those of a survey's alerts, with its own columns. */
+  static Names ofAlerts(List<Column> declared) {
+    Names names = declared.isEmpty() ? OF_ALERTS : new Names(FIELDS, FUNCTIONS);
+    declared.forEach(column -> names.fields.put(column.name(), termOf(column)));
+    return names;
+  }
+
   List<String> functions() {
     return functions;
   }
@@ -80,6 +90,19 @@ final class Names {
         .orElse(
             "The fields are %s, and the functions %s"
                 .formatted(String.join(", ", fields.keySet()), String.join(", ", functions)));
+  }
+
+  private static Term termOf(Column column) {
+    Form form = Form.declared(column);
+    Function<TestedRows, Wholes> read = batch -> batch.alerts().declared().wholes(column);
+    Whole whole = new Whole(form, batch -> batch.partOf(read.apply(batch).values()), false);
+    return switch (column.type()) {
+      case INT -> whole;
+      case LONG -> whole.withLeast(read.andThen(Wholes::least));
+      case BOOLEAN -> Comparison.EQUAL.of(whole, Whole.of(1));
+      case FLOAT, DOUBLE ->
+          new Real(form, batch -> batch.partOf(batch.alerts().declared().reals(column)));
+    };
   }
 
   private static Term termOf(AlertField field) {

@@ -7,6 +7,7 @@ import java.util.BitSet;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import skytile.sky.Cone;
 
 /**
@@ -41,8 +42,45 @@ sealed interface Term {
     }
   }
 
-  /** A mask is the result of {@code &}. As a condition, it is true where any bit is set. */
-  record Whole(Form form, Function<TestedRows, long[]> values, boolean isMask) implements Numeric {
+  /**
+   * A mask is the result of {@code &}. As a condition, it is true where any bit is set.
+   *
+   * @param least for a survey's column of longs, which may hold the very number that stands for
+   *     null: it is that number in those rows, and null in the others
+   */
+  record Whole(Form form, Function<TestedRows, long[]> values, boolean isMask, @Nullable Real least)
+      implements Numeric {
+    Whole(Form form, Function<TestedRows, long[]> values, boolean isMask) {
+      this(form, values, isMask, null);
+    }
+
+    /** The function tells in which of all a batch's alerts the least long is no null. */
+    Whole withLeast(Function<TestedRows, BitSet> rows) {
+      Function<TestedRows, double[]> ifLeast =
+          batch -> {
+            BitSet some = rows.apply(batch);
+            double[] reals = new double[some.isEmpty() ? 1 : batch.size()];
+            Arrays.setAll(
+                reals,
+                row -> !some.isEmpty() && some.get(batch.alertRow(row)) ? -0x1p63 : Double.NaN);
+            return reals;
+          };
+      return new Whole(form, values, false, new Real(Form.of("ifLeast", form), ifLeast));
+    }
+
+    /** Joins a test of its values with the same test of its {@link #least}. */
+    Condition completing(Condition test, Function<Real, Condition> ofLeast) {
+      if (least == null) {
+        return test;
+      }
+      Condition rest = ofLeast.apply(least);
+      return new Condition(
+          test.form(),
+          batch -> test.truth().apply(batch).orElse(rest.truth().apply(batch)),
+          test.scope(),
+          test.shape());
+    }
+
     static Whole of(long value) {
       long[] one = {value};
       return new Whole(Form.costing(0, value), _ -> one, false);
@@ -50,16 +88,18 @@ sealed interface Term {
 
     @Override
     public Real toReal() {
-      return new Real(
-          Form.of("real", form),
-          values.andThen(
-              wholes -> {
-                double[] reals = new double[wholes.length];
-                for (int i = 0; i < reals.length; i++) {
-                  reals[i] = wholes[i] == NULL ? Double.NaN : (double) wholes[i];
-                }
-                return reals;
-              }));
+      Real plain =
+          new Real(
+              Form.of("real", form),
+              values.andThen(
+                  wholes -> {
+                    double[] reals = new double[wholes.length];
+                    for (int i = 0; i < reals.length; i++) {
+                      reals[i] = wholes[i] == NULL ? Double.NaN : (double) wholes[i];
+                    }
+                    return reals;
+                  }));
+      return least == null ? plain : Arithmetic.COALESCE.of(plain, least);
     }
 
     /** Of a term that reads no field. */
@@ -137,7 +177,11 @@ sealed interface Term {
     }
 
     static Condition isIn(Whole whole, LongSet set, Scope scope) {
-      Condition isIn = Comparison.EQUAL.of(Arithmetic.isIn(whole, set), Whole.of(1));
+      // No member is the least long, so that gives what a comparison with any of them does.
+      Condition isIn =
+          whole.completing(
+              Comparison.EQUAL.of(Arithmetic.isIn(whole, set), Whole.of(1)),
+              least -> Comparison.EQUAL.of(least, Real.of(0)));
       return new Condition(isIn.form, isIn.truth, scope, Keys.of(whole, set.longStream()));
     }
 

@@ -51,19 +51,26 @@ final class Typing {
       throw new BadInput(
           "bands and conditions have no order: use =, <> or IN, and join comparisons with AND");
     }
-    Term a = facing(left, right);
-    Term b = facing(right, left);
+    return compareNumbers(comparison, facing(left, right), facing(right, left));
+  }
+
+  private static Condition compareNumbers(Comparison comparison, Term a, Term b) {
     if (a instanceof Whole whole) {
-      return b instanceof Whole other ? comparison.of(whole, other) : comparison.of(whole, real(b));
+      Condition test =
+          b instanceof Whole other
+              ? other.completing(comparison.of(whole, other), least -> comparison.of(whole, least))
+              : comparison.of(whole, real(b));
+      return whole.completing(test, least -> compareNumbers(comparison, least, b));
     }
     return b instanceof Whole whole
-        ? comparison.mirrored().of(whole, real(a))
+        ? compareNumbers(comparison.mirrored(), whole, real(a))
         : comparison.of(real(a), real(b));
   }
 
-  /** Compares the absolute value with 0: it is at least that for everything but a null. */
+  /** Everything but a null is at least the lowest of numbers. */
   static Condition isNull(Term term) {
-    return compare(Comparison.AT_LEAST, abs(facing(term, term)), new Literal(BigDecimal.ZERO, true))
+    return compareNumbers(
+            Comparison.AT_LEAST, facing(term, term), Real.of(Double.NEGATIVE_INFINITY))
         .isTrue()
         .not();
   }
@@ -93,7 +100,7 @@ final class Typing {
   }
 
   private static Term quotedId(String digits) {
-    if (!digits.matches("\\d{1,30}")) {
+    if (!digits.matches("-?\\d{1,30}")) {
       throw new BadInput("only a whole number may be quoted here");
     }
     return number(new Literal(new BigDecimal(digits), true));

@@ -1,6 +1,8 @@
 package skytile.filter;
 
 import java.util.List;
+import skytile.exposure.Column;
+import skytile.world.BadInput;
 
 /**
  * Passes alerts for which an SQL condition is true. The language is in docs/reference/filters.md.
@@ -11,6 +13,13 @@ public final class Where extends Filter {
 
   /** A step has a form, and may be a check with its place in an index. */
   private static final int BYTES_PER_STEP = 256;
+
+  /** The mistake that declaring a column would mend. */
+  public static final class UnknownName extends BadInput {
+    UnknownName(BadInput mistake) {
+      super(String.valueOf(mistake.getMessage()));
+    }
+  }
 
   private final String text;
 
@@ -27,8 +36,13 @@ public final class Where extends Filter {
    *
    * @throws skytile.world.BadInput with the place of the mistake, and a remedy
    */
+  public static Where parse(String text, List<Column> declared) {
+    return new Where(new Compiler(new WhereText("where", text, Names.ofAlerts(declared))), text);
+  }
+
+  /** The same with only the names that every survey has. */
   public static Where parse(String text) {
-    return new Where(new Compiler(new WhereText("where", text, Names.OF_ALERTS)), text);
+    return parse(text, List.of());
   }
 
   /** The fields, functions and words that it has in every survey. */

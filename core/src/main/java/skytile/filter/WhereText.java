@@ -28,6 +28,7 @@ final class WhereText {
   private static final int EXCERPT = 30;
   private static final Pattern NUMBER =
       Pattern.compile("0X[0-9A-F]{1,16}|(?=.{1,60}$)(\\d+\\.?\\d*|\\.\\d+)(E[-+]?\\d{1,3})?");
+  private static final Pattern WORD_OR_QUOTE = Pattern.compile("'[^']*+'|\"[^\"]*+\"|[\\w.]++");
   private static final Set<String> OPERATORS =
       Set.of("+ - * / % & | << >> = <> != < <= > >=".split(" "));
   private static final Map<String, String> HABITS =
@@ -47,6 +48,9 @@ final class WhereText {
   private final String parameter;
   private final String text;
 
+  /** A field may be named like any word of SQL, so the parser sees each as a row of z's. */
+  private final String disguised;
+
   /** Its mistakes are reported under the parameter's name. */
   WhereText(String parameter, String text, Names names) {
     if (text.length() > MAX_LENGTH) {
@@ -60,6 +64,21 @@ final class WhereText {
     this.parameter = parameter;
     this.text = text;
     this.names = names;
+    disguised =
+        WORD_OR_QUOTE
+            .matcher(text)
+            .replaceAll(it -> isBareField(it.group()) ? "z".repeat(it.group().length()) : "$0");
+  }
+
+  private boolean isBareField(String word) {
+    return !word.startsWith("\"") && names.field(word).isPresent();
+  }
+
+  /** What was written where the parser saw a word, at a character that is counted from 1. */
+  String written(String seen, int character) {
+    return seen.startsWith("z")
+        ? text.substring(character - 1, character - 1 + seen.length())
+        : seen;
   }
 
   Expression parse() {
@@ -88,7 +107,7 @@ final class WhereText {
 
   // With tabs for all blanks, empty lines end no statement, and 0x1 AND is not read as 0x1A ND.
   private CCJSqlParser parser() {
-    return CCJSqlParserUtil.newParser(text.replaceAll("[\\s\\h]", "\t"))
+    return CCJSqlParserUtil.newParser(disguised.replaceAll("[\\s\\h]", "\t"))
         .withAllowComplexParsing(false);
   }
 
@@ -145,7 +164,7 @@ final class WhereText {
     if (names.functions().stream().anyMatch(token.image::equalsIgnoreCase)) {
       return Kind.FUNCTION;
     }
-    if (names.field(token.image).isPresent()
+    if (names.field(written(token.image, at)).isPresent()
         || NUMBER.matcher(word).matches()
         || word.startsWith("'")) {
       return Kind.VALUE;
@@ -158,7 +177,8 @@ final class WhereText {
       case "DETECTION" -> throw mistake(at, "name the detection's fields alone, as in flux > 0");
       default ->
           throw word.matches("\"?[A-Z_].*")
-              ? mistake(at, "there is no such name. " + names.advice(token.image))
+              ? new Where.UnknownName(
+                  mistake(at, "there is no such name. " + names.advice(token.image)))
               : unexpected(token);
     };
   }

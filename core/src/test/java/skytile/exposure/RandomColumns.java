@@ -8,6 +8,8 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.apache.avro.Schema;
+import org.apache.avro.generic.GenericRecord;
 
 /** A survey's own columns, which are declared at random as it goes on, and values for them. */
 public final class RandomColumns {
@@ -108,6 +110,32 @@ public final class RandomColumns {
       values.put(cell.number(), cell.bits());
     }
     return values;
+  }
+
+  /** The same of a detection that Avro's own reader gave. */
+  public static Map<Integer, Long> valuesOf(GenericRecord detection) {
+    Map<Integer, Long> values = new TreeMap<>();
+    for (Schema.Field field : detection.getSchema().getFields()) {
+      Object value = detection.get(field.pos());
+      if (field.name().startsWith("own") && value != null) {
+        values.put(
+            Integer.parseInt(field.name().substring(3)),
+            switch (value) {
+              case Boolean truth -> truth ? 1L : 0L;
+              case Float real -> (long) Float.floatToRawIntBits(real);
+              case Double real -> Double.doubleToRawLongBits(real);
+              default -> ((Number) value).longValue();
+            });
+      }
+    }
+    return values;
+  }
+
+  /** Those of a row's values that a history has. */
+  public Map<Integer, Long> ofHistories(Map<Integer, Long> values) {
+    Map<Integer, Long> some = new TreeMap<>(values);
+    some.keySet().removeIf(number -> !declared.get(number).history());
+    return some;
   }
 
   /** A row's bytes, to compare. */

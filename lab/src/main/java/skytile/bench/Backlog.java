@@ -28,7 +28,7 @@ record Backlog(Client client, NumberedWorkload numbered, Optional<Processes> pro
                 id -> {
                   Exposure exposure = numbered.exposure(id);
                   detections.add(exposure.size());
-                  return Uploads.avro(exposure);
+                  return Uploads.avro(exposure, numbered.columns().all());
                 })
             .toList();
     Optional<Processes.Usage> before = usage();

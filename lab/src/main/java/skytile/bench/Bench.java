@@ -13,7 +13,9 @@ import java.util.concurrent.FutureTask;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import skytile.client.Client;
+import skytile.client.Reply;
 import skytile.deployment.LocalCluster;
+import skytile.exposure.Column;
 import skytile.exposure.Exposure;
 import skytile.survey.Announcer;
 import skytile.survey.Player;
@@ -56,6 +58,9 @@ public final class Bench {
     if (local.isEmpty() && (options.cold || options.victim().isPresent())) {
       throw new BadInput("--cold, --kill and --pause need a cluster on this machine");
     }
+    BadInput.require(
+        options.pace.columns == 0 || (which.isStare() && local.isPresent()),
+        "--columns is for paced and rate, with a cluster on this machine");
     if (which.isStare()) {
       requireFitForAStare(which, options);
     } else if (which.compareTo(Case.NIGHT) > 0
@@ -273,7 +278,13 @@ public final class Bench {
     double firstMjd = after == 0 ? SimulatedSurvey.FIRST_MJD : afterMjd + 1;
     int ballast = Math.ceilDiv(options.extraObjects, NumberedWorkload.BALLAST_OBJECTS);
     return new NumberedWorkload(
-        options.seed, after, firstMjd, ballast, !options.noCoverage, which.workload(options));
+        options.seed,
+        after,
+        firstMjd,
+        ballast,
+        !options.noCoverage,
+        BenchColumns.of(options.pace.columns, options.pace.historyColumns),
+        which.workload(options));
   }
 
   /** Returns once the last is published. */
@@ -281,6 +292,9 @@ public final class Bench {
       throws InterruptedException, ExecutionException {
     out.printf("%s: loading %s%n", which, script.workload().describe());
     long startNanos = System.nanoTime();
+    if (!script.columns().all().isEmpty()) {
+      declare(script.columns().all());
+    }
     if (options.client == 0) {
       Player player = new Player(script::upload, client::save);
       if (lastSaved > script.afterExposure()) {
@@ -300,6 +314,15 @@ public final class Bench {
         which,
         last - lastSaved,
         (System.nanoTime() - startNanos) / 1e9);
+  }
+
+  private void declare(List<Column> columns) throws InterruptedException {
+    try (Client admin =
+        new Client(client.endpoints().withToken(processes.orElseThrow().adminToken()))) {
+      Reply reply = admin.post("/v1/admin/columns?add=" + Column.format(columns), Player.PATIENCE);
+      BadInput.require(
+          reply.status() == 200, "the cluster does not take the columns: " + reply.json());
+    }
   }
 
   private List<Timing> check(List<Round> rounds, Checker checker)

@@ -272,6 +272,9 @@ public final class BenchOptions {
   String conditions() {
     return (parts > 0 ? ", a stream in " + parts + " parts" : "")
         + (pace.light ? ", light alerts" : "")
+        + (pace.columns > 0
+            ? ", %s columns, %s in histories".formatted(pace.columns, pace.historyColumns)
+            : "")
         + (clients > 1 ? ", client " + client + " of " + clients : "")
         + (allHistories() ? "" : ", histories only for those that are hit")
         + (ageSeconds > 0 ? ", connections " + ageSeconds + " s old" : "")

@@ -59,7 +59,8 @@ final class Checker {
     LongStream.rangeClosed(numbered.firstOfWorkload(), lastId)
         .boxed()
         .gather(Gatherers.mapConcurrent(4, numbered::exposure))
-        .forEachOrdered(past -> verifier.savedAsHistory(sent(past), Recipe.NEWEST));
+        .forEachOrdered(
+            past -> verifier.savedAsHistory(sent(past, numbered.columns().all()), Recipe.NEWEST));
     return verifier;
   }
 

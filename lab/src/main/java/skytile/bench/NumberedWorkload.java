@@ -7,8 +7,10 @@ import skytile.exposure.Coverage;
 import skytile.exposure.Exposure;
 import skytile.sky.Pointing;
 import skytile.sky.Position;
+import skytile.survey.ForVerifier;
 import skytile.survey.SimulatedDetection;
 import skytile.telescope.Uploads;
+import skytile.verify.SentExposure;
 
 /**
  * A workload as exposures with ids. Ballast comes first: fields near the poles, which the workload
@@ -22,6 +24,7 @@ record NumberedWorkload(
     double firstMjd,
     int ballastFields,
     boolean hasCoverage,
+    BenchColumns columns,
     Workload workload) {
   static final int BALLAST_OBJECTS = 400_000;
   static final int MAX_BALLAST_FIELDS = 480;
@@ -43,7 +46,8 @@ record NumberedWorkload(
     if (index < 0) {
       return SimulatedDetection.exposure(id, firstMjd, band, ballast(-1 - index));
     }
-    Exposure exposure = workload.exposure(index, id, firstMjd + workload.day(index), band);
+    Exposure exposure =
+        columns.fill(workload.exposure(index, id, firstMjd + workload.day(index), band), seed);
     return hasCoverage ? exposure : exposure.with(Coverage.NONE);
   }
 
@@ -52,7 +56,11 @@ record NumberedWorkload(
   }
 
   Upload upload(long id) {
-    return Uploads.avro(exposure(id));
+    return Uploads.avro(exposure(id), columns.all());
+  }
+
+  SentExposure sent(long id) {
+    return ForVerifier.sent(exposure(id), columns.all());
   }
 
   private List<SimulatedDetection> ballast(int field) {

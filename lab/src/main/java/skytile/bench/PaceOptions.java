@@ -5,6 +5,7 @@ import static skytile.world.BadInput.require;
 
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
+import skytile.exposure.Column;
 
 /** The load of the cases paced and rate. */
 final class PaceOptions {
@@ -51,7 +52,22 @@ final class PaceOptions {
               + " ending with the last.")
   int verified = 3;
 
+  @Option(
+      names = "--columns",
+      paramLabel = "N",
+      description = "How many columns of its own the survey of paced or rate declares.")
+  int columns;
+
+  @Option(
+      names = "--history-columns",
+      paramLabel = "N",
+      description = "How many of those are in histories too.")
+  int historyColumns;
+
   void validate() {
+    require(
+        historyColumns >= 0 && historyColumns <= columns && columns <= Column.MAX_COUNT,
+        "--columns must be from 0 to " + Column.MAX_COUNT + ", and --history-columns at most that");
     require(
         detections == null || (detections >= 10 && detections <= 2_000_000),
         "--detections must be from 10 to 2000000");

@@ -1,7 +1,5 @@
 package skytile.bench;
 
-import static skytile.survey.ForVerifier.sent;
-
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +12,7 @@ import skytile.alert.Recipe;
 import skytile.client.AlertStream;
 import skytile.client.Client;
 import skytile.client.Subscription;
+import skytile.exposure.Edition;
 import skytile.exposure.Exposure;
 import skytile.verify.Verifier;
 
@@ -44,7 +43,7 @@ record PacedCheck(
       }
       for (long id = from; id <= until && verified > 0; id++) {
         if (others.containsKey(id)) {
-          verifier.savedAsHistory(sent(script.exposure(id)), Recipe.NEWEST);
+          verifier.savedAsHistory(script.sent(id), Recipe.NEWEST);
         } else {
           outcomes.put(id, verified(id, verifier));
         }
@@ -78,14 +77,18 @@ record PacedCheck(
     Exposure exposure = script.exposure(id);
     int recipe = recipe(id);
     ExposureAudit audit = audit(exposure, recipe);
-    verifier.saved(sent(exposure), recipe);
+    verifier.saved(script.sent(id), recipe);
     new Replay(client, verifier, 0).read(id, some -> some.forEach(it -> audit.add(it.bytes())));
     verifier.forget(id);
     return audit.finish();
   }
 
   private ExposureAudit audit(Exposure exposure, int recipe) {
-    return new ExposureAudit(exposure, Recipe.of(recipe).schema(), followers, stopNanos);
+    return new ExposureAudit(
+        exposure,
+        Recipe.of(new Edition(recipe, script.columns().all())).schema(),
+        followers,
+        stopNanos);
   }
 
   private int recipe(long id) throws InterruptedException {

@@ -82,6 +82,10 @@ final class Processes {
     mirror = Optional.of(mirrorProcess);
   }
 
+  String adminToken() {
+    return cluster.adminToken();
+  }
+
   Path folder() {
     return cluster.dir();
   }

@@ -25,7 +25,8 @@ class CheckerEndToEndTest {
     options.scale = 0.02;
     options.intervalSeconds = 0;
     NumberedWorkload script =
-        new NumberedWorkload(1, 0, 61_000, 0, true, Case.ORDINARY.workload(options));
+        new NumberedWorkload(
+            1, 0, 61_000, 0, true, BenchColumns.NONE, Case.ORDINARY.workload(options));
     long id = script.lastOfPast() + 1;
     List<SubscriberChoice> interests =
         SubscriberChoice.mix(

@@ -97,7 +97,8 @@ public final class FarNight {
             options.fields,
             options.pastVisits,
             this::isCrowded);
-    return new NumberedWorkload(options.seed, 0, SimulatedSurvey.FIRST_MJD, 0, true, night);
+    return new NumberedWorkload(
+        options.seed, 0, SimulatedSurvey.FIRST_MJD, 0, true, BenchColumns.NONE, night);
   }
 
   /** Number 0 takes everything, and the others have filters. */

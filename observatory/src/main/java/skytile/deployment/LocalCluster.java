@@ -86,7 +86,7 @@ public final class LocalCluster implements AutoCloseable {
         }
       }
       Map<Integer, String> late =
-          polling.poll(nodes, Health.READY, Polling.PATIENCE, left -> left < nodes.size());
+          polling.poll(nodes, Health.READY, Polling.PATIENCE, left -> left.size() < nodes.size());
       if (late.size() == nodes.size()) {
         throw new Unavailable(
             "no node is ready after %s s: %s. They still run; see: skytile status --dir %s"
@@ -94,9 +94,16 @@ public final class LocalCluster implements AutoCloseable {
       }
       if (nodes.getFirst().settings().embedsKafka()) {
         broker.awaitListening(Polling.PATIENCE);
-        polling.poll(nodes, Health.KAFKA, WAIT_FOR_THE_REST, left -> left < nodes.size());
+        // A publisher that has halted waits for the operator.
+        polling.poll(
+            nodes,
+            Health.KAFKA,
+            WAIT_FOR_THE_REST,
+            left ->
+                left.size() < nodes.size()
+                    || left.values().stream().anyMatch(why -> why.contains("halted: ")));
       }
-      return polling.poll(nodes, Health.READY, WAIT_FOR_THE_REST, left -> left == 0);
+      return polling.poll(nodes, Health.READY, WAIT_FOR_THE_REST, Map::isEmpty);
     } catch (IOException | InterruptedException | BadInput e) {
       stop(started.stream().filter(LocalProcess::runsFromHere).toList());
       throw e;

@@ -5,7 +5,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import skytile.node.Health;
 import skytile.world.Unavailable;
 
@@ -15,16 +15,19 @@ record Polling(LocalBroker broker) {
   private static final Duration POLL = Duration.ofMillis(50);
 
   void await(List<LocalNode> some, String route) throws IOException, InterruptedException {
-    Map<Integer, String> late = poll(some, route, PATIENCE, left -> left == 0);
+    Map<Integer, String> late = poll(some, route, PATIENCE, Map::isEmpty);
     if (!late.isEmpty()) {
       throw new Unavailable(
           "gave up on these nodes after %s s: %s".formatted(PATIENCE.toSeconds(), late));
     }
   }
 
-  /** Asks until few enough nodes fail or time is up, and returns why those fail, by id. */
+  /**
+   * Asks until those that fail need no more waiting for, or time is up, and returns why those fail,
+   * by id.
+   */
   Map<Integer, String> poll(
-      List<LocalNode> some, String route, Duration patience, IntPredicate fewEnough)
+      List<LocalNode> some, String route, Duration patience, Predicate<Map<Integer, String>> isOver)
       throws IOException, InterruptedException {
     long deadline = System.nanoTime() + patience.toNanos();
     Map<Integer, String> late = new TreeMap<>();
@@ -40,7 +43,7 @@ record Polling(LocalBroker broker) {
           node.probe(route).ifPresentOrElse(why -> late.put(id, why), () -> late.remove(id));
         }
       }
-      if (fewEnough.test(late.size()) || System.nanoTime() - deadline > 0) {
+      if (isOver.test(late) || System.nanoTime() - deadline > 0) {
         return late;
       }
       Thread.sleep(POLL);

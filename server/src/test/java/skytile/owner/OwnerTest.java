@@ -4,10 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import org.apache.avro.generic.GenericDatumReader;
+import org.apache.avro.generic.GenericRecord;
+import org.apache.avro.io.DecoderFactory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -16,6 +22,9 @@ import skytile.alert.Recipe;
 import skytile.buffer.AlertBytes;
 import skytile.coverage.LastLimits;
 import skytile.exposure.Chips;
+import skytile.exposure.Column;
+import skytile.exposure.Edition;
+import skytile.exposure.RandomColumns;
 import skytile.exposure.Withdrawals;
 import skytile.exposure.Withdrawals.Withdrawal;
 import skytile.sky.Cone;
@@ -72,6 +81,56 @@ class OwnerTest {
       }
     }
     assertThat(heads("state")).isGreaterThan(1500);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4})
+  void liveAlertsHaveTheDeclaredValuesAndTheBytesOfTheWalk(int seed) throws IOException {
+    StaredShard shard = new StaredShard(new SimulatedDisk(seed), 5, seed);
+    Random random = shard.random;
+    RandomColumns survey = new RandomColumns(seed);
+    Map<Long, Map<Integer, Long>> sent = new HashMap<>();
+    shard.filling =
+        exposure -> {
+          List<Map<Integer, Long>> values = survey.values(exposure.size());
+          for (int row = 0; row < exposure.size(); row++) {
+            sent.put(exposure.alertId(row), values.get(row));
+          }
+          return exposure.with(survey.extras(values));
+        };
+    Owner owner = owner(new HotObjects(1 << 20, () -> nowNanos), 1 << 20);
+    List<Recipe> recipes = new ArrayList<>();
+    for (int step = 0; step < 400; step++) {
+      survey.declare(random.nextInt(40) == 0 ? random.nextInt(1, 2 + seed * seed * seed) : 0);
+      recipes.add(Recipe.of(new Edition(3, survey.declared())));
+      long last = shard.visit(60_000 + step * 0.01, 15);
+      if (random.nextInt(30) == 0) {
+        shard.flushAndMerge();
+      }
+      for (int asked = random.nextInt(3); asked > 0; asked--) {
+        long id = Math.max(1, last - random.nextLong(2) * random.nextInt(4));
+        Recipe recipe = recipes.get((int) id - 1);
+        Reading reading = new Reading(shard.store, recipe, LastLimits.NONE, Withdrawals.NONE);
+        AlertKeys rows =
+            shard.alerts(Math.max(id - random.nextInt(2), recipes.indexOf(recipe) + 1), id);
+        assertWalked(owner.heads(0, reading, rows), reading, rows);
+        if (random.nextInt(8) == 0) {
+          byte[] whole = reading.walk(rows, true, false).orElseThrow().bytes(rows.size() - 1);
+          GenericRecord alert =
+              new GenericDatumReader<GenericRecord>(recipe.schema().avro())
+                  .read(null, DecoderFactory.get().binaryDecoder(whole, null));
+          assertThat(RandomColumns.valuesOf((GenericRecord) alert.get("detection")))
+              .isEqualTo(sent.get((Long) alert.get("alertId")));
+          for (Object each : (List<?>) alert.get("history")) {
+            GenericRecord entry = (GenericRecord) each;
+            assertThat(RandomColumns.valuesOf(entry))
+                .isEqualTo(survey.ofHistories(sent.get((Long) entry.get("detectionId"))));
+          }
+        }
+      }
+    }
+    assertThat(survey.declared()).anyMatch(Column::history).anyMatch(it -> !it.history());
+    assertThat(heads("state")).isGreaterThan(heads("walk"));
   }
 
   private Owner randomOwner(Random random) {

@@ -3,6 +3,7 @@ package skytile.owner;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import skytile.exposure.Band;
 import skytile.exposure.Exposure;
@@ -18,6 +19,10 @@ import skytile.world.Disk;
 final class StaredShard {
   final Random random;
   ShardStore store;
+
+  /** May give each visit its extras. */
+  UnaryOperator<Exposure> filling = UnaryOperator.identity();
+
   private final int stars;
 
   StaredShard(Disk disk, int stars, long seed) {
@@ -45,8 +50,8 @@ final class StaredShard {
     }
     byte[] confidences = new byte[objects.size()];
     random.nextBytes(confidences);
-    Slice slice =
-        Slice.of(exposure, objects.toLongArray(), exposure.rows(), confidences, new int[0]);
+    Exposure filled = filling.apply(exposure);
+    Slice slice = Slice.of(filled, objects.toLongArray(), filled.rows(), confidences, new int[0]);
     store.append(List.of(slice), Lineage.unstamped(id));
     return id;
   }

@@ -21,7 +21,8 @@ class BenchCasesEndToEndTest {
       {"backlog --scale 0.002 --fields 3 --past-visits 2", "total: "},
       {"ordinary --scale 0.002 --age 0.1", "timeline: first alert at "},
       {"rate --detections 200 --fields 2 --light", "the busiest 1.00 times the mean"},
-      {"object-replay --scale 0.01 --visits 300", "wait: median"}
+      {"object-replay --scale 0.01 --visits 300", "wait: median"},
+      {"rate --detections 200 --columns 4 --history-columns 3", "4 columns, 3 in histories"}
     };
     try (TestCluster cluster = TestCluster.start(dir, 1);
         Client client = cluster.client()) {

@@ -3,7 +3,9 @@ package skytile.publish.kafka;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -16,13 +18,16 @@ import java.util.concurrent.TimeUnit;
 import org.apache.commons.lang3.exception.ExceptionUtils;
 import skytile.cluster.Peers;
 import skytile.cluster.Timeouts;
+import skytile.exposure.Column;
 import skytile.exposure.HistoryDigest;
+import skytile.filter.Filter;
 import skytile.owner.StreamPart;
 import skytile.publish.lookup.Lookups;
 import skytile.publish.stream.OpenStream;
 import skytile.publish.stream.Selection;
 import skytile.publish.stream.Streams;
 import skytile.save.access.LedgerClient;
+import skytile.world.BadInput;
 import skytile.world.Futures;
 import skytile.world.Unavailable;
 
@@ -33,6 +38,7 @@ import skytile.world.Unavailable;
  */
 public final class Publisher {
   private static final Duration TICK = Duration.ofMillis(200);
+  private static final Duration RETRY_FILTERS = Duration.ofSeconds(1);
   private static final Duration RETRY_WHEN_HALTED = Duration.ofSeconds(2);
   private static final Duration STATUS_LIMIT = Duration.ofSeconds(1);
   private static final Duration STOP_LIMIT = Duration.ofSeconds(3);
@@ -188,16 +194,10 @@ public final class Publisher {
   private void publish(TopicWriter writer, Map<String, OpenStream> open)
       throws ExecutionException, InterruptedException {
     Queue<TopicSubscriber.Event> events = new ArrayDeque<>();
-    for (Topic topic : settings.topics()) {
-      if (!writer.writes(topic.name())) {
-        continue;
-      }
-      Selection.Bounds rest = writer.position(topic.name()).rest();
-      OpenStream stream =
-          streams.openToStay(new Selection(rest, StreamPart.WHOLE, topic.filter(), true)).get();
-      open.put(topic.name(), stream);
-      stream.deliverTo(new TopicSubscriber(topic.name(), stream, events), steps::add);
-    }
+    List<Topic> unopened = new ArrayList<>(settings.topics());
+    unopened.removeIf(topic -> !writer.writes(topic.name()));
+    subscribe(unopened, writer, open, events);
+    long subscribedNanos = System.nanoTime();
     long retryNanos = System.nanoTime() + RETRY_WHEN_HALTED.toNanos();
     while (!isStopping) {
       health.setAwaitsAlerts(true);
@@ -207,6 +207,10 @@ public final class Publisher {
         break;
       }
       view.requireLead();
+      if (!unopened.isEmpty() && System.nanoTime() - subscribedNanos > RETRY_FILTERS.toNanos()) {
+        subscribe(unopened, writer, open, events);
+        subscribedNanos = System.nanoTime();
+      }
       while (!events.isEmpty()) {
         write(events.remove(), writer, open);
       }
@@ -221,6 +225,32 @@ public final class Publisher {
       }
     }
     writer.checkpoint();
+  }
+
+  /** Opens these topics' streams, and leaves in the list those whose columns are not declared. */
+  private void subscribe(
+      List<Topic> topics,
+      TopicWriter writer,
+      Map<String, OpenStream> open,
+      Queue<TopicSubscriber.Event> events)
+      throws ExecutionException, InterruptedException {
+    List<Column> declared = streams.columns().get();
+    for (Topic topic : List.copyOf(topics)) {
+      Optional<Filter> filter;
+      try {
+        filter = topic.filter(declared);
+      } catch (BadInput mistake) {
+        health.lacksFilter(topic.name(), mistake);
+        continue;
+      }
+      health.hasFilter(topic.name());
+      Selection.Bounds rest = writer.position(topic.name()).rest();
+      OpenStream stream =
+          streams.openToStay(new Selection(rest, StreamPart.WHOLE, filter, true)).get();
+      open.put(topic.name(), stream);
+      stream.deliverTo(new TopicSubscriber(topic.name(), stream, events), steps::add);
+      topics.remove(topic);
+    }
   }
 
   private static void write(

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
@@ -78,6 +79,9 @@ final class PublisherHealth {
   /** The topics that are left to other publishers. */
   private final Set<String> others = new TreeSet<>();
 
+  /** By topic, why its filter cannot be used yet. The other topics go on meanwhile. */
+  private final SortedMap<String, String> filterMistakes = new TreeMap<>();
+
   private Condition setback = STARTING;
   private Condition logged = STARTING;
   private final Map<String, FailedAlert> failedAlerts = new ConcurrentHashMap<>();
@@ -127,6 +131,7 @@ final class PublisherHealth {
     setback = STARTING;
     logged = STARTING;
     failedAlerts.clear();
+    filterMistakes.clear();
   }
 
   /** Says whether the publisher now waits for its streams, or for the brokers. */
@@ -150,6 +155,15 @@ final class PublisherHealth {
             progressed(topic, position);
           }
         });
+  }
+
+  synchronized void lacksFilter(String topic, BadInput mistake) {
+    filterMistakes.put(topic, describe(mistake));
+    log(condition(), null);
+  }
+
+  synchronized void hasFilter(String topic) {
+    filterMistakes.remove(topic);
   }
 
   synchronized void advanced(String topic) {
@@ -210,6 +224,9 @@ final class PublisherHealth {
   }
 
   private Condition condition() {
+    if (!filterMistakes.isEmpty()) {
+      return new Condition(State.HALTED, filterMistakes.firstEntry().getValue());
+    }
     if (!others.containsAll(unrecovered)) {
       return setback;
     }

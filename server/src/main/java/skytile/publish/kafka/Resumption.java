@@ -184,7 +184,7 @@ record Resumption(
       return last.withEnds(PartitionEnd.at(ends.subList(0, last.partitions())));
     }
     TopicPosition oldest = fromOldestRecord(last);
-    return topic.filter().isEmpty() ? oldest : oldest.withFilter(UNKNOWN_FILTER, 0);
+    return topic.condition().isEmpty() ? oldest : oldest.withFilter(UNKNOWN_FILTER, 0);
   }
 
   private boolean holds(TopicPosition position) {

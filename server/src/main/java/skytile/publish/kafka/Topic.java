@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import skytile.exposure.Column;
 import skytile.filter.Filter;
 import skytile.filter.Where;
 import skytile.world.BadInput;
@@ -16,7 +17,7 @@ import skytile.world.BadInput;
  *
  * @param filterId tells its filter from one that it had earlier
  */
-public record Topic(String name, Optional<Filter> filter, String filterId) {
+public record Topic(String name, Optional<String> condition, String filterId) {
   public static final Topic ALL_ALERTS = unfiltered("alerts");
 
   /** Kafka's own rule, less a leading underscore or dot, which marks its internal topics. */
@@ -41,12 +42,29 @@ public record Topic(String name, Optional<Filter> filter, String filterId) {
     if (name.equals(ALL_ALERTS.name()) || name.equals(Positions.TOPIC)) {
       throw new BadInput("the Kafka topic '" + name + "' is taken: give the filter another name");
     }
+    String condition = halves[1].strip();
+    String id = UUID.nameUUIDFromBytes(condition.getBytes(UTF_8)).toString();
+    Topic topic = new Topic(name, Optional.of(condition), id);
     try {
-      String condition = halves[1].strip();
-      String id = UUID.nameUUIDFromBytes(condition.getBytes(UTF_8)).toString();
-      return new Topic(name, Optional.of(Where.parse(condition)), id);
+      var _ = Where.parse(condition);
+    } catch (Where.UnknownName _) {
+      // It may be one of the survey's own columns, which only the publisher can tell.
     } catch (BadInput mistake) {
-      throw new BadInput("the filter of Kafka topic '" + name + "': " + mistake.getMessage());
+      throw topic.naming(mistake);
     }
+    return topic;
+  }
+
+  /** Its filter, in a survey that has these columns. */
+  Optional<Filter> filter(List<Column> declared) {
+    try {
+      return condition.map(text -> Where.parse(text, declared));
+    } catch (BadInput mistake) {
+      throw naming(mistake);
+    }
+  }
+
+  private BadInput naming(BadInput mistake) {
+    return new BadInput("the filter of Kafka topic '" + name + "': " + mistake.getMessage());
   }
 }

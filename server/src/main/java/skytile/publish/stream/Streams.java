@@ -10,6 +10,7 @@ import skytile.alert.Alerts;
 import skytile.alert.Recipe;
 import skytile.buffer.Slab;
 import skytile.cluster.ReplicaCalls;
+import skytile.exposure.Column;
 import skytile.exposure.ExposureRecord;
 import skytile.filter.FilterIndex;
 import skytile.limit.FairPool;
@@ -19,6 +20,7 @@ import skytile.owner.ListScope;
 import skytile.owner.LiveWaits;
 import skytile.owner.TileOwners;
 import skytile.save.access.LedgerClient;
+import skytile.save.ledger.Outlook;
 import skytile.world.Scheduler;
 import skytile.world.SharedPool;
 import skytile.world.World;
@@ -42,6 +44,7 @@ public final class Streams implements AutoCloseable {
   private final StreamStarts starts;
   private final Scopes scopes;
   private final Recipes recipes;
+  private final SharedReads<LedgerClient, Outlook> outlooks;
   private final Convoys convoys;
   private final Lane live;
   private final Lane replay;
@@ -69,6 +72,7 @@ public final class Streams implements AutoCloseable {
     FilterIndex filters = new FilterIndex();
     scopes = new Scopes(ledger);
     recipes = new Recipes(ledger);
+    outlooks = new SharedReads<>(world.loop(), LedgerClient::outlook);
     Sheets sheets = new Sheets(world, owners, filters, scopes, limits);
     starts = new StreamStarts(ledger, owners, sheets, world.loop());
     convoys = new Convoys(this, world.loop(), filters, sheets, limits.live().sheetCacheBytes());
@@ -129,6 +133,11 @@ public final class Streams implements AutoCloseable {
   /** The object that an alert of a decided exposure went to; empty if there is no such alert. */
   public CompletableFuture<Optional<Long>> objectOf(long alertId) {
     return owners.objectOf(alertId);
+  }
+
+  /** All that are declared, also those that no exposure has yet. A crowd shares the quorum read. */
+  public CompletableFuture<List<Column>> columns() {
+    return outlooks.get(ledger).thenApply(outlook -> outlook.edition().columns());
   }
 
   /** What a saved exposure's alerts are built with. */

@@ -6,6 +6,7 @@ import java.util.OptionalDouble;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import skytile.exposure.Column;
 import skytile.filter.Exclusion;
 import skytile.filter.Filter;
 import skytile.filter.SkyRegion;
@@ -36,6 +37,8 @@ final class FilterFactory {
   private static final int MAX_CELLS =
       MemoryShare.rowsAt(MemoryShare.PROCESS_MIB, SkyRegion.MAX_CELLS);
 
+  private final Supplier<List<Column>> declared;
+
   private record Charged(Filter filter, Limiter.Permit memory) {}
 
   private final HandlerLimiter smallTurns = new HandlerLimiter("readings of filters", 4);
@@ -43,6 +46,11 @@ final class FilterFactory {
       new HandlerLimiter("reading of a large or compressed filter", 1);
   private final Limiter waitingBytes =
       new Limiter("bytes of filters for streams that are opening", WAITING_BYTES);
+
+  /** The supplier blocks while it reads the survey's own columns. */
+  FilterFactory(Supplier<List<Column>> declared) {
+    this.declared = declared;
+  }
 
   /** The parameter that gives a radius to the rows that have none. */
   static OptionalDouble radiusArcsec(Query query) {
@@ -73,18 +81,27 @@ final class FilterFactory {
     if (where.isEmpty() && parts.isEmpty()) {
       return taker.apply(Optional.empty());
     }
-    Supplier<Charged> make = () -> charge(make(where, parts, radiusArcsec, withMatches));
     Charged made;
     try {
-      made =
-          parts.stream().allMatch(FilterFactory::isSmall)
-              ? smallTurns.pass(make)
-              : largeTurns.pass(() -> BulkWork.readFilter(make));
-    } catch (BadInput.TooLarge past) {
-      throw MemoryShare.explain(past, MemoryShare.PROCESS_MIB);
+      made = inTurn(parts, () -> make(where, List.of(), parts, radiusArcsec, withMatches));
+    } catch (Where.UnknownName _) {
+      // A quorum read can be slow, and so takes no turn.
+      List<Column> columns = declared.get();
+      made = inTurn(parts, () -> make(where, columns, parts, radiusArcsec, withMatches));
     }
     try (var _ = made.memory()) {
       return taker.apply(Optional.of(made.filter()));
+    }
+  }
+
+  private Charged inTurn(List<Part> parts, Supplier<Filter> filter) {
+    Supplier<Charged> make = () -> charge(filter.get());
+    try {
+      return parts.stream().allMatch(FilterFactory::isSmall)
+          ? smallTurns.pass(make)
+          : largeTurns.pass(() -> BulkWork.readFilter(make));
+    } catch (BadInput.TooLarge past) {
+      throw MemoryShare.explain(past, MemoryShare.PROCESS_MIB);
     }
   }
 
@@ -103,9 +120,13 @@ final class FilterFactory {
   }
 
   private static Filter make(
-      Optional<String> where, List<Part> parts, OptionalDouble radiusArcsec, boolean withMatches) {
+      Optional<String> where,
+      List<Column> columns,
+      List<Part> parts,
+      OptionalDouble radiusArcsec,
+      boolean withMatches) {
     return Stream.<Filter>concat(
-            where.map(Where::parse).stream(),
+            where.map(text -> Where.parse(text, columns)).stream(),
             parts.stream().map(part -> read(part, radiusArcsec, withMatches)))
         .reduce(Filter::and)
         .orElseThrow();

@@ -49,7 +49,7 @@ final class ObjectRoutes {
 
   private final ObjectAnswers answers;
   private final BodyReader bodies = new BodyReader(MAX_BODY_BYTES, MAX_BODY_BYTES);
-  private final FilterFactory filters = new FilterFactory();
+  private final FilterFactory filters = new FilterFactory(List::of);
   private final HandlerLimiter searches =
       new HandlerLimiter("searches of a watchlist for objects", 2);
   private final Limiter listings = new Limiter("listings of objects in the making", 4);

@@ -58,7 +58,7 @@ public final class StreamRoutes {
       Counter.builder("skytile.streams.refused")
           .description("Requests for a stream that were answered with 503")
           .register(Metrics.globalRegistry);
-  private final FilterFactory filters = new FilterFactory();
+  private final FilterFactory filters;
 
   /** Opening begins with a search for the patch of sky that the filter reaches. */
   private final HandlerLimiter patchSearches =
@@ -70,6 +70,7 @@ public final class StreamRoutes {
     this.subscribers = subscribers;
     this.streams = streams;
     this.sender = sender;
+    filters = new FilterFactory(() -> Call.await(streams.columns()));
     FunctionCounter.builder("skytile.stream.rewinds", sender, StreamSender::rewinds)
         .description("How often a stream has gone back for blocks that were dropped for memory")
         .register(Metrics.globalRegistry);

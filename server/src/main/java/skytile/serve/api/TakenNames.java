@@ -24,7 +24,7 @@ public final class TakenNames {
           new Use(
               "a column of every upload", Field.OF_DETECTION.stream().map(Field::label).toList()),
           new Use("a field of the alert, or a name in 'where'", Where.ownNames()),
-          new Use("a field of the alert", "detection history withdrawnIds matches"),
+          new Use("a field of the alert", "detection history historyType withdrawnIds matches"),
           new Use(
               "a word of queries", "TRUE FALSE NULL SELECT TOP AS FROM WHERE ORDER BY ASC DESC"),
           new Use("a column of light curves", "row name magErr withdrawn limitFlux limitMag"),
