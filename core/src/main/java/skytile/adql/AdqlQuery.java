@@ -36,6 +36,8 @@ public final class AdqlQuery {
   private final Optional<TapColumn> count;
   private final Optional<String> where;
   private final Optional<String> orderBy;
+  private final Optional<ObjectFilter> filter;
+  private final ObjectOrder order;
   private final long top;
 
   /** A mistake, or what is not supported, is thrown as {@link BadInput}. */
@@ -64,6 +66,8 @@ public final class AdqlQuery {
       where = condition;
       orderBy = Optional.ofNullable(select.getOrderByElements()).map(this::order);
     }
+    filter = where.map(translated -> new ObjectFilter(names, translated));
+    order = new ObjectOrder(names, orderBy);
   }
 
   public List<TapColumn> columns() {
@@ -88,6 +92,11 @@ public final class AdqlQuery {
     return top;
   }
 
+  /** False if the objects' ids alone give all its columns. */
+  public boolean readsValues() {
+    return selected.readsValues();
+  }
+
   /** For each of {@link #columns}, its value in each of these rows. */
   public List<IntFunction<@Nullable Object>> values(ObjectRows rows) {
     return selected.values(rows);
@@ -104,8 +113,7 @@ public final class AdqlQuery {
     }
     BitSet chosen = new BitSet();
     chosen.set(0, all.size());
-    where.ifPresent(condition -> new ObjectFilter(names, condition).narrow(all, chosen));
-    ObjectOrder order = new ObjectOrder(names, orderBy);
+    filter.ifPresent(it -> it.narrow(all, chosen));
     Comparator<Integer> byKeys = (_, _) -> 0;
     for (int key = 0; key < order.keyCount(); key++) {
       long[] keys = order.keys(key, all);

@@ -72,6 +72,11 @@ final class SelectList {
     return outputs.stream().map(Output::column).toList();
   }
 
+  boolean readsValues() {
+    return outputs.stream()
+        .anyMatch(it -> it.translated().replaceAll("\"(objectId|ra|dec)\"", "").contains("\""));
+  }
+
   List<IntFunction<@Nullable Object>> values(ObjectRows rows) {
     return outputs.stream().map(output -> output.values().apply(rows)).toList();
   }

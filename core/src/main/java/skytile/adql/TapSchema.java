@@ -3,6 +3,7 @@ package skytile.adql;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import skytile.alert.ObjectRows;
@@ -12,6 +13,22 @@ import skytile.exposure.Column;
 /** The service's tables: that of objects, and the five with which TAP 1.1 describes them all. */
 public final class TapSchema {
   public static final String NAME = "TAP_SCHEMA";
+
+  /** A column that refers to one of another table. */
+  public record ForeignKey(String fromTable, String targetTable, String column, String target) {
+    String id() {
+      return fromTable + "." + column;
+    }
+  }
+
+  /** The standard demands them. */
+  public static final List<ForeignKey> KEYS =
+      List.of(
+          new ForeignKey(NAME + ".tables", NAME + ".schemas", "schema_name", "schema_name"),
+          new ForeignKey(NAME + ".columns", NAME + ".tables", "table_name", "table_name"),
+          new ForeignKey(NAME + ".keys", NAME + ".tables", "from_table", "table_name"),
+          new ForeignKey(NAME + ".keys", NAME + ".tables", "target_table", "table_name"),
+          new ForeignKey(NAME + ".key_columns", NAME + ".keys", "key_id", "key_id"));
 
   /** Without their rows. */
   private static final List<TapTable> STANDARD =
@@ -51,7 +68,7 @@ public final class TapSchema {
               whole("column_index", "Its place in its table")),
           standard(
               "keys",
-              "Foreign keys. There are none, since there are no joins",
+              "The foreign keys between this service's tables",
               text("key_id", "The key's name"),
               text("from_table", "The table that refers"),
               text("target_table", "The table that is referred to"),
@@ -85,8 +102,17 @@ public final class TapSchema {
       case NAME + ".schemas" -> withRows(table, schemaRows());
       case NAME + ".tables" -> withRows(table, tableRows());
       case NAME + ".columns" -> withRows(table, columnRows());
+      case NAME + ".keys" ->
+          withRows(
+              table, keyRows(it -> List.of(it.id(), it.fromTable(), it.targetTable(), "", "")));
+      case NAME + ".key_columns" ->
+          withRows(table, keyRows(it -> List.of(it.id(), it.column(), it.target())));
       default -> table;
     };
+  }
+
+  private static List<List<Object>> keyRows(Function<ForeignKey, List<Object>> row) {
+    return KEYS.stream().map(row).toList();
   }
 
   private List<List<Object>> schemaRows() {

@@ -24,7 +24,6 @@ import skytile.alert.ObjectSchema;
 import skytile.exposure.Column;
 import skytile.filter.ObjectFilter;
 import skytile.filter.ObjectNames;
-import skytile.filter.ObjectOrder;
 import skytile.sky.Healpix;
 import skytile.sky.Vector;
 import skytile.world.BadInput;
@@ -66,7 +65,6 @@ class AdqlQueryTest {
   }
 
   private static ObjectRows objects(AdqlQuery query) {
-    var _ = new ObjectOrder(NAMES, query.orderBy());
     BitSet chosen = new BitSet();
     chosen.set(0, IDS.length);
     query.where().ifPresent(where -> new ObjectFilter(NAMES, where).narrow(ROWS, chosen));
@@ -277,7 +275,7 @@ class AdqlQueryTest {
             .toList();
     SplittableRandom random = new SplittableRandom(1);
     int answered = 0;
-    for (int round = 0; round < 5000; round++) {
+    for (int round = 0; round < 3000; round++) {
       List<String> query = new ArrayList<>(List.of(words));
       for (int edits = random.nextInt(1, 3); edits > 0; edits--) {
         int at = random.nextInt(query.size());

@@ -98,6 +98,16 @@ class ProxyEndToEndTest {
   }
 
   @Test
+  void tapNamesItselfByThePublicUrl() throws InterruptedException {
+    String direct = "https://localhost:" + cluster.local().node(0).settings().self().port();
+    for (String base : List.of(proxy + "/sky", direct)) {
+      assertThat(get(base, "/tap/capabilities").body())
+          .asString()
+          .contains(">" + base + "/tap<", ">" + base + "/tap/tables<");
+    }
+  }
+
+  @Test
   void aProxysRefusalIsNamedAsSuch() throws InterruptedException {
     through("/stock", "listen --no-follow --watchlist " + table)
         .failsSaying("answered 413, not skytile: raise its limit");

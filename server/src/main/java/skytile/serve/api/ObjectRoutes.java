@@ -217,7 +217,7 @@ final class ObjectRoutes {
                     Optional.empty(),
                     List.of(part),
                     radius,
-                    false,
+                    part.name().equals("watchlist"),
                     read -> idsIn(read.orElseThrow(), view)));
       }
       return place;

@@ -27,6 +27,7 @@ public final class PublicApi {
             List.of(ColumnRoutes.listing(ledger)),
             new LookupRoutes(lookups).routes(),
             new ObjectRoutes(objects).routes(),
+            new TapRoutes(new TapAnswers(objects)).routes(),
             new ConeRoutes(lookups).routes(),
             List.of(new OutburstRoute(ledger, lookups).route()),
             List.of(new CoverageRoute(ledger, lookups).route()),

@@ -1,11 +1,10 @@
 package skytile.serve.api;
 
-
 import java.io.ByteArrayOutputStream;
 import java.io.OutputStream;
 import java.util.Iterator;
 import java.util.List;
-import javax.xml.stream.XMLStreamException;
+import java.util.function.Consumer;
 
 /** Writes a VOTable whose positions are ICRS, and whose times are MJD in TAI. */
 final class VoTable {
@@ -25,6 +24,11 @@ final class VoTable {
 
   /** A column, as the attributes of its FIELD. */
   record Column(String name, String datatype, String unit, String ucd) {}
+
+  interface Rows {
+    /** Gives each row's cells, and says whether any rows were left out. */
+    boolean forEach(Consumer<List<String>> taker);
+  }
 
   private static final String TIME_SYSTEM =
       "ID tai timeorigin MJD-origin timescale TAI refposition TOPOCENTER";
@@ -58,6 +62,21 @@ final class VoTable {
       Iterator<List<String>> rows,
       boolean overflow,
       String warning) {
+    Rows all =
+        taker -> {
+          rows.forEachRemaining(taker);
+          return overflow;
+        };
+    write(out, version, name, columns, all, warning);
+  }
+
+  static void write(
+      OutputStream out,
+      Version version,
+      String name,
+      List<Column> columns,
+      Rows rows,
+      String warning) {
     XmlWriter.write(
         out,
         xml -> {
@@ -68,11 +87,10 @@ final class VoTable {
             xml.element("INFO", "", "name", "Warning", "value", printable(warning));
           }
           xml.element("COOSYS", "", "ID", "icrs", "system", "ICRS");
-          if (version == Version.V1_4) {
+          if (columns.stream().anyMatch(column -> column.unit().equals("d"))) {
             xml.element("TIMESYS", "", TIME_SYSTEM.split(" "));
           }
-          table(xml, name, columns, rows);
-          if (overflow) {
+          if (table(xml, name, columns, rows)) {
             status(xml, "OVERFLOW", "");
           }
         });
@@ -92,25 +110,24 @@ final class VoTable {
         });
   }
 
-  private static void table(
-      XmlWriter xml, String name, List<Column> columns, Iterator<List<String>> rows)
-      throws XMLStreamException {
+  private static boolean table(XmlWriter xml, String name, List<Column> columns, Rows rows) {
     xml.start("TABLE", "name", name);
     for (Column column : columns) {
       xml.element("FIELD", "", attributes(column));
     }
     xml.start("DATA");
     xml.start("TABLEDATA");
-    while (rows.hasNext()) {
-      xml.start("TR");
-      for (String cell : rows.next()) {
-        xml.inline("TD", cell);
-      }
-      xml.end();
-    }
+    boolean overflow =
+        rows.forEach(
+            cells -> {
+              xml.start("TR");
+              xml.each("TD", cells);
+              xml.end();
+            });
     xml.end();
     xml.end();
     xml.end();
+    return overflow;
   }
 
   /** A message may quote a user's text, and XML cannot hold every character. */
@@ -130,11 +147,11 @@ final class VoTable {
     };
   }
 
-  private static void begin(XmlWriter xml, Version version) throws XMLStreamException {
+  private static void begin(XmlWriter xml, Version version) {
     xml.start("VOTABLE", "version", version.number, "xmlns", version.namespace);
   }
 
-  private static void status(XmlWriter xml, String value, String text) throws XMLStreamException {
+  private static void status(XmlWriter xml, String value, String text) {
     xml.element("INFO", text, "name", "QUERY_STATUS", "value", value);
   }
 }

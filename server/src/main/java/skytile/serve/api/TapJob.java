@@ -1,0 +1,152 @@
+package skytile.serve.api;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import skytile.serve.http.Query;
+import skytile.world.BadInput;
+
+/**
+ * A job of the IVOA's UWS. It moves from PENDING to one of the other phases, and no further.
+ * Running it only checks its query, which is answered when the result is fetched.
+ */
+record TapJob(String id, Instant created, Map<String, List<String>> parameters, Outcome outcome) {
+  enum Phase {
+    PENDING,
+    COMPLETED,
+    ERROR,
+    ABORTED
+  }
+
+  /** The mistake is empty but in the phase ERROR. */
+  record Outcome(Phase phase, Optional<Instant> ended, String mistake) {}
+
+  static final Duration LIFE = Duration.ofHours(1);
+
+  private static final String[] NIL = {"xsi:nil", "true"};
+
+  TapJob(String id, Map<String, List<String>> parameters) {
+    this(id, now(), parameters, new Outcome(Phase.PENDING, Optional.empty(), ""));
+  }
+
+  Phase phase() {
+    return outcome.phase();
+  }
+
+  Instant destruction() {
+    return created.plus(LIFE);
+  }
+
+  TapRequest request() {
+    return TapRequest.of(parameters);
+  }
+
+  long memoryBytes() {
+    return 2048 + 2L * (parameters.toString().length() + outcome.mistake().length());
+  }
+
+  TapJob with(Map<String, List<String>> more) {
+    BadInput.require(
+        more.isEmpty() || phase() == Phase.PENDING, "only a PENDING job's parameters may change");
+    Map<String, List<String>> all = new TreeMap<>(parameters);
+    all.putAll(more);
+    return new TapJob(id, created, all, outcome);
+  }
+
+  /** Obeys the parameter PHASE, if it is given. */
+  TapJob after(Query orders, Consumer<TapRequest> check) {
+    Optional<String> order = orders.oneOf("PHASE", "RUN", "ABORT");
+    if (order.isEmpty() || phase() != Phase.PENDING) {
+      return this;
+    } else if (order.get().equals("ABORT")) {
+      return ended(Phase.ABORTED, "");
+    }
+    try {
+      check.accept(request());
+      return ended(Phase.COMPLETED, "");
+    } catch (BadInput mistake) {
+      return ended(Phase.ERROR, String.valueOf(mistake.getMessage()));
+    }
+  }
+
+  byte[] document(String url) {
+    return XmlWriter.bytes(
+        xml -> {
+          root(xml, "job", "1.1");
+          xml.element("jobId", id);
+          xml.element(
+              "runId", VoTable.printable(parameters.getOrDefault("RUNID", List.of("")).getFirst()));
+          xml.element("ownerId", "", NIL);
+          xml.element("phase", phase().name());
+          xml.element("creationTime", created.toString());
+          for (String time : List.of("startTime", "endTime")) {
+            String when = outcome.ended().map(Instant::toString).orElse("");
+            xml.element(time, when, when.isEmpty() ? NIL : new String[0]);
+          }
+          xml.element("executionDuration", "0");
+          xml.element("destruction", destruction().toString());
+          xml.start("parameters");
+          parameterList().accept(xml);
+          xml.end();
+          xml.start("results");
+          resultList(url).accept(xml);
+          xml.end();
+          if (phase() == Phase.ERROR) {
+            xml.start("errorSummary", "type", "fatal", "hasDetail", "true");
+            xml.element("message", VoTable.printable(outcome.mistake()));
+          }
+        });
+  }
+
+  Consumer<XmlWriter> parameterList() {
+    return xml -> {
+      for (var parameter : parameters.entrySet()) {
+        String value = VoTable.printable(parameter.getValue().getFirst());
+        xml.element("parameter", value, "id", parameter.getKey());
+      }
+    };
+  }
+
+  Consumer<XmlWriter> resultList(String url) {
+    return xml -> {
+      if (phase() == Phase.COMPLETED) {
+        xml.element("result", "", "id", "result", "xlink:href", url + "/results/result");
+      }
+    };
+  }
+
+  /** A document of one list. */
+  static byte[] list(String name, Consumer<XmlWriter> items) {
+    return XmlWriter.bytes(
+        xml -> {
+          root(xml, name, "");
+          items.accept(xml);
+        });
+  }
+
+  private TapJob ended(Phase phase, String mistake) {
+    return new TapJob(id, created, parameters, new Outcome(phase, Optional.of(now()), mistake));
+  }
+
+  private static void root(XmlWriter xml, String name, String version) {
+    xml.start(
+        name,
+        "xmlns",
+        "http://www.ivoa.net/xml/UWS/v1.0",
+        "xmlns:xlink",
+        "http://www.w3.org/1999/xlink",
+        "xmlns:xsi",
+        "http://www.w3.org/2001/XMLSchema-instance",
+        "version",
+        version);
+  }
+
+  private static Instant now() {
+    return Instant.now().truncatedTo(ChronoUnit.SECONDS);
+  }
+}

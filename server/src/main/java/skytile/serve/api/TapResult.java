@@ -1,0 +1,155 @@
+package skytile.serve.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import de.siegmar.fastcsv.writer.CsvWriter;
+import de.siegmar.fastcsv.writer.QuoteStrategies;
+import java.io.BufferedOutputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.apache.commons.io.function.Uncheck;
+import org.jspecify.annotations.Nullable;
+import skytile.adql.AdqlQuery;
+import skytile.adql.TapColumn;
+import skytile.alert.ObjectRows;
+import skytile.serve.api.ObjectAnswers.Answer;
+import skytile.serve.api.VoTable.Rows;
+import skytile.serve.http.Call;
+import skytile.serve.http.Response;
+import skytile.serve.http.StreamConnection;
+import skytile.world.BadInput;
+
+/** A query's table, cut at its limit, in the format that was asked for. */
+record TapResult(TapRequest request, AdqlQuery query, long asOf) {
+  static final long USUAL_ROWS = 100_000;
+  static final long MAX_ROWS = 1_000_000;
+
+  /** A table of no more cells is made before it is sent, so that a failure is named, and no cut. */
+  private static final int WHOLE_CELLS = 50_000;
+
+  private static final int CHUNK_BYTES = 64 << 10;
+
+  long limit() {
+    return Math.min(query.top(), Math.min(MAX_ROWS, request.maxRows().orElse(USUAL_ROWS)));
+  }
+
+  Response ofCount(long count) {
+    return whole(
+        taker -> {
+          taker.accept(List.of(Long.toString(count)));
+          return false;
+        });
+  }
+
+  Response ofMetadata(ObjectRows all) {
+    return query.isCount()
+        ? ofCount(all.size())
+        : whole(
+            taker -> {
+              give(all.select(IntStream.range(0, all.size()).limit(limit()).toArray()), taker);
+              return all.size() > limit();
+            });
+  }
+
+  /** Closes the answer once it is sent. */
+  Response ofObjects(Call call, Answer answer) {
+    boolean mayHaveMore = answer.first().last().length > 0;
+    boolean isOurLimit = limit() < Math.min(query.top(), request.maxRows().orElse(Long.MAX_VALUE));
+    BadInput.require(
+        !(isCsv() && isOurLimit && mayHaveMore && answer.count() > limit()),
+        "the answer has over %s rows, and CSV cannot show a cut. Give a MAXREC of up to %s"
+            .formatted(limit(), MAX_ROWS));
+    Rows rows = taker -> answer.forEach(query.readsValues(), batch -> give(batch, taker));
+    if ((mayHaveMore ? limit() : answer.first().ids().length) * query.columns().size()
+        <= WHOLE_CELLS) {
+      try (answer) {
+        return whole(rows);
+      }
+    }
+    Consumer<StreamConnection> send =
+        body -> {
+          write(rows, new BufferedOutputStream(new LongAnswer(body), CHUNK_BYTES));
+          body.end();
+        };
+    return new Response.Streamed(
+        contentType(),
+        headers(),
+        false,
+        isCsv() ? DeclaredLength.ofCsv(call, send) : OptionalLong.empty(),
+        body -> {
+          try (answer) {
+            send.accept(body);
+          }
+        });
+  }
+
+  Response whole(Rows rows) {
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    write(rows, out);
+    return new Response.Whole(200, contentType(), headers(), out.toByteArray());
+  }
+
+  /** What TOP leaves out is no overflow. */
+  private void write(Rows rows, OutputStream out) {
+    List<TapColumn> columns = query.columns();
+    if (isCsv()) {
+      // Readers pass over an empty line, so a lone null is quoted.
+      CsvWriter csv =
+          CsvWriter.builder()
+              .quoteStrategy(columns.size() == 1 ? QuoteStrategies.EMPTY : QuoteStrategies.REQUIRED)
+              .build(out, UTF_8);
+      csv.writeRecord(columns.stream().map(TapColumn::name).toList());
+      var _ = rows.forEach(csv::writeRecord);
+      Uncheck.run(csv::flush);
+    } else {
+      VoTable.write(
+          out,
+          VoTable.Version.V1_4,
+          "result",
+          columns.stream()
+              .map(it -> new VoTable.Column(it.name(), it.datatype(), it.unit(), it.ucd()))
+              .toList(),
+          taker -> rows.forEach(taker) && limit() < query.top(),
+          "");
+    }
+  }
+
+  private void give(ObjectRows rows, Consumer<List<String>> taker) {
+    List<IntFunction<@Nullable Object>> columns = query.values(rows);
+    for (int row = 0; row < rows.size(); row++) {
+      List<String> cells = new ArrayList<>(columns.size());
+      for (IntFunction<@Nullable Object> column : columns) {
+        cells.add(textOf(column.apply(row)));
+      }
+      taker.accept(cells);
+    }
+  }
+
+  private static String textOf(@Nullable Object value) {
+    return switch (value) {
+      case null -> "";
+      case Number number when Double.isInfinite(number.doubleValue()) ->
+          number.doubleValue() > 0 ? "+Inf" : "-Inf";
+      default -> value.toString();
+    };
+  }
+
+  private boolean isCsv() {
+    return request.mediaType().equals(TapRequest.CSV);
+  }
+
+  private String contentType() {
+    return request.mediaType() + (isCsv() ? ";header=present;charset=utf-8" : "");
+  }
+
+  private Map<String, String> headers() {
+    return Map.of("Skytile-As-Of", Long.toString(asOf));
+  }
+}
