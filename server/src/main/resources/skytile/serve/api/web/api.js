@@ -67,7 +67,8 @@ export async function lightCurves(objectIds, signal) {
       Number.parseFloat(cell(name)),
     );
     const [objectId, detectionId, band] = ["objectId", "detectionId", "band"].map(cell);
-    return { objectId, detectionId, band, exposureId, mjd, flux, fluxErr };
+    const withdrawn = cell("withdrawn") === "true";
+    return { objectId, detectionId, band, exposureId, mjd, flux, fluxErr, withdrawn };
   });
   return d3.group(
     d3.sort(detections, (d) => d.mjd),

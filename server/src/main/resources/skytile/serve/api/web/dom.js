@@ -72,12 +72,12 @@ export const spare = marked("spare");
 export const minor = marked("minor");
 
 /**
- * Each of the columns is a heading and a function from an item to its cell. The attributes of an
- * item's row include its data-key.
+ * Each of the columns, in an object or a list, is a heading and a function from an item to its cell.
+ * The attributes of an item's row include its data-key.
  */
 export function fillTable(table, columns, items, attributesOf) {
   const cells = (tag, content) =>
-    Object.entries(columns).map(([name, cell]) =>
+    (Array.isArray(columns) ? columns : Object.entries(columns)).map(([name, cell]) =>
       html(tag, cell.class ? { class: cell.class } : {}, content(name, cell)),
     );
   const row = (item, i) =>

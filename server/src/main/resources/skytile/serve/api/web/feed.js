@@ -4,11 +4,13 @@
 import { go, linkWith } from "./address.js";
 import { checkFilter, firstAlerts, messageOf } from "./api.js";
 import { inDegrees } from "./coordinates.js";
+import { cellOf, declaredIn, namedIn } from "./declared.js";
 import { byId, fillTable, isInUse, minor, patch, showMessage, spare } from "./dom.js";
 import { allExposures } from "./exposures.js";
 import { band, magnitude, number, objectLink } from "./format.js";
 
 const ROWS = 100;
+const USUAL_DECLARED = 3;
 
 const COLUMNS = {
   Object: objectLink,
@@ -74,6 +76,16 @@ async function addExposures(own) {
   own.through = through;
 }
 
+/** Of the survey's own columns it has the first few, and those that the filter names. */
+function columnsOf(alerts) {
+  const declared = declaredIn(alerts.map((alert) => alert.detection));
+  const names = new Set([...declared.slice(0, USUAL_DECLARED), ...namedIn(search.where, declared)]);
+  return [
+    ...Object.entries(COLUMNS),
+    ...[...names].map((name) => [name, spare((a) => cellOf(name)(a.detection))]),
+  ];
+}
+
 function show() {
   const { alerts, read, next } = progress(search);
   const count = alerts.length < ROWS ? alerts.length : `the first ${ROWS}`;
@@ -81,7 +93,7 @@ function show() {
     read.length === 1
       ? `in exposure ${read[0]}`
       : `from exposure ${read[0]} back to ${read.at(-1)}`;
-  fillTable(byId("feed"), COLUMNS, alerts, (alert) => ({ "data-key": alert.alertId }));
+  fillTable(byId("feed"), columnsOf(alerts), alerts, (alert) => ({ "data-key": alert.alertId }));
   note =
     read.length === 0
       ? ""

@@ -1,5 +1,6 @@
 import { linkTo } from "./address.js";
 import { html } from "./dom.js";
+import { countWithdrawn } from "./withdrawn.js";
 
 const ZERO_POINT = 31.4;
 
@@ -28,6 +29,13 @@ export const magnitude = (flux) =>
         `(${number(magOf(flux), 2)})`,
       )
     : number(magOf(flux), 2);
+
+/** How many of an object's detections stand. */
+export function detectionCount(detections) {
+  const withdrawn = countWithdrawn(detections);
+  const note = withdrawn > 0 ? [html("small", {}, `and ${number(withdrawn)} withdrawn`)] : [];
+  return [number(detections.length - withdrawn), ...note];
+}
 
 export const band = (letter) => html("b", { class: `band-${letter}` }, letter);
 

@@ -13,7 +13,7 @@ const SCALES = {
 };
 
 const describeDetection = (d) =>
-  `${d.band}, ${momentOf(d.mjd)}: ${number(d.flux)} ± ${number(d.fluxErr)} nJy, magnitude ${number(magOf(d.flux), 2)}`;
+  `${d.band}, ${momentOf(d.mjd)}: ${number(d.flux)} ± ${number(d.fluxErr)} nJy, magnitude ${number(magOf(d.flux), 2)}${d.withdrawn ? ", withdrawn" : ""}`;
 const describeLimit = (l) =>
   `${l.band}, ${momentOf(l.mjd)}: under ${number(l.limitFlux)} nJy, fainter than ${number(magOf(l.limitFlux), 2)}`;
 
@@ -122,7 +122,11 @@ export function drawLightCurve(picture, width, { detections, limits, scale, time
     .attr("class", (l) => `mark open upper-limit band-${l.band}`)
     .attr("d", d3.symbol(d3.symbolTriangle, 30))
     .attr("transform", (l) => `translate(${x(l.mjd)},${y(of(l.limitFlux))}) rotate(180)`);
-  const marks = addMarks(picture, "g", points, describeDetection)
+  const [kept, withdrawn] = [false, true].map((is) => points.filter((d) => !!d.withdrawn === is));
+  addMarks(picture, "path", withdrawn, describeDetection)
+    .attr("class", (d) => `mark withdrawn band-${d.band}`)
+    .attr("d", (d) => `M${x(d.mjd) - 4},${y(of(d.flux)) - 4}l8,8m0,-8l-8,8`);
+  const marks = addMarks(picture, "g", kept, describeDetection)
     .attr("class", (d) => `mark band-${d.band}${d.flux < 0 ? " open" : ""}`)
     .attr("transform", (d) => `translate(${x(d.mjd)},0)`);
   marks
@@ -138,7 +142,7 @@ export function drawLightCurve(picture, width, { detections, limits, scale, time
 /** Flux against time with no axes, for a row of a table: one path for each band. */
 export function smallLightCurve(detections) {
   const { width, height, margin } = SMALL;
-  const points = detections.filter((d) => Number.isFinite(d.flux));
+  const points = detections.filter((d) => Number.isFinite(d.flux) && !d.withdrawn);
   const x = d3.scaleLinear(
     d3.extent(points, (d) => d.mjd),
     [margin, width - margin],

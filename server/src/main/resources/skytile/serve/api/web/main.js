@@ -10,6 +10,7 @@ import { nightView, showFigures } from "./night.js";
 import { objectView } from "./object.js";
 import { outburstsView } from "./outbursts.js";
 import { changeEntry, returnTo } from "./place.js";
+import { queryView } from "./query.js";
 import { checkSurvey } from "./survey.js";
 import { showTabTitle } from "./title.js";
 
@@ -18,6 +19,7 @@ const VIEWS = new Map(
   Object.entries({
     night: nightView,
     outbursts: outburstsView,
+    objects: queryView,
     near: nearView,
     object: objectView,
   }),

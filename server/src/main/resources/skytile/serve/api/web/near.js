@@ -1,7 +1,7 @@
 import { getJson, lightCurves } from "./api.js";
 import { inDegrees, inSexagesimal, parsePosition } from "./coordinates.js";
 import { byId, fillTable, html, minor, patch } from "./dom.js";
-import { band, count, magnitude, number, objectLink } from "./format.js";
+import { band, count, detectionCount, magnitude, number, objectLink } from "./format.js";
 import { smallLightCurve } from "./lightcurve.js";
 import { nightDateOf } from "./time.js";
 import { lastPrimary } from "./twins.js";
@@ -13,7 +13,7 @@ const MOST_OBJECTS = 10_000;
 const COLUMNS = {
   Object: (o) => [objectLink(o), html("small", {}, inSexagesimal(o))],
   Distance: (o) => `${number(o.separationArcsec, 2)}″`,
-  Detections: (o) => number(o.curve.length),
+  Detections: (o) => detectionCount(o.curve),
   "First, last night": minor((o) =>
     [o.curve[0], o.curve.at(-1)].map((d) => html("div", {}, nightDateOf(d.mjd))),
   ),
@@ -24,8 +24,9 @@ const COLUMNS = {
 /** Pages come by id and not by distance, so the nearest are known only once all have come. */
 async function objectsIn(cone, signal) {
   const objects = [];
+  const query = { ...cone, columns: "objectId,ra,dec,separationArcsec", limit: MOST_OBJECTS };
   for (let next = 0; next !== null; ) {
-    const page = await getJson("v1/objects", { ...cone, limit: MOST_OBJECTS, next }, signal);
+    const page = await getJson("v1/objects", { ...query, next }, signal);
     objects.push(...page.objects);
     next = page.next;
     if (objects.length > MOST_OBJECTS) {

@@ -15,6 +15,9 @@ const RECENT_EXPOSURES = 2000;
 /** Some waits never come, so the longer the list that lacks them, the less often it is read again. */
 const PAUSE_MS_EACH = 10;
 
+/** Any exposure may be withdrawn, so all are read again after this long and those pauses. */
+const REREAD_MS = 10_000;
+
 /** A list that has trailed the status for so long supports no verdict. */
 const TRAILING_MS = 5000;
 
@@ -26,7 +29,7 @@ let levelAt = 0;
 const choiceOf = ({ date, span }) => `${date} ${span}`;
 const progressOf = ({ lastSaved, lastPublished }) => `${lastSaved} ${lastPublished}`;
 
-/** Waits come in order, and on a mirror after their exposures. Up to the last one, nothing changes. */
+/** Waits come in order, and on a mirror after their exposures. Up to the last one, none changes. */
 const settled = (exposures) =>
   exposures.slice(0, exposures.findLastIndex((e) => e.published && e.waitSeconds !== null) + 1);
 
@@ -46,13 +49,14 @@ async function readAfter(kept, night, latest, lastSaved) {
 async function load({ date, span }, status) {
   const { lastSaved, lastPublished } = status;
   const marks = progressOf(status);
-  if (lastSaved === 0 || (marks === shown.marks && performance.now() < shown.dueAt)) {
+  const isOld = performance.now() >= shown.rereadAt;
+  if (lastSaved === 0 || (marks === shown.marks && performance.now() < shown.dueAt && !isOld)) {
     return shown;
   }
   const lastNight = nightOf((await getJson(`v1/exposures/${lastSaved}`)).mjd);
   const latest = await latestNight(Math.max(lastNight, shown.latest));
   const night = span ? null : date ? parseNight(date) : latest;
-  const kept = night === shown.night ? settled(shown.exposures) : [];
+  const kept = night === shown.night && !isOld ? settled(shown.exposures) : [];
   const added = (await readAfter(kept, night, latest, lastSaved)).map((exposure) => ({
     ...exposure,
     published: exposure.exposureId <= lastPublished,
@@ -66,7 +70,11 @@ async function load({ date, span }, status) {
   const exposures = [...kept, ...added].slice(span ? -RECENT_EXPOSURES : 0);
   const awaited = exposures.slice(settled(exposures).length).filter((e) => e.published).length;
   const dueAt = awaited > 0 ? performance.now() + PAUSE_MS_EACH * awaited : Infinity;
-  return { ...shown, marks, night, latest, exposures, oldest, dueAt };
+  const rereadAt =
+    kept.length > 0
+      ? shown.rereadAt
+      : performance.now() + REREAD_MS + PAUSE_MS_EACH * exposures.length;
+  return { ...shown, marks, night, latest, exposures, oldest, dueAt, rereadAt };
 }
 
 function showTitle({ night, latest, exposures }) {

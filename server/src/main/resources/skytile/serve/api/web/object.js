@@ -2,11 +2,13 @@ import { address, go, linkTo, linkWith } from "./address.js";
 import { getJson, isPassing } from "./api.js";
 import { chart } from "./chart.js";
 import { inDegrees, inSexagesimal } from "./coordinates.js";
+import { cellOf, declaredIn } from "./declared.js";
 import { byId, figures, fillTable, html, minor, patch, spare } from "./dom.js";
 import { BANDS, band, count, magErrOf, magnitude, magOf, number } from "./format.js";
 import { drawLightCurve, spanOf } from "./lightcurve.js";
 import { FIRST_MJD, LAST_MJD, momentOf, nightDateOf } from "./time.js";
-import { firstPrimary, lastPrimary } from "./twins.js";
+import { exposureOf, firstPrimary, lastPrimary } from "./twins.js";
+import { countWithdrawn, newest, showReasons } from "./withdrawn.js";
 
 const LISTED = 2000;
 const NOT_FOUND = 404;
@@ -56,6 +58,11 @@ const scoresOf = (a) => ({
     : "–",
 });
 
+const fieldsOf = (alert) => [
+  ...Object.entries(scoresOf(alert)),
+  ...declaredIn([alert.detection]).map((name) => [name, cellOf(name)(alert.detection)]),
+];
+
 /** What was last fetched, so that choosing a band or a scale asks the node nothing. */
 let shown = { id: null };
 
@@ -97,9 +104,13 @@ function showSummary({ objectId, detections, limits, ...anchor }, latest) {
     nightDateOf(d.mjd),
     html("span", {}, band(d.band), " ", magnitude(d.flux), `, MJD ${d.mjd.toFixed(2)}`),
   ];
+  const withdrawn = countWithdrawn(detections);
   const values = {
     "Position (ICRS)": [inSexagesimal(anchor), inDegrees(anchor)],
-    Detections: [number(detections.length), `and ${count(limits.length, "upper limit")}`],
+    Detections: [
+      number(detections.length - withdrawn),
+      `and ${count(limits.length, "upper limit")}${withdrawn ? `; ${number(withdrawn)} withdrawn` : ""}`,
+    ],
     "First night": seen(firstPrimary(detections)),
     "Last night": seen(lastPrimary(detections)),
     "Latest scores": [`outburst ${number(latest.outburst, 2)}`, `real ${number(latest.score, 2)}`],
@@ -144,15 +155,17 @@ function showPoints({ detections, limits }, alert) {
   const points = d3.sort([...detections, ...limits], (point) => -point.mjd);
   const note = `${points.length > LISTED ? `the last ${number(LISTED)}; ` : ""}a fading's magnitude is in brackets`;
   patch(byId("points-note"), note);
-  fillTable(byId("points"), POINT_COLUMNS, points.slice(0, LISTED), (point) => ({
-    "data-key": point.detectionId ?? `limit ${point.exposureId}`,
-    class:
-      point.detectionId === alert?.alertId && !isLimit(point)
-        ? "chosen"
-        : isLimit(point)
-          ? "quiet"
-          : "",
-  }));
+  const declared = declaredIn(detections).map((name) => [name, minor(cellOf(name))]);
+  const columns = [...Object.entries(POINT_COLUMNS), ...declared];
+  fillTable(byId("points"), columns, points.slice(0, LISTED), (point) =>
+    isLimit(point)
+      ? { "data-key": `limit ${point.exposureId}`, class: "quiet" }
+      : {
+          "data-key": point.detectionId,
+          class: `${point.detectionId === alert?.alertId ? "chosen" : ""} ${point.withdrawn ? "withdrawn" : ""}`,
+          ...(point.withdrawn ? { title: "withdrawn" } : {}),
+        },
+  );
 }
 
 function showAlert(alert, wantedId) {
@@ -164,13 +177,14 @@ function showAlert(alert, wantedId) {
       : `This object has no alert ${wantedId}`,
   );
   const columns = { Field: ([name]) => name, Value: ([, value]) => value };
-  fillTable(byId("scores"), columns, Object.entries(alert ? scoresOf(alert) : {}), ([name]) => ({
+  fillTable(byId("scores"), columns, alert ? fieldsOf(alert) : [], ([name]) => ({
     "data-key": name,
   }));
 }
 
 const has = ({ detections }, alertId) => detections.some((d) => d.detectionId === alertId);
-const sizeOf = ({ detections, limits }) => detections.length + limits.length;
+const sizeOf = ({ detections, limits }) =>
+  `${detections.length} ${limits.length} ${countWithdrawn(detections)}`;
 
 /** An alert never changes, so those in hand are not asked for. */
 const alertOf = (id, signal) =>
@@ -181,7 +195,12 @@ async function load(id, signal) {
   const { detections, limits = [], ...rest } = await fetchObject(id, signal);
   const object = { ...rest, limits, detections: d3.sort(detections, (d) => d.mjd) };
   const latest = await alertOf(lastPrimary(object.detections).detectionId, signal);
-  return { id, object, latest };
+  const withdrawn = await Promise.all(
+    newest(detections.filter((d) => d.withdrawn).map(exposureOf)).map((exposureId) =>
+      getJson(`v1/exposures/${exposureId}`, {}, signal),
+    ),
+  );
+  return { id, object, latest, withdrawn };
 }
 
 async function choose(loaded, { alert: wanted }, signal) {
@@ -199,10 +218,11 @@ async function choose(loaded, { alert: wanted }, signal) {
 }
 
 function show(options) {
-  const { object, latest, alert } = shown;
+  const { object, latest, alert, withdrawn } = shown;
   byId("object").hidden = false;
   showSummary(object, latest);
   showCurve(object, options);
+  showReasons(byId("object-withdrawn"), withdrawn);
   showPoints(object, alert);
   showAlert(alert, options.alert);
 }

@@ -4,7 +4,7 @@ import { linkTo } from "./address.js";
 import { getJson, lightCurves } from "./api.js";
 import { inSexagesimal } from "./coordinates.js";
 import { byId, fillTable, html, isInUse, minor, patch, spare } from "./dom.js";
-import { band, count, magnitude, number, objectLink } from "./format.js";
+import { band, count, detectionCount, magnitude, number, objectLink } from "./format.js";
 import { smallLightCurve } from "./lightcurve.js";
 import { nightDateOf } from "./time.js";
 import { lastPrimary } from "./twins.js";
@@ -23,7 +23,7 @@ const COLUMNS = {
     html("b", { class: c.outburst > WORTH_FOLLOWING ? "fair" : "" }, number(c.outburst, 2)),
     html("small", {}, nightLink(c)),
   ],
-  Detections: minor((c) => number(c.curve.length)),
+  Detections: minor((c) => detectionCount(c.curve)),
   "Last night": minor((c) => nightDateOf(c.last.mjd)),
   "Last flux (nJy)": spare((c) => number(c.last.flux)),
   "Last mag": minor((c) => [band(c.last.band), " ", magnitude(c.last.flux)]),

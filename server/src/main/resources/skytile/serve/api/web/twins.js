@@ -1,8 +1,10 @@
 // An object may have several detections in one exposure. The primary one speaks for them all.
 
+import { standing } from "./withdrawn.js";
+
 const SOURCE_BITS = 28n;
 
-const exposureOf = ({ detectionId }) => BigInt(detectionId) >> SOURCE_BITS;
+export const exposureOf = ({ detectionId }) => BigInt(detectionId) >> SOURCE_BITS;
 
 /** From the 32-bit values, as the node has it, so that both find the same ties. */
 function strength({ flux, fluxErr }) {
@@ -11,14 +13,15 @@ function strength({ flux, fluxErr }) {
 }
 
 /** Twins come by rising id, and the first of equals wins. */
-function primaryBeside(detections, one) {
-  const exposure = exposureOf(one);
+function primaryAt(all, place) {
+  const detections = standing(all);
+  const exposure = exposureOf(detections.at(place));
   return d3.greatest(
     detections.filter((d) => exposureOf(d) === exposure),
     strength,
   );
 }
 
-/** Each takes an object's detections in order of time. */
-export const firstPrimary = (detections) => primaryBeside(detections, detections[0]);
-export const lastPrimary = (detections) => primaryBeside(detections, detections.at(-1));
+/** Each takes an object's detections in order of time, and passes over withdrawn ones. */
+export const firstPrimary = (detections) => primaryAt(detections, 0);
+export const lastPrimary = (detections) => primaryAt(detections, -1);

@@ -3,6 +3,7 @@ import { byId, fillTable, minor } from "./dom.js";
 import { band, count, number } from "./format.js";
 import { isLate, PROMISE_SECONDS, waitOf, waitText } from "./promise.js";
 import { clockOf } from "./time.js";
+import { showReasons } from "./withdrawn.js";
 
 const [HEIGHT, LEFT, RIGHT, TOP, BOTTOM] = [220, 46, 40, 12, 196];
 const LEAST_SECONDS = 0.003;
@@ -83,6 +84,7 @@ export function showWaits(exposures, ifNone = "No exposure has been saved") {
     .slice(0, LISTED);
   fillTable(byId("exposures"), COLUMNS, listed, (e) => ({
     "data-key": e.exposureId,
-    class: isLate(e) ? "bad" : "",
+    class: `${isLate(e) ? "bad" : ""} ${e.withdrawn?.chips === null ? "withdrawn" : ""}`,
   }));
+  showReasons(byId("night-withdrawn"), exposures);
 }
