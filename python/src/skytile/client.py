@@ -4,6 +4,7 @@ import math
 import warnings
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import closing
+from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Self, TypeVar, Unpack, cast
 
@@ -34,6 +35,9 @@ _DTYPES = {
     "double": "float64",
 }
 """For a survey's own columns, any of which may have missing values."""
+
+_SCAN_SECONDS = 50
+"""A node sends nothing while it scans the objects, for up to this long."""
 
 
 class Client:
@@ -204,13 +208,7 @@ class Client:
         target = target_of(
             "/v1/light-curves", {"radius": radius} | {key: "true" for key in query if query[key]}
         )
-
-        def ask(node: Node) -> tuple[Any, Headers]:
-            with closing(Connection(node, target, Arrow.media_type, files)) as answer:
-                reader = pyarrow.ipc.open_stream(pyarrow.PythonFile(answer, "r"))
-                return reader.read_all(), answer.headers
-
-        table = self._look_ups.ask(ask)
+        table = self._look_ups.ask(partial(_arrow_table, target, files))
         if not unmatched and (count := table["objectId"].null_count):
             _warn_unmatched(table.slice(len(table) - count))
             table = table.slice(0, len(table) - count)
@@ -223,13 +221,61 @@ class Client:
             frame[own] = table[own].to_pandas(types_mapper=whole.get)
         return frame
 
-    def cone(self, ra: Angle, dec: Angle, radius_arcsec: Angle) -> Iterator[SkyObject]:
-        """The objects whose anchors are in a cone, by rising id."""
-        return self._cone(
-            ra=arguments.angle("ra", ra, "deg"),
-            dec=arguments.angle("dec", dec, "deg"),
-            radius=arguments.angle("radius_arcsec", radius_arcsec, "arcsec"),
+    def objects(
+        self,
+        where: str | None = None,
+        *,
+        order_by: str | None = None,
+        cone: tuple[Angle, Angle, Angle] | None = None,
+        watchlist: Watchlist | None = None,
+        radius: Angle | None = None,
+        region: AnyPath | bytes | None = None,
+        columns: Sequence[str] | None = None,
+        limit: int | None = None,
+    ) -> "pandas.DataFrame":
+        """The rows of the objects that pass, all as of one exposure. It needs pandas and pyarrow.
+
+        Args:
+            where: a condition, such as ``nDetections > 20 AND rise180 > 0``.
+            order_by: an expression, perhaps followed by DESC. Ties come by rising id.
+            cone: (ra, dec, radius in arcsec).
+            watchlist: as for alerts. It, the cone and the region must each hold the anchor.
+            radius: in arcsec, for the watchlist's rows that have none.
+            region: a MOC's file, or its bytes.
+            columns: by default all.
+            limit: the most rows to give.
+        """
+        import pandas
+        import pyarrow
+
+        if cone is not None and (len(cone) != 3 or radius is not None):
+            raise ValueError("cone is (ra, dec, arcsec), and a watchlist beside it needs own radii")
+        names = columns if isinstance(columns, str | None) else ",".join(columns)
+        query = {
+            "where": None if where is None else arguments.text("where", where),
+            "orderBy": None if order_by is None else arguments.text("order_by", order_by),
+            "radius": None if radius is None else arguments.angle("radius", radius, "arcsec"),
+            "limit": None if limit is None else arguments.whole("limit", limit),
+            "columns": names,
+        } | ({} if cone is None else _cone_query(*cone))
+        files = files_of({"watchlist": watchlist, "region": region})
+        target, silence = target_of("/v1/objects", query), self._silence + _SCAN_SECONDS
+        table = self._look_ups.ask(
+            lambda node: _arrow_table(target, files, node._replace(silence=silence))
         )
+        # With a missing value a long would otherwise become a float, and lose digits.
+        types = {
+            pyarrow.int64(): pandas.Int64Dtype(),
+            pyarrow.int32(): pandas.Int32Dtype(),
+            pyarrow.bool_(): pandas.BooleanDtype(),
+        }
+        plain = {it.name: it.type.to_pandas_dtype() for it in table.schema if not it.nullable}
+        return cast("pandas.DataFrame", table.to_pandas(types_mapper=types.get).astype(plain))
+
+    def cone(self, ra: Angle, dec: Angle, radius_arcsec: Angle) -> Iterator[SkyObject]:
+        """The ids and places of the objects whose anchors are in a cone, by rising id."""
+        columns = ",".join(SkyObject.__annotations__)
+        return self._cone(columns=columns, **_cone_query(ra, dec, radius_arcsec))
 
     def _cone(self, **query: object) -> Iterator[SkyObject]:
         while True:
@@ -303,6 +349,22 @@ class Client:
             if page["next"] is None:
                 return
             query["next"] = page["next"]
+
+
+def _cone_query(ra: Angle, dec: Angle, radius_arcsec: Angle) -> dict[str, object]:
+    return {
+        "ra": arguments.angle("ra", ra, "deg"),
+        "dec": arguments.angle("dec", dec, "deg"),
+        "radius": arguments.angle("radius_arcsec", radius_arcsec, "arcsec"),
+    }
+
+
+def _arrow_table(target: str, files: dict[str, bytes], node: Node) -> tuple[Any, Headers]:
+    import pyarrow
+
+    with closing(Connection(node, target, Arrow.media_type, files)) as answer:
+        reader = pyarrow.ipc.open_stream(pyarrow.PythonFile(answer, "r"))
+        return reader.read_all(), answer.headers
 
 
 def _warn_unmatched(cones: Any) -> None:

@@ -65,6 +65,17 @@ final class FloodRequests {
         _ -> post("/v1/light-curves?format=csv&limits=true", cones(field, 1, 0, 3600), false));
     kinds.put("cone", _ -> get(_ -> "/v1/objects?ra=0&dec=0&radius=648000&limit=10000", ANY));
     kinds.put("scs", _ -> get(_ -> "/v1/scs?RA=0&DEC=0&SR=180&MAXREC=100000", ANY));
+    String costly = "power(abs(lastFlux), dec)" + " + power(lastMjd, ra / 360)".repeat(20);
+    String question = "where=" + encoded(costly + " > 0") + "&orderBy=" + encoded(costly);
+    kinds.put("objects", _ -> get(_ -> "/v1/objects?limit=10000&" + question, ANY));
+    kinds.put("objects-table", _ -> get(_ -> "/v1/objects?format=csv&orderBy=lastFlux", ANY));
+    kinds.put(
+        "objects-list", _ -> post("/v1/objects?format=parquet", cones(field, rows, 2, 5), false));
+    kinds.put("tap", _ -> get(_ -> tap("*, " + costly + " FROM objects ORDER BY lastFlux"), ANY));
+    String wide = "(1 + std) AS a, ".repeat(250) + "std FROM TAP_SCHEMA.columns";
+    kinds.put("tap-schema", _ -> get(n -> n % 2 == 0 ? tap(wide) : "/tap/tables", ANY));
+    String place = "ra=" + field.ra()[0] + "&dec=" + field.dec()[0];
+    kinds.put("coverage", _ -> get(_ -> "/v1/coverage?limit=10000&" + place, ANY));
     kinds.put("outbursts", _ -> get(_ -> "/v1/outbursts?nights=180", ANY));
     kinds.put("exposures", _ -> get(_ -> "/v1/exposures?limit=5000", ANY));
     kinds.put("status", _ -> get(n -> n % 2 == 0 ? "/v1/status" : "/v1/waits", ANY));
@@ -113,7 +124,15 @@ final class FloodRequests {
                             field.dec()[term % field.size()],
                             1 + client))
             .collect(joining(" OR "));
-    return "where=" + URLEncoder.encode(condition, UTF_8);
+    return "where=" + encoded(condition);
+  }
+
+  private static String tap(String afterSelect) {
+    return "/tap/sync?LANG=ADQL&MAXREC=1000000&QUERY=" + encoded("SELECT " + afterSelect);
+  }
+
+  private static String encoded(String text) {
+    return URLEncoder.encode(text, UTF_8);
   }
 
   private static Body cones(Exposure field, int rows, double spreadDeg, int radiusArcsec) {

@@ -1,6 +1,5 @@
 package skytile.serve.api;
 
-
 import java.util.Optional;
 import skytile.adql.AdqlQuery;
 import skytile.adql.TapSchema;

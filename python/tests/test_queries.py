@@ -1,0 +1,199 @@
+"""Questions of the objects, through our client and through TAP's stock clients."""
+
+import io
+import random
+import re
+import subprocess
+
+import duckdb
+import pandas
+import pytest
+import pyvo
+import requests
+from astropy.coordinates import SkyCoord
+from pandas.testing import assert_frame_equal
+
+import skytile
+from cluster import ROOT, Cluster, mirror_of
+
+STARS = 12_000
+BIG = 2**62 + 1
+ALL = {"LANG": "ADQL", "QUERY": "SELECT objectId FROM objects"}
+
+pytestmark = pytest.mark.filterwarnings("error::astropy.utils.exceptions.AstropyWarning")
+
+
+@pytest.fixture(scope="module")
+def survey(tmp_path_factory):
+    """A field with its own columns, and one star that rises."""
+    own = Cluster(tmp_path_factory.mktemp("queries"), nodes=2, settings=["replicas=1"])
+    try:
+        declare = ["columns", "add", "ssObjectId:long", "value:float", "isDipole:boolean"]
+        subprocess.run([ROOT / "skytile", *declare, "--dir", own.folder], check=True)
+        chance = random.Random(1)
+        places = [(chance.uniform(11, 14), chance.uniform(-29, -27)) for _ in range(STARS - 1)]
+        for band, some in zip("gru", (places, places[::3], places[::7]), strict=True):
+            rows = [
+                (
+                    *place,
+                    chance.gauss(0, 500),
+                    20,
+                    chance.choice(["", BIG + STARS * own.last + nth]),
+                    chance.choice(["", chance.random()]),
+                    chance.choice(["", "true", "false"]),
+                )
+                for nth, place in enumerate(some)
+            ]
+            own.save(rows, band, days=1, columns="ra,dec,flux,fluxErr,ssObjectId,value,isDipole")
+        for night in range(24):
+            own.save([(12.6, -28, 100 * night, 20)], days=10)
+        own.await_published()
+        yield own
+    finally:
+        own.run("down")
+
+
+@pytest.fixture(scope="module")
+def urls(survey, tmp_path_factory):
+    with mirror_of(survey, tmp_path_factory.mktemp("mirror")) as url:
+        yield [survey.urls[0], url]
+
+
+@pytest.fixture(scope="module")
+def table(survey):
+    return skytile.Client(survey.urls).objects()
+
+
+def rows_of(result):
+    return list(zip(*(column.tolist() for column in result.to_table().itercols()), strict=True))
+
+
+def stilts(*words):
+    return subprocess.run(["stilts", *words], check=True, stdout=subprocess.PIPE, text=True).stdout
+
+
+def test_the_client_reads_all_pages_and_keeps_every_digit(urls, table):
+    assert table["objectId"].is_monotonic_increasing
+    assert table["objectId"].nunique() == len(table) == STARS
+    assert table["ssObjectId"].nunique() == table["ssObjectId"].count() > STARS / 3
+    due = table.sort_values(["lastFlux", "objectId"], ascending=[False, True], ignore_index=True)
+    for url in urls:
+        client = skytile.Client(url)
+        assert_frame_equal(client.objects(order_by="lastFlux DESC", limit=11_000), due[:11_000])
+        assert_frame_equal(client.objects("n_y > 0"), due[:0])
+        with pytest.raises(skytile.Refused, match="nDetections"):
+            client.objects("nDetection > 1")
+
+
+def test_a_cone_a_watchlist_and_a_region_narrow_a_question(survey, table):
+    client = skytile.Client(survey.urls)
+    anchors = SkyCoord(table["ra"].to_numpy(), table["dec"].to_numpy(), unit="deg")
+    near = anchors.separation(SkyCoord(12, -28, unit="deg")).arcsec < 900
+    due = table[near & (table["n_r"] > 0)]["objectId"].tolist()
+    assert len(due) > 50
+    assert client.objects("n_r > 0", cone=(12, -28, 900))["objectId"].tolist() == due
+    assert client.objects("n_r > 0", watchlist=[(12, -28)], radius=900)["objectId"].tolist() == due
+    cell = due[0] >> 2 * (29 - 7)
+    inside = client.objects(region=f"7/{cell}".encode())["objectId"].tolist()
+    assert inside == [each for each in table["objectId"] if each >> 2 * (29 - 7) == cell]
+    service = pyvo.dal.TAPService(f"{survey.urls[1]}/tap")
+    for cone in [
+        "CONTAINS(POINT('ICRS', ra, dec), CIRCLE('ICRS', 12, -28, 0.25)) = 1",
+        "DISTANCE(POINT(ra, dec), POINT(12, -28)) < 900 / 3600.",
+    ]:
+        found = service.search(f"SELECT objectId FROM objects WHERE n_r > 0 AND {cone}")
+        assert found["objectId"].tolist() == due
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT TOP 300 * FROM objects ORDER BY objectId",
+        "SELECT objectId, ssObjectId, isDipole FROM objects ORDER BY lastFlux DESC, 1",
+        "select top 9 O.OBJECTID, maxflux_g * 2 - N_R twice from Objects o order by twice, 1",
+        'SELECT TOP 50 ra FROM objects WHERE isDipole = TRUE ORDER BY "value" DESC, objectId',
+        "SELECT TOP 5000 lastBand, ra FROM objects WHERE lastBand > 'g' ORDER BY lastBand, 2",
+        f"SELECT objectId, ssObjectId + 1 FROM objects WHERE ssObjectId <= {BIG + 9} ORDER BY 1",
+        "SELECT COUNT(*) FROM objects",
+        "SELECT COUNT(value) FROM objects WHERE NOT (lastFlux_r < 0) OR lastBand IN ('u', 'V')",
+        "SELECT COUNT(*) AS n FROM objects WHERE n_y > 0",
+        "SELECT ra + 1 FROM objects WHERE n_y > 0",
+        "SELECT TOP 0 ra FROM objects",
+    ],
+)
+def test_pyvo_gets_what_duckdb_finds(urls, table, query):
+    top = re.search(r"(?i)TOP (\d+)", query)
+    sql = query.replace(top[0], "") + f" LIMIT {top[1]}" if top else query
+    with duckdb.connect() as database:
+        database.register("objects", table)
+        due = database.sql(sql.replace("maxflux_g", "maxflux_g::DOUBLE")).fetchall()
+    for url in urls:
+        assert rows_of(pyvo.dal.TAPService(f"{url}/tap").search(query)) == due
+
+
+def test_pyvo_reads_the_metadata_overflows_errors_and_jobs(urls, table):
+    for url in urls:
+        service = pyvo.dal.TAPService(f"{url}/tap")
+        assert (service.maxrec, service.hardlimit) == (100_000, 1_000_000)
+        columns = service.tables["objects"].columns
+        assert [column.name.strip('"') for column in columns] == list(table)
+        ten = service.search("SELECT TOP 10 ra AS x, lastFlux FROM objects", maxrec=10)
+        assert (ten.query_status, ten.fieldname_with_ucd("pos.eq.ra")) == ("OK", "x")
+        assert ten.to_table()["lastFlux"].unit == "nJy"
+        for most in (0, 9):
+            with pytest.warns(pyvo.dal.DALOverflowWarning):
+                cut = service.search("SELECT TOP 10 ra FROM objects", MAXREC=most)
+            assert (cut.query_status, len(cut)) == ("OVERFLOW", most)
+        assert rows_of(service.run_async("SELECT COUNT(*) FROM objects")) == [(STARS,)]
+        for run in (service.run_sync, service.run_async):
+            with pytest.raises(pyvo.dal.DALQueryError, match="GROUP BY is not supported"):
+                run("SELECT lastBand FROM objects GROUP BY lastBand")
+            with pytest.raises(pyvo.dal.DALQueryError, match="not a condition"):
+                run("SELECT ra FROM objects WHERE ra", maxrec=0)
+        with pytest.raises(pyvo.dal.DALQueryError, match="UPLOAD is not supported"):
+            service.search("SELECT * FROM TAP_UPLOAD.mine", uploads={"mine": ten.to_table()})
+
+
+def test_a_query_may_come_in_the_url_or_in_either_kind_of_form(survey, table):
+    url = f"{survey.urls[0]}/tap/sync"
+    query = 'SELECT TOP 2 objectId AS "<a>, ""b"" & é#" FROM objects;'
+    given = {"lang": "ADQL", "Query": query, "format": "csv", "other": "1"}
+    for answer in [
+        requests.get(url, params=given),
+        requests.post(url, params=given),
+        requests.post(url, data=given),
+        requests.post(url, files={name: (None, value) for name, value in given.items()}),
+    ]:
+        found = pandas.read_csv(io.BytesIO(answer.content)).to_dict("list")
+        assert found == {'<a>, "b" & é#': table["objectId"][:2].tolist()}
+    nulls = requests.get(url, params=given | {"Query": "SELECT ssObjectId FROM objects"})
+    assert len(pandas.read_csv(io.BytesIO(nulls.content))) == STARS
+    for wrong, status, words in [
+        ({"LANG": "PQL"}, 400, "LANG 'PQL' is not supported"),
+        ({"FORMAT": "fits"}, 400, "FORMAT 'fits' is not supported"),
+        ({"MAXREC": "-1"}, 400, "MAXREC"),
+        ({"QUERY": "SELECT <a>\0"}, 400, "&lt;a&gt;"),
+        ({"QUERY": "(" * 1_000_000}, 413, "past the limit"),
+    ]:
+        answer = requests.post(url, data=ALL | wrong)
+        assert answer.status_code == status
+        assert re.search(f'name="QUERY_STATUS" value="ERROR">.*{words}', answer.text)
+
+
+def test_stilts_queries_both_ways_and_taplint_finds_no_error(urls, table):
+    for url, how in zip(urls, (["sync=true"], []), strict=True):
+        text = stilts("tapquery", f"tapurl={url}/tap", f"adql={ALL['QUERY']}", "ofmt=csv", *how)
+        assert text.split() == ["objectId", *map(str, table["objectId"])]
+    report = stilts("taplint", f"tapurl={urls[0]}/tap", "report=EWF")
+    assert "Errors: 0; Warnings: 0;" in report, report
+
+
+def test_the_manuals_examples(survey):
+    page = (ROOT / "docs/subscribers/queries.md").read_text(encoding="utf-8")
+    page = page.replace("http://127.0.0.1:7400", survey.urls[0])
+    *programs, command = re.findall(r"^```\w+\n(.*?)^```", page, re.DOTALL | re.MULTILINE)
+    names = {}
+    exec("\n".join(programs), names)
+    assert names["risen"]["objectId"].tolist() == [names["nearest"]["objectId"][0]]
+    assert len(names["nearest"]) == 5
+    assert subprocess.check_output(command, shell=True, text=True).split() == ["n", "1"]
