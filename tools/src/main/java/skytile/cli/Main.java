@@ -66,6 +66,7 @@ public final class Main {
           BenchCommand.class,
           BenchFailoverCommand.class,
           BenchFloodsCommand.class,
+          BenchObjectsCommand.class,
           HelpCommand.class);
 
   private Main() {}
