@@ -16,10 +16,10 @@ import skytile.world.Invariants;
  * Some objects' rows, as columns that are fetched when they are first wanted. For one thread at a
  * time.
  *
- * <p>Every value is a <em>cell</em> of 64 bits: a whole number, a band's code or a boolean as it
- * is, a float as its bits, and a double as its bits plus 1, which keeps -0 apart from {@link
- * #NULL}. A survey's own long may be any number, so the <em>marks</em> say in which of its columns
- * that cell is a value. They have a bit for each, and pass for columns with indexes below 0.
+ * <p>Every value is a <em>cell</em> of 64 bits, and cells rise with their values. A whole number, a
+ * band's code or a boolean is its own cell. A survey's own long may be any number, even {@link
+ * #NULL}, so the <em>marks</em> say in which of its columns that cell is a value. They have a bit
+ * for each, and pass for columns with indexes below 0.
  */
 public final class ObjectRows {
   public static final long NULL = Long.MIN_VALUE;
@@ -67,21 +67,31 @@ public final class ObjectRows {
   }
 
   static long cellOf(float value) {
-    return Float.isNaN(value) ? NULL : Float.floatToRawIntBits(value);
+    return Float.isNaN(value) ? NULL : turned(Float.floatToRawIntBits(value));
   }
 
   static long cellOf(double value) {
-    return Double.isNaN(value) ? NULL : Double.doubleToRawLongBits(value) + 1;
+    return Double.isNaN(value) ? NULL : turned(Double.doubleToRawLongBits(value));
   }
 
   /** The nearest double, or NaN for a null. */
   public static double realOf(Type type, long cell) {
-    if (cell == NULL) {
-      return Double.NaN;
+    // The lowest cell of either width is a NaN, so no branch has to guess where the nulls are.
+    if (type == Type.FLOAT) {
+      return Float.intBitsToFloat(turned((int) cell | ((int) (cell >>> 63) << 31)));
     }
-    return type == Type.FLOAT
-        ? Float.intBitsToFloat((int) cell)
-        : type == Type.DOUBLE ? Double.longBitsToDouble(cell - 1) : (double) cell;
+    return type == Type.DOUBLE
+        ? Double.longBitsToDouble(turned(cell))
+        : cell == NULL ? Double.NaN : (double) cell;
+  }
+
+  /** Makes the bits of negative numbers rise with them, or turns them back. */
+  private static int turned(int bits) {
+    return bits ^ (bits >> 31 >>> 1);
+  }
+
+  private static long turned(long bits) {
+    return bits ^ (bits >> 63 >>> 1);
   }
 
   public ObjectSchema schema() {
@@ -131,6 +141,39 @@ public final class ObjectRows {
     return reals;
   }
 
+  /** The rows in which a column's value, times 1 or -1, is at least a bound. */
+  public BitSet reaching(int column, int sign, double least) {
+    Type type = schema.columns().get(column).type();
+    // Cells rise with their values, and as ~cell is the cell of -value, so do their opposites.
+    long first = firstCell(type, least) - (sign < 0 && !type.isReal() ? 1 : 0);
+    long flip = sign >> 1;
+    long[] cells = cells(column);
+    long[] words = new long[Math.ceilDiv(size, Long.SIZE)];
+    for (int word = 0; word < words.length; word++) {
+      long bits = 0;
+      for (int row = Math.min(size, (word + 1) * Long.SIZE) - 1; row >= word * Long.SIZE; row--) {
+        long cell = cells[row];
+        long height = cell ^ flip;
+        long isBelow = (height & ~first) | (~(height ^ first) & (height - first));
+        bits =
+            bits << 1 | (~(isBelow | (cell & -cell)) >>> 63); // only a null is negative both ways
+      }
+      words[word] = bits;
+    }
+    return BitSet.valueOf(words);
+  }
+
+  /** The lowest cell whose value is at least this. */
+  private static long firstCell(Type type, double least) {
+    if (!type.isReal()) {
+      return (long) Math.ceil(least);
+    }
+    float above = (float) least < least ? Math.nextUp((float) least) : (float) least;
+    return type == Type.FLOAT
+        ? cellOf(above == 0 ? -0f : above)
+        : cellOf(least == 0 ? -0.0 : least);
+  }
+
   public boolean isNull(int column, int row) {
     int number = column - ObjectSchema.ofDeclared(0);
     return cells(column)[row] == NULL
@@ -169,9 +212,11 @@ public final class ObjectRows {
       return this;
     }
     int[] rows = new int[chosen.cardinality()];
-    for (int each = 0, row = -1; each < rows.length; each++) {
-      row = chosen.nextSetBit(row + 1);
-      rows[each] = row;
+    long[] words = chosen.toLongArray();
+    for (int word = 0, each = 0; word < words.length; word++) {
+      for (long bits = words[word]; bits != 0; bits &= bits - 1) {
+        rows[each++] = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
+      }
     }
     return select(rows);
   }

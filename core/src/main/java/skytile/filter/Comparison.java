@@ -115,11 +115,9 @@ enum Comparison {
   }
 
   private Condition condition(Numeric left, Numeric right, Function<TestedRows, Truth> truth) {
+    var shape = new Shape.Compared(left, this, right);
     return new Condition(
-        Form.of(name(), left.form(), right.form()),
-        truth,
-        Scope.ANYWHERE,
-        new Shape.Compared(left, this, right));
+        Form.of(name(), left.form(), right.form()), truth, PlaceBounds.scopeOf(shape), shape);
   }
 
   /** The comparison that holds with its sides exchanged. */

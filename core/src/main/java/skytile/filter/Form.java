@@ -63,6 +63,10 @@ final class Form {
     return operator;
   }
 
+  List<Form> operands() {
+    return operands;
+  }
+
   boolean isConstant() {
     return fields == 0;
   }

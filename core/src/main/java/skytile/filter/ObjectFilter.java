@@ -2,6 +2,7 @@ package skytile.filter;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Optional;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import skytile.alert.ObjectRows;
@@ -12,6 +13,7 @@ import skytile.sky.Cone;
 import skytile.sky.Healpix;
 import skytile.sky.Ranges;
 import skytile.sky.Vector;
+import skytile.world.Bisection;
 
 /** Chooses objects by a condition in the language of {@code where}. Safe on any thread. */
 public final class ObjectFilter {
@@ -20,6 +22,9 @@ public final class ObjectFilter {
 
   /** Cells of 0.2 arcsec. */
   private static final int FINEST_ORDER = 20;
+
+  /** It costs less to test so many objects than their cell. */
+  private static final int FEW_IN_A_CELL = 16;
 
   private final ObjectNames names;
   private final Condition condition;
@@ -33,7 +38,8 @@ public final class ObjectFilter {
   }
 
   /**
-   * Clears those of the chosen rows that do not pass. It reads a column only while some are left.
+   * Of rows by rising id, clears those chosen that do not pass. It reads a column only while some
+   * are left.
    */
   public void narrow(ObjectRows objects, BitSet chosen) {
     gate.narrow(chosen, (check, rows) -> test(check, objects, rows));
@@ -68,15 +74,11 @@ public final class ObjectFilter {
     int order = 0;
     while (cells.length <= COVER_CELLS && order < FINEST_ORDER) {
       int finer = ++order;
-      double radiusArcsec = Healpix.reach(finer) / Vector.radians(1);
+
       cells =
           Arrays.stream(cells)
               .flatMap(cell -> LongStream.range(4 * cell, 4 * cell + 4))
-              .filter(
-                  cell ->
-                      reach
-                          .fields()
-                          .test(new Cone(Healpix.centreVector(finer, cell), radiusArcsec)))
+              .filter(cell -> reach.fields().test(around(finer, cell)))
               .toArray();
     }
     return Ranges.ofCells(order, cells);
@@ -90,17 +92,82 @@ public final class ObjectFilter {
         .isPresent();
   }
 
-  private static void test(Check check, ObjectRows objects, BitSet rows) {
-    Form form = check.condition().form();
-    if (!ObjectNames.readsPlace(form) && 8 * rows.cardinality() > objects.size()) {
-      check.test(ObjectNames.tested(objects, form), rows);
+  private void test(Check check, ObjectRows objects, BitSet rows) {
+    boolean readsPlace = ObjectNames.readsPlace(check.condition().form());
+    ObjectRows some =
+        readsPlace || 3 * rows.cardinality() < objects.size() ? objects.select(rows) : objects;
+    BitSet passing = readsPlace ? passingByPlace(check, some) : passing(check, some);
+    keep(rows, passing, some.size() == objects.size());
+  }
+
+  private BitSet passing(Check check, ObjectRows objects) {
+    Rung rung = check.rung();
+    Optional<Integer> column = rung == null ? Optional.empty() : names.columnOf(rung.value());
+    if (rung != null && column.isPresent()) {
+      return objects.reaching(column.get(), rung.side().sign(), rung.least());
+    }
+    return check
+        .condition()
+        .truth()
+        .apply(ObjectNames.tested(objects, check.condition().form()))
+        .yes();
+  }
+
+  /** A position costs a hundred comparisons, so only the objects near an edge get one. */
+  private BitSet passingByPlace(Check check, ObjectRows objects) {
+    Scope scope = check.condition().scope();
+    if (scope.equals(Scope.ANYWHERE)) {
+      return passing(check, objects);
+    }
+    BitSet sure = new BitSet(objects.size());
+    BitSet unsure = new BitSet(objects.size());
+    sortOut(scope, objects.ids(), 0, objects.size(), sure, unsure);
+    if (!unsure.isEmpty()) {
+      keep(unsure, passing(check, objects.select(unsure)), false);
+    }
+    sure.or(unsure);
+    return sure;
+  }
+
+  /** Judges rising ids by the smallest cell that holds them all, or else each half of that. */
+  private static void sortOut(
+      Scope scope, long[] ids, int from, int to, BitSet sure, BitSet unsure) {
+    if (to - from <= FEW_IN_A_CELL) {
+      unsure.set(from, to);
       return;
     }
-    int[] left = rows.stream().toArray();
-    BitSet yes =
-        check.condition().truth().apply(ObjectNames.tested(objects.select(left), form)).yes();
-    for (int each = 0; each < left.length; each++) {
-      rows.set(left[each], yes.get(each));
+    long parting = Long.highestOneBit(ids[from] ^ ids[to - 1]);
+    int order = Healpix.MAX_ORDER - 1 - Long.numberOfTrailingZeros(parting) / 2;
+    if (order >= 0) {
+      Cone field = around(order, Healpix.parent(ids[from], order));
+      boolean mayHold = scope.mayHold().fields().test(field);
+      if (!mayHold || !scope.mayFail().fields().test(field)) {
+        sure.set(from, to, mayHold);
+        return;
+      }
     }
+    int middle = from + Bisection.first(to - from, row -> (ids[from + row] & parting) != 0);
+    sortOut(scope, ids, from, middle, sure, unsure);
+    sortOut(scope, ids, middle, to, sure, unsure);
+  }
+
+  /** Keeps the rows that pass, which are numbered among all rows, or else among these alone. */
+  private static void keep(BitSet rows, BitSet passing, boolean amongAll) {
+    if (amongAll) {
+      rows.and(passing);
+      return;
+    }
+    long[] words = rows.toLongArray();
+    long[] passed = Arrays.copyOf(passing.toLongArray(), words.length + 1);
+    for (int word = 0, next = 0; word < words.length; word++) {
+      long bits = passed[next / Long.SIZE] >>> next | passed[next / Long.SIZE + 1] << 1 << ~next;
+      next += Long.bitCount(words[word]);
+      words[word] = Long.expand(bits, words[word]);
+    }
+    rows.and(BitSet.valueOf(words));
+  }
+
+  private static Cone around(int order, long cell) {
+    return new Cone(Healpix.centreVector(order, cell), Healpix.reach(order) / Vector.radians(1));
   }
 }

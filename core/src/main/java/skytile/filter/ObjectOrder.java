@@ -102,7 +102,8 @@ public final class ObjectOrder {
 
   private static long keyOf(double real) {
     long size = Double.doubleToRawLongBits(Math.abs(real));
-    return Double.isNaN(real) ? OF_NULL : real < 0 ? -size : size;
+    long sign = Double.doubleToRawLongBits(real) >> 63;
+    return Double.isNaN(real) ? OF_NULL : (size ^ sign) - sign;
   }
 
   /** At the commas outside all parentheses. */

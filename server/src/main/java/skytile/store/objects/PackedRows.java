@@ -78,16 +78,15 @@ public record PackedRows(Label label, Bytes bytes) {
   }
 
   private static void putExtremes(Type type, long[] cells, ByteBuffer entries) {
-    double lowest = Double.NaN;
-    double highest = Double.NaN;
+    long belowLowest = Long.MAX_VALUE;
+    long highest = ObjectRows.NULL;
     for (long cell : cells) {
-      if (cell != ObjectRows.NULL) {
-        double value = ObjectRows.realOf(type, cell);
-        lowest = value >= lowest ? lowest : value;
-        highest = value <= highest ? highest : value;
-      }
+      belowLowest = Math.min(belowLowest, cell - 1); // a null wraps around
+      highest = Math.max(highest, cell);
     }
-    entries.putDouble(lowest).putDouble(highest);
+    entries
+        .putDouble(ObjectRows.realOf(type, belowLowest + 1))
+        .putDouble(ObjectRows.realOf(type, highest));
   }
 
   int rows() {

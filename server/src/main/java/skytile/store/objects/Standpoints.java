@@ -1,9 +1,7 @@
 package skytile.store.objects;
 
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.concurrent.ConcurrentSkipListMap;
 import skytile.alert.ObjectSchema;
 import skytile.alert.ObjectWalk;
 import skytile.exposure.DecidedExposure;
@@ -22,6 +20,9 @@ import skytile.world.Unavailable;
  * them.
  */
 public final class Standpoints {
+  /** A recipe's lowest and highest exposure so far. Recipes never fall, so it has all between. */
+  private record Era(int recipe, long first, long last) {}
+
   private static final int KEPT_STANDPOINTS = 4;
   private static final int KEPT_POSITIONS = 4096;
 
@@ -29,10 +30,7 @@ public final class Standpoints {
   private final BoundedCache<Long, Standpoint> standpoints = new BoundedCache<>(KEPT_STANDPOINTS);
   private final BoundedCache<Lineage, Boolean> positions = new BoundedCache<>(KEPT_POSITIONS);
 
-  /**
-   * Each recipe's lowest and highest exposure so far. Recipes never fall, so it has all between.
-   */
-  private final NavigableMap<Long, Integer> recipes = new ConcurrentSkipListMap<>();
+  private volatile List<Era> eras = List.of();
 
   public Standpoints(Shards shards) {
     this.shards = shards;
@@ -69,19 +67,22 @@ public final class Standpoints {
   }
 
   private int recipeOf(long exposureId) {
-    Map.Entry<Long, Integer> below = recipes.floorEntry(exposureId);
-    Map.Entry<Long, Integer> above = recipes.ceilingEntry(exposureId);
-    if (below != null && above != null && below.getValue().equals(above.getValue())) {
-      return below.getValue();
+    for (Era era : eras) {
+      if (era.first <= exposureId && exposureId <= era.last) {
+        return era.recipe;
+      }
     }
     int recipe = row(exposureId).exposure().recipe();
-    recipes.put(exposureId, recipe);
-    List<Long> alike =
-        recipes.entrySet().stream()
-            .filter(it -> it.getValue() == recipe)
-            .map(Map.Entry::getKey)
-            .toList();
-    alike.stream().limit(alike.size() - 1L).skip(1).forEach(recipes::remove);
+    // A race may forget an exposure, which is then read again.
+    List<Era> known = new ArrayList<>(eras);
+    Era old =
+        known.stream()
+            .filter(it -> it.recipe == recipe)
+            .findAny()
+            .orElse(new Era(recipe, exposureId, exposureId));
+    known.remove(old);
+    known.add(new Era(recipe, Math.min(old.first, exposureId), Math.max(old.last, exposureId)));
+    eras = List.copyOf(known);
     return recipe;
   }
 
