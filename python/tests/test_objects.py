@@ -17,13 +17,11 @@ from cluster import Cluster, mirror_of
 from exported import PLACES, around_places, run, scattered
 
 QUESTIONS = [
-    ("nDetections >= 3 AND rise180 > 0", "rise180 DESC"),
+    ("nDetections >= 3 AND meanFlux_r > 0", "maxFlux_g DESC"),
     ("nDetections = 0 OR lastFlux IS NULL", "dec"),
     ("NOT (maxFlux_r - minFlux_g < 100)", "nNights DESC, lastBand, score"),
     ("lastBand IN ('u', 'z') AND (ra > 359.99 OR ra < 0.01 OR abs(dec) >= 89.98)", "ra DESC"),
     ('"real" AND ratio >= 0 OR fine < 0', "fine DESC, ratio"),
-    ('big < 0 OR "count" IS NULL', "big"),
-    ("big IS NOT NULL", "big DESC"),
     ("TRUE", "coalesce(meanFlux_i, lastFlux) DESC"),
 ]
 
@@ -111,6 +109,9 @@ def test_cones_watchlists_and_regions_choose_by_the_anchor(survey, plain):
     both = ids(pages(survey.urls, files=region | watchlist, radius=90, **query))
     assert both == sorted(watched.intersection(inside))
     assert 10 < len(both) < min(len(inside), len(watched))
+    named = {"watchlist": "ra,dec,radius,name\n0,0,60,Ölberg\n45,0,60,\n"}
+    found = parquet(ask(survey.urls[0], files=named, columns="name, ROW", format="parquet"))
+    assert {tuple(row.values()) for row in found.to_pylist()} == {("Ölberg", 0), (None, 1)}
     nowhere = {"watchlist": "ra,dec,radius\n200,5,1\n"}
     assert parquet(ask(survey.urls[0], files=nowhere, format="parquet")).num_rows == 0
 

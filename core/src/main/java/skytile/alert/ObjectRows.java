@@ -76,13 +76,21 @@ public final class ObjectRows {
 
   /** The nearest double, or NaN for a null. */
   public static double realOf(Type type, long cell) {
-    // The lowest cell of either width is a NaN, so no branch has to guess where the nulls are.
     if (type == Type.FLOAT) {
-      return Float.intBitsToFloat(turned((int) cell | ((int) (cell >>> 63) << 31)));
+      return Float.intBitsToFloat((int) bitsOf(type, cell));
     }
     return type == Type.DOUBLE
-        ? Double.longBitsToDouble(turned(cell))
+        ? Double.longBitsToDouble(bitsOf(type, cell))
         : cell == NULL ? Double.NaN : (double) cell;
+  }
+
+  /** A real number's bits, which are a NaN's for a null, or else the cell itself. */
+  public static long bitsOf(Type type, long cell) {
+    // The lowest cell of either width turns into a NaN, so no branch has to guess at the nulls.
+    if (type == Type.FLOAT) {
+      return turned((int) cell | ((int) (cell >>> 63) << 31));
+    }
+    return type == Type.DOUBLE ? turned(cell) : cell;
   }
 
   /** Makes the bits of negative numbers rise with them, or turns them back. */

@@ -46,19 +46,16 @@ final class ObjectTable {
       int first = rows.add(count);
       for (int column = 0; column < fields.size(); column++) {
         Field field = fields.get(column);
+        var type = objects.schema().columns().get(column).type();
         long[] cells = objects.cells(column);
         for (int at = 0; at < count; at++) {
           long cell = cells[done + at];
           if (cell != ObjectRows.NULL || !objects.isNull(column, done + at)) {
-            rows.set(first + at, field, field.type() == Type.DOUBLE ? bitsOf(cell) : cell);
+            rows.set(first + at, field, ObjectRows.bitsOf(type, cell));
           }
         }
       }
       done += count;
     }
-  }
-
-  private static long bitsOf(long cell) {
-    return Double.doubleToRawLongBits(ObjectRows.realOf(Type.DOUBLE, cell));
   }
 }

@@ -44,7 +44,7 @@ final class LightCurvesRoute {
   private static final int TURNS = 4;
 
   /** An object's id, and its place in the map of a watchlist's rows. */
-  private static final int FOUND_BYTES = 40;
+  static final int FOUND_BYTES = 40;
 
   private static final byte[] NO_CONE = {};
 

@@ -2,25 +2,32 @@ package skytile.serve.api;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.io.SerializedString;
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.avro.Schema;
+import org.apache.avro.SchemaBuilder;
 import org.apache.avro.file.DataFileWriter;
 import org.apache.avro.generic.GenericDatumWriter;
 import org.apache.avro.io.BinaryData;
+import org.jspecify.annotations.Nullable;
 import skytile.alert.ObjectColumn;
 import skytile.alert.ObjectRecords;
 import skytile.alert.ObjectRows;
 import skytile.alert.ObjectSchema;
 import skytile.arrow.TableWriter;
 import skytile.filter.ObjectNames;
+import skytile.serve.api.ObjectPlaces.Place;
 import skytile.serve.http.Json;
 import skytile.sky.Healpix;
 import skytile.sky.Vector;
@@ -28,32 +35,40 @@ import skytile.world.BadInput;
 
 /** Some columns of objects' rows, as pages and as batches of a table. */
 final class ObjectFormats {
-  private static final ObjectColumn SEPARATION =
-      new ObjectColumn(
-          ObjectNames.SEPARATION,
-          ObjectColumn.Type.DOUBLE,
-          false,
-          "arcsec",
-          "pos.angDistance",
-          "The anchor's distance from the centre of the cone");
+  /** A column that the query adds to the table's. */
+  private record Added(String name, Schema type, LongFunction<@Nullable Object> ofObject) {}
 
-  /** The schema's, and then the separation if there is a centre. */
-  private final List<ObjectColumn> offered;
+  private static final Schema TEXT =
+      SchemaBuilder.unionOf().nullType().and().stringType().endUnion();
 
-  private final int separation;
-  private final Optional<Vector> centre;
+  private final List<ObjectColumn> own;
+  private final List<Added> added = new ArrayList<>();
+
+  /** Those that are added count after the table's own. */
   private final int[] chosen;
 
   /** Without a list of names, with commas between, it has every column. */
-  ObjectFormats(ObjectSchema schema, Optional<Vector> centre, Optional<String> names) {
-    this.centre = centre;
-    offered = new ArrayList<>(schema.columns());
-    separation = offered.size();
-    centre.ifPresent(_ -> offered.add(SEPARATION));
+  ObjectFormats(ObjectSchema schema, Optional<Vector> centre, Place place, Optional<String> names) {
+    own = schema.columns();
+    centre.ifPresent(
+        at ->
+            added.add(
+                new Added(
+                    ObjectNames.SEPARATION,
+                    Schema.create(Schema.Type.DOUBLE),
+                    id -> at.separationArcsec(Healpix.centreVector(id)))));
+    place
+        .watchlist()
+        .ifPresent(
+            list -> {
+              added.add(new Added("row", Schema.create(Schema.Type.INT), place.rows()::get));
+              added.add(
+                  new Added("name", TEXT, id -> list.nameOf(place.rows().get(id)).orElse(null)));
+            });
     chosen =
         names
             .map(list -> Arrays.stream(list.split(",", -1)).mapToInt(this::indexOf))
-            .orElse(IntStream.range(0, offered.size()))
+            .orElse(IntStream.range(0, names().size()))
             .distinct()
             .toArray();
   }
@@ -65,21 +80,26 @@ final class ObjectFormats {
   /** False if the ids alone give all its columns. */
   boolean hasValues() {
     return Arrays.stream(chosen)
-        .anyMatch(column -> column > ObjectSchema.DEC && column < separation);
+        .anyMatch(column -> column > ObjectSchema.DEC && column < own.size());
   }
 
   Schema avroSchema() {
     return ObjectRecords.schema(
-        Arrays.stream(chosen).mapToObj(offered::get).map(ObjectRecords::field).toList());
+        Arrays.stream(chosen)
+            .mapToObj(
+                column ->
+                    column < own.size()
+                        ? ObjectRecords.field(own.get(column))
+                        : new Schema.Field(added(column).name, added(column).type))
+            .toList());
   }
 
   byte[] batch(ObjectRows rows, TableWriter table) {
-    byte[] records = new byte[rows.size() * chosen.length * ObjectRecords.MAX_VALUE_BYTES];
-    int end = 0;
+    ByteBuffer records = ByteBuffer.allocate(rows.size() * chosen.length * Float.BYTES);
     for (int row = 0; row < rows.size(); row++) {
-      end = writeRecord(rows, row, records, end);
+      records = append(rows, row, records);
     }
-    return table.batch(records, end).get();
+    return table.batch(records.array(), records.position()).get();
   }
 
   byte[] avroPage(long asOf, List<ObjectRows> batches, Optional<String> next) {
@@ -88,10 +108,11 @@ final class ObjectFormats {
       out.setMeta("skytile.asOf", asOf);
       next.ifPresent(text -> out.setMeta("skytile.next", text));
       out.create(avroSchema(), bytes);
-      byte[] record = new byte[chosen.length * ObjectRecords.MAX_VALUE_BYTES];
+      ByteBuffer record = ByteBuffer.allocate(0);
       for (ObjectRows rows : batches) {
         for (int row = 0; row < rows.size(); row++) {
-          out.appendEncoded(ByteBuffer.wrap(record, 0, writeRecord(rows, row, record, 0)));
+          record = append(rows, row, record.clear());
+          out.appendEncoded(record.flip());
         }
       }
     } catch (IOException e) {
@@ -101,8 +122,7 @@ final class ObjectFormats {
   }
 
   byte[] jsonPage(long asOf, List<ObjectRows> batches, Optional<String> next) {
-    List<SerializedString> names =
-        offered.stream().map(it -> new SerializedString(it.name())).toList();
+    List<SerializedString> names = names().stream().map(SerializedString::new).toList();
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     try (JsonGenerator json = Json.MAPPER.createGenerator(bytes)) {
       json.writeStartObject();
@@ -129,7 +149,7 @@ final class ObjectFormats {
 
   private void writeJson(ObjectRows rows, int column, int row, JsonGenerator json)
       throws IOException {
-    switch (column == separation ? (Object) separationArcsec(rows, row) : rows.value(column, row)) {
+    switch (value(rows, column, row)) {
       case null -> json.writeNull();
       case Boolean value -> json.writeBoolean(value);
       case Integer value -> json.writeNumber(value);
@@ -140,23 +160,50 @@ final class ObjectFormats {
     }
   }
 
-  private int writeRecord(ObjectRows rows, int row, byte[] out, int offset) {
-    int at = offset;
+  /** Gives the buffer, or a larger one, with a row's Avro record. */
+  private ByteBuffer append(ObjectRows rows, int row, ByteBuffer records) {
+    byte[] out = records.array();
+    int at = records.position();
     for (int column : chosen) {
-      at =
-          column == separation
-              ? at + BinaryData.encodeDouble(separationArcsec(rows, row), out, at)
-              : ObjectRecords.write(rows, column, row, out, at);
+      out = ByteArrays.grow(out, at + ObjectRecords.MAX_VALUE_BYTES);
+      if (column < own.size()) {
+        at = ObjectRecords.write(rows, column, row, out, at);
+        continue;
+      }
+      switch (value(rows, column, row)) {
+        case null -> at += BinaryData.encodeInt(0, out, at);
+        case Integer number -> at += BinaryData.encodeInt(number, out, at);
+        case Double number -> at += BinaryData.encodeDouble(number, out, at);
+        case Object name -> {
+          byte[] text = name.toString().getBytes(StandardCharsets.UTF_8);
+          at += BinaryData.encodeInt(1, out, at);
+          at += BinaryData.encodeInt(text.length, out, at);
+          out = ByteArrays.grow(out, at + text.length);
+          System.arraycopy(text, 0, out, at, text.length);
+          at += text.length;
+        }
+      }
     }
-    return at;
+    return ByteBuffer.wrap(out).position(at);
   }
 
-  private double separationArcsec(ObjectRows rows, int row) {
-    return centre.orElseThrow().separationArcsec(Healpix.centreVector(rows.ids()[row]));
+  private @Nullable Object value(ObjectRows rows, int column, int row) {
+    return column < own.size()
+        ? rows.value(column, row)
+        : added(column).ofObject.apply(rows.ids()[row]);
+  }
+
+  private Added added(int column) {
+    return added.get(column - own.size());
+  }
+
+  private List<String> names() {
+    return Stream.concat(own.stream().map(ObjectColumn::name), added.stream().map(Added::name))
+        .toList();
   }
 
   private int indexOf(String name) {
-    List<String> names = offered.stream().map(ObjectColumn::name).toList();
+    List<String> names = names();
     return IntStream.range(0, names.size())
         .filter(column -> names.get(column).equalsIgnoreCase(name.strip()))
         .findAny()

@@ -1,7 +1,6 @@
 package skytile.serve.api;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -11,31 +10,29 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import skytile.alert.ObjectRows;
 import skytile.arrow.TableWriter;
-import skytile.filter.Filter;
-import skytile.filter.SkyRegion;
-import skytile.filter.Watchlist;
-import skytile.limit.Limiter;
-import skytile.limit.MemoryShare;
 import skytile.publish.objects.ObjectView;
 import skytile.publish.objects.Question;
 import skytile.publish.objects.Question.Circle;
 import skytile.publish.send.AvroContainer;
 import skytile.serve.api.ObjectAnswers.Answer;
-import skytile.serve.http.BodyReader;
+import skytile.serve.api.ObjectPlaces.Place;
 import skytile.serve.http.Call;
-import skytile.serve.http.Part;
 import skytile.serve.http.Query;
 import skytile.serve.http.Response;
 import skytile.serve.http.Route;
 import skytile.serve.http.StreamConnection;
 import skytile.sky.Cone;
-import skytile.sky.Healpix;
 import skytile.sky.Position;
 import skytile.sky.Ranges;
 import skytile.world.BadInput;
 
 /** Queries on objects: {@code GET} and {@code POST /v1/objects}. */
 final class ObjectRoutes {
+  record Counted(long asOf, long count) {}
+
+  private record Asked(
+      ObjectView view, Question question, Place place, long[] after, ObjectFormats columns) {}
+
   private static final int DEFAULT_PAGE = 1000;
   private static final int MAX_PAGE = 10_000;
   private static final int MAX_TABLE_ROWS = 10_000_000;
@@ -43,16 +40,11 @@ final class ObjectRoutes {
   /** A value of a page: as a cell, and as text in a buffer that grows. */
   private static final int PAGE_CELL_BYTES = 64;
 
-  private static final int MAX_BODY_BYTES = MemoryShare.FILTER_BODIES.statedBytes();
   private static final String AS_OF = "Skytile-As-Of";
   private static final String RELEASE_3_COLUMNS = "objectId,ra,dec,separationArcsec";
 
   private final ObjectAnswers answers;
-  private final BodyReader bodies = new BodyReader(MAX_BODY_BYTES, MAX_BODY_BYTES);
-  private final FilterFactory filters = new FilterFactory(List::of);
-  private final HandlerLimiter searches =
-      new HandlerLimiter("searches of a watchlist for objects", 2);
-  private final Limiter listings = new Limiter("listings of objects in the making", 4);
+  private final ObjectPlaces places = new ObjectPlaces();
 
   ObjectRoutes(ObjectAnswers answers) {
     this.answers = answers;
@@ -60,9 +52,8 @@ final class ObjectRoutes {
 
   List<Route> routes() {
     return Stream.of(
-            Route.get("/v1/objects", call -> answer(call, _ -> anywhere(call))),
-            Route.of("POST", "/v1/objects", call -> answer(call, view -> place(call, view)))
-                .withBody())
+            Route.get("/v1/objects", call -> answer(call, false)),
+            Route.of("POST", "/v1/objects", call -> answer(call, true)).withBody())
         .map(
             route ->
                 route.taking(
@@ -71,16 +62,11 @@ final class ObjectRoutes {
         .toList();
   }
 
-  private Response answer(Call call, Function<ObjectView, long[]> placeIn) {
+  private Response answer(Call call, boolean hasBody) {
     Query query = call.query();
-    Question question = new Question(query.text("where"), query.text("orderBy"), circle(call));
-    Optional<String> format = query.oneOf("format", "json", "avro", "parquet", "arrow", "csv");
-    Optional<TableFormat> table =
-        format.isPresent()
-            ? format.flatMap(TableFormat::named)
-            : TableFormat.accepted(call, Response.JSON);
+    Question question =
+        new Question(query.text("where"), query.text("orderBy"), circle(query, hasBody));
     // Release 3 goes on from an id, and its nodes may be serving the same client's pages.
-    boolean hasRows = answers.hasRows();
     boolean isFromId = query.text("next").filter(text -> text.matches("-?\\d+")).isPresent();
     Optional<NextPage> next =
         query.text("next").filter(_ -> !isFromId).map(text -> NextPage.parse(text, question));
@@ -89,38 +75,65 @@ final class ObjectRoutes {
             ? new long[] {query.whole("next", 0, Long.MAX_VALUE).orElseThrow() - 1}
             : next.map(NextPage::rank).orElse(new long[0]);
     next.ifPresent(it -> it.requireSameHistory(answers.ledger));
-
     ObjectView view = answers.view(next.map(NextPage::asOf));
-    ObjectFormats columns =
+    Function<Place, Response> within =
+        place ->
+            respond(
+                call,
+                new Asked(view, question, place, after, columns(query, view, question, place)));
+    OptionalDouble radius =
+        question.circle().isEmpty() ? FilterFactory.radiusArcsec(query) : OptionalDouble.empty();
+    return hasBody
+        ? places.handOver(call, radius, view, within)
+        : within.apply(Place.of(Ranges.wholeSky()));
+  }
+
+  private ObjectFormats columns(Query query, ObjectView view, Question question, Place place) {
+    Optional<String> names =
+        query
+            .text("columns")
+            .or(
+                () ->
+                    question.circle().filter(_ -> !answers.hasRows()).map(_ -> RELEASE_3_COLUMNS));
+    var columns =
         new ObjectFormats(
-            view.schema(),
-            question.circle().map(it -> it.centre().vector()),
-            query
-                .text("columns")
-                .or(() -> question.circle().filter(_ -> !hasRows).map(_ -> RELEASE_3_COLUMNS)));
+            view.schema(), question.circle().map(it -> it.centre().vector()), place, names);
     if (columns.hasValues()) {
       answers.requireRows();
     }
-    Asked asked = new Asked(view, question, placeIn.apply(view), after, columns);
+    return columns;
+  }
+
+  private Answer open(Asked asked, long limit, long ownBytes) {
+    return answers.open(
+        asked.view,
+        asked.question,
+        asked.place.ranges(),
+        limit,
+        ownBytes + asked.place.memoryBytes());
+  }
+
+  private Response respond(Call call, Asked asked) {
+    Query query = call.query();
+    Optional<String> format = query.oneOf("format", "json", "avro", "parquet", "arrow", "csv");
+    Optional<TableFormat> table =
+        format.isPresent()
+            ? format.flatMap(TableFormat::named)
+            : TableFormat.accepted(call, Response.JSON);
     if (query.flag("count").orElse(false)) {
       BadInput.require(
           Stream.of("orderBy", "columns", "limit", "next", "format")
               .allMatch(name -> query.text(name).isEmpty()),
           "count=true gives one number, so it takes no orderBy, columns, limit, next or format");
-      return Response.json(200, new Counted(view.asOf(), count(asked)));
+      return Response.json(200, new Counted(asked.view.asOf(), count(asked)));
     }
     return table.isPresent()
         ? table(call, asked, table.get())
         : page(asked, query.pageSize(DEFAULT_PAGE, MAX_PAGE), format.equals(Optional.of("avro")));
   }
 
-  private record Asked(
-      ObjectView view, Question question, long[] place, long[] after, ObjectFormats columns) {}
-
-  record Counted(long asOf, long count) {}
-
   private long count(Asked asked) {
-    try (Answer answer = answers.open(asked.view, asked.question, asked.place, 0, 0)) {
+    try (Answer answer = open(asked, 0, 0)) {
       return answer.count();
     }
   }
@@ -128,7 +141,7 @@ final class ObjectRoutes {
   private Response page(Asked asked, int limit, boolean isAvro) {
     long asOf = asked.view.asOf();
     long bytes = (long) PAGE_CELL_BYTES * asked.columns.columns() * limit;
-    try (Answer answer = answers.open(asked.view, asked.question, asked.place, limit, bytes)) {
+    try (Answer answer = open(asked, limit, bytes)) {
       answer.startAfter(asked.after);
       List<ObjectRows> batches = new ArrayList<>();
       Optional<String> next =
@@ -152,8 +165,7 @@ final class ObjectRoutes {
   /** A table has no pages. One that would be too long is refused before it starts. */
   private Response table(Call call, Asked asked, TableFormat format) {
     long limit = call.query().whole("limit", 1, Long.MAX_VALUE).orElse(Long.MAX_VALUE);
-    Answer answer =
-        answers.open(asked.view, asked.question, asked.place, limit, ObjectView.batchBytes(limit));
+    Answer answer = open(asked, limit, ObjectView.batchBytes(limit));
     try {
       answer.startAfter(asked.after);
       if (limit > MAX_TABLE_ROWS
@@ -182,9 +194,10 @@ final class ObjectRoutes {
   }
 
   /** In a POST, a radius alone is that of a watchlist's rows. */
-  private static Optional<Circle> circle(Call call) {
-    Query query = call.query();
-    if (query.text("ra").isEmpty() && query.text("dec").isEmpty()) {
+  private static Optional<Circle> circle(Query query, boolean hasBody) {
+    if (query.text("ra").isEmpty()
+        && query.text("dec").isEmpty()
+        && (hasBody || query.text("radius").isEmpty())) {
       return Optional.empty();
     }
     return Optional.of(
@@ -192,58 +205,5 @@ final class ObjectRoutes {
             Position.wrapRa(query.requiredDecimal("ra", -360, 720)),
             query.requiredDecimal("dec", -90, 90),
             query.requiredDecimal("radius", 0, Cone.WHOLE_SKY_ARCSEC)));
-  }
-
-  /** The ids that all of the body's parts allow. */
-  private long[] place(Call call, ObjectView view) {
-    try (BodyReader.Body body = bodies.open(call, 0)) {
-      List<Part> parts = body.parts(3);
-      List<String> names = parts.stream().map(Part::name).distinct().toList();
-      BadInput.require(
-          !parts.isEmpty()
-              && names.size() == parts.size()
-              && List.of("watchlist", "region").containsAll(names),
-          "the body needs a part named watchlist or region, and at most one of each");
-      boolean hasCone = circle(call).isPresent();
-      long[] place = Ranges.wholeSky();
-      for (Part part : parts) {
-        boolean takesRadius = !hasCone && (part.name().equals("watchlist") || parts.size() == 1);
-        OptionalDouble radius =
-            takesRadius ? FilterFactory.radiusArcsec(call.query()) : OptionalDouble.empty();
-        place =
-            Ranges.common(
-                place,
-                filters.handOver(
-                    Optional.empty(),
-                    List.of(part),
-                    radius,
-                    part.name().equals("watchlist"),
-                    read -> idsIn(read.orElseThrow(), view)));
-      }
-      return place;
-    }
-  }
-
-  private long[] idsIn(Filter part, ObjectView view) {
-    if (!(part instanceof Watchlist list)) {
-      return ((SkyRegion) part).ranges();
-    }
-    long[] ids =
-        searches.pass(
-            () ->
-                LightCurvesRoute.watched(
-                        list, list.cover(), view.cluster(), listings, view.threads())
-                    .rows()
-                    .keySet()
-                    .toLongArray());
-    Arrays.sort(ids);
-    return Ranges.ofCells(Healpix.MAX_ORDER, ids);
-  }
-
-  private static long[] anywhere(Call call) {
-    if (call.query().text("radius").isPresent() && circle(call).isEmpty()) {
-      throw Query.missing("ra");
-    }
-    return Ranges.wholeSky();
   }
 }

@@ -1,0 +1,89 @@
+package skytile.serve.api;
+
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntMaps;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalDouble;
+import java.util.function.Function;
+import skytile.filter.Filter;
+import skytile.filter.SkyRegion;
+import skytile.filter.Watchlist;
+import skytile.limit.Limiter;
+import skytile.limit.MemoryShare;
+import skytile.publish.objects.ObjectView;
+import skytile.serve.http.BodyReader;
+import skytile.serve.http.Call;
+import skytile.serve.http.Part;
+import skytile.sky.Healpix;
+import skytile.sky.Ranges;
+import skytile.world.BadInput;
+
+/** Turns the watchlist and the region of a query into ids, so that no owner has to read them. */
+final class ObjectPlaces {
+  /**
+   * Where the objects must lie.
+   *
+   * @param rows of the watchlist: each object's nearest cone
+   */
+  record Place(long[] ranges, Optional<Watchlist> watchlist, Long2IntMap rows) {
+    static Place of(long[] ranges) {
+      return new Place(ranges, Optional.empty(), Long2IntMaps.EMPTY_MAP);
+    }
+
+    long memoryBytes() {
+      return watchlist.map(Filter::memoryBytes).orElse(0L)
+          + (long) LightCurvesRoute.FOUND_BYTES * rows.size();
+    }
+  }
+
+  private static final int MAX_BODY_BYTES = MemoryShare.FILTER_BODIES.statedBytes();
+
+  private final BodyReader bodies = new BodyReader(MAX_BODY_BYTES, MAX_BODY_BYTES);
+  private final FilterFactory filters = new FilterFactory();
+  private final HandlerLimiter searches = new HandlerLimiter("queries with a watchlist", 3);
+  private final Limiter listings = new Limiter("listings of objects in the making", 4);
+
+  /** Reads the body, and counts what that takes of memory until the taker returns. */
+  <T> T handOver(
+      Call call, OptionalDouble radiusArcsec, ObjectView view, Function<Place, T> taker) {
+    try (BodyReader.Body body = bodies.open(call, 0)) {
+      List<Part> parts = body.parts(3);
+      List<Part> region = parts.stream().filter(it -> it.name().equals("region")).limit(1).toList();
+      List<Part> list =
+          parts.stream().filter(it -> it.name().equals("watchlist")).limit(1).toList();
+      BadInput.require(
+          !parts.isEmpty() && region.size() + list.size() == parts.size(),
+          "the body needs a part named watchlist or region, and at most one of each");
+      return filters.handOver(
+          Optional.empty(),
+          region,
+          OptionalDouble.empty(),
+          false,
+          moc -> {
+            long[] ranges = moc.map(it -> ((SkyRegion) it).ranges()).orElse(Ranges.wholeSky());
+            return filters.handOver(
+                Optional.empty(),
+                list,
+                radiusArcsec,
+                !list.isEmpty(),
+                cones ->
+                    cones.isEmpty()
+                        ? taker.apply(Place.of(ranges))
+                        : searches.pass(
+                            () -> taker.apply(watched((Watchlist) cones.get(), ranges, view))));
+          });
+    }
+  }
+
+  private Place watched(Watchlist list, long[] within, ObjectView view) {
+    Long2IntMap rows =
+        LightCurvesRoute.watched(
+                list, Ranges.common(within, list.cover()), view.cluster(), listings, view.threads())
+            .rows();
+    long[] ids = rows.keySet().toLongArray();
+    Arrays.sort(ids);
+    return new Place(Ranges.ofCells(Healpix.MAX_ORDER, ids), Optional.of(list), rows);
+  }
+}
