@@ -22,6 +22,8 @@ QUESTIONS = [
     ("NOT (maxFlux_r - minFlux_g < 100)", "nNights DESC, lastBand, score"),
     ("lastBand IN ('u', 'z') AND (ra > 359.99 OR ra < 0.01 OR abs(dec) >= 89.98)", "ra DESC"),
     ('"real" AND ratio >= 0 OR fine < 0', "fine DESC, ratio"),
+    ('big < 0 OR "count" IS NULL', "big"),
+    ("TRUE", "big DESC"),
     ("TRUE", "coalesce(meanFlux_i, lastFlux) DESC"),
 ]
 

@@ -188,6 +188,19 @@ public final class ObjectRows {
         && (number < 0 || (cells(FIRST_MARKS + number / Long.SIZE)[row] & 1L << number) == 0);
   }
 
+  /** The rows in which a column holds the number that otherwise stands for null. */
+  public BitSet leastLongs(int column) {
+    BitSet rows = new BitSet();
+    int number = column - ObjectSchema.ofDeclared(0);
+    long[] marks = cells(FIRST_MARKS + number / Long.SIZE);
+    for (int row = 0; row < size; row++) {
+      if ((marks[row] & 1L << number) != 0) {
+        rows.set(row);
+      }
+    }
+    return rows;
+  }
+
   /** A Boolean, an Integer, a Long, a Float, a Double, or a band's letter. */
   public @Nullable Object value(int column, int row) {
     if (isNull(column, row)) {

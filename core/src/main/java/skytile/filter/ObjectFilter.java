@@ -132,7 +132,7 @@ public final class ObjectFilter {
   /** Judges rising ids by the smallest cell that holds them all, or else each half of that. */
   private static void sortOut(
       Scope scope, long[] ids, int from, int to, BitSet sure, BitSet unsure) {
-    if (to - from <= FEW_IN_A_CELL) {
+    if (to - from <= FEW_IN_A_CELL || ids[from] == ids[to - 1]) {
       unsure.set(from, to);
       return;
     }

@@ -100,6 +100,9 @@ public final class ObjectNames {
     Whole whole =
         new Whole(form, batch -> batch.partOf(requireNonNull(batch.objects()).cells(index)), false);
     Real real = new Real(form, batch -> batch.partOf(requireNonNull(batch.objects()).reals(index)));
+    if (type == ObjectColumn.Type.LONG && index != ObjectSchema.OBJECT_ID) {
+      return whole.withLeast(batch -> requireNonNull(batch.objects()).leastLongs(index));
+    }
     columnOfForm.put(type.isReal() ? form : whole.toReal().form(), index);
     return switch (type) {
       case INT, LONG -> whole;

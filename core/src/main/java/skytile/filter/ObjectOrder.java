@@ -18,7 +18,10 @@ import skytile.world.BadInput;
  * Safe on any thread.
  */
 public final class ObjectOrder {
-  public static final int MAX_KEYS = 4;
+  private static final int MAX_EXPRESSIONS = 4;
+
+  /** With its null, a column of longs has one value more than a key can tell apart. */
+  public static final int MAX_KEYS = 2 * MAX_EXPRESSIONS;
 
   private static final Pattern DIRECTION =
       Pattern.compile("\\b(ASC|DESC)[\\s\\h]*$", Pattern.CASE_INSENSITIVE);
@@ -31,9 +34,11 @@ public final class ObjectOrder {
 
   /** Without a text it has no key. A mistake is thrown as {@link BadInput}. */
   public ObjectOrder(ObjectNames names, Optional<String> orderBy) {
-    for (String text : orderBy.map(ObjectOrder::split).orElse(List.of())) {
-      BadInput.require(
-          keys.size() < MAX_KEYS, "orderBy takes at most " + MAX_KEYS + " expressions");
+    List<String> texts = orderBy.map(ObjectOrder::split).orElse(List.of());
+    BadInput.require(
+        texts.size() <= MAX_EXPRESSIONS,
+        "orderBy takes at most " + MAX_EXPRESSIONS + " expressions");
+    for (String text : texts) {
       Matcher direction = DIRECTION.matcher(text);
       boolean isDescending = direction.find() && direction.group(1).equalsIgnoreCase("DESC");
       String expression = direction.replaceFirst("");
@@ -44,6 +49,9 @@ public final class ObjectOrder {
           !value.form().isConstant(),
           "orderBy has a constant, which orders nothing. Name a column");
       keys.add(new Key(value, isDescending ? -1 : 1, names.columnOf(value.toReal())));
+      if (value instanceof Whole whole && whole.least() != null) {
+        keys.add(keys.size() - (isDescending ? 0 : 1), new Key(whole.least(), 1, Optional.empty()));
+      }
     }
   }
 
