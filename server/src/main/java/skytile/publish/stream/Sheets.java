@@ -121,7 +121,9 @@ final class Sheets {
       return CompletableFuture.completedFuture(null);
     }
     Lane lane = asker.isLive && !(needsHeads && wasLoadedLive(kind.sheet)) ? live : behind;
-    return lane.sheet(outline, kind, asker).thenRun(() -> {});
+    // Only once it is cached, or another convoy would take a sheet on its way for a dropped one.
+    return lane.sheet(outline, kind, asker)
+        .thenRun(lane.isLive && needsHeads ? () -> noteLoadedLive(kind.sheet) : () -> {});
   }
 
   synchronized boolean wasLoadedLive(Sheet.Key key) {
@@ -202,16 +204,15 @@ final class Sheets {
       return kind.hasHeads
           ? owners
               .heads(keys, kind.sheet.span().recipe(), isLive)
-              .thenApplyAsync(heads -> sheet(heads.measured(), kind.sheet), executor)
+              .thenApplyAsync(heads -> sheet(heads.measured()), executor)
           : CompletableFuture.completedFuture(new Sheet(keys, null));
     }
 
     /** Live sheets are sifted as they come, side by side, and not in their convoy's turn. */
-    private Sheet sheet(Heads heads, Sheet.Key key) {
+    private Sheet sheet(Heads heads) {
       Sheet sheet = new Sheet(heads.keys(), heads);
       ChunkMaker.builtBytes(isLive).increment(heads.start(heads.size()));
       if (isLive) {
-        noteLoadedLive(key);
         sheet.sift(filters);
       }
       return sheet;
