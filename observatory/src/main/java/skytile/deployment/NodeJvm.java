@@ -58,6 +58,7 @@ public final class NodeJvm {
                     + Math.clamp(Integer.highestOneBit(memoryMib / 256), 1, 32)
                     + "m",
                 "-XX:MaxTenuringThreshold=2", // what outlives a request is cached for long
+                "-XX:G1ReservePercent=20", // or full caches leave no room to copy into
                 // Or the first detection of a new kind would throw compiled code away, and all
                 // cores would then fight over the counters of the profiled code that replaces it.
                 "-XX:PerMethodTrapLimit=0",
@@ -66,6 +67,13 @@ public final class NodeJvm {
                 // thresholds.
                 "-XX:Tier3MinInvocationThreshold=10",
                 "-XX:Tier4MinInvocationThreshold=30",
+                // Or code that lay unused for some seconds after the rehearsal would be dropped,
+                // and so would that which still waits for the compiler.
+                "-XX:NmethodSweepActivity=0",
+                "-XX:TieredCompileTaskTimeout=60000",
+                // Less inlining halves the compiler's work, which the first exposures wait for.
+                "-XX:MaxInlineLevel=9",
+                "-XX:InlineSmallCode=1000",
                 // Or the C library keeps hundreds of MiB that buffers and the compiler have freed.
                 "-XX:TrimNativeHeapInterval=5000",
                 "-XX:+UseTransparentHugePages"));

@@ -1,5 +1,6 @@
 package skytile.node;
 
+import skytile.world.Scheduler;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -58,15 +59,23 @@ import skytile.world.World;
 final class WarmUp {
   private static final int EXPOSURES = 24;
   private static final int DETECTIONS = 10_000;
+  private static final int UNREAD_STARES = 210;
+  private static final int STARES = 120;
+  private static final int STARE_PARTS = 3;
+  private static final int STARE_FILTERS = 60;
   private static final Duration LIMIT = Duration.ofSeconds(20);
   private static final List<Member> ALONE = List.of(new Member(0, "", 0, "", true));
 
-  private final CompletableFuture<Long> bug = new CompletableFuture<>();
+  private final Scheduler loop;
+  private final CompletableFuture<?> bug;
   private final long deadlineNanos = System.nanoTime() + LIMIT.toNanos();
 
   private final List<Where> filters = WarmUpSky.CONDITIONS.stream().map(Where::parse).toList();
 
-  private WarmUp() {}
+  private WarmUp(Scheduler loop, CompletableFuture<?> bug) {
+    this.loop = loop;
+    this.bug = bug;
+  }
 
   /**
    * Leaves the folder empty.
@@ -75,12 +84,13 @@ final class WarmUp {
    */
   static void play(Path scratch, Consumer<ByteBuf> stream)
       throws InterruptedException, ExecutionException, TimeoutException {
-    WarmUp warmUp = new WarmUp();
+    CompletableFuture<Long> bug = new CompletableFuture<>();
     Disk disk = new FolderDisk(scratch);
     disk.list().forEach(disk::delete);
     SegmentStore store = new SegmentStore(disk);
-    try (RealWorld threads = new RealWorld("rehearsal-", warmUp.bug::completeExceptionally)) {
+    try (RealWorld threads = new RealWorld("rehearsal-", bug::completeExceptionally)) {
       World world = threads.world();
+      WarmUp warmUp = new WarmUp(world.loop(), bug);
       Services node =
           new Services(
               world,
@@ -95,6 +105,7 @@ final class WarmUp {
           threads) {
         node.start();
         warmUp.play(node, stream);
+        warmUp.stare(node);
       }
     } finally {
       disk.list().forEach(disk::delete);
@@ -113,15 +124,39 @@ final class WarmUp {
       await(node.ledger().save(read.with(made.coverage()), id - 1, false));
       codeForTheFeed(made);
       List<CompletableFuture<Void>> ends = new ArrayList<>();
-      ends.add(listen(node, id, Optional.empty(), new Drain(stream)));
+      ends.add(listen(node, id, Optional.empty(), new Drain(loop, stream)));
       if (id % 2 == 0) {
         await(ends.getFirst()); // with no whole stream open, filters take the other path
       }
       for (Filter filter : filters) {
-        ends.add(listen(node, id, Optional.of(filter), new Drain(_ -> {})));
+        ends.add(listen(node, id, Optional.of(filter), new Drain(loop, _ -> {})));
       }
       await(Futures.all(ends));
     }
+  }
+
+  /** Long histories, and a crowd of subscribers that stay, take other paths through most roles. */
+  private void stare(Services node)
+      throws InterruptedException, ExecutionException, TimeoutException {
+    int first = EXPOSURES + UNREAD_STARES + 1;
+    int last = first + STARES - 1;
+    for (int id = EXPOSURES + 1; id < first; id++) {
+      await(node.ledger().save(WarmUpSky.stare(id), id - 1, false));
+    }
+    var bounds = Selection.Bounds.between(first, last);
+    List<CompletableFuture<Void>> ends = new ArrayList<>();
+    for (int n = 0; n < STARE_PARTS + STARE_FILTERS; n++) {
+      Selection selection =
+          n < STARE_PARTS
+              ? new Selection(bounds, new StreamPart(n, STARE_PARTS), Optional.empty(), true)
+              : new Selection(bounds, StreamPart.WHOLE, Optional.of(WarmUpSky.filter(n)), n % 3 > 0);
+      ends.add(listen(node, selection, n % 4 > 0, false, new Drain(loop, _ -> {})));
+    }
+    for (int id = first; id <= last; id++) {
+      await(node.ledger().save(WarmUpSky.stare(id), id - 1, false));
+      await(node.ledger().awaitDecided(id));
+    }
+    await(Futures.all(ends));
   }
 
   /** Any objects near the rows will do, as in a real decision. */
@@ -138,10 +173,17 @@ final class WarmUp {
     Selection selection =
         new Selection(Selection.Bounds.between(id, id), StreamPart.WHOLE, filter, true);
     boolean hasCheckpoints = id % 4 < 2;
+    return listen(node, selection, hasCheckpoints, hasCheckpoints, drain);
+  }
+
+  private CompletableFuture<Void> listen(
+      Services node, Selection selection, boolean hasProgress, boolean hasCheckpoints, Drain drain)
+      throws InterruptedException, ExecutionException, TimeoutException {
+    boolean hasMatches = selection.filter().flatMap(Filter::toMatch).isPresent();
     node.sender()
         .connect(
             await(node.streams().open(selection)),
-            _ -> new AvroContainer("null", hasCheckpoints, false),
+            _ -> new AvroContainer("null", hasProgress, hasMatches),
             new Framing(hasCheckpoints, 0, 1),
             drain);
     return drain.closed();
@@ -159,7 +201,7 @@ final class WarmUp {
         ALONE,
         () -> new Controller.Founding(Placement.found(new Charter(10, 2, 8, 1), ALONE)),
         Replication.of(1),
-        new BacklogBound(EXPOSURES, Integer.MAX_VALUE),
+        new BacklogBound(UNREAD_STARES + STARES, Integer.MAX_VALUE),
         new FileSettings(
             FileSettings.USUAL_INLINE_BYTES, Long.MAX_VALUE, 0, 0), // no file is deleted
         LIMIT,
@@ -171,10 +213,10 @@ final class WarmUp {
   }
 
   /** A connection that takes everything at once. */
-  private record Drain(Consumer<ByteBuf> reader, CompletableFuture<Void> closed)
+  private record Drain(Scheduler loop, Consumer<ByteBuf> reader, CompletableFuture<Void> closed)
       implements StreamSocket {
-    Drain(Consumer<ByteBuf> reader) {
-      this(reader, new CompletableFuture<>());
+    Drain(Scheduler loop, Consumer<ByteBuf> reader) {
+      this(loop, reader, new CompletableFuture<>());
     }
 
     @Override
@@ -194,10 +236,9 @@ final class WarmUp {
       task.run();
     }
 
-    /** No mark is put off, since all streams here that have marks have checkpoints. */
     @Override
     public void schedule(Duration delay, Runnable task) {
-      throw new UnsupportedOperationException();
+      loop.schedule(delay, task);
     }
 
     @Override

@@ -1,5 +1,10 @@
 package skytile.node;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.OptionalDouble;
+import skytile.filter.Filter;
+import skytile.filter.Where;
+import skytile.filter.Watchlist;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -33,10 +38,8 @@ final class WarmUpSky {
 
   private static final int CHIPS_ACROSS = 4;
 
-  /** The first rows lie in piles of twins, whose histories are soon as long as those of a stare. */
-  private static final int PILED_ROWS = 1000;
-
-  private static final int PILE = 20;
+  private static final int STARS = 120;
+  private static final int NOISE = 80;
 
   private WarmUpSky() {}
 
@@ -49,7 +52,7 @@ final class WarmUpSky {
     double dec = 0;
     for (int row = 0; row < detections; row++) {
       Random place = row % 5 == 0 ? chance : known;
-      boolean isTwin = row < PILED_ROWS ? row % PILE != 1 && row > 0 : row % 100 < 2;
+      boolean isTwin = row % 100 < 2;
       ra = isTwin ? ra : 270 + SIDE_DEG * place.nextDouble();
       dec = isTwin ? dec : -41.95 + SIDE_DEG * place.nextDouble();
       made.keys()[row] = Ids.key(row / 1000, row % 1000);
@@ -61,6 +64,43 @@ final class WarmUpSky {
       made.flags()[row] = chance.nextInt(10) == 0 ? 1 << chance.nextInt(12) : 0;
     }
     return id < FIRST_COVERED ? made : made.with(coverage(chance));
+  }
+
+  /**
+   * One of many exposures of a sparse field, elsewhere and later. Some have the time of the one
+   * before, so that states are made again and again.
+   */
+  static Exposure stare(int id) {
+    Random chance = new Random(id);
+    int time = id - id / 10;
+    Exposure made = Exposure.blank(id, 61_230 + time / 2880.0, Band.R, STARS + NOISE);
+    for (int row = 0; row < made.size(); row++) {
+      Position place = placeOf(row < STARS ? row : chance.nextDouble(STARS));
+      made.keys()[row] = Ids.key(row / 1000, row % 1000);
+      made.ra()[row] = place.raDeg() + chance.nextGaussian() * SCATTER_DEG;
+      made.dec()[row] = place.decDeg() + chance.nextGaussian() * SCATTER_DEG;
+      made.flux()[row] = (float) Math.exp(chance.nextGaussian(8, 1));
+      made.fluxErr()[row] = 200;
+    }
+    return made;
+  }
+
+  /** Filters on the stare, which differ in their numbers, as those of a real crowd do. */
+  static Filter filter(int n) {
+    Position star = placeOf(n);
+    String place = star.raDeg() + ", " + star.decDeg();
+    return switch (n % 5) {
+      case 0 -> Where.parse("snr > " + (50 + 3 * n));
+      case 1 -> Where.parse("cone(" + place + ", 200)");
+      case 2 -> Where.parse("score > 0.1 AND rise30 > " + 500 * n);
+      case 3 -> Where.parse("nHistory < 3 AND hoursVisible(-70, -30, 30) > 1 AND snr > " + n);
+      default ->
+          Watchlist.read(("ra,dec\n" + place + "\n").getBytes(UTF_8), OptionalDouble.of(5), n % 2 == 0);
+    };
+  }
+
+  private static Position placeOf(double star) {
+    return new Position(30 + 0.05 * star, -20 + Math.sin(star));
   }
 
   /** Dithered chips, with gaps between them. */

@@ -156,7 +156,7 @@ public final class Streams implements AutoCloseable {
 
   /** Takes the live cache's memory from the system now, and not while subscribers wait. Blocks. */
   public void claimMemory() {
-    Slab.claim(limits.live().alertCacheBytes() / 2);
+    Slab.claim(limits.live().alertCacheBytes() / 4 * 3);
   }
 
   /** How long this node has been waiting for alerts that its live subscribers want. */
