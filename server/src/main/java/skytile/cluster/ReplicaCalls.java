@@ -122,6 +122,11 @@ public final class ReplicaCalls {
     return ranked(known, shard).indexOf(peers.self()) > 0;
   }
 
+  /** The shards of which this node holds its site's first replica. */
+  public List<Integer> shardsAskedFirst(ClusterMap known) {
+    return known.shardsOf(peers.self()).stream().filter(it -> !isLaterReplica(known, it)).toList();
+  }
+
   /** Asks any voter, in the same way. */
   public <R> CompletableFuture<R> askVoter(Patience patience, Request<R> request) {
     return new Inquiry<R>((known, _) -> spread(known.voters()), true, patience, _ -> request)

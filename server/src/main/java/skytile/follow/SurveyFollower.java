@@ -10,6 +10,7 @@ import skytile.cluster.ClusterMap;
 import skytile.cluster.Peers;
 import skytile.cluster.ReplicaCalls;
 import skytile.owner.AlertSource;
+import skytile.owner.Primer;
 import skytile.publish.feed.ExposureFiles;
 import skytile.publish.feed.Feed;
 import skytile.publish.lookup.KnownWithdrawals;
@@ -102,11 +103,14 @@ public final class SurveyFollower {
     ledger.decided().onAdvance(() -> waiting.advance(ledger.decided().last()));
     KnownWithdrawals.serve(peers, disks.register());
     TileLookups.serve(peers, tiles.shards(), world.queries());
-    new AlertSource(world, peers, tiles.shards());
+    AlertSource alerts = new AlertSource(world, peers, tiles.shards());
     objectTables =
         new TableRoom(disks.shards().scratch(), disks.shards()::spareBytes, TableRoom.Sizes.USUAL);
     serveObjects(world);
     streams = new Streams(world, ledger, replicas, limits);
+    ledger
+        .decided()
+        .onAdvance(new Primer(world.loop(), ledger, replicas, alerts, streams::recipeOf)::advance);
     sender = new StreamSender(world, limits);
     feed = new Feed(world, ledger, source.files(), source.lastSaved());
     var _ = pointings.listen(feed::announce);

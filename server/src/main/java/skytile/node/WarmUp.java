@@ -1,6 +1,5 @@
 package skytile.node;
 
-import skytile.world.Scheduler;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -49,6 +48,7 @@ import skytile.table.UploadReader;
 import skytile.world.Disk;
 import skytile.world.FolderDisk;
 import skytile.world.Futures;
+import skytile.world.Scheduler;
 import skytile.world.Unavailable;
 import skytile.world.World;
 
@@ -149,7 +149,8 @@ final class WarmUp {
       Selection selection =
           n < STARE_PARTS
               ? new Selection(bounds, new StreamPart(n, STARE_PARTS), Optional.empty(), true)
-              : new Selection(bounds, StreamPart.WHOLE, Optional.of(WarmUpSky.filter(n)), n % 3 > 0);
+              : new Selection(
+                  bounds, StreamPart.WHOLE, Optional.of(WarmUpSky.filter(n)), n % 3 > 0);
       ends.add(listen(node, selection, n % 4 > 0, false, new Drain(loop, _ -> {})));
     }
     for (int id = first; id <= last; id++) {

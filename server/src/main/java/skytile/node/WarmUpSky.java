@@ -1,17 +1,18 @@
 package skytile.node;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.OptionalDouble;
-import skytile.filter.Filter;
-import skytile.filter.Where;
-import skytile.filter.Watchlist;
+
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalDouble;
 import java.util.Random;
 import skytile.exposure.Band;
 import skytile.exposure.Coverage;
 import skytile.exposure.Exposure;
 import skytile.exposure.Ids;
+import skytile.filter.Filter;
+import skytile.filter.Watchlist;
+import skytile.filter.Where;
 import skytile.sky.Position;
 
 /**
@@ -95,7 +96,8 @@ final class WarmUpSky {
       case 2 -> Where.parse("score > 0.1 AND rise30 > " + 500 * n);
       case 3 -> Where.parse("nHistory < 3 AND hoursVisible(-70, -30, 30) > 1 AND snr > " + n);
       default ->
-          Watchlist.read(("ra,dec\n" + place + "\n").getBytes(UTF_8), OptionalDouble.of(5), n % 2 == 0);
+          Watchlist.read(
+              ("ra,dec\n" + place + "\n").getBytes(UTF_8), OptionalDouble.of(5), n % 2 == 0);
     };
   }
 

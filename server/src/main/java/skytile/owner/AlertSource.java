@@ -155,9 +155,13 @@ public final class AlertSource {
   private final SharedCache<Listing, AlertKeys> listings =
       new SharedCache<>(MemoryShare.LISTING_CACHE::bytes, rows -> 512 + 20L * rows.size());
 
+  /** When live heads were last asked for. */
+  private volatile long askedNanos;
+
   public AlertSource(World world, Peers peers, Shards shards) {
     this.world = world;
     this.shards = shards;
+    askedNanos = world.loop().nanoTime() - HotObjects.IDLE.toNanos();
     owner =
         new Owner(
             new HotObjects(MemoryShare.HOT_OBJECTS.bytes(), world.loop()::nanoTime),
@@ -168,6 +172,37 @@ public final class AlertSource {
     peers.handleWhileWanted(FindAlert.class, this::find);
     peers.handleWhileWanted(BuildAlert.class, this::buildOne);
     peers.handleWhileWanted(ReadDetections.class, this::page);
+  }
+
+  /** Whether no live stream depends on its states, which must not get ahead of one. */
+  boolean isUnasked() {
+    return world.loop().hasPassed(HotObjects.IDLE, askedNanos);
+  }
+
+  CompletableFuture<?> prime(int shard, long exposureId, Recipe recipe) {
+    return read(
+        shard,
+        exposureId,
+        recipe,
+        () -> !isUnasked(),
+        world.queries(),
+        reading -> owner.prime(shard, reading, exposureId));
+  }
+
+  private <T> CompletableFuture<T> read(
+      int shard,
+      long exposureId,
+      Recipe recipe,
+      Requester asker,
+      Executor on,
+      Function<Reading, T> work) {
+    return shards.readWithCoverage(
+        shard,
+        exposureId,
+        asker,
+        on,
+        (store, coverage) ->
+            work.apply(new Reading(store, recipe, coverage.lastLimits(), coverage.withdrawals())));
   }
 
   private CompletableFuture<ByShard<AlertKeys>> list(ListAlerts request, Requester asker) {
@@ -268,6 +303,7 @@ public final class AlertSource {
      * Nobody takes a turn before the shard has the exposure.
      */
     private <T> CompletableFuture<T> inTurn(Order order, Supplier<CompletableFuture<T>> work) {
+      askedNanos = world.loop().nanoTime();
       return shards
           .read(order.shard(), order.rows().lastExposure(), asker, Runnable::run, _ -> true)
           .thenCompose(
@@ -307,15 +343,13 @@ public final class AlertSource {
 
     private <T> CompletableFuture<T> read(
         Order order, Executor on, BiFunction<Order, Reading, T> work) {
-      return shards.readWithCoverage(
+      return AlertSource.this.read(
           order.shard(),
           order.rows().lastExposure(),
+          recipe,
           asker,
           on,
-          (store, coverage) ->
-              work.apply(
-                  order,
-                  new Reading(store, recipe, coverage.lastLimits(), coverage.withdrawals())));
+          reading -> work.apply(order, reading));
     }
   }
 

@@ -89,11 +89,16 @@ final class HotObjects {
   synchronized boolean wants(long objectId, int detections) {
     Contents held = contents.get();
     boolean isBack = held.noteWalk(objectId, maxBytes / BYTES_FOR_A_WALK);
-    if (held.bytes < maxBytes / 4) {
+    if (hasRoomToSpare()) {
       return true;
     }
     boolean hasRoom = held.bytes < maxBytes - maxBytes / 64;
     return isBack && (hasRoom || detections >= leastToReplaceOldest(held, nanoTime.getAsLong()));
+  }
+
+  /** Whether it takes the states of objects that have not come back. */
+  boolean hasRoomToSpare() {
+    return bytes() < maxBytes / 4;
   }
 
   synchronized long bytes() {

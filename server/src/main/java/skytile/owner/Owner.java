@@ -23,6 +23,9 @@ import skytile.store.shard.ShardStore;
  * Any thread may use it, though two that want the same objects at once may both walk.
  */
 final class Owner {
+  /** Walking shorter histories delays a first exposure by little. */
+  private static final int LEAST_PRIMED_BYTES = 8 << 10;
+
   private final HotObjects hot;
   private final RecentHeads recent;
   private final Map<Integer, StoreTag> tags = new ConcurrentHashMap<>();
@@ -56,7 +59,31 @@ final class Owner {
     }
   }
 
-  /** The same if all were lately worked out. It changes nothing that live streams depend on. */
+  /**
+   * Makes the states of an exposure's long histories, if there is room to spare, and says whether
+   * it did. It reads no history from the disk or in pages.
+   */
+  boolean prime(int shard, Reading reading, long exposureId) {
+    if (!hot.hasRoomToSpare()) {
+      return false;
+    }
+    AlertKeys all = Listings.list(reading.store(), exposureId, exposureId, ListScope.ALL);
+    int[] lengths = all.curveBytes();
+    AlertKeys rows =
+        all.where(
+            row ->
+                lengths[row] >= LEAST_PRIMED_BYTES && lengths[row] <= ShardStore.HELD_CURVE_BYTES);
+    boolean isCheap = rows.size() > 0 && reading.isCached(rows);
+    if (isCheap) {
+      var _ = heads(shard, reading, rows);
+    }
+    return isCheap;
+  }
+
+  /**
+   * Some light alerts, if all were lately worked out. It changes nothing that live streams depend
+   * on.
+   */
   Optional<Alerts> ready(int shard, Reading reading, AlertKeys rows) {
     return recent.find(tagOf(shard, reading.store()), reading.recipe(), rows);
   }
@@ -117,7 +144,9 @@ final class Owner {
         new ObjectState.Keeper() {
           @Override
           public boolean wants(long objectId, int detections) {
-            return hot.wants(objectId, detections);
+            ObjectState kept = states[Arrays.binarySearch(objects, objectId)];
+            return (kept == null || kept.through() < rows.lastExposure())
+                && hot.wants(objectId, detections);
           }
 
           @Override

@@ -36,6 +36,10 @@ record Reading(ShardStore store, Recipe recipe, LastLimits limits, Withdrawals w
     return read(rows, false, false, build).orElseThrow();
   }
 
+  boolean isCached(AlertKeys rows) {
+    return read(rows, false, true, _ -> true).isPresent();
+  }
+
   private <T> Optional<T> read(
       AlertKeys rows, boolean history, boolean onlyIfCached, Function<OpenCurves, T> use) {
     try (FoundCurves found = store.find(rows.objects(), 0, rows.lastExposure())) {
