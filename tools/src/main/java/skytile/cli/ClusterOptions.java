@@ -13,6 +13,7 @@ import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Option;
 import skytile.client.Client;
 import skytile.client.Endpoints;
+import skytile.client.Reply;
 import skytile.cluster.security.Tokens;
 import skytile.deployment.ClusterFolder;
 import skytile.world.BadInput;
@@ -99,7 +100,12 @@ final class ClusterOptions {
   /** Posts an order that is safe to repeat, until some node answers, and gives that answer. */
   JsonNode order(String target) throws InterruptedException {
     try (Client admin = admin()) {
-      return admin.post(target, ORDER_PATIENCE).succeeded().json();
+      Reply reply = admin.post(target, ORDER_PATIENCE);
+      BadInput.require(
+          reply.status() != 404 || !reply.json().path("error").asText().startsWith("no route"),
+          "this needs release 4 on every node, and one does not know the order; give it again once"
+              + " all have it");
+      return reply.succeeded().json();
     }
   }
 

@@ -32,7 +32,7 @@ final class CurveRows {
   private static final int BATCH_BYTES = 4 << 20;
 
   /** What a row has at most beside a detection's record and its cone. */
-  private static final int ADDED_BYTES = 45;
+  private static final int ADDED_BYTES = 46;
 
   private static final int MAX_ROW_BYTES = DetectionCodec.MAX_BYTES + ADDED_BYTES;
 
@@ -79,7 +79,7 @@ final class CurveRows {
             .optionalInt("flags")
             .requiredFloat("mag")
             .requiredFloat("magErr")
-            .requiredBoolean("withdrawn");
+            .optionalBoolean("withdrawn");
     for (Schema.Field column : layout.avroFields()) {
       fields = fields.name(column.name()).type(column.schema()).withDefault(null);
     }
@@ -140,7 +140,7 @@ final class CurveRows {
       putWhole(detection.flags());
       putFloat(finite(Magnitudes.of(flux)));
       putFloat(finite(Magnitudes.errorOf(flux, detection.fluxErr())));
-      at += BinaryData.encodeBoolean(isWithdrawn.test(detection.id()), rows, at);
+      putWithdrawn(isWithdrawn.test(detection.id()));
       at = detection.copyColumnsTo(rows, at);
       end(Float.NaN, cone);
     }
@@ -153,7 +153,7 @@ final class CurveRows {
     putNull();
     putDouble(limit.mjd());
     putWhole(limit.band().code());
-    putNoMeasurement();
+    putNoMeasurement(true);
     end(limit.limitFlux(), cone);
   }
 
@@ -164,7 +164,7 @@ final class CurveRows {
     putNull();
     putDouble(Double.NaN);
     putNull();
-    putNoMeasurement();
+    putNoMeasurement(false);
     end(Float.NaN, cone);
   }
 
@@ -208,7 +208,7 @@ final class CurveRows {
   }
 
   /** From {@code ra} to the last declared column. */
-  private void putNoMeasurement() {
+  private void putNoMeasurement(boolean isLimit) {
     putDouble(Double.NaN);
     putDouble(Double.NaN);
     putFloat(Float.NaN);
@@ -216,10 +216,19 @@ final class CurveRows {
     putNull();
     putFloat(Float.NaN);
     putFloat(Float.NaN);
-    at += BinaryData.encodeBoolean(false, rows, at);
+    if (isLimit) {
+      putWithdrawn(false);
+    } else {
+      putNull();
+    }
     for (int column = 0; column < layout.size(); column++) {
       putNull();
     }
+  }
+
+  private void putWithdrawn(boolean is) {
+    at += BinaryData.encodeInt(1, rows, at);
+    at += BinaryData.encodeBoolean(is, rows, at);
   }
 
   private void putNull() {
