@@ -1,5 +1,6 @@
 package skytile.arrow;
 
+import java.io.OutputStream;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
@@ -12,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import org.apache.commons.io.output.CountingOutputStream;
 import org.apache.parquet.bytes.BytesUtils;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnOrder;
@@ -25,6 +27,9 @@ import org.apache.parquet.format.Util;
 /** What a flat Parquet file has around its {@linkplain ParquetGroup row groups}. */
 public final class ParquetFooter {
   private static final byte[] MAGIC = "PAR1".getBytes(US_ASCII);
+
+  /** How much a file holds, and where its footer begins. */
+  public record Extent(long rows, int groups, long footerOffset) {}
 
   private final String name;
   private final List<SchemaElement> fields;
@@ -50,14 +55,8 @@ public final class ParquetFooter {
     offset += about.total_compressed_size;
   }
 
-  /** Notes the groups of a finished file, for a summary of many files that has no rows itself. */
-  public void addFile(String path, ParquetFooter file) {
-    file.groups.forEach(group -> group.columns.forEach(column -> column.setFile_path(path)));
-    groups.addAll(file.groups);
-  }
-
-  public long rows() {
-    return groups.stream().mapToLong(RowGroup::getNum_rows).sum();
+  public Extent extent() {
+    return new Extent(groups.stream().mapToLong(RowGroup::getNum_rows).sum(), groups.size(), offset);
   }
 
   /**
@@ -67,26 +66,32 @@ public final class ParquetFooter {
    *     digits, unless they are named here
    */
   public byte[] bytes(Collection<String> longsWithNulls) {
+    ByteArrayOutputStream footer = new ByteArrayOutputStream();
+    write(extent().rows(), groups, longsWithNulls, footer);
+    return footer.toByteArray();
+  }
+
+  /** The same, for a summary of other files' groups. It gets each from the list once, in order. */
+  public void write(long rows, List<RowGroup> itsGroups, Collection<String> longsWithNulls, OutputStream out) {
     List<SchemaElement> schema = new ArrayList<>(fields);
     schema.addFirst(new SchemaElement(name).setNum_children(fields.size()));
     // Readers trust minima and maxima only with a named writer and a stated order.
     FileMetaData about =
-        new FileMetaData(1, schema, rows(), groups)
+        new FileMetaData(1, schema, rows, itsGroups)
             .setCreated_by("skytile version 4")
             .setColumn_orders(
                 Collections.nCopies(fields.size(), ColumnOrder.TYPE_ORDER(new TypeDefinedOrder())));
     if (!longsWithNulls.isEmpty()) {
       about.addToKey_value_metadata(new KeyValue("pandas").setValue(noteForPandas(longsWithNulls)));
     }
-    ByteArrayOutputStream footer = new ByteArrayOutputStream();
+    CountingOutputStream counted = new CountingOutputStream(out);
     try {
-      Util.writeFileMetaData(about, footer);
-      BytesUtils.writeIntLittleEndian(footer, footer.size());
+      Util.writeFileMetaData(about, counted);
+      BytesUtils.writeIntLittleEndian(out, counted.getCount());
+      out.write(MAGIC);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    footer.writeBytes(MAGIC);
-    return footer.toByteArray();
   }
 
   private static String noteForPandas(Collection<String> longsWithNulls) {

@@ -26,13 +26,20 @@ import org.apache.parquet.format.Util;
  */
 public final class ParquetGroup {
   private final ByteArrayOutputStream pages;
-  private final RowGroup about;
-  private final int rows;
+  private final int level;
+  private byte[] packed = {};
+  private RowGroup about = new RowGroup();
+  private int rows;
 
-  /** It appends its bytes to these, which are empty. */
-  public ParquetGroup(int rows, ByteArrayOutputStream pages) {
-    this.rows = rows;
+  /** It compresses at a level of Zstandard, and appends its bytes to these. */
+  public ParquetGroup(int level, ByteArrayOutputStream pages) {
+    this.level = level;
     this.pages = pages;
+  }
+
+  /** Begins the first group, or the next once the bytes of the last are taken away. */
+  public void start(int itsRows) {
+    rows = itsRows;
     about = new RowGroup(new ArrayList<>(), 0, rows);
   }
 
@@ -85,11 +92,13 @@ public final class ParquetGroup {
   /** The page is what its array has before its position. */
   private void write(ColumnMetaData column, PageHeader header, ByteBuffer page) {
     int length = page.position();
-    byte[] packed = new byte[(int) Zstd.compressBound(length)];
+    if (packed.length < Zstd.compressBound(length)) {
+ packed = new byte[(int) Zstd.compressBound(length)];
+}
     int size =
         (int)
             Zstd.compressByteArray(
-                packed, 0, packed.length, page.array(), page.arrayOffset(), length, 1);
+                packed, 0, packed.length, page.array(), page.arrayOffset(), length, level);
     int start = pages.size();
     try {
       Util.writePageHeader(

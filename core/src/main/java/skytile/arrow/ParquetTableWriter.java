@@ -40,7 +40,8 @@ public final class ParquetTableWriter implements TableWriter {
   public Supplier<byte[]> batch(byte[] records, int length) {
     ArrowColumn table = ArrowColumn.of(root, records, length);
     ByteArrayOutputStream pages = new ByteArrayOutputStream(length / 2);
-    ParquetGroup group = new ParquetGroup(table.rows(), pages);
+    ParquetGroup group = new ParquetGroup(1, pages);
+    group.start(table.rows());
     try {
       for (ArrowColumn column : table.children()) {
         byte[] page = page(column);

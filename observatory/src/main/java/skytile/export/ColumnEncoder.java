@@ -1,8 +1,12 @@
 package skytile.export;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.BitSet;
+import java.util.stream.LongStream;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.fasterxml.jackson.databind.util.ByteBufferBackedOutputStream;
+import it.unimi.dsi.fastutil.Hash;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -29,6 +33,7 @@ final class ColumnEncoder {
   /** A dictionary is given up once it has over one value for so many rows. */
   private static final int LEAST_REPEATS = 4;
 
+  private static final long[] NO_DICTIONARY = {};
   private static final int GROUP = 8;
   private static final int HEADER_BYTES = 64;
 
@@ -36,93 +41,116 @@ final class ColumnEncoder {
   private final long[] values;
   private final int[] codes;
   private final ByteBuffer page;
-  private final Long2IntOpenHashMap indexes = new Long2IntOpenHashMap(1024, 0.25f);
+  private final Long2IntOpenHashMap known = new Long2IntOpenHashMap(1 << 14, Hash.FAST_LOAD_FACTOR);
+  private final LongArrayList distinct = new LongArrayList();
 
   /** How many of the column's values are not null. */
   private int count;
 
+  // Their range, as ranks.
+  private long least;
+  private long greatest;
+
+  /** It reads this buffer, which is empty now, whenever it writes. */
   ColumnEncoder(Rows rows) {
     this.rows = rows;
-    values = new long[rows.size()];
-    codes = new int[rows.size() + GROUP];
-    page = buffer((Long.BYTES + 1) * rows.size() + HEADER_BYTES);
-    indexes.defaultReturnValue(-1);
+    values = new long[rows.room()];
+    codes = new int[rows.room() + GROUP];
+    page = buffer((Long.BYTES + 1) * rows.room() + HEADER_BYTES);
   }
 
   void write(Field field, SchemaElement element, ParquetGroup into) {
     page.clear();
-    gather(field);
     Type type = field.type();
-    Statistics statistics;
+    gather(field.value());
+    if (field.isOptional()) {
+      dropNulls(field.present());
+      page.putInt(0);
+      putRun(rows.size(), 1);
+      page.putInt(0, page.position() - Integer.BYTES);
+    }
+    findRange(type);
+    long[] entries = field.repeats() && type != Type.BOOLEAN ? index(type) : NO_DICTIONARY;
     ColumnMetaData written;
-    if (field.repeats() && type != Type.BOOLEAN && index()) {
-      long[] distinct = new long[indexes.size()];
-      indexes.long2IntEntrySet().fastForEach(it -> distinct[it.getIntValue()] = it.getLongKey());
-      ByteBuffer dictionary = buffer(Long.BYTES * distinct.length);
-      putPlain(type, distinct, distinct.length, dictionary);
-      // Whole bytes, because Zstandard finds nothing in codes that straddle them.
-      int width = Math.max(1, BytesUtils.getWidthFromMaxInt(distinct.length - 1));
-      width = width <= 2 ? width : width <= 4 ? 4 : Byte.SIZE * Math.ceilDiv(width, Byte.SIZE);
+    if (entries.length > 0) {
+      ByteBuffer dictionary = buffer(Long.BYTES * entries.length);
+      putPlain(type, entries, entries.length, dictionary);
+      int width = Math.max(1, BytesUtils.getWidthFromMaxInt(entries.length - 1));
+      
       page.put((byte) width);
       putRun(count, width);
-      statistics = range(type, distinct, distinct.length);
-      written = into.addIndexed(element, distinct.length, dictionary, page);
+      written = into.addIndexed(element, entries.length, dictionary, page);
     } else {
-      if (type == Type.BOOLEAN) {
-        for (int at = 0; at < count; at++) {
-          codes[at] = (int) values[at];
-        }
-        putCodes(count, 1);
-      } else {
-        putPlain(type, values, count, page);
-      }
-      statistics = range(type, values, count);
+      putPlain(type, values, count, page);
       written = into.addPlain(element, page);
     }
+    Statistics statistics = type == Type.BAND ? rangeOfLetters() : range(type);
     written.setStatistics(statistics.setNull_count((long) rows.size() - count));
   }
 
-  /** Collects the values that are not null, and starts the page with which those are. */
-  private void gather(Field field) {
-    Bits value = field.value();
-    if (!field.isOptional()) {
-      for (int row = 0; row < values.length; row++) {
-        values[row] = rows.get(row, value);
-      }
-      count = values.length;
-      return;
+  private void gather(Bits value) {
+    long[] words = rows.word(value);
+    for (int row = 0; row < rows.size(); row++) {
+      values[row] = value.of(words[row]);
     }
-    Bits present = field.present();
-    int found = 0;
-    for (int row = 0; row < values.length; row++) {
-      codes[row] = (int) rows.get(row, present);
-      values[found] = rows.get(row, value);
-      found += codes[row];
-    }
-    count = found;
-    page.putInt(0);
-    putRun(values.length, 1);
-    page.putInt(0, page.position() - Integer.BYTES);
+    count = rows.size();
   }
 
-  /** Numbers the distinct values, unless there are none or too many. */
-  private boolean index() {
-    indexes.clear();
+  /** Leaves in the codes which rows have a value. */
+  private void dropNulls(Bits present) {
+    long[] words = rows.word(present);
+    int found = 0;
+    for (int row = 0; row < rows.size(); row++) {
+      int has = (int) present.of(words[row]);
+      codes[row] = has;
+      values[found] = values[row];
+      found += has;
+    }
+    count = found;
+  }
+
+  private void findRange(Type type) {
+    long low = Long.MAX_VALUE;
+    long high = Long.MIN_VALUE;
+    for (int at = 0; at < count; at++) {
+      long rank = rank(type, values[at]);
+      low = Math.min(low, rank);
+      high = Math.max(high, rank);
+    }
+    least = low;
+    greatest = high;
+  }
+
+  /** Gives a dictionary, and each value its code in that, unless it would be too long. */
+  private long[] index(Type type) {
     int most = Math.max(Band.values().length, count / LEAST_REPEATS);
-    for (int at = 0, code = 0; at < count; at++) {
-      if (at == 0 || values[at] != values[at - 1]) {
-        code = indexes.get(values[at]);
-        if (code < 0) {
-          code = indexes.size();
-          if (code == most) {
-            return false;
-          }
-          indexes.put(values[at], code);
+    boolean isNarrow = count > 0 && Long.compareUnsigned(greatest - least, most) < 0;
+    return isNarrow && !type.isReal() ? indexRange() : indexDistinct(most);
+  }
+
+  private long[] indexRange() {
+    for (int at = 0; at < count; at++) {
+      codes[at] = (int) (values[at] - least);
+    }
+    return LongStream.rangeClosed(least, greatest).toArray();
+  }
+
+  private long[] indexDistinct(int most) {
+    known.clear();
+    distinct.clear();
+    for (int at = 0; at < count; at++) {
+      int code = known.getOrDefault(values[at], -1);
+      if (code < 0) {
+        code = distinct.size();
+        if (code == most) {
+          return NO_DICTIONARY;
         }
+        known.put(values[at], code);
+        distinct.add(values[at]);
       }
       codes[at] = code;
     }
-    return count > 0;
+    return distinct.toLongArray();
   }
 
   /** Writes the first codes as one bit-packed run of Parquet's hybrid encoding. */
@@ -146,7 +174,7 @@ final class ColumnEncoder {
     page.position(end);
   }
 
-  private static void putPlain(Type type, long[] values, int count, ByteBuffer out) {
+  private void putPlain(Type type, long[] values, int count, ByteBuffer out) {
     switch (type) {
       case LONG, DOUBLE -> {
         out.asLongBuffer().put(values, 0, count);
@@ -162,19 +190,28 @@ final class ColumnEncoder {
           out.putInt(1).put(letter(values[at]));
         }
       }
-      case BOOLEAN -> throw new IllegalArgumentException("booleans are packed as bits");
+      case BOOLEAN -> {
+        for (int at = 0; at < count; at++) {
+          codes[at] = (int) values[at];
+        }
+        putCodes(count, 1);
+      }
     }
   }
 
-  /** The least and the greatest value, by which readers skip groups. A NaN leaves them unknown. */
-  private static Statistics range(Type type, long[] values, int count) {
-    long least = Long.MAX_VALUE;
-    long greatest = Long.MIN_VALUE;
+  private Statistics rangeOfLetters() {
+    int seen = 0;
     for (int at = 0; at < count; at++) {
-      long rank = type == Type.BAND ? letter(values[at]) : rank(type, values[at]);
-      least = Math.min(least, rank);
-      greatest = Math.max(greatest, rank);
+      seen |= 1 << (int) values[at];
     }
+    var letters = BitSet.valueOf(new long[] {seen}).stream().map(it -> letter(it)).summaryStatistics();
+    least = letters.getMin();
+    greatest = letters.getMax();
+    return range(Type.BAND);
+  }
+
+  /** The least and the greatest value, by which readers skip groups. A NaN leaves them unknown. */
+  private Statistics range(Type type) {
     long infinity =
         type == Type.FLOAT
             ? Float.floatToRawIntBits(Float.POSITIVE_INFINITY)

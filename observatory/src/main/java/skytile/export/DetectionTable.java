@@ -71,31 +71,52 @@ final class DetectionTable {
   }
 
   void write(LightCurves page, RowSink into) {
-    Extras extras = page.extras();
-    for (int object = 0, from = 0; object < page.objectIds().length; object++) {
-      for (DetectionCodec.Reader at = page.reader(object); at.next(); from++) {
-        Rows rows = into.open();
-        int row = rows.add(1);
-        rows.set(row, objectId, page.objectIds()[object]);
-        fill(rows, row, at);
-        if (!extras.isEmpty()) {
-          for (ExtraCells extra = extras.cells(from); extra.next(); ) {
-            rows.set(row, declared[extra.number()], extra.bits());
-          }
-        }
+    var records = new DetectionCodec.Reader(page.bytes(), 0, page.bytes().length);
+    int total = page.matches().size();
+    for (int done = 0; done < total; ) {
+      Rows rows = into.open();
+      int count = Math.min(rows.room(), total - done);
+      int first = rows.add(count);
+      setObjects(page, done, rows, first);
+      for (int row = first; row < first + count; row++) {
+        records.next();
+        set(rows, row, records);
+      }
+      if (page.anyExtras().isPresent()) {
+        setDeclared(page.extras(), done, rows, first);
+      }
+      done += count;
+    }
+  }
+
+  /** Like what follows, it fills the rows from the first on, with the page's from one on. */
+  private void setObjects(LightCurves page, int from, Rows rows, int first) {
+    long[] ids = rows.word(objectId.value());
+    for (int row = first, object = 0; row < rows.size(); row++) {
+      while (page.rowEnds()[object] <= from + row - first) {
+        object++;
+      }
+      ids[row] = page.objectIds()[object];
+    }
+  }
+
+  private void setDeclared(Extras extras, int from, Rows rows, int first) {
+    for (int row = first; row < rows.size(); row++) {
+      for (ExtraCells extra = extras.cells(from + row - first); extra.next(); ) {
+        rows.set(row, declared[extra.number()], extra.bits());
       }
     }
   }
 
-  private void fill(Rows rows, int row, DetectionCodec.Reader at) {
+  private void set(Rows rows, int row, DetectionCodec.Reader at) {
     if (isHats) {
-      rows.set(row, cell, Healpix.index(Healpix.MAX_ORDER, at.ra(), at.dec()));
+      rows.word(cell)[row] = Healpix.index(Healpix.MAX_ORDER, at.ra(), at.dec());
     }
-    rows.set(row, detectionId, at.id());
-    rows.set(row, mjd, Double.doubleToRawLongBits(at.mjd()));
+    rows.word(detectionId.value())[row] = at.id();
+    rows.word(mjd.value())[row] = Double.doubleToRawLongBits(at.mjd());
+    rows.word(ra.value())[row] = Double.doubleToRawLongBits(at.ra());
+    rows.word(dec.value())[row] = Double.doubleToRawLongBits(at.dec());
     rows.set(row, band, at.bandCode());
-    rows.set(row, ra, Double.doubleToRawLongBits(at.ra()));
-    rows.set(row, dec, Double.doubleToRawLongBits(at.dec()));
     if (!Float.isNaN(at.flux())) {
       rows.set(row, flux, Float.floatToRawIntBits(at.flux()));
     }

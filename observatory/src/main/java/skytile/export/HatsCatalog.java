@@ -1,5 +1,6 @@
 package skytile.export;
 
+import java.util.function.Consumer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -55,14 +56,13 @@ final class HatsCatalog {
     this.spill = spill;
   }
 
-  /** Takes one shard's rows, in any order. */
-  RowSink rowsOf(int shard) {
-    return new RowSink(
-        layout, rows -> unsorted.add(shard, spill.write(layout, rows, rows.byKey())));
+  /** Takes one shard's rows, in any order, by way of a buffer. */
+  void add(int shard, Rows buffer, Consumer<RowSink> source) {
+    RowSink.fill(buffer, source, () -> unsorted.add(shard, spill.write(buffer, buffer.byKey())));
   }
 
   /**
-   * Writes all that was flushed.
+   * Writes all that was added.
    *
    * @param type HATS's word for the table
    */
@@ -79,31 +79,25 @@ final class HatsCatalog {
             .filter(it -> it.rows() > 0)
             .sorted(Comparator.comparingLong(Pixel::rows).reversed())
             .toList(),
-        partition ->
-            catalog.write(
-                partition,
-                file ->
-                    copy(
-                        partition,
-                        file,
-                        (rows, order) -> {
-                          for (var near :
-                              margins.near(partition, rows, order).int2ObjectEntrySet()) {
-                            Spill.Run run = spill.write(layout, rows, near.getValue().toIntArray());
-                            nearby.get(near.getIntKey()).add(partition.firstKey(), run);
-                          }
-                        })));
+        () -> {
+          Copier copier = new Copier();
+          return partition ->
+              copier.copy(partition, catalog, partition, order ->
+                  margins.near(partition, copier.sorted, order).forEach((other, rows) ->
+                      nearby.get(other).add(partition.firstKey(), spill.write(copier.sorted, rows.toIntArray()))));
+        });
 
     // Its files end otherwise, so that a search of the folder for *.parquet finds each row once.
     HatsFolder margin = new HatsFolder(folder.resolve("margin"), layout, ".pq");
     Workers.forEach(
-        IntStream.range(0, tiling.size()).boxed().toList(),
-        index -> {
-          // Another catalog has rows where this one has none, so empty cells need margins too.
-          Pixel near = nearby.get(index).all();
-          if (near.rows() > 0 || tiling.get(index).rows() > 0) {
-            margin.write(tiling.get(index), file -> copy(near, file, (_, _) -> {}));
-          }
+        // Another catalog has rows where this one has none, so empty cells need margins too.
+        IntStream.range(0, tiling.size())
+            .filter(at -> tiling.get(at).rows() > 0 || nearby.get(at).all().rows() > 0)
+            .boxed()
+            .toList(),
+        () -> {
+          Copier copier = new Copier();
+          return at -> copier.copy(nearby.get(at).all(), margin, tiling.get(at), _ -> {});
         });
 
     catalog.finish(name, type, "hats_max_rows=" + partitionRows);
@@ -122,15 +116,14 @@ final class HatsCatalog {
             "default_margin=margin"));
   }
 
-  private void copy(Pixel from, RowSink into, BiConsumer<Rows, int[]> also) {
-    from.readSorted(
-        layout,
-        SORTED_BYTES / layout.rowBytes(),
-        (rows, order) -> {
-          for (int row : order) {
-            into.open().addCopy(rows, row);
-          }
-          also.accept(rows, order);
-        });
+  /** One thread's buffers, on the way from the spill to the files. */
+  private final class Copier {
+    final Rows sorted = new Rows(layout, SORTED_BYTES / layout.rowBytes());
+    private final TableFiles files = new TableFiles(layout);
+
+    /** Writes some rows as a pixel's file, and shows the order of each part that it has sorted. */
+    void copy(Pixel from, HatsFolder folder, Pixel pixel, Consumer<int[]> also) {
+      folder.write(pixel, files, file -> from.readSorted(sorted, also.andThen(order -> file.addCopies(sorted, order))));
+    }
   }
 }

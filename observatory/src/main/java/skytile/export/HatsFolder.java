@@ -1,5 +1,18 @@
 package skytile.export;
 
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import org.apache.parquet.format.RowGroup;
+import org.apache.parquet.format.Util;
+import skytile.world.Bisection;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.file.Path;
@@ -20,7 +33,7 @@ import skytile.world.FolderDisk;
 final class HatsFolder {
   private static final int PIXELS_IN_A_FOLDER = 10_000;
 
-  private record Written(int order, long cell, String path, ParquetFooter footer) {}
+  private record Written(int order, long cell, String path, ParquetFooter.Extent extent) {}
 
   private final Path folder;
   private final Layout layout;
@@ -35,28 +48,23 @@ final class HatsFolder {
   }
 
   /** Writes a pixel's file, on any thread. */
-  void write(Pixel pixel, Consumer<RowSink> rows) {
+  void write(Pixel pixel, TableFiles files, Consumer<RowSink> rows) {
     String within =
         "Norder=" + pixel.order() + "/Dir=" + (pixel.cell() - pixel.cell() % PIXELS_IN_A_FOLDER);
     String name = "Npix=" + pixel.cell() + suffix;
     Disk disk =
         folders.computeIfAbsent(within, _ -> new FolderDisk(folder.resolve("dataset", within)));
-    try (TableFile file = new TableFile(layout, disk, name)) {
-      rows.accept(file.rows());
-      written.put(
-          pixel.firstKey(),
-          new Written(pixel.order(), pixel.cell(), within + "/" + name, file.finish()));
-    }
+    ParquetFooter.Extent extent = files.write(disk, name, rows);
+    written.put(pixel.firstKey(), new Written(pixel.order(), pixel.cell(), within + "/" + name, extent));
   }
 
   /** Describes the pixels that were written. The properties, which make it a catalog, come last. */
   void finish(String name, String type, String... properties) {
     folders.values().forEach(Disk::syncFolder);
     Disk dataset = new FolderDisk(folder.resolve("dataset"));
-    ParquetFooter summary = TableFile.emptyFooter(layout);
-    dataset.write("_common_metadata", withoutRows(summary));
-    written.values().forEach(file -> summary.addFile(file.path, file.footer));
-    dataset.write("_metadata", withoutRows(summary));
+    summarize("_common_metadata", List.of());
+    summarize("_metadata", List.copyOf(written.values()));
+    dataset.syncFolder();
 
     Disk top = new FolderDisk(folder);
     writeLines(
@@ -74,7 +82,7 @@ final class HatsFolder {
             Stream.of(
                 "obs_collection=" + name,
                 "dataproduct_type=" + type,
-                "hats_nrows=" + summary.rows(),
+                "hats_nrows=" + rowsOf(written.values()),
                 "hats_col_ra=ra",
                 "hats_col_dec=dec",
                 "hats_col_healpix=" + HatsCatalog.CELL,
@@ -87,8 +95,62 @@ final class HatsFolder {
             Stream.of(properties)));
   }
 
-  private byte[] withoutRows(ParquetFooter footer) {
-    return ArrayUtils.addAll(ParquetFooter.header(), TableFile.end(layout, footer));
+  private static long rowsOf(Collection<Written> files) {
+    return files.stream().mapToLong(it -> it.extent.rows()).sum();
+  }
+
+  private void summarize(String name, List<Written> files) {
+    Path path = folder.resolve("dataset", name);
+    try (OutputStream out = new BufferedOutputStream(Files.newOutputStream(path))) {
+      out.write(ParquetFooter.header());
+      TableFiles.emptyFooter(layout)
+          .write(rowsOf(files), new Groups(files), TableFiles.longsWithNulls(layout), out);
+      out.flush();
+      FolderDisk.sync(path);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Some files' row groups. All may not fit in memory, so it reads back a footer at a time. */
+  private final class Groups extends AbstractList<RowGroup> {
+    private final List<Written> files;
+    private final int[] ends;
+    private int heldFile = -1;
+    private List<RowGroup> held = List.of();
+
+    Groups(List<Written> files) {
+      this.files = files;
+      ends = files.stream().mapToInt(it -> it.extent.groups()).toArray();
+      Arrays.parallelPrefix(ends, Integer::sum);
+    }
+
+    @Override
+    public int size() {
+      return ends.length == 0 ? 0 : ends[ends.length - 1];
+    }
+
+    @Override
+    public RowGroup get(int index) {
+      int at = Bisection.first(ends.length, it -> ends[it] > index);
+      if (at != heldFile) {
+        held = read(files.get(at));
+        heldFile = at;
+      }
+      return held.get(index - ends[at] + held.size());
+    }
+
+    private List<RowGroup> read(Written file) {
+      Path path = folder.resolve("dataset", file.path);
+      try (InputStream in = new BufferedInputStream(Files.newInputStream(path))) {
+        in.skipNBytes(file.extent.footerOffset());
+        List<RowGroup> groups = Util.readFileMetaData(in).row_groups;
+        groups.forEach(group -> group.columns.forEach(it -> it.setFile_path(file.path)));
+        return groups;
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
   }
 
   static void writeLines(Disk disk, String name, Stream<String> lines) {

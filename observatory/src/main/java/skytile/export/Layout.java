@@ -15,6 +15,15 @@ final class Layout {
     /** Those that hold nothing. */
     static final Bits NONE = new Bits(0, 0, 0);
 
+    /** A word that has a value in these bits, and nothing else. */
+    long holding(long value) {
+      return (value & mask) << shift;
+    }
+
+    long of(long word) {
+      return word >>> shift & mask;
+    }
+
     Bits part(int first, int count) {
       return new Bits(word, shift + first, -1L >>> -count);
     }

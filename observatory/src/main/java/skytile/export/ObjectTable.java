@@ -45,17 +45,34 @@ final class ObjectTable {
       int count = Math.min(rows.room(), objects.size() - done);
       int first = rows.add(count);
       for (int column = 0; column < fields.size(); column++) {
-        Field field = fields.get(column);
-        var type = objects.schema().columns().get(column).type();
-        long[] cells = objects.cells(column);
-        for (int at = 0; at < count; at++) {
-          long cell = cells[done + at];
-          if (cell != ObjectRows.NULL || !objects.isNull(column, done + at)) {
-            rows.set(first + at, field, ObjectRows.bitsOf(type, cell));
-          }
-        }
+        copy(objects, column, done, rows, first);
       }
       done += count;
+    }
+  }
+
+  /** Fills a column from the first row on. Nulls fall at random, so the loop has no branch. */
+  private void copy(ObjectRows objects, int column, int from, Rows rows, int first) {
+    Field field = fields.get(column);
+    Bits value = field.value();
+    long[] cells = objects.cells(column);
+    long[] values = rows.word(value);
+    long[] marks = rows.word(field.present());
+    long mark = field.present().holding(1);
+    Type type = field.type();
+    int count = rows.size() - first;
+    for (int at = 0; at < count; at++) {
+      long differs = cells[from + at] ^ ObjectRows.NULL;
+      long kept = (differs | -differs) >> 63;
+      values[first + at] |= value.holding(ObjectRows.bitsOf(type, cells[from + at])) & kept;
+      marks[first + at] |= mark & kept;
+    }
+    if (field.type() == Type.LONG && field.isOptional()) {
+      for (int at = 0; at < count; at++) {
+        if (!objects.isNull(column, from + at)) {
+          rows.set(first + at, field, cells[from + at]);
+        }
+      }
     }
   }
 }

@@ -1,5 +1,6 @@
 package skytile.export;
 
+import skytile.exposure.RegisterRow;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.Objects.requireNonNull;
 
@@ -65,6 +66,9 @@ public final class ParquetExport {
         throw new BadInput(taken + " exists already. Delete it, or export to a new folder.");
       }
     }
+    // Of two exports that begin at once, only one can make it.
+    Disk _ = new FolderDisk(requireNonNull(partial.toAbsolutePath().getParent()));
+    Files.createDirectory(partial);
     ParquetExport export = new ParquetExport(snapshot, partial);
     export.writeRegister();
     if (hatsRows.isPresent()) {
@@ -85,9 +89,12 @@ public final class ParquetExport {
     CoverageTable table = new CoverageTable(withdrawals, asOf);
     Disk coverage = new FolderDisk(folder.resolve("coverage"));
     Disk empty = new FolderDisk(folder.resolve("empty"));
-    try (TableFile chips = new TableFile(table.layout(), coverage, "chips.parquet")) {
-      snapshot.forEachRow(
-          row -> {
+    new TableFiles(table.layout()).write(coverage, "chips.parquet", chips -> snapshot.forEachRow(row -> read(row, table, chips, empty)));
+    coverage.syncFolder();
+    empty.syncFolder();
+  }
+
+  private void read(RegisterRow row, CoverageTable table, RowSink chips, Disk empty) {
             ExposureRecord exposure = row.head().exposure();
             if (recipes.isEmpty() || recipeOf(exposure.id()) != exposure.recipe()) {
               recipes.put(exposure.id(), exposure.recipe());
@@ -95,12 +102,7 @@ public final class ParquetExport {
             if (exposure.detections() == 0 && !row.coverage().isEmpty()) {
               writeEmpty(exposure, empty);
             }
-            table.write(exposure, row.coverage(), chips.rows());
-          });
-      chips.finish();
-    }
-    coverage.syncFolder();
-    empty.syncFolder();
+            table.write(exposure, row.coverage(), chips);
   }
 
   private int recipeOf(long exposureId) {
@@ -130,14 +132,14 @@ public final class ParquetExport {
     Disk ofObjects = new FolderDisk(folder.resolve(OBJECTS));
     Workers.forEach(
         snapshot.allShards(),
-        shard -> {
-          String name = String.format(Locale.ROOT, "shard-%04d.parquet", shard);
-          try (var detections = new TableFile(reading.detections().layout(), ofDetections, name);
-              var objects = new TableFile(reading.objects().layout(), ofObjects, name)) {
-            reading.read(shard, detections.rows(), objects.rows());
-            detections.finish();
-            objects.finish();
-          }
+        () -> {
+          TableFiles detections = new TableFiles(reading.detections().layout());
+          TableFiles objects = new TableFiles(reading.objects().layout());
+          return shard -> {
+            String name = String.format(Locale.ROOT, "shard-%04d.parquet", shard);
+            detections.write(ofDetections, name, detectionRows ->
+              objects.write(ofObjects, name, objectRows -> reading.read(shard, detectionRows, objectRows)));
+          };
         });
     ofDetections.syncFolder();
     ofObjects.syncFolder();
@@ -151,12 +153,11 @@ public final class ParquetExport {
       HatsCatalog objects = new HatsCatalog(OBJECTS, reading.objects().layout(), spill);
       Workers.forEach(
           snapshot.allShards(),
-          shard -> {
-            RowSink detectionRows = detections.rowsOf(shard);
-            RowSink objectRows = objects.rowsOf(shard);
-            reading.read(shard, detectionRows, objectRows);
-            detectionRows.flush();
-            objectRows.flush();
+          () -> {
+            Rows someDetections = RowSink.buffer(reading.detections().layout());
+            Rows someObjects = RowSink.buffer(reading.objects().layout());
+            return shard -> detections.add(shard, someDetections, detectionRows ->
+              objects.add(shard, someObjects, objectRows -> reading.read(shard, detectionRows, objectRows)));
           });
       double radiusArcsec = snapshot.contents().charter().matchRadiusArcsec();
       detections.write(folder, "source", partitionRows, radiusArcsec);

@@ -1,5 +1,6 @@
 package skytile.export;
 
+import java.util.function.Consumer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -55,19 +56,15 @@ record Pixel(int order, long cell, List<Spill.Run> runs) {
     return children;
   }
 
-  /**
-   * Reads its rows by rising key, in parts of at most so many, which no run exceeds. Each comes
-   * with its order.
-   */
-  void readSorted(Layout layout, int mostRows, BiConsumer<Rows, int[]> taker) {
-    Rows rows = new Rows(layout, (int) Math.min(mostRows, rows()));
-    for (Pixel part : divide(mostRows, order, Healpix.MAX_ORDER)) {
+  /** Reads its rows by rising key, in parts, into an empty buffer that any one run fits. */
+  void readSorted(Rows rows, Consumer<int[]> inThisOrder) {
+    for (Pixel part : divide(rows.room(), order, Healpix.MAX_ORDER)) {
       // A part that is still too large has just one key, so it can be cut anywhere.
       for (int next = 0; next < part.runs.size(); rows.clear()) {
         do {
           part.runs.get(next++).addTo(rows);
         } while (next < part.runs.size() && part.runs.get(next).rows() <= rows.room());
-        taker.accept(rows, rows.byKey());
+        inThisOrder.accept(rows.byKey());
       }
     }
   }

@@ -1,27 +1,19 @@
 package skytile.export;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.Arrays;
-import skytile.export.Layout.Bits;
-import skytile.export.Layout.Field;
 import skytile.sky.RadixSort;
 import skytile.world.Invariants;
+import skytile.export.Layout.Bits;
+import skytile.export.Layout.Field;
 
-/** Up to so many rows of one {@link Layout}, end to end. For one thread at a time. */
+/** Up to so many rows of one {@link Layout}, with an array for each word. For one thread at a time. */
 final class Rows {
-  private static final VarHandle WORD =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-
-  private final int width;
+  private final long[][] words;
   private final int capacity;
-  private byte[] bytes = {};
   private int size;
 
   Rows(Layout layout, int capacity) {
-    width = layout.rowBytes();
+    words = new long[layout.rowBytes() / Long.BYTES][0];
     this.capacity = capacity;
   }
 
@@ -33,8 +25,14 @@ final class Rows {
     return capacity - size;
   }
 
+  int rowBytes() {
+    return Long.BYTES * words.length;
+  }
+
   void clear() {
-    Arrays.fill(bytes, 0, size * width, (byte) 0);
+    for (long[] word : words) {
+      Arrays.fill(word, 0, size, 0);
+    }
     size = 0;
   }
 
@@ -42,15 +40,44 @@ final class Rows {
   int add(int count) {
     Invariants.check(count <= room(), "rows stay within their bound");
     size += count;
-    if (size * width > bytes.length) {
-      bytes = Arrays.copyOf(bytes, Math.min(capacity, 2 * size) * width);
+    if (size > words[0].length) {
+      int length = Math.clamp(4L * words[0].length, size, capacity);
+      Arrays.setAll(words, at -> Arrays.copyOf(words[at], length));
     }
     return size - count;
   }
 
-  void addCopy(Rows from, int row) {
-    int to = add(1);
-    System.arraycopy(from.bytes, row * width, bytes, to * width, width);
+  /** Adds so many of another's rows, from a place in a list of them on. */
+  void addCopies(Rows from, int[] rows, int first, int count) {
+    int to = add(count);
+    for (int word = 0; word < words.length; word++) {
+      long[] source = from.words[word];
+      long[] target = words[word];
+      for (int at = 0; at < count; at++) {
+        target[to + at] = source[rows[first + at]];
+      }
+    }
+  }
+
+  /** Adds rows that lie end to end. */
+  void addWhole(long[] rows, int count) {
+    int to = add(count);
+    for (int word = 0; word < words.length; word++) {
+      long[] target = words[word];
+      for (int at = 0; at < count; at++) {
+        target[to + at] = rows[at * words.length + word];
+      }
+    }
+  }
+
+  /** Lays so many of its rows end to end, from a place in a list of them on. */
+  void copyWhole(int[] rows, int first, int count, long[] into) {
+    for (int word = 0; word < words.length; word++) {
+      long[] source = words[word];
+      for (int at = 0; at < count; at++) {
+        into[at * words.length + word] = source[rows[first + at]];
+      }
+    }
   }
 
   /** Gives a row its value in a column where it has none yet. */
@@ -62,29 +89,21 @@ final class Rows {
   }
 
   void set(int row, Bits bits, long value) {
-    int at = row * width + Long.BYTES * bits.word();
-    WORD.set(bytes, at, (long) WORD.get(bytes, at) | (value & bits.mask()) << bits.shift());
+    word(bits)[row] |= bits.holding(value);
   }
 
-  long get(int row, Bits bits) {
-    return (long) WORD.get(bytes, row * width + Long.BYTES * bits.word()) >>> bits.shift()
-        & bits.mask();
+  /** Each row's word that has these bits, until rows are added. The array may be longer. */
+  long[] word(Bits bits) {
+    return words[bits.word()];
   }
 
   /** The first word. In a HATS catalog it is the row's cell of order 29. */
   long key(int row) {
-    return (long) WORD.get(bytes, row * width);
+    return words[0][row];
   }
 
   /** The rows by rising key, and then in their order. */
   int[] byKey() {
-    long[] keys = new long[size];
-    Arrays.setAll(keys, this::key);
-    return RadixSort.order(keys);
-  }
-
-  /** A view of the rows from this one on. */
-  ByteBuffer from(int row) {
-    return ByteBuffer.wrap(bytes).slice(row * width, (size - row) * width);
+    return RadixSort.order(Arrays.copyOf(words[0], size));
   }
 }

@@ -26,6 +26,19 @@ final class Spill implements AutoCloseable {
 
   private record File(FileChannel channel, AtomicLong end) {}
 
+  /** Room for some of a run's rows, on their way to or from the disk. */
+  private static final class Piece {
+    final int rows;
+    final ByteBuffer bytes;
+    final long[] words;
+
+    Piece(int allRows, int rowBytes) {
+      rows = Math.min(allRows, PIECE_BYTES / rowBytes);
+      bytes = ByteBuffer.allocate(rows * rowBytes).order(ByteOrder.LITTLE_ENDIAN);
+      words = new long[bytes.capacity() / Long.BYTES];
+    }
+  }
+
   /** Rows by rising key, in one of the files. */
   record Run(FileChannel file, long position, int rows, int rowBytes) {
     /** How many have a lower key. */
@@ -44,7 +57,13 @@ final class Spill implements AutoCloseable {
     }
 
     void addTo(Rows into) {
-      read(into.from(into.add(rows)), position);
+      Piece piece = new Piece(rows, rowBytes);
+      for (int done = 0; done < rows; done += piece.rows) {
+        int count = Math.min(piece.rows, rows - done);
+        read(piece.bytes.clear().limit(count * rowBytes), position + (long) done * rowBytes);
+        piece.bytes.clear().asLongBuffer().get(piece.words);
+        into.addWhole(piece.words, count);
+      }
     }
 
     private void read(ByteBuffer into, long from) {
@@ -77,24 +96,25 @@ final class Spill implements AutoCloseable {
   }
 
   /** Keeps these of the rows, whose keys do not fall in this order. */
-  Run write(Layout layout, Rows rows, int[] order) {
+  Run write(Rows rows, int[] order) {
     File file = files.get(Math.floorMod(turn.getAndIncrement(), FILES));
-    long start = file.end.getAndAdd((long) order.length * layout.rowBytes());
-    Rows piece = new Rows(layout, PIECE_BYTES / layout.rowBytes());
+    long start = file.end.getAndAdd((long) order.length * rows.rowBytes());
+    Piece piece = new Piece(order.length, rows.rowBytes());
     try {
       long position = start;
-      for (int at = 0; at < order.length; piece.clear()) {
-        while (at < order.length && piece.room() > 0) {
-          piece.addCopy(rows, order[at++]);
-        }
-        for (ByteBuffer bytes = piece.from(0); bytes.hasRemaining(); ) {
-          position += file.channel.write(bytes, position);
+      for (int done = 0; done < order.length; done += piece.rows) {
+        int count = Math.min(piece.rows, order.length - done);
+        rows.copyWhole(order, done, count, piece.words);
+        piece.bytes.clear().asLongBuffer().put(piece.words);
+        piece.bytes.limit(count * rows.rowBytes());
+        while (piece.bytes.hasRemaining()) {
+          position += file.channel.write(piece.bytes, position);
         }
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return new Run(file.channel, start, order.length, layout.rowBytes());
+    return new Run(file.channel, start, order.length, rows.rowBytes());
   }
 
   @Override

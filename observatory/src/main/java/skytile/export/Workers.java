@@ -1,5 +1,9 @@
 package skytile.export;
 
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
@@ -10,34 +14,39 @@ import skytile.world.Futures;
 final class Workers {
   private static final long JOB_BYTES = 96 << 20;
 
-  /** A job also waits for its source and its disk, so even one core gains from a few. */
-  private static final int LEAST = 4;
+  /** A job also waits for its source and its disk. */
+  private static final int BEYOND_THE_CORES = 2;
 
   private static final int MOST = 16;
 
   private Workers() {}
 
-  /** After a failure it starts no more jobs, and waits for those that run. */
-  static <T> void forEach(List<T> items, Consumer<T> job) {
+  /**
+   * After a failure it starts no more jobs, and waits for those that run.
+   *
+   * @param worker gives each thread its own job, which may keep buffers from item to item
+   */
+  static <T> void forEach(List<T> items, Supplier<Consumer<T>> worker) {
     Runtime machine = Runtime.getRuntime();
-    int wanted = Math.clamp(machine.availableProcessors(), LEAST, MOST);
-    CompletableFuture<Void> failure = new CompletableFuture<>();
-    try (var threads =
-        Executors.newFixedThreadPool(Math.clamp(machine.maxMemory() / JOB_BYTES, 1, wanted))) {
-      for (T item : items) {
-        Runnable unlessFailed =
-            () -> {
-              if (!failure.isDone()) {
-                job.accept(item);
-              }
-            };
-        Futures.listen(
-            CompletableFuture.runAsync(unlessFailed, threads),
-            _ -> {},
-            failure::completeExceptionally);
-      }
+    int wanted = Math.min(machine.availableProcessors() + BEYOND_THE_CORES, MOST);
+    Queue<T> left = new ConcurrentLinkedQueue<>(items);
+    Runnable work =
+        () -> {
+          try {
+            Consumer<T> job = worker.get();
+            for (T item = left.poll(); item != null; item = left.poll()) {
+              job.accept(item);
+            }
+          } finally {
+            left.clear();
+          }
+        };
+    try (var threads = Executors.newCachedThreadPool()) {
+      Futures.all(
+              Stream.generate(() -> CompletableFuture.runAsync(work, threads))
+                  .limit(Math.clamp(machine.maxMemory() / JOB_BYTES, 1, wanted))
+                  .toList())
+          .join();
     }
-    failure.complete(null);
-    failure.join();
   }
 }
