@@ -1,11 +1,14 @@
 """Exports, as stock pyarrow, pandas, polars and DuckDB read them."""
 
+import io
+
 import duckdb
 import pandas as pd
 import polars as pl
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+import requests
 
 from cluster import mirror_of
 from exported import OWN, TABLES, TYPES, ordered, run
@@ -69,3 +72,13 @@ def test_withdrawn_detections_are_marked_and_left_out_of_objects(plain):
     assert objects.nDetections.tolist() == kept.size().reindex(objects.index, fill_value=0).tolist()
     assert objects.lastMjd.equals(kept.mjd.max().reindex(objects.index))
     assert objects.lastMjd.isna().any()
+
+
+def test_objects_are_those_of_queries(survey, plain):
+    query = {"format": "parquet", "limit": 10_000, "where": "nDetections >= 0"}
+    answer = requests.get(f"{survey.urls[0]}/v1/objects", params=query)
+    answer.raise_for_status()
+
+    asked = ordered(pq.read_table(io.BytesIO(answer.content))).to_pylist()
+    exported = ordered(pq.read_table(plain / "objects")).to_pylist()
+    assert list(map(repr, exported)) == list(map(repr, asked))

@@ -1,5 +1,6 @@
 package skytile.export;
 
+import java.util.AbstractList;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.IOException;

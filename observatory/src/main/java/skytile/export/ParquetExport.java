@@ -1,5 +1,6 @@
 package skytile.export;
 
+import java.util.Collections;
 import skytile.exposure.RegisterRow;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.Objects.requireNonNull;
@@ -47,7 +48,13 @@ public final class ParquetExport {
     asOf = snapshot.contents().through();
     List<Rider.Carried> riders =
         snapshot.contents().base().map(Register.Base::riders).orElse(List.of());
-    columns = Edition.of(Recipe.NEWEST, riders.stream().map(Rider.Carried::rider)).columns();
+    // As in queries, columns that no exposure has yet are there, and null.
+    List<Column> carried =
+        Edition.of(Recipe.NEWEST, riders.stream().map(Rider.Carried::rider)).columns();
+    columns =
+        snapshot.contents().outlook().map(next -> next.edition().columns())
+            .filter(next -> Collections.indexOfSubList(next, carried) == 0)
+            .orElse(carried);
     withdrawals = Withdrawals.of(riders);
   }
 
