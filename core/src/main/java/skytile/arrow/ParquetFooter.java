@@ -1,6 +1,5 @@
 package skytile.arrow;
 
-import java.io.OutputStream;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
@@ -8,6 +7,7 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -56,7 +56,8 @@ public final class ParquetFooter {
   }
 
   public Extent extent() {
-    return new Extent(groups.stream().mapToLong(RowGroup::getNum_rows).sum(), groups.size(), offset);
+    return new Extent(
+        groups.stream().mapToLong(RowGroup::getNum_rows).sum(), groups.size(), offset);
   }
 
   /**
@@ -72,7 +73,8 @@ public final class ParquetFooter {
   }
 
   /** The same, for a summary of other files' groups. It gets each from the list once, in order. */
-  public void write(long rows, List<RowGroup> itsGroups, Collection<String> longsWithNulls, OutputStream out) {
+  public void write(
+      long rows, List<RowGroup> itsGroups, Collection<String> longsWithNulls, OutputStream out) {
     List<SchemaElement> schema = new ArrayList<>(fields);
     schema.addFirst(new SchemaElement(name).setNum_children(fields.size()));
     // Readers trust minima and maxima only with a named writer and a stated order.

@@ -93,8 +93,8 @@ public final class ParquetGroup {
   private void write(ColumnMetaData column, PageHeader header, ByteBuffer page) {
     int length = page.position();
     if (packed.length < Zstd.compressBound(length)) {
- packed = new byte[(int) Zstd.compressBound(length)];
-}
+      packed = new byte[(int) Zstd.compressBound(length)];
+    }
     int size =
         (int)
             Zstd.compressByteArray(

@@ -1,18 +1,18 @@
 package skytile.export;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.BitSet;
-import java.util.stream.LongStream;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.fasterxml.jackson.databind.util.ByteBufferBackedOutputStream;
 import it.unimi.dsi.fastutil.Hash;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.stream.LongStream;
 import org.apache.parquet.bytes.BytesUtils;
 import org.apache.parquet.column.values.bitpacking.BytePacker;
 import org.apache.parquet.column.values.bitpacking.Packer;
@@ -76,7 +76,7 @@ final class ColumnEncoder {
       ByteBuffer dictionary = buffer(Long.BYTES * entries.length);
       putPlain(type, entries, entries.length, dictionary);
       int width = Math.max(1, BytesUtils.getWidthFromMaxInt(entries.length - 1));
-      
+
       page.put((byte) width);
       putRun(count, width);
       written = into.addIndexed(element, entries.length, dictionary, page);
@@ -204,7 +204,8 @@ final class ColumnEncoder {
     for (int at = 0; at < count; at++) {
       seen |= 1 << (int) values[at];
     }
-    var letters = BitSet.valueOf(new long[] {seen}).stream().map(it -> letter(it)).summaryStatistics();
+    var letters =
+        BitSet.valueOf(new long[] {seen}).stream().map(it -> letter(it)).summaryStatistics();
     least = letters.getMin();
     greatest = letters.getMax();
     return range(Type.BAND);

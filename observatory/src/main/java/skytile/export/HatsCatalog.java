@@ -1,13 +1,12 @@
 package skytile.export;
 
-import java.util.function.Consumer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import skytile.world.FolderDisk;
@@ -82,9 +81,20 @@ final class HatsCatalog {
         () -> {
           Copier copier = new Copier();
           return partition ->
-              copier.copy(partition, catalog, partition, order ->
-                  margins.near(partition, copier.sorted, order).forEach((other, rows) ->
-                      nearby.get(other).add(partition.firstKey(), spill.write(copier.sorted, rows.toIntArray()))));
+              copier.copy(
+                  partition,
+                  catalog,
+                  partition,
+                  order ->
+                      margins
+                          .near(partition, copier.sorted, order)
+                          .forEach(
+                              (other, rows) ->
+                                  nearby
+                                      .get(other)
+                                      .add(
+                                          partition.firstKey(),
+                                          spill.write(copier.sorted, rows.toIntArray()))));
         });
 
     // Its files end otherwise, so that a search of the folder for *.parquet finds each row once.
@@ -123,7 +133,10 @@ final class HatsCatalog {
 
     /** Writes some rows as a pixel's file, and shows the order of each part that it has sorted. */
     void copy(Pixel from, HatsFolder folder, Pixel pixel, Consumer<int[]> also) {
-      folder.write(pixel, files, file -> from.readSorted(sorted, also.andThen(order -> file.addCopies(sorted, order))));
+      folder.write(
+          pixel,
+          files,
+          file -> from.readSorted(sorted, also.andThen(order -> file.addCopies(sorted, order))));
     }
   }
 }

@@ -1,6 +1,7 @@
 package skytile.export;
 
-import java.util.AbstractList;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
@@ -8,25 +9,23 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.AbstractList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
-import org.apache.parquet.format.RowGroup;
-import org.apache.parquet.format.Util;
-import skytile.world.Bisection;
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.apache.commons.lang3.ArrayUtils;
+import org.apache.parquet.format.RowGroup;
+import org.apache.parquet.format.Util;
 import skytile.arrow.ParquetFooter;
 import skytile.node.Version;
 import skytile.sky.Healpix;
+import skytile.world.Bisection;
 import skytile.world.Disk;
 import skytile.world.FolderDisk;
 
@@ -56,7 +55,8 @@ final class HatsFolder {
     Disk disk =
         folders.computeIfAbsent(within, _ -> new FolderDisk(folder.resolve("dataset", within)));
     ParquetFooter.Extent extent = files.write(disk, name, rows);
-    written.put(pixel.firstKey(), new Written(pixel.order(), pixel.cell(), within + "/" + name, extent));
+    written.put(
+        pixel.firstKey(), new Written(pixel.order(), pixel.cell(), within + "/" + name, extent));
   }
 
   /** Describes the pixels that were written. The properties, which make it a catalog, come last. */

@@ -1,13 +1,12 @@
 package skytile.export;
 
-import java.util.Collections;
-import skytile.exposure.RegisterRow;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.NavigableMap;
@@ -19,6 +18,7 @@ import skytile.alert.Recipe;
 import skytile.exposure.Column;
 import skytile.exposure.Edition;
 import skytile.exposure.ExposureRecord;
+import skytile.exposure.RegisterRow;
 import skytile.exposure.Rider;
 import skytile.exposure.Withdrawals;
 import skytile.save.ledger.Register;
@@ -52,7 +52,10 @@ public final class ParquetExport {
     List<Column> carried =
         Edition.of(Recipe.NEWEST, riders.stream().map(Rider.Carried::rider)).columns();
     columns =
-        snapshot.contents().outlook().map(next -> next.edition().columns())
+        snapshot
+            .contents()
+            .outlook()
+            .map(next -> next.edition().columns())
             .filter(next -> Collections.indexOfSubList(next, carried) == 0)
             .orElse(carried);
     withdrawals = Withdrawals.of(riders);
@@ -96,20 +99,24 @@ public final class ParquetExport {
     CoverageTable table = new CoverageTable(withdrawals, asOf);
     Disk coverage = new FolderDisk(folder.resolve("coverage"));
     Disk empty = new FolderDisk(folder.resolve("empty"));
-    new TableFiles(table.layout()).write(coverage, "chips.parquet", chips -> snapshot.forEachRow(row -> read(row, table, chips, empty)));
+    new TableFiles(table.layout())
+        .write(
+            coverage,
+            "chips.parquet",
+            chips -> snapshot.forEachRow(row -> read(row, table, chips, empty)));
     coverage.syncFolder();
     empty.syncFolder();
   }
 
   private void read(RegisterRow row, CoverageTable table, RowSink chips, Disk empty) {
-            ExposureRecord exposure = row.head().exposure();
-            if (recipes.isEmpty() || recipeOf(exposure.id()) != exposure.recipe()) {
-              recipes.put(exposure.id(), exposure.recipe());
-            }
-            if (exposure.detections() == 0 && !row.coverage().isEmpty()) {
-              writeEmpty(exposure, empty);
-            }
-            table.write(exposure, row.coverage(), chips);
+    ExposureRecord exposure = row.head().exposure();
+    if (recipes.isEmpty() || recipeOf(exposure.id()) != exposure.recipe()) {
+      recipes.put(exposure.id(), exposure.recipe());
+    }
+    if (exposure.detections() == 0 && !row.coverage().isEmpty()) {
+      writeEmpty(exposure, empty);
+    }
+    table.write(exposure, row.coverage(), chips);
   }
 
   private int recipeOf(long exposureId) {
@@ -144,8 +151,14 @@ public final class ParquetExport {
           TableFiles objects = new TableFiles(reading.objects().layout());
           return shard -> {
             String name = String.format(Locale.ROOT, "shard-%04d.parquet", shard);
-            detections.write(ofDetections, name, detectionRows ->
-              objects.write(ofObjects, name, objectRows -> reading.read(shard, detectionRows, objectRows)));
+            detections.write(
+                ofDetections,
+                name,
+                detectionRows ->
+                    objects.write(
+                        ofObjects,
+                        name,
+                        objectRows -> reading.read(shard, detectionRows, objectRows)));
           };
         });
     ofDetections.syncFolder();
@@ -163,8 +176,15 @@ public final class ParquetExport {
           () -> {
             Rows someDetections = RowSink.buffer(reading.detections().layout());
             Rows someObjects = RowSink.buffer(reading.objects().layout());
-            return shard -> detections.add(shard, someDetections, detectionRows ->
-              objects.add(shard, someObjects, objectRows -> reading.read(shard, detectionRows, objectRows)));
+            return shard ->
+                detections.add(
+                    shard,
+                    someDetections,
+                    detectionRows ->
+                        objects.add(
+                            shard,
+                            someObjects,
+                            objectRows -> reading.read(shard, detectionRows, objectRows)));
           });
       double radiusArcsec = snapshot.contents().charter().matchRadiusArcsec();
       detections.write(folder, "source", partitionRows, radiusArcsec);

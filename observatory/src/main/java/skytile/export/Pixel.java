@@ -1,9 +1,8 @@
 package skytile.export;
 
-import java.util.function.Consumer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import skytile.sky.Healpix;
 

@@ -1,12 +1,14 @@
 package skytile.export;
 
 import java.util.Arrays;
-import skytile.sky.RadixSort;
-import skytile.world.Invariants;
 import skytile.export.Layout.Bits;
 import skytile.export.Layout.Field;
+import skytile.sky.RadixSort;
+import skytile.world.Invariants;
 
-/** Up to so many rows of one {@link Layout}, with an array for each word. For one thread at a time. */
+/**
+ * Up to so many rows of one {@link Layout}, with an array for each word. For one thread at a time.
+ */
 final class Rows {
   private final long[][] words;
   private final int capacity;

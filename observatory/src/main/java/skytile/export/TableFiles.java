@@ -1,8 +1,8 @@
 package skytile.export;
 
+import java.io.ByteArrayOutputStream;
 import java.util.List;
 import java.util.function.Consumer;
-import java.io.ByteArrayOutputStream;
 import org.apache.parquet.format.ConvertedType;
 import org.apache.parquet.format.FieldRepetitionType;
 import org.apache.parquet.format.SchemaElement;
@@ -92,5 +92,4 @@ final class TableFiles {
       case BAND -> element.setType(Type.BYTE_ARRAY).setConverted_type(ConvertedType.UTF8);
     };
   }
-
 }

@@ -301,20 +301,12 @@ class BackupWriterTest {
     Path folder = Files.createTempDirectory(root, "survey");
     Function<Path, Disk> disks = dyingAfter(Integer.MAX_VALUE);
     RandomColumns columns = new RandomColumns(2);
-    Store store = new SegmentStore(disks.apply(folder));
-    BackupContents contents =
-        new Loader(CHARTER, StarGrid.NONE, true, _ -> {})
-            .load(
-                LongStream.rangeClosed(1, last).mapToObj(id -> columns.next(exposure(seed, id))),
-                List.of(),
-                List.of(new Loader.Target(store, SHARDS)),
-                List.of(RegisterStore.open(disks.apply(folder.resolve(RegisterStore.FOLDER)))),
-                new SegmentStore(new SimulatedDisk(3)));
-    contents.write(disks.apply(folder));
-    List<ShardStore> shards = SHARDS.stream().map(store::open).toList();
-    shards.forEach(shard -> shard.append(List.of(), contents.lineage()));
-    store.flush(shards);
-    shards.forEach(ShardStore::close);
+    LoadedBackup.write(
+        CHARTER,
+        LongStream.rangeClosed(1, last).mapToObj(id -> columns.next(exposure(seed, id))),
+        List.of(),
+        folder,
+        disks);
     return open(folder);
   }
 

@@ -1,5 +1,9 @@
 package skytile.export;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import blue.strategic.parquet.Hydrator;
 import blue.strategic.parquet.ParquetReader;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -26,8 +30,7 @@ import skytile.alert.ObjectSchema;
 import skytile.alert.ObjectWalk;
 import skytile.alert.Recipe;
 import skytile.archive.Backup;
-import skytile.archive.Loader;
-import skytile.archive.StarGrid;
+import skytile.archive.LoadedBackup;
 import skytile.cluster.Charter;
 import skytile.exposure.Band;
 import skytile.exposure.Column;
@@ -39,7 +42,6 @@ import skytile.exposure.Matches;
 import skytile.exposure.RandomColumns;
 import skytile.exposure.Withdrawals;
 import skytile.save.ledger.Lineage;
-import skytile.save.register.RegisterStore;
 import skytile.serve.backup.SurveySnapshot;
 import skytile.sky.Healpix;
 import skytile.store.replica.ShardCopy;
@@ -50,15 +52,10 @@ import skytile.store.shard.Store;
 import skytile.world.FolderDisk;
 import skytile.world.Futures;
 import skytile.world.SimulatedDisk;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-
-import blue.strategic.parquet.Hydrator;
 
 /** Exports of loaded surveys, read back by Parquet's own reader. */
 class ParquetExportTest {
   private static final Charter CHARTER = new Charter(10, 2, 3, 1);
-  private static final List<Integer> SHARDS = List.of(0, 1, 2);
 
   @TempDir Path root;
 
@@ -83,7 +80,9 @@ class ParquetExportTest {
     for (String layout : List.of("plain", "hats")) {
       assertThat(
               rows(root.resolve(layout, "detections")).stream()
-                  .collect(Collectors.toMap(row -> row.get("detectionId"), row -> bits(row, columns.declared()))))
+                  .collect(
+                      Collectors.toMap(
+                          row -> row.get("detectionId"), row -> bits(row, columns.declared()))))
           .isEqualTo(sent);
     }
   }
@@ -119,11 +118,16 @@ class ParquetExportTest {
     RandomColumns columns = new RandomColumns(3).declare(count);
     long first = Healpix.index(Healpix.MAX_ORDER, 45, 10);
     List<LightCurves> curves =
-        List.of(curve(first, 5, columns), curve(first + 1, length, columns), curve(first + 2, 7, columns));
+        List.of(
+            curve(first, 5, columns),
+            curve(first + 1, length, columns),
+            curve(first + 2, 7, columns));
     ObjectWalk walk =
-        new ObjectWalk(ObjectSchema.of(columns.declared()), Withdrawals.NONE, _ -> Recipe.NEWEST, length);
+        new ObjectWalk(
+            ObjectSchema.of(columns.declared()), Withdrawals.NONE, _ -> Recipe.NEWEST, length);
     ObjectTable objects = new ObjectTable(walk, false);
-    DetectionTable detections = new DetectionTable(columns.declared(), Withdrawals.NONE, length, false);
+    DetectionTable detections =
+        new DetectionTable(columns.declared(), Withdrawals.NONE, length, false);
     TableFiles files = new TableFiles(objects.layout());
     AtomicInteger cuts = new AtomicInteger();
     AtomicInteger rows = new AtomicInteger();
@@ -141,11 +145,19 @@ class ParquetExportTest {
                 _ -> {});
         ShardReading reading = new ShardReading(source, length, detections, objects);
         Rows buffer = RowSink.buffer(detections.layout());
-        files.write(new FolderDisk(root.resolve("paged")), "a.parquet",
-            into -> RowSink.fill(buffer, sink -> reading.read(0, sink, into), () -> rows.addAndGet(buffer.size())));
+        files.write(
+            new FolderDisk(root.resolve("paged")),
+            "a.parquet",
+            into ->
+                RowSink.fill(
+                    buffer,
+                    sink -> reading.read(0, sink, into),
+                    () -> rows.addAndGet(buffer.size())));
       }
     }
-    files.write(new FolderDisk(root.resolve("whole")), "a.parquet",
+    files.write(
+        new FolderDisk(root.resolve("whole")),
+        "a.parquet",
         into -> curves.forEach(curve -> objects.write(curve.objectIds(), curve, into)));
 
     assertThat(cuts).hasValueGreaterThan(1);
@@ -180,25 +192,31 @@ class ParquetExportTest {
     int end = 0;
     for (int row = 0; row < length; row++) {
       int exposure = 1 + row / 3;
-      end = DetectionCodec.write(
-              Ids.alertId(exposure, row % 3), 61_000 + (exposure ^ 5) / 100.0, exposure % 6, 45, 10,
-              Float.floatToIntBits(random.nextFloat(-50, 900)), Float.floatToIntBits(10), random.nextInt(9) / 8, bytes, end);
+      end =
+          DetectionCodec.write(
+              Ids.alertId(exposure, row % 3),
+              61_000 + (exposure ^ 5) / 100.0,
+              exposure % 6,
+              45,
+              10,
+              Float.floatToIntBits(random.nextFloat(-50, 900)),
+              Float.floatToIntBits(10),
+              random.nextInt(9) / 8,
+              bytes,
+              end);
     }
     return new LightCurves(
-        new long[] {objectId}, Arrays.copyOf(bytes, end), new int[] {end}, new int[] {length},
-        Matches.ofRecipe1(length), columns.extras(columns.values(length)).ifAny());
+        new long[] {objectId},
+        Arrays.copyOf(bytes, end),
+        new int[] {end},
+        new int[] {length},
+        Matches.ofRecipe1(length),
+        columns.extras(columns.values(length)).ifAny());
   }
 
   private Backup load(List<Exposure> exposures, List<Column> columns) {
     Path folder = root.resolve("backup");
-    new Loader(CHARTER, StarGrid.NONE, true, _ -> {})
-        .load(
-            exposures.stream(),
-            columns,
-            List.of(new Loader.Target(new SegmentStore(new FolderDisk(folder)), SHARDS)),
-            List.of(RegisterStore.open(new FolderDisk(folder.resolve(RegisterStore.FOLDER)))),
-            new SegmentStore(new SimulatedDisk(3)))
-        .write(new FolderDisk(folder));
+    LoadedBackup.write(CHARTER, exposures.stream(), columns, folder, FolderDisk::new);
     return new Backup(folder);
   }
 

@@ -1,5 +1,7 @@
 package skytile.export;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -19,9 +21,6 @@ import skytile.sky.Healpix;
 import skytile.sky.RadixSort;
 import skytile.sky.Vector;
 import skytile.world.Bisection;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 
 /** How spilled rows are divided into pixels, and which of them lie in each one's margin. */
 class PartitionsTest {
@@ -36,7 +35,8 @@ class PartitionsTest {
     SplittableRandom random = new SplittableRandom(1);
     long end = Healpix.cellCount(Healpix.MAX_ORDER);
     long[] keys =
-        LongStream.generate(() -> end - 1 - (random.nextLong(end) >> Math.min(63, random.nextInt(80))))
+        LongStream.generate(
+                () -> end - 1 - (random.nextLong(end) >> Math.min(63, random.nextInt(80))))
             .limit(5000)
             .toArray();
     try (Spill spill = new Spill(folder)) {
@@ -99,7 +99,9 @@ class PartitionsTest {
 
     Margins margins = new Margins(tiling, 15);
     int[] pixelOf = new int[keys.length];
-    Arrays.setAll(pixelOf, row -> Bisection.first(tiling.size(), at -> tiling.get(at).firstKey() > keys[row]) - 1);
+    Arrays.setAll(
+        pixelOf,
+        row -> Bisection.first(tiling.size(), at -> tiling.get(at).firstKey() > keys[row]) - 1);
     int needed = 0;
     int taken = 0;
     for (int row = 0; row < keys.length; row++) {

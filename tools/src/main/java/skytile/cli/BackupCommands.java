@@ -154,8 +154,7 @@ abstract class BackupCommands extends Subcommand implements Callable<Integer> {
         throw new BadInput("name either a cluster, with --dir or --url, or a --backup");
       }
       BadInput.require(
-          partitionRows.map(rows -> hats && rows > 0).orElse(true),
-          "--partition-rows goes with --hats, and is at least 1");
+          partitionRows.map(rows -> rows > 0).orElse(true), "--partition-rows must be at least 1");
       if (source.isPresent()) {
         try (Backup backup = new Backup(source.get())) {
           return export(backup.snapshot(folder));
