@@ -106,7 +106,7 @@ final class Assessor {
   private Assessment walk(Curve curve, int own, Optional<LongHistory> leftOut) {
     whole.use(curve, own);
     long exposureId = curve.exposureId[own];
-    boolean hasWithdrawn = hasWithdrawn(curve, own, exposureId);
+    boolean hasWithdrawn = hasWithdrawn(withdrawals, curve, own, exposureId);
     if (!recipe.countsPrimaries()) {
       readWhole(curve.mjd[own]);
     } else if (!hasWithdrawn && whole.risesStrictly()) {
@@ -151,7 +151,7 @@ final class Assessor {
     return assess(twins, 0, pages.size().detections(), detectedIn, detectedIn.length, leftOut);
   }
 
-  private boolean hasWithdrawn(Curve curve, int rows, long asOf) {
+  static boolean hasWithdrawn(Withdrawals withdrawals, Curve curve, int rows, long asOf) {
     if (withdrawals.isEmpty()) {
       return false;
     }

@@ -61,7 +61,7 @@ public final class ObjectRows {
         size,
         column -> {
           LongBuffer all = LongBuffer.allocate(size);
-          parts.forEach(part -> all.put(part.cells(column)));
+          parts.forEach(part -> all.put(part.cellsOnce(column)));
           return all.array();
         });
   }
@@ -122,6 +122,13 @@ public final class ObjectRows {
       fetched[column - FIRST_MARKS] = cells;
     }
     return cells;
+  }
+
+  /** The same, but it does not keep them, so that a copy of all columns holds one at a time. */
+  public long[] cellsOnce(int column) {
+    return fetched[column - FIRST_MARKS] != null || ObjectSchema.isPosition(column)
+        ? cells(column)
+        : source.apply(column);
   }
 
   private long[] place(int column) {
@@ -228,6 +235,7 @@ public final class ObjectRows {
     return new ObjectRows(schema, size, column -> all[column - FIRST_MARKS]);
   }
 
+  /** Several selections share what they fetch. */
   public ObjectRows select(BitSet chosen) {
     if (chosen.cardinality() == size) {
       return this;
@@ -239,16 +247,20 @@ public final class ObjectRows {
         rows[each++] = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
       }
     }
-    return select(rows);
+    return select(rows, this::cells);
   }
 
   /** These of the rows, in this order. */
   public ObjectRows select(int[] rows) {
+    return select(rows, this::cellsOnce);
+  }
+
+  private ObjectRows select(int[] rows, IntFunction<long[]> from) {
     return new ObjectRows(
         schema,
         rows.length,
         column -> {
-          long[] all = cells(column);
+          long[] all = from.apply(column);
           long[] some = new long[rows.length];
           for (int row = 0; row < some.length; row++) {
             some[row] = all[rows[row]];

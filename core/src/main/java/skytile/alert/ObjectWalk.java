@@ -29,6 +29,7 @@ import skytile.sky.Vector;
 public record ObjectWalk(
     ObjectSchema schema, Withdrawals withdrawals, LongToIntFunction recipes, long asOf) {
   private static final int PAGE_ROWS = 4096;
+  private static final int SHORT_ROWS = 16;
 
   /**
    * The rows of objects that were founded by then.
@@ -52,6 +53,12 @@ public record ObjectWalk(
     private final CurveTotals totals = new CurveTotals(withdrawals, asOf);
     private int object;
 
+    /**
+     * Neighbours are seen together, so a long curve tells from where on the next one's newest alert
+     * lies.
+     */
+    private long likelyNewest;
+
     Filling(long[] objectIds, CurveSource curves) {
       this.curves = curves;
       assessors =
@@ -69,10 +76,19 @@ public record ObjectWalk(
 
     void fill(int index, long objectId) {
       object = index;
+      Optional<PagedCurve> paged = read(likelyNewest);
+      if (paged.isEmpty()
+          && likelyNewest > 0
+          && Assessor.hasWithdrawn(withdrawals, curve, curve.size, asOf)) {
+        paged = read(0);
+      }
       totals.clear();
-      curve.startObject(0, asOf);
-      Optional<PagedCurve> paged = curves.read(object, curve);
       paged.ifPresentOrElse(this::addPages, () -> totals.add(curve));
+      if (paged.isEmpty() && totals.newestPrimary >= 0) {
+        long newest = curve.exposureId[totals.newestPrimary];
+        paged = newest < curve.firstAlertExposure() ? read(newest) : paged;
+        likelyNewest = curve.size > SHORT_ROWS ? curve.exposureId[curve.size - SHORT_ROWS] : 0;
+      }
       if (totals.detections > 0) {
         setTotals();
       }
@@ -82,6 +98,12 @@ public record ObjectWalk(
             paged.isEmpty() ? totals.newestPrimary : totals.newestPrimary % PAGE_ROWS,
             paged);
       }
+    }
+
+    /** Only the rows from an exposure on get their records and extras, which cost the most. */
+    private Optional<PagedCurve> read(long wholeFrom) {
+      curve.startObject(wholeFrom, asOf);
+      return curves.read(object, curve);
     }
 
     /** It ends on the page that has the newest primary alert. */

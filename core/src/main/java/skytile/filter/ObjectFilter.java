@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Optional;
 import java.util.stream.LongStream;
+import org.apache.commons.lang3.ArrayUtils;
 import org.jspecify.annotations.Nullable;
 import skytile.alert.ObjectRows;
 import skytile.filter.Gate.Check;
@@ -38,8 +39,7 @@ public final class ObjectFilter {
   }
 
   /**
-   * Of rows by rising id, clears those chosen that do not pass. It reads a column only while some
-   * are left.
+   * Clears those of the chosen rows that do not pass. It reads a column only while some are left.
    */
   public void narrow(ObjectRows objects, BitSet chosen) {
     gate.narrow(chosen, (check, rows) -> test(check, objects, rows));
@@ -116,7 +116,7 @@ public final class ObjectFilter {
   /** A position costs a hundred comparisons, so only the objects near an edge get one. */
   private BitSet passingByPlace(Check check, ObjectRows objects) {
     Scope scope = check.condition().scope();
-    if (scope.equals(Scope.ANYWHERE)) {
+    if (scope.equals(Scope.ANYWHERE) || !ArrayUtils.isSorted(objects.ids())) {
       return passing(check, objects);
     }
     BitSet sure = new BitSet(objects.size());

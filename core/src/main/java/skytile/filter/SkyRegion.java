@@ -1,7 +1,6 @@
 package skytile.filter;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.BitSet;
 import skytile.filter.Term.Condition;
 import skytile.filter.Term.Whole;
 import skytile.sky.Healpix;
@@ -27,7 +26,7 @@ public final class SkyRegion extends Filter {
     super(
         Condition.known(
             Form.ofPlace(SEARCH_STEPS, LongArrayList.wrap(ranges)),
-            batch -> holding(ranges, Derived.cells(batch, Healpix.MAX_ORDER)),
+            batch -> Ranges.holding(ranges, Derived.cells(batch, Healpix.MAX_ORDER)),
             field -> field.nears(ranges),
             keys),
         false,
@@ -74,21 +73,5 @@ public final class SkyRegion extends Filter {
     Whole probe =
         new Whole(Form.ofPlace(1, "cell " + order), batch -> Derived.cells(batch, order), false);
     return Keys.of(probe, cells.longStream());
-  }
-
-  private static BitSet holding(long[] ranges, long[] cells) {
-    BitSet held = new BitSet(cells.length);
-    // Rows are nearly in sky order, so long runs of them fall between the same two bounds.
-    for (int row = 0; row < cells.length; ) {
-      int bounds = Ranges.boundsUpTo(ranges, cells[row]);
-      long start = bounds == 0 ? 0 : ranges[bounds - 1];
-      long end = bounds == ranges.length ? Long.MAX_VALUE : ranges[bounds];
-      int first = row;
-      while (row < cells.length && cells[row] >= start && cells[row] < end) {
-        row++;
-      }
-      held.set(first, row, bounds % 2 == 1);
-    }
-    return held;
   }
 }

@@ -2,6 +2,7 @@ package skytile.sky;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 
 /** Sets of ids, as sorted, disjoint pairs of an inclusive start and an exclusive end. */
 public final class Ranges {
@@ -52,6 +53,23 @@ public final class Ranges {
   /** Whether ranges that {@link #append} built hold an id. */
   public static boolean contains(long[] ranges, long id) {
     return boundsUpTo(ranges, id) % 2 == 1;
+  }
+
+  /** The rows of the ids that they hold. */
+  public static BitSet holding(long[] ranges, long[] cells) {
+    BitSet held = new BitSet(cells.length);
+    // Rows are nearly in sky order, so long runs of them fall between the same two bounds.
+    for (int row = 0; row < cells.length; ) {
+      int bounds = boundsUpTo(ranges, cells[row]);
+      long start = bounds == 0 ? 0 : ranges[bounds - 1];
+      long end = bounds == ranges.length ? Long.MAX_VALUE : ranges[bounds];
+      int first = row;
+      while (row < cells.length && cells[row] >= start && cells[row] < end) {
+        row++;
+      }
+      held.set(first, row, bounds % 2 == 1);
+    }
+    return held;
   }
 
   /** Whether they hold any id from a start up to an exclusive end. */

@@ -38,9 +38,13 @@ public final class ObjectScans {
   /** A shard, and the first of its ids that is yet to be scanned. */
   public record ShardStart(int shard, long from) {}
 
+  /** Ranges that lie in one shard's tiles. */
+  public record ShardRanges(int shard, long[] ranges) {}
+
   /**
    * Scans some shards for one turn.
    *
+   * @param ranges for the shards that have none of their own
    * @param after as in {@link FirstRanks}
    * @param limit 0 asks for a count
    */
@@ -50,9 +54,18 @@ public final class ObjectScans {
       List<Column> declared,
       Question question,
       long[] ranges,
+      List<ShardRanges> ownRanges,
       long[] after,
       int limit)
-      implements Request.Query<ByShard<Scanned>> {}
+      implements Request.Query<ByShard<Scanned>> {
+    long[] rangesOf(int shard) {
+      return ownRanges.stream()
+          .filter(it -> it.shard == shard)
+          .findAny()
+          .map(ShardRanges::ranges)
+          .orElse(ranges);
+    }
+  }
 
   /**
    * What a turn found.
@@ -113,7 +126,7 @@ public final class ObjectScans {
           return reads
               .pass(
                   start,
-                  asked.ranges(),
+                  asked.rangesOf(start.shard()),
                   pass ->
                       sifting.needs(pass)
                           && (pass.work() == 0 || !world.loop().hasPassed(TURN, startNanos)),

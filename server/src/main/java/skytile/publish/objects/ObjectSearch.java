@@ -2,16 +2,21 @@ package skytile.publish.objects;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.DoubleConsumer;
 import skytile.cluster.ByShard;
+import skytile.cluster.Charter;
 import skytile.filter.ObjectFilter;
 import skytile.publish.lookup.ConeScan;
 import skytile.publish.objects.ObjectScans.ScanObjects;
 import skytile.publish.objects.ObjectScans.Scanned;
+import skytile.publish.objects.ObjectScans.ShardRanges;
 import skytile.publish.objects.ObjectScans.ShardStart;
 import skytile.sky.Ranges;
 import skytile.world.BadInput;
@@ -29,6 +34,8 @@ public final class ObjectSearch {
   private final Question question;
   private final int keys;
   private final long[] ranges;
+  private final List<ShardRanges> ownRanges;
+  private final List<Integer> shards;
   private final DoubleConsumer betweenTurns;
 
   /**
@@ -48,6 +55,28 @@ public final class ObjectSearch {
         compiled.filters().stream()
             .map(ObjectFilter::cover)
             .reduce(place, (many, few) -> Ranges.common(few, many));
+    ownRanges = dealt(ranges, view.cluster().charter());
+    shards = ConeScan.shardsOf(view.cluster().charter(), ranges);
+  }
+
+  /**
+   * Gives each shard its own of a list of small places, such as a watchlist's objects, or else
+   * none.
+   */
+  private static List<ShardRanges> dealt(long[] ranges, Charter charter) {
+    Map<Integer, LongArrayList> byShard = new TreeMap<>();
+    for (int at = 0; at < ranges.length; at += 2) {
+      if (charter.tileOf(ranges[at]) != charter.tileOf(ranges[at + 1] - 1)) {
+        return List.of();
+      }
+      Ranges.append(
+          byShard.computeIfAbsent(charter.shardOf(ranges[at]), _ -> new LongArrayList()),
+          ranges[at],
+          ranges[at + 1]);
+    }
+    return byShard.entrySet().stream()
+        .map(it -> new ShardRanges(it.getKey(), it.getValue().toLongArray()))
+        .toList();
   }
 
   /** What finding so many takes here: the ranks of this node, and those that the owners send. */
@@ -78,9 +107,7 @@ public final class ObjectSearch {
   }
 
   private List<ShardStart> starts(long from) {
-    return ConeScan.shardsOf(view.cluster().charter(), ranges).stream()
-        .map(shard -> new ShardStart(shard, from))
-        .toList();
+    return shards.stream().map(shard -> new ShardStart(shard, from)).toList();
   }
 
   /** Gives the count, to which it adds what it finds. */
@@ -91,15 +118,7 @@ public final class ObjectSearch {
         .askInOrder(
             starts.stream().map(ShardStart::shard).toList(),
             ObjectView.PATIENCE,
-            some ->
-                new ScanObjects(
-                    among(starts, Set.copyOf(some)),
-                    view.asOf(),
-                    view.schema().declared(),
-                    question,
-                    ranges,
-                    after,
-                    limit))
+            some -> request(starts, Set.copyOf(some), after, limit))
         .thenComposeAsync(
             replies -> {
               List<Scanned> turns = ByShard.join(replies);
@@ -121,7 +140,15 @@ public final class ObjectSearch {
             view.threads());
   }
 
-  private static List<ShardStart> among(List<ShardStart> starts, Set<Integer> shards) {
-    return starts.stream().filter(it -> shards.contains(it.shard())).toList();
+  private ScanObjects request(List<ShardStart> starts, Set<Integer> some, long[] after, int limit) {
+    return new ScanObjects(
+        starts.stream().filter(it -> some.contains(it.shard())).toList(),
+        view.asOf(),
+        view.schema().declared(),
+        question,
+        ownRanges.isEmpty() ? ranges : new long[0],
+        ownRanges.stream().filter(it -> some.contains(it.shard())).toList(),
+        after,
+        limit);
   }
 }

@@ -52,7 +52,10 @@ public record ObjectView(CurveBatches cluster, ObjectSchema schema, Executor thr
   /** The most memory that the {@link #rows} of so many objects take, a batch at a time. */
   public static long batchBytes(long objects) {
     return CELL_BYTES
-        * Math.min(BATCH_CELLS, objects * (ObjectSchema.PLAIN.columns().size() + Column.MAX_COUNT));
+        * Math.min(
+            BATCH_CELLS,
+            Math.min(objects, BATCH_CELLS)
+                * (ObjectSchema.PLAIN.columns().size() + Column.MAX_COUNT));
   }
 
   public long asOf() {

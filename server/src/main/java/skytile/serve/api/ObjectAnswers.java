@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import skytile.alert.ObjectRows;
@@ -40,6 +41,7 @@ final class ObjectAnswers {
 
   final LedgerClient ledger;
   private final Lookups lookups;
+  private final HandlerLimiter cones = new HandlerLimiter("searches of a cone for objects", 8);
   private final HandlerLimiter compilings = new HandlerLimiter("readings of queries", 4);
   private final Limiter memory =
       new Limiter("bytes for queries on objects", MemoryShare.OBJECT_ANSWERS.bytes());
@@ -73,6 +75,12 @@ final class ObjectAnswers {
    * @param ownBytes what the caller takes of memory until it closes the answer
    */
   Answer open(ObjectView view, Question question, long[] place, long limit, long ownBytes) {
+    return open(view, question, place, limit, _ -> ownBytes);
+  }
+
+  /** The same for a caller whose memory follows the number of rows. */
+  Answer open(
+      ObjectView view, Question question, long[] place, long limit, LongUnaryOperator ownBytes) {
     return new Answer(view, question, place, limit, ownBytes);
   }
 
@@ -86,11 +94,13 @@ final class ObjectAnswers {
     /** A cone alone needs no scan, since the index has its ids in order. */
     private final Optional<ObjectSearch> search;
 
-    private final Limiter.Permit permit;
+    private final LongUnaryOperator ownBytes;
+    private Limiter.@Nullable Permit permit;
     private @Nullable Hits first;
     private volatile long deadlineNanos;
 
-    private Answer(ObjectView view, Question question, long[] place, long limit, long ownBytes) {
+    private Answer(
+        ObjectView view, Question question, long[] place, long limit, LongUnaryOperator ownBytes) {
       this.view = view;
       this.limit = limit;
       this.question = question;
@@ -98,19 +108,16 @@ final class ObjectAnswers {
           question.circle().isPresent()
               && question.where().isEmpty()
               && question.orderBy().isEmpty()
+              && limit > 0
               && Arrays.equals(place, Ranges.wholeSky());
 
       search = isCone ? Optional.empty() : Optional.of(prepare(place));
+      this.ownBytes = ownBytes;
       int owners = ledger.map().map(map -> map.members().size()).orElse(1);
-      long bytes = ownBytes + ObjectView.batchBytes(limit);
-      permit =
-          memory.await(
-              client,
-              search
-                  .map(it -> Math.max(SCAN_BYTES, bytes + it.memoryBytes(scanRows(limit), owners)))
-                  .orElse(bytes),
-              0,
-              PATIENCE);
+      search.ifPresent(
+          it ->
+              charge(
+                  Math.max(SCAN_BYTES, bytesFor(limit) + it.memoryBytes(scanRows(limit), owners))));
     }
 
     /** How many objects pass, whatever the limit. */
@@ -122,15 +129,24 @@ final class ObjectAnswers {
      * What the first scan finds, which is all of a page. Asking early turns a cut into a refusal.
      */
     Hits first() {
-      if (first == null) {
-        first = find(new long[0], limit);
-      }
-      return first;
+      return first == null ? startAfter(new long[0]) : first;
     }
 
-    /** Makes it begin after a rank. */
-    void startAfter(long[] rank) {
-      first = find(rank, limit);
+    /**
+     * The same, once, for an answer that begins after a rank. A cone pays for only what it finds.
+     */
+    Hits startAfter(long[] rank) {
+      Hits hits =
+          search.isPresent()
+              ? find(rank, limit)
+              : cones.pass(
+                  () -> {
+                    Hits inCone = find(rank, limit);
+                    charge(bytesFor(inCone.last().length == 0 ? inCone.ids().length : limit));
+                    return inCone;
+                  });
+      first = hits;
+      return hits;
     }
 
     /**
@@ -158,7 +174,17 @@ final class ObjectAnswers {
 
     @Override
     public void close() {
-      permit.close();
+      if (permit != null) {
+        permit.close();
+      }
+    }
+
+    private long bytesFor(long rows) {
+      return ownBytes.applyAsLong(rows) + ObjectView.batchBytes(rows);
+    }
+
+    private void charge(long bytes) {
+      permit = memory.await(client, bytes, 0, PATIENCE);
     }
 
     private ObjectSearch prepare(long[] place) {

@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 import skytile.alert.ObjectRows;
 import skytile.arrow.TableWriter;
@@ -104,13 +105,13 @@ final class ObjectRoutes {
     return columns;
   }
 
-  private Answer open(Asked asked, long limit, long ownBytes) {
+  private Answer open(Asked asked, long limit, LongUnaryOperator ownBytes) {
     return answers.open(
         asked.view,
         asked.question,
         asked.place.ranges(),
         limit,
-        ownBytes + asked.place.memoryBytes());
+        rows -> ownBytes.applyAsLong(rows) + asked.place.memoryBytes());
   }
 
   private Response respond(Call call, Asked asked) {
@@ -133,15 +134,16 @@ final class ObjectRoutes {
   }
 
   private long count(Asked asked) {
-    try (Answer answer = open(asked, 0, 0)) {
+    try (Answer answer = open(asked, 0, _ -> 0)) {
       return answer.count();
     }
   }
 
   private Response page(Asked asked, int limit, boolean isAvro) {
     long asOf = asked.view.asOf();
-    long bytes = (long) PAGE_CELL_BYTES * asked.columns.columns() * limit;
-    try (Answer answer = open(asked, limit, bytes)) {
+
+    try (Answer answer =
+        open(asked, limit, rows -> rows * PAGE_CELL_BYTES * asked.columns.columns())) {
       answer.startAfter(asked.after);
       List<ObjectRows> batches = new ArrayList<>();
       Optional<String> next =
@@ -165,7 +167,7 @@ final class ObjectRoutes {
   /** A table has no pages. One that would be too long is refused before it starts. */
   private Response table(Call call, Asked asked, TableFormat format) {
     long limit = call.query().whole("limit", 1, Long.MAX_VALUE).orElse(Long.MAX_VALUE);
-    Answer answer = open(asked, limit, ObjectView.batchBytes(limit));
+    Answer answer = open(asked, limit, ObjectView::batchBytes);
     try {
       answer.startAfter(asked.after);
       if (limit > MAX_TABLE_ROWS

@@ -60,7 +60,7 @@ public record PackedRows(Label label, Bytes bytes) {
     for (int column = FIRST_MARKS; column < columns + FIRST_MARKS; column++) {
 
       Type type = column < 0 ? Type.LONG : rows.schema().columns().get(column).type();
-      long[] cells = ObjectSchema.isPosition(column) ? new long[0] : rows.cells(column);
+      long[] cells = ObjectSchema.isPosition(column) ? new long[0] : rows.cellsOnce(column);
       OptionalInt like = ObjectSchema.likeOf(column);
       CellCodec.write(
           cells,

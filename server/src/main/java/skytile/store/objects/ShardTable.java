@@ -1,13 +1,15 @@
 package skytile.store.objects;
 
 import java.io.UncheckedIOException;
-import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import skytile.alert.ObjectRows;
 import skytile.alert.ObjectSchema;
 import skytile.filter.Extremes;
 import skytile.sky.Ranges;
@@ -25,6 +27,9 @@ import skytile.world.Unavailable;
  */
 public final class ShardTable {
   private static final Logger LOG = LoggerFactory.getLogger(ShardTable.class);
+
+  /** Walking one object costs about as much as unpacking all columns of so many. */
+  private static final int UNPACKED_PER_WALK = 256;
 
   private final int shard;
   private final TableRoom room;
@@ -88,17 +93,17 @@ public final class ShardTable {
 
   private void show(ShardStore store, TablePass pass, boolean isFetch, Consumer<Portion> reader) {
     Stretch stretch = provedStretch(store, pass);
-    long[] within = Ranges.between(pass.ranges, pass.position(), stretch.to());
-    boolean isWhole = Arrays.equals(within, new long[] {stretch.from(), stretch.to()});
-    // Unpacking all of a block costs as much as walking one in some hundreds of its objects.
-    if (isFetch && !isWhole && 128 * within.length < stretch.mostRows()) {
+    boolean isWhole = pass.wantsAllOf(stretch);
+    if (isFetch
+        && !isWhole
+        && UNPACKED_PER_WALK * pass.rangesUpTo(stretch.to()) < stretch.mostRows()) {
       stretch = Stretch.blank(stretch.from(), stretch.to());
     }
-    Changes changes = changes(store, pass, stretch, within);
-    long[] shown =
+    Changes changes = changes(store, pass, stretch);
+    Function<ObjectRows, BitSet> shown =
         isWhole && changes.end() == stretch.to()
-            ? new long[0]
-            : Ranges.between(within, 0, changes.end());
+            ? Portion::all
+            : rows -> pass.wanted(rows.ids(), changes.end());
     ObjectSchema schema = changes.rows().schema();
     PackedRows.Reader base = stretch.base().open(schema);
     PackedRows.Reader patch = stretch.patch().open(schema);
@@ -110,7 +115,7 @@ public final class ShardTable {
       reader.accept(new Portion(patch.rows(), patch, shown, List.of(changes::ids)));
     }
     if (changes.rows().size() > 0) {
-      reader.accept(new Portion(changes.rows(), Extremes.UNKNOWN, new long[0], List.of()));
+      reader.accept(new Portion(changes.rows(), Extremes.UNKNOWN, Portion::all, List.of()));
     }
     if (isWhole) {
       keep(stretch, pass.standpoint, changes);
@@ -126,7 +131,8 @@ public final class ShardTable {
       pass.moveTo(stretch.to(), 0);
     } else {
       stretch = provedStretch(store, pass);
-      Changes changes = changes(store, pass, stretch, new long[] {stretch.from(), stretch.to()});
+      pass.moveTo(stretch.from(), 0); // a query may have joined it to the one before
+      Changes changes = changes(store, pass, stretch);
       keep(stretch, pass.standpoint, changes);
       pass.moveTo(changes.end(), changes.work() + stretch.mostRows());
     }
@@ -135,8 +141,8 @@ public final class ShardTable {
     }
   }
 
-  private Changes changes(ShardStore store, TablePass pass, Stretch stretch, long[] within) {
-    Changes changes = pass.changesSince(stretch.asOf().exposureId(), within, store, room.sizes);
+  private Changes changes(ShardStore store, TablePass pass, Stretch stretch) {
+    Changes changes = pass.changesIn(stretch, store, room.sizes);
     room.walkedObjects.addAndGet(changes.rows().size());
     return changes;
   }

@@ -2,6 +2,7 @@ package skytile.store.objects;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.stream.LongStream;
 import skytile.alert.ObjectRows;
 import skytile.alert.ObjectSchema;
@@ -26,10 +27,16 @@ public final class TablePass {
   /** An object costs about as much as this many of its detections. */
   private static final int OBJECT_WORK = 16;
 
+  /** With more ranges than this in a stretch, listing all of it costs less than seeking each. */
+  private static final int SOUGHT_RANGES = 512;
+
   final Standpoint standpoint;
-  final long[] ranges;
+  private final long[] ranges;
   private long position;
   private long work;
+
+  /** Twice as many as a step is likely to walk, since finding more would be in vain. */
+  private int stepObjects = Integer.MAX_VALUE;
 
   // The objects of the exposures that were last asked for, since most stretches ask for the same.
   private long[] withdrawnExposures = {};
@@ -64,31 +71,50 @@ public final class TablePass {
     work += moreWork;
   }
 
-  /** Works out a step's worth of the rows that are not as they were at another exposure. */
-  Changes changesSince(long other, long[] within, ShardStore store, TableRoom.Sizes sizes) {
-    long asOf = standpoint.exposureId();
-    long end = within[within.length - 1];
-    long[] ids =
-        other == asOf
-            ? new long[0]
-            : touched(
-                store, within, Math.min(other, asOf), Math.max(other, asOf), sizes.blockRows() + 1);
-    if (ids.length == 0) {
-      return new Changes(end, ids, ObjectRows.ofIds(schema(), ids), 0);
-    }
-    try (FoundCurves found = store.find(ids, 0, asOf)) {
-      int[] counts = found.sizes(asOf).counts();
+  boolean wantsAllOf(Stretch stretch) {
+    return position == stretch.from()
+        && ranges[Ranges.boundsUpTo(ranges, position)] >= stretch.to();
+  }
+
+  /** How many of its ranges lie between its position and an id. */
+  int rangesUpTo(long end) {
+    return (Ranges.boundsUpTo(ranges, end - 1) - Ranges.boundsUpTo(ranges, position)) / 2 + 1;
+  }
+
+  /** The rows of the rising ids that it has yet to pass, below an id. */
+  BitSet wanted(long[] ids, long end) {
+    BitSet rows = Ranges.holding(ranges, ids);
+    rows.clear(0, Ranges.boundsUpTo(ids, position - 1));
+    rows.clear(Ranges.boundsUpTo(ids, end - 1), ids.length);
+    return rows;
+  }
+
+  /** Works out a step's worth of the wanted rows that are not as a stretch has them. */
+  Changes changesIn(Stretch stretch, ShardStore store, TableRoom.Sizes sizes) {
+    int fitting =
+        sizes.blockRows() * ObjectSchema.PLAIN.columns().size() / schema().columns().size();
+    int limit = Math.clamp(fitting, 1, stepObjects);
+    long[] listed = touched(stretch, store, limit + 1);
+    long end = listed.length > limit ? listed[limit] : stretch.to();
+    long[] ids = wanted(listed, end).stream().mapToLong(at -> listed[at]).toArray();
+    return ids.length == 0
+        ? new Changes(end, ids, ObjectRows.ofIds(schema(), ids), listed.length)
+        : walk(ids, end, store, sizes.stepWork());
+  }
+
+  private Changes walk(long[] ids, long end, ShardStore store, int stepWork) {
+    try (FoundCurves found = store.find(ids, 0, standpoint.exposureId())) {
+      int[] counts = found.sizes(standpoint.exposureId()).counts();
       IntArrayList founded = new IntArrayList();
       int taken = 0;
       long walked = 0;
-      for (;
-          taken < Math.min(ids.length, sizes.blockRows()) && walked < sizes.stepWork();
-          taken++) {
+      for (; taken < ids.length && walked < stepWork; taken++) {
         walked += OBJECT_WORK + counts[taken];
         if (counts[taken] > 0) {
           founded.add(taken);
         }
       }
+      stepObjects = (int) (1 + 2L * taken * stepWork / walked);
       try (OpenCurves curves =
           found.open(founded.toIntArray(), new long[founded.size()], ExtrasWanted.ALL)) {
         ObjectRows rows =
@@ -99,8 +125,20 @@ public final class TablePass {
     }
   }
 
-  /** The first objects that may have gained a detection or lost one between two exposures. */
-  private long[] touched(ShardStore store, long[] within, long after, long through, int limit) {
+  /**
+   * The first objects that may have gained a detection or lost one between the stretch's exposure
+   * and its own.
+   */
+  private long[] touched(Stretch stretch, ShardStore store, int limit) {
+    long after = Math.min(stretch.asOf().exposureId(), standpoint.exposureId());
+    long through = Math.max(stretch.asOf().exposureId(), standpoint.exposureId());
+    if (after == through) {
+      return new long[0];
+    }
+    long[] within =
+        rangesUpTo(stretch.to()) > SOUGHT_RANGES
+            ? new long[] {position, stretch.to()}
+            : Ranges.between(ranges, position, stretch.to());
     long[] detected = store.detectedAfter(within, after, limit);
     long[] exposures = standpoint.withdrawals().apply(through).exposuresAnew(after, through);
     if (exposures.length == 0) {

@@ -71,7 +71,8 @@ class ShardTableTest {
         long asOf =
             Math.max(0, survey.store.applied() - random.nextInt(3) / 2 * random.nextLong(9));
         long[] ranges =
-            switch (random.nextInt(4)) {
+            switch (random.nextInt(6)) {
+              case 2 -> random.longs(3000, 0, Ranges.END).sorted().toArray();
               case 0 -> random.longs(6, 0, Ranges.END).sorted().toArray();
               case 1 -> Ranges.ofCells(Healpix.MAX_ORDER, someStars(10));
               default -> Ranges.wholeSky();
