@@ -65,7 +65,7 @@ final class OwnDuties {
     return ledger.held(ledger.lastDecided(), Long.MAX_VALUE, 1, 0).stream()
         .findFirst()
         .flatMap(
-            next -> MemoryShare.tooLittleFor(next.exposure().id(), next.exposure().detections()))
+            next -> MemoryShare.tooLittleFor(next.exposure()))
         .or(tooDense);
   }
 }

@@ -1,5 +1,6 @@
 package skytile.limit;
 
+import skytile.exposure.ExposureRecord;
 import java.util.Optional;
 import skytile.exposure.Exposure;
 import skytile.world.BadInput;
@@ -114,6 +115,16 @@ public enum MemoryShare {
         : Optional.of(
             "exposure %s has %s detections, and memory-mib=%s carries %s. Start again with more: %s carries any exposure"
                 .formatted(exposureId, detections, PROCESS_MIB, most, DEFAULT_MIB / 2));
+  }
+
+  /** The same, also for its values in a survey's own columns. */
+  public static Optional<String> tooLittleFor(ExposureRecord exposure) {
+    long most = (long) maxDetections(2 * PROCESS_MIB) * (Exposure.EXTRA_BYTES_A_ROW + Integer.BYTES);
+    return exposure.extraBytes() <= most
+        ? tooLittleFor(exposure.id(), exposure.detections())
+        : Optional.of(
+            "exposure %s has %s bytes in declared columns, and memory-mib=%s carries %s. Start again with more: %s carries any exposure"
+                .formatted(exposure.id(), exposure.extraBytes(), PROCESS_MIB, most, DEFAULT_MIB / 2));
   }
 
   /** How many streams may be open. Each holds some tens of KiB that no share covers. */

@@ -64,7 +64,7 @@ final class Intake {
 
   /** Earlier rows are written first, so a disk that refuses them holds the feed back. */
   CompletableFuture<Void> rows(ExposureRecord exposure, byte[] file) {
-    Optional<String> lack = MemoryShare.tooLittleFor(exposure.id(), exposure.detections());
+    Optional<String> lack = MemoryShare.tooLittleFor(exposure);
     freshness.lacksMemory(lack);
     if (lack.isPresent()) {
       // The cluster may yet give the exposure up, so it is pulled again now and then.

@@ -1,5 +1,6 @@
 package skytile.archive;
 
+import skytile.node.TestMirror;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static skytile.archive.ArchiveEndToEndTest.fails;
@@ -103,6 +104,12 @@ class ColumnsEndToEndTest {
         succeeds("ingest", inbox, "--sent-log", folder.resolve("sent"), "--dir", dir);
       }
       assertThat(detection(client, 1).get("id").textValue()).isEqualTo(ODD_LONG);
+      try (TestMirror mirror = new TestMirror(folder.resolve("mirror"))) {
+        mirror.start(cluster.endpoints().nodes());
+        mirror.awaitReady();
+        assertThat(stream(mirror.client(), 2)).isEqualTo(stream(client, 2));
+        assertThat(mirror.client().json("/v1/columns")).isEqualTo(client.json("/v1/columns"));
+      }
     }
   }
 

@@ -1,5 +1,7 @@
 package skytile.publish.feed;
 
+import java.util.List;
+import skytile.exposure.Premises;
 import java.nio.ByteBuffer;
 import skytile.exposure.ExposureRecord;
 import skytile.wire.Envelope;
@@ -13,8 +15,15 @@ public record FileHead(ExposureRecord exposure, int bytes, int checksum) {
   /** Over the file of the largest exposure. */
   public static final int MAX_BYTES = 192 << 20;
 
+  /** It travels in a header, which has no room for riders. A mirror takes those from the news. */
   public static FileHead of(ExposureRecord exposure, byte[] file) {
-    return new FileHead(exposure, file.length, ByteBuffer.wrap(file).getInt());
+    ExposureRecord brief =
+        exposure
+            .premises()
+            .map(own -> new Premises(own.past(), List.of(), own.losses(), own.columnsMark()))
+            .map(bare -> exposure.under(exposure.recipe(), bare))
+            .orElse(exposure);
+    return new FileHead(brief, file.length, ByteBuffer.wrap(file).getInt());
   }
 
   /** The rest of a record is left out, since it changes at the decision and at publication. */

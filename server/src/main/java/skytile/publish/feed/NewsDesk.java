@@ -32,6 +32,9 @@ final class NewsDesk {
 
   private static final int MAX_POINTINGS = 3;
 
+  /** With the longest reasons, twice as many still leave the news short enough for a mirror. */
+  private static final int ENOUGH_RIDERS = 1000;
+
   /** All mirrors that ask within this time share one read of the waits, and of the outlook. */
   private static final Duration WAITS_LAST = Duration.ofSeconds(1);
 
@@ -83,7 +86,7 @@ final class NewsDesk {
               ledger.lastWord(),
               heldMillis,
               ledger.decided().last(),
-              decided,
+              withFewRiders(decided),
               later.getNow(FeedNews.Waits.NONE), // a decision never waits for them
               pointings.stream().map(Announced::pointing).toList(),
               connections,
@@ -91,6 +94,14 @@ final class NewsDesk {
               told.getNow(Optional.empty()));
         },
         loop);
+  }
+
+  private static List<DecidedExposure> withFewRiders(List<DecidedExposure> decided) {
+    int count = 0;
+    for (int riders = 0; count < decided.size() && riders < ENOUGH_RIDERS; count++) {
+      riders += decided.get(count).exposure().riders().size();
+    }
+    return decided.subList(0, count);
   }
 
   private CompletableFuture<Optional<Outlook>> outlook() {

@@ -39,12 +39,15 @@ public final class Payloads {
 
   /** It is unavailable on a node that has too little memory for it. */
   public CompletableFuture<Exposure> exposure(HeldExposure held) {
-    return exposure(held.exposure().id(), held.exposure().detections(), held.detections());
+    return rows(held.detections(), MemoryShare.tooLittleFor(held.exposure()));
   }
 
   /** The same on a node that has no ledger. */
   public CompletableFuture<Exposure> exposure(long id, int detections, Payload rows) {
-    Optional<String> lack = MemoryShare.tooLittleFor(id, detections);
+    return rows(rows, MemoryShare.tooLittleFor(id, detections));
+  }
+
+  private CompletableFuture<Exposure> rows(Payload rows, Optional<String> lack) {
     if (lack.isPresent()) {
       return Futures.unavailable(lack.get());
     }

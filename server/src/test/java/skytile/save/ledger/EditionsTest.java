@@ -1,5 +1,8 @@
 package skytile.save.ledger;
 
+import skytile.save.log.ReplicatedLog;
+import skytile.wire.StoredFormat;
+import skytile.wire.Wire;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -178,6 +181,31 @@ class EditionsTest {
     ledger.found(new Command.Found(MAP, read.base(), read.outlook()), List.of());
     assertThat(ledger.outlook()).isEqualTo(before.after(loss));
     assertThat(ledger.outlook().waiting()).containsExactly(waiting);
+  }
+
+  @Test
+  void aFoundingWithAnyNumberOfRidersFitsInEntries() {
+    save(1, Terms.NONE);
+    decide(1);
+    List<Rider> many =
+        IntStream.range(0, 20_000)
+            .<Rider>mapToObj(n -> Rider.Withdrawal.of(sent(n + 1), List.of(), "cloud ".repeat(20) + n))
+            .toList();
+    Register.Base base =
+        new Register.Base(
+            ledger.register().decided(RowQuery.latest(1, 1)).getFirst(),
+            AlertCounts.NONE,
+            many.stream().map(it -> new Rider.Carried(1, it)).toList());
+    Outlook outlook = ledger.outlook().cutAfter(1, many.stream());
+    Command.Found whole = new Command.Found(MAP, Optional.of(base), Optional.of(outlook));
+
+    byte[] payload = Wire.encode(FoundingBulk.class, FoundingBulk.of(whole, List.of()));
+    assertThat(LogEntry.cut(1, FoundingBulk.restOf(whole), payload))
+        .hasSizeGreaterThan(3)
+        .allMatch(entry -> entry.length <= ReplicatedLog.MAX_ENTRY_BYTES);
+    FoundingBulk read =
+        LogEntry.readPayload(FoundingBulk.class, payload, new byte[] {StoredFormat.CURRENT});
+    assertThat(read.into(FoundingBulk.restOf(whole)).equals(whole)).isTrue();
   }
 
   private static Ledger founded(int level) {

@@ -1,0 +1,79 @@
+package skytile.mirror;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import skytile.exposure.Band;
+import skytile.exposure.Column;
+import skytile.exposure.Coverage;
+import skytile.exposure.DecidedExposure;
+import skytile.exposure.Edition;
+import skytile.exposure.Exposure;
+import skytile.exposure.ExposureRecord;
+import skytile.exposure.HistoryDigest;
+import skytile.exposure.Premises;
+import skytile.exposure.RegisterRow;
+import skytile.exposure.Rider;
+import skytile.save.ledger.Outlook;
+import skytile.save.register.Registers;
+import skytile.world.ManualClock;
+import skytile.world.SimulatedDisk;
+
+class MirrorOutlookTest {
+  private static final Rider REAL = new Rider.NewColumn(Column.parse("x:float"));
+  private static final Rider WHOLE = new Rider.NewColumn(Column.parse("x:int"));
+
+  private final ManualClock clock = new ManualClock();
+  private final SimulatedDisk disk = new SimulatedDisk(1);
+  private final MirrorOutlook outlook =
+      new MirrorOutlook(disk, new DiskWrites(Registers.worldOn(clock)));
+
+  @Test
+  void aRowsColumnIsOnDiskBeforeTheRowWhateverTheNewsHasSaid() {
+    outlook.hear(3, waiting(0, WHOLE), 0);
+    var written = outlook.expect(0, firstRowWith(REAL));
+    outlook.hear(3, waiting(0, WHOLE), 0);
+    clock.advance(Duration.ofSeconds(1));
+    assertThat(written).isCompleted();
+    disk.powerCut();
+
+    Outlook stored = MirrorOutlook.read(disk);
+    assertThat(stored.edition()).isEqualTo(Edition.of(3, Stream.of(REAL)));
+    assertThat(stored.cutAfter(1, Stream.empty()).waiting()).isEmpty();
+    assertThat(stored.cutAfter(0, Stream.empty()).waiting()).containsExactly(REAL);
+  }
+
+  @Test
+  void anotherHistoryCannotTakeAwayTheColumnsOfItsAlerts() {
+    var _ = outlook.expect(0, firstRowWith(REAL));
+    outlook.took(firstRowWith(REAL));
+    outlook.hear(3, waiting(5, WHOLE), 1);
+    assertThat(outlook.asOf(1).edition()).isEqualTo(Edition.of(3, Stream.of(REAL)));
+    assertThat(outlook.asOf(1).waiting()).isEmpty();
+  }
+
+  @Test
+  void aLostColumnDoesNotWaitBesideItsSuccessor() {
+    outlook.hear(3, waiting(0, REAL), 0);
+    outlook.hear(3, waiting(0, WHOLE), 0);
+    assertThat(outlook.asOf(0).waiting()).containsExactly(WHOLE);
+  }
+
+  private static Optional<Outlook> waiting(long lastSaved, Rider rider) {
+    return Optional.of(
+        new Outlook(lastSaved, Edition.of(3, Stream.of(rider)), List.of(), List.of(rider), List.of()));
+  }
+
+  private static List<RegisterRow> firstRowWith(Rider rider) {
+    HistoryDigest origin = HistoryDigest.origin(2);
+    ExposureRecord first =
+        ExposureRecord.of(Exposure.blank(1, 61_000, Band.R, 0), 3)
+            .under(3, new Premises(origin, List.of(rider), 0, 1));
+    return List.of(
+        new RegisterRow(new DecidedExposure(first, origin), true, new int[0], Coverage.NONE));
+  }
+}
