@@ -39,9 +39,12 @@ A mirror hears of columns by a poll, and gets rows by another way. Reading that 
 - A mirror never forgot a waiting rider. After a loss, `x:float` could wait beside its successor `x:int`, and a promotion would have declared both.
 - A backup of a mirror whose register was ahead of its tiles dropped the riders of the rows between. They now wait again, as in a promotion.
 
+A run with 3,315 withdrawals found a fifth, which no reading had. The feed sends an exposure's row in a header of each slice, and a mirror reads 8 KiB of headers. So every mirror stopped for ever
+before an exposure with many riders, saying that its upstream "is not HTTP". The simulation's feed has no headers, and could not show it. The header now leaves the riders out, and the news is cut after a thousand.
+
 ## The founding entry
 
-A restore founds the log with all riders so far, and an entry holds 1 MiB. About 350 withdrawals with the longest reasons would fill it, and the restored cluster could never start.
+A restore founds the log with all riders so far, and an entry holds 1 MiB. A withdrawal takes about 120 bytes beside its reason, so some thousands would fill it, and the restored cluster could never start.
 They now lie in the founding's payload, which is cut into chunks.
 
 ## NaN
@@ -52,3 +55,17 @@ They now lie in the founding's payload, which is cut into chunks.
 
 They are drawn from random numbers of their own, after the exposure is made, so every other value of a seed stays. The rates of mistakes are chosen to be plausible, and are not fitted to a real survey.
 `ssObjectId` stays below 2^31, so that a table survives pandas' default of reals for a column with gaps.
+At first an asteroid kept one blended neighbour for life, so six asteroids passed a test for a host 73 times. Its template is now drawn at each visit.
+
+In a simulated year with two visits a night, a same-night trigger passes 14,423 alerts, of which 100 are supernovae. `ssObjectId` and `reliability` leave 1,680 with 97, since a tenth of the asteroids are not known.
+A cut on motion (`separationArcsec < 0.25`, over 30 s) left 812 with 75. Asking for a faint host leaves 86 with 40, and is the manual's recipe.
+
+## Memory
+
+Eight uploads at once of 128 doubles a row, each just under the limit on values, were followed by one of the most rows with four doubles. No node ran out of memory. An upload ten rows past the limit got its 413 within a second.
+
+| `memory-mib` | nodes | rows of 128 doubles | most resident, MiB |
+| --- | --- | --- | --- |
+| 512 | 1 | 7,257 | 537 |
+| 1024 | 3 | 16,934 | 891 |
+| 4096 | 1 | 74,999 | 2,848 |

@@ -12,15 +12,17 @@ from cluster import ROOT, Cluster, conditions
 
 RECIPES = (ROOT / "docs/subscribers/recipes.md").read_text(encoding="utf-8")
 PAGE = RECIPES.split("## How well they do")[1]
-SIMULATE = [ROOT / "skytile", *re.search(r"`(simulate .*?)`", PAGE)[1].split()]
+NIGHTLY, PAIRED = ([ROOT / "skytile", *it.split()] for it in re.findall(r"`(simulate .*?)`", PAGE))
+COLUMNS = (ROOT / "docs/reference/columns.md").read_text(encoding="utf-8")
+DECLARE = [ROOT / "skytile", *re.search(r"(columns add .*) --dir", COLUMNS)[1].split()]
 TABLE = re.findall(r"\| ([\d,]+) \| (\d+)% \| (\d+)% \|$", PAGE, re.MULTILINE)
 
 
-@pytest.fixture(scope="module")
-def survey(tmp_path_factory):
-    started = Cluster(tmp_path_factory.mktemp("survey"), nodes=1, settings=())
+def observed(simulate, folder):
+    started = Cluster(folder, nodes=1, settings=())
     try:
-        subprocess.run([*SIMULATE, "--dir", started.folder], check=True, stdout=subprocess.DEVNULL)
+        for command in (DECLARE, simulate):
+            subprocess.run([*command, "--dir", folder], check=True, stdout=subprocess.DEVNULL)
         started.last = started.status()["lastSaved"]
         started.await_published()
         yield started
@@ -29,21 +31,40 @@ def survey(tmp_path_factory):
 
 
 @pytest.fixture(scope="module")
-def truth():
+def survey(tmp_path_factory):
+    yield from observed(NIGHTLY, tmp_path_factory.mktemp("survey"))
+
+
+@pytest.fixture(scope="module")
+def paired(tmp_path_factory):
+    yield from observed(PAIRED, tmp_path_factory.mktemp("paired"))
+
+
+def truth_of(simulate):
     """What each detection was, by its alert's id."""
-    with subprocess.Popen(SIMULATE, stdout=subprocess.PIPE) as simulation:
+    with subprocess.Popen(simulate, stdout=subprocess.PIPE) as simulation:
         rows = pandas.read_csv(simulation.stdout)
     return rows.set_index(rows["exposureId"] * 2**28 + rows["chip"] * 2**20 + rows["source"])
 
 
 @pytest.fixture(scope="module")
-def rows(survey, truth, tmp_path_factory):
+def rows(survey, paired, tmp_path_factory):
     """For each row of the table, what works out its figures by a pass over the whole survey."""
-    client = skytile.Client(survey.urls)
+    truth, paired_truth = truth_of(NIGHTLY), truth_of(PAIRED)
 
-    def passed(**selection):
+    def passed(cluster=survey, **selection):
+        client = skytile.Client(cluster.urls)
         alerts = client.alerts(from_exposure=1, follow=False, history=False, **selection)
         return [alert["alertId"] for alert in alerts]
+
+    def triggers(lines):
+        alert_ids = passed(paired, where=" ".join(same_night.splitlines()[:lines]))
+        wanted = set(paired_truth["truthId"][paired_truth["truthKind"] == "supernova"])
+        right = len(wanted.intersection(paired_truth["truthId"][alert_ids]))
+        return shares(right, alert_ids, wanted)
+
+    def shares(right, found, wanted):
+        return f"{len(found):,}", *(f"{100 * right / len(of):.0f}" for of in (found, wanted))
 
     def queued(*options):
         queue = tmp_path_factory.mktemp("trigger") / "queue.db"
@@ -54,14 +75,13 @@ def rows(survey, truth, tmp_path_factory):
 
     def figures(alert_ids, wanted):
         found = set(truth["truthId"][alert_ids])
-        right = len(found.intersection(wanted.index))
-        return f"{len(found):,}", *(f"{100 * right / len(of):.0f}" for of in (found, wanted))
+        return shares(len(found.intersection(wanted.index)), found, wanted)
 
     sources = truth.groupby("truthId").first()
     supernovae = sources[sources["truthKind"] == "supernova"]
     later = supernovae[supernovae["mjd"] >= truth["mjd"].min() + 30]
     outbursts = sources[sources["truthKind"] == "outburst"]
-    _, slow = conditions("subscribers/recipes.md")
+    _, same_night, risen, slow = conditions("subscribers/recipes.md")
     (limited,) = conditions("reference/coverage.md")
     first = "isPrimary AND nHistory = 0 AND brighteningMag < 22"
     return [
@@ -72,6 +92,11 @@ def rows(survey, truth, tmp_path_factory):
         lambda: figures(passed(where=slow), outbursts),
         lambda: figures(passed(where=slow.replace("0.5", "0.15")), outbursts),
         lambda: figures(passed(watchlist=outbursts[["ra", "dec"]], radius=2), outbursts),
+        lambda: figures(passed(where=risen.splitlines()[0]), outbursts),
+        lambda: figures(passed(where=risen), outbursts),
+        lambda: triggers(1),
+        lambda: triggers(2),
+        lambda: triggers(3),
     ]
 
 

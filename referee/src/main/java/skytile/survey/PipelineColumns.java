@@ -47,7 +47,8 @@ public final class PipelineColumns {
       SplittableRandom luck = new SplittableRandom(Seeds.of(seed, exposureId));
       extras.put(row, 0, ALL.get(0), bits(reliability(seen, traits, luck)));
       OptionalLong asteroid = ssObjectId(seen, traits, luck);
-      templateFlux(seen, traits).ifPresent(flux -> extras.put(row, 1, ALL.get(1), bits(flux)));
+      SplittableRandom place = seen.kind() == SourceKind.ASTEROID ? luck : traits;
+      templateFlux(seen, place).ifPresent(flux -> extras.put(row, 1, ALL.get(1), bits(flux)));
       asteroid.ifPresent(id -> extras.put(row, 2, ALL.get(2), id));
     }
     return extras.build();

@@ -64,8 +64,7 @@ final class OwnDuties {
     Ledger ledger = stateMachine.ledger();
     return ledger.held(ledger.lastDecided(), Long.MAX_VALUE, 1, 0).stream()
         .findFirst()
-        .flatMap(
-            next -> MemoryShare.tooLittleFor(next.exposure()))
+        .flatMap(next -> MemoryShare.tooLittleFor(next.exposure()))
         .or(tooDense);
   }
 }

@@ -1,8 +1,8 @@
 package skytile.limit;
 
-import skytile.exposure.ExposureRecord;
 import java.util.Optional;
 import skytile.exposure.Exposure;
+import skytile.exposure.ExposureRecord;
 import skytile.world.BadInput;
 
 /**
@@ -119,12 +119,14 @@ public enum MemoryShare {
 
   /** The same, also for its values in a survey's own columns. */
   public static Optional<String> tooLittleFor(ExposureRecord exposure) {
-    long most = (long) maxDetections(2 * PROCESS_MIB) * (Exposure.EXTRA_BYTES_A_ROW + Integer.BYTES);
+    long most =
+        (long) maxDetections(2 * PROCESS_MIB) * (Exposure.EXTRA_BYTES_A_ROW + Integer.BYTES);
     return exposure.extraBytes() <= most
         ? tooLittleFor(exposure.id(), exposure.detections())
         : Optional.of(
             "exposure %s has %s bytes in declared columns, and memory-mib=%s carries %s. Start again with more: %s carries any exposure"
-                .formatted(exposure.id(), exposure.extraBytes(), PROCESS_MIB, most, DEFAULT_MIB / 2));
+                .formatted(
+                    exposure.id(), exposure.extraBytes(), PROCESS_MIB, most, DEFAULT_MIB / 2));
   }
 
   /** How many streams may be open. Each holds some tens of KiB that no share covers. */

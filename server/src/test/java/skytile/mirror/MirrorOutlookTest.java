@@ -65,7 +65,8 @@ class MirrorOutlookTest {
 
   private static Optional<Outlook> waiting(long lastSaved, Rider rider) {
     return Optional.of(
-        new Outlook(lastSaved, Edition.of(3, Stream.of(rider)), List.of(), List.of(rider), List.of()));
+        new Outlook(
+            lastSaved, Edition.of(3, Stream.of(rider)), List.of(), List.of(rider), List.of()));
   }
 
   private static List<RegisterRow> firstRowWith(Rider rider) {

@@ -1,6 +1,5 @@
 package skytile.archive;
 
-import skytile.node.TestMirror;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static skytile.archive.ArchiveEndToEndTest.fails;
@@ -35,6 +34,7 @@ import skytile.exposure.ExposureFile;
 import skytile.exposure.ExtrasBuffer;
 import skytile.exposure.Ids;
 import skytile.node.TestCluster;
+import skytile.node.TestMirror;
 
 /** Declaring columns, and the ways in for their values, by the commands and on real nodes. */
 @Timeout(300)

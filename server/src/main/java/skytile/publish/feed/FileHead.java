@@ -1,9 +1,9 @@
 package skytile.publish.feed;
 
-import java.util.List;
-import skytile.exposure.Premises;
 import java.nio.ByteBuffer;
+import java.util.List;
 import skytile.exposure.ExposureRecord;
+import skytile.exposure.Premises;
 import skytile.wire.Envelope;
 
 /**

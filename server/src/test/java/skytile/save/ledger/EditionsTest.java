@@ -1,8 +1,5 @@
 package skytile.save.ledger;
 
-import skytile.save.log.ReplicatedLog;
-import skytile.wire.StoredFormat;
-import skytile.wire.Wire;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -22,7 +19,10 @@ import skytile.exposure.ExposureRecord;
 import skytile.exposure.Footprint;
 import skytile.exposure.Rider;
 import skytile.exposure.UploadReceipt;
+import skytile.save.log.ReplicatedLog;
 import skytile.serve.backup.BackupContents;
+import skytile.wire.StoredFormat;
+import skytile.wire.Wire;
 import skytile.world.SimulatedDisk;
 
 /** The ledger's rules for editions, riders and losses, one at a time. */
@@ -189,7 +189,8 @@ class EditionsTest {
     decide(1);
     List<Rider> many =
         IntStream.range(0, 20_000)
-            .<Rider>mapToObj(n -> Rider.Withdrawal.of(sent(n + 1), List.of(), "cloud ".repeat(20) + n))
+            .<Rider>mapToObj(
+                n -> Rider.Withdrawal.of(sent(n + 1), List.of(), "cloud ".repeat(20) + n))
             .toList();
     Register.Base base =
         new Register.Base(

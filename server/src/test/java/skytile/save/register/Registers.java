@@ -18,11 +18,21 @@ public final class Registers {
 
   /** One in which all work is done by this loop. */
   public static World worldOn(Scheduler loop) {
-    return new World(loop, loop, loop, loop, loop, loop::execute, loop::execute, loop::execute, new SplittableRandom(1));
+    return new World(
+        loop,
+        loop,
+        loop,
+        loop,
+        loop,
+        loop::execute,
+        loop::execute,
+        loop::execute,
+        new SplittableRandom(1));
   }
 
   public static RegisterKeeper empty(Scheduler loop) {
-    return new RegisterKeeper(worldOn(loop),
+    return new RegisterKeeper(
+        worldOn(loop),
         new RegisterStore(new SimulatedDisk(1), RegisterStore.PAGE_ROWS),
         (_, _) -> Futures.unavailable("there is no other copy"));
   }
