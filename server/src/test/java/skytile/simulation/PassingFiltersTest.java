@@ -112,7 +112,7 @@ class PassingFiltersTest {
     long first = burst(20, Duration.ofSeconds(1));
     site.timeline.rest(Duration.ofSeconds(20));
     long period = 5 * Timeline.SECOND; // priority holds among the work of one such period
-    site.timeline.rest(Duration.ofNanos(period - Math.floorMod(machine.life.nanoTime(), period)));
+    pass(period - Math.floorMod(machine.life.nanoTime(), period));
     List<CompletableFuture<Boolean>> gates = new ArrayList<>();
     gate =
         () -> {
@@ -121,7 +121,7 @@ class PassingFiltersTest {
         };
     for (long id = first + 15; id >= first; id--) {
       open(id, "flux IS NULL", 60 * Timeline.SECOND);
-      site.timeline.rest(Duration.ofMillis(10));
+      pass(10 * Timeline.MILLI);
     }
     site.timeline.rest(Duration.ofSeconds(1)); // until all of them wait in the queue
     int begun = builds.size();
@@ -199,9 +199,14 @@ class PassingFiltersTest {
   /** The ids of the alerts that came in that time. */
   private List<Long> subscribe(long exposureId, String condition, long stayNanos) {
     List<Long> got = open(exposureId, condition, stayNanos);
-    site.timeline.after(stayNanos, () -> {}); // time passes only up to an event
-    site.timeline.rest(Duration.ofNanos(stayNanos));
+    pass(stayNanos);
     return got;
+  }
+
+  /** A rest alone ends at its last event, which may be well short of its time. */
+  private void pass(long nanos) {
+    site.timeline.after(nanos, () -> {});
+    site.timeline.rest(Duration.ofNanos(nanos));
   }
 
   private List<Long> open(long exposureId, String condition, long stayNanos) {
