@@ -49,6 +49,11 @@ public final class Slab {
     out.put(out.position(), memory, from, length).position(out.position() + length);
   }
 
+  /** Copies in what remains in a buffer, whose position stays. */
+  void put(int at, ByteBuffer bytes) {
+    memory.put(at, bytes, bytes.position(), bytes.remaining());
+  }
+
   public Slab retain() {
     Invariants.check(references.getAndIncrement() > 0, "only a slab that is held is retained");
     return this;

@@ -85,7 +85,9 @@ public final class SlabRanges {
     for (int done = 0, count; done < bytes.remaining(); done += count) {
       int free = own == null ? 0 : own.capacity() - ownUsed;
       count = Math.min(bytes.remaining() - done, free > 0 ? free : Slab.USUAL_BYTES);
-      Range _ = copyInOnePiece(bytes.slice(bytes.position() + done, count), comingBytes - done);
+      ByteBuffer piece =
+          count == bytes.remaining() ? bytes : bytes.slice(bytes.position() + done, count);
+      Range _ = copyInOnePiece(piece, comingBytes - done);
     }
   }
 
@@ -102,13 +104,13 @@ public final class SlabRanges {
       into = Slab.of(Math.max(count, wanted));
       own = into;
       ownUsed = 0;
+      share(into, 0, count);
+      into.release();
     } else {
-      into.retain();
+      share(into, ownUsed, count);
     }
     Range copy = new Range(into, ownUsed, count);
-    copy.view().put(bytes);
-    share(into, ownUsed, count);
-    into.release();
+    into.put(ownUsed, bytes);
     ownUsed += count;
     copiedBytes += count;
     return copy;

@@ -1,5 +1,6 @@
 package skytile.limit;
 
+import java.util.LinkedHashMap;
 import static java.util.Comparator.comparingLong;
 
 import java.util.ArrayDeque;
@@ -30,12 +31,13 @@ public final class FairPool implements SharedPool {
 
   private final Executor threads;
   private final LongSupplier nanoTime;
-  private final Map<Object, Share> shares = new HashMap<>();
+  private final Map<Object, Share> shares = new LinkedHashMap<>();
   private final NavigableSet<Share> ready =
       new TreeSet<>(comparingLong((Share it) -> it.usedNanos).thenComparingLong(it -> it.turn));
   private long virtualNanos;
   private long turns;
   private int busyClients;
+  private int sinceSweep;
 
   public FairPool(Executor threads, LongSupplier nanoTime) {
     this.threads = threads;
@@ -91,8 +93,10 @@ public final class FairPool implements SharedPool {
     if (--share.unfinished == 0) {
       busyClients--;
     }
-    if (shares.size() > 2 * busyClients) {
+    // So seldom that a crowd's sweeps cost no more than its tasks.
+    if (++sinceSweep > shares.size()) {
       shares.values().removeIf(it -> it.unfinished == 0 && it.usedNanos <= virtualNanos);
+      sinceSweep = 0;
     }
   }
 

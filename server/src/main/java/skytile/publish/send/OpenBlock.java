@@ -80,6 +80,13 @@ final class OpenBlock {
 
   /** Copies its alerts, which would each keep a whole slab alive while it waits for more. */
   void pause() {
+    if (runSlab != null && latest.length() == 0) {
+      // A filter's usual case, which should not touch the count of a slab that a crowd shares.
+      bytes.copy(runSlab.view(runStart, runBytes));
+      runSlab = null;
+      runBytes = 0;
+      return;
+    }
     endRun();
     bytes.copy(latest);
     latest.release();

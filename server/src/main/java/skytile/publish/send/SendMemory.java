@@ -65,7 +65,8 @@ final class SendMemory {
 
   /** Notes a change in what unfinished blocks hold, and says whether they leave the others room. */
   boolean countUnfinished(long bytes) {
-    return unfinishedBytes.addAndGet(bytes) <= budgetBytes / 3 * 2;
+    long all = bytes == 0 ? unfinishedBytes.get() : unfinishedBytes.addAndGet(bytes);
+    return all <= budgetBytes / 3 * 2;
   }
 
   private long mostUnsentBytes() {
