@@ -1,6 +1,7 @@
 package skytile.alert;
 
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.function.LongPredicate;
 import org.apache.avro.io.BinaryData;
@@ -12,12 +13,6 @@ public record LightAlert(AlertSchema schema, byte[] bytes, int from, int to) {
   private static final int IDS = 3;
   private static final int MAX_COUNT_BYTES = 5;
   private static final int MAX_ID_BYTES = 10;
-  private static final AlertField[] BEFORE_WITHDRAWN =
-      AlertField.ALL
-          .subList(
-              AlertField.ALL.indexOf(AlertField.N_HISTORY),
-              AlertField.ALL.indexOf(AlertField.N_WITHDRAWN))
-          .toArray(AlertField[]::new);
 
   /**
    * Whether its whole form follows from its history's records. It does not if that history is
@@ -36,8 +31,20 @@ public record LightAlert(AlertSchema schema, byte[] bytes, int from, int to) {
     if (!schema.listsWithdrawn() || bytes[to - 3] == 0) {
       return 0;
     }
+    return (int) DetectionCodec.Reader.varint(bytes, startOf(AlertField.N_WITHDRAWN));
+  }
+
+  public double daysSincePrevious() {
+    return ByteBuffer.wrap(bytes)
+        .order(ByteOrder.LITTLE_ENDIAN)
+        .getDouble(startOf(AlertField.DAYS_SINCE_PREVIOUS));
+  }
+
+  /** Of a field that follows {@code nHistory}. */
+  private int startOf(AlertField wanted) {
     int at = startOfCount();
-    for (AlertField field : BEFORE_WITHDRAWN) {
+    for (int index = AlertField.N_HISTORY.ordinal(); index < wanted.ordinal(); index++) {
+      AlertField field = AlertField.ALL.get(index);
       if (!field.isOptional() || bytes[at++] != 0) {
         at =
             switch (field.type()) {
@@ -47,7 +54,7 @@ public record LightAlert(AlertSchema schema, byte[] bytes, int from, int to) {
             };
       }
     }
-    return (int) DetectionCodec.Reader.varint(bytes, at);
+    return at;
   }
 
   /** At least the length of its {@link #listWithdrawn list}. */

@@ -1,10 +1,9 @@
 package skytile.limit;
 
-import java.util.LinkedHashMap;
 import static java.util.Comparator.comparingLong;
 
 import java.util.ArrayDeque;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Queue;

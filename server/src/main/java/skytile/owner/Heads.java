@@ -21,6 +21,9 @@ import skytile.wire.ByteSink;
 public record Heads(AlertKeys keys, Recipe recipe, byte[] bytes, int[] ends) {
   private static final int ROW_BYTES = 24;
 
+  /** An object that has come back within ten seconds will most likely do so again. */
+  private static final double STARE_DAYS = 10.0 / 86_400;
+
   /** Those of some keys, from those of their first rows and of the rest. */
   static Heads of(AlertKeys keys, Heads first, Heads rest) {
     int length = first.start(first.size());
@@ -116,6 +119,9 @@ public record Heads(AlertKeys keys, Recipe recipe, byte[] bytes, int[] ends) {
         long through = keys.exposureId(row) - 1;
         LightAlert light = alert(row);
         ByteBuffer alert = out.begin(light.mostWholeBytes());
+        if (light.historyLength() > 0 && light.daysSincePrevious() < STARE_DAYS) {
+          histories.expectAgain(object);
+        }
         byte[] list =
             light.nWithdrawn() == 0 ? ByteArrays.EMPTY_ARRAY : histories.withdrawnList(object);
         if (light.hasList(list)) {

@@ -19,6 +19,7 @@ public final class Histories implements AutoCloseable {
   private final @Nullable HotHistory[] hot;
   private final FoundCurves found;
   private final OpenCurves open;
+  private int expected = -1;
 
   /** The function finds each object's detections after an exposure. */
   Histories(
@@ -47,14 +48,22 @@ public final class Histories implements AutoCloseable {
     return found.isCached();
   }
 
+  /** Says that a history which is about to be written will soon be wanted again. */
+  public void expectAgain(int object) {
+    expected = object;
+  }
+
+  private @Nullable HotHistory admit(int object) {
+    int mostBytes = hot[object] == null ? layout.mostBytes(open.recordBytes(object)) : 0;
+    if (mostBytes >= HotHistories.LEAST_BYTES) {
+      hot[object] = cache.admit(token, objectIds[object], layout, mostBytes, object == expected);
+    }
+    return hot[object];
+  }
+
   /** Writes the detections of the object with this index, up to an exposure. */
   public void write(int object, long through, ByteSink out) {
-    HotHistory history = hot[object];
-    int mostBytes = history == null ? layout.mostBytes(open.recordBytes(object)) : 0;
-    if (mostBytes >= HotHistories.LEAST_BYTES) {
-      history = cache.admit(token, objectIds[object], layout, mostBytes);
-      hot[object] = history;
-    }
+    HotHistory history = admit(object);
     if (history == null) {
       open.write(object, through, layout, out);
       return;

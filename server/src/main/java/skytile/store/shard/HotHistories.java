@@ -12,10 +12,10 @@ import skytile.world.Disposable;
  * Chooses which long histories a store keeps ready to send. Any thread may use it.
  *
  * <p>A stare writes the same histories in a cycle, and if they do not all fit, dropping the least
- * recently used for each newcomer would keep none until its next turn. So a history comes in only
- * at its second use, and pushes out only one that has been idle for much longer than it took to
- * come back. Time is counted in uses, so a simulation repeats. All are dropped if the heap is about
- * to run out.
+ * recently used for each newcomer would keep none until its next turn. So at its first use a
+ * history comes in only if it is expected again, and there is room. Later it pushes out only one
+ * that has been idle for much longer than it took to come back. Time is counted in uses, so a
+ * simulation repeats. All are dropped if the heap is about to run out.
  */
 final class HotHistories {
   /** Shorter histories come many to a read, which then costs little for each. */
@@ -77,7 +77,7 @@ final class HotHistories {
 
   /** Notes a use of a history of about this length, and gives its place if it is to be kept. */
   synchronized @Nullable HotHistory admit(
-      long token, long objectId, DetectionLayout layout, long bytes) {
+      long token, long objectId, DetectionLayout layout, long bytes, boolean isExpectedAgain) {
     Contents held = contents.get();
     Key key = new Key(token, objectId);
     Entry kept = held.entries.get(key);
@@ -90,12 +90,13 @@ final class HotHistories {
       return null;
     }
     int gap = sinceLastUse(held, key.hash());
-    if (gap <= 0 || bytes > maxBytes / 16) {
+    if ((gap <= 0 && !isExpectedAgain) || bytes > maxBytes / 16) {
       return null;
     }
     // Those that are kept go on growing, and would push a newcomer's worth out again at once.
     while (held.bytes + bytes > maxBytes - maxBytes / 16) {
-      if (held.now - held.entries.firstEntry().getValue().lastUse <= (long) IDLE_FACTOR * gap) {
+      long idle = held.now - held.entries.firstEntry().getValue().lastUse;
+      if (gap <= 0 || idle <= (long) IDLE_FACTOR * gap) {
         return null;
       }
       dropOldest(held);

@@ -66,6 +66,22 @@ class HotHistoriesTest {
   }
 
   @Test
+  void oneThatIsExpectedAgainComesInAtOnceButPushesNoneOut() {
+    HotHistories hot = new HotHistories(1_000_000);
+    assertThat(hot.admit(1, 0, DetectionLayout.CORE, 10_000, false)).isNull();
+
+    long[] ids = LongStream.rangeClosed(1, 200).toArray();
+    for (long id : ids) {
+      if (hot.admit(1, id, DetectionLayout.CORE, 10_000, true) != null) {
+        hot.used(1, id, 10_000);
+      }
+    }
+
+    assertThat(Arrays.copyOf(hot.get(1, ids), 90)).doesNotContainNull();
+    assertThat(Arrays.copyOfRange(hot.get(1, ids), 100, 200)).containsOnlyNulls();
+  }
+
+  @Test
   void aHotHistoryReadsNothingAndDoesNotOutliveTheRowsThatItsShardDrops() {
     ModelShard model = new ModelShard(new SplittableRandom(1), 2);
     ShardStore shard = store(new HotHistories(1 << 20)).open(0);
@@ -126,7 +142,7 @@ class HotHistoriesTest {
     for (long id = first; id < first + 10_000; id++) {
       if (hot.get(1, new long[] {id})[0] != null) {
         kept++;
-      } else if (hot.admit(1, id, DetectionLayout.CORE, 10_000) != null) {
+      } else if (hot.admit(1, id, DetectionLayout.CORE, 10_000, false) != null) {
         admitted++;
       }
       hot.used(1, id, 10_000);
