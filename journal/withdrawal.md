@@ -45,3 +45,13 @@ A whole alert is a hot head, and then a join or a walk.
 
 The register does not say which chips had detections, so only the tiles can tell a typo. A withdrawal must not wait for a backlog or for tiles, since it is most urgent then.
 So the check is made when they answer within 3 s, and refuses only a list of which no chip has anything. An unchecked order may be lost and then demanded by a receipt, which is why `--even-if-empty` exists.
+
+## What 2,400 withdrawals showed
+
+A mirror stopped for ever before the first exposure that carried many. Each slice of the feed names its file by the exposure's whole row, in a header, and the riders took that past 8 KB.
+Many new columns at once would have done the same. The header now leaves riders out, and one piece of news holds a bounded number of them.
+
+## The simulation
+
+`AlertWitness` reads live alerts and replays while withdrawals come, leaders die, and half the survey is lost and sent again. To test it, we made each withdrawal hold from just after its own exposure. It failed at once, with two sets of bytes for one alert.
+A restore is there only as a return of all disks to an earlier copy. `WithdrawalEndToEndTest` has the real commands.

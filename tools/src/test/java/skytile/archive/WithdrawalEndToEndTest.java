@@ -177,6 +177,30 @@ class WithdrawalEndToEndTest {
     assertThat(brokenIf(record, "long", "double")).containsExactly(Promise.COLUMNS);
   }
 
+  @Test
+  void aMirrorFollowsAnExposureThatCarriesManyOrders() throws Exception {
+    try (TestCluster cluster = TestCluster.start(folder.resolve("condor"), 1, SETTINGS);
+        Client client = cluster.client();
+        TestMirror mirror = new TestMirror(folder.resolve("mirror"))) {
+      mirror.start(cluster.endpoints().nodes());
+      save(client, upload(1));
+      for (int chip = 0; chip < 30; chip++) {
+        succeeds(
+            "withdraw",
+            1,
+            "--chips",
+            chip,
+            "--even-if-empty",
+            "--reason",
+            "\u96f2".repeat(1000),
+            "--dir",
+            cluster.local().dir());
+      }
+      save(client, upload(2));
+      assertThat(stream(mirror.client(), 2)).isEqualTo(stream(client, 2));
+    }
+  }
+
   /** What the verifier makes of the same alerts, if the record's notes say something else. */
   private static Collection<Promise> brokenIf(Path record, String truth, String lie)
       throws IOException {
