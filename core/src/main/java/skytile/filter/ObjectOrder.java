@@ -68,13 +68,13 @@ public final class ObjectOrder {
       case Whole whole -> {
         long[] values = whole.values().apply(batch);
         for (int row = 0; row < all.length; row++) {
-          all[row] = keyOf(key.sign() * values[row]);
+          all[row] = keyOf(key.sign() * values[row & Comparison.rowMask(values.length)]);
         }
       }
       case Real real -> {
         double[] values = real.values().apply(batch);
         for (int row = 0; row < all.length; row++) {
-          all[row] = keyOf(key.sign() * values[row]);
+          all[row] = keyOf(key.sign() * values[row & Comparison.rowMask(values.length)]);
         }
       }
     }
