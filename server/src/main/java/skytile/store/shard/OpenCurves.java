@@ -106,7 +106,7 @@ public final class OpenCurves implements CurveSource, AutoCloseable {
   }
 
   /** The same as entries of a history, whose columns must have been asked for. */
-  void write(int index, long through, DetectionLayout layout, ByteSink out) {
+  public void write(int index, long through, DetectionLayout layout, ByteSink out) {
     Part part = parts.get(index);
     for (int place = part.firstPlace, end = end(part, through); place < end; place++) {
       piece(index, place).write(part.after, found.within(through), layout, scratch.decoder, out);
