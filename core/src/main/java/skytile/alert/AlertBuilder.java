@@ -64,7 +64,9 @@ final class AlertBuilder {
     this.objectIds = objectIds;
     this.alertIds = alertIds;
     this.withHistory = withHistory;
-    curve = new Curve(withHistory, withHistory ? curves.recordBytes() : 0, assessor.withdrawals);
+    DetectionLayout entries = withHistory ? recipe.schema().history() : DetectionLayout.CORE;
+    boolean keepsRecords = withHistory && entries.isCore();
+    curve = new Curve(keepsRecords, keepsRecords ? curves.recordBytes() : 0, assessor.withdrawals);
     order = new int[alertIds.length];
     Arrays.setAll(order, row -> row);
     isByObject = ArrayUtils.isSorted(objectIds);
@@ -72,8 +74,7 @@ final class AlertBuilder {
       IntArrays.mergeSort(order, (a, b) -> Long.compare(objectIds[a], objectIds[b]));
     }
     heads = new HeadWriter(recipe, withHistory, alertIds.length);
-    histories =
-        new HistoryWriter(withHistory ? recipe.schema().history() : DetectionLayout.CORE, curve);
+    histories = new HistoryWriter(entries, curve, curves);
     headStarts = new int[alertIds.length];
     headEnds = new int[alertIds.length];
     historyStarts = new int[alertIds.length];
@@ -116,6 +117,9 @@ final class AlertBuilder {
     curve.startObject(exposureAt(first), exposureAt(end - 1));
     histories.startObject();
     Optional<PagedCurve> paged = curves.read(object, curve);
+    if (paged.isEmpty()) {
+      histories.add(object, exposureAt(end - 1) - 1);
+    }
     for (int next = first; next < end; ) {
       next = paged.isEmpty() ? addTwins(next, end) : addTwins(next, end, paged.get());
     }
@@ -144,7 +148,7 @@ final class AlertBuilder {
     curve.startObject(exposureId, exposureId);
     histories.startObject();
     if (withHistory && shared.leftOut().isEmpty() && shared.detections() > 0) {
-      curve.add(paged.page(0, exposureId - 1, shared.detections()), 0);
+      histories.add(paged.page(0, exposureId - 1, shared.detections()));
     }
     int own = curve.size;
     curve.add(paged.page(alertIds[order[first]] - 1, exposureId, end - first), 0);

@@ -24,6 +24,9 @@ public final class ExtrasCodec {
   private static final int HAS_NULLS = 1;
   private static final int RANKS = 2 * Column.MAX_COUNT;
 
+  /** Of a block of so many rows, those from the one to just before the other. */
+  public record Rows(int count, int from, int to) {}
+
   /** One column of the block at hand. */
   private static final class Values {
     int number;
@@ -54,6 +57,17 @@ public final class ExtrasCodec {
         left -= has(row) ? 1 : 0;
       }
       return this;
+    }
+
+    int countBefore(int row, int rows) {
+      if (count == rows) {
+        return row;
+      }
+      int before = 0;
+      for (int bit = 0; bit < row; bit += Byte.SIZE) {
+        before += Integer.bitCount(present[bit >> 3] & ~(-1 << Math.min(Byte.SIZE, row - bit)));
+      }
+      return before;
     }
 
     boolean has(int row) {
@@ -143,6 +157,12 @@ public final class ExtrasCodec {
 
   /** Adds a block of so many rows to a buffer, from the given row of that on. */
   public void unpack(byte[] in, int offset, int length, int rows, ExtrasBuffer into, int firstRow) {
+    unpack(in, offset, length, new Rows(rows, 0, rows), into, firstRow);
+  }
+
+  /** The same for only some of its rows, which costs next to nothing for the others. */
+  public void unpack(
+      byte[] in, int offset, int length, Rows rows, ExtrasBuffer into, int firstRow) {
     if (length == 0) {
       return;
     }
@@ -164,7 +184,7 @@ public final class ExtrasCodec {
       unpack(in, offset, length, rows, fewRows, 0);
       return layout.cellsOf(fewRows);
     }
-    readColumns(in, offset + 1, offset + length, rows);
+    readColumns(in, offset + 1, offset + length, new Rows(rows, 0, rows));
     @Nullable Values[] columns = new Values[layout.size()];
     for (int index = 0; index < columns.length; index++) {
       DetectionLayout.Field field = layout.fields().get(index);
@@ -186,17 +206,20 @@ public final class ExtrasCodec {
   }
 
   private static void unpackRows(
-      byte[] in, int from, int to, int rows, ExtrasBuffer into, int firstRow) {
-    int at = from;
-    for (int row = 0; row < rows - 1; row++) {
-      int length = Byte.toUnsignedInt(in[at++]) + (Byte.toUnsignedInt(in[at++]) << Byte.SIZE);
-      into.add(firstRow + row, in, at, at + length);
+      byte[] in, int from, int to, Rows rows, ExtrasBuffer into, int firstRow) {
+    for (int row = 0, at = from; row < rows.to; row++) {
+      int length =
+          row == rows.count - 1
+              ? to - at
+              : Byte.toUnsignedInt(in[at++]) + (Byte.toUnsignedInt(in[at++]) << Byte.SIZE);
+      if (row >= rows.from) {
+        into.add(firstRow + row, in, at, at + length);
+      }
       at += length;
     }
-    into.add(firstRow + rows - 1, in, at, to);
   }
 
-  private void readColumns(byte[] in, int from, int to, int rows) {
+  private void readColumns(byte[] in, int from, int to, Rows rows) {
     ranks.clear();
     byte[] padded = in.length < Long.BYTES ? Arrays.copyOf(in, Long.BYTES) : in;
     for (int at = from; at < to; ) {
@@ -205,14 +228,14 @@ public final class ExtrasCodec {
   }
 
   private void unpackColumns(
-      byte[] in, int from, int to, int rows, ExtrasBuffer into, int firstRow) {
+      byte[] in, int from, int to, Rows rows, ExtrasBuffer into, int firstRow) {
     readColumns(in, from, to, rows);
     Values[] columns = ranks.stream().mapToObj(rank -> byRank[rank]).toArray(Values[]::new);
     int[] taken = new int[columns.length];
-    for (int row = 0; row < rows; row++) {
+    for (int row = rows.from; row < rows.to; row++) {
       for (int at = 0; at < columns.length; at++) {
         Values column = columns[at];
-        if (column.count == rows || column.has(row)) {
+        if (column.count == rows.count || column.has(row)) {
           long bits = unpacked(ExtraCells.typeOf(column.kind), column.packable[taken[at]++]);
           into.put(firstRow + row, column.number, column.kind, bits);
         }
@@ -220,7 +243,9 @@ public final class ExtrasCodec {
     }
   }
 
-  private int read(byte[] in, int offset, int rows) {
+  /** Takes the wanted rows' values of a column, and gives the offset after it. */
+  private int read(byte[] in, int offset, Rows wanted) {
+    int rows = wanted.count;
     Values column = column(in[offset], in[offset + 1] & 0xff & ~HAS_NULLS, rows);
     int at = offset + 2;
     if ((in[offset + 1] & HAS_NULLS) == 0) {
@@ -234,7 +259,15 @@ public final class ExtrasCodec {
     int bytes = ExtraCells.typeOf(column.kind).bytes();
     long least = ExtraCells.read(in, at, bytes);
     int width = in[at + bytes];
-    return BitPacking.unpackBits(in, at + bytes + 1, least, width, column.packable, column.count);
+    if (wanted.to - wanted.from == rows) {
+      return BitPacking.unpackBits(in, at + bytes + 1, least, width, column.packable, column.count);
+    }
+    var packed = new BitPacking.View(in, at + bytes + 1, least, width);
+    int first = column.countBefore(wanted.from, rows);
+    for (int index = first, end = column.countBefore(wanted.to, rows); index < end; index++) {
+      column.packable[index - first] = packed.get(index);
+    }
+    return packed.end(column.count);
   }
 
   private static int bitmapBytes(int rows) {

@@ -99,6 +99,8 @@ public final class OwnerBench {
                 new Heads(rows, recipe, light.heads(), light.headEnds())
                     .join(shard.store, withdrawals, false, out));
         out.discard();
+        AlertKeys old = shard.alerts(id - history / 2, id - history / 2);
+        time("replayed light", () -> reading.walk(old, false, false));
         time("decoded", () -> decode(shard.store, rows, recipe.schema().history()));
       }
       if (id % Math.min(VISITS_A_FLUSH, history / 2) == 0) {

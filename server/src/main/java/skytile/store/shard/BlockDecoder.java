@@ -3,6 +3,7 @@ package skytile.store.shard;
 import skytile.exposure.Curve;
 import skytile.exposure.DetectionCodec;
 import skytile.exposure.DetectionLayout;
+import skytile.exposure.ExtrasCodec;
 import skytile.exposure.Ids;
 import skytile.wire.ByteSink;
 
@@ -43,13 +44,14 @@ final class BlockDecoder {
     BlockView block = stored.block();
     int from = stored.endOf(Ids.lastOf(after));
     int first = into.size;
+    int past = from;
     if (stored.endRow() - from <= FEW_ROWS) {
       into.reserve(
           stored.endRow() - from,
           Math.min(stored.place().recordBytes(), FEW_ROWS * DetectionCodec.MAX_BYTES));
       addWithRecords(block, from, stored.endRow(), into);
     } else {
-      int past = Math.max(from, stored.endOf(Ids.lastOf(into.firstAlertExposure() - 1)));
+      past = Math.max(from, stored.endOf(Ids.lastOf(into.firstAlertExposure() - 1)));
       boolean hasRecords = into.keepsRecords || past < stored.endRow();
       into.reserve(stored.endRow() - from, hasRecords ? stored.place().recordBytes() : 0);
       block.addColumns(from, past, into);
@@ -62,9 +64,14 @@ final class BlockDecoder {
       }
     }
     SideReads.Asked extras = stored.extras();
-    if (extras != null && sides.unpack(extras, stored.place().detections(), into.extrasWanted())) {
+    if (extras == null) {
+      return;
+    }
+    int start = from - stored.firstRow();
+    var rows = new ExtrasCodec.Rows(stored.place().detections(), start, start + into.size - first);
+    if (sides.unpack(extras, rows, past - stored.firstRow(), into.extrasWanted())) {
       for (int row = first; row < into.size; row++) {
-        sides.copy(from - stored.firstRow() + row - first, into.exposureId[row], into.extras, row);
+        sides.copy(start + row - first, into.exposureId[row], into.extras, row);
       }
     }
   }

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import skytile.exposure.DetectionCodec;
 import skytile.exposure.ExtrasBuffer;
+import skytile.exposure.ExtrasCodec;
 import skytile.exposure.ExtrasWanted;
 import skytile.exposure.Ids;
 import skytile.exposure.LightCurves;
@@ -95,7 +96,10 @@ final class CurveBuffer {
     if (sides == null) {
       sides = new SideDecoder();
     }
-    sides.unpack(asked, stored.place().detections(), wanted);
+    var some =
+        new ExtrasCodec.Rows(
+            stored.place().detections(), from - stored.firstRow(), to - stored.firstRow());
+    sides.unpack(asked, some, some.from(), wanted);
     for (int row = from; row < to; row++) {
       sides.copy(
           row - stored.firstRow(), stored.block().exposureId(row), extras, rows + row - from);

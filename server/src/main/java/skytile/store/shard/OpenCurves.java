@@ -106,6 +106,7 @@ public final class OpenCurves implements CurveSource, AutoCloseable {
   }
 
   /** The same as entries of a history, whose columns must have been asked for. */
+  @Override
   public void write(int index, long through, DetectionLayout layout, ByteSink out) {
     Part part = parts.get(index);
     for (int place = part.firstPlace, end = end(part, through); place < end; place++) {

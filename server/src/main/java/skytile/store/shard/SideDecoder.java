@@ -12,14 +12,23 @@ final class SideDecoder {
   private final ExtrasBuffer others = new ExtrasBuffer();
   private ExtrasWanted wanted = ExtrasWanted.NONE;
 
-  /** Takes the next block, and says whether it has anything that is wanted. */
-  boolean unpack(SideReads.Asked block, int detections, ExtrasWanted fromIt) {
+  /**
+   * Takes some rows of the next block, and says whether they have anything that is wanted.
+   *
+   * @param firstWhole no row before it is wanted with all its columns
+   */
+  boolean unpack(
+      SideReads.Asked block, ExtrasCodec.Rows rows, int firstWhole, ExtrasWanted fromIt) {
     wanted = fromIt;
-    history.clear();
-    others.clear();
-    block.get(Side.HISTORY, wanted).unpack(detections, codec, history, 0);
-    block.get(Side.OTHERS, wanted).unpack(detections, codec, others, 0);
+    var whole = new ExtrasCodec.Rows(rows.count(), firstWhole, rows.to());
+    unpack(block.get(Side.HISTORY, wanted), wanted.ofHistories() ? rows : whole, history);
+    unpack(block.get(Side.OTHERS, wanted), whole, others);
     return !history.isEmpty() || !others.isEmpty();
+  }
+
+  private void unpack(PackedSide side, ExtrasCodec.Rows rows, ExtrasBuffer into) {
+    into.clear();
+    codec.unpack(side.bytes(), side.offset(), side.length(), rows, into, 0);
   }
 
   /** A piece's columns of histories, by its own rows, until the next call. */
