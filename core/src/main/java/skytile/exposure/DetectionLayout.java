@@ -214,7 +214,7 @@ public final class DetectionLayout {
    * Passes core records on as whole records of this layout.
    *
    * @param firstRow of the cells, for the first record
-   * @param room of {@link #ROOM_BYTES}
+   * @param room for at least one record and a word
    */
   public void widen(
       byte[] records, int from, int to, Cells cells, int firstRow, byte[] room, ByteSink out) {

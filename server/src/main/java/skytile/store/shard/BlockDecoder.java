@@ -18,10 +18,7 @@ final class BlockDecoder {
   private final SideDecoder sides = new SideDecoder();
 
   /** Room for records that are on their way to a sink. */
-  final byte[] records = new byte[ROWS_AT_ONCE * DetectionCodec.MAX_BYTES];
-
-  /** The same for records that have gained their columns. */
-  final byte[] room = new byte[DetectionLayout.ROOM_BYTES];
+  final byte[] records = new byte[ROWS_AT_ONCE * DetectionCodec.MAX_BYTES + Long.BYTES];
 
   /** The layout has only columns of histories. */
   void write(StoredPiece stored, long after, long through, DetectionLayout layout, ByteSink out) {
@@ -30,13 +27,12 @@ final class BlockDecoder {
     int end = stored.endOf(Ids.lastOf(through));
     DetectionLayout.Cells cells =
         layout.isCore() || first >= end ? null : sides.cells(stored, layout);
-    for (int row = first; row < end; row += ROWS_AT_ONCE) {
-      int length = block.writeRecords(row, Math.min(end, row + ROWS_AT_ONCE), records, 0);
-      if (cells == null) {
-        out.append(records, 0, length);
-      } else {
-        layout.widen(records, 0, length, cells, row - stored.firstRow(), room, out);
-      }
+    int step = (records.length - Long.BYTES) / layout.maxBytes();
+    for (int row = first; row < end; row += step) {
+      out.append(
+          records,
+          0,
+          block.writeRecords(row, Math.min(end, row + step), cells, stored.firstRow(), records, 0));
     }
   }
 

@@ -13,8 +13,10 @@ import static skytile.store.shard.CurveBlock.TIME;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import org.jspecify.annotations.Nullable;
 import skytile.exposure.Curve;
 import skytile.exposure.DetectionCodec;
+import skytile.exposure.DetectionLayout;
 import skytile.exposure.Ids;
 import skytile.wire.BitPacking;
 
@@ -85,6 +87,17 @@ final class BlockView {
 
   /** Writes rows just as {@link DetectionCodec} does, and gives the offset after them. */
   int writeRecords(int from, int to, byte[] records, int offset) {
+    return writeRecords(from, to, null, 0, records, offset);
+  }
+
+  /** The same with declared columns, whose rows count from this one of the block. */
+  int writeRecords(
+      int from,
+      int to,
+      DetectionLayout.@Nullable Cells cells,
+      int firstRow,
+      byte[] records,
+      int offset) {
     byte[] in = requireNonNull(bytes);
     byte[] out = requireNonNull(records);
     long[] table = requireNonNull(times);
@@ -135,6 +148,9 @@ final class BlockView {
       at =
           DetectionCodec.writeFlags(
               (int) (leastFlags + narrow(in, flagsBit, flagsWidth)), out, at + 33);
+      if (cells != null) {
+        at = cells.write(row - firstRow, out, at);
+      }
       timeBit += timeWidth;
       chipBit += chipWidth;
       sourceBit += sourceWidth;

@@ -73,7 +73,7 @@ final class PlainRun extends Run {
           endOf(Math.max(after, through)),
           layout.cellsOf(Extras.NONE),
           0,
-          decoder.room,
+          decoder.records,
           out);
     }
 
