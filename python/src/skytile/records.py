@@ -31,8 +31,6 @@ class Alert(TypedDict):
     objectId: int
     exposureId: int
     detection: Detection
-    # Always empty, and only where the detection has columns that the history lacks.
-    historyType: NotRequired[list[Detection]]
     isPrimary: bool
     nHistory: int
     score: float
