@@ -197,3 +197,51 @@ def test_the_manuals_examples(survey):
     assert names["risen"]["objectId"].tolist() == [names["nearest"]["objectId"][0]]
     assert len(names["nearest"]) == 5
     assert subprocess.check_output(command, shell=True, text=True).split() == ["n", "1"]
+
+
+@pytest.mark.parametrize(
+    ("headers", "due"),
+    [
+        ({"Host": "[::1]:80"}, ">http://[::1]:80/tap<"),
+        (
+            {"Forwarded": 'for=a;Proto=https;host="b.invalid:8", host=c'},
+            ">https://b.invalid:8/tap<",
+        ),
+        ({"X-Forwarded-Host": "a.invalid, b", "X-Forwarded-Prefix": "/s/"}, "/a.invalid/s/tap<"),
+        ({"X-Forwarded-Host": "<b>"}, "make no URL: http://&lt;b&gt;"),
+    ],
+)
+def test_the_service_names_itself_as_its_proxies_say(survey, headers, due):
+    assert due in requests.get(f"{survey.urls[0]}/tap/capabilities", headers=headers).text
+
+
+def test_one_clients_many_jobs_leave_room_for_anothers(survey):
+    def submit(client):
+        given = ALL | {"QUERY": ALL["QUERY"].ljust(16_000), "PHASE": "RUN"}
+        return requests.post(
+            f"{survey.urls[1]}/tap/async", data=given, headers={"X-Forwarded-For": client}
+        )
+
+    kept = submit("127.0.0.3").url
+    answers = [submit("127.0.0.2") for _ in range(140)]
+    assert 100 < sum(answer.ok and requests.get(answer.url).ok for answer in answers) < 130
+    assert "COMPLETED" in requests.get(kept).text
+    assert "COMPLETED" in submit("127.0.0.3").text
+
+
+def test_missing_and_withdrawn_chips_give_no_visit(survey, urls):
+    chips = "chip,limitFlux,ra1,dec1,ra2,dec2,ra3,dec3,ra4,dec4\n"
+    chips += "1,100,359,5,1,5,1,6,359,6\n2,200,359,5,1,5,1,6,359,6\n"
+    first = survey.last + 1
+    for query in ({}, {"missingChips": "1"}, {}, {}):
+        survey.save([], coverage=chips, **query)
+    for words in ([f"{first + 2}"], [f"{first + 3}", "--chips=1"]):
+        command = [ROOT / "skytile", "withdraw", *words, "--reason=dew", "--dir", survey.folder]
+        subprocess.run(command, check=True)
+    until = survey.mjd
+    survey.save([])
+    survey.await_published()
+    for url in urls:
+        visits = skytile.Client(url).coverage(0, 5.5, until_mjd=until)
+        assert visits["exposureId"].tolist() == [first, first + 1, first + 3]
+        assert visits["limitFlux"].tolist() == [100, 200, 200]

@@ -1,4 +1,5 @@
 package skytile.adql;
+import static java.util.Objects.requireNonNullElse;
 
 import static java.util.stream.Collectors.joining;
 
@@ -59,7 +60,13 @@ public final class AdqlQuery {
       where =
           Stream.concat(condition.stream(), counted(first.getExpression()).stream())
               .reduce("(%s) AND %s"::formatted);
-      orderBy = Optional.empty(); // There is one row.
+      for (OrderByElement key : requireNonNullElse(select.getOrderByElements(), List.<OrderByElement>of())) {
+        BadInput.require(
+            Stream.of("1", name, text.written(first.getExpression()))
+                .anyMatch(text.written(key.getExpression())::equalsIgnoreCase),
+            "a COUNT has one row, which nothing else can order");
+      }
+      orderBy = Optional.empty();
     } else {
       select.getSelectItems().forEach(selected::add);
       count = Optional.empty();

@@ -215,6 +215,7 @@ class AdqlQueryTest {
           SELECT * FROM alerts | no table alerts
           SELECT * FROM TAP_SCHEMA.tables WHERE table_name = 2 | table_name is a text
           SELECT ra FROM objects ORDER BY 2 | ORDER BY 2 names none
+          SELECT COUNT(*) n FROM objects ORDER BY n, ra | nothing else can order
           SELECT TOP -1 ra FROM objects | syntax error
           SELECT ra FROM objects WHERE lastBand = 'r | quote is not closed
           SELECT ra FROM objects WHERE ra | not a condition

@@ -108,6 +108,15 @@ class ProxyEndToEndTest {
   }
 
   @Test
+  void aTapJobIsFollowedThroughTheProxy() throws Exception {
+    String form = "PHASE=RUN&QUERY=SELECT+ra+FROM+objects";
+    String command = "curl -sSL --cacert %s/public.pem -d %s %s/sky/tap/async";
+    Process curl = new ProcessBuilder(command.formatted(dir, form, proxy).split(" ")).start();
+    assertThat(curl.inputReader().readAllAsString())
+        .contains("COMPLETED", "href=\"" + proxy + "/sky/tap/async/");
+  }
+
+  @Test
   void aProxysRefusalIsNamedAsSuch() throws InterruptedException {
     through("/stock", "listen --no-follow --watchlist " + table)
         .failsSaying("answered 413, not skytile: raise its limit");

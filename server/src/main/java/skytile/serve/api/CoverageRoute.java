@@ -20,10 +20,10 @@ final class CoverageRoute {
   private static final int MAX_PAGE = 10_000;
 
   /** A step reads the chips of this many exposures, and then lets other clients have the thread. */
-  private static final int STEP_EXPOSURES = 1024;
+  private static final int STEP_EXPOSURES = 256;
 
   /** A place in a gap between a deep field's chips gets short pages, and not one long wait. */
-  private static final int MAX_STEPS = 32;
+  private static final int MAX_STEPS = 64;
 
   record VisitView(long exposureId, double mjd, String band, float limitFlux) {
     static VisitView of(UpperLimit visit) {

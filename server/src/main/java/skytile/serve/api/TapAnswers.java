@@ -14,7 +14,7 @@ import skytile.sky.Ranges;
 /** Answers queries of ADQL, within the limits that all queries on objects share. */
 final class TapAnswers {
   private final ObjectAnswers objects;
-  private final HandlerLimiter parsings = new HandlerLimiter("readings of ADQL", 4);
+  private final HandlerLimiter parsings = new HandlerLimiter("readings of ADQL", 2);
 
   TapAnswers(ObjectAnswers objects) {
     this.objects = objects;

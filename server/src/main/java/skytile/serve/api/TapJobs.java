@@ -54,7 +54,7 @@ final class TapJobs {
       if (!equals(jobs.get(job.id()))) {
         return State.PINNED; // It is still being made.
       }
-      return waitedNanos() > GRACE_NANOS ? State.IDLE : State.ACTIVE;
+      return waitedNanos() > GRACE_NANOS ? State.STALLED : State.ACTIVE;
     }
 
     @Override

@@ -14,6 +14,7 @@ import skytile.world.Unavailable;
 /** The IVOA's Table Access Protocol 1.1, under {@code /tap}. */
 final class TapRoutes {
   private final TapAnswers answers;
+  private final HandlerLimiter descriptions = new HandlerLimiter("descriptions of TAP", 4);
 
   TapRoutes(TapAnswers answers) {
     this.answers = answers;
@@ -72,8 +73,10 @@ final class TapRoutes {
         .orElseThrow(() -> new HttpError(404, "there is no table " + call.pathText()));
   }
 
-  private static Route document(String path, Function<Call, byte[]> content) {
+  private Route document(String path, Function<Call, byte[]> content) {
     return Route.get(
-        path, call -> Response.of("text/xml", content.apply(call)).withHeader("Server", "skytile"));
+        path,
+        descriptions.guard(
+            call -> Response.of("text/xml", content.apply(call)).withHeader("Server", "skytile")));
   }
 }

@@ -27,7 +27,7 @@ public final class MirrorRoutes {
     return routes.stream()
         .map(
             route ->
-                route.path().matches("/v1/.*|/tap/sync")
+                route.path().matches("/v1/.*|/tap/(sync|.*/result)")
                         && route.access() == Route.Access.PUBLIC
                         && !route.path().equals("/v1/status")
                     ? route.handledBy(call -> handle(ledger, route, call))

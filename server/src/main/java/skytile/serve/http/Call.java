@@ -89,6 +89,11 @@ public final class Call {
     return values.stream().findFirst();
   }
 
+  /** A header that is a list, on any number of lines; "" if there is none. */
+  String listed(String name) {
+    return String.join(",", request.headers().getAll(name));
+  }
+
   /** Some clients send an empty body in chunks, and only reading it shows that it is empty. */
   void requireNoBody() {
     if (HttpUtil.getContentLength(request, 0L) > 0
@@ -113,7 +118,7 @@ public final class Call {
   public String preferred(String... offered) {
     String best = offered[0];
     double bestQuality = 0;
-    for (String range : String.join(",", request.headers().getAll("Accept")).split(",", -1)) {
+    for (String range : listed("Accept").split(",", -1)) {
       Matcher weight = QUALITY.matcher(range);
       double quality = weight.find() ? Double.parseDouble(weight.group(1)) : 1;
       if (quality > bestQuality && List.of(offered).contains(mediaTypeOf(range))) {

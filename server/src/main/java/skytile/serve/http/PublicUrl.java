@@ -39,11 +39,11 @@ public final class PublicUrl {
   /** What the first of the proxies says, in either kind of header. */
   private static Optional<String> forwarded(Call call, String part) {
     Pattern pair = Pattern.compile("(?i)^(?:[^,]*;)? ?" + part + "=\"?([^\";,]+)");
-    return call.header("X-Forwarded-" + part)
-        .map(list -> list.split(",", 2)[0])
+    return Optional.of(call.listed("X-Forwarded-" + part).split(",", 2)[0])
+        .filter(first -> !first.isEmpty())
         .or(
             () ->
-                pair.matcher(call.header("Forwarded").orElse(""))
+                pair.matcher(call.listed("Forwarded"))
                     .results()
                     .map(found -> found.group(1))
                     .findFirst())

@@ -237,6 +237,11 @@ class RoutesEndToEndTest {
       assertThat(get(0, cone + limit).text().lines().limit(4))
           .anyMatch(line -> line.contains("name=\"Error\"") && line.contains("too large"));
     }
+    String tap = "/tap/sync?QUERY=SELECT+objectId+FROM+objects";
+    assertThat(get(0, tap + "&FORMAT=csv").text()).contains("CSV cannot show a cut");
+    assertThat(curl(url(tap + "&FORMAT=csv&MAXREC=100000"))).asString().hasLineCount(100_001);
+    String cut = new String(curl(url(tap)), UTF_8);
+    assertThat(cut.substring(cut.indexOf("</TABLE>"))).contains("OVERFLOW");
   }
 
   @Test
@@ -251,6 +256,7 @@ class RoutesEndToEndTest {
     assertThat(status.json().get("nodes").findValuesAsText("reachable")).endsWith("false", "false");
     new OpenApi(get(0, "/v1/openapi.json").json()).check("/v1/status", status);
     assertRefused(get(0, "/v1/objects/" + STAR), 503, "majority");
+    assertThat(get(0, "/tap/availability").text()).contains("available>false<", "majority");
   }
 
   private static Answer get(int node, String target, String... headers) throws IOException {
