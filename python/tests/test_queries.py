@@ -114,6 +114,7 @@ def test_a_cone_a_watchlist_and_a_region_narrow_a_question(survey, table):
         'SELECT TOP 50 ra FROM objects WHERE isDipole = TRUE ORDER BY "value" DESC, objectId',
         "SELECT TOP 5000 lastBand, ra FROM objects WHERE lastBand > 'g' ORDER BY lastBand, 2",
         f"SELECT objectId, ssObjectId + 1 FROM objects WHERE ssObjectId <= {BIG + 9} ORDER BY 1",
+        "SELECT TOP 9000 ssObjectId FROM objects ORDER BY ssObjectId DESC",
         "SELECT COUNT(*) FROM objects",
         "SELECT COUNT(value) FROM objects WHERE NOT (lastFlux_r < 0) OR lastBand IN ('u', 'V')",
         "SELECT COUNT(*) AS n FROM objects WHERE n_y > 0",

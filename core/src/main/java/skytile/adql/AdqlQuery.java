@@ -1,6 +1,6 @@
 package skytile.adql;
-import static java.util.Objects.requireNonNullElse;
 
+import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.joining;
 
 import java.math.BigInteger;
@@ -60,7 +60,8 @@ public final class AdqlQuery {
       where =
           Stream.concat(condition.stream(), counted(first.getExpression()).stream())
               .reduce("(%s) AND %s"::formatted);
-      for (OrderByElement key : requireNonNullElse(select.getOrderByElements(), List.<OrderByElement>of())) {
+      for (OrderByElement key :
+          requireNonNullElse(select.getOrderByElements(), List.<OrderByElement>of())) {
         BadInput.require(
             Stream.of("1", name, text.written(first.getExpression()))
                 .anyMatch(text.written(key.getExpression())::equalsIgnoreCase),
