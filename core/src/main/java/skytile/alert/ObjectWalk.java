@@ -22,7 +22,8 @@ import skytile.sky.Vector;
 
 /**
  * The definition of an object's row: a function of its light curve up to an exposure, and of the
- * withdrawals and columns that hold there. docs/reference/objects.md states it. Safe on any thread.
+ * withdrawals and columns that hold there. docs/subscribers/queries.md states it. Safe on any
+ * thread.
  *
  * @param recipes gives the recipe of an exposure
  */
