@@ -5,7 +5,6 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
-import skytile.alert.ObjectColumn.Type;
 import skytile.exposure.Band;
 import skytile.exposure.Column;
 import skytile.sky.Healpix;
@@ -75,22 +74,22 @@ public final class ObjectRows {
   }
 
   /** The nearest double, or NaN for a null. */
-  public static double realOf(Type type, long cell) {
-    if (type == Type.FLOAT) {
+  public static double realOf(ObjectColumn.Type type, long cell) {
+    if (type == ObjectColumn.Type.FLOAT) {
       return Float.intBitsToFloat((int) bitsOf(type, cell));
     }
-    return type == Type.DOUBLE
+    return type == ObjectColumn.Type.DOUBLE
         ? Double.longBitsToDouble(bitsOf(type, cell))
         : cell == NULL ? Double.NaN : (double) cell;
   }
 
   /** A real number's bits, which are a NaN's for a null, or else the cell itself. */
-  public static long bitsOf(Type type, long cell) {
+  public static long bitsOf(ObjectColumn.Type type, long cell) {
     // The lowest cell of either width turns into a NaN, so no branch has to guess at the nulls.
-    if (type == Type.FLOAT) {
+    if (type == ObjectColumn.Type.FLOAT) {
       return turned((int) cell | ((int) (cell >>> 63) << 31));
     }
-    return type == Type.DOUBLE ? turned(cell) : cell;
+    return type == ObjectColumn.Type.DOUBLE ? turned(cell) : cell;
   }
 
   /** Makes the bits of negative numbers rise with them, or turns them back. */
@@ -147,7 +146,7 @@ public final class ObjectRows {
 
   /** A new array of a column's values, with NaN for null. */
   public double[] reals(int column) {
-    Type type = schema.columns().get(column).type();
+    ObjectColumn.Type type = schema.columns().get(column).type();
     long[] cells = cells(column);
     double[] reals = new double[size];
     for (int row = 0; row < size; row++) {
@@ -158,7 +157,7 @@ public final class ObjectRows {
 
   /** The rows in which a column's value, times 1 or -1, is at least a bound. */
   public BitSet reaching(int column, int sign, double least) {
-    Type type = schema.columns().get(column).type();
+    ObjectColumn.Type type = schema.columns().get(column).type();
     // Cells rise with their values, and as ~cell is the cell of -value, so do their opposites.
     long first = firstCell(type, least) - (sign < 0 && !type.isReal() ? 1 : 0);
     long flip = sign >> 1;
@@ -179,12 +178,12 @@ public final class ObjectRows {
   }
 
   /** The lowest cell whose value is at least this. */
-  private static long firstCell(Type type, double least) {
+  private static long firstCell(ObjectColumn.Type type, double least) {
     if (!type.isReal()) {
       return (long) Math.ceil(least);
     }
     float above = (float) least < least ? Math.nextUp((float) least) : (float) least;
-    return type == Type.FLOAT
+    return type == ObjectColumn.Type.FLOAT
         ? cellOf(above == 0 ? -0f : above)
         : cellOf(least == 0 ? -0.0 : least);
   }
@@ -218,8 +217,8 @@ public final class ObjectRows {
       case BOOLEAN -> cell != 0;
       case INT -> (int) cell;
       case LONG -> cell;
-      case FLOAT -> (float) realOf(Type.FLOAT, cell);
-      case DOUBLE -> realOf(Type.DOUBLE, cell);
+      case FLOAT -> (float) realOf(ObjectColumn.Type.FLOAT, cell);
+      case DOUBLE -> realOf(ObjectColumn.Type.DOUBLE, cell);
       case BAND -> Band.ofCode((int) cell).letter();
     };
   }

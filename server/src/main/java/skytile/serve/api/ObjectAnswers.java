@@ -157,13 +157,12 @@ final class ObjectAnswers {
     boolean forEach(boolean hasValues, Consumer<ObjectRows> taker) {
       Hits hits = first();
       for (long left = limit; ; hits = find(hits.last(), left)) {
+        CompletableFuture<ObjectRows> coming = batch(hits.ids(), 0, hasValues);
         for (int from = 0; from < hits.ids().length; from += view.batchRows()) {
           requireWanted();
-          long[] ids =
-              Arrays.copyOfRange(
-                  hits.ids(), from, Math.min(hits.ids().length, from + view.batchRows()));
-          taker.accept(
-              hasValues ? Call.await(view.rows(ids)) : ObjectRows.ofIds(view.schema(), ids));
+          ObjectRows rows = Call.await(coming);
+          coming = batch(hits.ids(), from + rows.size(), hasValues);
+          taker.accept(rows);
         }
         left -= hits.ids().length;
         if (left == 0 || hits.last().length == 0) {
@@ -177,6 +176,14 @@ final class ObjectAnswers {
       if (permit != null) {
         permit.close();
       }
+    }
+
+    /** The owners pack one batch while the one before is sent. */
+    private CompletableFuture<ObjectRows> batch(long[] all, int from, boolean hasValues) {
+      long[] ids = Arrays.copyOfRange(all, from, Math.min(all.length, from + view.batchRows()));
+      return hasValues && ids.length > 0
+          ? view.rows(ids)
+          : CompletableFuture.completedFuture(ObjectRows.ofIds(view.schema(), ids));
     }
 
     private long bytesFor(long rows) {

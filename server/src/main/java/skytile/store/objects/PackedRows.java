@@ -6,7 +6,6 @@ import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.OptionalInt;
-import skytile.alert.ObjectColumn.Type;
 import skytile.alert.ObjectRows;
 import skytile.alert.ObjectSchema;
 import skytile.filter.Extremes;
@@ -59,13 +58,14 @@ public record PackedRows(Label label, Bytes bytes) {
     ByteBuffer packed = ByteBuffer.allocate(CellCodec.maxBytes(rows.size()));
     for (int column = FIRST_MARKS; column < columns + FIRST_MARKS; column++) {
 
-      Type type = column < 0 ? Type.LONG : rows.schema().columns().get(column).type();
+      ObjectColumn.Type type =
+          column < 0 ? ObjectColumn.Type.LONG : rows.schema().columns().get(column).type();
       long[] cells = ObjectSchema.isPosition(column) ? new long[0] : rows.cellsOnce(column);
       OptionalInt like = ObjectSchema.likeOf(column);
       CellCodec.write(
           cells,
           like.isPresent() ? rows.cells(like.getAsInt()) : null,
-          type == Type.DOUBLE,
+          type == ObjectColumn.Type.DOUBLE,
           packed.clear());
       block.write(packed.array(), 0, packed.position());
       entries.putInt(block.size()).putInt(Checksum.of(packed.array(), 0, packed.position()));
@@ -77,7 +77,7 @@ public record PackedRows(Label label, Bytes bytes) {
     return new PackedRows(new Label(rows.size(), columns, all.length, checksum), new Held(all));
   }
 
-  private static void putExtremes(Type type, long[] cells, ByteBuffer entries) {
+  private static void putExtremes(ObjectColumn.Type type, long[] cells, ByteBuffer entries) {
     long belowLowest = Long.MAX_VALUE;
     long highest = ObjectRows.NULL;
     for (long cell : cells) {
