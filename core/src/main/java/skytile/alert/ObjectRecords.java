@@ -4,7 +4,6 @@ import java.util.Arrays;
 import java.util.List;
 import org.apache.avro.Schema;
 import org.apache.avro.io.BinaryData;
-import skytile.alert.ObjectColumn.Type;
 import skytile.exposure.Band;
 
 /** Objects' rows as flat Avro records, which every writer of tables takes. */
@@ -24,7 +23,7 @@ public final class ObjectRecords {
 
   public static Schema.Field field(ObjectColumn column) {
     Schema type =
-        column.type() == Type.BAND
+        column.type() == ObjectColumn.Type.BAND
             ? BAND
             : Schema.create(Schema.Type.valueOf(column.type().name()));
     return column.mayBeNull()
@@ -53,8 +52,10 @@ public final class ObjectRecords {
           case BOOLEAN -> BinaryData.encodeBoolean(cell != 0, out, at);
           case INT, LONG, BAND -> BinaryData.encodeLong(cell, out, at);
           case FLOAT ->
-              BinaryData.encodeFloat((float) ObjectRows.realOf(Type.FLOAT, cell), out, at);
-          case DOUBLE -> BinaryData.encodeDouble(ObjectRows.realOf(Type.DOUBLE, cell), out, at);
+              BinaryData.encodeFloat(
+                  (float) ObjectRows.realOf(ObjectColumn.Type.FLOAT, cell), out, at);
+          case DOUBLE ->
+              BinaryData.encodeDouble(ObjectRows.realOf(ObjectColumn.Type.DOUBLE, cell), out, at);
         };
   }
 }

@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.OptionalInt;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import skytile.alert.ObjectColumn.Type;
 import skytile.exposure.Band;
 import skytile.exposure.Column;
 
@@ -93,7 +92,12 @@ public final class ObjectSchema {
 
   private static ObjectColumn own(Column column) {
     return new ObjectColumn(
-        column.name(), Type.valueOf(column.type().name()), true, "", "", ofAlert(column.name()));
+        column.name(),
+        ObjectColumn.Type.valueOf(column.type().name()),
+        true,
+        "",
+        "",
+        ofAlert(column.name()));
   }
 
   private static List<ObjectColumn> common() {
@@ -102,21 +106,21 @@ public final class ObjectSchema {
             List.of(
                 new ObjectColumn(
                     "objectId",
-                    Type.LONG,
+                    ObjectColumn.Type.LONG,
                     false,
                     "",
                     "meta.id;meta.main",
                     "The nested HEALPix index of the anchor, at order 29"),
                 new ObjectColumn(
                     "ra",
-                    Type.DOUBLE,
+                    ObjectColumn.Type.DOUBLE,
                     false,
                     "deg",
                     "pos.eq.ra;meta.main",
                     "The anchor's right ascension (ICRS)"),
                 new ObjectColumn(
                     "dec",
-                    Type.DOUBLE,
+                    ObjectColumn.Type.DOUBLE,
                     false,
                     "deg",
                     "pos.eq.dec;meta.main",
@@ -125,30 +129,40 @@ public final class ObjectSchema {
                 count("nNights", "The number of nights with a detection"),
                 new ObjectColumn(
                     "firstMjd",
-                    Type.DOUBLE,
+                    ObjectColumn.Type.DOUBLE,
                     true,
                     "d",
                     "time.start",
                     "The time of the earliest detection (TAI)"),
                 new ObjectColumn(
                     "lastMjd",
-                    Type.DOUBLE,
+                    ObjectColumn.Type.DOUBLE,
                     true,
                     "d",
                     "time.end",
                     "The time of the latest detection (TAI)"),
                 new ObjectColumn(
                     "lastBand",
-                    Type.BAND,
+                    ObjectColumn.Type.BAND,
                     true,
                     "",
                     "instr.bandpass",
                     "The band of the latest detection"),
                 flux("lastFlux", "arith.diff", "The difference flux of the latest detection"),
                 new ObjectColumn(
-                    "score", Type.FLOAT, true, "", "stat.likelihood", ofAlert("score")),
+                    "score",
+                    ObjectColumn.Type.FLOAT,
+                    true,
+                    "",
+                    "stat.likelihood",
+                    ofAlert("score")),
                 new ObjectColumn(
-                    "outburst", Type.FLOAT, true, "", "stat.likelihood", ofAlert("outburst")),
+                    "outburst",
+                    ObjectColumn.Type.FLOAT,
+                    true,
+                    "",
+                    "stat.likelihood",
+                    ofAlert("outburst")),
                 flux("rise30", "arith.diff", ofAlert("rise30")),
                 flux("rise180", "arith.diff", ofAlert("rise180"))));
     for (Band band : Band.values()) {
@@ -163,11 +177,12 @@ public final class ObjectSchema {
   }
 
   private static ObjectColumn count(String name, String description) {
-    return new ObjectColumn(name, Type.INT, false, "", "meta.number", description);
+    return new ObjectColumn(name, ObjectColumn.Type.INT, false, "", "meta.number", description);
   }
 
   private static ObjectColumn flux(String name, String ucd, String description) {
-    return new ObjectColumn(name, Type.FLOAT, true, "nJy", "phot.flux.density;" + ucd, description);
+    return new ObjectColumn(
+        name, ObjectColumn.Type.FLOAT, true, "nJy", "phot.flux.density;" + ucd, description);
   }
 
   private static String ofAlert(String field) {

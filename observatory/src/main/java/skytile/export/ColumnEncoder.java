@@ -19,7 +19,7 @@ import org.apache.parquet.column.values.bitpacking.Packer;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.Statistics;
-import skytile.alert.ObjectColumn.Type;
+import skytile.alert.ObjectColumn;
 import skytile.arrow.ParquetGroup;
 import skytile.export.Layout.Bits;
 import skytile.export.Layout.Field;
@@ -61,7 +61,7 @@ final class ColumnEncoder {
 
   void write(Field field, SchemaElement element, ParquetGroup into) {
     page.clear();
-    Type type = field.type();
+    ObjectColumn.Type type = field.type();
     gather(field.value());
     if (field.isOptional()) {
       dropNulls(field.present());
@@ -70,7 +70,8 @@ final class ColumnEncoder {
       page.putInt(0, page.position() - Integer.BYTES);
     }
     findRange(type);
-    long[] entries = field.repeats() && type != Type.BOOLEAN ? index(type) : NO_DICTIONARY;
+    long[] entries =
+        field.repeats() && type != ObjectColumn.Type.BOOLEAN ? index(type) : NO_DICTIONARY;
     ColumnMetaData written;
     if (entries.length > 0) {
       ByteBuffer dictionary = buffer(Long.BYTES * entries.length);
@@ -84,7 +85,7 @@ final class ColumnEncoder {
       putPlain(type, values, count, page);
       written = into.addPlain(element, page);
     }
-    Statistics statistics = type == Type.BAND ? rangeOfLetters() : range(type);
+    Statistics statistics = type == ObjectColumn.Type.BAND ? rangeOfLetters() : range(type);
     written.setStatistics(statistics.setNull_count((long) rows.size() - count));
   }
 
@@ -109,7 +110,7 @@ final class ColumnEncoder {
     count = found;
   }
 
-  private void findRange(Type type) {
+  private void findRange(ObjectColumn.Type type) {
     long low = Long.MAX_VALUE;
     long high = Long.MIN_VALUE;
     for (int at = 0; at < count; at++) {
@@ -122,7 +123,7 @@ final class ColumnEncoder {
   }
 
   /** Gives a dictionary, and each value its code in that, unless it would be too long. */
-  private long[] index(Type type) {
+  private long[] index(ObjectColumn.Type type) {
     int most = Math.max(Band.values().length, count / LEAST_REPEATS);
     boolean isNarrow = count > 0 && Long.compareUnsigned(greatest - least, most) < 0;
     return isNarrow && !type.isReal() ? indexRange() : indexDistinct(most);
@@ -174,7 +175,7 @@ final class ColumnEncoder {
     page.position(end);
   }
 
-  private void putPlain(Type type, long[] values, int count, ByteBuffer out) {
+  private void putPlain(ObjectColumn.Type type, long[] values, int count, ByteBuffer out) {
     switch (type) {
       case LONG, DOUBLE -> {
         out.asLongBuffer().put(values, 0, count);
@@ -208,13 +209,13 @@ final class ColumnEncoder {
         BitSet.valueOf(new long[] {seen}).stream().map(it -> letter(it)).summaryStatistics();
     least = letters.getMin();
     greatest = letters.getMax();
-    return range(Type.BAND);
+    return range(ObjectColumn.Type.BAND);
   }
 
   /** The least and the greatest value, by which readers skip groups. A NaN leaves them unknown. */
-  private Statistics range(Type type) {
+  private Statistics range(ObjectColumn.Type type) {
     long infinity =
-        type == Type.FLOAT
+        type == ObjectColumn.Type.FLOAT
             ? Float.floatToRawIntBits(Float.POSITIVE_INFINITY)
             : Double.doubleToRawLongBits(Double.POSITIVE_INFINITY);
     if (count == 0 || (type.isReal() && (least < ~infinity || greatest > infinity))) {
@@ -227,15 +228,17 @@ final class ColumnEncoder {
   }
 
   /** A signed number that orders values as they are ordered. It is its own inverse. */
-  private static long rank(Type type, long bits) {
-    if (type == Type.DOUBLE) {
+  private static long rank(ObjectColumn.Type type, long bits) {
+    if (type == ObjectColumn.Type.DOUBLE) {
       return bits ^ (bits >> 63 >>> 1);
     }
     int low = (int) bits;
-    return type == Type.LONG ? bits : type == Type.FLOAT ? low ^ (low >> 31 >>> 1) : low;
+    return type == ObjectColumn.Type.LONG
+        ? bits
+        : type == ObjectColumn.Type.FLOAT ? low ^ (low >> 31 >>> 1) : low;
   }
 
-  private static byte[] bound(Type type, long rank) {
+  private static byte[] bound(ObjectColumn.Type type, long rank) {
     int length =
         switch (type) {
           case BOOLEAN, BAND -> 1;

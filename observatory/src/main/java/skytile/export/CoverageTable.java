@@ -2,7 +2,7 @@ package skytile.export;
 
 import java.util.ArrayList;
 import java.util.List;
-import skytile.alert.ObjectColumn.Type;
+import skytile.alert.ObjectColumn;
 import skytile.export.Layout.Field;
 import skytile.exposure.Coverage;
 import skytile.exposure.ExposureRecord;
@@ -12,11 +12,11 @@ import skytile.sky.Position;
 /** Turns the register into the rows of {@code coverage}. */
 final class CoverageTable {
   private final Layout layout = new Layout("chip");
-  private final Field exposureId = layout.add("exposureId", Type.LONG, false, true);
-  private final Field mjd = layout.add("mjd", Type.DOUBLE, false, true);
-  private final Field band = layout.add("band", Type.BAND, false, true);
-  private final Field number = layout.add("chip", Type.INT, false, true);
-  private final Field limitFlux = layout.add("limitFlux", Type.FLOAT, false, false);
+  private final Field exposureId = layout.add("exposureId", ObjectColumn.Type.LONG, false, true);
+  private final Field mjd = layout.add("mjd", ObjectColumn.Type.DOUBLE, false, true);
+  private final Field band = layout.add("band", ObjectColumn.Type.BAND, false, true);
+  private final Field number = layout.add("chip", ObjectColumn.Type.INT, false, true);
+  private final Field limitFlux = layout.add("limitFlux", ObjectColumn.Type.FLOAT, false, false);
   private final List<Field> corners = new ArrayList<>();
   private final Field withdrawn;
   private final Withdrawals withdrawals;
@@ -26,10 +26,10 @@ final class CoverageTable {
     this.withdrawals = withdrawals;
     this.asOf = asOf;
     for (int corner = 1; corner <= Coverage.CORNERS; corner++) {
-      corners.add(layout.add("ra" + corner, Type.DOUBLE, false, false));
-      corners.add(layout.add("dec" + corner, Type.DOUBLE, false, false));
+      corners.add(layout.add("ra" + corner, ObjectColumn.Type.DOUBLE, false, false));
+      corners.add(layout.add("dec" + corner, ObjectColumn.Type.DOUBLE, false, false));
     }
-    withdrawn = layout.add("withdrawn", Type.BOOLEAN, false, false);
+    withdrawn = layout.add("withdrawn", ObjectColumn.Type.BOOLEAN, false, false);
   }
 
   Layout layout() {

@@ -1,7 +1,7 @@
 package skytile.export;
 
 import java.util.List;
-import skytile.alert.ObjectColumn.Type;
+import skytile.alert.ObjectColumn;
 import skytile.export.Layout.Bits;
 import skytile.export.Layout.Field;
 import skytile.exposure.Column;
@@ -40,27 +40,34 @@ final class DetectionTable {
     this.withdrawals = withdrawals;
     this.asOf = asOf;
     this.isHats = isHats;
-    cell = isHats ? layout.add(HatsCatalog.CELL, Type.LONG, false, false).value() : Bits.NONE;
-    objectId = layout.add("objectId", Type.LONG, false, true);
-    detectionId = layout.add("detectionId", Type.LONG, false, false);
+    cell =
+        isHats
+            ? layout.add(HatsCatalog.CELL, ObjectColumn.Type.LONG, false, false).value()
+            : Bits.NONE;
+    objectId = layout.add("objectId", ObjectColumn.Type.LONG, false, true);
+    detectionId = layout.add("detectionId", ObjectColumn.Type.LONG, false, false);
     Bits id = detectionId.value();
-    layout.addView("exposureId", Type.LONG, id.part(SOURCE_BITS + CHIP_BITS, EXPOSURE_BITS), true);
-    layout.addView("chip", Type.INT, id.part(SOURCE_BITS, CHIP_BITS), true);
-    layout.addView("source", Type.INT, id.part(0, SOURCE_BITS), true);
-    mjd = layout.add("mjd", Type.DOUBLE, false, true);
-    band = layout.add("band", Type.BAND, false, true);
-    ra = layout.add("ra", Type.DOUBLE, false, false);
-    dec = layout.add("dec", Type.DOUBLE, false, false);
-    flux = layout.add("flux", Type.FLOAT, true, false);
-    fluxErr = layout.add("fluxErr", Type.FLOAT, true, false);
-    flags = layout.reserve(Type.INT);
-    layout.addView("flags", Type.LONG, flags, true);
-    withdrawn = layout.add("withdrawn", Type.BOOLEAN, false, false);
+    layout.addView(
+        "exposureId",
+        ObjectColumn.Type.LONG,
+        id.part(SOURCE_BITS + CHIP_BITS, EXPOSURE_BITS),
+        true);
+    layout.addView("chip", ObjectColumn.Type.INT, id.part(SOURCE_BITS, CHIP_BITS), true);
+    layout.addView("source", ObjectColumn.Type.INT, id.part(0, SOURCE_BITS), true);
+    mjd = layout.add("mjd", ObjectColumn.Type.DOUBLE, false, true);
+    band = layout.add("band", ObjectColumn.Type.BAND, false, true);
+    ra = layout.add("ra", ObjectColumn.Type.DOUBLE, false, false);
+    dec = layout.add("dec", ObjectColumn.Type.DOUBLE, false, false);
+    flux = layout.add("flux", ObjectColumn.Type.FLOAT, true, false);
+    fluxErr = layout.add("fluxErr", ObjectColumn.Type.FLOAT, true, false);
+    flags = layout.reserve(ObjectColumn.Type.INT);
+    layout.addView("flags", ObjectColumn.Type.LONG, flags, true);
+    withdrawn = layout.add("withdrawn", ObjectColumn.Type.BOOLEAN, false, false);
     declared =
         columns.stream()
             .map(
                 column -> {
-                  Type type = Type.valueOf(column.type().name());
+                  ObjectColumn.Type type = ObjectColumn.Type.valueOf(column.type().name());
                   return layout.add(column.name(), type, true, !type.isReal());
                 })
             .toArray(Field[]::new);

@@ -3,7 +3,7 @@ package skytile.export;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
-import skytile.alert.ObjectColumn.Type;
+import skytile.alert.ObjectColumn;
 
 /**
  * The columns of a table, and their places in a row of a few words. Rows of one width can be
@@ -36,7 +36,7 @@ final class Layout {
    * @param present set unless it is null, or {@link Bits#NONE} if it never is
    * @param repeats whether a dictionary of its values is worth a try
    */
-  record Field(String name, Type type, Bits value, Bits present, boolean repeats) {
+  record Field(String name, ObjectColumn.Type type, Bits value, Bits present, boolean repeats) {
     boolean isOptional() {
       return present.mask() != 0;
     }
@@ -62,20 +62,20 @@ final class Layout {
     return Long.BYTES * usedBits.size();
   }
 
-  Field add(String name, Type type, boolean isOptional, boolean repeats) {
+  Field add(String name, ObjectColumn.Type type, boolean isOptional, boolean repeats) {
     Bits value = reserve(type);
-    Bits present = isOptional ? reserve(Type.BOOLEAN) : Bits.NONE;
+    Bits present = isOptional ? reserve(ObjectColumn.Type.BOOLEAN) : Bits.NONE;
     fields.add(new Field(name, type, value, present, repeats));
     return fields.getLast();
   }
 
   /** Adds a column whose bits are reserved already. It is never null. */
-  void addView(String name, Type type, Bits value, boolean repeats) {
+  void addView(String name, ObjectColumn.Type type, Bits value, boolean repeats) {
     fields.add(new Field(name, type, value, Bits.NONE, repeats));
   }
 
   /** Takes room for a value in the first word that has it. */
-  Bits reserve(Type type) {
+  Bits reserve(ObjectColumn.Type type) {
     int width =
         switch (type) {
           case BOOLEAN -> 1;

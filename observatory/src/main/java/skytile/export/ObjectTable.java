@@ -3,7 +3,6 @@ package skytile.export;
 import java.util.ArrayList;
 import java.util.List;
 import skytile.alert.ObjectColumn;
-import skytile.alert.ObjectColumn.Type;
 import skytile.alert.ObjectRows;
 import skytile.alert.ObjectSchema;
 import skytile.alert.ObjectWalk;
@@ -25,12 +24,16 @@ final class ObjectTable {
     this.walk = walk;
     for (ObjectColumn column : walk.schema().columns()) {
       boolean repeats =
-          column.type() == Type.INT || column.type() == Type.BAND || column.unit().equals("d");
+          column.type() == ObjectColumn.Type.INT
+              || column.type() == ObjectColumn.Type.BAND
+              || column.unit().equals("d");
       fields.add(layout.add(column.name(), column.type(), column.mayBeNull(), repeats));
     }
     if (isHats) {
       Bits id = fields.get(ObjectSchema.OBJECT_ID).value();
-      layout.fields().addFirst(new Field(HatsCatalog.CELL, Type.LONG, id, Bits.NONE, false));
+      layout
+          .fields()
+          .addFirst(new Field(HatsCatalog.CELL, ObjectColumn.Type.LONG, id, Bits.NONE, false));
     }
   }
 
@@ -59,7 +62,7 @@ final class ObjectTable {
     long[] values = rows.word(value);
     long[] marks = rows.word(field.present());
     long mark = field.present().holding(1);
-    Type type = field.type();
+    ObjectColumn.Type type = field.type();
     int count = rows.size() - first;
     for (int at = 0; at < count; at++) {
       long differs = cells[from + at] ^ ObjectRows.NULL;
@@ -67,7 +70,7 @@ final class ObjectTable {
       values[first + at] |= value.holding(ObjectRows.bitsOf(type, cells[from + at])) & kept;
       marks[first + at] |= mark & kept;
     }
-    if (field.type() == Type.LONG && field.isOptional()) {
+    if (field.type() == ObjectColumn.Type.LONG && field.isOptional()) {
       for (int at = 0; at < count; at++) {
         if (!objects.isNull(column, from + at)) {
           rows.set(first + at, field, cells[from + at]);

@@ -566,6 +566,7 @@ class MirrorSimulationTest {
     List<Listener> listeners = new ArrayList<>();
     listeners.add(
         new Listener(site, verifier.subscriber("cluster", false), firstBytes, Optional.empty()));
+    Enquirer enquirer = new Enquirer(site, mirrors.getLast()::asServer);
     Runnable listen =
         () ->
             mirrors.forEach(
@@ -602,6 +603,8 @@ class MirrorSimulationTest {
     demand.accept("a replay from a mirror gives everything", allHaveEverything);
     demand.accept(
         "the mirrors are ready", () -> mirrors.stream().allMatch(SimulatedMirror::isReady));
+    demand.accept("a mirror answers a query", () -> enquirer.hasAnswerAsOf(lastId));
+    enquirer.check(firstBytes.values());
     mirrors.forEach(mirror -> assertHasTheClustersWaits(site, mirror));
     listeners.forEach(listener -> verifier.expectAll(List.of(listener.checked), 1, lastId));
     assertThat(verifier.findings().broken()).as(() -> verifier.findings().toString()).isEmpty();

@@ -6,6 +6,7 @@ import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.OptionalInt;
+import skytile.alert.ObjectColumn;
 import skytile.alert.ObjectRows;
 import skytile.alert.ObjectSchema;
 import skytile.filter.Extremes;
