@@ -1,6 +1,7 @@
 package skytile.owner;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -9,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -50,29 +52,43 @@ public final class TileOwners {
 
   private final ReplicaCalls replicas;
   private final Supplier<Optional<ClusterMap>> map;
+  private final LongSupplier published;
   private final LiveWaits waits;
 
   /** Puts answers together, which may come on a thread of the network. */
   private final Executor finisher;
 
   public TileOwners(
-      World world, ReplicaCalls replicas, Supplier<Optional<ClusterMap>> map, LiveWaits waits) {
+      World world,
+      ReplicaCalls replicas,
+      Supplier<Optional<ClusterMap>> map,
+      LongSupplier published,
+      LiveWaits waits) {
+    this.published = published;
     finisher = world.senders().forMany();
     this.waits = waits;
     this.replicas = replicas;
     this.map = map;
   }
 
-  /** Each shard's alerts in some exposures. Success shows that the last is published. */
+  /**
+   * Each shard's alerts in some exposures. Success shows that the last is published, so until that
+   * is known, even shards with none of them must answer.
+   */
   public CompletableFuture<List<AlertKeys>> list(
       long first, long last, Recipe recipe, ListScope scope, boolean live, boolean unmeasured) {
     return withMap(
             live,
             known -> {
-              List<Integer> empty = scope.shardsWithout(known);
+              List<Integer> asked = new ArrayList<>(known.allShards());
+              List<Integer> empty = new ArrayList<>(scope.shardsWithout(known));
+              if (last <= published.getAsLong()) {
+                asked.removeAll(Set.copyOf(empty));
+                empty.clear();
+              }
               boolean skipsLengths = unmeasured && known.has(FeatureLevel.EDITIONS);
               return replicas.ask(
-                  known.allShards(),
+                  asked,
                   patience(live),
                   shards ->
                       new ListAlerts(

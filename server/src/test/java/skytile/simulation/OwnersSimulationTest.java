@@ -10,6 +10,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -29,6 +31,7 @@ import skytile.owner.BuiltAlerts;
 import skytile.owner.Heads;
 import skytile.owner.ListScope;
 import skytile.owner.LiveWaits;
+import skytile.owner.StreamPart;
 import skytile.owner.TileOwners;
 import skytile.save.ledger.Admission;
 import skytile.sky.Position;
@@ -97,6 +100,7 @@ class OwnersSimulationTest {
             life.world(),
             node.replicas(),
             () -> node.ledger().map().map(it -> it.withFeatureLevel(1)),
+            () -> 0,
             new LiveWaits(life::nanoTime, life));
     var listed = owners.list(1, 1, RECIPE, ListScope.ALL, true, /* unmeasured= */ true);
     site.timeline.rest(Duration.ofSeconds(30));
@@ -114,11 +118,53 @@ class OwnersSimulationTest {
     assertThat(bytes(inPieces.resultNow().light())).isEqualTo(bytes(together.resultNow().light()));
   }
 
+  @Test
+  void shardsOutsideAScopeAreAskedOnlyUntilTheExposureIsKnownToBePublished() {
+    site = Site.where(it -> it.machines.size() == 1 && it.first.charter().shards() > 1);
+    expose(1);
+    var node = site.machines.getFirst().services;
+    Life life = site.machines.getFirst().life;
+    Peers owner = new Peers(node.peers().self(), List.of(), life, new Unplugged());
+    new AlertSource(life.world(), owner, node.shards());
+    List<Integer> asked = new ArrayList<>();
+    node.peers()
+        .handle(
+            AlertSource.ListAlerts.class,
+            request -> {
+              asked.add(request.shards().size());
+              return owner.call(owner.self(), request);
+            });
+    AtomicLong published = new AtomicLong();
+    var owners =
+        new TileOwners(
+            life.world(),
+            node.replicas(),
+            node.ledger()::map,
+            published::get,
+            new LiveWaits(life::nanoTime, life));
+    Function<ListScope, AlertKeys> list =
+        scope -> {
+          asked.clear();
+          var listed = owners.list(1, 1, RECIPE, scope, true, false);
+          site.timeline.rest(Duration.ofSeconds(30));
+          return merged(listed.resultNow());
+        };
+    long star = list.apply(ListScope.ALL).objectIds()[0];
+    ListScope one = new ListScope(StreamPart.WHOLE, List.of(star, star + 1));
+
+    assertThat(list.apply(one).objectIds()).containsOnly(star);
+    assertThat(asked).containsExactly(site.first.charter().shards());
+    published.set(1);
+    assertThat(list.apply(one).objectIds()).containsOnly(star);
+    assertThat(asked).containsExactly(1);
+  }
+
   private void check(Site.Machine server, long id) {
     var world = server.life.world();
     var waits = new LiveWaits(world.loop()::nanoTime, world.delivery());
     var owners =
-        new TileOwners(world, server.services.replicas(), server.services.ledger()::map, waits);
+        new TileOwners(
+            world, server.services.replicas(), server.services.ledger()::map, () -> 0, waits);
     CompletableFuture<Heads> heads =
         owners
             .list(id, id, RECIPE, ListScope.ALL, true, false)

@@ -55,7 +55,9 @@ public final class Streams implements AutoCloseable {
     this.limits = limits;
     this.ledger = ledger;
     waits = new LiveWaits(world.loop()::nanoTime, world.delivery());
-    owners = new TileOwners(world, replicas, ledger::map, waits);
+    owners =
+        new TileOwners(
+            world, replicas, ledger::map, () -> ledger.lastWatermarks().lastPublished(), waits);
     slots = new StreamSlots(limits);
     Limiter turns = new Limiter("steps of slow streams", limits.live().renders());
     someSenders =

@@ -147,7 +147,7 @@ record Layers(List<? extends Layer> layers) implements AutoCloseable {
    * Of a run's histories it reads only what is later than the exposure, or all if it has no sums.
    */
   KnownObjects objects(SearchArea area, long through, int limit) {
-    RunningSums sums = new RunningSums(Math.min(limit, 2 * area.size()));
+    RunningSums sums = new RunningSums(Math.min(limit, 3 * area.size()));
     for (Layer layer : within(area.ranges(), through)) {
       switch (layer) {
         case MemoryLayer memory -> memory.addSums(area, through, sums);

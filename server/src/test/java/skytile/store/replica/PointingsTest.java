@@ -43,25 +43,33 @@ import skytile.world.World;
 
 /** Node 0 of two holds every shard, each on a disk of its own, with stars along the equator. */
 class PointingsTest {
-  private static final Charter CHARTER = new Charter(10, 2, 4, 2);
+
   private static final List<Member> MEMBERS =
       List.of(new Member(0, "0", 7400, "", true), new Member(1, "1", 7400, "", true));
-  private static final ClusterMap MAP = Placement.found(CHARTER, MEMBERS);
+
   private static final Pointing TENTH = new Pointing(50, 0, 5);
 
   private final ManualClock clock = new ManualClock();
   private final Queue<Runnable> reads = new ArrayDeque<>();
-  private final List<SimulatedDisk> disks =
-      IntStream.range(0, 4).mapToObj(SimulatedDisk::new).toList();
-  private final Pointings here;
-  private final Pointings there;
+  private List<SimulatedDisk> disks;
+  private ClusterMap map;
+  private Pointings here;
+  private Pointings there;
+  private int readsRun;
 
   PointingsTest() {
+    start(4);
+  }
+
+  private void start(int shardCount) {
+    Charter charter = new Charter(10, 2, shardCount, 2);
+    map = Placement.found(charter, MEMBERS);
+    disks = IntStream.range(0, shardCount).mapToObj(SimulatedDisk::new).toList();
     Exposure stars = Exposure.blank(1, 61_000, Band.R, 100_000);
     Arrays.setAll(stars.keys(), row -> row);
     Arrays.setAll(stars.ra(), row -> row / 1000.0);
     long[] objects = Arrays.stream(stars.ra()).mapToLong(ra -> Healpix.index(29, ra, 0)).toArray();
-    List<Optional<Slice>> slices = Slicer.cut(CHARTER, stars, Decision.ofRecipe1(objects));
+    List<Optional<Slice>> slices = Slicer.cut(charter, stars, Decision.ofRecipe1(objects));
     Shards shards = new Shards(clock, Registers.empty(clock));
     for (int shard = 0; shard < disks.size(); shard++) {
       ShardStore store = new SegmentStore(disks.get(shard)).open(shard);
@@ -85,10 +93,10 @@ class PointingsTest {
     DirectLinks links = new DirectLinks();
     Peers first = new Peers(0, MEMBERS, clock, links.of(0));
     Peers second = new Peers(1, MEMBERS, clock, links.of(1));
-    here = new Pointings(world, first, () -> Optional.of(MAP), shards);
+    here = new Pointings(world, first, () -> Optional.of(map), shards);
     there =
         new Pointings(
-            world, second, () -> Optional.of(MAP), new Shards(clock, Registers.empty(clock)));
+            world, second, () -> Optional.of(map), new Shards(clock, Registers.empty(clock)));
   }
 
   private long readBytes() {
@@ -103,7 +111,8 @@ class PointingsTest {
       assertThat(reads).hasSize(1);
       long[] before = disks.stream().mapToLong(SimulatedDisk::readBytes).toArray();
       reads.remove().run();
-      IntStream.range(0, 4)
+      readsRun++;
+      IntStream.range(0, disks.size())
           .filter(it -> disks.get(it).readBytes() > before[it])
           .forEach(order::add);
     }
@@ -115,7 +124,7 @@ class PointingsTest {
     disks.forEach(SimulatedDisk::keepCold);
     long stored = disks.stream().mapToLong(SimulatedDisk::usedBytes).sum();
     List<Integer> order = announce(TENTH, TENTH);
-    assertThat(order.stream().map(MAP::firstReplica)).isSorted().contains(0, 1);
+    assertThat(order.stream().map(map::firstReplica)).isSorted().contains(0, 1);
     assertThat(order).contains(0, 1, 2, 3);
     assertThat(readBytes()).isBetween(stored / 12, stored / 4);
   }
@@ -125,8 +134,18 @@ class PointingsTest {
     disks.forEach(SimulatedDisk::keepCold);
     assertThat(backlog(2, 20)).as("the next exposure is being decided already").isEmpty();
     List<Integer> one = backlog(3, 20, 20.1, 20.2);
-    assertThat(one.stream().map(MAP::firstReplica)).containsOnly(0);
+    assertThat(one.stream().map(map::firstReplica)).containsOnly(0);
     assertThat(backlog(4, 40, 60, 80, 90)).hasSize(3 * one.size());
+  }
+
+  @Test
+  void aBacklogLooksAtAFewShardsOfACachedFieldAndReadsAllOfAColdOne() {
+    start(16);
+    backlog(3, 20, 20, 20);
+    assertThat(readsRun).isEqualTo(4);
+    disks.forEach(SimulatedDisk::keepCold);
+    backlog(3, 60, 60, 60);
+    assertThat(readsRun).isEqualTo(4 + 8);
   }
 
   /** Exposures wait at these right ascensions. */
