@@ -100,6 +100,8 @@ class LateReplicasTest {
 
   private void streamWhileTheReplicasAreLate() {
     rest(1);
+    // The delays of a slow disk are random, and may all be within a stream's patience.
+    follower.life.stallDisk(3 * Timeline.SECOND);
     follower.life.slowDisk(3 * Timeline.SECOND);
     subscribeTo(2, 4);
     for (long id = 2; id <= 4; id++) {
