@@ -1,5 +1,8 @@
 package skytile.world;
 
+import java.nio.channels.ClosedChannelException;
+import java.io.UncheckedIOException;
+import org.jspecify.annotations.Nullable;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -22,13 +25,14 @@ final class FileInput implements Disk.Input {
 
   private final FileChannel channel;
   private final long size;
-  private final ReadAhead readAhead;
+
+  /** Made when it is first needed, since to unmap a file the JVM stops each of its threads in turn. */
+  private volatile @Nullable ReadAhead readAhead;
 
   FileInput(Path file) throws IOException {
     channel = FileChannel.open(file);
     try {
       size = channel.size();
-      readAhead = new ReadAhead(channel, size);
     } catch (IOException e) {
       channel.close();
       throw e;
@@ -42,7 +46,9 @@ final class FileInput implements Disk.Input {
 
   @Override
   public void read(Extents extents, byte[] into) {
-    readAhead.fetch(extents);
+    if (extents.size() != 1 || extents.position(0) > 0 || extents.end(0) < size) {
+      readAhead().fetch(extents);
+    }
     ByteBuffer buffer = BUFFER.get();
     for (int first = 0; first < extents.size(); ) {
       int last = extents.lastNear(first, READ_GAP_BYTES, BUFFER_BYTES);
@@ -64,20 +70,35 @@ final class FileInput implements Disk.Input {
 
   @Override
   public boolean isCached(long position, int length) {
-    return readAhead.isCached(position, length);
+    return readAhead().isCached(position, length);
   }
 
   @Override
   public byte[] readOnce(long position, int length) {
-    BitSet cold = readAhead.coldPages(position, length);
+    BitSet cold = readAhead().coldPages(position, length);
     byte[] bytes = read(position, length);
-    readAhead.evict(cold);
+    readAhead().evict(cold);
     return bytes;
   }
 
   @Override
   public void evict() {
-    readAhead.evict(0, size);
+    readAhead().evict(0, size);
+  }
+
+  private ReadAhead readAhead() {
+    ReadAhead made = readAhead;
+    return made == null ? makeReadAhead() : made;
+  }
+
+  private synchronized ReadAhead makeReadAhead() {
+    if (readAhead == null) {
+      if (!channel.isOpen()) {
+        throw new UncheckedIOException(new ClosedChannelException());
+      }
+      readAhead = new ReadAhead(channel, size);
+    }
+    return readAhead;
   }
 
   private void fill(ByteBuffer buffer, long position) {
@@ -92,8 +113,10 @@ final class FileInput implements Disk.Input {
   }
 
   @Override
-  public void close() {
-    readAhead.close();
+  public synchronized void close() {
+    if (readAhead != null) {
+      readAhead.close();
+    }
     FolderDisk.run(channel::close);
   }
 }
