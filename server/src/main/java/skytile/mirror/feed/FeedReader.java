@@ -61,6 +61,9 @@ public final class FeedReader {
 
   private static final long WINDOW_BYTES = MemoryShare.FEED_WINDOW.bytes();
 
+  /** It hears of about so many exposures ahead, so that a far link lists them without a pause. */
+  private static final int HEARD_OF = 4 * DecidedExposures.PAGE;
+
   /** Longer than upstreams repeat a pointing, so that none circles among mirrors. */
   private static final Duration POINTING_REMEMBERED = Duration.ofSeconds(10);
 
@@ -200,7 +203,7 @@ public final class FeedReader {
     }
     if (next != null && next.id() <= goneThrough) {
       List<DecidedExposure> gone =
-          decided.stream().takeWhile(it -> it.id() <= goneThrough).toList();
+          decided.stream().takeWhile(it -> it.id() <= goneThrough).limit(DecidedExposures.PAGE).toList();
       step(() -> listener.listed(gone), () -> took(gone.getLast().id()));
     } else if (files != null) {
       (hasGivenRows && !isSpoilt(files.rows()) ? files.decision() : files.rows())
@@ -306,11 +309,16 @@ public final class FeedReader {
       return decided.isEmpty() ? taken : decided.getLast().id();
     }
 
-    /** With a page of exposures in hand, it asks only for the rest of the news. */
+    @Override
+    public boolean hasRoom() {
+      return decided.size() < HEARD_OF;
+    }
+
+    /** Without room, it asks only for the rest of the news. */
     @Override
     public FeedNews.Poll nextPoll(boolean atOnce) {
       waitsThrough = Math.max(waitsThrough, listener.waitsThrough());
-      long after = decided.size() < DecidedExposures.PAGE ? heardOf() : Ids.MAX_EXPOSURE;
+      long after = hasRoom() ? heardOf() : Ids.MAX_EXPOSURE;
       return new FeedNews.Poll(taken, after, waitsThrough, atOnce);
     }
 

@@ -25,6 +25,9 @@ final class UpstreamLink {
     /** The last exposure that has been heard of. */
     long heardOf();
 
+    /** Whether the next poll would ask for more exposures. */
+    boolean hasRoom();
+
     FeedNews.Poll nextPoll(boolean atOnce);
 
     CompletableFuture<Void> meet(Charter charter);
@@ -131,9 +134,18 @@ final class UpstreamLink {
     }
     reader.take(this, poll, news, word);
     if (poll.atOnce() || !news.decided().isEmpty() || loop.hasPassed(PAUSE, askedNanos)) {
-      poll();
+      pollWithRoom();
     } else {
       loop.schedule(PAUSE, this::poll);
+    }
+  }
+
+  /** A poll for no exposures is held for a second, in which a first copy would run dry. */
+  private void pollWithRoom() {
+    if (reader.hasRoom() || loop.hasPassed(PAUSE, askedNanos)) {
+      poll();
+    } else {
+      loop.schedule(PAUSE.dividedBy(25), this::pollWithRoom);
     }
   }
 
