@@ -1,14 +1,14 @@
 package skytile.world;
 
-import java.nio.channels.ClosedChannelException;
-import java.io.UncheckedIOException;
-import org.jspecify.annotations.Nullable;
 import java.io.EOFException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a real file, taking extents that lie close together in one system call. It does not read
@@ -26,7 +26,9 @@ final class FileInput implements Disk.Input {
   private final FileChannel channel;
   private final long size;
 
-  /** Made when it is first needed, since to unmap a file the JVM stops each of its threads in turn. */
+  /**
+   * Made when it is first needed, since to unmap a file the JVM stops each of its threads in turn.
+   */
   private volatile @Nullable ReadAhead readAhead;
 
   FileInput(Path file) throws IOException {

@@ -20,6 +20,7 @@ import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Function;
+import java.util.stream.Gatherers;
 import skytile.exposure.ExposureRecord;
 import skytile.exposure.RegisterRow;
 import skytile.save.ledger.Lineage;
@@ -48,6 +49,9 @@ import skytile.world.ReadOnlyDisk;
  * formats; an {@link Increment} for each later one; and their {@link BackupContents}.
  */
 public final class Backup implements AutoCloseable {
+  private static final int OPEN_FILES = 512;
+  private static final int MOST_SHARDS = 16;
+
   private final Path folder;
   private final List<SegmentStore> stores = new ArrayList<>();
 
@@ -138,7 +142,10 @@ public final class Backup implements AutoCloseable {
    */
   public SurveySnapshot snapshot(Path destination) {
     SurveySnapshot snapshot = new SurveySnapshot(contents, _ -> new OwnShards(), register);
-    List<Lineage> positions = snapshot.allShards().parallelStream().map(this::inspect).toList();
+    List<Lineage> positions =
+        snapshot.allShards().stream()
+            .gather(Gatherers.mapConcurrent(shardsAtOnce(), this::inspect))
+            .toList();
     if (!positions.stream().allMatch(Lineage::isStamped)) {
       migrate(destination)
           .ifPresent(
@@ -147,6 +154,11 @@ public final class Backup implements AutoCloseable {
               });
     }
     return snapshot;
+  }
+
+  /** An open shard holds a file of each increment. */
+  private int shardsAtOnce() {
+    return Math.clamp(OPEN_FILES / stores.size(), 1, MOST_SHARDS);
   }
 
   private Lineage inspect(int shard) {
@@ -223,6 +235,11 @@ public final class Backup implements AutoCloseable {
                       .map(it -> Offering.read(open(it.shard()), it))
                       .toList()),
           readers);
+    }
+
+    @Override
+    public int copiesAtOnce() {
+      return shardsAtOnce();
     }
 
     /** With many increments, all shards together have too many files to keep open. */

@@ -9,9 +9,7 @@ import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
-import java.util.NavigableMap;
 import java.util.OptionalLong;
-import java.util.TreeMap;
 import skytile.alert.ObjectSchema;
 import skytile.alert.ObjectWalk;
 import skytile.alert.Recipe;
@@ -21,12 +19,14 @@ import skytile.exposure.ExposureRecord;
 import skytile.exposure.RegisterRow;
 import skytile.exposure.Rider;
 import skytile.exposure.Withdrawals;
+import skytile.save.ledger.Lineage;
 import skytile.save.ledger.Register;
 import skytile.serve.backup.SurveySnapshot;
 import skytile.table.NativeCodecs;
 import skytile.world.BadInput;
 import skytile.world.Disk;
 import skytile.world.FolderDisk;
+import skytile.world.Invariants;
 
 /** Writes a snapshot as Parquet tables, each in a folder. */
 public final class ParquetExport {
@@ -38,9 +38,7 @@ public final class ParquetExport {
   private final long asOf;
   private final List<Column> columns;
   private final Withdrawals withdrawals;
-
-  /** Each exposure at which the recipe changes, and its recipe. */
-  private final NavigableMap<Long, Integer> recipes = new TreeMap<>();
+  private final RecipeSpans recipes;
 
   private ParquetExport(SurveySnapshot snapshot, Path folder) {
     this.snapshot = snapshot;
@@ -59,6 +57,11 @@ public final class ParquetExport {
             .filter(next -> Collections.indexOfSubList(next, carried) == 0)
             .orElse(carried);
     withdrawals = Withdrawals.of(riders);
+    Lineage end = snapshot.contents().lineage();
+    recipes =
+        new RecipeSpans(
+            asOf,
+            after -> snapshot.register().rows(after, end).join().getFirst().head().exposure());
   }
 
   /**
@@ -80,7 +83,6 @@ public final class ParquetExport {
     Disk _ = new FolderDisk(requireNonNull(partial.toAbsolutePath().getParent()));
     Files.createDirectory(partial);
     ParquetExport export = new ParquetExport(snapshot, partial);
-    export.writeRegister();
     if (hatsRows.isPresent()) {
       export.writeHats(hatsRows.getAsLong());
     } else {
@@ -110,17 +112,11 @@ public final class ParquetExport {
 
   private void read(RegisterRow row, CoverageTable table, RowSink chips, Disk empty) {
     ExposureRecord exposure = row.head().exposure();
-    if (recipes.isEmpty() || recipeOf(exposure.id()) != exposure.recipe()) {
-      recipes.put(exposure.id(), exposure.recipe());
-    }
+    Invariants.check(recipes.of(exposure.id()) == exposure.recipe(), "recipes never fall");
     if (exposure.detections() == 0 && !row.coverage().isEmpty()) {
       writeEmpty(exposure, empty);
     }
     table.write(exposure, row.coverage(), chips);
-  }
-
-  private int recipeOf(long exposureId) {
-    return requireNonNull(recipes.floorEntry(exposureId)).getValue();
   }
 
   /** Coverage alone is not taken for an exposure, since its detections may just be missing. */
@@ -132,7 +128,7 @@ public final class ParquetExport {
   }
 
   private ShardReading reading(boolean isHats) {
-    ObjectWalk walk = new ObjectWalk(ObjectSchema.of(columns), withdrawals, this::recipeOf, asOf);
+    ObjectWalk walk = new ObjectWalk(ObjectSchema.of(columns), withdrawals, recipes::of, asOf);
     return new ShardReading(
         snapshot.pages(),
         asOf,
@@ -145,6 +141,8 @@ public final class ParquetExport {
     Disk ofDetections = new FolderDisk(folder.resolve(DETECTIONS));
     Disk ofObjects = new FolderDisk(folder.resolve(OBJECTS));
     Workers.forEach(
+        this::writeRegister,
+        reading.source().copiesAtOnce(),
         snapshot.allShards(),
         () -> {
           TableFiles detections = new TableFiles(reading.detections().layout());
@@ -172,6 +170,8 @@ public final class ParquetExport {
       HatsCatalog detections = new HatsCatalog(DETECTIONS, reading.detections().layout(), spill);
       HatsCatalog objects = new HatsCatalog(OBJECTS, reading.objects().layout(), spill);
       Workers.forEach(
+          this::writeRegister,
+          reading.source().copiesAtOnce(),
           snapshot.allShards(),
           () -> {
             Rows someDetections = RowSink.buffer(reading.detections().layout());

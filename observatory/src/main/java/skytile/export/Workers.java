@@ -1,5 +1,6 @@
 package skytile.export;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -7,7 +8,6 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import skytile.world.Futures;
 
 /** Runs an export's jobs side by side. Their number bounds its memory and its open files. */
@@ -21,14 +21,19 @@ final class Workers {
 
   private Workers() {}
 
+  static <T> void forEach(List<T> items, Supplier<Consumer<T>> worker) {
+    forEach(() -> {}, MOST, items, worker);
+  }
+
   /**
    * After a failure it starts no more jobs, and waits for those that run.
    *
+   * @param beside one more job, with a thread of its own
    * @param worker gives each thread its own job, which may keep buffers from item to item
    */
-  static <T> void forEach(List<T> items, Supplier<Consumer<T>> worker) {
+  static <T> void forEach(Runnable beside, int most, List<T> items, Supplier<Consumer<T>> worker) {
     Runtime machine = Runtime.getRuntime();
-    int wanted = Math.min(machine.availableProcessors() + BEYOND_THE_CORES, MOST);
+    int wanted = Math.min(machine.availableProcessors() + BEYOND_THE_CORES, most);
     Queue<T> left = new ConcurrentLinkedQueue<>(items);
     Runnable work =
         () -> {
@@ -42,11 +47,13 @@ final class Workers {
           }
         };
     try (var threads = Executors.newCachedThreadPool()) {
-      Futures.all(
-              Stream.generate(() -> CompletableFuture.runAsync(work, threads))
-                  .limit(Math.clamp(machine.maxMemory() / JOB_BYTES, 1, wanted))
-                  .toList())
-          .join();
+      List<CompletableFuture<Void>> running = new ArrayList<>();
+      running.add(CompletableFuture.runAsync(beside, threads));
+      Futures.listen(running.getFirst(), _ -> {}, _ -> left.clear());
+      for (int count = Math.clamp(machine.maxMemory() / JOB_BYTES, 1, wanted); count > 0; count--) {
+        running.add(CompletableFuture.runAsync(work, threads));
+      }
+      Futures.all(running).join();
     }
   }
 }

@@ -12,9 +12,11 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -22,6 +24,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -36,6 +39,7 @@ import skytile.exposure.Band;
 import skytile.exposure.Column;
 import skytile.exposure.DetectionCodec;
 import skytile.exposure.Exposure;
+import skytile.exposure.ExposureRecord;
 import skytile.exposure.Ids;
 import skytile.exposure.LightCurves;
 import skytile.exposure.Matches;
@@ -163,6 +167,22 @@ class ParquetExportTest {
     assertThat(cuts).hasValueGreaterThan(1);
     assertThat(rows).hasValue(length + 12);
     assertThat(rows(root.resolve("paged"))).hasSize(3).isEqualTo(rows(root.resolve("whole")));
+  }
+
+  @Test
+  void eachExposuresRecipeIsFoundWhereverItRises() {
+    SplittableRandom random = new SplittableRandom(4);
+    for (int survey = 0; survey < 300; survey++) {
+      NavigableMap<Long, ExposureRecord> register = new TreeMap<>();
+      long id = 0;
+      for (int recipe : random.ints(random.nextInt(9), 1, 4).sorted().toArray()) {
+        id += random.nextBoolean() ? 1 : random.nextInt(1, 1000);
+        register.put(id, ExposureRecord.of(exposure(id, 0), recipe));
+      }
+      RecipeSpans spans = new RecipeSpans(id, after -> register.higherEntry(after).getValue());
+
+      assertThat(register.values()).allMatch(it -> spans.of(it.id()) == it.recipe());
+    }
   }
 
   private record OnlyCurves(

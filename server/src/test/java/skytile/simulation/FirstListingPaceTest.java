@@ -1,5 +1,8 @@
 package skytile.simulation;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -23,8 +26,6 @@ import skytile.save.access.QuorumContact;
 import skytile.save.ledger.Lineage;
 import skytile.save.ledger.Outlook;
 import skytile.sky.Pointing;
-import static java.util.concurrent.CompletableFuture.completedFuture;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** A new mirror's reader against an upstream that has a long register, and none of its files. */
 class FirstListingPaceTest implements FeedSources, FeedSources.Connection, FeedListener {
@@ -43,7 +44,9 @@ class FirstListingPaceTest implements FeedSources, FeedSources.Connection, FeedL
     pageMillis = millis;
     new FeedReader(life.world(), this, 2, this).start();
 
-    assertThat(timeline.runUntil(() -> held == LAST, Duration.ofMillis(1000L + PAGES * (long) millis))).isTrue();
+    assertThat(
+            timeline.runUntil(() -> held == LAST, Duration.ofMillis(1000L + PAGES * (long) millis)))
+        .isTrue();
   }
 
   private <T> CompletableFuture<T> after(long millis, T value) {
@@ -65,8 +68,17 @@ class FirstListingPaceTest implements FeedSources, FeedSources.Connection, FeedL
     return after(
         heldMillis + 5,
         new FeedNews(
-            new Charter(10, 2, 1, 1), List.of(), Optional.of(new QuorumContact(Lineage.unstamped(LAST), 1)),
-            heldMillis, LAST, next, new FeedNews.Waits(List.of(), 0), List.of(), 2, 1, Optional.empty()));
+            new Charter(10, 2, 1, 1),
+            List.of(),
+            Optional.of(new QuorumContact(Lineage.unstamped(LAST), 1)),
+            heldMillis,
+            LAST,
+            next,
+            new FeedNews.Waits(List.of(), 0),
+            List.of(),
+            2,
+            1,
+            Optional.empty()));
   }
 
   @Override
@@ -117,12 +129,27 @@ class FirstListingPaceTest implements FeedSources, FeedSources.Connection, FeedL
     return this;
   }
 
-  @Override public void close() {}
-  @Override public void learn(String url, List<String> addresses) {}
-  @Override public void prefer(List<String> best, List<String> others) {}
-  @Override public void hear(QuorumContact word) {}
-  @Override public void expect(int nextRecipe, Optional<Outlook> outlook) {}
-  @Override public void trouble(String why) {}
-  @Override public void pointed(Pointing pointing) {}
-  @Override public void waits(List<FeedNews.Wait> waits) {}
+  @Override
+  public void close() {}
+
+  @Override
+  public void learn(String url, List<String> addresses) {}
+
+  @Override
+  public void prefer(List<String> best, List<String> others) {}
+
+  @Override
+  public void hear(QuorumContact word) {}
+
+  @Override
+  public void expect(int nextRecipe, Optional<Outlook> outlook) {}
+
+  @Override
+  public void trouble(String why) {}
+
+  @Override
+  public void pointed(Pointing pointing) {}
+
+  @Override
+  public void waits(List<FeedNews.Wait> waits) {}
 }

@@ -203,7 +203,10 @@ public final class FeedReader {
     }
     if (next != null && next.id() <= goneThrough) {
       List<DecidedExposure> gone =
-          decided.stream().takeWhile(it -> it.id() <= goneThrough).limit(DecidedExposures.PAGE).toList();
+          decided.stream()
+              .takeWhile(it -> it.id() <= goneThrough)
+              .limit(DecidedExposures.PAGE)
+              .toList();
       step(() -> listener.listed(gone), () -> took(gone.getLast().id()));
     } else if (files != null) {
       (hasGivenRows && !isSpoilt(files.rows()) ? files.decision() : files.rows())
