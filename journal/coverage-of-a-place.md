@@ -20,3 +20,6 @@ One node with 500,000 exposures of four chips, a fifth of them on one field, on 
 
 The cost follows the visits, and not the survey's length. A visit costs 0.4 ms where each opens another page of the register, and 10 µs where they lie together.
 These runs had steps of 1,024 exposures, which at 0.4 ms each would outlast the 250 ms after which a second replica is asked. So a step is now 256, and a page ends after 64 steps, even if it is short.
+
+The index alone was also timed with seven million exposures of 196 chips, whose chips were in memory. A step took 0.1 ms where nothing was, and 0.9 to 1.7 ms for 256 visits.
+Finding the last night of a field with a million visits took 4 ms, since times need not follow ids. That was under the lock that alerts take too, so the search now runs outside it.

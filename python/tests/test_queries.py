@@ -132,6 +132,33 @@ def test_pyvo_gets_what_duckdb_finds(urls, table, query):
         assert rows_of(pyvo.dal.TAPService(f"{url}/tap").search(query)) == due
 
 
+def random_text(chance, kind, depth):
+    """A {c}ondition or a {n}umber, with no more parentheses than chance gives it."""
+    leaves = {
+        "n": ["ra", "dec", "n_r", "nNights", "lastFlux_u", "2", "12.5e0"],
+        "c": ["isDipole", "lastBand LIKE 'g%'", "'r' <= lastBand", "lastBand NOT IN ('u', 'x')"],
+    }
+    forms = {
+        "n": "({n}) | -({n}) | -ra | {n} - {n} | {n} * {n} | {n} / 4 | ABS({n}) | COALESCE({n}, 1)",
+        "c": "({c}) | NOT {c} | {c} AND {c} | {c} OR {c} | {c} AND {c} OR {c} | {n} < {n}"
+        " | {n} IS NULL | {n} NOT BETWEEN dec AND {n} | {n} IN (1, 2) | {n} <> {n}",
+    }
+    form = chance.choice(forms[kind].split(" | ") if depth else leaves[kind])
+    return re.sub(r"\{(.)}", lambda slot: random_text(chance, slot[1], depth - 1), form)
+
+
+def test_random_conditions_mean_what_they_mean_to_duckdb(survey, table):
+    chance = random.Random(1)
+    with duckdb.connect() as database, requests.Session() as session:
+        database.from_df(table).create("objects")
+        for _ in range(200):
+            query = "SELECT COUNT(*) FROM objects WHERE " + random_text(
+                chance, "c", chance.randint(2, 4)
+            )
+            answer = session.post(f"{survey.urls[0]}/tap/sync", {"QUERY": query, "FORMAT": "csv"})
+            assert answer.text.split() == ["count", str(*database.sql(query).fetchone())], query
+
+
 def test_pyvo_reads_the_metadata_overflows_errors_and_jobs(urls, table):
     for url in urls:
         service = pyvo.dal.TAPService(f"{url}/tap")

@@ -133,12 +133,13 @@ public final class CoverageIndex {
 
   /** The visits to a place among the next so many exposures that came near it. It blocks. */
   public VisitPage visitsTo(VisitsWanted wanted, int count) {
-    long[] near;
-    synchronized (this) {
-      near = exposures.holding(wanted, count + 1);
-    }
-    int end = Math.min(near.length, count * CoveredExposures.LONGS);
     Vector[] place = {Vector.of(wanted.raDeg(), wanted.decDeg())};
+    List<CoveredExposures.CellSoFar> cells;
+    synchronized (this) { // Alerts wait for this lock, so the search is outside it.
+      cells = exposures.cellsNear(place[0]);
+    }
+    long[] near = CoveredExposures.holding(cells, wanted, count + 1);
+    int end = Math.min(near.length, count * CoveredExposures.LONGS);
     var group = new LimitScan.Group(List.of(0), new Visits(0).with(Arrays.copyOf(near, end)));
     LimitScan scan = new LimitScan(chips::open, place, List.of(group), withdrawals, wanted.asOf());
     scan.steps(List.of(new long[0])).forEach(Runnable::run);

@@ -161,18 +161,28 @@ final class CoveredExposures {
     return found.toLongArray();
   }
 
-  /** The first so many whose balls hold the place, packed, by rising id. */
-  long[] holding(VisitsWanted wanted, int count) {
+  /** A cell only grows, so any thread may read the exposures that it had at one moment. */
+  record CellSoFar(long[] packed, int size) {}
+
+  List<CellSoFar> cellsNear(Vector place) {
+    return inUse.stream()
+        .filter(cell -> place.chordSquared(cell.centre) <= square(cell.reach))
+        .map(cell -> new CellSoFar(cell.exposures.elements(), cell.size()))
+        .toList();
+  }
+
+  /**
+   * The first so many of those cells' exposures whose balls hold the place, packed, by rising id.
+   */
+  static long[] holding(List<CellSoFar> cells, VisitsWanted wanted, int count) {
     Vector place = Vector.of(wanted.raDeg(), wanted.decDeg());
     TreeMap<Long, long[]> found = new TreeMap<>();
     long lastId = wanted.asOf();
-    for (Cell cell : inUse) {
-      if (place.chordSquared(cell.centre) > square(cell.reach)) {
-        continue;
-      }
-      long[] packed = cell.exposures.elements();
-      for (int at = LONGS * Bisection.first(cell.size(), it -> cell.id(it) >= wanted.fromId());
-          at < cell.exposures.size() && id(packed, at) <= lastId;
+    for (CellSoFar cell : cells) {
+      long[] packed = cell.packed();
+      int first = Bisection.first(cell.size(), it -> id(packed, it * LONGS) >= wanted.fromId());
+      for (int at = first * LONGS;
+          at < cell.size() * LONGS && id(packed, at) <= lastId;
           at += LONGS) {
         double mjd = mjd(packed, at);
         if (mjd >= wanted.fromMjd() && mjd <= wanted.untilMjd() && holds(ball(packed, at), place)) {
