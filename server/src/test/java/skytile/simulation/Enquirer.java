@@ -90,7 +90,7 @@ final class Enquirer {
           pages.add(page);
           answeredAsOf = page.last.length == 0 ? page.asOf : answeredAsOf;
           site.timeline.after(
-              (page.last.length == 0 ? 20 : 3) * 100 * Timeline.MILLI,
+              (page.last.length == 0 ? 20 : 3) * 100L * Timeline.MILLI,
               () -> ask(Optional.of(page).filter(it -> it.last.length > 0)));
         },
         failure -> {

@@ -161,6 +161,7 @@ final class ObjectFormats {
   }
 
   /** Gives the buffer, or a larger one, with a row's Avro record. */
+  @SuppressWarnings("ByteBufferBackingArray") // It wraps a whole array.
   private ByteBuffer append(ObjectRows rows, int row, ByteBuffer records) {
     byte[] out = records.array();
     int at = records.position();

@@ -21,6 +21,7 @@ import skytile.wire.BitPacking;
  * that dictionary if there is one, and the exceptions or their places in it, each packed
  * </pre>
  */
+@SuppressWarnings("ByteBufferBackingArray") // Its buffers wrap whole arrays.
 final class CellCodec {
   /** About the bits of a packed row. */
   private static final int ROW_BITS = 13;

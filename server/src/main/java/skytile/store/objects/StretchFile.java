@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.OptionalInt;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -53,7 +54,7 @@ final class StretchFile implements AutoCloseable {
   }
 
   static String nameOf(int shard, long from) {
-    return "objects-%04d-%016x.table".formatted(shard, from);
+    return String.format(Locale.ROOT, "objects-%04d-%016x.table", shard, from);
   }
 
   /** An open file of the same name stays readable. */

@@ -90,7 +90,7 @@ final class ModelObjects {
               ? Float.NaN
               : (float)
                   (objectIds[row] % 3 == 0
-                      ? Math.pow(1.1, id) * 50
+                      ? Math.pow(1.1, (double) id) * 50
                       : random.nextInt(-3, 6) * 700.3);
       rows.fluxErr()[row] = 100;
       rows.flags()[row] = random.nextInt(8) / 7;
@@ -125,7 +125,7 @@ final class ModelObjects {
     if (exposures.getLast().recipe() == 3) {
       withdrawn.add(
           new Withdrawal(
-              Math.max(1, store.applied() - random.nextInt(2) * random.nextInt(30)),
+              Math.max(1, store.applied() - random.nextInt(2) * random.nextLong(30)),
               BitSet.valueOf(new long[] {random.nextInt(1, 4)}),
               store.applied() + 1));
     }
