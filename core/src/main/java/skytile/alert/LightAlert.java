@@ -11,6 +11,7 @@ import skytile.world.Invariants;
 /** An encoded alert whose history is empty, as a range of bytes. */
 public record LightAlert(AlertSchema schema, byte[] bytes, int from, int to) {
   private static final int IDS = 3;
+  private static final int COUNT_FIELD = AlertField.ALL.indexOf(AlertField.N_HISTORY);
   private static final int MAX_COUNT_BYTES = 5;
   private static final int MAX_ID_BYTES = 10;
 
@@ -43,7 +44,7 @@ public record LightAlert(AlertSchema schema, byte[] bytes, int from, int to) {
   /** Of a field that follows {@code nHistory}. */
   private int startOf(AlertField wanted) {
     int at = startOfCount();
-    for (int index = AlertField.N_HISTORY.ordinal(); index < wanted.ordinal(); index++) {
+    for (int index = COUNT_FIELD; AlertField.ALL.get(index) != wanted; index++) {
       AlertField field = AlertField.ALL.get(index);
       if (!field.isOptional() || bytes[at++] != 0) {
         at =

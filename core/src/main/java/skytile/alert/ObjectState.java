@@ -38,7 +38,7 @@ public final class ObjectState {
   private static final int MOST_ROWS_AHEAD = 4096;
 
   /** Its objects, but for the rows of the trail. */
-  private static final int FIXED_BYTES = 800;
+  private static final long FIXED_BYTES = 800;
 
   private final Recipe recipe;
   private final long objectId;

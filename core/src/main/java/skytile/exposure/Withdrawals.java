@@ -85,7 +85,7 @@ public final class Withdrawals {
   /** True for every exposure that has a withdrawal, and for about one other in 256 or fewer. */
   public boolean mayTouch(long exposureId) {
     int hash = hash(exposureId);
-    return (sieve[(hash >>> 6) & (sieve.length - 1)] & 1L << hash) != 0;
+    return (sieve[(hash >>> 6) & (sieve.length - 1)] & (1L << hash)) != 0;
   }
 
   /** Whether the alerts of exposure {@code asOf} leave out any chip of an exposure. */

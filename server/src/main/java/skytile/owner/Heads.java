@@ -113,7 +113,7 @@ public record Heads(AlertKeys keys, Recipe recipe, byte[] bytes, int[] ends) {
         return false;
       }
 
-      ByteBuffer room = ByteBuffer.allocate(0);
+      byte[] room = ByteArrays.EMPTY_ARRAY;
       for (int row = 0; row < keys.size(); row++) {
         int object = Arrays.binarySearch(objects, keys.objectIds()[row]);
         long through = keys.exposureId(row) - 1;
@@ -129,15 +129,10 @@ public record Heads(AlertKeys keys, Recipe recipe, byte[] bytes, int[] ends) {
               list, () -> histories.write(object, through, ByteSink.into(alert)), alert);
         } else {
           // The list comes before the records that it is made from.
-          room =
-              room.capacity() < light.mostWholeBytes()
-                  ? ByteBuffer.allocate(2 * light.mostWholeBytes())
-                  : room;
-          ByteBuffer records = room.clear();
+          room = ByteArrays.grow(room, light.mostWholeBytes(), 0);
+          ByteBuffer records = ByteBuffer.wrap(room);
           histories.write(object, through, ByteSink.into(records));
-          list =
-              light.listWithdrawn(
-                  records.array(), records.position(), withdrawals.asOf(through + 1));
+          list = light.listWithdrawn(room, records.position(), withdrawals.asOf(through + 1));
           histories.keepWithdrawnList(object, list);
           light.writeWith(list, () -> alert.put(records.flip()), alert);
         }

@@ -71,7 +71,8 @@ final class AlertWitness {
       int tries = 0;
       do {
         assertThat(++tries).as("tries to read exposure " + id).isLessThan(30);
-        Reading next = reading = read(server.get(), id, id);
+        Reading next = read(server.get(), id, id);
+        reading = next;
         site.timeline.runUntil(() -> next.isWhole, Duration.ofSeconds(4));
       } while (!reading.isWhole);
       marked +=
