@@ -110,8 +110,9 @@ class ProxyEndToEndTest {
   @Test
   void aTapJobIsFollowedThroughTheProxy() throws Exception {
     String form = "PHASE=RUN&QUERY=SELECT+ra+FROM+objects";
-    String command = "curl -sSL --cacert %s/public.pem -d %s %s/sky/tap/async";
-    Process curl = new ProcessBuilder(command.formatted(dir, form, proxy).split(" ")).start();
+    String command =
+        "curl -sSL --cacert %s/public.pem -d %s %s/sky/tap/async".formatted(dir, form, proxy);
+    Process curl = new ProcessBuilder(command.split(" ")).start();
     assertThat(curl.inputReader().readAllAsString())
         .contains("COMPLETED", "href=\"" + proxy + "/sky/tap/async/");
   }
