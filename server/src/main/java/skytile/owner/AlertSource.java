@@ -208,13 +208,25 @@ public final class AlertSource {
   private CompletableFuture<ByShard<AlertKeys>> list(ListAlerts request, Requester asker) {
     Executor crew = new Crew(pool(request.live()), WIDE_CREW, world.loop()::nanoTime);
     Set<Integer> empty = Set.copyOf(request.empty());
-    return ByShard.of(
-        request.shards(),
-        shard -> shard,
-        shard ->
-            empty.contains(shard)
-                ? shards.read(shard, request.last(), asker, Runnable::run, _ -> AlertKeys.NONE)
-                : list(shard, request, asker, crew));
+    var lists =
+        ByShard.of(
+            request.shards(),
+            shard -> shard,
+            shard ->
+                empty.contains(shard)
+                    ? shards.read(shard, request.last(), asker, Runnable::run, _ -> AlertKeys.NONE)
+                    : list(shard, request, asker, crew));
+    if (request.scope().part().isByPlace() && !request.unmeasured()) {
+      Futures.listen(
+          lists,
+          reply -> {
+            if (reply.answers().stream().noneMatch(it -> it.size() > 0 && it.hasLongHistories())) {
+              shards.noteShortPart();
+            }
+          },
+          _ -> {});
+    }
+    return lists;
   }
 
   private CompletableFuture<AlertKeys> list(

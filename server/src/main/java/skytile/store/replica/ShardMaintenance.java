@@ -62,6 +62,7 @@ final class ShardMaintenance {
 
   // The background reads these too.
   private volatile Pace pace = Pace.LIVE;
+  private volatile boolean sparesUnread;
   private volatile boolean isGivingWay;
   private volatile long restEndNanos;
   private volatile long scrubDueNanos;
@@ -113,7 +114,11 @@ final class ShardMaintenance {
     } else if (world.loop().hasPassed(BACKLOG_ENDS_AFTER, backlogNanos)) {
       pace = Pace.LIVE;
     }
-    mergeMayBeDue |= pace != was;
+    // Only then is it known which replicas are needed, and a wrong guess cheap. A stare's first
+    // subscribers would find all levels unmerged.
+    boolean spares = pace != Pace.IDLE && shards.servesShortParts();
+    mergeMayBeDue |= pace != was || spares != sparesUnread;
+    sparesUnread = spares;
     isGivingWay = isDiskNeeded.getAsBoolean();
     flush.advance(1);
     merge.advance(pace == Pace.IDLE ? 1 : MERGES_AT_ONCE);
@@ -217,7 +222,7 @@ final class ShardMaintenance {
    */
   private void mergeAWhile(ShardStore open) {
     for (int step = 0; step < MERGE_STEPS_A_TURN && !isGivingWay && !rests(); step++) {
-      if (!open.merge(pace == Pace.IDLE || open.isMuchRead() ? pace : Pace.UNREAD)) {
+      if (!open.merge(sparesUnread && !open.isMuchRead() ? Pace.UNREAD : pace)) {
         if (step == 0) {
           return;
         }

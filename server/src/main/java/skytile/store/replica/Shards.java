@@ -7,6 +7,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
@@ -39,6 +40,7 @@ import skytile.world.Watch;
 public final class Shards {
   private static final Logger LOG = LoggerFactory.getLogger(Shards.class);
   private static final Duration WAIT_TO_APPLY = Timeouts.SILENT;
+  private static final Duration PARTS_REMEMBERED = Duration.ofSeconds(10);
 
   private final Scheduler loop;
   private final RegisterKeeper register;
@@ -47,6 +49,7 @@ public final class Shards {
   private final List<Runnable> listeners = new ArrayList<>();
   private Runnable onNews = () -> {};
   private long registerSynced;
+  private volatile OptionalLong shortPartNanos = OptionalLong.empty();
   private BiConsumer<Replica, UnreadableData> onReadError = (_, _) -> {};
 
   public Shards(Scheduler loop, RegisterKeeper register) {
@@ -139,6 +142,17 @@ public final class Shards {
         .flatMap(Replica::provedStore)
         .map(ShardStore::applied)
         .orElse(0L);
+  }
+
+  /**
+   * Notes that a part of a stream was listed here, and had short histories. Any thread may call.
+   */
+  public void noteShortPart() {
+    shortPartNanos = OptionalLong.of(loop.nanoTime());
+  }
+
+  boolean servesShortParts() {
+    return shortPartNanos.stream().anyMatch(nanos -> !loop.hasPassed(PARTS_REMEMBERED, nanos));
   }
 
   /** It has every exposure that a shard is read as of. */

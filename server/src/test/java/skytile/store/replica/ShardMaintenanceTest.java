@@ -144,6 +144,25 @@ class ShardMaintenanceTest {
     assertThat(upkeep.callsIn(Duration.ofSeconds(2))).contains("LIVE merge");
   }
 
+  @Test
+  void anUnreadReplicasMergesArePutOffOnlyWhileTheNodeServesPartsOfShortHistories() {
+    Watched upkeep = new Watched(Duration.ZERO, Duration.ofSeconds(60));
+    upkeep.hasMoreToMerge = true;
+    assertThat(upkeep.callsIn(Duration.ofSeconds(2)))
+        .contains("LIVE merge")
+        .doesNotContain("UNREAD merge");
+
+    upkeep.shards.noteShortPart();
+    assertThat(upkeep.callsIn(Duration.ofSeconds(2))).contains("UNREAD merge");
+    upkeep.isMuchRead = true;
+    assertThat(upkeep.callsIn(Duration.ofSeconds(2))).doesNotContain("UNREAD merge");
+
+    upkeep.isMuchRead = false;
+    upkeep.hasMoreToMerge = false;
+    assertThat(upkeep.callsIn(Duration.ofSeconds(5))).doesNotContain("LIVE merge");
+    assertThat(upkeep.callsIn(Duration.ofSeconds(2))).contains("LIVE merge");
+  }
+
   @ParameterizedTest
   @CsvSource({"250, 256", "10, 16", "2, 0"})
   void aFlushTakesStepsThatItsDiskCanSyncInTwoSeconds(int mibASecond, int secondMib) {
@@ -190,6 +209,7 @@ class ShardMaintenanceTest {
     long unflushedBytes;
     boolean isElection;
     boolean hasMoreToMerge;
+    boolean isMuchRead;
 
     boolean failsToFlush;
     private final Shards shards = new Shards(clock, Registers.empty(clock));
@@ -214,6 +234,9 @@ class ShardMaintenanceTest {
             }
             if (method.getName().equals("unflushedBytes")) {
               return unflushedBytes;
+            }
+            if (method.getName().equals("isMuchRead")) {
+              return isMuchRead;
             }
             if (method.getName().equals("isFlushed")) {
               return unflushedBytes == 0;
