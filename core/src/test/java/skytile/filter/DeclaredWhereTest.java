@@ -73,7 +73,7 @@ class DeclaredWhereTest {
       }
       for (int chosen : new int[] {0, random.nextInt(ROWS)}) {
         BigDecimal bound =
-            exact.get(chosen).filter(it -> !it.abs().equals(INFINITE)).orElse(BigDecimal.ONE);
+            exact.get(chosen).filter(it -> it.abs().compareTo(INFINITE) < 0).orElse(BigDecimal.ONE);
         Object text =
             column.type() == Column.Type.LONG ? bound : Double.toString(bound.doubleValue());
         ORDERS.forEach(
