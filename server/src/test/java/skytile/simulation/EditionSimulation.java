@@ -201,15 +201,18 @@ final class EditionSimulation {
       return new Rider.NewColumn(new Column("c" + name, Column.Type.FLOAT, random.nextBoolean()));
     }
     if (witness.isPresent()) {
-      int index = Math.max(0, sender.receipts.lastKey() - random.nextInt(3));
+      int index = sender.receipts.ceilingKey(sender.receipts.lastKey() - random.nextInt(3));
       List<Integer> chips =
           IntStream.range(0, 5).filter(_ -> random.nextInt(3) == 0).boxed().toList();
-      return Rider.Withdrawal.of(ExposureRecord.of(sender.exposures.get(index), 3), chips, "wind");
+      return withdrawal(index, chips);
     }
     // The newest, so that a cut often strands a withdrawal together with its exposure.
-    Exposure of = sender.exposures.get(sender.receipts.lastKey());
-    List<Integer> chips = List.of(name % 100, 100 + name / 100 % 100);
-    ContentHash content = sender.receipts.lastEntry().getValue().content();
+    return withdrawal(sender.receipts.lastKey(), List.of(name % 100, 100 + name / 100 % 100));
+  }
+
+  private Rider withdrawal(int index, List<Integer> chips) {
+    Exposure of = sender.exposures.get(index);
+    ContentHash content = sender.receipts.get(index).content();
     return new Rider.Withdrawal(of.id(), content, Footprint.of(of), chips, "clouds");
   }
 
