@@ -314,7 +314,7 @@ final class BlockWriter implements Subscriber {
     CompletableFuture<?> filled =
         sender
             .renderer
-            .render(block.format, stream.selection().history(), stream.origin(), source)
+            .render(block.format, stream.selection().history(), stream.costlyExecutor(), source)
             .thenAccept(bytes -> outbox.fill(block, source, bytes));
     if (filled.state() != CompletableFuture.State.SUCCESS) {
       Futures.listen(filled, _ -> outbox.flush(), this::cut);

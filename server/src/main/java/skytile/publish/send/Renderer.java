@@ -1,5 +1,6 @@
 package skytile.publish.send;
 
+import java.util.concurrent.Executor;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.micrometer.core.instrument.Counter;
@@ -48,8 +49,6 @@ final class Renderer {
     int waiters;
   }
 
-  private final SharedPool threads;
-  private final Limiter turns;
   private final Semaphore places;
   private final long cacheBytes;
 
@@ -64,10 +63,8 @@ final class Renderer {
           .description("Bytes of JSON lines that were rendered for this node's streams")
           .register(Metrics.globalRegistry);
 
-  Renderer(SharedPool threads, int atOnce, long cacheBytes) {
-    this.threads = threads;
-    turns = new Limiter("renderings", atOnce);
-    places = new Semaphore(4 * atOnce);
+  Renderer(int atOnce, long cacheBytes) {
+    places = new Semaphore(2 * atOnce);
     this.cacheBytes = cacheBytes;
   }
 
@@ -77,17 +74,17 @@ final class Renderer {
    * alerts.
    */
   CompletableFuture<SlabRanges> render(
-      StreamFormat format, boolean history, Origin client, OpenBlock block) {
+      StreamFormat format, boolean history, Executor helpers, OpenBlock block) {
     try {
       if (format.hasMatches()) {
-        return start(format, history, client, block).thenApply(Rendered::bytes);
+        return start(format, history, helpers, block).thenApply(Rendered::bytes);
       }
       Cached fresh = new Cached();
       BlockKey key = new BlockKey(format, history, block.alertIds());
       Cached cached = await(key, fresh);
       if (cached.equals(fresh)) {
         Futures.listen(
-            Futures.attempt(() -> start(format, history, client, block)),
+            Futures.attempt(() -> start(format, history, helpers, block)),
             made -> fresh.block.complete(count(made)),
             failure -> {
               forget(key);
@@ -131,7 +128,7 @@ final class Renderer {
   }
 
   private CompletableFuture<Rendered> start(
-      StreamFormat format, boolean history, Origin client, OpenBlock block) {
+      StreamFormat format, boolean history, Executor helpers, OpenBlock block) {
     byte[] avro = block.bytes().toArray();
     Supplier<Rendered> work =
         () ->
@@ -141,7 +138,7 @@ final class Renderer {
     if (avro.length < format.blockBytes() || !places.tryAcquire()) {
       return Futures.attempt(() -> completedFuture(work.get()));
     }
-    var rendered = turns.run(1, 0, threads.shareOf(client), () -> completedFuture(work.get()));
+    var rendered = CompletableFuture.supplyAsync(work, helpers);
     Futures.whenDone(rendered, places::release);
     return rendered;
   }

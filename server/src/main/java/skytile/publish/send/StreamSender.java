@@ -35,7 +35,7 @@ public final class StreamSender {
   public StreamSender(World world, long budgetBytes, int renders) {
     clock = world.loop()::nanoTime;
     memory = new SendMemory(budgetBytes);
-    renderer = new Renderer(world.senders(), renders, budgetBytes / 3);
+    renderer = new Renderer(renders, budgetBytes / 3);
     lateness = new Lateness(world.loop(), world.senders());
   }
 

@@ -106,6 +106,11 @@ public final class OpenStream {
         onFailure);
   }
 
+  /** For tasks that may take long, and may run side by side. */
+  public Executor costlyExecutor() {
+    return streams.senders(false).shareOf(origin());
+  }
+
   /** Streams that are behind get only some of the threads. */
   Executor senders() {
     return streams.senders(isLive()).shareOf(origin());

@@ -29,7 +29,7 @@ public record StreamLimits(
             MemoryShare.LIVE_COLUMNS.bytesAt(memoryMib),
             MemoryShare.LIVE_PLANS.bytesAt(memoryMib),
             Math.clamp(memoryMib / 64, 4, 32),
-            Math.max(1, cores / 2)),
+            cores),
         new Budget(
             MemoryShare.REPLAY_ALERTS.bytesAt(memoryMib),
             MemoryShare.REPLAY_COLUMNS.bytesAt(memoryMib),
@@ -45,7 +45,7 @@ public record StreamLimits(
    * @param sheetCacheBytes on the heap, for heads. Streams' picks may take the live lane's again
    * @param keyBytes on the heap, for listings
    * @param fetches chunks on their way at once
-   * @param renders blocks being rendered at once
+   * @param renders threads for rendering and other slow steps. The pool has a few more
    */
   public record Budget(
       long alertCacheBytes, long sheetCacheBytes, long keyBytes, int fetches, int renders) {}

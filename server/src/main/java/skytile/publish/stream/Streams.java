@@ -89,7 +89,7 @@ public final class Streams implements AutoCloseable {
     long bytes = isLive ? budget.alertCacheBytes() / 4 * 3 : budget.alertCacheBytes();
     return new Lane(
         new Stock(maker, executor, world.loop(), bytes, budget.fetches(), limits.chunkBytes()),
-        new LongHistories(owners, isLive, world.senders(), Math.max(2, budget.renders() / 2)));
+        new LongHistories(owners, isLive, world.senders(), Math.max(2, budget.renders() / 4)));
   }
 
   /**
