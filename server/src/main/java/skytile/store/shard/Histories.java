@@ -12,6 +12,10 @@ import skytile.wire.ByteSink;
  * taken in their order.
  */
 public final class Histories implements AutoCloseable {
+  // When a read has few objects, each piece costs a leaf and a block, however short it is.
+  private static final int FEW_OBJECTS = 16;
+  private static final int MANY_PIECES = 4;
+
   private final HotHistories cache;
   private final long token;
   private final DetectionLayout layout;
@@ -55,7 +59,8 @@ public final class Histories implements AutoCloseable {
 
   private @Nullable HotHistory admit(int object) {
     int mostBytes = hot[object] == null ? layout.mostBytes(open.recordBytes(object)) : 0;
-    if (mostBytes >= HotHistories.LEAST_BYTES) {
+    boolean isScattered = objectIds.length <= FEW_OBJECTS && open.pieces(object) >= MANY_PIECES;
+    if (mostBytes >= HotHistories.LEAST_BYTES || (mostBytes > 0 && isScattered)) {
       hot[object] = cache.admit(token, objectIds[object], layout, mostBytes, object == expected);
     }
     return hot[object];

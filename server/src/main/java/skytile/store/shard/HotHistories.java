@@ -18,7 +18,7 @@ import skytile.world.Disposable;
  * simulation repeats. All are dropped if the heap is about to run out.
  */
 final class HotHistories {
-  /** Shorter histories come many to a read, which then costs little for each. */
+  /** Shorter histories mostly come many to a read, which then costs little for each. */
   static final int LEAST_BYTES = 8 << 10;
 
   private static final int SLOT_BITS = 17;

@@ -67,6 +67,10 @@ public final class OpenCurves implements CurveSource, AutoCloseable {
     return partBytes[index];
   }
 
+  int pieces(int index) {
+    return placesBefore[index + 1] - placesBefore[index];
+  }
+
   private long recordBytes(Part part) {
     long bytes = 0;
     for (int place = part.firstPlace; place < part.endPlace; place++) {
