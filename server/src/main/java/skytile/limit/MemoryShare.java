@@ -37,7 +37,6 @@ public enum MemoryShare {
   FILE_CACHE(80),
   RUN_DIRECTORIES(64),
   TIME_TABLES(48),
-  HOT_HISTORIES(448),
   SLICE_CACHE(96),
   FEED_CACHE(64),
   LISTING_CACHE(8),
@@ -52,7 +51,10 @@ public enum MemoryShare {
 
   // Outside the heap, where a third as much again is left for the buffers of connections.
   LIVE_ALERTS(896),
-  REPLAY_ALERTS(128);
+  REPLAY_ALERTS(128),
+
+  /** The most that is borrowed from {@link #LIVE_ALERTS}. */
+  HOT_HISTORIES(448);
 
   /** At this {@code memory-mib}, every limit that the manual states holds in full. */
   public static final int DEFAULT_MIB = 4096;
@@ -78,7 +80,7 @@ public enum MemoryShare {
   }
 
   public long bytesAt(int memoryMib) {
-    boolean isOffHeap = this == LIVE_ALERTS || this == REPLAY_ALERTS;
+    boolean isOffHeap = this == LIVE_ALERTS || this == REPLAY_ALERTS || this == HOT_HISTORIES;
     return isOffHeap && memoryMib < DEFAULT_MIB
         ? defaultBytes * Math.max(FIXED_MIB, memoryMib - RUNTIME_MIB) / (DEFAULT_MIB - RUNTIME_MIB)
         : defaultBytes * memoryMib / DEFAULT_MIB;

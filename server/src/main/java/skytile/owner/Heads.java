@@ -11,7 +11,6 @@ import skytile.buffer.AlertBytes;
 import skytile.exposure.Withdrawals;
 import skytile.store.shard.Histories;
 import skytile.store.shard.ShardStore;
-import skytile.wire.ByteSink;
 
 /**
  * The scalar fields of some alerts, which nobody changes.
@@ -125,13 +124,12 @@ public record Heads(AlertKeys keys, Recipe recipe, byte[] bytes, int[] ends) {
         byte[] list =
             light.nWithdrawn() == 0 ? ByteArrays.EMPTY_ARRAY : histories.withdrawnList(object);
         if (light.hasList(list)) {
-          light.writeWith(
-              list, () -> histories.write(object, through, ByteSink.into(alert)), alert);
+          light.writeWith(list, () -> histories.write(object, through, alert), alert);
         } else {
           // The list comes before the records that it is made from.
           room = ByteArrays.grow(room, light.mostWholeBytes(), 0);
           ByteBuffer records = ByteBuffer.wrap(room);
-          histories.write(object, through, ByteSink.into(records));
+          histories.write(object, through, records);
           list = light.listWithdrawn(room, records.position(), withdrawals.asOf(through + 1));
           histories.keepWithdrawnList(object, list);
           light.writeWith(list, () -> alert.put(records.flip()), alert);

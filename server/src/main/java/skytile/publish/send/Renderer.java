@@ -1,6 +1,5 @@
 package skytile.publish.send;
 
-import java.util.concurrent.Executor;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.micrometer.core.instrument.Counter;
@@ -15,15 +14,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 import skytile.buffer.Slab;
 import skytile.buffer.SlabRanges;
 import skytile.buffer.SlabRanges.Range;
-import skytile.limit.Limiter;
-import skytile.limit.Origin;
 import skytile.world.Futures;
-import skytile.world.SharedPool;
 
 /**
  * Compresses blocks or turns them into JSON or Arrow, once for all streams that have the same

@@ -19,6 +19,7 @@ import java.util.SequencedSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import skytile.alert.AlertSchema;
@@ -68,7 +69,7 @@ final class Stock {
   private final Maker maker;
   private final Executor executor;
   private final Scheduler loop;
-  private final long budgetBytes;
+  private final LongSupplier budget;
   private final int chunkBytes;
   private final int mostFetches;
 
@@ -98,14 +99,14 @@ final class Stock {
       Maker maker,
       Executor executor,
       Scheduler loop,
-      long budgetBytes,
+      LongSupplier budget,
       int mostFetches,
       int chunkBytes) {
     this.maker = maker;
     this.executor = executor;
     this.loop = loop;
     this.chunkBytes = chunkBytes;
-    this.budgetBytes = budgetBytes;
+    this.budget = budget;
     this.mostFetches = mostFetches;
   }
 
@@ -260,7 +261,7 @@ final class Stock {
 
   /** How much one stream may order ahead: less as the budget fills, so that all get a share. */
   long aheadBytes() {
-    return Math.min((long) mostFetches * chunkBytes, (budgetBytes - pinnedBytes) / 8);
+    return Math.min((long) mostFetches * chunkBytes, (budget.getAsLong() - pinnedBytes) / 8);
   }
 
   /**
@@ -315,7 +316,7 @@ final class Stock {
     while (!queue.isEmpty() && fetches < mostFetches && makeRoom()) {
       serve(queue.first());
     }
-    while (heldBytes > budgetBytes && !spare.isEmpty()) {
+    while (heldBytes > budget.getAsLong() && !spare.isEmpty()) {
       discard(spare.removeFirst());
     }
     if (due.isEmpty()) {
@@ -327,23 +328,24 @@ final class Stock {
   }
 
   private boolean makeRoom() {
-    while (pinnedBytes >= budgetBytes
+    while (pinnedBytes >= budget.getAsLong()
         && !unread.isEmpty()
         && loop.nanoTime() - unread.getFirst().unreadNanos >= UNREAD.toNanos()) {
       end(unread.getFirst());
     }
-    if (pinnedBytes >= budgetBytes && !willRetry) {
+    if (pinnedBytes >= budget.getAsLong() && !willRetry) {
       willRetry = true;
       loop.schedule(UNREAD.dividedBy(4), () -> change(() -> willRetry = false));
     }
-    return pinnedBytes < budgetBytes;
+    return pinnedBytes < budget.getAsLong();
   }
 
   private void serve(Order first) {
     Shelf shelf = first.shelf;
     List<Order> batch = new ArrayList<>(List.of(first));
     if (shelf.small.remove(first)) {
-      long room = Math.min((long) CHUNKS_A_BATCH * chunkBytes, (budgetBytes - pinnedBytes) / 2);
+      long room =
+          Math.min((long) CHUNKS_A_BATCH * chunkBytes, (budget.getAsLong() - pinnedBytes) / 2);
       for (room -= first.bytes; room > 0 && !shelf.small.isEmpty(); room -= batch.getLast().bytes) {
         batch.add(shelf.small.removeFirst());
       }

@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import skytile.alert.Alerts;
 import skytile.alert.Recipe;
 import skytile.buffer.Slab;
@@ -50,7 +51,18 @@ public final class Streams implements AutoCloseable {
   private final Lane replay;
   private final SharedPool someSenders;
 
-  public Streams(World world, LedgerClient ledger, ReplicaCalls replicas, StreamLimits limits) {
+  /**
+   * Makes one.
+   *
+   * @param lentBytes what hot histories have of the live lane's memory. They make chunks cheap to
+   *     build again, so fewer need be kept
+   */
+  public Streams(
+      World world,
+      LedgerClient ledger,
+      ReplicaCalls replicas,
+      StreamLimits limits,
+      LongSupplier lentBytes) {
     this.world = world;
     this.limits = limits;
     this.ledger = ledger;
@@ -78,15 +90,17 @@ public final class Streams implements AutoCloseable {
     Sheets sheets = new Sheets(world, owners, filters, scopes, limits);
     starts = new StreamStarts(ledger, owners, sheets, world.loop());
     convoys = new Convoys(this, world.loop(), filters, sheets, limits.live().sheetCacheBytes());
-    live = newLane(true, limits.live(), sheets);
-    replay = newLane(false, limits.replay(), sheets);
+    // Connections hold one quarter of the live lane's memory, and one is never lent.
+    long quarter = limits.live().alertCacheBytes() / 4;
+    LongSupplier liveBytes = () -> Math.max(quarter, 3 * quarter - lentBytes.getAsLong());
+    live = newLane(true, limits.live(), sheets, liveBytes);
+    replay = newLane(false, limits.replay(), sheets, limits.replay()::alertCacheBytes);
   }
 
-  private Lane newLane(boolean isLive, StreamLimits.Budget budget, Sheets sheets) {
+  private Lane newLane(
+      boolean isLive, StreamLimits.Budget budget, Sheets sheets, LongSupplier bytes) {
     ChunkMaker maker = new ChunkMaker(owners, sheets, isLive);
     Executor executor = world.senders().forMany();
-    // Connections hold the last quarter of the live lane's memory.
-    long bytes = isLive ? budget.alertCacheBytes() / 4 * 3 : budget.alertCacheBytes();
     return new Lane(
         new Stock(maker, executor, world.loop(), bytes, budget.fetches(), limits.chunkBytes()),
         new LongHistories(owners, isLive, world.senders(), Math.max(2, budget.renders() / 4)));

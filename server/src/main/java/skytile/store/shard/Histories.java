@@ -1,6 +1,7 @@
 package skytile.store.shard;
 
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
+import java.nio.ByteBuffer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import skytile.exposure.DetectionLayout;
@@ -36,14 +37,17 @@ public final class Histories implements AutoCloseable {
     this.token = token;
     this.layout = layout;
     this.objectIds = objectIds;
-    hot = cache.get(token, objectIds);
+    hot = cache.hold(token, objectIds, layout);
     long[] afters = new long[objectIds.length];
     for (int object = 0; object < afters.length; object++) {
-      HotHistory kept = hot[object];
-      hot[object] = kept != null && kept.columns() == layout.size() ? kept : null;
       afters[object] = HotHistory.markOf(hot[object]).through();
     }
-    found = finder.apply(afters);
+    try {
+      found = finder.apply(afters);
+    } catch (RuntimeException e) {
+      release();
+      throw e;
+    }
     open = found.open(layout.wanted());
   }
 
@@ -67,10 +71,10 @@ public final class Histories implements AutoCloseable {
   }
 
   /** Writes the detections of the object with this index, up to an exposure. */
-  public void write(int object, long through, ByteSink out) {
+  public void write(int object, long through, ByteBuffer out) {
     HotHistory history = admit(object);
     if (history == null) {
-      open.write(object, through, layout, out);
+      open.write(object, through, layout, ByteSink.into(out));
       return;
     }
     long last = found.within(through);
@@ -102,5 +106,16 @@ public final class Histories implements AutoCloseable {
   public void close() {
     open.close();
     found.close();
+    release();
+  }
+
+  private void release() {
+    for (int object = 0; object < hot.length; object++) {
+      HotHistory history = hot[object];
+      hot[object] = null;
+      if (history != null) {
+        history.release();
+      }
+    }
   }
 }

@@ -2,11 +2,11 @@ package skytile.store.shard;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.LinkedHashMap;
-import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
+import skytile.buffer.Pages;
 import skytile.exposure.DetectionLayout;
-import skytile.world.Disposable;
 
 /**
  * Chooses which long histories a store keeps ready to send. Any thread may use it.
@@ -15,7 +15,7 @@ import skytile.world.Disposable;
  * recently used for each newcomer would keep none until its next turn. So at its first use a
  * history comes in only if it is expected again, and there is room. Later it pushes out only one
  * that has been idle for much longer than it took to come back. Time is counted in uses, so a
- * simulation repeats. All are dropped if the heap is about to run out.
+ * simulation repeats. Its memory is borrowed from the alerts that wait to be sent.
  */
 final class HotHistories {
   /** Shorter histories mostly come many to a read, which then costs little for each. */
@@ -36,23 +36,22 @@ final class HotHistories {
     long bytes;
     long lastUse;
 
-    Entry(DetectionLayout layout, long expectedBytes) {
-      history = new HotHistory(layout, expectedBytes);
+    Entry(HotHistory history) {
+      this.history = history;
     }
   }
 
-  private static final class Contents {
-    /** The least recently used first. */
-    final SequencedMap<Key, Entry> entries = new LinkedHashMap<>();
+  private final Pages pages = new Pages();
 
-    /** By hash, for histories that are not kept: its low half, and the time of the last use. */
-    long[] seen = {};
+  /** The least recently used first. */
+  private final SequencedMap<Key, Entry> entries = new LinkedHashMap<>();
 
-    long bytes;
-    long now;
-  }
+  /** By hash, for histories that are not kept: its low half, and the time of the last use. */
+  private long[] seen = {};
 
-  private final Disposable<Contents> contents = new Disposable<>(Contents::new);
+  private long keptBytes;
+  private long uses;
+  private long usesAtSweep;
   private final long maxBytes;
   private long tokens;
 
@@ -64,9 +63,8 @@ final class HotHistories {
     return ++tokens;
   }
 
-  /** Null for each object that is not kept. */
+  /** Null for each object that is not kept. Only their marks may be read. */
   synchronized @Nullable HotHistory[] get(long token, long[] objectIds) {
-    Map<Key, Entry> entries = contents.get().entries;
     @Nullable HotHistory[] found = new HotHistory[objectIds.length];
     for (int object = 0; object < found.length && !entries.isEmpty(); object++) {
       Entry entry = entries.get(new Key(token, objectIds[object]));
@@ -75,72 +73,103 @@ final class HotHistories {
     return found;
   }
 
-  /** Notes a use of a history of about this length, and gives its place if it is to be kept. */
+  /** The same, for a caller that uses them, and releases them. */
+  synchronized @Nullable HotHistory[] hold(long token, long[] objectIds, DetectionLayout layout) {
+    @Nullable HotHistory[] found = get(token, objectIds);
+    for (int object = 0; object < found.length; object++) {
+      HotHistory kept = found[object];
+      found[object] = kept != null && kept.columns() == layout.size() ? kept.hold() : null;
+    }
+    return found;
+  }
+
+  /**
+   * Notes a use of a history of about this length, and gives its place if it is to be kept. The
+   * caller releases that.
+   */
   synchronized @Nullable HotHistory admit(
       long token, long objectId, DetectionLayout layout, long bytes, boolean isExpectedAgain) {
-    Contents held = contents.get();
     Key key = new Key(token, objectId);
-    Entry kept = held.entries.get(key);
+    Entry kept = entries.get(key);
     if (kept != null && kept.history.columns() != layout.size()) {
       // A declaration outdates what is kept, but a replay from before one does not.
       if (kept.history.columns() < layout.size()) {
-        held.entries.remove(key);
-        held.bytes -= kept.bytes;
+        drop(key);
       }
       return null;
     }
-    int gap = sinceLastUse(held, key.hash());
+    int gap = sinceLastUse(key.hash());
     if ((gap <= 0 && !isExpectedAgain) || bytes > maxBytes / 16) {
       return null;
     }
     // Those that are kept go on growing, and would push a newcomer's worth out again at once.
-    while (held.bytes + bytes > maxBytes - maxBytes / 16) {
-      long idle = held.now - held.entries.firstEntry().getValue().lastUse;
+    while (keptBytes + bytes > maxBytes - maxBytes / 16) {
+      long idle = uses - entries.firstEntry().getValue().lastUse;
       if (gap <= 0 || idle <= (long) IDLE_FACTOR * gap) {
         return null;
       }
-      dropOldest(held);
+      dropOldest();
     }
-    return held.entries.computeIfAbsent(key, _ -> new Entry(layout, bytes)).history;
+    return entries
+        .computeIfAbsent(key, _ -> new Entry(new HotHistory(layout, pages)))
+        .history
+        .hold();
   }
 
   /** It is 0 if that is not known. */
-  private static int sinceLastUse(Contents held, long hash) {
-    if (held.seen.length == 0) {
-      held.seen = new long[1 << SLOT_BITS];
+  private int sinceLastUse(long hash) {
+    if (seen.length == 0) {
+      seen = new long[1 << SLOT_BITS];
     }
     int slot = (int) (hash >>> (Long.SIZE - SLOT_BITS));
-    long before = held.seen[slot];
-    int now = (int) ++held.now;
+    long before = seen[slot];
+    int now = (int) ++uses;
     boolean isOwn = (int) (before >>> Integer.SIZE) == (int) hash;
     // Two that share a slot and take turns would otherwise wipe each other out for ever.
     if (isOwn || before == 0 || HashCommon.murmurHash3(now) < 0) {
-      held.seen[slot] = hash << Integer.SIZE | Integer.toUnsignedLong(now);
+      seen[slot] = hash << Integer.SIZE | Integer.toUnsignedLong(now);
     }
     return isOwn ? now - (int) before : 0;
   }
 
   /** Notes a use of a history that was kept, and what it has grown to. */
   synchronized void used(long token, long objectId, long memoryBytes) {
-    Contents held = contents.get();
     Key key = new Key(token, objectId);
-    Entry entry = held.entries.get(key);
+    Entry entry = entries.get(key);
     if (entry != null) {
-      held.entries.putLast(key, entry);
-      held.bytes += memoryBytes - entry.bytes;
+      entries.putLast(key, entry);
+      keptBytes += memoryBytes - entry.bytes;
       entry.bytes = memoryBytes;
-      entry.lastUse = ++held.now;
+      entry.lastUse = ++uses;
     }
-    while (held.bytes > maxBytes) {
-      dropOldest(held);
+    while (keptBytes > maxBytes) {
+      dropOldest();
     }
   }
 
-  private static void dropOldest(Contents held) {
-    held.bytes -= held.entries.pollFirstEntry().getValue().bytes;
+  private void dropOldest() {
+    drop(entries.firstEntry().getKey());
+  }
+
+  private void drop(Key key) {
+    Entry entry = Objects.requireNonNull(entries.remove(key));
+    keptBytes -= entry.bytes;
+    entry.history.release();
+  }
+
+  /** Drops those that were not used since the last call. */
+  synchronized void dropIdle() {
+    while (!entries.isEmpty() && entries.firstEntry().getValue().lastUse <= usesAtSweep) {
+      dropOldest();
+    }
+    usesAtSweep = uses;
+  }
+
+  long borrowedBytes() {
+    return pages.slabBytes();
   }
 
   synchronized long memoryBytes() {
-    return contents.get().bytes;
+    return keptBytes;
   }
 }

@@ -1,53 +1,68 @@
 package skytile.store.shard;
 
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
+import skytile.buffer.Pages;
 import skytile.exposure.DetectionCodec;
 import skytile.exposure.DetectionLayout;
 import skytile.exposure.Ids;
 import skytile.wire.ByteSink;
 
 /**
- * The start of one object's light curve as Avro records, which only grows. Any thread may use it.
- * Several may append the same tail at once, since a record that it has is passed over.
+ * The start of one object's light curve as Avro records outside the heap, which only grows. Any
+ * thread may use it. Several may append the same tail at once, since a record that it has is passed
+ * over.
  */
 final class HotHistory implements ByteSink {
   /** It has every detection up to this exposure, whose core records take so many bytes. */
   record Mark(long through, long bytes) {}
 
   private static final Mark START = new Mark(0, 0);
-  private static final int LEAST_CHUNK_BYTES = 4 << 10;
-  private static final int MOST_CHUNK_BYTES = 128 << 10;
-  private static final int CHUNK_OVERHEAD_BYTES = 64;
 
-  /** Whole records. */
-  private static final class Chunk {
-    final byte[] bytes;
-    int end;
-    long lastId;
+  /** What it takes of the heap, and what each page does. */
+  private static final int FIXED_BYTES = 256;
 
-    Chunk(int length) {
-      bytes = new byte[length];
-    }
-  }
+  private static final int BYTES_A_PAGE = 48;
 
-  private final List<Chunk> chunks = new ArrayList<>();
+  private final Pages memory;
   private final DetectionLayout layout;
-  private final long expectedBytes;
-  private Chunk last = new Chunk(0);
-  private long bytes;
+  private final AtomicInteger holders = new AtomicInteger(1);
+
+  /** Each has whole records. */
+  private final List<Pages.Page> pages = new ArrayList<>();
+
+  /** The id of the last record of each page but the last. */
+  private final LongArrayList lastIds = new LongArrayList();
+
+  private long lastId;
   private long coreBytes;
-  private long memoryBytes = 256;
   private volatile Mark mark = START;
 
   /** As {@link Histories#withdrawnList}. */
   volatile byte[] withdrawnList = ByteArrays.EMPTY_ARRAY;
 
-  HotHistory(DetectionLayout layout, long expectedBytes) {
+  /** Its maker holds it. */
+  HotHistory(DetectionLayout layout, Pages memory) {
     this.layout = layout;
-    this.expectedBytes = expectedBytes;
+    this.memory = memory;
+  }
+
+  /** Somebody must hold it already. */
+  HotHistory hold() {
+    holders.incrementAndGet();
+    return this;
+  }
+
+  /** After the last release only its mark may be read. */
+  void release() {
+    if (holders.decrementAndGet() == 0) {
+      pages.forEach(Pages.Page::free);
+    }
   }
 
   /** How many declared columns its records have. Within a survey, that tells which. */
@@ -61,7 +76,7 @@ final class HotHistory implements ByteSink {
 
   /** If another thread has appended later rows meanwhile, the mark is left to that one. */
   synchronized void completeThrough(long exposureId) {
-    if (exposureId > mark.through && last.lastId <= Ids.lastOf(exposureId)) {
+    if (exposureId > mark.through && lastId <= Ids.lastOf(exposureId)) {
       mark = new Mark(exposureId, coreBytes);
     }
   }
@@ -69,36 +84,53 @@ final class HotHistory implements ByteSink {
   /** The records must leave no gap after those that it has. */
   @Override
   public synchronized void append(byte[] records, int from, int to) {
-
+    int room = pages.isEmpty() ? 0 : Pages.BYTES - pages.getLast().length();
+    int start = from;
     for (var record = layout.reader(records, from, to); record.next(); ) {
-      int length = record.end() - record.start();
-      if (record.id() > last.lastId) {
-        if (last.end + length > last.bytes.length) {
-          chunks.add(
-              new Chunk(Math.clamp(expectedBytes - bytes, LEAST_CHUNK_BYTES, MOST_CHUNK_BYTES)));
-          last = chunks.getLast();
-          memoryBytes += last.bytes.length + CHUNK_OVERHEAD_BYTES;
-        }
-        System.arraycopy(records, record.start(), last.bytes, last.end, length);
-        last.end += length;
-        bytes += length;
-        coreBytes += DetectionCodec.length(record.id(), record.flags());
-        last.lastId = record.id();
+      if (record.id() <= lastId) {
+        start = record.end();
+        continue;
       }
+      if (record.end() - start > room) {
+        fill(records, start, record.start());
+        turnPage();
+        start = record.start();
+        room = Pages.BYTES;
+      }
+      coreBytes += DetectionCodec.length(record.id(), record.flags());
+      lastId = record.id();
+    }
+    fill(records, start, to);
+  }
+
+  private void fill(byte[] records, int from, int to) {
+    if (from < to) {
+      pages.getLast().append(records, from, to);
     }
   }
 
-  synchronized void write(long throughExposure, ByteSink out) {
-    for (Chunk chunk : chunks) {
-      if (chunk.lastId > Ids.lastOf(throughExposure)) {
-        out.append(chunk.bytes, 0, layout.endOf(throughExposure, chunk.bytes, 0, chunk.end));
+  private void turnPage() {
+    pages.add(memory.take());
+    if (pages.size() > 1) {
+      lastIds.add(lastId);
+    }
+  }
+
+  synchronized void write(long throughExposure, ByteBuffer out) {
+    long throughId = Ids.lastOf(throughExposure);
+    for (int at = 0; at < pages.size(); at++) {
+      Pages.Page page = pages.get(at);
+      if (lastId > throughId && (at == lastIds.size() || lastIds.getLong(at) > throughId)) {
+        byte[] records = new byte[page.length()];
+        page.copy(ByteBuffer.wrap(records));
+        out.put(records, 0, layout.endOf(throughExposure, records, 0, records.length));
         return;
       }
-      out.append(chunk.bytes, 0, chunk.end);
+      page.copy(out);
     }
   }
 
   synchronized long memoryBytes() {
-    return memoryBytes + withdrawnList.length;
+    return FIXED_BYTES + (long) (Pages.BYTES + BYTES_A_PAGE) * pages.size() + withdrawnList.length;
   }
 }

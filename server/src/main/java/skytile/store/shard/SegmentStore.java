@@ -64,6 +64,16 @@ public final class SegmentStore implements Store {
   }
 
   @Override
+  public long borrowedBytes() {
+    return caches.histories().borrowedBytes();
+  }
+
+  @Override
+  public void dropIdleHistories() {
+    caches.histories().dropIdle();
+  }
+
+  @Override
   public void expect(List<Integer> shards) {
     manifests.expect(shards);
   }

@@ -3,7 +3,7 @@ package skytile.store.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -24,13 +24,13 @@ class HotHistoriesTest {
   }
 
   private static byte[] written(ShardStore shard, long[] ids, long through) {
-    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    ByteBuffer out = ByteBuffer.allocate(2 << 20);
     try (Histories histories = shard.histories(ids, Long.MAX_VALUE, DetectionLayout.CORE)) {
       for (int object = 0; object < ids.length; object++) {
-        histories.write(object, through, (bytes, from, to) -> out.write(bytes, from, to - from));
+        histories.write(object, through, out);
       }
     }
-    return out.toByteArray();
+    return Arrays.copyOf(out.array(), out.position());
   }
 
   @ParameterizedTest
@@ -63,6 +63,11 @@ class HotHistoriesTest {
       assertThat(hot.memoryBytes()).isLessThanOrEqualTo(300 << 10);
     }
     assertThat(hot.memoryBytes()).isGreaterThan(200 << 10);
+
+    hot.dropIdle();
+    assertThat(hot.borrowedBytes()).isPositive();
+    hot.dropIdle();
+    assertThat(hot.borrowedBytes()).isZero();
   }
 
   @Test

@@ -27,7 +27,6 @@ import skytile.exposure.Ids;
 import skytile.exposure.Slice;
 import skytile.sky.Healpix;
 import skytile.sky.Position;
-import skytile.wire.ByteSink;
 import skytile.world.FolderDisk;
 
 /**
@@ -213,7 +212,6 @@ public final class PaceBench {
   }
 
   private void writeOneByOne(long[] ids, int[] histories, long through) {
-    ByteSink sink = ByteSink.into(out);
     for (int at = 0; at < ids.length; at++) {
       if (out.remaining() < out.capacity() / 4) {
         out.clear();
@@ -221,7 +219,7 @@ public final class PaceBench {
       if (histories[at] > 0) {
         ShardStore shard = shards.get(CHARTER.shardOf(ids[at]));
         try (Histories one = shard.histories(new long[] {ids[at]}, through, DetectionLayout.CORE)) {
-          one.write(0, through, sink);
+          one.write(0, through, out);
         }
       }
     }
