@@ -58,7 +58,7 @@ public final class Withdrawals {
   }
 
   private static int hash(long exposureId) {
-    return (int) (exposureId * 0x9e3779b97f4a7c15L >>> Integer.SIZE);
+    return (int) ((exposureId * 0x9e3779b97f4a7c15L) >>> Integer.SIZE);
   }
 
   /** Those among some riders. */
