@@ -53,3 +53,19 @@ One node with 995,563 objects and 500,000 exposures, on eight cores that other w
 | STILTS, as a job, with its start | 440 | 460 | 2,240 |
 
 `COUNT(*)` took 13 ms, and refusing 7,000 open parentheses 10. A binary VOTable might shorten pyvo's time, and was not tried.
+
+## Floods
+
+`bench-floods --scale 0.25` ran three times with 300 clients, on five cores that other work shared. The figures are the live subscriber's wait, as a multiple of its usual one. The target is 2.
+
+| flood | runs |
+| --- | --- |
+| `status`, for comparison | 1.2, 1.8 |
+| `objects` | 1.5, 1.9 |
+| `objects-table` | 1.4, 2.3, 1.3 |
+| `objects-list` | 1.1, 2.0 |
+| `tap` | 1.4, 2.5, 1.3 |
+| `tap-schema` | 2.4, 3.4, 2.2 |
+| `coverage` | 2.7, 2.6, 0.9 |
+
+The runs differ by more than the floods do, so they do not show that the target is met. `tap-schema` missed it each time.
