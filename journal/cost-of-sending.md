@@ -27,7 +27,7 @@ A small send is one system call and one hop to the socket's thread. Writing from
 A padded mark for 5,000 subscribers and 20 exposures a second is 800 MB/s. Worse, a reader in Python pays about 100 µs for any block.
 
 - A checkpoint waits for its first block, so a short exposure is one write with one padding, where it was two of each.
-- The gap between marks grows with the node's streams, to 5 s, or 350 ms after alerts, which Java's reader holds back until the padding comes. We first tied it to how fast exposures came, which delayed the marks of an idle node for nothing.
+- The gap between marks grows with the node's streams, to 5 s, or 350 ms after alerts, which Java's reader holds back until the padding comes. We first tied it to how fast exposures came, which delayed the marks of an idle node for nothing. [Turns](small-writes-take-turns.md) have since replaced both gaps.
 - With checkpoints, an exposure that has alerts still costs 8 kB. The contract needs that much behind the checkpoint.
 - Marks are stored and not compressed, and Arrow's are shared. With 10,000 streams, building empty Arrow batches was 68 of the socket threads' 193 samples.
 

@@ -43,7 +43,7 @@ class RewoundStreamsTest {
   private final Site site =
       Site.where(each -> each.machines.size() == 1 && each.streams.chunkBytes() == 32_768);
   private final Site.Machine machine = site.machines.getFirst();
-  private final StreamSender tight = new StreamSender(machine.life.world(), BUDGET_BYTES, 1);
+  private final StreamSender tight = new StreamSender(machine.life.world(), BUDGET_BYTES, 1, 100);
   private long last;
 
   @AfterEach

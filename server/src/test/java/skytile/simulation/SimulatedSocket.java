@@ -23,6 +23,7 @@ class SimulatedSocket implements StreamSocket, Holder {
   IntSupplier roomBytes = () -> 100_000;
   String address = "one address";
   boolean wasCut;
+  int writes;
 
   private final Scheduler loop;
   private CompletableFuture<?> writable = CompletableFuture.completedFuture(null);
@@ -41,6 +42,7 @@ class SimulatedSocket implements StreamSocket, Holder {
       taken.put(some.slice(some.position(), Math.min(some.remaining(), taken.remaining())));
     }
     bytes.writeBytes(taken.array());
+    writes++;
     sinceNanos = loop.nanoTime();
     long pause = pauseNanos.getAsLong();
     if (pause != 0) {

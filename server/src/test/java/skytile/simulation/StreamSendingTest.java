@@ -6,6 +6,7 @@ import static skytile.simulation.SimulatedSocket.NEVER;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,6 +39,7 @@ import skytile.publish.send.StreamSender;
 import skytile.publish.stream.Selection;
 import skytile.publish.stream.StreamLimits;
 import skytile.save.access.ClusterStatus;
+import skytile.world.Futures;
 
 /** From alerts to sockets: dropped blocks, progress marks, and the node's own lateness. */
 class StreamSendingTest {
@@ -79,7 +81,7 @@ class StreamSendingTest {
     List<byte[]> expected = asked.stream().map(it -> finish(open(it, last, () -> 0))).toList();
     assertThat(expected).allMatch(bytes -> bytes.length > 10_000);
 
-    sender = new StreamSender(machine.life.world(), BUDGET_BYTES, 1);
+    sender = new StreamSender(machine.life.world(), BUDGET_BYTES, 1, 100);
     List<SimulatedSocket> readers = asked.stream().map(it -> open(it, last, () -> NEVER)).toList();
     readers.forEach(
         it -> it.roomBytes = () -> 1 + random.nextInt(random.nextBoolean() ? 30 : 150_000));
@@ -106,7 +108,7 @@ class StreamSendingTest {
     expose(1500, Duration.ofSeconds(5));
     Asked asked = new Asked(Optional.empty(), _ -> AvroContainer.PLAIN, ALONE);
     byte[] alone = finish(open(asked, last, () -> 0));
-    sender = new StreamSender(machine.life.world(), 600_000, 1);
+    sender = new StreamSender(machine.life.world(), 600_000, 1, 100);
     List<SimulatedSocket> crowd =
         Stream.generate(() -> new SimulatedSocket(machine.life, () -> 0)).limit(30).toList();
     crowd.forEach(reader -> connect(asked, 1, last, reader));
@@ -117,34 +119,72 @@ class StreamSendingTest {
   @ParameterizedTest
   @ValueSource(strings = {"null", "deflate", "zstandard"})
   void aLaterMarkStandsForEarlierOnesAndTheLastComesSoon(String codec) throws IOException {
-    site.streams = StreamLimits.at(1024);
-    machine.life.kill();
-    site.start(machine);
-    sender = machine.services.sender();
-    expose(1, Duration.ofSeconds(5));
+    makeRoomForThousands();
     Asked asked = new Asked(Optional.empty(), _ -> new AvroContainer(codec, true, false), ALONE);
     SimulatedSocket reader = open(asked, Long.MAX_VALUE, () -> 0);
     Asked quiet = new Asked(Optional.of(Where.parse("snr > 9")), asked.formats, ALONE);
     List<SimulatedSocket> others =
         Stream.generate(() -> open(quiet, Long.MAX_VALUE, () -> 0)).limit(300).toList();
-    long startNanos = machine.life.nanoTime();
-    IntStream.range(0, 40).forEach(_ -> expose(1, Duration.ofMillis(50)));
-    while (machine.services.ledger().lastWatermarks().lastPublished() < last) {
-      site.timeline.rest(Duration.ofMillis(50));
-    }
-    int gaps = (int) ((machine.life.nanoTime() - startNanos) / (350 * Timeline.MILLI));
+    exposeQuickly(40);
     site.timeline.rest(Duration.ofSeconds(1));
     List<GenericRecord> records = records(reader.bytes.toByteArray());
     assertThat(records).filteredOn(it -> it.hasField("alertId")).hasSize(41);
-    // Two came before, two are at the ends, and one may be a heartbeat.
-    assertThat(records)
-        .filteredOn(it -> it.hasField("padding"))
-        .hasSizeBetween(4, Math.min(20, gaps + 5));
+    // One follows each alert, one is at the start, and one may be a heartbeat.
+    assertThat(records.stream().filter(it -> it.hasField("padding")).count()).isBetween(42L, 43L);
     assertThat(records.getLast().get("completeThrough")).isEqualTo(last);
     site.timeline.rest(Duration.ofSeconds(1));
     List<GenericRecord> marks = records(others.getLast().bytes.toByteArray());
-    assertThat(marks).hasSizeLessThanOrEqualTo(6);
+    assertThat(marks.size()).isLessThanOrEqualTo(6);
     assertThat(marks.getLast().get("completeThrough")).isEqualTo(last);
+  }
+
+  @Test
+  void aBusyNodeWritesSeveralExposuresAtOnceAndEndsItsStreamsInTurn() throws IOException {
+    makeRoomForThousands();
+    Asked asked = new Asked(Optional.empty(), _ -> new AvroContainer("null", true, false), ALONE);
+    Asked quiet = new Asked(Optional.of(Where.parse("snr > 9")), asked.formats, ALONE);
+    sender = new StreamSender(machine.life.world(), 64 << 20, 1, 100);
+    List<SimulatedSocket> crowd =
+        Stream.generate(() -> open(asked, 41, () -> 0)).limit(40).toList();
+    List<SimulatedSocket> others =
+        Stream.generate(() -> open(quiet, 41, () -> 0)).limit(260).toList();
+    List<Long> endNanos = new ArrayList<>();
+    Stream.concat(crowd.stream(), others.stream())
+        .forEach(it -> Futures.whenDone(it.closed, () -> endNanos.add(machine.life.nanoTime())));
+    crowd.forEach(reader -> reader.writes = 0);
+    long startNanos = machine.life.nanoTime();
+    exposeQuickly(40);
+    site.timeline.rest(Duration.ofSeconds(1));
+
+    long millis = (machine.life.nanoTime() - startNanos) / Timeline.MILLI;
+    assertThat(crowd.stream().mapToLong(it -> it.writes).sum())
+        .isLessThanOrEqualTo(Math.min(250 + millis / 10, crowd.size() * 20L));
+    for (SimulatedSocket reader : crowd) {
+      List<GenericRecord> records = records(reader.bytes.toByteArray());
+      assertThat(records).filteredOn(it -> it.hasField("alertId")).hasSize(41);
+      assertThat(records.getLast().get("completeThrough")).isEqualTo(last);
+      assertThat(((ByteBuffer) records.getLast().get("padding")).remaining()).isEqualTo(8192);
+    }
+    site.timeline.rest(Duration.ofSeconds(2));
+    assertThat(Stream.concat(crowd.stream(), others.stream()))
+        .allMatch(it -> it.closed.isDone() && !it.wasCut);
+    assertThat(endNanos.getLast() - endNanos.getFirst()).isGreaterThan(2 * Timeline.SECOND);
+    assertThat(sender.unsentBytes()).isZero();
+  }
+
+  private void makeRoomForThousands() {
+    site.streams = StreamLimits.at(1024);
+    machine.life.kill();
+    site.start(machine);
+    sender = machine.services.sender();
+    expose(1, Duration.ofSeconds(5));
+  }
+
+  private void exposeQuickly(int exposures) {
+    IntStream.range(0, exposures).forEach(_ -> expose(1, Duration.ofMillis(50)));
+    while (machine.services.ledger().lastWatermarks().lastPublished() < last) {
+      site.timeline.rest(Duration.ofMillis(50));
+    }
   }
 
   @Test

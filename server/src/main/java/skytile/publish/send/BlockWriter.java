@@ -1,5 +1,6 @@
 package skytile.publish.send;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -80,15 +81,29 @@ final class BlockWriter implements Subscriber {
     StreamFormat format = formats.apply(stream.start().schema());
     isTagged = format.isTagged();
     executor = stream.newExecutor(() -> rendersMuch, this::cut);
-    outbox = new Outbox(socket, sender.memory, sender.clock, () -> executor.execute(this::rewind));
+    outbox =
+        new Outbox(
+            socket,
+            sender.memory,
+            sender.alertTurns,
+            sender.clock,
+            () -> executor.execute(this::rewind));
     progress =
         new ProgressWriter(
             outbox,
             stream.start(),
             formats,
             framing.hasCheckpoints(),
-            sender,
-            (delay, task) -> socket.schedule(delay, () -> executor.execute(task)));
+            sender.markTurns,
+            this::after);
+  }
+
+  private void after(Duration delay, Runnable step) {
+    if (delay.isZero()) {
+      step.run();
+    } else {
+      socket.schedule(delay, () -> executor.execute(step));
+    }
   }
 
   void start() {
@@ -246,8 +261,12 @@ final class BlockWriter implements Subscriber {
   public void ended() {
     if (takesNews()) {
       hasEnded = true;
-      progress.end();
-      outbox.finish(socket::end);
+      after(
+          sender.endTurns.take(),
+          () -> {
+            progress.end();
+            outbox.finish(socket::end);
+          });
     }
   }
 
@@ -293,6 +312,9 @@ final class BlockWriter implements Subscriber {
         gathered.drop();
         outbox.addDropped(block);
       } else {
+        if (outbox.announce(gathered.length()) && !block.format.isRendered()) {
+          gathered.pause();
+        }
         gathered.finish();
         outbox.add(block, gathered);
         fill(block, gathered);

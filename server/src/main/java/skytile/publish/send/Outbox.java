@@ -38,6 +38,7 @@ final class Outbox {
   private final StreamSocket socket;
   private final SendMemory memory;
   private final LongSupplier clock;
+  private final SmallWrites small;
   private final Runnable askForRefill;
   private final Queue<Unsent> items = new ArrayDeque<>();
   private volatile CompletableFuture<?> room = CompletableFuture.completedFuture(null);
@@ -71,7 +72,13 @@ final class Outbox {
    *
    * @param askForRefill has {@link #beginRefill} called soon
    */
-  Outbox(StreamSocket socket, SendMemory memory, LongSupplier clock, Runnable askForRefill) {
+  Outbox(
+      StreamSocket socket,
+      SendMemory memory,
+      Turns turns,
+      LongSupplier clock,
+      Runnable askForRefill) {
+    small = new SmallWrites(turns, clock);
     this.socket = socket;
     this.memory = memory;
     this.clock = clock;
@@ -95,6 +102,15 @@ final class Outbox {
       }
       lastMark = mark;
     }
+  }
+
+  /** Announces a block of so many bytes, and says whether it will wait for a turn. */
+  synchronized boolean announce(int bytes) {
+    Duration wait = small.announce(bytes);
+    if (!wait.isZero()) {
+      socket.schedule(wait, this::takeTurn);
+    }
+    return awaitsTurn();
   }
 
   /** Queues a block that is about to be {@linkplain #fill filled} from these alerts. */
@@ -134,17 +150,29 @@ final class Outbox {
     memory.trim();
   }
 
-  /** Has the socket's thread look at what is queued, unless it is going to. */
+  /** Has the socket's thread look at what is queued, now or at its turn, unless it is going to. */
   void wake() {
     boolean starts;
     synchronized (this) {
+      boolean isDue = items.isEmpty() ? whenEmpty != null : !awaitsTurn();
       closeRoomIfFull();
-      starts = !isSendDue && (!items.isEmpty() || whenEmpty != null || !room.isDone());
+      starts = !isSendDue && (isDue || !room.isDone());
       isSendDue |= starts;
     }
     if (starts) {
       socket.execute(this::send);
     }
+  }
+
+  private boolean awaitsTurn() {
+    return small.waits() && !isSendDue && blocks == Blocks.AT_HAND && memory.isAmple();
+  }
+
+  private void takeTurn() {
+    synchronized (this) {
+      small.come();
+    }
+    wake();
   }
 
   /** For how long its reader has kept the node waiting, in all. */
@@ -259,6 +287,7 @@ final class Outbox {
       }
     }
     isSendDue = false;
+    small.written();
     if (items.isEmpty() && whenEmpty != null) {
       Runnable last = whenEmpty;
       whenEmpty = null;
@@ -359,7 +388,8 @@ final class Outbox {
 
   /** Whether it holds less than its bounds over this divisor. */
   private boolean hasRoom(int divisor) {
-    return blockBytes < windowBytes / divisor
+    long mostBytes = awaitsTurn() ? SmallWrites.MOST_BYTES : windowBytes;
+    return blockBytes < mostBytes / divisor
         && !isClosed
         && switch (blocks) {
           case AT_HAND -> items.size() < MOST_ITEMS / divisor && longAlerts == 0;

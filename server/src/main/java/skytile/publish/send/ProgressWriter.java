@@ -3,7 +3,6 @@ package skytile.publish.send;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -22,24 +21,10 @@ final class ProgressWriter {
   /** A reader that has had this many marks can resume from them. */
   private static final int MAX_HELD_MARKS = 64;
 
-  /**
-   * A mark costs its reader as much as a block of alerts, so a later one stands for earlier ones.
-   * The gap between a live stream's grows by this much for each stream on the node.
-   */
-  private static final long GAP_NANOS_A_STREAM = Duration.ofMillis(3).toNanos();
-
-  private static final long MOST_GAP_NANOS = Duration.ofSeconds(5).toNanos();
-
-  /** Java's reader holds a block back until the padding comes. */
-  private static final long MOST_GAP_AFTER_ALERTS_NANOS = Duration.ofMillis(350).toNanos();
-
-  /** A mark that is due waits this long for an exposure, with whose alerts it can be written. */
-  private static final long SLACK_NANOS = Duration.ofMillis(100).toNanos();
-
   private final Outbox outbox;
   private final Function<AlertSchema, StreamFormat> formats;
   private final boolean hasCheckpoints;
-  private final StreamSender sender;
+  private final Turns turns;
   private final BiConsumer<Duration, Runnable> timer;
   private final ProgressTracker progress;
   private final long lastOldId;
@@ -49,33 +34,29 @@ final class ProgressWriter {
   /** Null until the header is sent. */
   private @Nullable AlertSchema schema;
 
-  private long markedNanos;
   private boolean followsAlerts;
   private boolean owesCheckpoint;
   private boolean owesMark;
-
-  /** When the mark is due for which a timer runs. */
-  private OptionalLong timerNanos = OptionalLong.empty();
+  private boolean awaitsTurn;
 
   /**
    * Makes one.
    *
-   * @param timer runs a task on the stream's executor after a delay
+   * @param timer runs a task on the stream's executor after a delay, or at once if that is zero
    */
   ProgressWriter(
       Outbox outbox,
       StreamRange start,
       Function<AlertSchema, StreamFormat> formats,
       boolean hasCheckpoints,
-      StreamSender sender,
+      Turns turns,
       BiConsumer<Duration, Runnable> timer) {
     this.outbox = outbox;
     this.formats = formats;
     this.hasCheckpoints = hasCheckpoints;
-    this.sender = sender;
+    this.turns = turns;
     this.timer = timer;
     progress = new ProgressTracker(start);
-    markedNanos = sender.clock.getAsLong() - MOST_GAP_NANOS;
     lastOldId = start.lastPublished();
     format = formats.apply(start.schema());
   }
@@ -116,33 +97,26 @@ final class ProgressWriter {
   void complete(long exposureId) {
     progress.complete(exposureId);
     owesMark = true;
-    // A checkpoint before alerts would need the padding that this mark is spared.
-    if (exposureId > lastOldId && format.hasProgress() && !(hasCheckpoints && followsAlerts)) {
-      markIfDue();
+    // Java's reader holds a block of alerts back until the padding comes.
+    if (exposureId > lastOldId && format.hasProgress() && !followsAlerts) {
+      markInTurn();
     } else {
       mark();
     }
   }
 
-  private void markIfDue() {
-    long mostNanos = followsAlerts ? MOST_GAP_AFTER_ALERTS_NANOS : MOST_GAP_NANOS;
-    long gapNanos = Math.min(mostNanos, GAP_NANOS_A_STREAM * (sender.memory.streams() - 1));
-    long leftNanos = markedNanos + gapNanos - sender.clock.getAsLong();
-    if (owesMark && leftNanos <= 0) {
-      mark();
-    } else if (owesMark
-        && (timerNanos.isEmpty()
-            || markedNanos + gapNanos - timerNanos.getAsLong() < -SLACK_NANOS)) {
-      OptionalLong due = OptionalLong.of(markedNanos + gapNanos);
-      timerNanos = due;
+  /**
+   * A mark costs its reader as much as a block of alerts, so a later one stands for earlier ones.
+   */
+  private void markInTurn() {
+    if (!awaitsTurn) {
+      awaitsTurn = true;
       timer.accept(
-          Duration.ofNanos(leftNanos + SLACK_NANOS),
+          turns.take(),
           () -> {
-            if (timerNanos.equals(due)) {
-              timerNanos = OptionalLong.empty();
-              markIfDue();
-              outbox.flush();
-            }
+            awaitsTurn = false;
+            settle();
+            outbox.flush();
           });
     }
   }
@@ -171,7 +145,6 @@ final class ProgressWriter {
   }
 
   void mark() {
-    markedNanos = owesMark ? sender.clock.getAsLong() : markedNanos;
     owesMark = false;
     followsAlerts = false;
     if (schema == null

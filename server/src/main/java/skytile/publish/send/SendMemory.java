@@ -47,6 +47,11 @@ final class SendMemory {
     return unsentBytes.get();
   }
 
+  /** Whether blocks may wait that could be sent. */
+  boolean isAmple() {
+    return unsentBytes() < mostUnsentBytes() / 4 * 3;
+  }
+
   void count(SlabRanges unsent) {
     for (Slab slab : unsent.slabs()) {
       if (slab.enqueue()) {

@@ -14,17 +14,26 @@ public final class StreamSender {
   /** Several of the largest blocks fit. */
   private static final long LEAST_BUDGET_BYTES = 36 << 20;
 
+  /** Too many cost a crowd of readers seconds, and too few cost it tenths. */
+  private static final int SMALL_WRITES_A_SECOND = 3500;
+
   final LongSupplier clock;
   final SendMemory memory;
   final Renderer renderer;
   final Lateness lateness;
   final AtomicLong rewinds = new AtomicLong();
 
+  // Marks and ends have turns of their own, so that no alert waits behind them.
+  final Turns alertTurns;
+  final Turns markTurns;
+  final Turns endTurns;
+
   public StreamSender(World world, StreamLimits limits) {
     this(
         world,
         Math.max(LEAST_BUDGET_BYTES, limits.live().alertCacheBytes() / 8 * 3),
-        limits.live().renders());
+        limits.live().renders(),
+        SMALL_WRITES_A_SECOND);
   }
 
   /**
@@ -32,9 +41,12 @@ public final class StreamSender {
    *
    * @param budgetBytes for unfinished and unsent blocks. Cached ones may take a third as much
    */
-  public StreamSender(World world, long budgetBytes, int renders) {
+  public StreamSender(World world, long budgetBytes, int renders, int writesPerSecond) {
     clock = world.loop()::nanoTime;
     memory = new SendMemory(budgetBytes);
+    alertTurns = new Turns(clock, writesPerSecond, Duration.ofMillis(500));
+    markTurns = new Turns(clock, writesPerSecond / 10, Duration.ofSeconds(5));
+    endTurns = new Turns(clock, writesPerSecond / 5, Duration.ofSeconds(3));
     renderer = new Renderer(renders, budgetBytes / 3);
     lateness = new Lateness(world.loop(), world.senders());
   }

@@ -11,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -113,7 +114,13 @@ final class SendBenchmark {
 
   private Sending streamed(StreamSocket socket) {
     StreamFormat format = new AvroContainer("null", true, false);
-    Outbox outbox = new Outbox(socket, memory, System::nanoTime, () -> {});
+    Outbox outbox =
+        new Outbox(
+            socket,
+            memory,
+            new Turns(System::nanoTime, 1, Duration.ZERO),
+            System::nanoTime,
+            () -> {});
     return number -> {
       outbox.room().get();
       OpenBlock source = new OpenBlock(format, Optional.empty());

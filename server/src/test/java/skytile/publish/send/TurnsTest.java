@@ -1,0 +1,59 @@
+package skytile.publish.send;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class TurnsTest {
+  private static final long MILLI = 1_000_000;
+
+  private long now = -5 * MILLI;
+  private final Turns turns = new Turns(() -> now, 1000, Duration.ofSeconds(10));
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void turnsComeInOrderAndAfterABurstAtTheRate(int seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    long[] comes = new long[5000];
+    for (int turn = 0; turn < comes.length; turn++) {
+      now += random.nextInt(1000) == 0 ? 2000 * MILLI : random.nextLong(MILLI / 2);
+      comes[turn] = now + turns.take().toNanos();
+    }
+    assertThat(comes).isSorted();
+    assertThat(IntStream.range(400, comes.length).mapToLong(n -> comes[n] - comes[n - 400]).min())
+        .hasValue((400 - Turns.BURST + 1) * MILLI);
+  }
+
+  @Test
+  void nobodyWaitsOnAQuietNodeOrPastTheLongestWait() {
+    assertThat(IntStream.range(0, Turns.BURST)).allMatch(_ -> turns.take().isZero());
+    IntStream.range(0, 50_000).forEach(_ -> turns.take());
+    assertThat(turns.take()).hasSeconds(10);
+    now += 10_001 * MILLI;
+    assertThat(turns.take()).isZero();
+  }
+
+  @Test
+  void aStreamTakesOneTurnAtATimeAndNoneWhileItGetsMuch() {
+    IntStream.range(0, 2000).forEach(_ -> turns.take());
+    SmallWrites stream = new SmallWrites(turns, () -> now);
+    stream.written();
+    assertThat(stream.announce(100)).isPositive();
+    assertThat(stream.announce(100)).isZero();
+    assertThat(stream.waits()).isTrue();
+    assertThat(stream.announce(SmallWrites.MOST_BYTES)).isZero();
+    assertThat(stream.waits()).isFalse();
+
+    stream.come();
+    stream.written();
+    now += 200 * MILLI;
+    assertThat(stream.announce(100)).as("the end of a large exposure").isZero();
+    now += 400 * MILLI;
+    assertThat(stream.announce(100)).isPositive();
+  }
+}
