@@ -29,6 +29,18 @@ With 4,096 shards and six exposures of 20,000 rows, on eight cores of a machine 
 On the same busy cores, with 1.2 GiB a node, a refill cost the taker 5 core-seconds in its network and background threads, and the two givers about 3.5. A restore took 13 core-seconds of user time, and 5 without the optimizing compiler.
 So at this size a new process spends more on compiling than on copying. Wall times there varied twofold between equal runs, so the gains of more copies at once (6 for 3 between peers, 12 for 6 in a command) were not measured alone.
 
+The files' times part a copy's start from its copying. These are with 836 MiB a node, at a load average near 60, where a plain copy reached 460 to 550 MiB/s:
+
+| | seconds until the first run | from then to the last | MiB/s meanwhile |
+| --- | --- | --- | --- |
+| a backup | 3.7 | 2.6 | 320 |
+| a restore of three nodes | 5.4 | 6.5 | 385 |
+| a mirror's first copy, with no exposures arriving | 5.4 | 3.4 | 245 |
+| a refill, from the kill, with an exposure every 5 s | 9.6 | 4.9 | 170 |
+
+A command's start is mostly the loading of classes, and a restore's also 1.5 s for the new cluster's folder. While copying, a restore's threads waited most for syncs, half of them for each shard's first, empty manifest.
+Next came closing mapped files, for which the JVM stops each thread in turn. Half of those were manifests, so a file that is read whole is no longer mapped. That gain was lost in the noise.
+
 ## Choices
 
 None of the rejected designs was built, so these are reasons and not timings.

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +38,7 @@ import skytile.archive.LoadedBackup;
 import skytile.cluster.Charter;
 import skytile.exposure.Band;
 import skytile.exposure.Column;
+import skytile.exposure.Coverage;
 import skytile.exposure.DetectionCodec;
 import skytile.exposure.Exposure;
 import skytile.exposure.ExposureRecord;
@@ -48,6 +50,7 @@ import skytile.exposure.Withdrawals;
 import skytile.save.ledger.Lineage;
 import skytile.serve.backup.SurveySnapshot;
 import skytile.sky.Healpix;
+import skytile.sky.Position;
 import skytile.store.replica.ShardCopy;
 import skytile.store.replica.ShardPages;
 import skytile.store.shard.SegmentStore;
@@ -183,6 +186,24 @@ class ParquetExportTest {
 
       assertThat(register.values()).allMatch(it -> spans.of(it.id()) == it.recipe());
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, false", "3, true"})
+  void aChipIsMarkedOnceItsWithdrawalHolds(long asOf, boolean isMarked) throws IOException {
+    var ofChipOne = new Withdrawals.Withdrawal(1, BitSet.valueOf(new long[] {0b10}), 3);
+    CoverageTable table = new CoverageTable(new Withdrawals(List.of(ofChipOne)), asOf);
+    List<Position> corners =
+        List.of(new Position(1, 1), new Position(2, 1), new Position(2, 2), new Position(1, 2));
+    Coverage coverage =
+        Coverage.of(List.of(new Coverage.Chip(0, 50, corners), new Coverage.Chip(1, 50, corners)));
+    ExposureRecord exposure = ExposureRecord.of(exposure(1, 0), 1);
+
+    new TableFiles(table.layout())
+        .write(
+            new FolderDisk(root), "chips.parquet", into -> table.write(exposure, coverage, into));
+
+    assertThat(rows(root)).map(row -> row.get("withdrawn")).containsExactly(false, isMarked);
   }
 
   private record OnlyCurves(

@@ -1,12 +1,8 @@
 package skytile.serve.backup;
 
 import java.util.List;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import skytile.exposure.RegisterRow;
 import skytile.save.ledger.Lineage;
@@ -24,9 +20,6 @@ public record SurveySnapshot(
     BackupContents contents,
     Function<Lineage, ShardCopy.Source> shardsAsOf,
     RegisterSource register) {
-  /** Few, because each takes one of a live node's background threads. */
-  private static final int SHARDS_AT_ONCE = 4;
-
   public ShardCopy.Source pages() {
     return shardsAsOf.apply(contents.lineage());
   }
@@ -81,20 +74,6 @@ public record SurveySnapshot(
       }
     } catch (Unavailable _) {
       store.cutAfter(after);
-    }
-  }
-
-  public static void forEach(List<Integer> shards, BiConsumer<Integer, Executor> job) {
-    try (var threads = Executors.newCachedThreadPool()) {
-      shards.stream()
-          .gather(
-              Gatherers.mapConcurrent(
-                  SHARDS_AT_ONCE,
-                  shard -> {
-                    job.accept(shard, threads);
-                    return shard;
-                  }))
-          .forEach(_ -> {});
     }
   }
 }
