@@ -53,7 +53,7 @@ public record StreamPart(int index, int count, boolean isByPlace) {
       return true;
     }
     // All tiles of a shard have these bits of their hash in common.
-    long common = Integer.lowestOneBit(charter.shards()) - 1;
+    long common = Long.lowestOneBit(charter.shards()) - 1;
     return indexOf(spreadOf(shard & common)) <= index
         && index <= indexOf(spreadOf(shard | ~common));
   }
