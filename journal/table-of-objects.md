@@ -1,0 +1,64 @@
+# A table of objects that is never up to date
+
+"Which stars have risen, and have over 20 detections?" could be answered only by replaying every alert. The aim was under 2 s for 100 million objects, at most twice DuckDB's time on Parquet, and under 10% on the main job.
+All pages of an answer had to be as of one exposure, also after a node dies.
+
+## The options
+
+| design | a query on 12 million objects | why not |
+| --- | --- | --- |
+| walk every light curve | 23 core-s, of which about a sixth packs the table | 100 times too slow, and it grows with the histories |
+| update a row with each alert | not built | It puts a summary on the live path of all three replicas, though heads are made only on demand. A later page needs old versions of rows |
+| a snapshot that each query pins | not built | The snapshot dies with its node, and the public decides what the disk holds |
+| **stretches, each as of its own exposure, and a walk of what differs** | 0.17 core-s | chosen |
+
+A row is a function of a light curve and an exposure, so the store already has every old version. The chosen table only spares the walk of objects that nothing has touched.
+Since the empty table is true as of exposure 0, there is no separate build, repair, upgrade or state of "not ready": a first query is just a slow one. It took 3.7 s here.
+
+The first plan was one exposure for each shard, with the touched objects read from the visits between. But visits are by time, so a step that is bounded by ids would read all of them again, and one night's list need not fit in memory.
+The index is by id, and already has each piece's last detection. It can name too many objects, which only costs a walk.
+
+**The price** is paid by the first query after many alerts, which walks their objects' histories. Upkeep takes 4% of one thread while exposures come. So at the main job's rate on fields that change,
+it falls behind until the exposures pause or somebody asks, and a query of the whole sky may be refused at 50 s until enough is caught up. On a stare, each new exposure costs the next query the stare's histories.
+Owners' running states could spare that, but they lack the minima and the means, and only one replica has them.
+
+## Against DuckDB
+
+`bench-objects` with 12,089,986 objects, three nodes and one replica, on eight cores of an overloaded machine, so the figures are core-seconds. Ours include HTTP, the collector and the compiler. DuckDB read one Parquet file that it had
+written itself from our export, which was faster for it than the export's own files.
+
+| question | first version | now | DuckDB |
+| --- | --- | --- | --- |
+| `nDetections > 20 AND rise180 > 100000`, 80 rows | 0.17 | 0.17 | 0.38 |
+| count `maxFlux_r - minFlux_r > 30000 AND meanFlux_g > 0` | 0.47 | 0.23 | 0.17 |
+| count `lastFlux > 20000 AND lastMjd - firstMjd < 1 AND score > 0.5` | 0.40 | 0.25 | 0.25 |
+| `nNights >= 5 AND abs(galLat) > 20`, the first 100 by `rise30` | 0.24 | 0.19 | 1.76 |
+| the first 100 by `lastFlux * score` | 0.48 | 0.31 | 1.51 |
+| count `dec > -55 AND lastFlux > 1000` | 1.31 | 0.20 | 0.15 |
+
+Two changes lie between the columns, and were timed together. The last line's gain is mostly the second's, and the lines without a position gain only by the first.
+
+1. Five in six of a band's values are null, and the test for null was a branch that the processor could not predict. Cells now rise with their values, so a bound is a comparison of integers without a branch.
+2. Positions are not stored, since they would add 16 bytes to 21. Working one out took a third of all samples. A bound on a coordinate now has a scope, as a cone has, and decides whole HEALPix cells of sorted ids. Replays skip by the same scope.
+
+The queries' pool has five threads on eight cores, so a ratio of waits can be up to 1.6 times that of core-seconds.
+
+## Bytes
+
+The table took 21 bytes an object, beside 55 in the shards and 68 in DuckDB's file. Each column is a guess and its exceptions, and the guess for a band's minimum, maximum and mean is its last flux.
+So an object that was seen once pays for its id, its time, its score and two copies of its flux.
+
+## Beside the main job
+
+`bench paced` sent 2,000 detections twice a second with histories of 1,000 to 200 subscribers, over 4 million other objects. All three nodes shared eight busy cores, and each figure is from one run.
+
+| | median wait | 99th percentile | the queries' pool, of all the nodes' time |
+| --- | --- | --- | --- |
+| no queries | 0.13 s | 0.21 s | 5 to 6%, with upkeep and the slow readers' replays |
+| 12 clients sorting the whole table without pause | 0.24 s | 0.36 s | 55% |
+
+## What went wrong on the way
+
+- A long curve remembers its last assessment for the alerts of twins. The row's assessment has no upper limit, so sharing that memory would have changed an alert's bytes. The walk bypasses it.
+- Going back from a stretch needs the withdrawals up to the stretch's exposure, and not only those up to the query's.
+- Sending a watchlist's ids to every shard made each of 256 go through all of them. Each now gets its own.
