@@ -126,7 +126,7 @@ public final class Recipe {
       CurveSource curves,
       LastLimits limits,
       Withdrawals withdrawals,
-      ObjectState.Keeper keeper) {
+      ObjectState.@Nullable Keeper keeper) {
     var assessor = new Assessor(this, limits, withdrawals, isFirst() ? null : keeper);
     return new AlertBuilder(this, objectIds, alertIds, curves, assessor, false).build();
   }

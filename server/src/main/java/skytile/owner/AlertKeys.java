@@ -1,5 +1,6 @@
 package skytile.owner;
 
+import org.apache.commons.lang3.ArrayFill;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
@@ -63,6 +64,11 @@ public record AlertKeys(long[] objectIds, long[] alertIds, int[] curveBytes) {
       some.add(this, from, to);
     }
     return some.take();
+  }
+
+  /** The same alerts, with one bound for all their light curves. */
+  AlertKeys withLengths(int bytes) {
+    return new AlertKeys(objectIds, alertIds, ArrayFill.fill(new int[size()], bytes));
   }
 
   AlertKeys where(IntPredicate isWanted) {

@@ -132,6 +132,8 @@ public final class AlertSource {
     }
   }
 
+  private record Turn(int shard, boolean isLive) {}
+
   private record Listing(int shard, long first, long last) {}
 
   private static final int LONG_CURVES_MIB = 32;
@@ -149,8 +151,8 @@ public final class AlertSource {
    */
   private final Map<Executor, Limiter> longCurves = new ConcurrentHashMap<>();
 
-  /** For each shard, the end of the last work on its live heads. */
-  private final Map<Integer, CompletableFuture<Void>> turns = new ConcurrentHashMap<>();
+  /** For each shard and lane, the end of the last work on its heads. */
+  private final Map<Turn, CompletableFuture<Void>> turns = new ConcurrentHashMap<>();
 
   private final SharedCache<Listing, AlertKeys> listings =
       new SharedCache<>(MemoryShare.LISTING_CACHE::bytes, rows -> 512 + 20L * rows.size());
@@ -162,11 +164,7 @@ public final class AlertSource {
     this.world = world;
     this.shards = shards;
     askedNanos = world.loop().nanoTime() - HotObjects.IDLE.toNanos();
-    owner =
-        new Owner(
-            new HotObjects(MemoryShare.HOT_OBJECTS.bytes(), world.loop()::nanoTime),
-            new RecentHeads(MemoryShare.RECENT_HEADS.bytes()),
-            Metrics.globalRegistry);
+    owner = Owner.ofNode(world.loop()::nanoTime);
     peers.handleWhileWanted(ListAlerts.class, this::list);
     peers.handleWhileWanted(BuildAlerts.class, this::build);
     peers.handleWhileWanted(FindAlert.class, this::find);
@@ -206,7 +204,7 @@ public final class AlertSource {
   }
 
   private CompletableFuture<ByShard<AlertKeys>> list(ListAlerts request, Requester asker) {
-    Executor crew = new Crew(pool(request.live()), WIDE_CREW, world.loop()::nanoTime);
+    Executor crew = new Crew(poolForAll(request.live()), WIDE_CREW, world.loop()::nanoTime);
     Set<Integer> empty = Set.copyOf(request.empty());
     var lists =
         ByShard.of(
@@ -275,7 +273,7 @@ public final class AlertSource {
       this.asker = asker;
       onlyIfCached = new IntOpenHashSet(request.onlyIfCached());
       pool = pool(request.live());
-      crew = new Crew(pool, WIDE_CREW, world.loop()::nanoTime);
+      crew = new Crew(request.history() ? pool : poolForAll(request.live()), WIDE_CREW, world.loop()::nanoTime);
       joiner = new Crew(pool, 1, world.loop()::nanoTime);
       int rows = 0;
       long bytes = 0;
@@ -297,6 +295,9 @@ public final class AlertSource {
             (store, coverage) -> join(order, store, coverage.withdrawals()));
       }
       boolean isOwners = request.live() && !request.history();
+      if (isOwners) {
+        askedNanos = world.loop().nanoTime();
+      }
       BiFunction<Order, Reading, Optional<Built>> work = isOwners ? this::heads : this::walk;
       if (longest > ShardStore.HELD_CURVE_BYTES) {
         return longCurves
@@ -307,7 +308,21 @@ public final class AlertSource {
                 pool,
                 () -> read(order, pool, work));
       }
-      return isOwners ? inTurn(order, () -> read(order, crew, work)) : read(order, crew, work);
+      if (request.history()) {
+        return read(order, crew, work);
+      }
+      return inTurn(order, () -> read(order, crew, (_, reading) -> unlessLong(order, reading, work)))
+          .thenCompose(it -> it);
+    }
+
+    /** A long curve that was not measured holds up neither its shard's turn nor the crew. */
+    private CompletableFuture<Optional<Built>> unlessLong(
+        Order order, Reading reading, BiFunction<Order, Reading, Optional<Built>> work) {
+      try {
+        return CompletableFuture.completedFuture(work.apply(order, reading));
+      } catch (Reading.TooLong found) {
+        return build(new Order(order.shard(), order.rows().withLengths(found.bytes)));
+      }
     }
 
     /**
@@ -315,13 +330,12 @@ public final class AlertSource {
      * Nobody takes a turn before the shard has the exposure.
      */
     private <T> CompletableFuture<T> inTurn(Order order, Supplier<CompletableFuture<T>> work) {
-      askedNanos = world.loop().nanoTime();
       return shards
           .read(order.shard(), order.rows().lastExposure(), asker, Runnable::run, _ -> true)
           .thenCompose(
               _ -> {
                 CompletableFuture<Void> own = new CompletableFuture<>();
-                CompletableFuture<Void> before = turns.put(order.shard(), own);
+                CompletableFuture<Void> before = turns.put(new Turn(order.shard(), request.live()), own);
                 CompletableFuture<T> result =
                     before == null ? Futures.attempt(work) : before.thenCompose(_ -> work.get());
                 Futures.whenDone(result, () -> own.complete(null));
@@ -336,7 +350,7 @@ public final class AlertSource {
 
     private Optional<Built> walk(Order order, Reading reading) {
       Optional<Alerts> ready =
-          request.history() ? Optional.empty() : owner.ready(order.shard(), reading, order.rows());
+          request.history() ? Optional.empty() : owner.again(order.shard(), reading, order.rows());
       return ready
           .or(
               () ->
@@ -412,6 +426,11 @@ public final class AlertSource {
             shard -> shard,
             shard -> shards.read(shard, exposureId, asker, world.queries(), find))
         .thenApply(ByShard::present);
+  }
+
+  /** Every stream waits for lists and heads, so they do not queue behind the broad ones' histories. */
+  private Executor poolForAll(boolean live) {
+    return live ? world.delivery().shareOf(this) : world.queries();
   }
 
   private Executor pool(boolean live) {

@@ -1,5 +1,6 @@
 package skytile.owner;
 
+import java.util.stream.LongStream;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -72,6 +73,26 @@ final class HotObjects {
       states[i] = kept != null && kept.tag.equals(tag) ? kept.state : null;
     }
     return states;
+  }
+
+  /** The alerts that a state has gone past, which is still in use. */
+  synchronized AlertKeys passed(StoreTag tag, AlertKeys rows) {
+    Contents held = contents.get();
+    long nowNanos = nanoTime.getAsLong();
+    return rows.where(
+        row -> {
+          Kept kept = held.byObject.get(rows.objectIds()[row]);
+          return kept != null
+              && kept.tag.equals(tag)
+              && kept.state.through() >= rows.exposureId(row)
+              && nowNanos - kept.sinceNanos < IDLE.toNanos();
+        });
+  }
+
+  synchronized boolean hasAny(StoreTag tag, long[] objectIds) {
+    return LongStream.of(objectIds)
+        .mapToObj(contents.get().byObject::get)
+        .anyMatch(kept -> kept != null && kept.tag.equals(tag));
   }
 
   /** Keeps those for which there is room. */

@@ -1,5 +1,10 @@
 package skytile.owner;
 
+import java.util.concurrent.atomic.LongAccumulator;
+import java.util.function.LongSupplier;
+import java.util.function.Function;
+import skytile.limit.MemoryShare;
+import io.micrometer.core.instrument.Metrics;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.ArrayList;
@@ -32,28 +37,63 @@ final class Owner {
   private final Counter fromStates;
   private final Counter fromWalks;
 
+  /** It serves the alerts that this one's states have passed. */
+  private final @Nullable Owner trailing;
+
+  // The first and the last exposure that it was asked for.
+  private final LongAccumulator oldest = new LongAccumulator(Math::min, Long.MAX_VALUE);
+  private final LongAccumulator newest = new LongAccumulator(Math::max, 0);
+
   Owner(HotObjects hot, RecentHeads recent, MeterRegistry meters) {
+    this(hot, recent, meters, null);
+  }
+
+  Owner(HotObjects hot, RecentHeads recent, MeterRegistry meters, @Nullable Owner trailing) {
+    this.trailing = trailing;
     this.hot = hot;
     this.recent = recent;
     fromStates = counter("state", meters);
     fromWalks = counter("walk", meters);
   }
 
+  /** That of a node, with two smaller ones for the streams that lag. */
+  static Owner ofNode(LongSupplier nanoTime) {
+    long states = MemoryShare.HOT_OBJECTS.bytes();
+    long heads = MemoryShare.RECENT_HEADS.bytes();
+    MeterRegistry meters = Metrics.globalRegistry;
+    Function<@Nullable Owner, Owner> small =
+        next -> new Owner(new HotObjects(states / 8, nanoTime), new RecentHeads(heads / 16), meters, next);
+    return new Owner(
+        new HotObjects(states / 4 * 3, nanoTime), new RecentHeads(heads / 8 * 7), meters, small.apply(small.apply(null)));
+  }
+
   /** Some light alerts of one shard. It blocks. */
   Alerts heads(int shard, Reading reading, AlertKeys rows) {
     StoreTag tag = tagOf(shard, reading.store());
     try (var draft = recent.new Draft(tag, reading.recipe(), rows)) {
+      oldest.accumulate(rows.exposureId(0));
+      newest.accumulate(rows.lastExposure());
       AlertKeys lacking = draft.lacking();
+      AlertKeys passed = rows.exposureId(0) < newest.get() ? hot.passed(tag, lacking) : AlertKeys.NONE;
+      if (passed.size() > 0) {
+        draft.add(
+            passed,
+            trailing == null
+                ? walk(reading, passed, null)
+                : trailing.heads(shard, reading, passed));
+        lacking = draft.lacking();
+      }
       if (lacking.size() > 0) {
         long[] objects = lacking.objects();
         @Nullable ObjectState[] states = hot.take(tag, objects);
         AlertKeys rest = advance(reading, lacking, states, draft);
-        if (rest.size() > 0) {
-          walk(reading, rest, objects, states, draft);
+        try {
+          if (rest.size() > 0) {
+            walk(reading, rest, objects, states, draft);
+          }
+        } finally {
+          hot.offer(tag, states);
         }
-        hot.offer(tag, states);
-
-        fromWalks.increment(rest.size());
       }
       return draft.finish();
     }
@@ -81,11 +121,17 @@ final class Owner {
   }
 
   /**
-   * Some light alerts, if all were lately worked out. It changes nothing that live streams depend
-   * on.
+   * The same for a stream that lags, of alerts that live streams have had and objects that are still hot. Other replays are left to walk. It changes nothing that live streams depend on.
    */
-  Optional<Alerts> ready(int shard, Reading reading, AlertKeys rows) {
-    return recent.find(tagOf(shard, reading.store()), reading.recipe(), rows);
+  Optional<Alerts> again(int shard, Reading reading, AlertKeys rows) {
+    StoreTag tag = tagOf(shard, reading.store());
+    Optional<Alerts> found = recent.find(tag, reading.recipe(), rows);
+    return found.isEmpty()
+            && trailing != null
+            && rows.exposureId(0) >= oldest.get()
+            && hot.hasAny(tag, rows.objectIds())
+        ? Optional.of(trailing.heads(shard, reading, rows))
+        : found;
   }
 
   private StoreTag tagOf(int shard, ShardStore store) {
@@ -134,32 +180,29 @@ final class Owner {
       long[] objects,
       @Nullable ObjectState[] states,
       RecentHeads.Draft draft) {
-    for (int row = 0; row < rows.size(); row++) {
-      int object = Arrays.binarySearch(objects, rows.objectIds()[row]);
-      ObjectState old = states[object];
-      // One that could not give this alert will never get past it.
-      states[object] = old != null && old.through() < rows.exposureId(row) ? null : old;
+    // One that could not give its alert will never get past it.
+    for (long objectId : rows.objectIds()) {
+      states[Arrays.binarySearch(objects, objectId)] = null;
     }
     var keeper =
         new ObjectState.Keeper() {
           @Override
           public boolean wants(long objectId, int detections) {
-            ObjectState kept = states[Arrays.binarySearch(objects, objectId)];
-            return (kept == null || kept.through() < rows.lastExposure())
-                && hot.wants(objectId, detections);
+            return hot.wants(objectId, detections);
           }
 
           @Override
           public void take(ObjectState state) {
-            int object = Arrays.binarySearch(objects, state.objectId());
-            ObjectState old = states[object];
-            states[object] = old == null || old.through() <= state.through() ? state : old;
+            states[Arrays.binarySearch(objects, state.objectId())] = state;
           }
         };
+    draft.add(rows, walk(reading, rows, keeper));
+  }
+
+  private Alerts walk(Reading reading, AlertKeys rows, ObjectState.@Nullable Keeper keeper) {
     Alerts light = reading.walk(rows, keeper);
-    for (int row = 0; row < rows.size(); row++) {
-      draft.add(rows.alertIds()[row], light.heads(), light.headStart(row), light.headEnds()[row]);
-    }
+    fromWalks.increment(rows.size());
+    return light;
   }
 
   private static Counter counter(String source, MeterRegistry meters) {

@@ -1,5 +1,6 @@
 package skytile.owner;
 
+import org.jspecify.annotations.Nullable;
 import java.util.Optional;
 import java.util.function.Function;
 import skytile.alert.Alerts;
@@ -17,6 +18,18 @@ import skytile.store.shard.ShardStore;
  * {@code onlyIfCached} does nothing if the light curves would have to come from the disk.
  */
 record Reading(ShardStore store, Recipe recipe, LastLimits limits, Withdrawals withdrawals) {
+  /** A curve must wait for its turn among the long ones. */
+  static final class TooLong extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    final int bytes;
+
+    TooLong(long bytes) {
+      super(null, null, false, false);
+      this.bytes = Math.clamp(bytes, 0, Integer.MAX_VALUE);
+    }
+  }
+
   /** Builds alerts in one pass over their light curves. */
   Optional<Alerts> walk(AlertKeys rows, boolean history, boolean onlyIfCached) {
     return read(
@@ -27,12 +40,19 @@ record Reading(ShardStore store, Recipe recipe, LastLimits limits, Withdrawals w
             recipe.build(rows.objectIds(), rows.alertIds(), curves, limits, withdrawals, history));
   }
 
-  /** The same for light alerts, and their objects' states. */
-  Alerts walk(AlertKeys rows, ObjectState.Keeper keeper) {
+  /**
+   * The same for light alerts, and their objects' states.
+   *
+   * @throws TooLong if the rows were not measured, and a curve would be read in pages
+   */
+  Alerts walk(AlertKeys rows, ObjectState.@Nullable Keeper keeper) {
     Function<OpenCurves, Alerts> build =
-        curves ->
-            recipe.buildLight(
-                rows.objectIds(), rows.alertIds(), curves, limits, withdrawals, keeper);
+        curves -> {
+          if (curves.longestBytes() > ShardStore.HELD_CURVE_BYTES && rows.longestCurveBytes() == 0) {
+            throw new TooLong(curves.longestBytes());
+          }
+          return recipe.buildLight(rows.objectIds(), rows.alertIds(), curves, limits, withdrawals, keeper);
+        };
     return read(rows, false, false, build).orElseThrow();
   }
 

@@ -122,6 +122,12 @@ final class RecentHeads {
       pageOf(alertId).add(Ids.keyOf(alertId), bytes, from, to);
     }
 
+    void add(AlertKeys keys, Alerts light) {
+      for (int row = 0; row < keys.size(); row++) {
+        add(keys.alertIds()[row], light.heads(), light.headStart(row), light.headEnds()[row]);
+      }
+    }
+
     Alerts finish() {
       Bytes bytes = new Bytes(rows.size());
       int[] ends = new int[rows.size()];

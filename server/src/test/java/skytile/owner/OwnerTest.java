@@ -1,5 +1,6 @@
 package skytile.owner;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.micrometer.core.instrument.MeterRegistry;
@@ -134,8 +135,11 @@ class OwnerTest {
   }
 
   private Owner randomOwner(Random random) {
-    return owner(
-        new HotObjects(random.nextInt(12_000, 40_000), () -> nowNanos), random.nextInt(30_000));
+    return new Owner(
+        new HotObjects(random.nextInt(12_000, 40_000), () -> nowNanos),
+        new RecentHeads(random.nextInt(30_000)),
+        meters,
+        owner(new HotObjects(20_000, () -> nowNanos), 0));
   }
 
   private static void assertWalked(Alerts got, Reading reading, AlertKeys rows) {
@@ -169,11 +173,33 @@ class OwnerTest {
     }
     AlertKeys passed = shard.alerts(197, 199);
     assertWalked(
-        owner.ready(0, reading(shard, 3), passed).orElseThrow(), reading(shard, 3), passed);
-    assertThat(owner.ready(0, reading(shard, 3), shard.alerts(195, 196))).isEmpty();
-    assertThat(owner.ready(0, reading(aged(100, 200), 3), passed)).as("of another store").isEmpty();
+        owner.again(0, reading(shard, 3), passed).orElseThrow(), reading(shard, 3), passed);
+    assertThat(owner.again(0, reading(shard, 3), shard.alerts(195, 196))).isEmpty();
+    assertThat(owner.again(0, reading(aged(100, 200), 3), passed)).as("of another store").isEmpty();
     assertThat(heads("walk")).isEqualTo(100);
     assertThat(heads("state")).isEqualTo(400);
+  }
+
+  @Test
+  void streamsThatLagPastTheRecentHeadsHaveStatesOfTheirOwn() {
+    StaredShard shard = aged(20, 300);
+    Owner owner = owner(new HotObjects(1 << 20, () -> nowNanos), 0);
+    for (int count = 0; count < 2; count++) {
+      owner = new Owner(new HotObjects(1 << 20, () -> nowNanos), new RecentHeads(0), meters, owner);
+    }
+    Reading reading = reading(shard, 3);
+    owner.heads(0, reading, shard.alerts(100, 100));
+    for (long step = 0; step < 30; step++) {
+      for (long exposure : new long[] {270 + step, 200 + step}) {
+        AlertKeys rows = shard.alerts(exposure, exposure);
+        assertWalked(owner.heads(0, reading, rows), reading, rows);
+      }
+      AlertKeys late = shard.alerts(120 + step, 120 + step);
+      assertWalked(owner.again(0, reading, late).orElseThrow(), reading, late);
+    }
+
+    assertThat(heads("walk")).isEqualTo(4 * 20);
+    assertThat(owner.again(0, reading, shard.alerts(99, 99))).as("a replay").isEmpty();
   }
 
   @Test
@@ -228,6 +254,9 @@ class OwnerTest {
   void anObjectOfAHundredThousandDetectionsIsWalkedOnce() {
     StaredShard shard = aged(1, 100_020);
     Owner owner = owner(new HotObjects(1 << 20, () -> nowNanos), 0);
+    assertThatThrownBy(
+            () -> owner.heads(0, reading(shard, 3), shard.alerts(100_001, 100_001).withLengths(0)))
+        .isInstanceOf(Reading.TooLong.class);
     for (long exposure = 100_001; exposure < 100_020; exposure++) {
       owner.heads(0, reading(shard, 3), shard.alerts(exposure, exposure));
     }

@@ -1,5 +1,6 @@
 package skytile.store.shard;
 
+import org.apache.commons.lang3.math.NumberUtils;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -65,6 +66,11 @@ public final class OpenCurves implements CurveSource, AutoCloseable {
   /** At least the length of a curve that was opened. */
   long recordBytes(int index) {
     return partBytes[index];
+  }
+
+  /** At least the length of the longest. */
+  public long longestBytes() {
+    return partBytes.length == 0 ? 0 : NumberUtils.max(partBytes);
   }
 
   int pieces(int index) {
