@@ -76,6 +76,10 @@ public final class Curve {
     }
   }
 
+  public long lastAlertExposure() {
+    return lastAlertExposure;
+  }
+
   /** Rows from this exposure on must be added with their record and confidence. */
   public long firstAlertExposure() {
     return firstAlertExposure;

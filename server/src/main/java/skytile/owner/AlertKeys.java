@@ -1,11 +1,11 @@
 package skytile.owner;
 
-import org.apache.commons.lang3.ArrayFill;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.IntPredicate;
+import org.apache.commons.lang3.ArrayFill;
 import skytile.alert.AlertSchema;
 import skytile.exposure.DetectionLayout;
 import skytile.exposure.Ids;

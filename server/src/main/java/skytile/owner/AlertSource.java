@@ -1,6 +1,5 @@
 package skytile.owner;
 
-import io.micrometer.core.instrument.Metrics;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.List;
 import java.util.Map;
@@ -273,7 +272,11 @@ public final class AlertSource {
       this.asker = asker;
       onlyIfCached = new IntOpenHashSet(request.onlyIfCached());
       pool = pool(request.live());
-      crew = new Crew(request.history() ? pool : poolForAll(request.live()), WIDE_CREW, world.loop()::nanoTime);
+      crew =
+          new Crew(
+              request.history() ? pool : poolForAll(request.live()),
+              WIDE_CREW,
+              world.loop()::nanoTime);
       joiner = new Crew(pool, 1, world.loop()::nanoTime);
       int rows = 0;
       long bytes = 0;
@@ -311,7 +314,8 @@ public final class AlertSource {
       if (request.history()) {
         return read(order, crew, work);
       }
-      return inTurn(order, () -> read(order, crew, (_, reading) -> unlessLong(order, reading, work)))
+      return inTurn(
+              order, () -> read(order, crew, (_, reading) -> unlessLong(order, reading, work)))
           .thenCompose(it -> it);
     }
 
@@ -335,7 +339,8 @@ public final class AlertSource {
           .thenCompose(
               _ -> {
                 CompletableFuture<Void> own = new CompletableFuture<>();
-                CompletableFuture<Void> before = turns.put(new Turn(order.shard(), request.live()), own);
+                CompletableFuture<Void> before =
+                    turns.put(new Turn(order.shard(), request.live()), own);
                 CompletableFuture<T> result =
                     before == null ? Futures.attempt(work) : before.thenCompose(_ -> work.get());
                 Futures.whenDone(result, () -> own.complete(null));
@@ -428,7 +433,9 @@ public final class AlertSource {
         .thenApply(ByShard::present);
   }
 
-  /** Every stream waits for lists and heads, so they do not queue behind the broad ones' histories. */
+  /**
+   * Every stream waits for lists and heads, so they do not queue behind the broad ones' histories.
+   */
   private Executor poolForAll(boolean live) {
     return live ? world.delivery().shareOf(this) : world.queries();
   }

@@ -1,23 +1,23 @@
 package skytile.owner;
 
-import java.util.concurrent.atomic.LongAccumulator;
-import java.util.function.LongSupplier;
-import java.util.function.Function;
-import skytile.limit.MemoryShare;
-import io.micrometer.core.instrument.Metrics;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Metrics;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAccumulator;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import skytile.alert.Alerts;
 import skytile.alert.ObjectState;
 import skytile.alert.RunningAlerts;
 import skytile.exposure.ExtrasWanted;
+import skytile.limit.MemoryShare;
 import skytile.store.shard.FoundCurves;
 import skytile.store.shard.OpenCurves;
 import skytile.store.shard.ShardStore;
@@ -62,9 +62,14 @@ final class Owner {
     long heads = MemoryShare.RECENT_HEADS.bytes();
     MeterRegistry meters = Metrics.globalRegistry;
     Function<@Nullable Owner, Owner> small =
-        next -> new Owner(new HotObjects(states / 8, nanoTime), new RecentHeads(heads / 16), meters, next);
+        next ->
+            new Owner(
+                new HotObjects(states / 8, nanoTime), new RecentHeads(heads / 16), meters, next);
     return new Owner(
-        new HotObjects(states / 4 * 3, nanoTime), new RecentHeads(heads / 8 * 7), meters, small.apply(small.apply(null)));
+        new HotObjects(states / 4 * 3, nanoTime),
+        new RecentHeads(heads / 8 * 7),
+        meters,
+        small.apply(small.apply(null)));
   }
 
   /** Some light alerts of one shard. It blocks. */
@@ -74,7 +79,8 @@ final class Owner {
       oldest.accumulate(rows.exposureId(0));
       newest.accumulate(rows.lastExposure());
       AlertKeys lacking = draft.lacking();
-      AlertKeys passed = rows.exposureId(0) < newest.get() ? hot.passed(tag, lacking) : AlertKeys.NONE;
+      AlertKeys passed =
+          rows.exposureId(0) < newest.get() ? hot.passed(tag, lacking) : AlertKeys.NONE;
       if (passed.size() > 0) {
         draft.add(
             passed,
@@ -121,7 +127,8 @@ final class Owner {
   }
 
   /**
-   * The same for a stream that lags, of alerts that live streams have had and objects that are still hot. Other replays are left to walk. It changes nothing that live streams depend on.
+   * The same for a stream that lags, of alerts that live streams have had and objects that are
+   * still hot. Other replays are left to walk. It changes nothing that live streams depend on.
    */
   Optional<Alerts> again(int shard, Reading reading, AlertKeys rows) {
     StoreTag tag = tagOf(shard, reading.store());

@@ -1,8 +1,8 @@
 package skytile.owner;
 
-import org.jspecify.annotations.Nullable;
 import java.util.Optional;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import skytile.alert.Alerts;
 import skytile.alert.ObjectState;
 import skytile.alert.Recipe;
@@ -48,10 +48,12 @@ record Reading(ShardStore store, Recipe recipe, LastLimits limits, Withdrawals w
   Alerts walk(AlertKeys rows, ObjectState.@Nullable Keeper keeper) {
     Function<OpenCurves, Alerts> build =
         curves -> {
-          if (curves.longestBytes() > ShardStore.HELD_CURVE_BYTES && rows.longestCurveBytes() == 0) {
+          if (curves.longestBytes() > ShardStore.HELD_CURVE_BYTES
+              && rows.longestCurveBytes() == 0) {
             throw new TooLong(curves.longestBytes());
           }
-          return recipe.buildLight(rows.objectIds(), rows.alertIds(), curves, limits, withdrawals, keeper);
+          return recipe.buildLight(
+              rows.objectIds(), rows.alertIds(), curves, limits, withdrawals, keeper);
         };
     return read(rows, false, false, build).orElseThrow();
   }

@@ -56,7 +56,8 @@ final class BlockDecoder {
         into.recordsEnd = block.writeRecords(from, past, into.records, into.recordsEnd);
       }
       if (past < stored.endRow()) {
-        addWithRecords(block, past, stored.endRow(), into);
+        int end = Math.max(past, stored.endOf(Ids.lastOf(into.lastAlertExposure())));
+        addWithRecords(block, past, end, into);
       }
     }
     SideReads.Asked extras = stored.extras();

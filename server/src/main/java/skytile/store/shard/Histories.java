@@ -2,7 +2,6 @@ package skytile.store.shard;
 
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import java.nio.ByteBuffer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import skytile.exposure.DetectionLayout;
 import skytile.wire.ByteSink;
@@ -17,6 +16,9 @@ public final class Histories implements AutoCloseable {
   private static final int FEW_OBJECTS = 16;
   private static final int MANY_PIECES = 4;
 
+  /** A stream that lags would otherwise read the same block again for each of its exposures. */
+  private static final int EXPOSURES_AHEAD = 64;
+
   private final HotHistories cache;
   private final long token;
   private final DetectionLayout layout;
@@ -24,26 +26,44 @@ public final class Histories implements AutoCloseable {
   private final @Nullable HotHistory[] hot;
   private final FoundCurves found;
   private final OpenCurves open;
+  private final long wanted;
+  private final long reach;
   private int expected = -1;
 
-  /** The function finds each object's detections after an exposure. */
+  /** Finds each object's detections after an exposure of its own, and up to a common one. */
+  interface Finder {
+    FoundCurves find(long[] objectIds, long[] afters, long through);
+  }
+
+  /**
+   * Prepares to write up to an exposure.
+   *
+   * @param applied the shard's last. What is kept of a history must be complete as far as it says
+   */
   Histories(
       HotHistories cache,
       long token,
       DetectionLayout layout,
       long[] objectIds,
-      Function<long[], FoundCurves> finder) {
+      long through,
+      long applied,
+      Finder finder) {
+    wanted = Math.min(through, applied);
     this.cache = cache;
     this.token = token;
     this.layout = layout;
     this.objectIds = objectIds;
     hot = cache.hold(token, objectIds, layout);
     long[] afters = new long[objectIds.length];
+    boolean anyHot = false;
     for (int object = 0; object < afters.length; object++) {
-      afters[object] = HotHistory.markOf(hot[object]).through();
+      long kept = HotHistory.markOf(hot[object]).through();
+      afters[object] = hot[object] != null && kept >= wanted ? applied : kept;
+      anyHot |= hot[object] != null;
     }
+    reach = anyHot ? Math.min(wanted + EXPOSURES_AHEAD, applied) : wanted;
     try {
-      found = finder.apply(afters);
+      found = finder.find(objectIds, afters, reach);
     } catch (RuntimeException e) {
       release();
       throw e;
@@ -77,11 +97,11 @@ public final class Histories implements AutoCloseable {
       open.write(object, through, layout, ByteSink.into(out));
       return;
     }
-    long last = found.within(through);
+    long last = Math.min(through, wanted);
     try {
       if (HotHistory.markOf(history).through() < last) {
-        open.write(object, last, layout, history);
-        history.completeThrough(last);
+        open.write(object, reach, layout, history);
+        history.completeThrough(reach);
       }
     } finally {
       cache.used(token, objectIds[object], history.memoryBytes());

@@ -1,9 +1,9 @@
 package skytile.store.shard;
 
-import org.apache.commons.lang3.math.NumberUtils;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import org.apache.commons.lang3.math.NumberUtils;
 import skytile.exposure.Curve;
 import skytile.exposure.CurveSource;
 import skytile.exposure.DetectionCodec;

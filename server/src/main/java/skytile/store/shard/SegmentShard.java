@@ -401,14 +401,8 @@ final class SegmentShard implements ShardStore {
 
   @Override
   public Histories histories(long[] objectIds, long through, DetectionLayout entries) {
-    // What is kept of a history must be complete as far as it says.
-    long last = Math.min(through, applied());
     return new Histories(
-        files.caches().histories(),
-        token,
-        entries,
-        objectIds,
-        afters -> find(objectIds, afters, last));
+        files.caches().histories(), token, entries, objectIds, through, applied(), this::find);
   }
 
   @Override
