@@ -144,7 +144,7 @@ def test_a_page_does_not_go_on_under_another_question(survey):
     assert ask(survey.urls[0], orderBy="rise30", next=following).status_code == 400
 
 
-def test_pages_stay_as_of_one_exposure_on_a_mirror_and_past_a_dead_node(tmp_path):
+def test_pages_stay_as_of_one_exposure_on_a_mirror_and_past_a_dead_node(survey, tmp_path):
     cluster = Cluster(tmp_path / "cluster", 3, ["shards=6"])
     chance = np.random.default_rng(2)
     stars = around_places(chance, 60, 300)
@@ -173,6 +173,8 @@ def test_pages_stay_as_of_one_exposure_on_a_mirror_and_past_a_dead_node(tmp_path
                 observe()
                 cluster.await_published()
                 assert ask(cluster.urls[1], **query).json()["asOf"] == cluster.last
+        of_another_history = ask(survey.urls[0], limit=1, **query).json()["next"]
+        assert ask(cluster.urls[1], next=of_another_history, **query).status_code == 409
         assert len(got) > 200
         names = ["nDetections", "lastMjd", "lastFlux", "maxFlux_r", "rise30"]
         assert [[int(row["objectId"]), *map(row.get, names)] for row in got] == [
