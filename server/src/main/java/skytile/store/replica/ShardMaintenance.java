@@ -111,7 +111,9 @@ final class ShardMaintenance {
     Pace was = pace;
     if (world.loop().hasPassed(settings.flushPeriod(), decidedNanos)) {
       pace = Pace.IDLE;
-    } else if (world.loop().hasPassed(BACKLOG_ENDS_AFTER, backlogNanos)) {
+    } else if (world.loop().hasPassed(BACKLOG_ENDS_AFTER, backlogNanos)
+        && !(pace == Pace.BACKLOG && shards.servesShortParts())) {
+      // A backlog's readers may trail it by seconds, and merges would go before them.
       pace = Pace.LIVE;
     }
     // Only then is it known which replicas are needed, and a wrong guess cheap. A stare's first

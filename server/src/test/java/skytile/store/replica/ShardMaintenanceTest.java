@@ -163,6 +163,22 @@ class ShardMaintenanceTest {
     assertThat(upkeep.callsIn(Duration.ofSeconds(2))).contains("LIVE merge");
   }
 
+  @Test
+  void aBacklogLastsWhileItsPartsAreRead() {
+    Watched upkeep = new Watched(Duration.ZERO, Duration.ofSeconds(60));
+    upkeep.hasMoreToMerge = true;
+    upkeep.maintenance.onDecided(1);
+    upkeep.maintenance.onDecided(2);
+    upkeep.shards.noteShortPart();
+
+    assertThat(upkeep.callsIn(Duration.ofSeconds(9))).contains("UNREAD merge");
+    upkeep.isMuchRead = true;
+    assertThat(upkeep.callsIn(Duration.ofMillis(700)))
+        .contains("BACKLOG merge")
+        .doesNotContain("LIVE merge");
+    assertThat(upkeep.callsIn(Duration.ofSeconds(2))).contains("LIVE merge");
+  }
+
   @ParameterizedTest
   @CsvSource({"250, 256", "10, 16", "2, 0"})
   void aFlushTakesStepsThatItsDiskCanSyncInTwoSeconds(int mibASecond, int secondMib) {
