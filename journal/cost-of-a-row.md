@@ -11,24 +11,24 @@ so the stages that did not change are the control. Cells are core-ns or bytes a 
 
 | stage | 400,000 rows | bytes | 40,000 rows | floor |
 | --- | --- | --- | --- | --- |
-| parse, hash, pack and sync | 500, 460 | 500, 440 | 770, 830 | 180 |
-| match: the objects' sums from the index | 550, 530 | 1,720, 530 | 700, 680 | 150 |
-| match: the rule | 1,270, 1,240 | 1,800, 1,550 | 1,370, 1,580 | 800 |
-| large messages between nodes | 320, 260 | 230, 230 | 490, 570 | 150 |
-| unpack, cut and append, three times | 380, 360 | 520, 520 | 510, 610 | 160 |
-| flush, three times | 660, 710 | 1,110, 610 | 700, 910 | 300 |
-| merges during the run | 660, 120 | 460, 260 | 1,780, 600 | 100 |
-| list: lengths from the index | 1,170, 540 | 1,440, 410 | 2,680, 900 | 20 |
-| build: places from the index | 980, 750 | 1,090, 410 | 1,780, 870 | 150 |
-| build: read and decode | 1,240, 930 | 430, 260 | 1,600, 1,190 | 250 |
-| build: the heads | 650, 630 | 920, 690 | 1,040, 800 | 300 |
-| plan, copy and send | 870, 810 | 530, 540 | 1,210, 1,220 | 150 |
-| collections | 1,190, 960 | | 1,670, 1,010 | 0 |
-| compiling | 1,590, 900 | | 2,200, 1,420 | 0 |
-| the log, heartbeats, reading ahead, waking threads | 810, 650 | 90, 80 | 2,120, 1,810 | 0 |
-| **all** | **12,840, 9,850** | **10,830, 6,530** | **20,620, 15,000** | **2,700** |
+| parse, hash, pack and sync | 500; 510 | 500; 440 | 770; 790 | 180 |
+| match: the objects' sums from the index | 550; 560 | 1,720; 530 | 700; 690 | 150 |
+| match: the rule | 1,270; 1,320 | 1,800; 1,540 | 1,370; 1,510 | 800 |
+| large messages between nodes | 320; 320 | 230; 230 | 490; 570 | 150 |
+| unpack, cut and append, three times | 380; 380 | 520; 520 | 510; 600 | 160 |
+| flush, three times | 660; 660 | 1,110; 610 | 700; 820 | 300 |
+| merges during the run | 660; 150 | 460; 260 | 1,780; 770 | 100 |
+| list: lengths from the index | 1,170; 530 | 1,440; 410 | 2,680; 700 | 20 |
+| build: places from the index | 980; 800 | 1,090; 410 | 1,780; 690 | 150 |
+| build: read and decode | 1,240; 1,060 | 430; 260 | 1,600; 940 | 250 |
+| build: the heads | 650; 730 | 920; 690 | 1,040; 800 | 300 |
+| plan, copy and send | 870; 940 | 530; 540 | 1,210; 1,090 | 150 |
+| collections | 1,190; 1,070 | 0; 0 | 1,670; 930
+| compiling | 1,590; 1,140 | 0; 0 | 2,200; 1,260
+| the log, heartbeats, reading ahead, waking threads | 810; 800 | 90; 80 | 2,120; 1,780 | 0 |
+| **all** | **12,840; 10,960** | **10,830; 6,520** | **20,620; 13,940** | **2,700** |
 
-No stage is over an eighth. The gain in compiling belongs to the work on cold starts, which was done at the same time.
+No stage is now much over an eighth. Runs of nearly the last code gave 10.0 to 11.6 core-µs with 400,000 rows, against 12.7 and 13.1 before. The gain in compiling belongs to the work on cold starts, which was done at the same time.
 
 ## What gained
 
@@ -43,7 +43,8 @@ No stage is over an eighth. The gain in compiling belongs to the work on cold st
 | The levels' sums meet in a hash table, where each level had copied them all | 1,150 bytes to 540, and no time |
 | Sines and cosines allocate nothing | A flush allocates 310 bytes for 570. A billion angles had `StrictMath`'s bits, half of them near where its steps change |
 | A backlog stops reading a field ahead once four shards were cached | With exposures of 40,000 that work had cost 370 ns a row, and is no longer among the entries of over 50 |
-| Replicas that nobody reads put off their merges | Most of the table's row for merges. **That work is moved to idle time, not saved** |
+| While a node serves parts of short histories, replicas that nobody reads put off their merges | With 40,000 rows, a third of the replicas merged during the run, for 770 ns against 1,780. **That work is put off, not saved** |
+| A backlog's pace lasts while those parts are read. Two seconds after the last decision, merges had gone ahead of the readers | With 400,000 rows, 770 ns to 150. That too is only put off |
 | A list of a published exposure asks only its scope's shards | Not timed. On many nodes, each part had called every node |
 
 ## What did not
@@ -54,14 +55,15 @@ No stage is over an eighth. The gain in compiling belongs to the work on cold st
 | Merging at 5, 10, 15 or 20 levels | Reads cost 1,980, 2,490, 2,690 and 3,050 ns, and one replica's merges 530, 310, 330 and 190. With two or three replicas merging, 5 and 10 tie, and 10 writes a third less |
 | Chunks of 8 MB, so that an order is a shard's whole share of a sheet | The index fell from 770 ns to 610, decoding rose, and the whole gained nothing beside the control |
 | Packing bits without a branch; anchors and directions in loops of their own | Nothing |
+| No unloading of classes in a concurrent collection | Its last pause fell from 48 ms to 4, a sixth of all pauses, but the rate did not measurably rise. It causes full collections unless `MetaspaceSize` is raised, and never frees compiled code |
 | The compiler's usual traps; promotion at once, or after one collection | Nothing |
 
-We had guessed that allocation was the lever. Two fifths less of it made collections only a fifth cheaper, because they pay for what survives: slices until their flush, and about 150 MB of matching in each quarter of a second.
+We had guessed that allocation was the lever. Two fifths less of it made collections only a tenth to a fifth cheaper, because they pay for what survives: slices until their flush, and about 150 MB of matching in each quarter of a second.
 A node in mid-backlog had 410 MB alive, and up to 1.3 GB of such garbage in its old generation.
 
 ## At full size
 
-Single runs on an idle machine of 32 cores, in millions a second, with core-µs a row in brackets.
+Single runs on an idle machine of 32 cores, while every unread replica still put off its merges, in millions a second, with core-µs a row in brackets.
 
 | rows, nodes x cores | published | delivered | delivered before |
 | --- | --- | --- | --- |
@@ -73,7 +75,7 @@ Single runs on an idle machine of 32 cores, in millions a second, with core-µs 
 Three quarters of the alerts also cross a link there, and the threads of those links took 2.7.
 
 On eight shared cores, 99% of an exposure of 2,000,000 over 10 million stars reached one subscriber in 3.4 to 3.8 s. In a backlog, publishing paused for 0.54 s when an owner was killed, and for 0.94 s when one was stopped nine tenths of the time.
-Exposures of five rows cost 33 to 40 core-ms each, against 39 to 43 in 3.1.0, though those runs lasted 13 to 17% longer. Under five kinds of fault, 3.7 million alerts had 3.1.0's objects and confidences.
+Exposures of five rows cost 7 to 18% less processor time than in 3.1.0, in four pairs of runs, which lasted from 17% less to 17% longer. Under five kinds of fault, 3.7 million alerts had 3.1.0's objects and confidences.
 
 ## What is left
 
