@@ -158,7 +158,7 @@ class StreamSendingTest {
 
     long millis = (machine.life.nanoTime() - startNanos) / Timeline.MILLI;
     assertThat(crowd.stream().mapToLong(it -> it.writes).sum())
-        .isLessThanOrEqualTo(Math.min(250 + millis / 10, crowd.size() * 20L));
+        .isLessThanOrEqualTo(Math.min(275 + millis / 10, crowd.size() * 20L));
     for (SimulatedSocket reader : crowd) {
       List<GenericRecord> records = records(reader.bytes.toByteArray());
       assertThat(records).filteredOn(it -> it.hasField("alertId")).hasSize(41);
@@ -168,7 +168,7 @@ class StreamSendingTest {
     site.timeline.rest(Duration.ofSeconds(2));
     assertThat(Stream.concat(crowd.stream(), others.stream()))
         .allMatch(it -> it.closed.isDone() && !it.wasCut);
-    assertThat(endNanos.getLast() - endNanos.getFirst()).isGreaterThan(2 * Timeline.SECOND);
+    assertThat(endNanos.getLast() - endNanos.getFirst()).isGreaterThan(1500 * Timeline.MILLI);
     assertThat(sender.unsentBytes()).isZero();
   }
 

@@ -15,7 +15,7 @@ public final class StreamSender {
   private static final long LEAST_BUDGET_BYTES = 36 << 20;
 
   /** Too many cost a crowd of readers seconds, and too few cost it tenths. */
-  private static final int SMALL_WRITES_A_SECOND = 3500;
+  private static final int SMALL_WRITES_A_SECOND = 2500;
 
   final LongSupplier clock;
   final SendMemory memory;
@@ -44,9 +44,9 @@ public final class StreamSender {
   public StreamSender(World world, long budgetBytes, int renders, int writesPerSecond) {
     clock = world.loop()::nanoTime;
     memory = new SendMemory(budgetBytes);
-    alertTurns = new Turns(clock, writesPerSecond, Duration.ofMillis(500));
-    markTurns = new Turns(clock, writesPerSecond / 10, Duration.ofSeconds(5));
-    endTurns = new Turns(clock, writesPerSecond / 5, Duration.ofSeconds(3));
+    alertTurns = new Turns(clock, writesPerSecond, Duration.ofMillis(600));
+    markTurns = new Turns(clock, writesPerSecond / 7, Duration.ofSeconds(5));
+    endTurns = new Turns(clock, writesPerSecond / 4, Duration.ofSeconds(3));
     renderer = new Renderer(renders, budgetBytes / 3);
     lateness = new Lateness(world.loop(), world.senders());
   }

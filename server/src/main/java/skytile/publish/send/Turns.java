@@ -12,24 +12,44 @@ final class Turns {
   /** After a quiet time, so many turns come at once. */
   static final int BURST = 250;
 
+  /** For so long after that they come twice as fast, as one large exposure needs. */
+  private static final long SPRINT_NANOS = Duration.ofMillis(250).toNanos();
+
   private final LongSupplier clock;
-  private final long gapNanos;
   private final long mostWaitNanos;
-  private long nextNanos;
+  private final Rate steady;
+  private final Rate sprint;
 
   /** Past the longest wait, the rate gives way. */
   Turns(LongSupplier clock, int perSecond, Duration mostWait) {
     this.clock = clock;
-    gapNanos = Duration.ofSeconds(1).toNanos() / perSecond;
     mostWaitNanos = mostWait.toNanos();
-    nextNanos = clock.getAsLong() - BURST * gapNanos;
+    long gapNanos = Duration.ofSeconds(1).toNanos() / perSecond;
+    steady = new Rate(gapNanos, SPRINT_NANOS);
+    sprint = new Rate(gapNanos / 2, 0);
   }
 
   /** Takes the next free turn, and gives the time until it comes, which may be zero. */
   synchronized Duration take() {
     long now = clock.getAsLong();
-    long untilNanos = Math.clamp(nextNanos - now, -(BURST - 1) * gapNanos, mostWaitNanos);
-    nextNanos = now + untilNanos + gapNanos;
-    return Duration.ofNanos(Math.max(0, untilNanos));
+    return Duration.ofNanos(Math.max(steady.take(now), sprint.take(now)));
+  }
+
+  private final class Rate {
+    private final long gapNanos;
+    private final long mostCreditNanos;
+    private long nextNanos;
+
+    Rate(long gapNanos, long extraCreditNanos) {
+      this.gapNanos = gapNanos;
+      mostCreditNanos = (BURST - 1) * gapNanos + extraCreditNanos;
+      nextNanos = clock.getAsLong() - mostCreditNanos;
+    }
+
+    long take(long now) {
+      long untilNanos = Math.clamp(nextNanos - now, -mostCreditNanos, mostWaitNanos);
+      nextNanos = now + untilNanos + gapNanos;
+      return Math.max(0, untilNanos);
+    }
   }
 }

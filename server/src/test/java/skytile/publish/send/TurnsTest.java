@@ -25,8 +25,15 @@ class TurnsTest {
       comes[turn] = now + turns.take().toNanos();
     }
     assertThat(comes).isSorted();
-    assertThat(IntStream.range(400, comes.length).mapToLong(n -> comes[n] - comes[n - 400]).min())
-        .hasValue((400 - Turns.BURST + 1) * MILLI);
+    assertThat(leastSpan(comes, Turns.BURST + 200)).isBetween(100 * MILLI, 150 * MILLI);
+    assertThat(leastSpan(comes, Turns.BURST + 1000)).isBetween(750 * MILLI, 800 * MILLI);
+  }
+
+  private static long leastSpan(long[] times, int count) {
+    return IntStream.rangeClosed(count, times.length)
+        .mapToLong(end -> times[end - 1] - times[end - count])
+        .min()
+        .orElseThrow();
   }
 
   @Test
