@@ -92,20 +92,7 @@ class WithdrawalEndToEndTest {
       assertThat(both.get("reason").asText()).isEqualTo("failed subtraction; " + odd);
     }
     for (String source : List.of("before", "waiting", "mirror")) {
-      Path heir = folder.resolve("from-" + source);
-      Object[] command =
-          source.equals("mirror")
-              ? new Object[] {"promote"}
-              : new Object[] {"restore", "--nodes=1"};
-      succeeds(
-          command,
-          folder.resolve(source),
-          "--dir",
-          heir,
-          "--base-port",
-          Ports.freeBase(1),
-          "--set=warm-up=false",
-          "--set=marks-dir=marks");
+      Path heir = heirOf(source);
       try (TestCluster cluster = TestCluster.open(heir)) {
         cluster.local().start();
         try (Client client = cluster.client()) {
@@ -121,6 +108,57 @@ class WithdrawalEndToEndTest {
         }
       }
     }
+  }
+
+  @Test
+  void theWithdrawalOfALostExposureSparesItsSuccessorInAMirrorsHeirs() throws Exception {
+    Upload good = new Upload(BAD, 61_000.003, "r", Upload.CSV, "ra,dec,flux,fluxErr\n0.3,0,100,10\n".getBytes(UTF_8));
+    String receipt;
+    try (TestMirror mirror = new TestMirror(folder.resolve("mirror"))) {
+      try (TestCluster cluster = TestCluster.start(folder.resolve("condor"), 1, SETTINGS);
+          Client client = cluster.client()) {
+        mirror.start(cluster.endpoints().nodes());
+        save(client, upload(1));
+        save(client, upload(2));
+        succeeds("backup", folder.resolve("before"), "--dir", cluster.local().dir());
+        save(client, upload(BAD));
+        succeeds((Object) runbooksOrder(cluster.local().dir()));
+        assertThat(stream(mirror.client(), BAD)).isEqualTo(stream(client, BAD));
+        while (mirror.client().json("/v1/exposures/3").get("withdrawn").isNull()) {
+ Thread.sleep(50);
+ }
+        mirror.process().destroy();
+ mirror.awaitExit();
+      }
+      try (TestCluster cluster = TestCluster.open(heirOf("before"))) {
+        cluster.local().start();
+        try (Client client = cluster.client()) {
+          save(client, good);
+          mirror.start(cluster.endpoints().nodes(), "--rewind");
+          assertThat(stream(mirror.client(), BAD)).isEqualTo(stream(client, BAD));
+succeeds("backup", folder.resolve("of-mirror"), "--url", mirror.url(), "--token-file", mirror.dir().resolve("secrets/admin.token"));
+          mirror.kill();
+          receipt = save(client, upload(4));
+        }
+      }
+    }
+    for (String source : List.of("of-mirror", "mirror")) {
+      try (TestCluster cluster = TestCluster.open(heirOf(source))) {
+        cluster.local().start();
+        try (Client client = cluster.client()) {
+          assertThat(save(client, upload(4))).as(source).isEqualTo(receipt);
+        }
+      }
+    }
+  }
+
+  /** The folder of a new cluster, from a backup or from the mirror. */
+  private Path heirOf(String source) throws Exception {
+    Path heir = folder.resolve("from-" + source);
+    Object[] command =
+        source.equals("mirror") ? new Object[] {"promote"} : new Object[] {"restore", "--nodes=1"};
+    succeeds(command, folder.resolve(source), "--dir", heir, "--base-port", Ports.freeBase(1), "--set=warm-up=false", "--set=marks-dir=marks");
+    return heir;
   }
 
   @Test

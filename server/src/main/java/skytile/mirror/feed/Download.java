@@ -1,5 +1,7 @@
 package skytile.mirror.feed;
 
+import java.util.HashMap;
+import java.util.Map;
 import static java.util.Comparator.comparingDouble;
 import static java.util.Comparator.comparingLong;
 import static skytile.publish.feed.SliceRange.SLICES;
@@ -66,7 +68,9 @@ final class Download {
   /** The last request for each slice. */
   private final @Nullable Request[] asked = new Request[SLICES];
 
-  private final Set<UpstreamLink> heard = new HashSet<>();
+  /** When each upstream began to send. */
+  private final Map<UpstreamLink, Long> heard = new HashMap<>();
+
   private final Set<UpstreamLink> silent = new HashSet<>();
   private final Set<UpstreamLink> failed = new HashSet<>();
   private final Set<UpstreamLink> lacking = new HashSet<>();
@@ -256,7 +260,7 @@ final class Download {
       if (isSilent(request) && willing(all).stream().anyMatch(it -> !it.link.equals(link))) {
         silent.add(link);
         asked[slice] = null;
-      } else if ((heard.contains(link) || hasOutwaited(request)) && isLate(request)) {
+      } else if ((isUnderWay(link) || hasOutwaited(request)) && isLate(request)) {
         hedge(slice, request, willing(all));
       }
     }
@@ -265,7 +269,7 @@ final class Download {
 
   private boolean isSilent(Request request) {
     UpstreamLink link = request.connection().link;
-    return !heard.contains(link)
+    return !heard.containsKey(link)
         && hasOutwaited(request)
         && loop.nanoTime() - link.movedNanos() > patienceNanos(link);
   }
@@ -275,6 +279,11 @@ final class Download {
    */
   private boolean hasOutwaited(Request request) {
     return loop.nanoTime() - request.dueNanos() > patienceNanos(request.connection().link);
+  }
+
+  /** An upstream's connections do not all begin at once, so the first one makes no other late. */
+  private boolean isUnderWay(UpstreamLink link) {
+    return loop.nanoTime() - heard.getOrDefault(link, loop.nanoTime()) > SLACK_NANOS;
   }
 
   private long patienceNanos(UpstreamLink link) {
@@ -304,7 +313,7 @@ final class Download {
         loop.nanoTime() - from.movedNanos() > from.link.roundTripNanos() * 3 / 2 + halfNanos(late);
     willing.stream()
         .filter(it -> !it.equals(from) && it.isSpare(HEDGES_A_CONNECTION, SLACK_NANOS))
-        .filter(it -> heard.isEmpty() || heard.contains(it.link) || it.isIdle())
+        .filter(it -> heard.isEmpty() || heard.containsKey(it.link) || it.isIdle())
         .min(comparingDouble(it -> it.nanosFor(bytes)))
         .filter(it -> hasStopped || it.nanosFor(bytes) < from.nanosUntil(late, slice))
         .ifPresent(
@@ -318,7 +327,7 @@ final class Download {
     if (!isOpen()) {
       return;
     }
-    heard.add(request.connection().link);
+    heard.putIfAbsent(request.connection().link, loop.nanoTime());
     if (head.isEmpty() && theirs.bytes() > 0 && theirs.bytes() <= FileHead.MAX_BYTES) {
       fallDue();
       head = Optional.of(theirs);
