@@ -68,6 +68,11 @@ public sealed interface Rider {
       return new Withdrawal(exposure.id(), exposure.hash(), exposure.footprint(), chips, reason);
     }
 
+    /** Whether that is its exposure, and not another that has or had the same id. */
+    public boolean isOf(ExposureRecord exposure) {
+      return exposure.id() == exposureId && exposure.hash().equals(content);
+    }
+
     /** Gives it back, or throws {@link BadInput}. */
     public static String checkedReason(String reason) {
       BadInput.require(!reason.isBlank(), "the reason is empty; tell subscribers what was wrong");

@@ -18,6 +18,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skytile.cluster.Charter;
 import skytile.exposure.DecidedExposure;
+import skytile.exposure.Rider;
 import skytile.exposure.Slice;
 import skytile.save.ledger.Lineage;
 import skytile.save.ledger.Outlook;
@@ -224,6 +225,11 @@ public final class Settlement {
   /** The riders of later rows wait again, as after a cut of the log. */
   private Outlook outlookAt(long id) {
     return MirrorOutlook.read(storage.notes())
-        .cutAfter(id, rowsAfter(id).flatMap(row -> row.exposure().riders().stream()));
+        .cutAfter(id, rowsAfter(id).flatMap(row -> row.exposure().riders().stream()), this::isHeld);
+  }
+
+  private boolean isHeld(Rider.Withdrawal order) {
+    return register.exposures(RowQuery.latest(order.exposureId(), 1)).stream()
+        .anyMatch(row -> order.isOf(row.exposure()));
   }
 }

@@ -43,8 +43,8 @@ class MirrorOutlookTest {
 
     Outlook stored = MirrorOutlook.read(disk);
     assertThat(stored.edition()).isEqualTo(Edition.of(3, Stream.of(REAL)));
-    assertThat(stored.cutAfter(1, Stream.empty()).waiting()).isEmpty();
-    assertThat(stored.cutAfter(0, Stream.empty()).waiting()).containsExactly(REAL);
+    assertThat(stored.cutAfter(1, Stream.empty(), _ -> true).waiting()).isEmpty();
+    assertThat(stored.cutAfter(0, Stream.empty(), _ -> true).waiting()).containsExactly(REAL);
   }
 
   @Test

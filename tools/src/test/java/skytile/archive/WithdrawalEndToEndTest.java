@@ -112,7 +112,13 @@ class WithdrawalEndToEndTest {
 
   @Test
   void theWithdrawalOfALostExposureSparesItsSuccessorInAMirrorsHeirs() throws Exception {
-    Upload good = new Upload(BAD, 61_000.003, "r", Upload.CSV, "ra,dec,flux,fluxErr\n0.3,0,100,10\n".getBytes(UTF_8));
+    Upload good =
+        new Upload(
+            BAD,
+            61_000.003,
+            "r",
+            Upload.CSV,
+            "ra,dec,flux,fluxErr\n0.3,0,100,10\n".getBytes(UTF_8));
     String receipt;
     try (TestMirror mirror = new TestMirror(folder.resolve("mirror"))) {
       try (TestCluster cluster = TestCluster.start(folder.resolve("condor"), 1, SETTINGS);
@@ -125,10 +131,10 @@ class WithdrawalEndToEndTest {
         succeeds((Object) runbooksOrder(cluster.local().dir()));
         assertThat(stream(mirror.client(), BAD)).isEqualTo(stream(client, BAD));
         while (mirror.client().json("/v1/exposures/3").get("withdrawn").isNull()) {
- Thread.sleep(50);
- }
+          Thread.sleep(50);
+        }
         mirror.process().destroy();
- mirror.awaitExit();
+        mirror.awaitExit();
       }
       try (TestCluster cluster = TestCluster.open(heirOf("before"))) {
         cluster.local().start();
@@ -136,7 +142,13 @@ class WithdrawalEndToEndTest {
           save(client, good);
           mirror.start(cluster.endpoints().nodes(), "--rewind");
           assertThat(stream(mirror.client(), BAD)).isEqualTo(stream(client, BAD));
-succeeds("backup", folder.resolve("of-mirror"), "--url", mirror.url(), "--token-file", mirror.dir().resolve("secrets/admin.token"));
+          succeeds(
+              "backup",
+              folder.resolve("of-mirror"),
+              "--url",
+              mirror.url(),
+              "--token-file",
+              mirror.dir().resolve("secrets/admin.token"));
           mirror.kill();
           receipt = save(client, upload(4));
         }
@@ -157,7 +169,15 @@ succeeds("backup", folder.resolve("of-mirror"), "--url", mirror.url(), "--token-
     Path heir = folder.resolve("from-" + source);
     Object[] command =
         source.equals("mirror") ? new Object[] {"promote"} : new Object[] {"restore", "--nodes=1"};
-    succeeds(command, folder.resolve(source), "--dir", heir, "--base-port", Ports.freeBase(1), "--set=warm-up=false", "--set=marks-dir=marks");
+    succeeds(
+        command,
+        folder.resolve(source),
+        "--dir",
+        heir,
+        "--base-port",
+        Ports.freeBase(1),
+        "--set=warm-up=false",
+        "--set=marks-dir=marks");
     return heir;
   }
 

@@ -1,15 +1,15 @@
 package skytile.mirror.feed;
 
-import java.util.HashMap;
-import java.util.Map;
 import static java.util.Comparator.comparingDouble;
 import static java.util.Comparator.comparingLong;
 import static skytile.publish.feed.SliceRange.SLICES;
 
 import java.time.Duration;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;

@@ -1,6 +1,7 @@
 package skytile.save.ledger;
 
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import skytile.exposure.Edition;
 import skytile.exposure.Rider;
@@ -35,12 +36,23 @@ public record Outlook(
    *
    * @param later those of the rows from there to {@link #lastSaved}. A mirror may know of columns
    *     beyond even those
+   * @param isHeld whether the copy has a withdrawal's own exposure. A mirror may have heard of the
+   *     withdrawal of a lost one, and a log that is founded on the copy has no rows to tell that by
    */
-  public Outlook cutAfter(long exposureId, Stream<Rider> later) {
+  public Outlook cutAfter(
+      long exposureId, Stream<Rider> later, Predicate<Rider.Withdrawal> isHeld) {
     Stream<Rider> columns =
         declared.stream().filter(it -> it.exposureId() > exposureId).map(Rider.Carried::rider);
     List<Rider> again =
-        Stream.of(later, columns, waiting.stream()).flatMap(it -> it).distinct().toList();
+        Stream.of(later, columns, waiting.stream())
+            .flatMap(it -> it)
+            .distinct()
+            .filter(
+                it ->
+                    !(it instanceof Rider.Withdrawal of)
+                        || of.exposureId() > exposureId
+                        || isHeld.test(of))
+            .toList();
     return new Outlook(exposureId, edition, declaredThrough(exposureId), again, losses);
   }
 

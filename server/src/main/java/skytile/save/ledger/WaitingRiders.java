@@ -63,10 +63,7 @@ final class WaitingRiders {
   /** No loss reaches below the base, so there the look-up that gave its content still holds. */
   private boolean mayBeSaved(Rider.Withdrawal withdrawal) {
     return withdrawal.exposureId() < register.start().exposureId()
-        || register
-            .find(withdrawal.exposureId())
-            .filter(it -> it.hash().equals(withdrawal.content()))
-            .isPresent();
+        || register.find(withdrawal.exposureId()).filter(withdrawal::isOf).isPresent();
   }
 
   /** Adds all that are not logged, or none. */

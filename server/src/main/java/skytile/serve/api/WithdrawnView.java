@@ -25,10 +25,7 @@ record WithdrawnView(String reason, Optional<List<Integer>> chips, List<Order> o
   /** From the withdrawals of its id, of which some may be those of a lost exposure. */
   static Optional<WithdrawnView> of(ExposureRecord exposure, List<LoggedWithdrawal> logged) {
     List<Order> orders =
-        logged.stream()
-            .filter(it -> it.order().content().equals(exposure.hash()))
-            .map(Order::of)
-            .toList();
+        logged.stream().filter(it -> it.order().isOf(exposure)).map(Order::of).toList();
     if (orders.isEmpty()) {
       return Optional.empty();
     }

@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.LongFunction;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import skytile.cluster.Charter;
 import skytile.cluster.ReplicaCalls;
@@ -117,7 +118,9 @@ public final class BackupRoutes {
                 page -> pageAfter.apply(page.getLast().id()))
             .flatMap(List::stream)
             .flatMap(row -> row.riders().stream());
-    return new Head(charter, Optional.of(outlook.cutAfter(last, later)), last);
+    Predicate<Rider.Withdrawal> isHeld =
+        it -> Call.await(ledger.exposures(it.exposureId(), 0, 1)).stream().anyMatch(it::isOf);
+    return new Head(charter, Optional.of(outlook.cutAfter(last, later, isHeld)), last);
   }
 
   /** Release 3 would leave the premises out of its backup, in silence. */

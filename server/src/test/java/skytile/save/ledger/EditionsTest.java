@@ -197,7 +197,7 @@ class EditionsTest {
             ledger.register().decided(RowQuery.latest(1, 1)).getFirst(),
             AlertCounts.NONE,
             many.stream().map(it -> new Rider.Carried(1, it)).toList());
-    Outlook outlook = ledger.outlook().cutAfter(1, many.stream());
+    Outlook outlook = ledger.outlook().cutAfter(1, many.stream(), _ -> true);
     Command.Found whole = new Command.Found(MAP, Optional.of(base), Optional.of(outlook));
 
     byte[] payload = Wire.encode(FoundingBulk.class, FoundingBulk.of(whole, List.of()));
