@@ -47,3 +47,18 @@ An independent run on a seed that had not been used, `scripts/outburst-census 90
 which flags 12 of 123,269 others. Above 0.5 it found 42.6% and flagged 5. It is the only new seed that was run, and its margin is less than the spread between seeds.
 
 Upper limits are not used. They would tell a star that was too faint to see from one that was not looked at, which should help most with the 3% that were never detected before.
+
+## By threshold
+
+On seeds 3 to 6 of the census:
+
+| `outburst` above | found by half rise | by the peak | ever | others flagged, in 10,000 |
+| --- | --- | --- | --- | --- |
+| (any alert) | 72% | 85% | 100% | 10,000 |
+| 0.1 | 56% | 77% | 98% | 351 |
+| 0.15 | 52% | 74% | 96% | 47 |
+| 0.2 | 49% | 72% | 94% | 7.6 |
+| 0.306 | 45% | 70% | 92% | 1 |
+| **0.5** | **42%** | **67%** | **90%** | **0.3** |
+| 0.7 | 38% | 63% | 85% | 0.04 |
+| recipe 1, above 0.5, on seeds 1 and 2 | 25% | 50% | 71% | 1.1 |
