@@ -3,8 +3,8 @@ package skytile.alert;
 import static skytile.alert.Score.ramp;
 
 /**
- * Each recipe's weighing of the evidence for an {@link Outburst}, as docs/reference/alerts.md gives
- * it.
+ * Each recipe's weighing of the evidence for an {@link Outburst}. docs/reference/alerts.md states
+ * the newest in full.
  */
 enum OutburstFormula {
   RECIPE_1(4.75, 3, false) {
