@@ -13,6 +13,7 @@ import fastavro
 from . import arguments
 from .arguments import Angle, Mjd
 from .connection import Connection, Node
+from .errors import Refused
 from .formats import Arrow
 from .look_ups import Headers, LookUps
 from .nodes import Nodes, Streamed, target_of
@@ -274,13 +275,20 @@ class Client:
 
     def cone(self, ra: Angle, dec: Angle, radius_arcsec: Angle) -> Iterator[SkyObject]:
         """The ids and places of the objects whose anchors are in a cone, by rising id."""
-        columns = ",".join(SkyObject.__annotations__)
-        return self._cone(columns=columns, **_cone_query(ra, dec, radius_arcsec))
+        return self._cone(**_cone_query(ra, dec, radius_arcsec))
 
     def _cone(self, **query: object) -> Iterator[SkyObject]:
+        names = SkyObject.__annotations__
+        get = partial(self._get, "/v1/objects", fastavro.reader, format="avro", limit=10_000)
         while True:
-            page = self._get("/v1/objects", fastavro.reader, format="avro", limit=10_000, **query)
-            yield from cast(Iterator[SkyObject], page)
+            try:
+                page: Any = get(columns=",".join(names), **query)
+            except Refused as refusal:
+                # Release 3 has just these columns, and refuses a choice of them.
+                if "unknown parameter 'columns'" not in str(refusal):
+                    raise
+                page = get(**query)
+            yield from (cast(SkyObject, {name: row[name] for name in names}) for row in page)
             if "skytile.next" not in page.metadata:
                 return
             query["next"] = page.metadata["skytile.next"]
