@@ -22,6 +22,21 @@ def test_detections_come_back_bit_for_bit(survey, plain):
     assert list(map(repr, rows)) == list(map(repr, survey.sent))
 
 
+@pytest.mark.parametrize(
+    ("name", "first"),
+    [
+        ("objects", "objectId ra dec nDetections firstMjd lastMjd"),
+        ("coverage", "exposureId mjd band chip limitFlux ra1 dec1 ra2 dec2 ra3 dec3 ra4 dec4"),
+        (
+            "detections",
+            "objectId detectionId exposureId chip source mjd band ra dec flux fluxErr flags",
+        ),
+    ],
+)
+def test_the_columns_of_release_3_keep_their_places(plain, name, first):
+    assert pq.read_table(plain / name).column_names[: len(first.split())] == first.split()
+
+
 @pytest.mark.parametrize("name", TABLES)
 def test_stock_readers_agree(plain, name):
     table = ordered(pq.read_table(plain / name))

@@ -17,9 +17,9 @@ public final class ObjectSchema {
   public static final int RA = 1;
   public static final int DEC = 2;
   static final int N_DETECTIONS = 3;
-  static final int N_NIGHTS = 4;
-  static final int FIRST_MJD = 5;
-  static final int LAST_MJD = 6;
+  static final int FIRST_MJD = 4;
+  static final int LAST_MJD = 5;
+  static final int N_NIGHTS = 6;
   static final int LAST_BAND = 7;
   static final int LAST_FLUX = 8;
   static final int SCORE = 9;
@@ -126,7 +126,6 @@ public final class ObjectSchema {
                     "pos.eq.dec;meta.main",
                     "The anchor's declination (ICRS)"),
                 count("nDetections", "The number of detections that are not withdrawn"),
-                count("nNights", "The number of nights with a detection"),
                 new ObjectColumn(
                     "firstMjd",
                     ObjectColumn.Type.DOUBLE,
@@ -141,6 +140,7 @@ public final class ObjectSchema {
                     "d",
                     "time.end",
                     "The time of the latest detection (TAI)"),
+                count("nNights", "The number of nights with a detection"),
                 new ObjectColumn(
                     "lastBand",
                     ObjectColumn.Type.BAND,

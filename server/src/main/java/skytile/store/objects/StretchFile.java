@@ -34,7 +34,7 @@ final class StretchFile implements AutoCloseable {
   record Footer(int version, int shard, List<Entry> entries) {}
 
   /** It rises with any change to the layout or to the definition of a row. */
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
 
   private static final Pattern NAME = Pattern.compile("objects-(\\d{4})-[0-9a-f]{16}\\.table");
   private static final int TRAILER_BYTES = 2 * Integer.BYTES;
