@@ -17,7 +17,7 @@ public final class AlertColumns {
   private final DeclaredValues declared;
   private final Map<String, double[]> derived = new ConcurrentHashMap<>();
 
-  private AlertColumns(
+  AlertColumns(
       Map<AlertField, long[]> longs,
       Map<AlertField, double[]> doubles,
       DeclaredValues declared,
@@ -61,7 +61,8 @@ public final class AlertColumns {
         longs.put(field, new long[size]);
       }
     }
-    DeclaredValues declared = new DeclaredValues(schema, heads, size);
+    DeclaredValues declared =
+        new DeclaredValues(schema.detection(), schema.historyTypeBytes(), heads, size);
     if (!wanted.isEmpty() || !schema.columns().isEmpty()) {
       new HeadReader(schema, heads, start, longs, doubles, declared).read(size);
     }

@@ -41,7 +41,7 @@ final class Assessor {
       Optional<LongHistory> leftOut) {}
 
   /** What had been withdrawn by an exposure never changes, so it is no part of this key. */
-  private record Visited(Recipe recipe, long objectId, long exposureId) {}
+  private record Visited(Recipe recipe, long objectId, long exposureId, boolean hasLimits) {}
 
   private final Recipe recipe;
 
@@ -125,7 +125,8 @@ final class Assessor {
   /** For an exposure of a curve that is too long to hold. */
   Assessment of(PagedCurve paged, long exposureId) {
     return paged.remembered(
-        new Visited(recipe, objectId, exposureId), () -> readPages(paged, exposureId));
+        new Visited(recipe, objectId, exposureId, !limits.equals(LastLimits.NONE)),
+        () -> readPages(paged, exposureId));
   }
 
   /** The limit on pile-ups keeps an exposure's twins few enough to hold. */

@@ -20,12 +20,12 @@ public final class DeclaredValues {
    */
   public record Wholes(long[] values, BitSet least) {}
 
-  static final DeclaredValues NONE = new DeclaredValues(Recipe.of(1).schema(), new byte[0], 0);
+  static final DeclaredValues NONE = new DeclaredValues(DetectionLayout.CORE, 0, new byte[0], 0);
 
   /** A row's places are noted this many columns apart. */
   private static final int STRIDE = 8;
 
-  private final AlertSchema schema;
+  private final int bytesAfter;
   private final DetectionLayout layout;
   private final byte[] heads;
   private final int rows;
@@ -33,11 +33,12 @@ public final class DeclaredValues {
   private final Map<Column, Wholes> wholes = new ConcurrentHashMap<>();
   private final Map<Column, double[]> reals = new ConcurrentHashMap<>();
 
-  DeclaredValues(AlertSchema schema, byte[] heads, int rows) {
-    this.schema = schema;
+  /** In a head, so many bytes lie between the columns and the summary. */
+  DeclaredValues(DetectionLayout layout, int bytesAfter, byte[] heads, int rows) {
+    this.bytesAfter = bytesAfter;
     this.heads = heads;
     this.rows = rows;
-    layout = schema.detection();
+    this.layout = layout;
     places = new int[Math.ceilDiv(layout.size(), STRIDE)][rows];
   }
 
@@ -50,7 +51,7 @@ public final class DeclaredValues {
       }
       at = layout.skip(index, heads, at);
     }
-    return at + schema.historyTypeBytes();
+    return at + bytesAfter;
   }
 
   /** It is null in all rows if they are from before the column. */
@@ -90,7 +91,8 @@ public final class DeclaredValues {
   }
 
   private void decode(Column column, Taker values) {
-    int index = schema.columns().indexOf(column);
+    int index =
+        layout.fields().stream().map(DetectionLayout.Field::column).toList().indexOf(column);
     for (int row = 0; index >= 0 && row < rows; row++) {
       int at = places[index / STRIDE][row];
       for (int before = index - index % STRIDE; before < index; before++) {

@@ -1,7 +1,9 @@
 package skytile.exposure;
 
 import java.io.ByteArrayOutputStream;
+import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.apache.avro.JsonProperties;
 import org.apache.avro.Schema;
@@ -44,7 +46,7 @@ public final class DetectionLayout {
   private final int maxAddedBytes;
   private final int namesWeight;
 
-  /** Makes one, of fields whose numbers rise. */
+  /** Makes one, of fields whose numbers rise among those of histories, and among the others. */
   public DetectionLayout(List<Field> fields) {
     this.fields = List.copyOf(fields);
     numbers = new int[fields.size()];
@@ -83,6 +85,15 @@ public final class DetectionLayout {
   /** With only those that the entries of a history have. */
   public DetectionLayout ofHistories() {
     return new DetectionLayout(fields.stream().filter(it -> it.column().history()).toList());
+  }
+
+  /** With only some of its columns, as a row's extras have them: those of histories first. */
+  public DetectionLayout inRowOrder(Predicate<Column> isWanted) {
+    return new DetectionLayout(
+        fields.stream()
+            .filter(it -> isWanted.test(it.column()))
+            .sorted(Comparator.comparing(it -> !it.column().history()))
+            .toList());
   }
 
   /** With only the column at this index. */
@@ -315,9 +326,14 @@ public final class DetectionLayout {
       return DetectionLayout.this.bits(index, bytes, starts[index]);
     }
 
+    /** The offset after the core record. */
+    public int columnsStart() {
+      return starts.length == 0 ? end : starts[0];
+    }
+
     /** Copies the columns to an offset, and returns the offset after them. */
     public int copyColumnsTo(byte[] out, int offset) {
-      int from = starts.length == 0 ? end : starts[0];
+      int from = columnsStart();
       System.arraycopy(bytes, from, out, offset, end - from);
       return offset + end - from;
     }

@@ -2,10 +2,15 @@ package skytile.filter;
 
 import java.util.BitSet;
 import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import skytile.alert.AlertColumns;
 import skytile.alert.AlertField;
+import skytile.exposure.Column;
+import skytile.exposure.ExposureRecord;
 import skytile.filter.Term.Condition;
 import skytile.sky.Cone;
 
@@ -18,9 +23,10 @@ public sealed class Filter permits Where, Watchlist, Exclusion, SkyRegion, Filte
   public static final double ANCHOR_REACH_ARCSEC = 60;
 
   private static final long OF_DETECTION =
-      EnumSet.range(AlertField.ALERT_ID, AlertField.FLAGS).stream()
-          .mapToLong(field -> Form.field(field).fields)
-          .sum();
+      Form.bitsOf(EnumSet.range(AlertField.ALERT_ID, AlertField.FLAGS));
+
+  private static final long OF_EXPOSURE =
+      Form.bitsOf(EnumSet.of(AlertField.EXPOSURE_ID, AlertField.MJD, AlertField.BAND));
 
   final Condition condition;
   final Gate gate;
@@ -36,10 +42,43 @@ public sealed class Filter permits Where, Watchlist, Exclusion, SkyRegion, Filte
 
   /** A new set of the rows whose alerts pass. */
   public final BitSet passing(AlertColumns alerts) {
+    return mayPass(alerts, -1L);
+  }
+
+  /**
+   * A new set of the rows that may pass, by some fields and the declared columns. A gate has no NOT
+   * above a check, so taking the other checks for true loses no row.
+   */
+  public final BitSet mayPass(AlertColumns alerts, Set<AlertField> known) {
+    return mayPass(alerts, Form.bitsOf(known));
+  }
+
+  /** False only if an exposure's id, time or band rules out all its alerts. */
+  public final boolean mayPass(ExposureRecord exposure) {
+    if ((condition.form().fields & OF_EXPOSURE) == 0) {
+      return true;
+    }
+    AlertColumns shared =
+        AlertColumns.of(
+            Map.of(
+                AlertField.EXPOSURE_ID, new long[] {exposure.id()},
+                AlertField.BAND, new long[] {exposure.band().code()}),
+            Map.of(AlertField.MJD, new double[] {exposure.mjd()}),
+            1);
+    return !mayPass(shared, OF_EXPOSURE).isEmpty();
+  }
+
+  private BitSet mayPass(AlertColumns alerts, long known) {
     TestedRows batch = TestedRows.of(alerts);
     BitSet rows = new BitSet(alerts.size());
     rows.set(0, alerts.size());
-    gate.narrow(rows, (check, some) -> check.test(batch, some));
+    gate.narrow(
+        rows,
+        (check, some) -> {
+          if ((check.condition().form().fields & ~known) == 0) {
+            check.test(batch, some);
+          }
+        });
     return rows;
   }
 
@@ -59,6 +98,16 @@ public sealed class Filter permits Where, Watchlist, Exclusion, SkyRegion, Filte
   /** A new set of the columns that it reads. */
   public final Set<AlertField> fields() {
     return Form.fieldsIn(condition.form().fields);
+  }
+
+  /** Whether it names a declared column. */
+  public final boolean reads(Column column) {
+    return condition.form().has(Form.declared(column));
+  }
+
+  /** Those of its parts that can be sent. */
+  List<Screen.Clause> clauses() {
+    return List.of();
   }
 
   /** False if the detection and its object's id decide. */
@@ -108,6 +157,7 @@ public sealed class Filter permits Where, Watchlist, Exclusion, SkyRegion, Filte
 
   static final class Both extends Filter {
     private final Optional<Watchlist> toMatch;
+    private final List<Screen.Clause> clauses;
 
     Both(Filter first, Filter second) {
       super(
@@ -115,6 +165,12 @@ public sealed class Filter permits Where, Watchlist, Exclusion, SkyRegion, Filte
           first.isCostly || second.isCostly,
           first.memoryBytes + second.memoryBytes);
       toMatch = first.toMatch().or(second::toMatch);
+      clauses = Stream.concat(first.clauses().stream(), second.clauses().stream()).toList();
+    }
+
+    @Override
+    List<Screen.Clause> clauses() {
+      return clauses;
     }
 
     @Override

@@ -55,6 +55,10 @@ final class Form {
     return fields;
   }
 
+  static long bitsOf(Set<AlertField> fields) {
+    return fields.stream().mapToLong(Form::bit).sum();
+  }
+
   private static long bit(AlertField field) {
     return 1L << AlertField.ALL.indexOf(field);
   }
@@ -65,6 +69,14 @@ final class Form {
 
   List<Form> operands() {
     return operands;
+  }
+
+  boolean has(Form part) {
+    boolean has = equals(part);
+    for (int at = 0; !has && at < operands.size(); at++) {
+      has = (operands.get(at).fields & part.fields) != 0 && operands.get(at).has(part);
+    }
+    return has;
   }
 
   boolean isConstant() {

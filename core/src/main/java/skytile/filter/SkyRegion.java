@@ -1,6 +1,7 @@
 package skytile.filter;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.List;
 import skytile.filter.Term.Condition;
 import skytile.filter.Term.Whole;
 import skytile.sky.Healpix;
@@ -21,7 +22,7 @@ public final class SkyRegion extends Filter {
 
   private final long[] ranges;
 
-  private SkyRegion(long[] ranges) {
+  SkyRegion(long[] ranges) {
     Keys keys = keysOf(ranges, FINEST_KEY_ORDER);
     super(
         Condition.known(
@@ -37,6 +38,13 @@ public final class SkyRegion extends Filter {
   /** Just the ids whose anchors lie in it, as {@link Ranges} that nobody changes. */
   public long[] ranges() {
     return ranges;
+  }
+
+  @Override
+  List<Screen.Clause> clauses() {
+    return ranges.length <= Screen.MOST_BYTES / Long.BYTES
+        ? List.of(new Screen.RegionClause(ranges))
+        : List.of();
   }
 
   /** Reads a MOC in FITS, ASCII or JSON. */

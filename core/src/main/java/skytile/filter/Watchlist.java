@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalDouble;
+import java.util.function.Function;
 import skytile.alert.MatchedAlert.Match;
 import skytile.filter.Term.Condition;
 import skytile.sky.CoarseCover;
@@ -47,12 +48,7 @@ public final class Watchlist extends Filter {
             row -> Vector.chordOf(radius[row]));
     Optional<Keys> keys =
         ra.length <= INDEXED_PART * maxRows ? Cubes.around(tree) : Optional.empty();
-    Condition inside =
-        Condition.known(
-            Form.ofPlace(SEARCH_STEPS, new Search(tree, keys.isPresent())),
-            batch -> holding(tree, batch),
-            field -> tree.touches(field.centre(), field.chord()),
-            keys.isPresent() ? keys.get() : new Shape.Opaque());
+    Condition inside = inside(tree, keys, batch -> holding(tree, batch));
     super(
         inside,
         keys.isEmpty(),
@@ -63,10 +59,39 @@ public final class Watchlist extends Filter {
     cones = ((Search) inside.form().operator()).cones; // It may be an equal list's.
   }
 
+  /** For rows that no other list tests, a tree of them costs more than it saves. */
+  static Condition insideRowByRow(BallTree tree) {
+    return inside(tree, Optional.empty(), batch -> holdingEach(tree, batch));
+  }
+
+  private static Condition inside(
+      BallTree tree, Optional<Keys> keys, Function<TestedRows, BitSet> test) {
+    return Condition.known(
+        Form.ofPlace(SEARCH_STEPS, new Search(tree, keys.isPresent())),
+        test,
+        field -> tree.touches(field.centre(), field.chord()),
+        keys.isPresent() ? keys.get() : new Shape.Opaque());
+  }
+
+  @Override
+  List<Screen.Clause> clauses() {
+    return clauses(false);
+  }
+
+  List<Screen.Clause> clauses(boolean excludes) {
+    return cones.nodes().length <= Screen.MOST_BYTES / Double.BYTES
+        ? List.of(new Screen.ConesClause(cones.nodes(), excludes, isCostly()))
+        : List.of();
+  }
+
   private static BitSet holding(BallTree cones, TestedRows batch) {
     if (batch.hasAllAlerts() && cones.size() > FEW) {
       return cones.holding(Derived.positions(batch.alerts()));
     }
+    return holdingEach(cones, batch);
+  }
+
+  private static BitSet holdingEach(BallTree cones, TestedRows batch) {
     double[] xyz = Derived.directions(batch.alerts());
     BitSet held = new BitSet(batch.size());
     for (int row = 0; row < batch.size(); row++) {

@@ -22,13 +22,15 @@ public final class Where extends Filter {
   }
 
   private final String text;
+  private final List<Column> named;
 
-  private Where(Compiler compiler, String text) {
+  private Where(Compiler compiler, String text, List<Column> declared) {
     super(
         compiler.compile(),
         compiler.isCostly(),
         (long) BYTES_PER_CHARACTER * text.length() + (long) BYTES_PER_STEP * compiler.steps());
     this.text = text;
+    named = declared.stream().filter(this::reads).toList();
   }
 
   /**
@@ -37,7 +39,8 @@ public final class Where extends Filter {
    * @throws skytile.world.BadInput with the place of the mistake, and a remedy
    */
   public static Where parse(String text, List<Column> declared) {
-    return new Where(new Compiler(new WhereText("where", text, Names.ofAlerts(declared))), text);
+    return new Where(
+        new Compiler(new WhereText("where", text, Names.ofAlerts(declared))), text, declared);
   }
 
   /** The same with only the names that every survey has. */
@@ -48,6 +51,11 @@ public final class Where extends Filter {
   /** The fields, functions and words that it has in every survey. */
   public static List<String> ownNames() {
     return Names.own();
+  }
+
+  @Override
+  List<Screen.Clause> clauses() {
+    return List.of(new Screen.WhereClause(text, named));
   }
 
   public String text() {

@@ -11,6 +11,7 @@ import skytile.cluster.Peers;
 import skytile.cluster.ReplicaCalls;
 import skytile.owner.AlertSource;
 import skytile.owner.Primer;
+import skytile.owner.Screener;
 import skytile.publish.feed.ExposureFiles;
 import skytile.publish.feed.Feed;
 import skytile.publish.lookup.KnownWithdrawals;
@@ -106,6 +107,7 @@ public final class SurveyFollower {
     KnownWithdrawals.serve(peers, disks.register());
     TileLookups.serve(peers, tiles.shards(), world.queries());
     AlertSource alerts = new AlertSource(world, peers, tiles.shards());
+    new Screener(world, peers, tiles.shards());
     objectTables =
         new TableRoom(disks.shards().scratch(), disks.shards()::spareBytes, TableRoom.Sizes.USUAL);
     serveObjects(world);

@@ -1,10 +1,12 @@
 package skytile.owner;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.apache.commons.lang3.ArrayFill;
 import skytile.alert.AlertSchema;
 import skytile.exposure.DetectionLayout;
@@ -64,6 +66,13 @@ public record AlertKeys(long[] objectIds, long[] alertIds, int[] curveBytes) {
       some.add(this, from, to);
     }
     return some.take();
+  }
+
+  /** Puts rows that were gathered in another order into the stream's. */
+  AlertKeys sorted() {
+    int[] rows = IntStream.range(0, size()).toArray();
+    IntArrays.quickSort(rows, (a, b) -> compare(a, objectIds[b], alertIds[b]));
+    return select(rows);
   }
 
   /** The same alerts, with one bound for all their light curves. */

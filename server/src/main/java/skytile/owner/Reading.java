@@ -18,6 +18,9 @@ import skytile.store.shard.ShardStore;
  * {@code onlyIfCached} does nothing if the light curves would have to come from the disk.
  */
 record Reading(ShardStore store, Recipe recipe, LastLimits limits, Withdrawals withdrawals) {
+  /** Making a state costs a few walks. */
+  private static final int ALERTS_FOR_A_STATE = 4;
+
   /** A curve must wait for its turn among the long ones. */
   static final class TooLong extends RuntimeException {
     private static final long serialVersionUID = 1;
@@ -56,6 +59,34 @@ record Reading(ShardStore store, Recipe recipe, LastLimits limits, Withdrawals w
               rows.objectIds(), rows.alertIds(), curves, limits, withdrawals, keeper);
         };
     return read(rows, false, false, build).orElseThrow();
+  }
+
+  /** Builds light alerts. Where objects have many, a state takes each from one to the next. */
+  Alerts walkOnward(AlertKeys rows) {
+    boolean areMany = rows.size() >= ALERTS_FOR_A_STATE * rows.objects().length;
+    var passing =
+        new ObjectState.Keeper() {
+          @Override
+          public boolean wants(long objectId, int detections) {
+            return areMany;
+          }
+
+          @Override
+          public void take(ObjectState state) {}
+        };
+    return read(
+            rows,
+            false,
+            false,
+            curves ->
+                recipe.buildLight(
+                    rows.objectIds(), rows.alertIds(), curves, limits, withdrawals, passing))
+        .orElseThrow();
+  }
+
+  /** For heads whose last limits nobody reads. No other field depends on those. */
+  Reading withoutLimits() {
+    return new Reading(store, recipe, LastLimits.NONE, withdrawals);
   }
 
   boolean isCached(AlertKeys rows) {

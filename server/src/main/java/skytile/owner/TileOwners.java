@@ -24,6 +24,7 @@ import skytile.cluster.ReplicaCalls.Patience;
 import skytile.cluster.Request;
 import skytile.exposure.DetectionLayout;
 import skytile.exposure.Ids;
+import skytile.filter.Screen;
 import skytile.owner.AlertSource.BuildAlert;
 import skytile.owner.AlertSource.BuildAlerts;
 import skytile.owner.AlertSource.Built;
@@ -99,6 +100,51 @@ public final class TileOwners {
                 ByShard.join(replies).stream()
                     .map(it -> it.measuredAs(recipe.schema().history()))
                     .toList());
+  }
+
+  /** Whether every replica can {@link #screen}. */
+  public boolean canScreen() {
+    return replicas.allHave(FeatureLevel.EDITIONS);
+  }
+
+  /**
+   * Each shard's alerts that pass a screen, as {@link Screener.ScreenAlerts} asks for them. Empty
+   * if a replica gave up.
+   */
+  public CompletableFuture<Optional<List<AlertKeys>>> screen(
+      long[] exposures, Recipe recipe, ListScope scope, Screen screen, int mostAlerts) {
+    return withMap(
+            known -> {
+              List<Integer> asked = new ArrayList<>(known.allShards());
+              asked.removeAll(Set.copyOf(scope.shardsWithout(known)));
+              return replicas.askInOrder(
+                  asked,
+                  REPLAY,
+                  shards ->
+                      new Screener.ScreenAlerts(
+                          shards,
+                          exposures,
+                          recipe.version(),
+                          recipe.schema().columns(),
+                          scope,
+                          screen,
+                          shareOf(mostAlerts, shards.size(), asked.size())));
+            })
+        .thenApply(ByShard::join)
+        .thenApply(
+            answers -> {
+              List<AlertKeys> lists =
+                  answers.stream()
+                      .flatMap(it -> it.alerts().stream())
+                      .map(it -> it.measuredAs(recipe.schema().history()))
+                      .toList();
+              return Optional.of(lists).filter(it -> it.size() == answers.size());
+            });
+  }
+
+  /** Twice an even share, so that all the replies together are bounded too. */
+  private static int shareOf(int alerts, int shards, int allShards) {
+    return (int) Math.min(alerts, Math.ceilDiv(2L * alerts * shards, allShards));
   }
 
   /**

@@ -2,6 +2,7 @@ package skytile.publish.stream;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
@@ -51,6 +52,7 @@ final class Convoy implements Requester {
   private final Convoys convoys;
   private final Sheets sheets;
   private final List<Seat> seats = new ArrayList<>();
+  private final Strides strides;
   private Executor executor;
   private StreamPoint position;
 
@@ -65,6 +67,7 @@ final class Convoy implements Requester {
     this.convoys = convoys;
     this.stop = stop;
     sheets = convoys.sheets();
+    strides = new Strides(sheets.mostScreened());
     position = stop.position();
     executor = founder.senders();
   }
@@ -97,24 +100,50 @@ final class Convoy implements Requester {
       await(streams.scopes().learnParts(), _ -> {});
     } else if (span == null || outline == null) {
       span = firstSpan(ahead, party);
-      await(sheets.outline(span, party.asker(this)), known -> outline = known);
+      await(outline(span, party), this::enter);
     } else {
       advance(party, span, outline);
     }
   }
 
+  private void enter(Optional<Outline> known) {
+    outline = known.orElse(null);
+    if (span != null && outline != null) {
+      strides.note(span, outline);
+    }
+  }
+
+  /** Empty if the span was too long. A shorter one is then chosen in its place. */
+  private CompletableFuture<Optional<Outline>> outline(Span of, Party party) {
+    return sheets
+        .outline(of, party.asker(this))
+        .thenApply(Optional::of)
+        .exceptionallyCompose(
+            why -> {
+              if (!(Futures.cause(why) instanceof Strides.TooLong)) {
+                return CompletableFuture.failedFuture(why);
+              }
+              strides.noteTooLong(of);
+              return CompletableFuture.completedFuture(Optional.empty());
+            });
+  }
+
   private Span firstSpan(List<DecidedExposure> exposures, Party party) {
     Recipe recipe = streams.recipes().find(exposures.getFirst().exposure()).orElseThrow();
-    return Span.first(exposures, recipe, party.range(), party::reaches, streams.scopes().of(party));
+    Span plain =
+        Span.first(exposures, recipe, party.range(), party::reaches, streams.scopes().of(party));
+    return strides.widen(plain, exposures, party, streams.lastScreenable());
   }
 
   private void seatNewcomers() {
     // They may want what the others did not.
-    if (seats.addAll(convoys.newcomers(this))
-        && span != null
-        && (span.isBlank() || !span.scope().patch().isEmpty())) {
-      span = null;
-      outline = null;
+    if (seats.addAll(convoys.newcomers(this))) {
+      strides.forgetPlans();
+      if (span != null
+          && (span.isBlank() || !span.scope().patch().isEmpty() || span.screening().isPresent())) {
+        span = null;
+        outline = null;
+      }
     }
     seats.removeIf(seat -> seat.queue == null);
   }
@@ -122,6 +151,7 @@ final class Convoy implements Requester {
   private void rest() {
     if (ahead.size() > KEPT_EXPOSURES) {
       ahead = List.copyOf(ahead.subList(0, KEPT_EXPOSURES));
+      strides.forgetPlans();
     }
     if (!convoys.rest(this)) {
       resume();
@@ -135,7 +165,7 @@ final class Convoy implements Requester {
       boolean needsHeads = needsHeads(party, known, index);
       sheet = sheets.find(new Sheet.Key(known.span(), index), needsHeads).orElse(null);
       CompletableFuture<?> loaded =
-          sheet == null ? sheets.load(known, index, needsHeads, party.asker(this)) : null;
+          sheet == null ? sheets.load(at, known, index, needsHeads, party.asker(this)) : null;
       loadAhead(party, at, known, index + 1);
       if (loaded != null) {
         await(loaded, _ -> {});
@@ -160,22 +190,25 @@ final class Convoy implements Requester {
 
   /** Asks for the next sheets of this span, and of those that follow it. */
   private void loadAhead(Party party, Span at, Outline known, int from) {
-    load(party, known, from, SHEETS_AHEAD);
+    load(party, at, known, from, SHEETS_AHEAD);
     int left = SHEETS_AHEAD - (known.sheets() - from);
     List<DecidedExposure> rest = after(at, ahead);
     for (Span last = at; left > 0 && !rest.isEmpty() && !party.range().mayEndAt(last.last()); ) {
       last = firstSpan(rest, party);
+      Span next = last;
       int count = left;
-      var _ = sheets.outline(last, party.asker(this)).thenAccept(it -> load(party, it, 0, count));
+      var _ =
+          outline(next, party)
+              .thenAccept(found -> found.ifPresent(it -> load(party, next, it, 0, count)));
       left -= 1 + (int) (last.rows() / sheets.sheetRows(last.recipe()));
       rest = after(last, rest);
     }
   }
 
-  private void load(Party party, Outline known, int from, int count) {
+  private void load(Party party, Span of, Outline known, int from, int count) {
     for (int index = from; index < Math.min(known.sheets(), from + count); index++) {
       if (party.reaches(known.field(index))) {
-        var _ = sheets.load(known, index, needsHeads(party, known, index), party.asker(this));
+        var _ = sheets.load(of, known, index, needsHeads(party, known, index), party.asker(this));
       }
     }
   }

@@ -3,6 +3,7 @@ package skytile.publish.stream;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
@@ -25,6 +26,7 @@ public final class OpenStream {
   private final Streams streams;
   private final Selection selection;
   private final List<Long> patch;
+  private final Optional<Screens.Use> screen;
   private final StreamRange start;
   private final LongConsumer requireFit;
   private final StreamSlots.Slot slot;
@@ -48,6 +50,7 @@ public final class OpenStream {
       Streams streams,
       Selection selection,
       List<Long> patch,
+      Optional<Screens.Named> named,
       StreamRange start,
       SubscriberLag lag,
       Holder client,
@@ -62,6 +65,9 @@ public final class OpenStream {
     this.lag = lag;
     slot = streams.slots().enter(selection, lag.startsAsReplay(), client);
     Futures.whenDone(closed, slot::leave);
+    screen =
+        named.filter(_ -> !isLive()).flatMap(it -> streams.screens().use(it, start, isReplay()));
+    screen.ifPresent(use -> whenStopped(use::end));
     whenStopped(() -> countAsLive(false));
     countAsLive(isLive());
   }
@@ -126,6 +132,11 @@ public final class OpenStream {
    */
   List<Long> patch() {
     return isLive() ? List.of() : patch;
+  }
+
+  /** The name of its screen, if it began behind, and has not yet been live. */
+  Optional<String> screen() {
+    return screen.flatMap(Screens.Use::name);
   }
 
   /** Stops the stream. Any thread may call it, and more than once. */
@@ -225,6 +236,7 @@ public final class OpenStream {
     countAsLive(isLive);
     if (isLive) {
       slot.caughtUp();
+      screen.ifPresent(Screens.Use::caughtUp);
     }
   }
 

@@ -25,8 +25,13 @@ final class Outline {
   private final AlertKeys lasts;
   private final List<Cone> fields = new ArrayList<>();
   private final boolean paysForHeads;
+  private final int rows;
+  private final long listingNanos;
 
-  Outline(Span.Key span, AlertKeys listing, int sheetRows, boolean paysForHeads) {
+  Outline(
+      Span.Key span, AlertKeys listing, int sheetRows, boolean paysForHeads, long listingNanos) {
+    rows = listing.size();
+    this.listingNanos = listingNanos;
     this.span = span;
     int sheets = Math.ceilDiv(listing.size(), sheetRows);
     var firstKeys = new AlertKeys.Builder(sheets);
@@ -66,6 +71,15 @@ final class Outline {
     return span;
   }
 
+  int rows() {
+    return rows;
+  }
+
+  /** How long the replicas took. */
+  long listingNanos() {
+    return listingNanos;
+  }
+
   int sheets() {
     return firsts.size();
   }
@@ -101,7 +115,7 @@ final class Outline {
       List<Long> ids = List.of(firsts.objectIds()[sheet], lasts.objectIds()[sheet] + 1);
       scope = new ListScope(scope.part(), ids);
     }
-    return new Span.Key(first, last, span.recipe(), scope);
+    return new Span.Key(first, last, span.recipe(), scope, span.screening());
   }
 
   /** A sheet's keys, from any listing that has them. */

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Executor;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import skytile.cluster.Requester;
 import skytile.exposure.ExposureRecord;
@@ -109,6 +110,22 @@ record Party(
     return new Object();
   }
 
+  /** The name of the screen that all members have, if there is one. */
+  Optional<String> screen() {
+    String common = null;
+    for (Seat seat : seats) {
+      PickQueue member = seat.queue;
+      if (member != null) {
+        String own = member.stream().screen().orElse(null);
+        if (own == null || (common != null && !common.equals(own))) {
+          return Optional.empty();
+        }
+        common = own;
+      }
+    }
+    return Optional.ofNullable(common).filter(_ -> !isLive);
+  }
+
   boolean isHungry() {
     for (Seat seat : seats) {
       PickQueue member = seat.queue;
@@ -121,18 +138,26 @@ record Party(
 
   /** An empty exposure's footprint is a point, which can take a search of a whole watchlist. */
   boolean reaches(ExposureRecord exposure) {
-    return !isFiltered || (exposure.detections() > 0 && reaches(exposure.footprint().cone()));
+    if (!isFiltered || exposure.detections() == 0) {
+      return !isFiltered;
+    }
+    Cone field = exposure.footprint().cone();
+    return anyFilter(filter -> (isLive || filter.mayPass(exposure)) && filter.reaches(field));
   }
 
   /** False only if no member wants an alert of a field. */
   boolean reaches(Cone field) {
+    return anyFilter(filter -> filter.reaches(field));
+  }
+
+  private boolean anyFilter(Predicate<Filter> wants) {
     if (!isFiltered || (isLive && seats.size() > MOST_ASKED)) {
       return true;
     }
     for (Seat seat : seats) {
       PickQueue member = seat.queue;
       Filter filter = member == null ? null : member.filter();
-      if (filter != null && filter.reaches(field)) {
+      if (filter != null && wants.test(filter)) {
         return true;
       }
     }

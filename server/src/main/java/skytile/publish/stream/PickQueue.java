@@ -25,7 +25,8 @@ final class PickQueue {
   }
 
   /** Streams travel together if they agree in this. */
-  private record Company(StreamPart part, boolean isFiltered, FilterIndex.@Nullable Entry broad) {}
+  private record Company(
+      StreamPart part, boolean isFiltered, FilterIndex.@Nullable Entry broad, String screen) {}
 
   /** How many picks a stream that is behind has made for it in advance. */
   private static final int PICKS_AHEAD = 8;
@@ -172,9 +173,11 @@ final class PickQueue {
 
   private Object company(boolean isAlone, boolean isBroad) {
     boolean isCostly = indexed == null && filter() != null;
+    String screen = stream.screen().orElse("");
     return isCostly || !stream.start().isByIds() || (isAlone && !stream.patch().isEmpty())
         ? new Object()
-        : new Company(stream.selection().share(), indexed != null, isBroad ? indexed : null);
+        : new Company(
+            stream.selection().share(), indexed != null, isBroad ? indexed : null, screen);
   }
 
   /**

@@ -21,6 +21,7 @@ import skytile.owner.AlertKeys;
 import skytile.owner.Heads;
 import skytile.owner.ListScope;
 import skytile.owner.TileOwners;
+import skytile.sky.Ranges;
 import skytile.world.Futures;
 import skytile.world.World;
 
@@ -48,6 +49,11 @@ final class Sheets {
   private static final int LEAST_ROWS = 1024;
   private static final int MOST_ROWS = 16_384;
 
+  /** The cache holds at least this many screened listings. */
+  private static final int LEAST_SCREENED = 8;
+
+  private static final int MOST_SCREENED = 1 << 18;
+
   /** For whom something is loaded. */
   record Asker(Requester requester, Origin origin, boolean isLive, boolean isReplay) {}
 
@@ -56,9 +62,11 @@ final class Sheets {
   private final TileOwners owners;
   private final FilterIndex filters;
   private final Scopes scopes;
+  private final Screens screens = new Screens();
   private final Executor executor;
   private final LongSupplier nanoTime;
   private final int sheetRows;
+  private final int mostScreened;
   private final Lane live;
   private final Lane behind;
   private final SequencedSet<Sheet.Key> loadedLive = new LinkedHashSet<>();
@@ -73,6 +81,8 @@ final class Sheets {
     long sheetBytes = limits.replay().sheetCacheBytes() / LEAST_SHEETS;
     int leastRows = Math.min(LEAST_ROWS, limits.chunkBytes() / Sheet.KEY_BYTES);
     sheetRows = Math.clamp(sheetBytes / FULL_ROW_BYTES, leastRows, MOST_ROWS);
+    mostScreened =
+        Math.clamp(limits.replay().keyBytes() / Sheet.KEY_BYTES / LEAST_SCREENED, 1, MOST_SCREENED);
     live = new Lane(true, limits.live());
     behind = new Lane(false, limits.replay());
     behind.listings.alsoRead(live.listings);
@@ -83,6 +93,15 @@ final class Sheets {
   int sheetRows(Recipe recipe) {
     return Math.ceilDiv(
         sheetRows * FULL_ROW_BYTES, FULL_ROW_BYTES + recipe.schema().detection().maxAddedBytes());
+  }
+
+  Screens screens() {
+    return screens;
+  }
+
+  /** About the most alerts that a screened span of several exposures has. */
+  int mostScreened() {
+    return mostScreened;
   }
 
   /** The newest exposure whose heads live streams have asked for. */
@@ -100,7 +119,7 @@ final class Sheets {
     long exposureId = Ids.exposureOf(alertId);
     return behind
         .listings
-        .peek(new Span.Key(exposureId, exposureId, recipe, ListScope.ALL))
+        .peek(new Span.Key(exposureId, exposureId, recipe, ListScope.ALL, ""))
         .flatMap(
             listing -> {
               int row = ArrayUtils.indexOf(listing.keys.alertIds(), alertId);
@@ -115,14 +134,15 @@ final class Sheets {
   }
 
   /** Ends when the sheet has entered a cache. It may be gone by the time that the caller looks. */
-  CompletableFuture<?> load(Outline outline, int index, boolean needsHeads, Asker asker) {
+  CompletableFuture<?> load(
+      Span span, Outline outline, int index, boolean needsHeads, Asker asker) {
     Kind kind = new Kind(new Sheet.Key(outline.span(), index), needsHeads);
     if (find(kind.sheet, needsHeads).isPresent()) {
       return CompletableFuture.completedFuture(null);
     }
     Lane lane = asker.isLive && !(needsHeads && wasLoadedLive(kind.sheet)) ? live : behind;
     // Only once it is cached, or another convoy would take a sheet on its way for a dropped one.
-    return lane.sheet(outline, kind, asker)
+    return lane.sheet(span, outline, kind, asker)
         .thenRun(lane.isLive && needsHeads ? () -> noteLoadedLive(kind.sheet) : () -> {});
   }
 
@@ -149,9 +169,10 @@ final class Sheets {
     final SharedCache<Span.Key, Listing> listings;
     final SharedCache<Kind, Sheet> sheets;
 
-    // Heads can take long, and a listing should not wait for those of another stream.
+    // Heads and screens can take long, and a listing should not wait for those of another stream.
     final Limiter listingCalls;
     final Limiter sheetCalls;
+    final Limiter screeningCalls;
 
     /** A larger listing counts as several calls, which bounds the memory of those on their way. */
     final long rowsOfCall;
@@ -167,6 +188,7 @@ final class Sheets {
       int atOnce = Math.max(1, budget.fetches() / 2);
       listingCalls = new Limiter("listings", atOnce);
       sheetCalls = new Limiter("sheets", atOnce);
+      screeningCalls = new Limiter("screenings", atOnce);
       rowsOfCall = budget.keyBytes() / Sheet.KEY_BYTES / atOnce;
     }
 
@@ -175,26 +197,36 @@ final class Sheets {
       // Finding the histories' lengths is most of a listing's cost, and heads tell them too.
       boolean getsHeads = isLive && scopes.hasLiveFilters();
       Supplier<CompletableFuture<Listing>> job =
-          () ->
-              list(key, getsHeads)
-                  .thenApply(
-                      keys -> {
-                        boolean paysForHeads = getsHeads || keys.hasLongHistories();
-                        return new Listing(
-                            keys,
-                            !getsHeads,
-                            new Outline(key, keys, sheetRows(key.recipe()), paysForHeads));
-                      });
+          () -> {
+            long startNanos = nanoTime.getAsLong();
+            return list(span, key, getsHeads, span.exposures().size() > 1 ? mostScreened : 0)
+                .thenApply(
+                    keys -> {
+                      boolean paysForHeads = getsHeads || keys.hasLongHistories();
+                      return new Listing(
+                          keys,
+                          !getsHeads,
+                          new Outline(
+                              key,
+                              keys,
+                              sheetRows(key.recipe()),
+                              paysForHeads,
+                              nanoTime.getAsLong() - startNanos));
+                    });
+          };
       return listings.get(
           key,
           asker.requester,
-          all -> inTurn(listingCalls, key, 1 + span.rows() / rowsOfCall, asker, all, job));
+          all ->
+              span.screening().isPresent()
+                  ? inTurn(screeningCalls, key, 1, asker, all, job)
+                  : inTurn(listingCalls, key, 1 + span.rows() / rowsOfCall, asker, all, job));
     }
 
-    CompletableFuture<Sheet> sheet(Outline outline, Kind kind, Asker asker) {
+    CompletableFuture<Sheet> sheet(Span span, Outline outline, Kind kind, Asker asker) {
       Supplier<CompletableFuture<Sheet>> job =
           () ->
-              keys(outline, kind.sheet.index(), kind.hasHeads)
+              keys(span, outline, kind.sheet.index(), kind.hasHeads)
                   .thenCompose(keys -> sheet(keys, kind));
       return sheets.get(
           kind, asker.requester, all -> inTurn(sheetCalls, outline.span(), 1, asker, all, job));
@@ -218,14 +250,29 @@ final class Sheets {
       return sheet;
     }
 
-    private CompletableFuture<AlertKeys> keys(Outline outline, int index, boolean getsHeads) {
+    private CompletableFuture<AlertKeys> keys(
+        Span span, Outline outline, int index, boolean getsHeads) {
       return behind
           .listings
           .peek(outline.span())
           .filter(listing -> listing.isMeasured || getsHeads)
           .map(listing -> CompletableFuture.completedFuture(listing.keys))
-          .orElseGet(() -> list(outline.around(index), getsHeads))
+          .orElseGet(() -> list(span, outline.around(index), getsHeads, 0))
           .thenApply(keys -> outline.cut(index, keys));
+    }
+
+    /** Lists a span, or a part of it. Only a limit lets a screening fail as too long. */
+    private CompletableFuture<AlertKeys> list(
+        Span span, Span.Key part, boolean unmeasured, int limit) {
+      if (span.screening().isEmpty()) {
+        return list(part, unmeasured);
+      }
+      Screening screening = span.screening().get();
+      long[] exposures = Ranges.between(screening.exposures(), part.first(), part.last() + 1);
+      return owners
+          .screen(exposures, part.recipe(), part.scope(), screens.named(screening.screen()), limit)
+          .thenApplyAsync(
+              lists -> Outline.merge(lists.orElseThrow(Strides.TooLong::new)), executor);
     }
 
     private CompletableFuture<AlertKeys> list(Span.Key span, boolean unmeasured) {

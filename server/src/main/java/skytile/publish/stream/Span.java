@@ -1,19 +1,27 @@
 package skytile.publish.stream;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 import skytile.alert.Recipe;
 import skytile.exposure.DecidedExposure;
 import skytile.exposure.ExposureRecord;
 import skytile.owner.ListScope;
+import skytile.sky.Ranges;
 
 /**
  * Consecutive exposures that are listed together: a large one alone, or many small ones, so that
  * they do not each cost a round of messages. Nothing is sent until the last is published.
  *
  * @param isBlank whether nobody wants any of their alerts, which are then not listed
+ * @param screening present if only the alerts that pass a screen are listed. See {@link Strides}
  */
-record Span(List<DecidedExposure> exposures, Recipe recipe, ListScope scope, boolean isBlank) {
+record Span(
+    List<DecidedExposure> exposures,
+    Recipe recipe,
+    ListScope scope,
+    boolean isBlank,
+    Optional<Screening> screening) {
   /** A larger exposure has a span to itself, which every subscriber then shares. */
   private static final int SMALL_DETECTIONS = 1000;
 
@@ -23,8 +31,9 @@ record Span(List<DecidedExposure> exposures, Recipe recipe, ListScope scope, boo
    * Names a span's alerts.
    *
    * @param first past {@code last} if none are listed
+   * @param screening the name of its screening, or empty
    */
-  record Key(long first, long last, Recipe recipe, ListScope scope) {}
+  record Key(long first, long last, Recipe recipe, ListScope scope, String screening) {}
 
   /**
    * The span that begins these exposures. It has none after one that ends the range, and unless it
@@ -56,7 +65,11 @@ record Span(List<DecidedExposure> exposures, Recipe recipe, ListScope scope, boo
       end = isBlank || isReached.test(next) ? at + 1 : end;
     }
     return new Span(
-        List.copyOf(ahead.subList(0, end)), recipe, isBlank ? ListScope.ALL : scope, isBlank);
+        List.copyOf(ahead.subList(0, end)),
+        recipe,
+        isBlank ? ListScope.ALL : scope,
+        isBlank,
+        Optional.empty());
   }
 
   /** Whatever its size, an exposure has few alerts in a small patch. */
@@ -73,14 +86,19 @@ record Span(List<DecidedExposure> exposures, Recipe recipe, ListScope scope, boo
 
   Key key() {
     long first = isBlank ? last().id() + 1 : exposures.getFirst().id();
-    return new Key(first, last().id(), recipe, scope);
+    return new Key(first, last().id(), recipe, scope, screening.map(Screening::name).orElse(""));
   }
 
-  /** About how many alerts are listed. */
+  /** Of all its exposures but those that its screening passes over. */
+  long wantedDetections() {
+    return exposures.stream()
+        .filter(it -> screening.isEmpty() || Ranges.contains(screening.get().exposures(), it.id()))
+        .mapToLong(it -> it.exposure().detections())
+        .sum();
+  }
+
+  /** About how many alerts are listed, if a screen passes all. */
   long rows() {
-    return isBlank || !scope.patch().isEmpty()
-        ? 0
-        : exposures.stream().mapToLong(it -> it.exposure().detections()).sum()
-            / scope.part().count();
+    return isBlank || !scope.patch().isEmpty() ? 0 : wantedDetections() / scope.part().count();
   }
 }

@@ -13,7 +13,9 @@ import skytile.buffer.Slab;
 import skytile.cluster.ReplicaCalls;
 import skytile.exposure.Column;
 import skytile.exposure.ExposureRecord;
+import skytile.filter.Filter;
 import skytile.filter.FilterIndex;
+import skytile.filter.Screen;
 import skytile.limit.FairPool;
 import skytile.limit.Holder;
 import skytile.limit.Limiter;
@@ -132,17 +134,17 @@ public final class Streams implements AutoCloseable {
 
   private CompletableFuture<OpenStream> open(
       Selection selection, boolean isTrusted, Holder client, LongConsumer requireFit) {
-    List<Long> patch =
-        starts.isRecent(selection.bounds())
-            ? List.of()
-            : selection.filter().map(ListScope::patchOf).orElse(List.of());
+    Optional<Filter> ofThePast =
+        selection.filter().filter(_ -> !starts.isRecent(selection.bounds()));
+    List<Long> patch = ofThePast.map(ListScope::patchOf).orElse(List.of());
+    Optional<Screens.Named> screen = ofThePast.flatMap(Screen::of).map(Screens.Named::new);
     return starts
         .find(selection.bounds(), isTrusted)
         .thenApply(
             start -> {
               requireFit.accept(start.range().until());
               return new OpenStream(
-                  this, selection, patch, start.range(), start.lag(), client, requireFit);
+                  this, selection, patch, screen, start.range(), start.lag(), client, requireFit);
             });
   }
 
@@ -196,6 +198,11 @@ public final class Streams implements AutoCloseable {
     replay.stock().clear();
   }
 
+  /** The last exposure whose alerts replicas can screen, or 0. */
+  long lastScreenable() {
+    return owners.canScreen() ? ledger.lastWatermarks().lastPublished() : 0;
+  }
+
   Scheduler loop() {
     return world.loop();
   }
@@ -218,6 +225,10 @@ public final class Streams implements AutoCloseable {
 
   Recipes recipes() {
     return recipes;
+  }
+
+  Screens screens() {
+    return convoys.sheets().screens();
   }
 
   Scopes scopes() {

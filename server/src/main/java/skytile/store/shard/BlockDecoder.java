@@ -20,7 +20,7 @@ final class BlockDecoder {
   /** Room for records that are on their way to a sink. */
   final byte[] records = new byte[ROWS_AT_ONCE * DetectionCodec.MAX_BYTES + Long.BYTES];
 
-  /** The layout has only columns of histories. */
+  /** The layout has any columns of histories before any others. */
   void write(StoredPiece stored, long after, long through, DetectionLayout layout, ByteSink out) {
     BlockView block = stored.block();
     int first = stored.endOf(Ids.lastOf(after));

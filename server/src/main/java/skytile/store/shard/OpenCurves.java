@@ -115,7 +115,7 @@ public final class OpenCurves implements CurveSource, AutoCloseable {
     write(index, through, DetectionLayout.CORE, out);
   }
 
-  /** The same as entries of a history, whose columns must have been asked for. */
+  /** The same with declared columns that were asked for, those of histories first. */
   @Override
   public void write(int index, long through, DetectionLayout layout, ByteSink out) {
     Part part = parts.get(index);

@@ -10,7 +10,13 @@ final class SideDecoder {
   private final ExtrasCodec codec = new ExtrasCodec();
   private final ExtrasBuffer history = new ExtrasBuffer();
   private final ExtrasBuffer others = new ExtrasBuffer();
+  private final ExtrasCodec othersCodec = new ExtrasCodec();
   private ExtrasWanted wanted = ExtrasWanted.NONE;
+
+  // The last layout that had other columns than those of histories, and its two parts.
+  private DetectionLayout split = DetectionLayout.CORE;
+  private DetectionLayout ofHistory = DetectionLayout.CORE;
+  private DetectionLayout ofOthers = DetectionLayout.CORE;
 
   /**
    * Takes some rows of the next block, and says whether they have anything that is wanted.
@@ -31,11 +37,31 @@ final class SideDecoder {
     codec.unpack(side.bytes(), side.offset(), side.length(), rows, into, 0);
   }
 
-  /** A piece's columns of histories, by its own rows, until the next call. */
+  /**
+   * A piece's columns, by its own rows, until the next call. Those of histories must come first.
+   */
+  @SuppressWarnings("ReferenceEquality")
   DetectionLayout.Cells cells(StoredPiece piece, DetectionLayout layout) {
+    if (layout.column(layout.size() - 1).history()) {
+      return cells(piece, Side.HISTORY, layout, codec);
+    }
+    if (layout != split) {
+      split = layout;
+      ofHistory = layout.ofHistories();
+      ofOthers = layout.inRowOrder(column -> !column.history());
+    }
+    DetectionLayout.Cells rest = cells(piece, Side.OTHERS, ofOthers, othersCodec);
+    if (ofHistory.isCore()) {
+      return rest;
+    }
+    DetectionLayout.Cells first = cells(piece, Side.HISTORY, ofHistory, codec);
+    return (row, out, offset) -> rest.write(row, out, first.write(row, out, offset));
+  }
+
+  private static DetectionLayout.Cells cells(
+      StoredPiece piece, Side of, DetectionLayout layout, ExtrasCodec codec) {
     SideReads.Asked asked = piece.extras();
-    PackedSide side =
-        asked == null ? PackedSide.NONE : asked.get(Side.HISTORY, ExtrasWanted.OF_HISTORIES);
+    PackedSide side = asked == null ? PackedSide.NONE : asked.get(of, layout.wanted());
     return codec.cells(
         side.bytes(), side.offset(), side.length(), piece.place().detections(), layout);
   }

@@ -52,8 +52,10 @@ class SpanTest {
     Span blank = Span.first(ahead, RECIPE, all, isReached, ListScope.ALL);
     Span listed = Span.first(ahead.subList(3, 9), RECIPE, all, isReached, ListScope.ALL);
 
-    assertThat(blank).isEqualTo(new Span(ahead.subList(0, 3), RECIPE, ListScope.ALL, true));
-    assertThat(listed).isEqualTo(new Span(ahead.subList(3, 6), RECIPE, ListScope.ALL, false));
+    assertThat(blank)
+        .isEqualTo(new Span(ahead.subList(0, 3), RECIPE, ListScope.ALL, true, Optional.empty()));
+    assertThat(listed)
+        .isEqualTo(new Span(ahead.subList(3, 6), RECIPE, ListScope.ALL, false, Optional.empty()));
   }
 
   @Test

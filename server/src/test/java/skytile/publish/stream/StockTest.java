@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -43,7 +44,8 @@ class StockTest {
                   HistoryDigest.origin(2))),
           Recipe.of(Recipe.NEWEST),
           ListScope.ALL,
-          false);
+          false,
+          Optional.empty());
 
   private record Fetch(AlertKeys keys, CompletableFuture<ChunkBytes> chunk) {}
 
