@@ -38,6 +38,10 @@ These describe today's design, and overtake what earlier entries say of the reso
 | [Convoys](convoys.md) | One sifting for all filters, one fair queue for bytes, and the trap of losing the heads |
 | [Parts by place](parts-by-place.md) | Evenness in small fields is given up, so that twelve parts do not read each leaf twelve times |
 | [What a stream has not sent is a cache](unsent-blocks-are-a-cache.md) | One rule replaces turns, the overflow and the shelf; the limits on the way to 10,000 streams |
+| [Small writes take turns](small-writes-take-turns.md) | Why 5,000 readers on one machine drowned, and how a node spaces its writes to them |
+| [The first seconds of a stare](cold-stare.md) | The JVM dropped the rehearsal's code, and the rehearsal had no long history |
+| [A stare with full caches, and past capacity](stare-under-pressure.md) | Hot histories leave the heap; two kinds of overload |
+| [What a row costs](cost-of-a-row.md) | Each stage's time, bytes and floor; what gained, what did not, and why 3 million a second is missed |
 | [From built alerts to sockets](cost-of-sending.md) | Sockets, marks, formats and TLS beside their floors; how a node's own lateness is measured |
 | [Kafka beside a bare producer](kafka-rate.md) | A checkpoint holds no sending up |
 | [Pipelined decisions](pipelined-decisions.md) | A decision names its predecessor's digest, so several are under way |
@@ -48,6 +52,19 @@ These describe today's design, and overtake what earlier entries say of the reso
 | [Copying runs as they are](copying-runs.md) | Offers, checks and pins serve refills, moves, mirrors, backups and restores |
 | [Adding to a backup](incremental-backups.md) | Each range of exposures is a store of its own |
 | [Promoting a mirror](promotion.md) | A log is founded in place, at the last exposure that all shards hold |
+
+## Columns, withdrawal and queries
+
+| entry | what it decided |
+| --- | --- |
+| [Declaring columns](declaring-columns.md) | A declaration is one entry, and a sender names the columns that it read under |
+| [Columns on the way out](columns-in-alerts.md) | How a row names its columns, the empty field that fastavro needs, and what 3 and 100 columns cost |
+| [Withdrawal](withdrawal.md) | How the list reaches owners and look-ups, and why alerts with withdrawn ids cost no more |
+| [The table of objects](table-of-objects.md) | Why its stretches lag, each as of its own exposure; figures against DuckDB |
+| [TAP](tap.md) | The choice of parser, the translation into `where`, and jobs that only hold parameters |
+| [The coverage of a place](coverage-of-a-place.md) | Paging the sky index by id |
+| [Fast exports](fast-exports.md) | Columns in place of the row writer, and what each step gained |
+| [HATS](hats-export.md) | Sorting through spilled runs, and what LSDB needs at the edges |
 
 ## The whole design
 
