@@ -1,5 +1,6 @@
 package skytile.simulation;
 
+import java.util.Iterator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 import static skytile.publish.feed.SliceRange.SLICES;
@@ -27,12 +28,21 @@ class FeedSimulationTest {
   /** A round trip for the rows' hedges and one for the decision's, after the time to notice. */
   private static final Duration HEDGED = Duration.ofMillis(700);
 
-  private final Site site = Site.where(each -> each.machines.size() == 3);
-  private final Telescope telescope = new Telescope(site, EXPOSURES);
-  private final SimulatedMirror mirror = SimulatedMirror.of(site, 24);
-  private final FeedPath path = mirror.path;
+  private final Iterator<Site> sites = Site.allWhere(each -> each.machines.size() == 3).iterator();
+  private Site site;
+  private Telescope telescope;
+  private SimulatedMirror mirror;
+  private FeedPath path;
 
   FeedSimulationTest() {
+    openNextSite();
+  }
+
+  private void openNextSite() {
+    site = sites.next();
+    telescope = new Telescope(site, EXPOSURES);
+    mirror = SimulatedMirror.of(site, 24);
+    path = mirror.path;
     path.oneWayNanos = ONE_WAY.toNanos();
     site.timeline.rest(Duration.ofSeconds(20));
   }
@@ -64,10 +74,17 @@ class FeedSimulationTest {
     return waits;
   }
 
+  /** About one exposure in fifty is hedged, so the share is judged over several sites. */
   @Test
   void anExposureCrossesTheLinkOnceAndWithoutARoundTrip() {
-    assertThat(waits()).allMatch(wait -> wait.compareTo(ONE_WAY.multipliedBy(3)) < 0);
-    assertThat(path.sentSlices).isCloseTo(2 * SLICES * EXPOSURES, withinPercentage(2));
+    int sentSlices = 0;
+    for (int count = 0; count < 4; count++) {
+      assertThat(waits()).allMatch(wait -> wait.compareTo(ONE_WAY.multipliedBy(3)) < 0);
+      sentSlices += path.sentSlices;
+      close();
+      openNextSite();
+    }
+    assertThat(sentSlices).isCloseTo(4 * 2 * SLICES * EXPOSURES, withinPercentage(1));
   }
 
   @Test
