@@ -1,5 +1,10 @@
 package skytile.node;
 
+import java.util.function.Function;
+import skytile.alert.AlertSchema;
+import skytile.publish.send.JsonLines;
+import skytile.publish.send.ArrowStream;
+import skytile.publish.send.StreamFormat;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -151,13 +156,25 @@ final class WarmUp {
               ? new Selection(bounds, new StreamPart(n, STARE_PARTS), Optional.empty(), true)
               : new Selection(
                   bounds, StreamPart.WHOLE, Optional.of(WarmUpSky.filter(n)), n % 3 > 0);
-      ends.add(listen(node, selection, n % 4 > 0, false, new Drain(loop, _ -> {})));
+      boolean hasMatches = selection.filter().flatMap(Filter::toMatch).isPresent();
+      ends.add(listen(node, selection, formatOf(n, hasMatches), false, new Drain(loop, _ -> {})));
     }
     for (int id = first; id <= last; id++) {
       await(node.ledger().save(WarmUpSky.stare(id), id - 1, false));
       await(node.ledger().awaitDecided(id));
     }
     await(Futures.all(ends));
+  }
+
+  private static Function<AlertSchema, StreamFormat> formatOf(int n, boolean hasMatches) {
+    boolean hasProgress = n % 4 > 0;
+    return schema ->
+        switch (n % 16) {
+          case 5 -> new JsonLines(schema, hasProgress, hasMatches);
+          case 7 -> new ArrowStream(schema, false, hasProgress, hasMatches);
+          case 9 -> new AvroContainer("zstandard", hasProgress, hasMatches);
+          default -> new AvroContainer("null", hasProgress, hasMatches);
+        };
   }
 
   /** Any objects near the rows will do, as in a real decision. */
@@ -174,17 +191,16 @@ final class WarmUp {
     Selection selection =
         new Selection(Selection.Bounds.between(id, id), StreamPart.WHOLE, filter, true);
     boolean hasCheckpoints = id % 4 < 2;
-    return listen(node, selection, hasCheckpoints, hasCheckpoints, drain);
+    return listen(node, selection, _ -> new AvroContainer("null", hasCheckpoints, false), hasCheckpoints, drain);
   }
 
   private CompletableFuture<Void> listen(
-      Services node, Selection selection, boolean hasProgress, boolean hasCheckpoints, Drain drain)
+      Services node, Selection selection, Function<AlertSchema, StreamFormat> formats, boolean hasCheckpoints, Drain drain)
       throws InterruptedException, ExecutionException, TimeoutException {
-    boolean hasMatches = selection.filter().flatMap(Filter::toMatch).isPresent();
     node.sender()
         .connect(
             await(node.streams().open(selection)),
-            _ -> new AvroContainer("null", hasProgress, hasMatches),
+            formats,
             new Framing(hasCheckpoints, 0, 1),
             drain);
     return drain.closed();
