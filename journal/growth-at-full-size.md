@@ -41,5 +41,5 @@ The wait is the median, and then the 99th percentile, over 12 to 20 s.
 - **Falling behind was a trap.** At 21464cd8 the threads for queries took 193 core-seconds, and those for live delivery 66. Streams that were late had their histories walked, which made them later.
   They now keep their heads. That doubled what the whole stream got, and did not end the wait.
 - **The start is cold.** No owner has a state, and no history is hot, until somebody subscribes. Each of the first two exposures then costs about twelve. We take that for the cause of the 2.7 s, and have not shown it.
-- **With 5,000 threads the readers nearly fill their cores,** so those rows time the readers too. The row with 2,500 at a history of 1,000 does not: there neither side is full, and the cause is not known.
+- **With 5,000 threads the readers nearly fill their cores,** so those rows time the readers too. The row with 2,500 at a history of 1,000 does not: there neither side is full, and the cause was [the cold start](cold-stare.md) and [a full heap](stare-under-pressure.md).
 - **A wrong guess.** Delivery cost twice as much here as on the machine where it was profiled, and we looked for locks. That one is Zen 5, and this one was Zen 3 when we looked.

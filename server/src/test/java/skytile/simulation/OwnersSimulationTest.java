@@ -1,5 +1,8 @@
 package skytile.simulation;
 
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Metrics;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.ByteBuffer;
@@ -77,6 +80,27 @@ class OwnersSimulationTest {
       }
       site.start(victim);
     }
+  }
+
+  @Test
+  void theFirstSubscriberOfAStareFindsItsStatesMade() {
+    site = Site.where(it -> it.first.members().size() == 3);
+    for (long id = 1; id <= 260; id++) {
+      expose(id, 61_000 + id / 1e4);
+    }
+    site.timeline.rest(Duration.ofSeconds(10));
+    MeterRegistry meters = new SimpleMeterRegistry();
+    Metrics.addRegistry(meters);
+    try {
+      expose(261, 61_000.1);
+      site.timeline.runUntil(
+          () -> site.any().services.ledger().decided().last() == 261, LONGEST_WAIT);
+      check(site.machines.getFirst(), 261);
+    } finally {
+      Metrics.removeRegistry(meters);
+    }
+
+    assertThat(meters.counter("skytile.owner.heads", "from", "state").count()).isGreaterThan(12);
   }
 
   @Test
@@ -191,11 +215,16 @@ class OwnersSimulationTest {
   }
 
   private void expose(long id) {
+    expose(id, Double.NaN);
+  }
+
+  /** Without a time, it picks one, which may lie before the last. */
+  private void expose(long id, double givenMjd) {
     SplittableRandom random = site.timeline.random;
     int[] seen = IntStream.range(0, STARS).filter(_ -> random.nextInt(8) > 0).toArray();
     mjd += random.nextDouble(1.5);
     double time = random.nextInt(12) == 0 ? mjd - 4 : mjd;
-    Exposure rows = Exposure.blank(id, time, Band.ofCode(random.nextInt(2)), seen.length);
+    Exposure rows = Exposure.blank(id, Double.isNaN(givenMjd) ? time : givenMjd, Band.ofCode(random.nextInt(2)), seen.length);
     for (int row = 0; row < seen.length; row++) {
       rows.keys()[row] = row;
       rows.ra()[row] = 10 + seen[row] * 0.02;
