@@ -1,10 +1,5 @@
 package skytile.node;
 
-import java.util.function.Function;
-import skytile.alert.AlertSchema;
-import skytile.publish.send.JsonLines;
-import skytile.publish.send.ArrowStream;
-import skytile.publish.send.StreamFormat;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -21,6 +16,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import skytile.alert.AlertSchema;
 import skytile.cluster.Charter;
 import skytile.cluster.Member;
 import skytile.cluster.NoNetwork;
@@ -36,8 +33,11 @@ import skytile.filter.Where;
 import skytile.limit.MemoryShare;
 import skytile.match.MatchSizes;
 import skytile.owner.StreamPart;
+import skytile.publish.send.ArrowStream;
 import skytile.publish.send.AvroContainer;
 import skytile.publish.send.Framing;
+import skytile.publish.send.JsonLines;
+import skytile.publish.send.StreamFormat;
 import skytile.publish.send.StreamSocket;
 import skytile.publish.stream.Selection;
 import skytile.publish.stream.StreamLimits;
@@ -191,11 +191,20 @@ final class WarmUp {
     Selection selection =
         new Selection(Selection.Bounds.between(id, id), StreamPart.WHOLE, filter, true);
     boolean hasCheckpoints = id % 4 < 2;
-    return listen(node, selection, _ -> new AvroContainer("null", hasCheckpoints, false), hasCheckpoints, drain);
+    return listen(
+        node,
+        selection,
+        _ -> new AvroContainer("null", hasCheckpoints, false),
+        hasCheckpoints,
+        drain);
   }
 
   private CompletableFuture<Void> listen(
-      Services node, Selection selection, Function<AlertSchema, StreamFormat> formats, boolean hasCheckpoints, Drain drain)
+      Services node,
+      Selection selection,
+      Function<AlertSchema, StreamFormat> formats,
+      boolean hasCheckpoints,
+      Drain drain)
       throws InterruptedException, ExecutionException, TimeoutException {
     node.sender()
         .connect(

@@ -316,16 +316,17 @@ public final class AlertSource {
       }
       return inTurn(
               order, () -> read(order, crew, (_, reading) -> unlessLong(order, reading, work)))
-          .thenCompose(it -> it);
+          .thenCompose(Supplier::get);
     }
 
-    /** A long curve that was not measured holds up neither its shard's turn nor the crew. */
-    private CompletableFuture<Optional<Built>> unlessLong(
+    /** Gives what follows the turn, which a long curve that was not measured must not hold up. */
+    private Supplier<CompletableFuture<Optional<Built>>> unlessLong(
         Order order, Reading reading, BiFunction<Order, Reading, Optional<Built>> work) {
       try {
-        return CompletableFuture.completedFuture(work.apply(order, reading));
+        Optional<Built> built = work.apply(order, reading);
+        return () -> CompletableFuture.completedFuture(built);
       } catch (Reading.TooLong found) {
-        return build(new Order(order.shard(), order.rows().withLengths(found.bytes)));
+        return () -> build(new Order(order.shard(), order.rows().withLengths(found.bytes)));
       }
     }
 

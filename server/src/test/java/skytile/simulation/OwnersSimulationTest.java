@@ -1,10 +1,10 @@
 package skytile.simulation;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Metrics;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import static org.assertj.core.api.Assertions.assertThat;
-
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -224,7 +224,12 @@ class OwnersSimulationTest {
     int[] seen = IntStream.range(0, STARS).filter(_ -> random.nextInt(8) > 0).toArray();
     mjd += random.nextDouble(1.5);
     double time = random.nextInt(12) == 0 ? mjd - 4 : mjd;
-    Exposure rows = Exposure.blank(id, Double.isNaN(givenMjd) ? time : givenMjd, Band.ofCode(random.nextInt(2)), seen.length);
+    Exposure rows =
+        Exposure.blank(
+            id,
+            Double.isNaN(givenMjd) ? time : givenMjd,
+            Band.ofCode(random.nextInt(2)),
+            seen.length);
     for (int row = 0; row < seen.length; row++) {
       rows.keys()[row] = row;
       rows.ra()[row] = 10 + seen[row] * 0.02;
