@@ -126,6 +126,7 @@ final class ResendCommand extends Subcommand implements Callable<Integer> {
   }
 
   private static Exposure read(Path file) throws IOException {
+    BadInput.require(!Files.isDirectory(file), file + " is a folder; name its files of rows");
     try {
       return ExposureFile.decodeRows(Files.readAllBytes(file));
     } catch (Wire.Malformed e) {

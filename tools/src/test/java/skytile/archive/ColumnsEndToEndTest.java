@@ -156,6 +156,7 @@ class ColumnsEndToEndTest {
       extras.put(0, 2, Column.parse("late:int"), 7);
       Exposure rows = Exposure.blank(4, 61_004, Band.R, 1).with(extras.build());
       Path file = Files.write(folder.resolve("rows-4"), ExposureFile.encode(rows));
+      assertThat(fails("resend", folder, "--dir", dir)).contains("is a folder");
       assertThat(fails("resend", file, "--dir", dir)).contains("declare the lost columns again");
       succeeds("columns", "add", "late:int", "--dir", dir);
       succeeds("resend", file, "--dir", dir);
