@@ -137,6 +137,15 @@ public final class DetectionLayout {
     return ArrayUtils.contains(isOfHistories, false) ? ExtrasWanted.ALL : ExtrasWanted.OF_HISTORIES;
   }
 
+  /**
+   * The same for a page of a long history. Arrow reads that once for each column, so to unpack them
+   * all each time would cost the square of their count.
+   */
+  public ExtrasWanted wantedOfPage() {
+    ExtrasWanted all = wanted();
+    return size() == 1 ? new ExtrasWanted(all.wholeFrom(), all.ofHistories(), numbers[0]) : all;
+  }
+
   /** The most that the columns add to a record. */
   public int maxAddedBytes() {
     return maxAddedBytes;

@@ -157,18 +157,22 @@ public final class ExtrasCodec {
 
   /** Adds a block of so many rows to a buffer, from the given row of that on. */
   public void unpack(byte[] in, int offset, int length, int rows, ExtrasBuffer into, int firstRow) {
-    unpack(in, offset, length, new Rows(rows, 0, rows), into, firstRow);
+    unpack(in, offset, length, new Rows(rows, 0, rows), ExtrasWanted.EVERY_COLUMN, into, firstRow);
   }
 
-  /** The same for only some of its rows, which costs next to nothing for the others. */
+  /**
+   * The same for only some of its rows, which costs next to nothing for the others.
+   *
+   * @param only as {@link ExtrasWanted#only}
+   */
   public void unpack(
-      byte[] in, int offset, int length, Rows rows, ExtrasBuffer into, int firstRow) {
+      byte[] in, int offset, int length, Rows rows, int only, ExtrasBuffer into, int firstRow) {
     if (length == 0) {
       return;
     }
     switch (in[offset]) {
       case BY_ROWS -> unpackRows(in, offset + 1, offset + length, rows, into, firstRow);
-      case BY_COLUMNS -> unpackColumns(in, offset + 1, offset + length, rows, into, firstRow);
+      case BY_COLUMNS -> unpackColumns(in, offset + 1, offset + length, rows, only, into, firstRow);
       default -> throw new Wire.Malformed("a block of extras has the form " + in[offset]);
     }
   }
@@ -184,7 +188,8 @@ public final class ExtrasCodec {
       unpack(in, offset, length, rows, fewRows, 0);
       return layout.cellsOf(fewRows);
     }
-    readColumns(in, offset + 1, offset + length, new Rows(rows, 0, rows));
+    readColumns(
+        in, offset + 1, offset + length, new Rows(rows, 0, rows), ExtrasWanted.EVERY_COLUMN);
     @Nullable Values[] columns = new Values[layout.size()];
     for (int index = 0; index < columns.length; index++) {
       DetectionLayout.Field field = layout.fields().get(index);
@@ -219,17 +224,23 @@ public final class ExtrasCodec {
     }
   }
 
-  private void readColumns(byte[] in, int from, int to, Rows rows) {
+  private void readColumns(byte[] in, int from, int to, Rows rows, int only) {
     ranks.clear();
     byte[] padded = in.length < Long.BYTES ? Arrays.copyOf(in, Long.BYTES) : in;
     for (int at = from; at < to; ) {
-      at = read(padded, at, rows);
+      if (only == ExtrasWanted.EVERY_COLUMN || in[at] == only) {
+        at = read(padded, at, rows);
+      } else {
+        int rank = ExtraCells.rank(in[at], in[at + 1]);
+        at = read(padded, at, new Rows(rows.count, 0, 0));
+        ranks.clear(rank);
+      }
     }
   }
 
   private void unpackColumns(
-      byte[] in, int from, int to, Rows rows, ExtrasBuffer into, int firstRow) {
-    readColumns(in, from, to, rows);
+      byte[] in, int from, int to, Rows rows, int only, ExtrasBuffer into, int firstRow) {
+    readColumns(in, from, to, rows, only);
     Values[] columns = ranks.stream().mapToObj(rank -> byRank[rank]).toArray(Values[]::new);
     int[] taken = new int[columns.length];
     for (int row = rows.from; row < rows.to; row++) {

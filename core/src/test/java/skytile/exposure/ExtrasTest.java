@@ -83,11 +83,16 @@ class ExtrasTest {
       byte[] block = codec.pack(extras, from, values.size());
       ExtrasBuffer back = new ExtrasBuffer();
       codec.unpack(block, 0, block.length, count, back, 2);
+      int only = seed % columns.declared().size();
+      ExtrasBuffer one = new ExtrasBuffer();
+      codec.unpack(block, 0, block.length, new ExtrasCodec.Rows(count, 0, count), only, one, 0);
 
       for (int row = 0; row < count; row++) {
         assertThat(RandomColumns.valuesOf(back, 2 + row))
             .as("seed " + seed)
             .isEqualTo(values.get(from + row));
+        assertThat(RandomColumns.valuesOf(one, row).get(only))
+            .isEqualTo(values.get(from + row).get(only));
         Map<Integer, Long> ofHistories = new TreeMap<>(values.get(from + row));
         ofHistories.keySet().removeIf(number -> !columns.declared().get(number).history());
         ExtrasBuffer part = new ExtrasBuffer();

@@ -420,7 +420,11 @@ public final class AlertSource {
         store ->
             layout.records(
                 store.detections(
-                    asked.objectId(), asked.afterId(), asked.through(), rows, layout.wanted()),
+                    asked.objectId(),
+                    asked.afterId(),
+                    asked.through(),
+                    rows,
+                    layout.wantedOfPage()),
                 0));
   }
 

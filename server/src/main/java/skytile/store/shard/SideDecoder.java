@@ -34,7 +34,7 @@ final class SideDecoder {
 
   private void unpack(PackedSide side, ExtrasCodec.Rows rows, ExtrasBuffer into) {
     into.clear();
-    codec.unpack(side.bytes(), side.offset(), side.length(), rows, into, 0);
+    codec.unpack(side.bytes(), side.offset(), side.length(), rows, wanted.only(), into, 0);
   }
 
   /**

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
@@ -12,9 +13,11 @@ import org.junit.jupiter.api.Test;
 import skytile.exposure.Band;
 import skytile.exposure.Column;
 import skytile.exposure.Curve;
+import skytile.exposure.DetectionLayout;
 import skytile.exposure.Exposure;
 import skytile.exposure.ExtrasBuffer;
 import skytile.exposure.ExtrasWanted;
+import skytile.exposure.LightCurves;
 import skytile.exposure.Slice;
 import skytile.world.SimulatedDisk;
 
@@ -95,6 +98,20 @@ class ExtrasCostTest {
     assertThat(page.curves().size())
         .isBetween(Layers.PAGE_BYTES / 2, Layers.PAGE_BYTES * 102 / 100);
     assertThat(shard.detections(0, 0, VISITS, 30).matches().size()).isEqualTo(30);
+  }
+
+  @Test
+  void aPageOfOneColumnUnpacksNoOther() {
+    ShardStore shard = Field.with(100, true).shard();
+    var all =
+        DetectionLayout.of(Collections.nCopies(100, new Column("own", Column.Type.FLOAT, true)));
+    LightCurves whole = shard.detections(7, 0, VISITS + 1, 100, all.wantedOfPage());
+    for (int index = 0; index < all.size(); index++) {
+      DetectionLayout one = all.only(index);
+      LightCurves page = shard.detections(7, 0, VISITS + 1, 100, one.wantedOfPage());
+      assertThat(one.records(page, 0)).isEqualTo(one.records(whole, 0));
+      assertThat(page.extras().bytes()).hasSize((VISITS + 1) * (2 + Float.BYTES));
+    }
   }
 
   @Test
