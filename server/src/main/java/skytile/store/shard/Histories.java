@@ -19,6 +19,9 @@ public final class Histories implements AutoCloseable {
   /** A stream that lags would otherwise read the same block again for each of its exposures. */
   private static final int EXPOSURES_AHEAD = 64;
 
+  /** Those exposures may pile any number of detections on an object, so a longer tail waits. */
+  private static final int MOST_BYTES_AHEAD = 64 << 10;
+
   private final HotHistories cache;
   private final long token;
   private final DetectionLayout layout;
@@ -100,8 +103,9 @@ public final class Histories implements AutoCloseable {
     long last = Math.min(through, wanted);
     try {
       if (HotHistory.markOf(history).through() < last) {
-        open.write(object, reach, layout, history);
-        history.completeThrough(reach);
+        long end = layout.mostBytes(open.recordBytes(object)) > MOST_BYTES_AHEAD ? wanted : reach;
+        open.write(object, end, layout, history);
+        history.completeThrough(end);
       }
     } finally {
       cache.used(token, objectIds[object], history.memoryBytes());

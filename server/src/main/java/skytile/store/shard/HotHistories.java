@@ -93,10 +93,10 @@ final class HotHistories {
     Entry kept = entries.get(key);
     if (kept != null && kept.history.columns() != layout.size()) {
       // A declaration outdates what is kept, but a replay from before one does not.
-      if (kept.history.columns() < layout.size()) {
-        drop(key);
+      if (kept.history.columns() > layout.size()) {
+        return null;
       }
-      return null;
+      drop(key);
     }
     int gap = sinceLastUse(key.hash());
     if ((gap <= 0 && !isExpectedAgain) || bytes > maxBytes / 16) {

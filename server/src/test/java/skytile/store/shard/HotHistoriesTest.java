@@ -11,6 +11,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import skytile.exposure.Column;
 import skytile.exposure.DetectionLayout;
 import skytile.world.SimulatedDisk;
 
@@ -84,6 +85,41 @@ class HotHistoriesTest {
 
     assertThat(Arrays.copyOf(hot.get(1, ids), 90)).doesNotContainNull();
     assertThat(Arrays.copyOfRange(hot.get(1, ids), 100, 200)).containsOnlyNulls();
+  }
+
+  @Test
+  void aStreamThatLagsDoesNotReadALaterPileUpIntoMemory() {
+    ModelShard model = new ModelShard(new SplittableRandom(1), 1);
+    HotHistories hot = new HotHistories(1 << 20);
+    ShardStore shard = store(hot).open(0);
+    shard.append(List.of(model.next(500)), model.lineage());
+    long[] ids = model.allIds();
+    written(shard, ids, model.position());
+    written(shard, ids, model.position());
+    shard.append(List.of(model.next(1)), model.lineage());
+    long wanted = model.position();
+    for (int exposure = 0; exposure < 10; exposure++) {
+      shard.append(List.of(model.next(10_000)), model.lineage());
+    }
+
+    ByteBuffer out = ByteBuffer.allocate(1 << 20);
+    try (Histories histories = shard.histories(ids, wanted, DetectionLayout.CORE)) {
+      histories.write(0, wanted, out);
+      assertThat(hot.borrowedBytes()).isEqualTo(1 << 20);
+    }
+    assertThat(out.flip()).isEqualTo(ByteBuffer.wrap(shard.lightCurves(ids, wanted).bytes()));
+    assertThat(hot.get(1, ids)[0]).isNotNull();
+  }
+
+  @Test
+  void aStreamFromBeforeADeclarationDoesNotKeepLiveHistoriesOut() {
+    HotHistories hot = new HotHistories(1_000_000);
+    DetectionLayout live = DetectionLayout.of(List.of(new Column("a", Column.Type.INT, true)));
+    for (int turn = 0; turn < 3; turn++) {
+      var _ = hot.admit(1, 7, DetectionLayout.CORE, 10_000, true);
+      var _ = hot.admit(1, 7, live, 10_000, true);
+    }
+    assertThat(hot.hold(1, new long[] {7}, live)).doesNotContainNull();
   }
 
   @Test
