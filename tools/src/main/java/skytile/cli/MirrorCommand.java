@@ -172,6 +172,8 @@ final class MirrorCommand extends Subcommand implements Callable<Integer> {
             .run(dir.resolve("kafka"), folder.owner(), standDown);
       }
       new CountDownLatch(1).await();
+    } catch (BadInput refusal) {
+      NodeMain.halt(refusal); // with the status that keeps a service manager from trying again
     }
     return 0;
   }

@@ -158,7 +158,7 @@ class PromotionGuideEndToEndTest {
     assertThat(ahead.awaitExit()).isEqualTo(78);
     assertThat(ahead.log()).contains("history differs");
     mirror.start(old.endpoints().nodes());
-    assertThat(mirror.awaitExit()).isNotZero();
+    assertThat(mirror.awaitExit()).isEqualTo(78);
     assertThat(mirror.log()).contains("has been promoted");
   }
 

@@ -175,7 +175,7 @@ class MirrorEndToEndTest {
     try (TestMirror misplaced = new TestMirror(cluster.local().dir())) {
       misplaced.start(cluster.endpoints().nodes());
 
-      assertThat(misplaced.awaitExit()).isOne();
+      assertThat(misplaced.awaitExit()).isEqualTo(78);
       assertThat(misplaced.log()).contains("holds something other than a mirror");
     }
   }
