@@ -15,10 +15,11 @@ import skytile.exposure.Rider;
 import skytile.wire.Envelope;
 import skytile.wire.Tag;
 import skytile.world.Disk;
+import skytile.exposure.ExposureRecord;
 import skytile.world.Unavailable;
 
 /**
- * What the {@link SkyIndex} needs of each group of pages, in one small file, so that a start reads
+ * What the {@link SkyIndex} and a {@link RegisterSummary} need of each group of pages, in one small file, so that a start reads
  * few pages. Its name has the group's last digest, so it fits no other history. The files are
  * derived: one that is missing, damaged or another group's is made again. Calls block, on any
  * thread.
@@ -26,18 +27,24 @@ import skytile.world.Unavailable;
 final class SkyFiles {
   static final int GROUP_PAGES = 32;
 
-  /** Its checksum shows that it is whole, and its own name that it is no other file's. */
+  /**
+   * Its checksum shows that it is whole, and its own name that it is no other file's.
+   *
+   * @param totals release 3 wrote none
+   */
   @Tag("RegisterSky")
-  record Packed(long[] exposures, List<Rider.Carried> riders, String name) {
+  record Packed(long[] exposures, List<Rider.Carried> riders, String name, Optional<RowTotals> totals) {
     static Packed of(Stream<DecidedExposure> rows, String name) {
       LongArrayList exposures = new LongArrayList();
       List<Rider.Carried> riders = new ArrayList<>();
-      rows.forEachOrdered(
-          row -> {
-            exposures.addElements(exposures.size(), CoverageIndex.pack(Stream.of(row.exposure())));
-            riders.addAll(Rider.Carried.by(row.exposure()));
-          });
-      return new Packed(exposures.toLongArray(), riders, name);
+      RowTotals totals = RowTotals.NONE;
+      for (var each = rows.iterator(); each.hasNext(); ) {
+        ExposureRecord row = each.next().exposure();
+        exposures.addElements(exposures.size(), CoverageIndex.pack(Stream.of(row)));
+        riders.addAll(Rider.Carried.by(row));
+        totals = totals.plus(RowTotals.of(row));
+      }
+      return new Packed(exposures.toLongArray(), riders, name, Optional.of(totals));
     }
   }
 
@@ -63,9 +70,17 @@ final class SkyFiles {
   }
 
   Packed read(List<PageRange> group) {
-    return readDerived(Packed.class, name(group))
-        .filter(it -> it.name().equals(name(group)))
-        .orElseGet(() -> make(group));
+    return stored(group).orElseGet(() -> make(group));
+  }
+
+  /** The same for any pages in a row, and with their totals. It writes nothing, and fails at a gap. */
+  Packed withTotals(List<PageRange> group) {
+    boolean hasGap = group.stream().anyMatch(page -> page.rows() == 0);
+    return stored(group).filter(it -> it.totals().isPresent() && !hasGap).orElseGet(() -> pack(group));
+  }
+
+  private Optional<Packed> stored(List<PageRange> group) {
+    return readDerived(Packed.class, name(group)).filter(it -> it.name().equals(name(group)));
   }
 
   /** Empty if the file is missing, damaged or cannot be read. */
@@ -88,12 +103,14 @@ final class SkyFiles {
   }
 
   private synchronized Packed make(List<PageRange> group) {
-    var packed =
-        Packed.of(
-            group.stream().flatMap(page -> pages.read(page, PageFile::heads).stream()),
-            name(group));
+    Packed packed = pack(group);
     writeDerived(name(group), packed);
     return packed;
+  }
+
+  private Packed pack(List<PageRange> group) {
+    return Packed.of(
+        group.stream().flatMap(page -> pages.read(page, PageFile::heads).stream()), name(group));
   }
 
   private static String name(List<PageRange> group) {

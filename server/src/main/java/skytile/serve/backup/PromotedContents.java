@@ -14,6 +14,10 @@ import skytile.save.ledger.Outlook;
 import skytile.save.ledger.RowQuery;
 import skytile.save.register.RegisterStore;
 import skytile.world.Invariants;
+import skytile.save.ledger.Lineage;
+import java.util.Optional;
+import skytile.save.ledger.Register;
+import skytile.save.register.RegisterSummary;
 import skytile.world.Unavailable;
 
 /**
@@ -21,50 +25,35 @@ import skytile.world.Unavailable;
  * way.
  */
 public final class PromotedContents {
-  private static final int PAGES_AT_ONCE = 16;
-
   private PromotedContents() {}
 
   /**
-   * Blocks while it reads the heads of the whole register, since a mirror keeps no totals.
+   * Blocks while it reads the register.
    *
    * @param stated what the operator knows of this loss
    */
   public static BackupContents of(
       Charter charter, RegisterStore register, Settlement.Outcome settled, Loss stated) {
     long through = settled.position().exposureId();
-    Deque<RowQuery> pages = new ArrayDeque<>();
-    for (long end = through; end > 0; end = pages.getFirst().after()) {
-      pages.addFirst(
-          RowQuery.between(register.lastPageEndUpTo(end - 1).exposureId(), end, Integer.MAX_VALUE));
-    }
-    Iterator<List<DecidedExposure>> read =
-        pages.stream()
-            .gather(Gatherers.mapConcurrent(PAGES_AT_ONCE, page -> read(register, page)))
-            .iterator();
-    Loss loss = stated.or(new Loss(0, settled.lastKnown() > through ? settled.lastKnown() : 0));
-    BackupContents contents = BackupContents.empty(charter);
-    Outlook outlook = settled.outlook();
-    while (read.hasNext()) {
-      for (DecidedExposure row : read.next()) {
-        contents = contents.plus(row);
-        // A row can overtake the news of a loss. Nothing bounds that one, so it covers every row.
-        while (outlook.losses().size()
-            < row.exposure().premises().map(Premises::losses).orElse(0)) {
-          outlook = outlook.after(loss.or(new Loss(0, through)));
-        }
-      }
-    }
-    Invariants.check(
-        contents.lineage().equals(settled.position()), "the register leads to the shards");
-    return contents.with(outlook).after(loss);
-  }
-
-  private static List<DecidedExposure> read(RegisterStore register, RowQuery page) {
     try {
-      return register.exposures(page);
+      return of(charter, settled, stated, RegisterSummary.of(register, through), register.exposures(RowQuery.latest(through, 1)).getFirst());
     } catch (Unavailable e) {
       throw new Unavailable(e.getMessage() + "." + Settlement.REMEDY);
     }
+  }
+
+  private static BackupContents of(
+      Charter charter, Settlement.Outcome settled, Loss stated, RegisterSummary rows, DecidedExposure last) {
+    Invariants.check(
+        Lineage.of(last).equals(settled.position()), "the register leads to the shards");
+    Loss loss = stated.or(new Loss(0, settled.lastKnown() > last.id() ? settled.lastKnown() : 0));
+    Outlook outlook = settled.outlook();
+    // A row can overtake the news of a loss. Nothing bounds that one, so it covers every row.
+    while (outlook.losses().size() < rows.totals().losses()) {
+      outlook = outlook.after(loss.or(new Loss(0, last.id())));
+    }
+    var base = new Register.Base(last, rows.totals().alerts(), rows.riders());
+    return new BackupContents(charter, Optional.of(base), rows.totals().exposures(), 0, List.of(), Optional.of(outlook))
+        .after(loss);
   }
 }

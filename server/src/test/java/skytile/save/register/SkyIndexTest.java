@@ -20,6 +20,11 @@ import skytile.exposure.Rider;
 import skytile.sky.Healpix;
 import skytile.sky.Position;
 import skytile.world.SimulatedDisk;
+import java.util.SplittableRandom;
+import java.util.Optional;
+import java.util.OptionalDouble;
+import skytile.save.ledger.AlertCounts;
+import skytile.wire.Envelope;
 import skytile.world.Unavailable;
 
 class SkyIndexTest {
@@ -140,6 +145,49 @@ class SkyIndexTest {
     files(".page").stream().limit(5L * SkyFiles.GROUP_PAGES).forEach(disk::spoil);
     assertThat(restart().riders(69)).isEmpty();
     assertThat(restart().riders(LAST)).containsExactly(new Rider.Carried(70, order));
+  }
+
+  @Test
+  void aSummaryIsThatOfTheRowsAndReadsNoPageThatASkyFileSumsUp() {
+    SplittableRandom random = new SplittableRandom(1);
+    RegisterStore store = load();
+    List<ExposureRecord> all = new ArrayList<>();
+    HistoryDigest digest = HistoryDigest.origin(2);
+    for (int id = 1; id <= LAST; id++) {
+      List<Rider> riders =
+          id % 50 == 0 ? List.of(Rider.Withdrawal.of(all.getLast(), List.of(), "fog")) : List.of();
+      all.add(
+          ExposureRecord.of(Exposure.blank(id, 61_000 + id, Band.G, random.nextInt(9)), 2)
+              .under(3, new Premises(digest, riders, random.nextInt(1 + id / 40), 0))
+              .withWait(OptionalDouble.of(random.nextInt(90))));
+      digest = digest.then(all.getLast());
+      store.append(List.of(RegisterRow.bare(new DecidedExposure(all.getLast(), digest), true)));
+    }
+    store.sync();
+    String ofRelease3 = files(".sky").get(3);
+    disk.write(
+        ofRelease3,
+        Envelope.encode(new SkyFiles.Packed(new long[0], List.of(), ofRelease3, Optional.empty())));
+    disk.flipBit(files(".sky").get(2), 400);
+
+    for (int through = 1; through <= LAST; through++) {
+      if (through == 2 * GROUP_ROWS + 1) {
+        files(".page").stream().limit(2L * SkyFiles.GROUP_PAGES).forEach(disk::spoil);
+      }
+      List<ExposureRecord> rows = all.subList(0, through);
+      AlertCounts alerts = AlertCounts.NONE;
+      for (ExposureRecord row : rows) {
+        alerts = alerts.plus(row);
+      }
+      int losses = rows.stream().mapToInt(ExposureRecord::lossesBefore).max().orElseThrow();
+      assertThat(RegisterSummary.of(load(), through))
+          .isEqualTo(
+              new RegisterSummary(
+                  new RowTotals(through, alerts, losses),
+                  rows.stream().flatMap(row -> Rider.Carried.by(row).stream()).toList()));
+    }
+    disk.delete(files(".page").get(5));
+    assertThatThrownBy(() -> RegisterSummary.of(load(), LAST)).isInstanceOf(Unavailable.class);
   }
 
   @Test
