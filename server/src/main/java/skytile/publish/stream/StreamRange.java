@@ -38,7 +38,7 @@ public record StreamRange(
     long lastPublished,
     List<Long> ahead) {
 
-  private static final int AHEAD = SubscriberLag.REPLAY_EXPOSURES + 1;
+  static final int AHEAD = SubscriberLag.REPLAY_EXPOSURES + 1;
 
   /** An alert's place in the stream's order. */
   public record StreamKey(long objectId, long alertId) {}
@@ -126,43 +126,28 @@ public record StreamRange(
    * exposure might not be saved yet, and the stream would then resume in it unchecked.
    */
   static CompletableFuture<StreamRange> resolve(Selection.Bounds bounds, LedgerClient ledger) {
-    return watermarks(bounds, ledger)
+    StartReads reads = new StartReads(bounds, ledger);
+    return reads.watermarks()
         .thenCompose(
             watermarks ->
                 ResumeDigest.requireIfInDoubt(bounds, ledger)
-                    .thenCompose(_ -> resolve(bounds, ledger, watermarks)));
+                    .thenCompose(_ -> resolve(bounds, ledger, reads, watermarks)));
   }
 
   /** For a reader that checks by itself which history it resumes in. */
   static CompletableFuture<StreamRange> resolveTrusted(
       Selection.Bounds bounds, LedgerClient ledger) {
-    return watermarks(bounds, ledger)
-        .thenCompose(watermarks -> resolve(bounds, ledger, watermarks));
-  }
-
-  private static CompletableFuture<Watermarks> watermarks(
-      Selection.Bounds bounds, LedgerClient ledger) {
-    return bounds
-        .digest()
-        .map(read -> read.check(ledger))
-        .orElse(CompletableFuture.completedFuture(null))
-        .thenCompose(_ -> ledger.ownStatus())
-        .thenApply(ClusterStatus::watermarks);
+    StartReads reads = new StartReads(bounds, ledger);
+    return reads.watermarks().thenCompose(watermarks -> resolve(bounds, ledger, reads, watermarks));
   }
 
   private static CompletableFuture<StreamRange> resolve(
-      Selection.Bounds bounds, LedgerClient ledger, Watermarks watermarks) {
+      Selection.Bounds bounds, LedgerClient ledger, StartReads reads, Watermarks watermarks) {
     if (bounds.after().map(Ids::exposureOf).orElse(0L) > watermarks.lastDecided()) {
       throw new NoSuchAlert(bounds.after().orElseThrow());
     }
-    boolean isLive =
-        bounds.from().isEmpty() && bounds.fromMjd().isEmpty() && bounds.after().isEmpty();
-    long least =
-        Math.max(
-            isLive ? watermarks.lastPublished() + 1 : Math.max(1, bounds.from().orElse(1L)),
-            bounds.after().map(Ids::exposureOf).orElse(1L));
-    CompletableFuture<List<ExposureRecord>> first =
-        ledger.exposures(least, bounds.fromMjd().orElse(0.0), bounds.untilMjd(), AHEAD);
+    long least = reads.least(watermarks);
+    CompletableFuture<List<ExposureRecord>> first = reads.first(watermarks);
     CompletableFuture<Long> until = until(bounds, ledger, watermarks, least);
     // An empty range starts before the later times, or its reader's position would pass them.
     CompletableFuture<List<ExposureRecord>> notEarlier =
@@ -171,7 +156,6 @@ public record StreamRange(
                 found.isEmpty() && bounds.fromMjd().isPresent()
                     ? ledger.exposures(least, bounds.fromMjd().get(), 1)
                     : first);
-    // Each read costs two round trips outside the leader's site, so none waits for another in vain.
     CompletableFuture<Long> from =
         bounds.fromMjd().isEmpty()
             ? CompletableFuture.completedFuture(least)
@@ -181,8 +165,7 @@ public record StreamRange(
     CompletableFuture<ResumeDigest> digest =
         from.thenCompose(
             id ->
-                ResumeDigest.read(
-                    ledger, Math.min(Math.max(id - 1, resumed), watermarks.lastDecided())));
+                reads.digest(Math.min(Math.max(id - 1, resumed), watermarks.lastDecided())));
     boolean isByTime = bounds.fromMjd().isPresent() || Double.isFinite(bounds.untilMjd());
     CompletableFuture<List<ExposureRecord>> ahead =
         from.thenCompose(
@@ -192,7 +175,7 @@ public record StreamRange(
               }
               return isByTime ? ledger.exposures(id, 0, AHEAD) : first;
             });
-    CompletableFuture<Recipe> live = ledger.freshRecipe();
+    CompletableFuture<Recipe> live = first.thenCompose(reads::liveRecipe);
     CompletableFuture<Recipe> firstRecipe =
         live.thenCompose(_ -> first)
             .thenCompose(
