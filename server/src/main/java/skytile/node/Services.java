@@ -165,6 +165,7 @@ public final class Services {
             outlook,
             config.maxBacklog(),
             resolver::foresee);
+    files.onArrival((name, _) -> saves.noteArrival(name));
     LoggedExposures logged = new LoggedExposures(world, stateMachine, log);
     files.onArrival(logged::foresee);
     follower =

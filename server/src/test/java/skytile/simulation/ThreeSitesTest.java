@@ -15,6 +15,8 @@ import skytile.save.files.QuorumWrites;
 import skytile.save.files.Receipt;
 import skytile.save.ledger.Admission;
 import skytile.simulation.Site.Machine;
+import skytile.exposure.ExposureFile;
+import skytile.save.files.LocalFiles;
 import skytile.world.Futures;
 
 /** Nodes are dealt to three sites that are 150 ms apart, and the first is the lead zone. */
@@ -69,6 +71,25 @@ class ThreeSitesTest {
 
       assertThat(write(drill, 2)).isLessThan(Duration.ofMillis(1200));
       assertThat(holders(drill)).containsExactly(2, 3, 4);
+    }
+  }
+
+  /** The lost leader may have saved the first exposure, and no other node knows that. */
+  @Test
+  void filesCrossWithoutALeaderBehindOneThatTheLastLeaderSent() {
+    try (Drill drill = spread(3)) {
+      byte[] rows = ExposureFile.encode(Drill.small(1));
+      var put = new LocalFiles.PutFile(FileName.of(FileName.Kind.ROWS, 1, rows), rows, false);
+      assertThat(drill.ask(node -> node.peers().call(1, put))).isEqualTo(true);
+      drill.site.links.dropsCalls = (_, to) -> to == 0;
+
+      drill.site.ask(
+          drill.site.machines.get(1), node -> node.ledger().save(Drill.small(2), 1, false), _ -> {}, _ -> {});
+      drill.rest(1);
+
+      byte[] next = ExposureFile.encode(Drill.small(2));
+      assertThat(drill.site.machines.get(2).exposures.list())
+          .contains(FileName.of(FileName.Kind.ROWS, 2, next) + ".0");
     }
   }
 

@@ -174,17 +174,33 @@ public final class SaveRequests {
   }
 
   private Clearance clearance(Command.Save save) {
-    long id = save.exposure().id();
     Optional<Admission> refusal = refusalOfFile(save);
-    if (refusal.isEmpty() && cleared.add(id)) {
-      loop.schedule(WAIT_FOR_PREVIOUS, () -> cleared.remove(id));
-      loop.execute(stateMachine.watch()::signal);
+    if (refusal.isEmpty()) {
+      noteCleared(save.exposure().id());
     }
     return new Clearance(
         refusal,
         refusal.isEmpty() || isResendOfFile(save)
             ? stateMachine.ledger().voterReceipts()
             : List.of());
+  }
+
+  /**
+   * Rows that reach this voter were cleared somewhere. If their leader is lost, the exposures that
+   * follow them need not wait for the next one before their files cross.
+   */
+  public void noteArrival(FileName name) {
+    if (name.kind() == FileName.Kind.ROWS
+        && name.exposureId() > stateMachine.ledger().lastSaved()) {
+      noteCleared(name.exposureId());
+    }
+  }
+
+  private void noteCleared(long id) {
+    if (cleared.add(id)) {
+      loop.schedule(WAIT_FOR_PREVIOUS, () -> cleared.remove(id));
+      loop.execute(stateMachine.watch()::signal);
+    }
   }
 
   private Optional<Admission> refusalOfFile(Command.Save save) {
