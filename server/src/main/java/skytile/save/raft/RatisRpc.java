@@ -35,6 +35,9 @@ import org.apache.ratis.util.ProtoUtils;
 import skytile.cluster.Request;
 import skytile.cluster.Timeouts;
 import skytile.save.rejoin.LogPosition;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.ratis.server.protocol.TermIndex;
 import skytile.save.rejoin.Voter;
 
 /** Carries Ratis's calls over the nodes' own network, so that the guard sees every one. */
@@ -56,6 +59,7 @@ final class RatisRpc implements ServerFactory, RaftServerRpc {
 
   private final Session session;
   private final Ballots ballots;
+  private final Map<Integer, RequestVoteReplyProto> lastVotes = new ConcurrentHashMap<>();
 
   RatisRpc(Session session) {
     this.session = session;
@@ -66,7 +70,13 @@ final class RatisRpc implements ServerFactory, RaftServerRpc {
                 call(
                         node,
                         new RaftCalls.Vote(request.toByteArray(), Optional.of(session.descent())))
-                    .thenApply(reply -> Protos.parse(RequestVoteReplyProto.parser(), reply)));
+                    .thenApply(reply -> noteVote(node, reply)));
+  }
+
+  private RequestVoteReplyProto noteVote(int node, byte[] reply) {
+    RequestVoteReplyProto vote = Protos.parse(RequestVoteReplyProto.parser(), reply);
+    lastVotes.put(node, vote);
+    return vote;
   }
 
   Parameters parameters() {
@@ -207,7 +217,12 @@ final class RatisRpc implements ServerFactory, RaftServerRpc {
   @Override
   public LogAppender newLogAppender(
       RaftServer.Division server, LeaderState leader, FollowerInfo follower) {
-    return new Replicator(session, server, leader, follower);
+    Optional<LogPosition> atVote =
+        Optional.ofNullable(lastVotes.get(Protos.node(follower.getId())))
+            .filter(vote -> vote.getTerm() == server.getInfo().getCurrentTerm())
+            .filter(vote -> vote.getLastEntry().getTerm() > 0)
+            .map(vote -> Protos.position(TermIndex.valueOf(vote.getLastEntry())));
+    return new Replicator(session, server, leader, follower, atVote);
   }
 
   @Override

@@ -82,13 +82,24 @@ final class Replicator extends LogAppenderBase {
   private long askedRead;
   private volatile long confirmedRead;
 
-  Replicator(Session session, RaftServer.Division server, LeaderState leader, FollowerInfo info) {
+  /**
+   * Prepares to send.
+   *
+   * @param atVote where the follower's log ended as it voted, if that is known. A lost leader's
+   *     last entries seldom reach all, and finding that out would take two trips. It only says
+   *     where the first probe goes
+   */
+  Replicator(Session session, RaftServer.Division server, LeaderState leader, FollowerInfo info, Optional<LogPosition> atVote) {
     super(server, leader, info);
     this.session = session;
     this.follower = info;
     this.node = Protos.node(info.getId());
     this.term = server.getInfo().getCurrentTerm();
-    this.nextIndex = server.getRaftLog().getNextIndex();
+    this.nextIndex =
+        atVote
+            .filter(end -> session.positionAt(end.index()).equals(Optional.of(end)))
+            .map(end -> end.index() + 1)
+            .orElse(server.getRaftLog().getNextIndex());
     unpinCache();
     info.updateLastRpcResponseTime(); // Ratis counts it silent for an election's timeout already
     info.setAttemptedToInstallSnapshot(); // or Ratis never counts a new voter as caught up
@@ -217,7 +228,7 @@ final class Replicator extends LogAppenderBase {
       nextIndex = session.base().index() + 1;
       return true;
     }
-    // A new leader's followers nearly always agree with it, so its first probe has its first entry.
+    // A new leader's followers nearly always agree with it, so its first probe has entries.
     List<LogEntryProto> entries = probing && round > 0 ? List.of() : readFrom(first, end);
     int bytes = entries.stream().mapToInt(LogEntryProto::getSerializedSize).sum();
     if (!open.isEmpty() && (entries.isEmpty() || !mayPipeline(bytes))) {

@@ -14,6 +14,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A log whose voters are a long round trip apart. */
@@ -52,6 +54,33 @@ class FarVotersTest {
       voters.stop(IntStream.range(0, count).filter(id -> id % 3 == leader.id() % 3).toArray());
 
       voters.assertNothingLost(voters.others(-1));
+    }
+  }
+
+  @Test
+  void aNewLeadersFirstCallFitsAVoterThatMissedTheLastEntries() {
+    try (Voters voters = new Voters(root, 3)) {
+      voters.assertNothingLost(0, 1, 2);
+      int leader = voters.leader().id();
+      int behind = voters.others(leader)[0];
+      int heir = voters.others(leader)[1];
+      List<Integer> entriesOfCalls = new CopyOnWriteArrayList<>();
+      voters.lose(
+          call -> {
+            boolean hasEntries = call.to() == behind && call.kind().equals("Entries");
+            if (hasEntries && call.from() == heir) {
+              byte[] request = call.as(RaftCalls.Entries.class).request();
+              entriesOfCalls.add(
+                  Protos.parse(AppendEntriesRequestProto.parser(), request).getEntriesCount());
+            }
+            return hasEntries && call.from() == leader;
+          });
+      voters.save("first", 300);
+      voters.save("second", 300);
+      voters.stop(leader);
+
+      voters.assertNothingLost(behind, heir);
+      assertThat(entriesOfCalls.getFirst()).isGreaterThanOrEqualTo(2);
     }
   }
 
