@@ -231,11 +231,11 @@ public final class Peers {
   }
 
   /** Opens the connection of a lane to another node, so that a later call finds it open. */
-  public void connect(int node, Network.Lane lane) {
-    if (node != self) {
-      Ping ping = new Ping();
-      var _ = call(node, new Encoded<>(ping, lane, encode(ping).bytes), Timeouts.ANSWER);
-    }
+  public CompletableFuture<Boolean> connect(int node, Network.Lane lane) {
+    Ping ping = new Ping();
+    return node == self
+        ? CompletableFuture.completedFuture(true)
+        : call(node, new Encoded<>(ping, lane, encode(ping).bytes), Timeouts.ANSWER);
   }
 
   /** Copies all of the request's bytes, on the caller's thread. */

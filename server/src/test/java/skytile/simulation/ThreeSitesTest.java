@@ -8,15 +8,15 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import skytile.exposure.ExposureFile;
 import skytile.save.access.ClusterStatus;
 import skytile.save.files.FileName;
 import skytile.save.files.FileRelay;
+import skytile.save.files.LocalFiles;
 import skytile.save.files.QuorumWrites;
 import skytile.save.files.Receipt;
 import skytile.save.ledger.Admission;
 import skytile.simulation.Site.Machine;
-import skytile.exposure.ExposureFile;
-import skytile.save.files.LocalFiles;
 import skytile.world.Futures;
 
 /** Nodes are dealt to three sites that are 150 ms apart, and the first is the lead zone. */
@@ -84,7 +84,10 @@ class ThreeSitesTest {
       drill.site.links.dropsCalls = (_, to) -> to == 0;
 
       drill.site.ask(
-          drill.site.machines.get(1), node -> node.ledger().save(Drill.small(2), 1, false), _ -> {}, _ -> {});
+          drill.site.machines.get(1),
+          node -> node.ledger().save(Drill.small(2), 1, false),
+          _ -> {},
+          _ -> {});
       drill.rest(1);
 
       byte[] next = ExposureFile.encode(Drill.small(2));

@@ -7,12 +7,12 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import skytile.alert.Recipe;
 import skytile.exposure.ExposureRecord;
+import skytile.exposure.HistoryDigest;
 import skytile.exposure.Ids;
 import skytile.save.access.ClusterStatus;
 import skytile.save.access.LedgerClient;
-import skytile.world.Futures;
-import skytile.exposure.HistoryDigest;
 import skytile.save.ledger.Watermarks;
+import skytile.world.Futures;
 
 /**
  * The quorum reads that one stream starts with. Each costs two round trips outside the leader's
@@ -44,7 +44,9 @@ final class StartReads {
     earlyRecipe = Futures.attempt(ledger::freshRecipe);
     earlyFirst = isKnown ? Futures.attempt(() -> readFrom(id)) : completedFuture(List.of());
     earlyDigest =
-        isKnown ? Futures.attempt(() -> ledger.digestAsOf(digestAsOf)) : completedFuture(Optional.empty());
+        isKnown
+            ? Futures.attempt(() -> ledger.digestAsOf(digestAsOf))
+            : completedFuture(Optional.empty());
   }
 
   /** It fails unless the survey has the history that the subscriber has read. */

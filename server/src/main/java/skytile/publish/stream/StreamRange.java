@@ -7,7 +7,6 @@ import skytile.alert.AlertSchema;
 import skytile.alert.Recipe;
 import skytile.exposure.ExposureRecord;
 import skytile.exposure.Ids;
-import skytile.save.access.ClusterStatus;
 import skytile.save.access.LedgerClient;
 import skytile.save.ledger.Watermarks;
 import skytile.world.BadInput;
@@ -127,7 +126,8 @@ public record StreamRange(
    */
   static CompletableFuture<StreamRange> resolve(Selection.Bounds bounds, LedgerClient ledger) {
     StartReads reads = new StartReads(bounds, ledger);
-    return reads.watermarks()
+    return reads
+        .watermarks()
         .thenCompose(
             watermarks ->
                 ResumeDigest.requireIfInDoubt(bounds, ledger)
@@ -164,8 +164,7 @@ public record StreamRange(
     long resumed = bounds.after().map(Ids::exposureOf).orElse(0L);
     CompletableFuture<ResumeDigest> digest =
         from.thenCompose(
-            id ->
-                reads.digest(Math.min(Math.max(id - 1, resumed), watermarks.lastDecided())));
+            id -> reads.digest(Math.min(Math.max(id - 1, resumed), watermarks.lastDecided())));
     boolean isByTime = bounds.fromMjd().isPresent() || Double.isFinite(bounds.untilMjd());
     CompletableFuture<List<ExposureRecord>> ahead =
         from.thenCompose(

@@ -18,6 +18,7 @@ import java.util.stream.Collectors;
 import skytile.cluster.Peers;
 import skytile.cluster.Request;
 import skytile.cluster.Timeouts;
+import skytile.cluster.WarmLinks;
 import skytile.limit.MemoryShare;
 import skytile.save.files.FileName;
 import skytile.save.files.FileReads;
@@ -26,7 +27,6 @@ import skytile.save.ledger.Custody;
 import skytile.save.ledger.LedgerStateMachine;
 import skytile.save.ledger.Payload;
 import skytile.world.Futures;
-import skytile.world.Network.Lane;
 import skytile.world.Scheduler;
 import skytile.world.Watch;
 
@@ -126,17 +126,8 @@ public final class FileKeeper {
     heartbeat.onAnswer(this::rejoin);
     files.tend(Timeouts.HEARTBEAT);
     loop.every(Timeouts.HEARTBEAT, this::tick);
-    loop.every(Timeouts.LATE, this::keepConnections);
-  }
-
-  /**
-   * When a site is lost, files take ways that they have never taken, and should not wait for them.
-   */
-  private void keepConnections() {
-    heartbeat.map().stream()
-        .flatMap(map -> map.voters().stream())
-        .filter(voter -> !peers.distances().isNear(voter))
-        .forEach(voter -> peers.connect(voter, Lane.SAVING));
+    WarmLinks links = new WarmLinks(loop, peers);
+    loop.every(Timeouts.LATE, () -> heartbeat.map().ifPresent(map -> links.keep(map.voters())));
   }
 
   /** For a heartbeat that reports these replicas. */

@@ -53,8 +53,13 @@ public final class LocalFiles {
    *
    * @param isLogged whether its exposure is saved already, so that it may use the disk's reserve
    */
-  public record PutFile(FileName name, byte[] bytes, boolean isLogged)
-      implements Request<Boolean> {}
+  public record PutFile(FileName name, byte[] bytes, boolean isLogged) implements Request<Boolean> {
+    /** Also a small one: a burst of them needs a wide window, and must not hold up heartbeats. */
+    @Override
+    public Lane lane() {
+      return Lane.SAVING;
+    }
+  }
 
   /** Asks which of these files a node has. */
   public record FindFiles(List<FileName> names) implements Request<FoundFiles> {}

@@ -4,8 +4,10 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.ratis.conf.Parameters;
@@ -30,14 +32,12 @@ import org.apache.ratis.server.ServerFactory;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.util.IOUtils;
 import org.apache.ratis.util.ProtoUtils;
 import skytile.cluster.Request;
 import skytile.cluster.Timeouts;
 import skytile.save.rejoin.LogPosition;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
-import org.apache.ratis.server.protocol.TermIndex;
 import skytile.save.rejoin.Voter;
 
 /** Carries Ratis's calls over the nodes' own network, so that the guard sees every one. */

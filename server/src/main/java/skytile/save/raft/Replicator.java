@@ -89,7 +89,12 @@ final class Replicator extends LogAppenderBase {
    *     last entries seldom reach all, and finding that out would take two trips. It only says
    *     where the first probe goes
    */
-  Replicator(Session session, RaftServer.Division server, LeaderState leader, FollowerInfo info, Optional<LogPosition> atVote) {
+  Replicator(
+      Session session,
+      RaftServer.Division server,
+      LeaderState leader,
+      FollowerInfo info,
+      Optional<LogPosition> atVote) {
     super(server, leader, info);
     this.session = session;
     this.follower = info;

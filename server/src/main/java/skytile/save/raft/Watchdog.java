@@ -74,12 +74,12 @@ final class Watchdog {
     }
   }
 
-  /** An election would otherwise begin with two round trips of handshakes. */
+  /** An election, and the large call that follows it, would otherwise wait for handshakes. */
   private void keepConnections() {
-    session
-        .leadership()
-        .voters()
-        .forEach(voter -> session.context().peers().connect(voter.id(), Lane.CONTROL));
+    for (Voter voter : session.leadership().voters()) {
+      var _ = session.context().peers().connect(voter.id(), Lane.CONTROL);
+      var _ = session.context().peers().connect(voter.id(), Lane.SAVING);
+    }
   }
 
   /** A lone voter never misses a leader, so only this tells it of voters that it has forgotten. */

@@ -10,7 +10,8 @@ import skytile.save.ledger.RowQuery;
 public record RegisterSummary(RowTotals totals, List<Rider.Carried> riders) {
   /**
    * Of the rows up to this one. It blocks, and reads only the pages that no {@linkplain SkyFiles
-   * sky file} sums up. It fails as {@code Unavailable} if one of those is damaged, or any is missing.
+   * sky file} sums up. It fails as {@code Unavailable} if one of those is damaged, or any is
+   * missing.
    */
   public static RegisterSummary of(RegisterStore store, long through) {
     List<PageRange> pages = store.ranges().stream().filter(it -> it.lastId() <= through).toList();

@@ -11,18 +11,18 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skytile.coverage.CoverageIndex;
 import skytile.exposure.DecidedExposure;
+import skytile.exposure.ExposureRecord;
 import skytile.exposure.Rider;
 import skytile.wire.Envelope;
 import skytile.wire.Tag;
 import skytile.world.Disk;
-import skytile.exposure.ExposureRecord;
 import skytile.world.Unavailable;
 
 /**
- * What the {@link SkyIndex} and a {@link RegisterSummary} need of each group of pages, in one small file, so that a start reads
- * few pages. Its name has the group's last digest, so it fits no other history. The files are
- * derived: one that is missing, damaged or another group's is made again. Calls block, on any
- * thread.
+ * What the {@link SkyIndex} and a {@link RegisterSummary} need of each group of pages, in one small
+ * file, so that a start reads few pages. Its name has the group's last digest, so it fits no other
+ * history. The files are derived: one that is missing, damaged or another group's is made again.
+ * Calls block, on any thread.
  */
 final class SkyFiles {
   static final int GROUP_PAGES = 32;
@@ -33,7 +33,8 @@ final class SkyFiles {
    * @param totals release 3 wrote none
    */
   @Tag("RegisterSky")
-  record Packed(long[] exposures, List<Rider.Carried> riders, String name, Optional<RowTotals> totals) {
+  record Packed(
+      long[] exposures, List<Rider.Carried> riders, String name, Optional<RowTotals> totals) {
     static Packed of(Stream<DecidedExposure> rows, String name) {
       LongArrayList exposures = new LongArrayList();
       List<Rider.Carried> riders = new ArrayList<>();
@@ -73,10 +74,14 @@ final class SkyFiles {
     return stored(group).orElseGet(() -> make(group));
   }
 
-  /** The same for any pages in a row, and with their totals. It writes nothing, and fails at a gap. */
+  /**
+   * The same for any pages in a row, and with their totals. It writes nothing, and fails at a gap.
+   */
   Packed withTotals(List<PageRange> group) {
     boolean hasGap = group.stream().anyMatch(page -> page.rows() == 0);
-    return stored(group).filter(it -> it.totals().isPresent() && !hasGap).orElseGet(() -> pack(group));
+    return stored(group)
+        .filter(it -> it.totals().isPresent() && !hasGap)
+        .orElseGet(() -> pack(group));
   }
 
   private Optional<Packed> stored(List<PageRange> group) {

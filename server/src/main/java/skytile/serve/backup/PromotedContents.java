@@ -1,23 +1,18 @@
 package skytile.serve.backup;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.Iterator;
 import java.util.List;
-import java.util.stream.Gatherers;
+import java.util.Optional;
 import skytile.cluster.Charter;
 import skytile.exposure.DecidedExposure;
-import skytile.exposure.Premises;
 import skytile.mirror.Settlement;
+import skytile.save.ledger.Lineage;
 import skytile.save.ledger.Loss;
 import skytile.save.ledger.Outlook;
+import skytile.save.ledger.Register;
 import skytile.save.ledger.RowQuery;
 import skytile.save.register.RegisterStore;
-import skytile.world.Invariants;
-import skytile.save.ledger.Lineage;
-import java.util.Optional;
-import skytile.save.ledger.Register;
 import skytile.save.register.RegisterSummary;
+import skytile.world.Invariants;
 import skytile.world.Unavailable;
 
 /**
@@ -36,14 +31,23 @@ public final class PromotedContents {
       Charter charter, RegisterStore register, Settlement.Outcome settled, Loss stated) {
     long through = settled.position().exposureId();
     try {
-      return of(charter, settled, stated, RegisterSummary.of(register, through), register.exposures(RowQuery.latest(through, 1)).getFirst());
+      return of(
+          charter,
+          settled,
+          stated,
+          RegisterSummary.of(register, through),
+          register.exposures(RowQuery.latest(through, 1)).getFirst());
     } catch (Unavailable e) {
       throw new Unavailable(e.getMessage() + "." + Settlement.REMEDY);
     }
   }
 
   private static BackupContents of(
-      Charter charter, Settlement.Outcome settled, Loss stated, RegisterSummary rows, DecidedExposure last) {
+      Charter charter,
+      Settlement.Outcome settled,
+      Loss stated,
+      RegisterSummary rows,
+      DecidedExposure last) {
     Invariants.check(
         Lineage.of(last).equals(settled.position()), "the register leads to the shards");
     Loss loss = stated.or(new Loss(0, settled.lastKnown() > last.id() ? settled.lastKnown() : 0));
@@ -53,7 +57,13 @@ public final class PromotedContents {
       outlook = outlook.after(loss.or(new Loss(0, last.id())));
     }
     var base = new Register.Base(last, rows.totals().alerts(), rows.riders());
-    return new BackupContents(charter, Optional.of(base), rows.totals().exposures(), 0, List.of(), Optional.of(outlook))
+    return new BackupContents(
+            charter,
+            Optional.of(base),
+            rows.totals().exposures(),
+            0,
+            List.of(),
+            Optional.of(outlook))
         .after(loss);
   }
 }

@@ -5,9 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import skytile.alert.Recipe;
 import skytile.exposure.Band;
 import skytile.exposure.ContentHash;
 import skytile.exposure.ExposureRecord;
@@ -18,14 +26,6 @@ import skytile.exposure.Premises;
 import skytile.save.access.ClusterStatus;
 import skytile.save.access.LedgerClient;
 import skytile.save.ledger.Loss;
-import java.util.ArrayList;
-import java.util.Set;
-import java.util.HashSet;
-import java.util.Optional;
-import java.util.function.Function;
-import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.Test;
-import skytile.alert.Recipe;
 import skytile.save.ledger.Watermarks;
 
 class StreamRangeTest {
@@ -35,7 +35,14 @@ class StreamRangeTest {
 
   private static final HistoryDigest DIGEST = HistoryDigest.origin(2).then(REPLACEMENT);
   private static final Selection.Bounds RESUMED =
-      new Selection.Bounds(Optional.empty(), Optional.empty(), Optional.of(Ids.alertId(1, 0)), Optional.of(new ResumeDigest(1, DIGEST)), Long.MAX_VALUE, Double.POSITIVE_INFINITY, true);
+      new Selection.Bounds(
+          Optional.empty(),
+          Optional.empty(),
+          Optional.of(Ids.alertId(1, 0)),
+          Optional.of(new ResumeDigest(1, DIGEST)),
+          Long.MAX_VALUE,
+          Double.POSITIVE_INFINITY,
+          true);
 
   private int reads;
 
@@ -56,7 +63,8 @@ class StreamRangeTest {
     List<Runnable> answers = new ArrayList<>();
     var range =
         StreamRange.resolve(
-            RESUMED, ledger(what -> CompletableFuture.supplyAsync(() -> read(what, true), answers::add)));
+            RESUMED,
+            ledger(what -> CompletableFuture.supplyAsync(() -> read(what, true), answers::add)));
 
     List.copyOf(answers).forEach(Runnable::run);
 
@@ -73,7 +81,9 @@ class StreamRangeTest {
       int mask = early;
       reads = 0;
       outcomes.add(
-          StreamRange.resolve(RESUMED, ledger(what -> completedFuture(read(what, ((mask >> reads++) & 1) == 0))))
+          StreamRange.resolve(
+                  RESUMED,
+                  ledger(what -> completedFuture(read(what, ((mask >> reads++) & 1) == 0))))
               .handle((range, why) -> why == null ? range : why.getCause().getClass())
               .join());
     }

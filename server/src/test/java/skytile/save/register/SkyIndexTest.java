@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.OptionalDouble;
 import java.util.Set;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import skytile.coverage.UpperLimit;
 import skytile.exposure.Band;
@@ -17,14 +20,11 @@ import skytile.exposure.HistoryDigest;
 import skytile.exposure.Premises;
 import skytile.exposure.RegisterRow;
 import skytile.exposure.Rider;
+import skytile.save.ledger.AlertCounts;
 import skytile.sky.Healpix;
 import skytile.sky.Position;
-import skytile.world.SimulatedDisk;
-import java.util.SplittableRandom;
-import java.util.Optional;
-import java.util.OptionalDouble;
-import skytile.save.ledger.AlertCounts;
 import skytile.wire.Envelope;
+import skytile.world.SimulatedDisk;
 import skytile.world.Unavailable;
 
 class SkyIndexTest {
