@@ -61,8 +61,11 @@ record Reading(ShardStore store, Recipe recipe, LastLimits limits, Withdrawals w
     return read(rows, false, false, build).orElseThrow();
   }
 
-  /** Builds light alerts. Where objects have many, a state takes each from one to the next. */
-  Alerts walkOnward(AlertKeys rows) {
+  /**
+   * Builds light alerts with null for their last limits, on which no other field depends. Where
+   * objects have many, a state takes each from one to the next.
+   */
+  Alerts walkWithoutLimits(AlertKeys rows) {
     boolean areMany = rows.size() >= ALERTS_FOR_A_STATE * rows.objects().length;
     var passing =
         new ObjectState.Keeper() {
@@ -80,13 +83,13 @@ record Reading(ShardStore store, Recipe recipe, LastLimits limits, Withdrawals w
             false,
             curves ->
                 recipe.buildLight(
-                    rows.objectIds(), rows.alertIds(), curves, limits, withdrawals, passing))
+                    rows.objectIds(),
+                    rows.alertIds(),
+                    curves,
+                    LastLimits.NONE,
+                    withdrawals,
+                    passing))
         .orElseThrow();
-  }
-
-  /** For heads whose last limits nobody reads. No other field depends on those. */
-  Reading withoutLimits() {
-    return new Reading(store, recipe, LastLimits.NONE, withdrawals);
   }
 
   boolean isCached(AlertKeys rows) {

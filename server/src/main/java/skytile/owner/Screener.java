@@ -106,21 +106,25 @@ public final class Screener {
     }
 
     private void goOn(int shard, ShardScan scan, CompletableFuture<Screened> answer) {
-      if (request.mostAlerts() > 0
-          && (passed.get() > request.mostAlerts() || loop.hasPassed(PATIENCE, startNanos))) {
+      if (isTooMuch()) {
         answer.complete(new Screened(Optional.empty()));
         return;
       }
       Futures.listen(
           Futures.attempt(() -> step(shard, scan)),
           found -> {
-            if (found.isPresent()) {
+            if (found.isPresent() && !isTooMuch()) {
               answer.complete(new Screened(found));
             } else {
               goOn(shard, scan, answer);
             }
           },
           answer::completeExceptionally);
+    }
+
+    private boolean isTooMuch() {
+      return request.mostAlerts() > 0
+          && (passed.get() > request.mostAlerts() || loop.hasPassed(PATIENCE, startNanos));
     }
 
     private CompletableFuture<Optional<AlertKeys>> step(int shard, ShardScan scan) {

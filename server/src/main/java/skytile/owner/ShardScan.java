@@ -4,7 +4,6 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
@@ -24,8 +23,8 @@ import skytile.store.shard.OpenCurves;
 import skytile.store.shard.ShardStore;
 
 /**
- * Finds the alerts of one shard that pass a filter, in steps of some milliseconds, between which it
- * holds nothing of the store.
+ * Finds the alerts of one shard that may pass a filter, in steps of some milliseconds, between
+ * which it holds nothing of the store.
  *
  * <p>It takes the visits in <em>rounds</em>, and reads each object of a round once for all its
  * detections in it. Those decide what they can. Only if the filter names other fields are the
@@ -48,8 +47,9 @@ final class ShardScan {
   /** Of light curves, in one step. */
   private static final int WALKED_BYTES = 8 << 20;
 
-  private static final Set<AlertField> OF_LIMITS =
-      EnumSet.range(AlertField.LAST_LIMIT_MJD, AlertField.LAST_LIMIT_FLUX);
+  /** Last limits cost less exposure by exposure, so they are left to the alerts' real heads. */
+  private static final Set<AlertField> WALKED =
+      EnumSet.complementOf(EnumSet.range(AlertField.LAST_LIMIT_MJD, AlertField.LAST_LIMIT_FLUX));
 
   private final Filter filter;
   private final Set<AlertField> fields;
@@ -100,6 +100,7 @@ final class ShardScan {
     this.scope = scope;
     this.passedInAll = passedInAll;
     fields = filter.fields();
+    fields.retainAll(WALKED);
     stepRows = filter.isCostly() ? COSTLY_STEP_ROWS : STEP_ROWS;
     walks = !DetectionBatch.FIELDS.containsAll(fields);
     layout = recipe.schema().detection().inRowOrder(filter::reads);
@@ -197,10 +198,10 @@ final class ShardScan {
 
   private void walkSome(Reading reading) {
     AlertKeys some = takeCandidates().sorted();
-    Reading needed = Collections.disjoint(fields, OF_LIMITS) ? reading.withoutLimits() : reading;
-    byte[] heads = needed.walkOnward(some).heads();
+
+    byte[] heads = reading.walkWithoutLimits(some).heads();
     var columns = AlertColumns.decode(reading.recipe().schema(), heads, some.size(), fields);
-    filter.passing(columns).stream()
+    filter.mayPass(columns, WALKED).stream()
         .forEach(row -> passed.add(some.objectIds()[row], some.alertIds()[row]));
   }
 

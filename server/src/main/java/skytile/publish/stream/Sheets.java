@@ -209,7 +209,7 @@ final class Sheets {
                           new Outline(
                               key,
                               keys,
-                              sheetRows(key.recipe()),
+                              span.sheetRows(keys.size(), sheetRows(key.recipe())),
                               paysForHeads,
                               nanoTime.getAsLong() - startNanos));
                     });

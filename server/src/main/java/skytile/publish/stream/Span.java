@@ -27,6 +27,11 @@ record Span(
 
   private static final int SPAN_DETECTIONS = 16_000;
 
+  /** Every shard reads the coverage of a sheet's fields, which must stay cached meanwhile. */
+  private static final int SHEET_EXPOSURES = 16;
+
+  private static final int FEW_ROWS = 256;
+
   /**
    * Names a span's alerts.
    *
@@ -95,6 +100,12 @@ record Span(
         .filter(it -> screening.isEmpty() || Ranges.contains(screening.get().exposures(), it.id()))
         .mapToLong(it -> it.exposure().detections())
         .sum();
+  }
+
+  /** The most rows of a sheet, if so many alerts were listed, and any sheet may have so many. */
+  int sheetRows(int listed, int most) {
+    long even = Math.max(FEW_ROWS, (long) listed * SHEET_EXPOSURES / exposures.size());
+    return screening.isEmpty() ? most : (int) Math.min(most, even);
   }
 
   /** About how many alerts are listed, if a screen passes all. */

@@ -38,7 +38,7 @@ final class Strides {
   private static final int SLACK = 3;
 
   /** After a screen has passed over half of a span, so many times its rows go without. */
-  private static final int PAUSE = 32;
+  private static final int PAUSE = 8;
 
   private final int mostAlerts;
 
