@@ -80,6 +80,7 @@ class FeedSimulationTest {
     int sentSlices = 0;
     for (int count = 0; count < 4; count++) {
       assertThat(waits()).allMatch(wait -> wait.compareTo(ONE_WAY.multipliedBy(3)) < 0);
+      assertThat(path.sentSlices).isCloseTo(2 * SLICES * EXPOSURES, withinPercentage(2));
       sentSlices += path.sentSlices;
       close();
       openNextSite();

@@ -138,6 +138,28 @@ class StreamSendingTest {
     assertThat(marks.getLast().get("completeThrough")).isEqualTo(last);
   }
 
+  /** Without turns, each would get a mark every half second. */
+  @Test
+  void onABusyNodeMarksWithoutAlertsWaitTheirTurn() throws IOException {
+    makeRoomForThousands();
+    sender = new StreamSender(machine.life.world(), 64 << 20, 1, 7);
+    Asked quiet =
+        new Asked(
+            Optional.of(Where.parse("snr > 9")),
+            _ -> new AvroContainer("null", true, false),
+            ALONE);
+    List<SimulatedSocket> crowd =
+        Stream.generate(() -> open(quiet, Long.MAX_VALUE, () -> 0)).limit(300).toList();
+    exposeQuickly(80);
+    site.timeline.rest(Duration.ofSeconds(6)); // the stated bound
+
+    for (SimulatedSocket reader : crowd) {
+      List<GenericRecord> marks = records(reader.bytes.toByteArray());
+      assertThat(marks.size()).isLessThanOrEqualTo(6); // one may be a heartbeat
+      assertThat(marks.getLast().get("completeThrough")).isEqualTo(last);
+    }
+  }
+
   @Test
   void aBusyNodeWritesSeveralExposuresAtOnceAndEndsItsStreamsInTurn() throws IOException {
     makeRoomForThousands();
