@@ -48,6 +48,7 @@ Rendering gives way to plain streams while those catch up, and the streams that 
 
 - The fair pool swept all its clients after most tasks, under its lock: 1.5% of a node's time with 1,700 streams, and 0.5% now.
 - Rendering had two limits of half the cores, one for small blocks and one for large. They are now one limit of all the cores.
+- Ten minutes of light alerts, while the stars' histories grew from 600 to 3,600, waited 0.10 s, 0.26 at the 99th percentile, and 0.38 at worst.
 - A node of 512 MiB under 0.6 GB/s of this stare peaked at 589 MiB, within the allowance that the manual states.
 
 ## What an entry costs
