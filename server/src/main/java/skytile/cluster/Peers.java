@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
@@ -320,11 +321,14 @@ public final class Peers {
     if (handler == null) {
       return CompletableFuture.failedFuture(starting());
     }
+    // Pools remember a requester for a while, so it must not hold the future with the reply.
+    AtomicBoolean hasLeft = new AtomicBoolean();
+    Futures.whenDone(wanted, () -> hasLeft.set(true));
     return Futures.attempt(
             () ->
                 handler
                     .answer()
-                    .apply(request.apply(handler.type()), wanted::isDone)
+                    .apply(request.apply(handler.type()), hasLeft::get)
                     .<Object>thenApply(reply -> reply))
         .exceptionally(
             failure -> {

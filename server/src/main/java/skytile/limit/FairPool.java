@@ -36,7 +36,7 @@ public final class FairPool implements SharedPool {
   private long virtualNanos;
   private long turns;
   private int busyClients;
-  private int sinceSweep;
+  private int tasksUntilSweep;
 
   public FairPool(Executor threads, LongSupplier nanoTime) {
     this.threads = threads;
@@ -92,10 +92,11 @@ public final class FairPool implements SharedPool {
     if (--share.unfinished == 0) {
       busyClients--;
     }
-    // So seldom that a crowd's sweeps cost no more than its tasks.
-    if (++sinceSweep > shares.size()) {
+    // So seldom that a crowd's sweeps cost no more than its tasks. The wait is fixed beforehand,
+    // since new clients may come as fast as tasks end.
+    if (--tasksUntilSweep < 0) {
       shares.values().removeIf(it -> it.unfinished == 0 && it.usedNanos <= virtualNanos);
-      sinceSweep = 0;
+      tasksUntilSweep = shares.size();
     }
   }
 

@@ -2,6 +2,7 @@ package skytile.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.lang.ref.WeakReference;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -60,6 +61,17 @@ class PeersTest {
     peers.handleOnLoop(Probe.class, _ -> Futures.unavailable("the disk failed a read"));
     assertThat(peers.call(0, new Probe())).isCompletedExceptionally();
     assertThat(stops).isEmpty();
+  }
+
+  @Test
+  void aRequesterThatIsKeptHoldsNoReply() {
+    List<Requester> kept = new ArrayList<>();
+    peers.handleWhileWanted(
+        Probe.class, (_, asker) -> CompletableFuture.completedFuture(kept.add(asker)));
+    WeakReference<Object> reply = new WeakReference<>(peers.call(0, new Probe()));
+    System.gc();
+    assertThat(reply.get()).isNull();
+    assertThat(kept).singleElement().matches(Requester::hasLeft);
   }
 
   private static CompletableFuture<Boolean> broken() {

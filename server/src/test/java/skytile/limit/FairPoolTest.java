@@ -3,6 +3,7 @@ package skytile.limit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import java.lang.ref.WeakReference;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Queue;
@@ -53,6 +54,20 @@ class FairPoolTest {
     }
     runUntil(10_000_000);
     assertThat(used[0]).isGreaterThan(now / 25);
+  }
+
+  @Test
+  void itForgetsClientsThoughEveryTaskHasANewOne() {
+    repeat(Object::new, 0, 1000);
+    WeakReference<Object> passing = oneTaskOf(new Object());
+    runUntil(100_000);
+    System.gc();
+    assertThat(passing.get()).isNull();
+  }
+
+  private WeakReference<Object> oneTaskOf(Object client) {
+    pool.shareOf(client).execute(() -> now += 1000);
+    return new WeakReference<>(client);
   }
 
   private void repeat(Supplier<Object> client, int account, long nanos) {
