@@ -30,6 +30,7 @@ final class InboundCalls {
 
   private final Session session;
   private final CallThread callThread;
+  private final GrantedPreVote granted = new GrantedPreVote();
 
   /**
    * Completes when every earlier append is synced. Replies wait for it, because Ratis acknowledges
@@ -45,6 +46,7 @@ final class InboundCalls {
   }
 
   void leaderSeen() {
+    granted.forget();
     heardNanos = System.nanoTime();
   }
 
@@ -198,6 +200,9 @@ final class InboundCalls {
           }
           long startNanos = System.nanoTime();
           RequestVoteReplyProto reply = ratis().requestVote(lends ? inKnownName(request) : request);
+          if (request.getPreVote()) {
+            reply = reconsidered(reply, candidate, theirs);
+          }
           if (reply.getServerReply().getSuccess()) {
             session.timer().stop();
           }
@@ -210,6 +215,19 @@ final class InboundCalls {
           }
           return CompletableFuture.completedFuture(reply.toByteArray());
         });
+  }
+
+  private RequestVoteReplyProto reconsidered(
+      RequestVoteReplyProto preVote, int candidate, LogPosition theirs) {
+    var reply = preVote.toBuilder();
+    if (preVote.getServerReply().getSuccess()
+        || (granted.isOutdoneBy(preVote.getTerm(), theirs)
+            && session.division().getInfo().isFollower()
+            && session.isAmongNewestVoters(Protos.id(candidate)))) {
+      granted.note(preVote.getTerm(), theirs);
+      reply.getServerReplyBuilder().setSuccess(true);
+    }
+    return reply.build();
   }
 
   /** A lone voter needs no votes to lead, so nothing could keep it from using one it has lent. */

@@ -49,7 +49,11 @@ final class Voters implements AutoCloseable {
   /** One call, by the simple name of its request. */
   record Call(int from, int to, String kind, byte[] bytes) {
     <Q> Q as(Class<Q> type) {
-      return type.cast(Wire.decode(type, bytes, 2 + kind.length() + Integer.BYTES));
+      return type.cast(Wire.decode(type, bytes, headerBytes()));
+    }
+
+    int headerBytes() {
+      return 2 + kind.length() + Integer.BYTES;
     }
   }
 
@@ -197,6 +201,14 @@ final class Voters implements AutoCloseable {
 
   void delayReplies(Function<Call, Duration> delay) {
     replyDelay = delay;
+  }
+
+  /** Delivers another request of a call's kind in its place, and gives the reply. */
+  byte[] askInstead(Call call, Record request) {
+    byte[] header = Arrays.copyOf(call.bytes(), call.headerBytes());
+    Reply reply =
+        listening.get(call.to()).apply(Wire.encode(header, request.getClass(), request)).join();
+    return (byte[]) Wire.decode(byte[].class, reply.bytes(), 1);
   }
 
   /** Delivers a call once more, and waits for its reply. */
