@@ -41,4 +41,18 @@ With the usual warm-up, the two commands took 27 s together on the large mirror,
 
 The guess was that the register would be the cost that grows, since a mirror keeps no count of its alerts and no list of its riders, and so all heads are read. The larger cost was opening shards: each one listed and synced
 the whole folder, which is quadratic. One listing now serves every shard's first survey, which speeds up any start of such a node.
-What remains grows with the exposures and the files, and not with the tiles' bytes. A register of tens of millions of exposures would need totals kept beside its pages.
+What remains grows with the exposures and the files, and not with the tiles' bytes.
+
+## Totals beside the pages
+
+A made-up mirror of 5.1 million exposures, in 5,000 pages with 256 empty shards, showed the register's part: about 6 µs of processor time a row. Each group of 32 pages already had a derived `.sky` file with its riders.
+That file now has the group's totals too, so a promotion reads those files and at most 31 pages. A single running total would be smaller still, but every cut and rewind would have to mend it, where a sky file is named by its history.
+
+| at a machine's load of 70 to 100 | `promote`, wall and processor seconds |
+| --- | --- |
+| every head is read | 24, 35 |
+| sky files without totals, as release 3 wrote them | 24, 38 |
+| with totals, and under a profiler | 12, 10 |
+
+Most of what is left is the JVM's start and the new cluster's set-up. The node then took 13 processor seconds to be ready without its warm-up, and 10 to 22 s on the clock. The warm-up adds up to 20 s on so busy a machine.
+The price is that a flipped bit in an old page no longer refuses the promotion, just as one in a tile does not. A missing page still does. A mirror's groups that release 3 wrote are still read whole.

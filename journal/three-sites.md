@@ -23,6 +23,7 @@ Three nodes with 5,000 rows 20 times a second, 5% jitter and 0.01% loss took abo
 
 **A large file misses by one round trip.** BBR paces a burst by the rate that it has seen, and a connection that carries one file a second has seen little: plain TCP took 240 ms to fetch a megabyte there.
 We thought of teaching each connection the link's rate with 30 MB of ballast, and did not try it. That would end BBR's start-up, after which [one lost heartbeat](pulled-feed.md) can cost seconds.
+[Less ballast](losing-the-leaders-site.md) later removed that trip.
 
 ## What a site is
 
@@ -77,5 +78,7 @@ The floor is about 2.6 s: 0.8 to miss the leader, 3 R for the votes, 1 R for the
 Real logs in one process had a new leader after 1.46 s with three voters. With five they took 1.7 s, and at worst 2.7 in 30 tries. [Our own timer](shorter-election.md) made that 1.45, but at worst 13.8, so it stays off for five.
 
 Six nodes, of which three ran release 3, also went on without site a, and all replayed the same bytes. With no warm-up, that cost 13 s.
+
+[A later timeline](losing-the-leaders-site.md) accounts for the gap.
 
 **Tests.** `DistancesTest`, `FarVotersTest`, `ThreeSitesTest` and `ThreeSitesEndToEndTest`. The simulation delays calls between sites, but not its model of the log.

@@ -1,0 +1,54 @@
+# Losing the leader's site
+
+**The problem.** Alerts waited 3.7 to 8.7 s when the leader's site was lost, and the aim is 3. [The first attempt](three-sites.md#losing-a-site) had no account of the gap.
+The rig is the same: R is 150 ms, and the telescope and a subscriber lose their node with the leader. A throw-away build printed every call between nodes, with its start and its time.
+The nodes shared eight cores on a machine whose load was 60 to 170, so **the counts of trips below hold, and the totals are upper bounds.**
+
+## The timeline, and the floor
+
+| step | floor, s | seen before, s | why more |
+| --- | --- | --- | --- |
+| a follower stands | 0.8 | 0.6 to 0.7 with three voters, and 0.9 to 1.0 with five, from the end of the cutting | five use Ratis's timers |
+| pre-vote, early vote, vote | 3 R: 1.25 | 3 R | |
+| the first entry commits | 1 R: 1.4 | 3 R in three of five elections | cause 1 |
+| the uploads' node finds the leader | 1 R: 1.55 | 1 to 2 R | it has one question open at a time |
+| the waiting exposures are saved | 2 R: 1.85 | 2.0 to 3.5, and once 9.4 | causes 2 and 3 |
+| their decisions cross, commit and reach the other site | 2.5 R: 2.2 | 2.8 to 4 | cause 3, and the backlog's own work |
+| a subscriber that moved has its stream | 2 R, beside the last two | 4 R, and 6 R by count with a digest | cause 4 |
+
+A kill is noticed no sooner than silence, since both wait for the same timer.
+
+| cause | change | gain by itself |
+| --- | --- | --- |
+| 1. The lost leader's last entries had reached one survivor only. The first call to the other was refused, and then came an empty probe | The first call starts where that voter's vote said its log ends | 2 R |
+| 2. A voter let a file cross during the election only if it knew the previous exposure to be on its way. It did not know that of the lost leader's last ones, so often no file moved until there was a leader | Rows that have reached a voter count as on their way | The files' whole crossing: 2 R or more |
+| 3. The survivors' connection was open, but had never carried a file. Seconds' worth of files met TCP's first window, and those under 64 KiB shared the heartbeats' connection | All files take the saving lane. Each new far connection carries 8 MB of ballast, in doubling steps that stop at a slow one | The first files of 70 to 94 kB took 0.18 to 0.23 s, where they took 0.5 to 0.6 |
+| 4. A stream checked its digest, then read the status, and then the rest | The reads set out together. One that turns out older than another is asked again | 2 R, or 4 R with a digest |
+| 5. Among five voters, one granted a pre-vote to a log that was too short to win. Ratis takes its own grant for a sign of the leader, so it refused the longest log | A strictly longer log is granted a pre-vote too | It cost 0.85 s in one of four elections. The fix is tested, and not timed |
+
+**The ballast also mends the lone large upload.** 40,000 rows were acknowledged in 368 ms, where they took 516 to 691, and 50 without delay. BBR paces by the rate that it has seen, and keeps that while the connection idles.
+We had feared that ballast would end BBR's start-up, after which a lost heartbeat can lower its estimate. It stops at 4 MB a step, below what fills this link. It was not tried with loss. Cubic forgets the window when idle, and gains nothing.
+
+## What it comes to
+
+Three nodes, ten exposures of 4,000 rows a second, a silent loss, and clients that leave after 0.3 s. These are single runs, and the longest waits from an exposure's being due to its alerts.
+
+| | the machine's load | subscribers of the two other sites | the one that moves |
+| --- | --- | --- | --- |
+| before | 63 | 3.6, 3.7 s | 5.2 s |
+| with changes 2 to 4 | 76, and a vote's sync took 0.5 s | 7.1, 7.1 | 7.2 |
+| with changes 1 to 4 | 100 to 170 | 3.5, 3.3 | 4.8, and its stream stood still for 3.1 |
+| the same, after b had been away for 17 s and then c for 9 | the same | 3.6, and 8.4 at c, which had just returned | 3.9, and still for 3.0 |
+
+**So 3 s is not shown.** The trips are gone from the traces, and the machine's noise is larger than they were. Six nodes took 3.3 to 4.1 s before, with small exposures. Afterwards they were run only at a load of 160 and without warm-up, and took 5 and 15 s.
+A site without the lead cost 1.0 s. Every replay had the live stream's bytes.
+
+What is left above the floor is the backlog's own work, and the slow start of the moved subscriber's new connection. The third round of votes is [the price of slow disks](shorter-election.md).
+
+## Wrong guesses
+
+- Files took 2.5 to 7 s to cross when the rig had raised the delay from nothing 4 s before the loss, and never once the delay was constant. We take that for BBR's memory of the shortest round trip, which lasts 10 s. Earlier figures of over 8 s may have had the same cause.
+- We first had a new leader repeat all entries past its own commit index. As we know Ratis, it refuses a call that starts at or below the follower's commit index, so that only moves the miss.
+- Holding a heartbeat at a candidate until it leads would save 0.1 s on average, by count. It was not built.
+
+**Tests.** `FarVotersTest`, `GrantedPreVoteTest`, `WarmLinksTest`, `StreamRangeTest` and `ThreeSitesTest`. The simulation has the ballast, the early files and the reads, and no model of elections.
