@@ -21,7 +21,7 @@ then gets those alerts' heads and runs the real filter, as for any stream. So or
 - **Spans size themselves** (`Strides`): up to eight times the last, aiming at 2 s and a third of the alerts that memory allows. A replica gives up past that bound or after 8 s, and the span
   is cut to an eighth. A screen that passes over half rests for eight spans.
 - **Crowds are not screened.** Five thousand scans would cost far more than one set of heads. So only replays are, which are limited already, and 16 other streams.
-  At first a stream of one old exposure was screened too. `PassingFiltersTest` showed that subscribers who come and go then no longer share a listing, so it takes eight exposures.
+  At first a stream of one old exposure was screened too. `PassingFiltersTest` showed that subscribers who come and go then no longer share a listing, and `AlertStreamTest` the same for eight exposures. It now takes 16, which at 40,000 detections is about what the cache of heads holds.
 
 ## Measurements
 
@@ -49,6 +49,9 @@ An alert that passes still costs its whole head, mostly for its last limit. So t
 | --- | --- | --- |
 | Sheets of about 16 exposures, not of 16,384 alerts (`snr > 200`) | 1.10, and 2.5 s between progress marks | 0.63, and 1.1 s |
 | A watchlist tests row by row, and builds no tree of the rows | 0.84 to 0.97 | 0.63 |
+
+With `memory-mib=768`, 48 replays ran at once for half a minute: cheap, costly, walking and suddenly broad ones, six with 20,000 cones. None was cut, and all advanced. A live subscriber's median wait
+for 10,000 alerts went from 0.13 to 0.26 s, and the worst of 14 was 0.54 s. The old code was not timed under that load.
 
 ## What lost
 

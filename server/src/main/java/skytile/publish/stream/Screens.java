@@ -20,8 +20,8 @@ final class Screens {
   /** Beyond these, a crowd that comes back after a break shares the heads of all alerts. */
   private static final int MOST_BESIDE_REPLAYS = 16;
 
-  /** Fewer exposures share few blocks, and others may well want their heads too. */
-  private static final int LEAST_EXPOSURES = 8;
+  /** The heads of fewer usual exposures fit in the cache, where they serve the next filter too. */
+  private static final int LEAST_EXPOSURES = 16;
 
   /** Equal screens have the same name. */
   record Named(String name, Screen screen) {

@@ -88,11 +88,11 @@ class FarFieldsEndToEndTest {
             "until=12&after=" + elsewhere,
             "from=1&until=12&part=1/2",
             "from=1&until=12&history=false")) {
-      assertThat(lines(bounds, CONE)).as(bounds).isEqualTo(lines(bounds, CONE + " OR dec > 90"));
+      assertThat(lines(bounds, CONE)).as(bounds).isEqualTo(lines(bounds, CONE + " OR flux < 0"));
       for (String query : List.of(bounds + "&progress=true", bounds + "&checkpoints=true")) {
         assertThat(lastOfEachRunOfMarks(lines(query, CONE)))
             .as(query)
-            .isEqualTo(lastOfEachRunOfMarks(lines(query, CONE + " OR dec > 90")));
+            .isEqualTo(lastOfEachRunOfMarks(lines(query, CONE + " OR flux < 0")));
       }
     }
   }
@@ -103,7 +103,7 @@ class FarFieldsEndToEndTest {
     String before = fetched();
     assertThat(lines("from=3&until=6", tooLongToTravel + "AND TRUE")).isEmpty();
     assertThat(fetched()).isEqualTo(before);
-    assertThat(lines("from=3&until=6&part=2/7", tooLongToTravel + "OR dec > 90")).isEmpty();
+    assertThat(lines("from=3&until=6&part=2/7", tooLongToTravel + "OR flux < 0")).isEmpty();
     assertThat(fetched()).isNotEqualTo(before);
   }
 
