@@ -149,6 +149,20 @@ class WholeOrRefusedTest {
   }
 
   @Test
+  void aFileThatShowsItsOwnEndIsRefusedWhereverItIsCut(@TempDir Path dir) throws IOException {
+    for (String name : List.of("tabledata.vot", "binary2.vot", "millijansky.parquet")) {
+      Path sound = Path.of("core/src/test/resources/skytile/table", name);
+      TableFile.read(sound, Mapping.NONE, (_, _) -> {});
+      byte[] whole = Files.readAllBytes(sound);
+      for (int length = whole.length - 2; length > 8; length -= 61) {
+        Path cut = Files.write(dir.resolve(name), Arrays.copyOf(whole, length));
+        assertThatThrownBy(() -> TableFile.read(cut, Mapping.NONE, (_, _) -> {}), "%s bytes of %s", length, name)
+            .isInstanceOf(BadInput.class);
+      }
+    }
+  }
+
+  @Test
   void parquetFilesThatWereJoinedAreRefused() throws IOException {
     List<String> files = new ArrayList<>();
     for (String name : List.of("dictionary", "lz4", "delta")) {

@@ -37,6 +37,7 @@ import skytile.save.ledger.Outlook;
 import skytile.save.register.RegisterStore;
 import skytile.serve.backup.BackupContents;
 import skytile.serve.backup.SurveySnapshot;
+import skytile.store.shard.OldLayouts;
 import skytile.store.shard.SegmentStore;
 import skytile.store.shard.ShardStore;
 import skytile.store.shard.Store;
@@ -165,6 +166,28 @@ class BackupWriterTest {
               .hasMessageMatching("(?s).*(damaged|missing|checksum|bytes, not|never ended).*");
         }
         Files.write(file, sound);
+      }
+    }
+  }
+
+  /** Shards share their files, so each is first given its own, as in an earlier release's backup. */
+  @Test
+  void oneShardThatIsLostWithoutATraceIsNotTakenForAnEmptyOne() throws IOException {
+    SurveySnapshot old = survey(1, 3);
+    SurveySnapshot next = survey(1, 5);
+    for (String part : List.of("", Increment.name(old.contents().lineage()))) {
+      for (int lost : SHARDS) {
+        Path folder = root.resolve(lost + part);
+        write(old, folder);
+        write(next, folder);
+        Disk disk = dyingAfter(Integer.MAX_VALUE).apply(folder.resolve(part));
+        OldLayouts.withoutFlushFiles(disk);
+        assertThat(restored(folder)).isEqualTo(restored(next));
+
+        disk.list().stream().filter(it -> it.startsWith("shard-000" + lost)).forEach(disk::delete);
+        String reason = "shard " + lost + " is missing";
+        assertThatThrownBy(() -> restored(folder)).hasMessageContaining(reason);
+        assertThatThrownBy(() -> write(survey(1, 6), folder)).hasMessageContaining(reason);
       }
     }
   }

@@ -68,6 +68,39 @@ class PromisesTest extends WatchedInbox {
     assertThat(rig.saved.get(1L).size()).isEqualTo(3);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {".2.csv.Xq3z9A", ".rsync-partial/2.csv"})
+  void aMarkedFolderWaitsForAChipThatRsyncHasBegunButNotForLitter(String begun) throws Exception {
+    rig.markers = true;
+    rig.chips = Chips.parse("0-1");
+    rig.restart();
+    write(inbox, "e1/0.csv", table(1, 1, 0));
+    write(inbox, "e1/.0.csv.Xq3z9A", "an attempt that was made again");
+    write(inbox, "e1/1.csv.missing", "");
+    write(inbox, "e1/.DS_Store", "x");
+    Path third = write(inbox, "e1/" + begun, table(1, 1, 2));
+    write(inbox, "e1.done", "");
+    waitsFor("an unfinished file");
+    Files.move(third, inbox.resolve("e1/2.csv"));
+    assertThat(rig.settle()).containsExactly(1);
+    assertThat(rig.saved.get(1L).size()).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"e1/", "e1-chip"})
+  void oneChipsMarkerSpeaksForNoOther(String prefix) throws Exception {
+    rig.markers = true;
+    rig.chips = Chips.parse("0-1");
+    rig.restart();
+    write(inbox, prefix + "0.csv", table(1, 1, 0));
+    write(inbox, prefix + "0.csv.done", "");
+    write(inbox, prefix + "1.csv", table(1, 1, 1));
+    waitsFor("there is no marker");
+    write(inbox, prefix + "1.csv.done", "");
+    assertThat(rig.settle()).containsExactly(1);
+    assertThat(rig.saved.get(1L).size()).isEqualTo(2);
+  }
+
   @Test
   void settlingBeginsAnewWithEachChangeAndRunsSideBySide() throws Exception {
     rig.settle = Optional.of(Duration.ofSeconds(20));

@@ -232,6 +232,23 @@ class AlertStreamTest {
     assertThat(builtBytes(0)).isEqualTo(built);
   }
 
+  @Test
+  void theStripesOfABulkyFilterShareTheWholeStreamsChunks() throws Exception {
+    String part = "from=12&until=12&part=1/5";
+    // The heads that a filter judges count as built too, so they are fetched beforehand.
+    assertThat(read(part + "&where=flux>999")).isEmpty();
+    double before = builtBytes(0);
+    List<GenericRecord> passing = read(part).stream().filter(a -> flux(a) > 500).toList();
+    double built = builtBytes(0);
+    assertThat(built).isGreaterThan(before);
+    List<GenericRecord> striped = new ArrayList<>();
+    for (int stripe = 0; stripe < 8; stripe++) {
+      striped.addAll(read(part + "&where=flux>500&stripe=" + stripe + "/8"));
+    }
+    assertThat(striped).isNotEmpty().containsExactlyInAnyOrderElementsOf(passing);
+    assertThat(builtBytes(0)).isEqualTo(built);
+  }
+
   private static List<String> jsonLines(String query) throws Exception {
     return new String(bytes(request(0, query).header("Accept", JsonLines.MEDIA_TYPE)), UTF_8)
         .lines()
