@@ -156,7 +156,11 @@ class WholeOrRefusedTest {
       byte[] whole = Files.readAllBytes(sound);
       for (int length = whole.length - 2; length > 8; length -= 61) {
         Path cut = Files.write(dir.resolve(name), Arrays.copyOf(whole, length));
-        assertThatThrownBy(() -> TableFile.read(cut, Mapping.NONE, (_, _) -> {}), "%s bytes of %s", length, name)
+        assertThatThrownBy(
+                () -> TableFile.read(cut, Mapping.NONE, (_, _) -> {}),
+                "%s bytes of %s",
+                length,
+                name)
             .isInstanceOf(BadInput.class);
       }
     }

@@ -170,7 +170,9 @@ class BackupWriterTest {
     }
   }
 
-  /** Shards share their files, so each is first given its own, as in an earlier release's backup. */
+  /**
+   * Shards share their files, so each is first given its own, as in an earlier release's backup.
+   */
   @Test
   void oneShardThatIsLostWithoutATraceIsNotTakenForAnEmptyOne() throws IOException {
     SurveySnapshot old = survey(1, 3);

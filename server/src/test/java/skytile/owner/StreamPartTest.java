@@ -64,6 +64,18 @@ class StreamPartTest {
     }
   }
 
+  /** An object never changes its part, so no later release may deal these otherwise. */
+  @Test
+  void aSurveyThatBeganWithRecipeThreeKeepsItsParts() {
+    assertThat(
+            LongStream.rangeClosed(1, 16)
+                .mapToObj(step -> step * 0x2F0123456789ABCL)
+                .flatMap(object -> parts(1000).filter(part -> part.holds(object)))
+                .map(StreamPart::index))
+        .containsExactly(
+            6, 591, 161, 881, 302, 793, 907, 202, 814, 489, 421, 307, 689, 307, 659, 187);
+  }
+
   @Test
   void twelvePartsShareOnlyTheShardsAtTheirEnds() {
     Charter charter = new Charter(10, 2, 256, 3);
