@@ -121,7 +121,7 @@ final class Frontend {
       streams.claimMemory();
     }
     try {
-      WarmUp.play(scratch, _ -> {});
+      WarmUp.play(scratch, WarmUp.LIMIT, _ -> {});
       LOG.info("warmed up");
     } catch (ExecutionException | TimeoutException | InterruptedException | RuntimeException e) {
       LOG.warn("the warm-up was cut short: {}", e.toString());

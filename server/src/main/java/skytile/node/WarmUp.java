@@ -68,16 +68,17 @@ final class WarmUp {
   private static final int STARES = 120;
   private static final int STARE_PARTS = 3;
   private static final int STARE_FILTERS = 60;
-  private static final Duration LIMIT = Duration.ofSeconds(20);
+  static final Duration LIMIT = Duration.ofSeconds(20);
   private static final List<Member> ALONE = List.of(new Member(0, "", 0, "", true));
 
   private final Scheduler loop;
   private final CompletableFuture<?> bug;
-  private final long deadlineNanos = System.nanoTime() + LIMIT.toNanos();
+  private final long deadlineNanos;
 
   private final List<Where> filters = WarmUpSky.CONDITIONS.stream().map(Where::parse).toList();
 
-  private WarmUp(Scheduler loop, CompletableFuture<?> bug) {
+  private WarmUp(Scheduler loop, CompletableFuture<?> bug, Duration limit) {
+    deadlineNanos = System.nanoTime() + limit.toNanos();
     this.loop = loop;
     this.bug = bug;
   }
@@ -87,7 +88,7 @@ final class WarmUp {
    *
    * @param stream is shown each exposure's whole stream
    */
-  static void play(Path scratch, Consumer<ByteBuf> stream)
+  static void play(Path scratch, Duration limit, Consumer<ByteBuf> stream)
       throws InterruptedException, ExecutionException, TimeoutException {
     CompletableFuture<Long> bug = new CompletableFuture<>();
     Disk disk = new FolderDisk(scratch);
@@ -95,7 +96,7 @@ final class WarmUp {
     SegmentStore store = new SegmentStore(disk);
     try (RealWorld threads = new RealWorld("rehearsal-", bug::completeExceptionally)) {
       World world = threads.world();
-      WarmUp warmUp = new WarmUp(world.loop(), bug);
+      WarmUp warmUp = new WarmUp(world.loop(), bug, limit);
       Services node =
           new Services(
               world,

@@ -23,6 +23,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class WarmUpTest {
+  /** A node gives up far sooner, but tests run without the optimizing compiler. */
+  private static final Duration PATIENCE = Duration.ofSeconds(90);
+
   @Test
   void everyMadeUpDetectionBecomesAnAlertAndNothingIsLeftBehind(@TempDir Path dir)
       throws Exception {
@@ -30,6 +33,7 @@ class WarmUpTest {
     byte[] magic = DataFileConstants.MAGIC;
     WarmUp.play(
         dir,
+        PATIENCE,
         buffer -> {
           byte[] bytes = ByteBufUtil.getBytes(buffer);
           if (Arrays.equals(Arrays.copyOf(bytes, magic.length), magic)) {
@@ -67,7 +71,8 @@ class WarmUpTest {
               player.interrupt();
             }
           };
-      assertThatThrownBy(() -> WarmUp.play(dir, reader)).isInstanceOf(InterruptedException.class);
+      assertThatThrownBy(() -> WarmUp.play(dir, PATIENCE, reader))
+          .isInstanceOf(InterruptedException.class);
     }
     assertThat(BufferLeaks.found()).isEmpty();
   }
