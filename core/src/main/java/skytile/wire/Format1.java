@@ -34,7 +34,7 @@ final class Format1 {
       Trim through:long
       Snapshot map:?ClusterMap marks:Marks register:*ExposureRecord
       Marks lastSaved:long lastDecided:long lastPublished:long backlog:int
-      Rows exposures:*ExposureRecord
+      FoundingBulk exposures:*ExposureRecord
       ClusterMap version:long charter:Charter members:*Member voters:*int replicas:**int
       Charter tileOrder:int matchRadiusArcsec:double shards:int replicas:int
       Member id:int host:string port:int zone:string holdsTiles:boolean

@@ -98,8 +98,25 @@ class StoredFolderTest {
     }
   }
 
+  /** Release 1 loaded three exposures into this other fixture, and then ingested two. */
+  @Test
+  @Timeout(300)
+  void soDoesOneWhoseLogStillHasItsFounding(@TempDir Path dir) throws Exception {
+    unpack("format-1-young.zip", dir, Map.of());
+    try (LocalCluster cluster = LocalCluster.open(dir, LocalCluster.Lifetime.THIS_PROCESS)) {
+      cluster.start();
+      assertThat(digest(cluster.urls().getFirst().resolve("/v1/alerts?from=1&until=5")))
+          .isEqualTo("04250bfbfa8f32885708cf1f252fc1f18679572c35bef4943afa9e3bc11ad9c2");
+    }
+  }
+
   /** Makes a cluster of one node, which has the fixture as its data folder. */
   static void unpack(Path dir, Map<String, String> more) throws IOException {
+    unpack("format-1.zip", dir, more);
+  }
+
+  private static void unpack(String fixture, Path dir, Map<String, String> more)
+      throws IOException {
     Map<String, String> all = new HashMap<>(more);
     all.putAll(Map.of("shards", "4", "warm-up", "false", "marks-dir", "marks"));
     LocalSetup.create(dir, 1, Ports.freeBase(1), all);
@@ -109,7 +126,7 @@ class StoredFolderTest {
         Files.readString(settings).replaceAll("cluster-id=.*", "cluster-id=" + CLUSTER_ID)
             + "data-dir=stored\n");
     Folders.unzip(
-        StoredFolderTest.class.getResourceAsStream("format-1.zip"), dir.resolve("node-0/stored"));
+        StoredFolderTest.class.getResourceAsStream(fixture), dir.resolve("node-0/stored"));
   }
 
   private static String digest(URI stream) throws Exception {
