@@ -26,12 +26,12 @@ A kill is noticed no sooner than silence, since both wait for the same timer.
 | 4. A stream checked its digest, then read the status, and then the rest | The reads set out together. One that turns out older than another is asked again | 2 R, or 4 R with a digest |
 | 5. Among five voters, one granted a pre-vote to a log that was too short to win. Ratis takes its own grant for a sign of the leader, so it refused the longest log | A strictly longer log is granted a pre-vote too | It cost 0.85 s in one of four elections. The fix is tested, and not timed |
 
-**The ballast also mends the lone large upload.** 40,000 rows were acknowledged in 368 ms, where they took 516 to 691, and 50 without delay. BBR paces by the rate that it has seen, and keeps that while the connection idles.
+**The ballast also mends the lone large upload.** 40,000 rows were acknowledged in 368 ms, where they took 516 to 691, and 50 without delay. Six nodes took 353 ms, and sent 64 bytes a detection across. BBR paces by the rate that it has seen, and keeps that while the connection idles.
 We had feared that ballast would end BBR's start-up, after which a lost heartbeat can lower its estimate. It stops at 4 MB a step, below what fills this link. It was not tried with loss. Cubic forgets the window when idle, and gains nothing.
 
 ## What it comes to
 
-Three nodes, ten exposures of 4,000 rows a second, a silent loss, and clients that leave after 0.3 s. These are single runs, and the longest waits from an exposure's being due to its alerts.
+Unless a row says otherwise: three nodes, ten exposures of 4,000 rows a second, a silent loss, and clients that leave after 0.3 s. These are single runs, and the longest waits from an exposure's being due to its alerts.
 
 | | the machine's load | subscribers of the two other sites | the one that moves |
 | --- | --- | --- | --- |
@@ -39,15 +39,20 @@ Three nodes, ten exposures of 4,000 rows a second, a silent loss, and clients th
 | with changes 2 to 4 | 76, and a vote's sync took 0.5 s | 7.1, 7.1 | 7.2 |
 | with changes 1 to 4 | 100 to 170 | 3.5, 3.3 | 4.8, and its stream stood still for 3.1 |
 | the same, after b had been away for 17 s and then c for 9 | the same | 3.6, and 8.4 at c, which had just returned | 3.9, and still for 3.0 |
+| all changes, at 20 exposures of 5,000 rows a second | 70 | 4.2, 4.3 | 5.0, and still for 3.0 |
+| six nodes, 20 exposures of 200 rows a second, before, without warm-up | about 65 | 3.6, 3.8; then 3.4, 3.3 | 4.1, still for 3.2; then 3.4, still for 2.5 |
+| the same with changes 1 to 4: silence, then a kill | 160 | 14, 16; 4.8, 4.9 | 15; 4.7 |
+| with all changes and the warm-up: silence, then a kill | about 65 | 2.8, 2.7; 2.9, 3.2 | 3.2, still for 2.6; 2.9, still for 2.0 |
 
-**So 3 s is not shown.** The trips are gone from the traces, and the machine's noise is larger than they were. Six nodes took 3.3 to 4.1 s before, with small exposures. Afterwards they were run only at a load of 160 and without warm-up, and took 5 and 15 s.
+**So the wait is about 3 s under a light load, and the aim is missed at peak load,** where all nodes and clients had eight shared cores. There the waiting exposures were acknowledged 1.8 s after the loss, which is the floor, and their first alerts came 1.2 s later.
+On six nodes, the site's return and the lead's move back to it once cost 5.3 s, which we did not trace.
 A site without the lead cost 1.0 s. Every replay had the live stream's bytes.
 
 What is left above the floor is the backlog's own work, and the slow start of the moved subscriber's new connection. The third round of votes is [the price of slow disks](shorter-election.md).
 
 ## Wrong guesses
 
-- Files took 2.5 to 7 s to cross when the rig had raised the delay from nothing 4 s before the loss, and never once the delay was constant. We take that for BBR's memory of the shortest round trip, which lasts 10 s. Earlier figures of over 8 s may have had the same cause.
+- Files took 2.5 to 7 s to cross when the rig had raised the delay from nothing 4 s before the loss, and at a constant delay only at a load of 160. We take that for BBR's memory of the shortest round trip, which lasts 10 s. Earlier figures of over 8 s may have had the same cause.
 - We first had a new leader repeat all entries past its own commit index. As we know Ratis, it refuses a call that starts at or below the follower's commit index, so that only moves the miss.
 - Holding a heartbeat at a candidate until it leads would save 0.1 s on average, by count. It was not built.
 
