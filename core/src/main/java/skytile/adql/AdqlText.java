@@ -154,6 +154,10 @@ final class AdqlText {
   private String screened(MatchResult token) {
     String word = token.group().toUpperCase(Locale.ROOT);
     requireSupported(word, token.start());
+    // The parser would take the last.
+    if (word.equals("TOP") && tokens.stream().anyMatch(it -> it.group().equalsIgnoreCase(word))) {
+      throw mistake(token.start(), "TOP may be given only once");
+    }
     nesting += word.equals("(") ? 1 : word.equals(")") ? -1 : 0;
     if (nesting > MAX_NESTING) {
       throw mistake(token.start(), "parentheses nest at most " + MAX_NESTING + " deep");

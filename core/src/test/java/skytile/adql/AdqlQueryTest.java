@@ -217,6 +217,7 @@ class AdqlQueryTest {
           SELECT ra FROM objects ORDER BY 2 | ORDER BY 2 names none
           SELECT COUNT(*) n FROM objects ORDER BY n, ra | nothing else can order
           SELECT TOP -1 ra FROM objects | syntax error
+          SELECT TOP 1 top 2 ra FROM objects | TOP may be given only once
           SELECT ra FROM objects WHERE lastBand = 'r | quote is not closed
           SELECT ra FROM objects WHERE ra | not a condition
           SELECT 1 | needs FROM
