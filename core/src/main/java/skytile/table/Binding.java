@@ -475,7 +475,7 @@ public final class Binding {
 
   public Row newRow() {
     Row row = new Row(table, declared.columnOfSlot());
-    row.declare(columns.length, declared.keys());
+    row.declare(columns.length, declared.keys(), declared.found());
     row.keepAsText(Field.NAME.slot);
     constants.forEach((field, value) -> row.parse(field.slot, value));
     return row;

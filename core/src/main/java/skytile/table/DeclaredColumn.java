@@ -48,7 +48,7 @@ record DeclaredColumn(
   private OptionalLong bits(Row row) {
     return switch (column.type()) {
       case DOUBLE -> OptionalLong.of(Double.doubleToLongBits(real(row)));
-      case FLOAT -> OptionalLong.of(Float.floatToIntBits(asFloat(real(row))));
+      case FLOAT -> OptionalLong.of(Float.floatToIntBits(asFloat(row)));
       case BOOLEAN -> isNan(row) ? OptionalLong.empty() : OptionalLong.of(truth(row));
       case LONG -> isNan(row) ? OptionalLong.empty() : OptionalLong.of(whole(row));
       case INT -> isNan(row) ? OptionalLong.empty() : OptionalLong.of(asInt(whole(row)));
@@ -62,7 +62,7 @@ record DeclaredColumn(
 
   private double real(Row row) {
     if (!row.isText(slot)) {
-      return row.real(slot);
+      return row.nearestDouble(slot);
     }
     return switch (row.text(slot).toLowerCase(Locale.ROOT)) {
       case "inf", "+inf", "infinity", "+infinity" -> Double.POSITIVE_INFINITY;
@@ -71,11 +71,13 @@ record DeclaredColumn(
     };
   }
 
-  private static float asFloat(double value) {
-    if (Float.isInfinite((float) value) && Double.isFinite(value)) {
+  private float asFloat(Row row) {
+    double value = real(row);
+    float nearest = row.isText(slot) ? (float) value : row.nearestFloat(slot);
+    if (Float.isInfinite(nearest) && Double.isFinite(value)) {
       throw new BadInput(value + " is too large for a float");
     }
-    return (float) value;
+    return nearest;
   }
 
   private long whole(Row row) {
@@ -86,7 +88,16 @@ record DeclaredColumn(
                   Row.quote(row.text(slot)),
                   column.type() == Column.Type.INT ? "an int" : "a long"));
     }
+    requireUnrounded(row);
     return storage.integer(row, slot);
+  }
+
+  private void requireUnrounded(Row row) {
+    if (row.isRoundedToWhole(slot)) {
+      throw new BadInput(
+          "the value is only near %s, and is not rounded to a whole number"
+              .formatted(row.text(slot)));
+    }
   }
 
   private static long asInt(long value) {
@@ -99,6 +110,7 @@ record DeclaredColumn(
   }
 
   private long truth(Row row) {
+    requireUnrounded(row);
     return switch (row.text(slot).toLowerCase(Locale.ROOT)) {
       case "true", "t", "1", "1.0" -> 1;
       case "false", "f", "0", "0.0" -> 0;

@@ -181,15 +181,20 @@ final class FitsTable implements Table {
 
   private void scanRows(Row row, Consumer<Row> visitor) {
     int[] wanted = row.wantedColumns();
+    FitsTextColumn[] texts = new FitsTextColumn[columns.size()];
     try (RowSequence rows = cells.getRowSequence()) {
       requireNoZeroedRows();
       for (long number = 0; rows.next(); number++) {
         for (int column : wanted) {
           Object cell = rows.getCell(column);
-          set(
-              row,
-              row.slotOf(column),
-              cell == null && isAscii ? unparsed(number, column + 1) : cell);
+          if (isAscii) {
+            if (number == 0) {
+              texts[column] = FitsTextColumn.of(header, column + 1);
+            }
+            setFromText(row, row.slotOf(column), cell, texts[column], number);
+          } else {
+            set(row, row.slotOf(column), cell);
+          }
         }
         visitor.accept(row.complete(null));
       }
@@ -225,18 +230,20 @@ final class FitsTable implements Table {
     }
   }
 
-  /** STIL gives null for a cell of text that it cannot parse, as it does for the null marker. */
-  private @Nullable String unparsed(long row, int number) throws IOException {
-    Matcher form = FORM.matcher(header.getRequiredStringValue("TFORM" + number));
-    int width = form.matches() ? Integer.parseInt(form.group(3)) : 0;
-    long start =
-        row * header.getRequiredLongValue("NAXIS1")
-            + header.getRequiredIntValue("TBCOL" + number)
-            - 1;
-    String text = FileFormat.start(data.asSlice(start), width).strip();
-    return text.equals(Objects.toString(header.getValue("TNULL" + number), "").strip())
-        ? null
-        : text;
+  /** STIL may round a real twice, so a declared column takes it from the text. */
+  private void setFromText(
+      Row row, int slot, @Nullable Object cell, FitsTextColumn text, long number) {
+    if ((cell instanceof Double || cell instanceof Float)
+        && row.feedsDeclared(slot)
+        && !row.keepsAsText(slot)
+        && text.isPlain()) {
+      row.parse(slot, text.decimal(data, number));
+      if (!row.isDeclared(slot)) {
+        row.roundForField(slot, ((Number) cell).doubleValue());
+      }
+    } else {
+      set(row, slot, cell == null ? text.unparsed(data, number) : cell);
+    }
   }
 
   private static void set(Row row, int slot, @Nullable Object cell) {

@@ -2,6 +2,7 @@ package skytile.table;
 
 import ch.randelshofer.fastdoubleparser.JavaDoubleParser;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +12,9 @@ import skytile.world.BadInput;
 /**
  * A cursor over a table: the wanted cells of one row, each in a numbered <em>slot</em>. Decoders
  * write it and their visitors read it, so a value means the same in every format.
+ *
+ * <p>A field reads a real through a double, since the content of saved exposures depends on that. A
+ * declared column, which may share the slot, reads it rounded once.
  */
 public final class Row {
   /** As a slot's column: the table has none, and the slot is always empty. */
@@ -39,6 +43,10 @@ public final class Row {
   private final Kind[] kinds;
   private final long[] integers;
   private final double[] reals;
+  private final double[] nearestDoubles;
+  private final float[] nearestFloats;
+  private final boolean[] isRoundedToWhole;
+  private final boolean[] feedsDeclared;
   private final String[] texts;
   private int textSlot = ABSENT;
   private int firstDeclaredSlot = Integer.MAX_VALUE;
@@ -61,6 +69,10 @@ public final class Row {
     Arrays.fill(kinds, Kind.EMPTY);
     integers = new long[kinds.length];
     reals = new double[kinds.length];
+    nearestDoubles = new double[kinds.length];
+    nearestFloats = new float[kinds.length];
+    isRoundedToWhole = new boolean[kinds.length];
+    feedsDeclared = new boolean[kinds.length];
     texts = new String[kinds.length];
   }
 
@@ -109,6 +121,23 @@ public final class Row {
                       ? "; write it with a decimal point and no commas"
                       : ""));
     };
+  }
+
+  double nearestDouble(int slot) {
+    return kinds[slot] == Kind.REAL ? nearestDoubles[slot] : real(slot);
+  }
+
+  float nearestFloat(int slot) {
+    return switch (kinds[slot]) {
+      case REAL -> nearestFloats[slot];
+      case INTEGER -> (float) integers[slot];
+      case EMPTY, NO_VALUE, TEXT -> (float) real(slot);
+    };
+  }
+
+  /** Whether {@link #real} is a whole number other than the number that was written. */
+  boolean isRoundedToWhole(int slot) {
+    return kinds[slot] == Kind.REAL && isRoundedToWhole[slot];
   }
 
   /** The cell as a whole number, which may be written as 7.0. */
@@ -166,8 +195,10 @@ public final class Row {
    * Says that the slots from this one on show a survey's own columns.
    *
    * @param keys of the names of all that it has declared, whether or not the table has them
+   * @param found those that the table has, of which some may share a field's slot
    */
-  void declare(int firstSlot, Set<String> keys) {
+  void declare(int firstSlot, Set<String> keys, List<DeclaredColumn> found) {
+    found.forEach(column -> feedsDeclared[column.slot()] = true);
     firstDeclaredSlot = firstSlot;
     declaredKeys = keys;
   }
@@ -178,6 +209,11 @@ public final class Row {
 
   boolean isDeclared(int slot) {
     return slot >= firstDeclaredSlot;
+  }
+
+  /** Whether a declared column reads this slot, alone or beside a field. */
+  boolean feedsDeclared(int slot) {
+    return feedsDeclared[slot];
   }
 
   /** Makes this slot take text as it is written, so that a name such as 007 or NA stays one. */
@@ -238,6 +274,28 @@ public final class Row {
   void setReal(int slot, double value) {
     kinds[slot] = Kind.REAL;
     reals[slot] = value;
+    nearestDoubles[slot] = value;
+    nearestFloats[slot] = (float) value;
+    isRoundedToWhole[slot] = false;
+  }
+
+  /** Gives a field another rounding of the real that was parsed. */
+  void roundForField(int slot, double value) {
+    isRoundedToWhole[slot] |= value != reals[slot] && value == Math.rint(value);
+    reals[slot] = value;
+  }
+
+  /** Says that the number that was parsed stands for a 32-bit float. */
+  void narrow(int slot) {
+    double wide = real(slot);
+    float nearest = nearestFloat(slot);
+    if (kinds[slot] != Kind.REAL) {
+      setReal(slot, wide);
+    }
+    roundForField(slot, (float) wide);
+    nearestFloats[slot] = nearest;
+    // A number that is too large must not pass for an infinity.
+    nearestDoubles[slot] = Float.isInfinite(nearest) ? wide : nearest;
   }
 
   void setBoolean(int slot, boolean value) {
@@ -298,7 +356,12 @@ public final class Row {
       return false;
     }
     try {
-      setReal(slot, JavaDoubleParser.parseDouble(chars, offset, length));
+      double value = JavaDoubleParser.parseDouble(chars, offset, length);
+      setReal(slot, value);
+      if (feedsDeclared[slot]) {
+        nearestFloats[slot] = Rounding.nearestFloat(value, chars, offset, length);
+        isRoundedToWhole[slot] = Rounding.hidesFraction(value, chars, offset, length);
+      }
       // A declared column may hold an infinity, so a number that is too large must not become one.
       return !isDeclared(slot) || Double.isFinite(reals[slot]);
     } catch (NumberFormatException notANumber) {

@@ -102,7 +102,7 @@ final class VoTableRows {
     } else {
       row.parse(slot, cell);
       if (datatype.equals("float") && !row.isText(slot) && !row.isEmpty(slot)) {
-        row.setReal(slot, (float) row.real(slot));
+        row.narrow(slot);
       }
     }
   }

@@ -36,6 +36,21 @@ public final class FitsText {
     return header(String.join("|", all)) + new String(data.array(), ISO_8859_1);
   }
 
+  /** A table of text, whose columns are all of one form and width. */
+  static String asciiTable(List<String> names, String form, int width, String cells) {
+    int rowWidth = width * names.size();
+    StringBuilder cards =
+        new StringBuilder("XTENSION= 'TABLE'|BITPIX  = 8|NAXIS   = 2")
+            .append("|NAXIS1  = %s|NAXIS2  = %s".formatted(rowWidth, cells.length() / rowWidth))
+            .append("|PCOUNT  = 0|GCOUNT  = 1|TFIELDS = " + names.size());
+    for (int at = 0; at < names.size(); at++) {
+      cards.append(
+          "|TTYPE%1$s  = '%2$s'|TFORM%1$s  = '%3$s'|TBCOL%1$s  = %4$s"
+              .formatted(at + 1, names.get(at), form, at * width + 1));
+    }
+    return header(cards.toString()) + cells + " ".repeat(Math.floorMod(-cells.length(), BLOCK));
+  }
+
   private static String header(String cards) {
     StringBuilder all = new StringBuilder();
     for (String card : (cards + "|END").split("\\|", -1)) {
