@@ -42,6 +42,7 @@ These describe today's design, and overtake what earlier entries say of the reso
 | [The first seconds of a stare](cold-stare.md) | The JVM dropped the rehearsal's code, and the rehearsal had no long history |
 | [A stare with full caches, and past capacity](stare-under-pressure.md) | Hot histories leave the heap; two kinds of overload |
 | [What a row costs](cost-of-a-row.md) | Each stage's time, bytes and floor; what gained, what did not, and why 3 million a second is missed |
+| [Losing the leader's site](losing-the-leaders-site.md) | The timeline, its floor, five causes, and ballast for far connections |
 | [From built alerts to sockets](cost-of-sending.md) | Sockets, marks, formats and TLS beside their floors; how a node's own lateness is measured |
 | [Kafka beside a bare producer](kafka-rate.md) | A checkpoint holds no sending up |
 | [Pipelined decisions](pipelined-decisions.md) | A decision names its predecessor's digest, so several are under way |
@@ -63,6 +64,7 @@ These describe today's design, and overtake what earlier entries say of the reso
 | [The table of objects](table-of-objects.md) | Why its stretches lag, each as of its own exposure; figures against DuckDB |
 | [TAP](tap.md) | The choice of parser, the translation into `where`, and jobs that only hold parameters |
 | [The coverage of a place](coverage-of-a-place.md) | Paging the sky index by id |
+| [Replicas screen the past](screening-the-past.md) | Long spans, one evaluator for supersets, and why every replica must list the same rows |
 | [Fast exports](fast-exports.md) | Columns in place of the row writer, and what each step gained |
 | [HATS](hats-export.md) | Sorting through spilled runs, and what LSDB needs at the edges |
 

@@ -20,7 +20,7 @@ It kept all of a backup's shards open, and its heap could grow to a quarter of t
 | buffers that each thread keeps, and a heap of 2 GiB | 27 to 31 | 13 to 13.5 | 1.4 to 2.2 GB | |
 
 So a row costs about 0.53 core-µs, and a new process 14 core-seconds more, mostly for compiling. From a cluster, the node adds about 0.3 core-µs a row.
-By that arithmetic ten cores give about 9 million rows a second at 100 million. **That has not been timed on a quiet machine.**
+By that arithmetic ten cores give about 9 million rows a second at 100 million. A quiet machine gave less: 48 million rows took 10.3 and 8.9 s, with the start, on 24 cores that the nodes shared. That is 4.7 and 5.4 million a second, so the aim is missed. The command used 70 and 59 core-seconds, and one node three quarters of the nodes' 22 to 26.
 
 The profile is now flat: the objects' rows take a quarter, Zstandard 15%, the kernel 15%, and unpacking the store 13%. In DuckDB, the sums of hashes over all of 3.1.0's columns are the same for the old export and both new layouts.
 

@@ -16,9 +16,12 @@ Millions of detections a second, over 8 million in exposures of 400,000, read in
 | 0d1bd40e: heads at the owners | 2.04 | 0.78 | 29 |
 | 21464cd8: coarser parts, filters of leaves, less allocation | 2.19 | 1.33 | 16 |
 | dc666df1 | 2.49, 2.84, 2.49 | 1.13, 1.29, 1.26 | 19, 17, 17 |
+| 8ab98f02: parts of whole shards, less allocation | 2.78 | 1.64 | 13 |
+| ce9808e6 | 2.65 | 1.47 | 15 |
 
 The aim of 3 million needs 8 core-µs. Of the 16, building took 4.5, the common pool (matching and flushing) 2.6, and collections 1.6. Senders, workers, merges, the compiler and reads of the index took about 1 each.
 At b143e81e twelve nodes of two cores published 1.43 times what three did, and delivered 2.3 times. The leader is no longer the limit, but a row costs twice as much to publish there.
+Later twelve published 1.66 million and delivered 0.94 (8ab98f02), where three gave 1.06 and 0.48 (ce9808e6). That is 1.6 and 2.0 times. The compiler took a fifth of the twelve's time in so short a run.
 
 ## A stare
 

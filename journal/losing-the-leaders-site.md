@@ -57,3 +57,8 @@ What is left above the floor is the backlog's own work, and the slow start of th
 - Holding a heartbeat at a candidate until it leads would save 0.1 s on average, by count. It was not built.
 
 **Tests.** `FarVotersTest`, `GrantedPreVoteTest`, `WarmLinksTest`, `StreamRangeTest` and `ThreeSitesTest`. The simulation has the ballast, the early files and the reads, and no model of elections.
+
+## On a quiet machine
+
+One run each at ce9808e6, before the change to pre-votes, with 5,000 detections twenty times a second. The leader's site was cut off in silence.
+With three nodes no alert came for 2.8 s, and the worst exposure waited 3.4 s from when it was due. With six nodes those were 3.1 and 3.7 s. The worst upload took 2.7 and 2.8 s of that.

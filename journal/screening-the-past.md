@@ -62,3 +62,8 @@ Replicas at first searched last limits too, if the filter named them ("Let the r
 
 A condition on any field of the history gets all of them but the last limit, for the rows that the detection leaves. In a profile, the outburst score was 10% of such a scan, and the summary and the rate of rise 5% each.
 The rest is reading, and writing and parsing heads. Switching single formulas off would gain under a fifth, and put the filter inside the walk that defines the alerts.
+
+## On a quiet machine
+
+One run at a6eecf54, over 48 million detections, with three nodes and the reader on 24 cores. A filter on `flux` read 22.8 million rows a second over the whole survey, and 19.6 over its last quarter, at 0.7 core-µs a row.
+A watchlist of 10,000 read 17.6 million a second. A box in `ra` and `dec` took 0.6 s, as a cone of its size did.

@@ -26,7 +26,7 @@ All on three nodes of eight cores of an otherwise idle machine, warm, with 20,00
 | 2,000, and at most 500 ms | 0.71 | 1.6 | 25 | 1,132 |
 | 2,500, and at most 350 ms | 0.57 | 1.2 | 24 | 1,080 |
 | 3,500 | 0.49 | 1.6 | 25 | 1,141 |
-| **3,500, at most 500 ms, and turns for streams' ends** (15 s) | 0.50 | 0.76 | 27 | 910 |
+| 3,500, at most 500 ms, and turns for streams' ends (15 s) | 0.50 | 0.76 | 27 | 910 |
 
 - **Fewer marks were our first guess,** and gave little. The wake-ups for alerts matter.
 - **Fixed phases** delay every stream, also on a node with nothing else to do, unless their period follows some measure of load. A queue delays nobody until it forms. The phases were a patch of 20 lines for this measurement alone.
@@ -39,7 +39,24 @@ All on three nodes of eight cores of an otherwise idle machine, warm, with 20,00
 A block that waits is copied, or it would keep a slab of 1 MiB alive: 5% of the samples in Java. With 2,500 filters the median wait was 0.27 s before and 0.28 s after.
 
 With one exposure of 100,000 a second nothing can be gathered, and only the smoothing helps. With 5,000 filters the median was 0.83 s without turns, 0.85 at 2,500 a second, 0.73 at 3,500 and 0.66 at 5,000.
-We kept 3,500, since too high a rate costs seconds and too low a one tenths. At twenty exposures a second the median fell from 21 s to 0.35.
+At twenty exposures a second the median fell from 21 s to 0.35.
+
+## Why the rate is 2,500, with a sprint
+
+c8d4e88b had 3,500 a second. It had been tuned on a warm cluster, and cold runs gave 99th percentiles of 0.93, 6.0 and 11 s. Once the whole stream lags by a second, its readers need more of the cores to catch up, and the filters' readers tip.
+
+We suspected that blocks skipped the queue when memory was short. Counters showed mostly a tenth or so, and in a few seconds a third. Holding streams of up to 4 MiB did not help either. The rate did. After all nodes were stopped for one second:
+
+| small writes a second | median wait, s | 99th percentile |
+| --- | --- | --- |
+| 3,500 | 10.2 | 13.2 |
+| 2,500 | 2.8 | 5.1 |
+| 2,500, holding streams of up to 4 MiB | 5.1 | 6.2 |
+
+So 34488b24 has 2,500, which costs a warm cluster 0.1 s at the median. It also allows twice that rate for a quarter of a second, for one large exposure a second.
+That gave 0.76 s there, between the 0.85 of a plain 2,500 and the 0.66 of a plain 5,000.
+
+**The rate is a constant, chosen for these readers.** A node cannot see how busy its readers' machine is. Readers on separate machines would be better off by about 0.3 s with no turns, and slower ones on one machine would still tip.
 
 ## What it replaced
 

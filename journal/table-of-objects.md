@@ -62,3 +62,8 @@ So an object that was seen once pays for its id, its time, its score and two cop
 - A long curve remembers its last assessment for the alerts of twins. The row's assessment has no upper limit, so sharing that memory would have changed an alert's bytes. The walk bypasses it.
 - Going back from a stretch needs the withdrawals up to the stretch's exposure, and not only those up to the query's.
 - Sending a watchlist's ids to every shard made each of 256 go through all of them. Each now gets its own.
+
+## At full size
+
+`bench-objects --objects 100000000 --shape 3x8` made 102.8 million objects. This is one run, on a machine whose host took about a sixth of the processor time, and beside an idle cluster. Selective questions and orders over the whole sky took 0.06 to 0.43 s, and 0.7 to 5.3 core-seconds.
+The first query after the load took 19.6 s, since it had most of the table to make, and one after a further exposure 0.19 s. DuckDB was not run at this size.
