@@ -46,3 +46,23 @@ The wait is the median, and then the 99th percentile, over 12 to 20 s.
 - **The start is cold.** No owner has a state, and no history is hot, until somebody subscribes. Each of the first two exposures then costs about twelve. We take that for the cause of the 2.7 s, and have not shown it.
 - **With 5,000 threads the readers nearly fill their cores,** so those rows time the readers too. The row with 2,500 at a history of 1,000 does not: there neither side is full, and the cause was [the cold start](cold-stare.md) and [a full heap](stare-under-pressure.md).
 - **A wrong guess.** Delivery cost twice as much here as on the machine where it was profiled, and we looked for locks. That one is Zen 5, and this one was Zen 3 when we looked.
+
+## Reaching the target
+
+Three things stood between those figures and a second: [5,000 readers woken at once](small-writes-take-turns.md), [the cold start](cold-stare.md), and [full collections](stare-under-pressure.md).
+Each row is 20,000 detections five times a second, with a history of 1,000 and 5,000 filters, on a cluster that has had no subscriber before.
+
+| state | median wait, s | 99th percentile | first exposure |
+| --- | --- | --- | --- |
+| turns at 3,500 a second (the host took a tenth) | 14.5 | 19.1 | 8.1 |
+| and a rehearsed stare, with primed states | 0.45, 0.53 | 0.93, 6.0 | 0.91, 1.15 |
+| the same, while the host took over a quarter | 11.2 | 13.7 | 5.9 |
+| and hot histories outside the heap (12 s) | 6.9 | 11.0 | 0.91 |
+| and turns at 2,500 (12 s) | 0.65 | 1.6 | 0.69 |
+| 0895c88d, with their sprint | 0.59, 0.59, 0.59 | 0.76, 0.93, 0.70 | 0.77, 0.75, 0.70 |
+
+In the last row the nodes used 12 of their 24 cores and the readers 4.2 of 8, for 157 GB. That machine had its cores to itself.
+**The margin is thin:** where the host took a good part of them, the first exposure was seconds late, and catching up tipped the readers.
+
+With a history of 144 and 5,000 filters, at ce9808e6, twenty exposures a second waited 0.40 s, and 0.54 at the 99th percentile. One a second waited 0.76 and 1.2 s, with only six cores busy. The aim for both is 0.5 s.
+In the second, the last exposure is nearly always the worst, as the streams end.
