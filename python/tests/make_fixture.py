@@ -31,6 +31,42 @@ COVERAGE = """chip,limitFlux,ra1,dec1,ra2,dec2,ra3,dec3,ra4,dec4
 0,50,9.9,-1,10.5,-1,10.5,1,9.9,1
 1,60,10.5,-1,11.1,-1,11.1,1,10.5,1
 """
+EDGES = {
+    "boolean": ["true", "false"],
+    "int": [0, -1, 300, -(2**31), 2**31 - 1],
+    "long": [0, 2**53 + 1, -(2**63), 2**63 - 1],
+    "float": [0.1, -0.0, 1e-45, 3.4e38, "NaN", "inf"],
+    "double": [0.1, -0.0, 5e-324, 1.7e308, "NaN", "-inf"],
+}
+KEPT = [f"{kind}Kept:{kind}:history" for kind in EDGES]
+PLAIN = [f"{kind}Plain:{kind}" for kind in EDGES]
+
+
+def has_format_5(cluster):
+    """It brought columns, withdrawals and missing chips, and dropped the watcher's .seen file."""
+    marker = next((cluster.folder / "node-0/data").glob("skytile-format-*"))
+    return int(marker.name.split("-")[2]) >= 5
+
+
+def order(cluster, *words):
+    """Declares or withdraws, if the release can."""
+    if has_format_5(cluster):
+        subprocess.run([ROOT / "skytile", *map(str, words), "--dir", cluster.folder], check=True)
+
+
+def widened(cluster, exposure, header, rows):
+    """Adds the survey's own columns, with nulls. Those that are not declared yet are ignored."""
+    own = [column.split(":") for column in KEPT + PLAIN] if has_format_5(cluster) else []
+    chance = random.Random(f"own {exposure}")
+    return (
+        ",".join([header, *(name for name, *_ in own)]),
+        [(*row, *(chance.choice(["", *EDGES[kind]]) for _, kind, *_ in own)) for row in rows],
+    )
+
+
+def save(cluster, rows, band="r", days=0.001, header="ra,dec,flux,fluxErr", **rest):
+    header, rows = widened(cluster, cluster.last + 1, header, rows)
+    cluster.save(rows, band, days, header, **rest)
 
 
 def visit(exposure):
@@ -50,9 +86,10 @@ def visit(exposure):
     return [*rows, rows[0], (0, 10, 0, "NaN", "NaN", 0)]
 
 
-def drop(inbox, exposure, mjd):
-    table = "".join(f"{exposure},{mjd},i,{','.join(map(str, row))}\n" for row in visit(exposure))
-    for end, text in (("-coverage", COVERAGE), ("", f"exposureId,mjd,band,{COLUMNS}\n{table}")):
+def drop(cluster, inbox, exposure, mjd):
+    header, rows = widened(cluster, exposure, COLUMNS, visit(exposure))
+    table = "".join(f"{exposure},{mjd},i,{','.join(map(str, row))}\n" for row in rows)
+    for end, text in (("-coverage", COVERAGE), ("", f"exposureId,mjd,band,{header}\n{table}")):
         hidden = inbox.parent / "unfinished"
         hidden.write_text(text)
         os.utime(hidden, (WRITTEN_SECONDS, WRITTEN_SECONDS))
@@ -80,10 +117,13 @@ def published(url):
         return None
 
 
-def sha_256_of_alerts(url, last):
-    digest = hashlib.sha256()
-    for first, until in ((1, 3), (4, last)):
-        with requests.get(f"{url}/v1/alerts?from={first}&until={until}", stream=True) as answer:
+def sha_256_of_alerts(cluster, last):
+    """A stream is cut wherever the schema changes."""
+    url, digest = cluster.urls[0], hashlib.sha256()
+    own = requests.get(f"{url}/v1/columns").json()["columns"] if has_format_5(cluster) else []
+    cuts = {1, 4, last + 1, *(column.get("firstExposureId") for column in own)} - {None}
+    for first, end in itertools.pairwise(sorted(cuts)):
+        with requests.get(f"{url}/v1/alerts?from={first}&until={end - 1}", stream=True) as answer:
             for block in fastavro.block_reader(answer.raw):
                 digest.update(block.bytes_.getvalue())
     return digest.hexdigest()
@@ -92,12 +132,23 @@ def sha_256_of_alerts(url, last):
 def age(cluster):
     """Fills a page of the register and several blocks of a light curve, and compacts the log."""
     snapshot = cluster.folder / "node-0/data/log/snapshot"
+    in_the_page = {
+        900: ["columns", "add", *KEPT[:3]],
+        930: ["withdraw", 902, "--reason=clouds"],
+        960: ["columns", "add", *PLAIN[2:]],
+    }
     for _ in range(REGISTER_PAGE_ROWS):
-        cluster.save([(10, 0, 100 + cluster.last, 10)] * (cluster.last % 3 > 0))
+        if cluster.last in in_the_page:
+            order(cluster, *in_the_page[cluster.last])
+        save(cluster, [(10, 0, 100 + cluster.last, 10)] * (cluster.last % 3 > 0))
     for band in "ugrizy":
-        cluster.save(visit(cluster.last + 1), band, 1, COLUMNS, coverage=COVERAGE)
-    one_chip = [row for row in visit(cluster.last + 1) if row[0] == 0]
-    cluster.save(one_chip, "r", 1, COLUMNS, coverage=COVERAGE, missingChips="1")
+        save(cluster, visit(cluster.last + 1), band, 1, COLUMNS, coverage=COVERAGE)
+    order(cluster, "columns", "add", *KEPT[3:], PLAIN[0])
+    order(cluster, "withdraw", cluster.last - 4, "--reason=dew on the café's side")
+    order(cluster, "withdraw", cluster.last, "--chips=1", "--reason=frost")
+    if has_format_5(cluster):
+        one_chip = [row for row in visit(cluster.last + 1) if row[0] == 0]
+        cluster.save(one_chip, "r", 1, COLUMNS, coverage=COVERAGE, missingChips="1")
     before = snapshot.read_bytes()
     while snapshot.read_bytes() == before:
         cluster.save([(10, 0, 100, 10)])
@@ -108,8 +159,16 @@ def flush_twice(cluster):
     """Leaves sections in two flush files, since exposures come too often for idle time."""
     shards = cluster.folder / "node-0/data/shards"
     while len(list(shards.glob("flush-*.runs"))) < 2:
-        cluster.save(visit(cluster.last + 1), "r", 1, COLUMNS, coverage=COVERAGE)
+        save(cluster, visit(cluster.last + 1), "r", 1, COLUMNS, coverage=COVERAGE)
         time.sleep(1)
+
+
+def leave_waiting(cluster, mirror, last):
+    """No exposure follows these, and the mirror has heard of them."""
+    if has_format_5(cluster):
+        order(cluster, "columns", "add", "waiting:float:history")
+        order(cluster, "withdraw", last, "--chips=1", "--reason=wind")
+        wait_for(lambda: "wind" in requests.get(f"{mirror}/v1/exposures/{last}").text)
 
 
 def make(work, out):
@@ -127,23 +186,30 @@ def make(work, out):
         cluster.run("up", "--set=flush-seconds=86400")
         follow = [f"--url={url}", f"--port={port}", "--no-warm-up"]
         start(running, "mirror", "--dir", out / "mirror", *follow)
-        start(running, "ingest", "--watch", inbox, "--trust-renames", "--dir", cluster.folder)
+        trust = ["--trust-renames"] if has_format_5(cluster) else []
+        seen = inbox / ".skytile-sent.seen"
+        start(running, "ingest", "--watch", inbox, *trust, "--dir", cluster.folder)
         wait_for(lambda: published(mirror) == cluster.last)
-        wait_for((inbox / ".skytile-sent").exists)
+        wait_for((inbox / ".skytile-sent" if has_format_5(cluster) else seen).exists)
 
+        order(cluster, "columns", "add", PLAIN[1])
+        order(cluster, "withdraw", cluster.last, "--chips=0", "--reason=glint")
         last = cluster.last + 3
         for exposure in range(last - 2, last + 1):
-            drop(inbox, exposure, exposure + 60_000)
+            drop(cluster, inbox, exposure, exposure + 60_000)
         wait_for(lambda: holds(inbox / ".skytile-sent", f"e{last}.csv"))
         wait_for(lambda: published(mirror) == last)
+        leave_waiting(cluster, mirror, last)
         with skytile.Client([url]).alerts(from_exposure=last, position_file=out / "position") as s:
             in_hand = list(itertools.islice(s, 5))[-1]["alertId"]
         backup = [ROOT / "skytile", "backup", out / "backup", "--dir", cluster.folder]
         subprocess.run(backup, check=True)
-        digest = sha_256_of_alerts(url, last)
+        digest = sha_256_of_alerts(cluster, last)
 
         cluster.kill(0)
-        drop(inbox, last + 1, last + 60_001)
+        drop(cluster, inbox, last + 1, last + 60_001)
+        if not has_format_5(cluster):
+            wait_for(lambda: holds(seen, f"e{last + 1}.csv"))
     (cluster.folder / "node-0/data").rename(out / "node")
     print(f"last exposure {last}, SHA-256 of alerts {digest}, the position's next alert {in_hand}")
 

@@ -60,6 +60,12 @@ abstract class StoredSurveyChecks {
     last = fixture.last();
   }
 
+  /** The columns and withdrawals that each copy lists. Formats before 5 have none. */
+  void checkRiders(Client client) throws Exception {}
+
+  /** The alerts once the watcher's exposure has taken the riders that waited, if any did. */
+  void checkNextExposure(Client client) throws Exception {}
+
   @BeforeEach
   void unpack() throws IOException {
     Folders.unzip(getClass().getResourceAsStream("../node/" + fixture.file()), dir);
@@ -79,7 +85,9 @@ abstract class StoredSurveyChecks {
         TestMirror mirror = new TestMirror(dir.resolve("mirror"))) {
       mirror.start(cluster.urls());
       assertThat(stream(client, last)).isEqualTo(fixture.sha256OfAlerts());
+      checkRiders(client);
       assertThat(firstSentByTheWatcher(home)).startsWith("e%s.csv: saved 1".formatted(last + 1));
+      checkNextExposure(client);
       JsonNode newest = client.get("/v1/exposures/" + last, "*/*", PATIENCE).json();
       assertThat(newest.path("waitSeconds").asDouble()).isPositive();
       assertThat(newest.path("newObjects").isNull()).isNotEqualTo(fixture.countsNewObjects());
@@ -108,6 +116,7 @@ abstract class StoredSurveyChecks {
       mirror.awaitListening(PATIENCE);
       assertThat(mirror.client().get("/healthz", "*/*", PATIENCE).status()).isEqualTo(200);
       assertThat(stream(mirror.client(), last)).isEqualTo(fixture.sha256OfAlerts());
+      checkRiders(mirror.client());
       Path token = mirror.dir().resolve("secrets/admin.token");
       succeeds("backup", backup, "--url", mirror.url(), "--token-file", token);
     }
@@ -125,6 +134,7 @@ abstract class StoredSurveyChecks {
         .contains("through exposure " + through);
     try (LocalCluster _ = start(home);
         Client client = clientOf(home)) {
+      checkRiders(client);
       return stream(client, through);
     }
   }
@@ -143,6 +153,7 @@ abstract class StoredSurveyChecks {
     succeeds("restore", backup, "--dir", home);
     try (LocalCluster _ = start(home);
         Client client = clientOf(home)) {
+      checkRiders(client);
       return stream(client, last);
     }
   }
