@@ -66,3 +66,9 @@ In the last row the nodes used 12 of their 24 cores and the readers 4.2 of 8, fo
 
 With a history of 144 and 5,000 filters, at ce9808e6, twenty exposures a second waited 0.40 s, and 0.54 at the 99th percentile. One a second waited 0.76 and 1.2 s, with only six cores busy. The aim for both is 0.5 s.
 In the second, the last exposure is nearly always the worst, as the streams end.
+
+## The uneven population still falls behind
+
+`bench paced --shape 3x8 --history hit --verify 0 --seconds 20`, at 36b7e2d6, has the same rate with coverage, histories over 180 days, 20 broad filters, other formats, and slow and returning readers. It takes 189 GB, twice as much as the load above, and eight plain sockets need 16 of its 20 s for that.
+Every subscriber got the right alerts. But the whole stream waited 18 s at the median, and narrow filters 30 s. The nodes used 805 core-seconds, where 480 were to be had in time.
+The wait was worst in the first quarter, so we suspect the cold start again, and the cost of JSON and deflate. This run was not profiled.
