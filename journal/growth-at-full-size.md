@@ -64,6 +64,9 @@ Each row is 20,000 detections five times a second, with a history of 1,000 and 5
 In the last row the nodes used 12 of their 24 cores and the readers 4.2 of 8, for 157 GB. That machine had its cores to itself.
 **The margin is thin:** where the host took a good part of them, the first exposure was seconds late, and catching up tipped the readers.
 
+Timed in turn with 3.1.0, on a quiet machine, c705d43c waited 0.58 s at the median in all three runs, and 0.71, 0.69 and 0.69 s at the 99th percentile.
+3.1.0 refused 1,936 of the subscribers, and had sent 29 to 30% of the whole stream when its runs were cut off after 40 s.
+
 With a history of 144 and 5,000 filters, at ce9808e6, twenty exposures a second waited 0.40 s, and 0.54 at the 99th percentile. One a second waited 0.76 and 1.2 s, with only six cores busy. The aim for both is 0.5 s.
 In the second, the last exposure is nearly always the worst, as the streams end.
 
@@ -71,4 +74,5 @@ In the second, the last exposure is nearly always the worst, as the streams end.
 
 `bench paced --shape 3x8 --history hit --verify 0 --seconds 20`, at 36b7e2d6, has the same rate with coverage, histories over 180 days, 20 broad filters, other formats, and slow and returning readers. It takes 189 GB, twice as much as the load above, and eight plain sockets need 16 of its 20 s for that.
 Every subscriber got the right alerts. But the whole stream waited 18 s at the median, and narrow filters 30 s. The nodes used 805 core-seconds, where 480 were to be had in time.
-The wait was worst in the first quarter, so we suspect the cold start again, and the cost of JSON and deflate. This run was not profiled.
+The wait was worst in the first quarter, so we suspect the cold start again, and the cost of JSON and deflate. A second run was profiled, while its host took a third of the processor time. The senders' threads used the most: 20 core-seconds in the first 4 s, against 13 for sockets and 11 for building.
+Of the samples in Java, cold heads took 18%, rendering 14%, and dealing sheets to filters 8%. Later, heads were decoded again for sheets (8%), and replicas screened for streams that were behind (8%).
