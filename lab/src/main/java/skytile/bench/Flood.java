@@ -8,7 +8,9 @@ import java.net.URI;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import javax.net.ssl.HttpsURLConnection;
@@ -32,6 +34,8 @@ final class Flood implements AutoCloseable {
   private final SSLSocketFactory tls;
   private final Map<Integer, Long> statuses = new ConcurrentHashMap<>();
   private final LongAdder bytes = new LongAdder();
+  private final long startNanos = System.nanoTime();
+  private final CompletableFuture<Double> firstAnswer = new CompletableFuture<>();
   private final List<Thread> clients;
 
   Flood(FloodRequests.Kind kind, int count, Endpoints cluster, URI node) {
@@ -52,6 +56,11 @@ final class Flood implements AutoCloseable {
 
   long bytes() {
     return bytes.sum();
+  }
+
+  /** Waits until some answer has begun, and gives the seconds to that, or NaN after a minute. */
+  double firstAnswerSeconds() {
+    return firstAnswer.completeOnTimeout(Double.NaN, 1, TimeUnit.MINUTES).join();
   }
 
   private void repeat(int client) {
@@ -84,6 +93,9 @@ final class Flood implements AutoCloseable {
       }
       int status = request.getResponseCode();
       statuses.merge(status, 1L, Long::sum);
+      if (status < 400) {
+        firstAnswer.complete((System.nanoTime() - startNanos) / 1e9);
+      }
       try (InputStream in = status < 400 ? request.getInputStream() : request.getErrorStream()) {
         for (int count; in != null && (count = in.read(buffer)) >= 0; ) {
           bytes.add(count);

@@ -22,7 +22,8 @@ import skytile.world.BadInput;
 
 /**
  * Times the telescope and one live subscriber while others flood a public route. All of them use
- * the leader, which has the most to do.
+ * the leader, which has the most to do. Each exposure lengthens the field's histories, so the usual
+ * times are taken anew before each flood.
  */
 public final class FloodBench {
   private static final int WARM_UPS = 20;
@@ -64,7 +65,7 @@ public final class FloodBench {
     past = Bench.past(Case.ORDINARY, field, 0, 0);
   }
 
-  /** Says whether the subscriber got every alert, and each flood's request was a legal one. */
+  /** Says whether the subscriber got every alert, and each flood's request was legal and served. */
   public boolean run() throws IOException, InterruptedException, ExecutionException {
     long saved = client.status().lastSaved();
     last = Math.max(saved, past.last());
@@ -81,22 +82,26 @@ public final class FloodBench {
         "the floods are " + String.join(", ", requests.kinds.keySet()));
 
     play(Math.min(WARM_UPS, 4 * options.exposures));
-    Times usual = medians(play(2 * options.exposures));
-    double linkSeconds = PlainSockets.seconds(LINK_READERS, usual.bytes()) / LINK_READERS;
+    Times first = medians(play(options.exposures));
+    double linkSeconds = PlainSockets.seconds(LINK_READERS, first.bytes()) / LINK_READERS;
     out.printf(
         Locale.ROOT,
-        "usual: upload %.3f s, published %.3f s, read %.3f s; plain sockets %.3f s a reader%nflood "
-            + "         clients  upload  published    read  its share  worst, s    MB/s  answers%n",
-        usual.upload(),
-        usual.published(),
-        usual.read(),
+        "at first: upload %.3f s, published %.3f s, read %.3f s; plain sockets %.3f s a reader%n"
+            + "flood          clients  upload  published    read  its share  usual, s  worst, s"
+            + "    MB/s  first, s  answers%n",
+        first.upload(),
+        first.published(),
+        first.read(),
         linkSeconds);
     int misses = 0;
     for (String name : names) {
       for (int clients : options.clients) {
+        Times usual = medians(play(options.exposures));
         FloodRequests.Kind kind = Objects.requireNonNull(requests.kinds.get(name)).apply(last);
-        double share = kind.isLive() ? (clients + 1) * linkSeconds : 0;
+        double share =
+            kind.isLive() ? (clients + 1) * linkSeconds * usual.bytes() / first.bytes() : 0;
         misses += time(name, kind, clients, usual, share) ? 0 : 1;
+        Thread.sleep((long) (1000 * options.leadSeconds)); // Its last requests end.
       }
     }
     out.printf(
@@ -130,6 +135,9 @@ public final class FloodBench {
       Thread.sleep((long) (1000 * options.leadSeconds));
       List<Times> all = play(options.exposures);
       Times got = medians(all);
+      double megabytes = flood.bytes() * 1e3 / (System.nanoTime() - startNanos);
+      double firstAnswer = flood.firstAnswerSeconds();
+      isRight &= !Double.isNaN(firstAnswer);
       Map<Integer, Long> statuses = flood.statuses();
       isRight &=
           statuses.keySet().stream().noneMatch(it -> it / 100 == 4 && it != 408 && it != 429);
@@ -139,15 +147,17 @@ public final class FloodBench {
               && got.read() <= Math.max(MOST_FOR_READING * usual.read(), shareSeconds);
       out.printf(
           Locale.ROOT,
-          "%-14s %7d %7.2f %10.2f %7.2f %10s %9.2f %7.0f  %s%s%n",
+          "%-14s %7d %7.2f %10.2f %7.2f %10s %9.2f %9.2f %7.0f %9.1f  %s%s%n",
           name,
           clients,
           got.upload() / usual.upload(),
           got.published() / usual.published(),
           got.read() / usual.read(),
           kind.isLive() ? String.format(Locale.ROOT, "%.2f", shareSeconds / usual.read()) : "",
+          usual.read(),
           all.stream().mapToDouble(it -> it.upload() + it.read()).max().orElseThrow(),
-          flood.bytes() * 1e3 / (System.nanoTime() - startNanos),
+          megabytes,
+          firstAnswer,
           statuses,
           isMet ? "" : "  MISSED");
       return isMet;
