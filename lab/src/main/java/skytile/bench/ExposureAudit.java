@@ -5,7 +5,7 @@ import static skytile.bench.RawSubscriber.ALERT_BRANCH;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -29,18 +29,18 @@ final class ExposureAudit {
    * What came of the exposure.
    *
    * @param entries in the histories of all its alerts
-   * @param heldNanos for each group that was due any alerts, when the last of its members held 99%
+   * @param heldNanos for each kind that was due any alerts, when the last of its members held 99%
    *     of its own; {@link #NEVER} if one did not
    */
   record Outcome(
       int detections,
       long entries,
       int longestHistory,
-      Delivered delivered,
-      Map<Taste.Group, Long> heldNanos,
+      Map<Taste.Kind, Delivered> delivered,
+      Map<Taste.Kind, Long> heldNanos,
       List<String> mistakes) {}
 
-  /** To all subscribers together, before the clock stopped. */
+  /** To some subscribers together, before the clock stopped. */
   record Delivered(long alerts, long entries, long bytes) {
     static final Delivered NOTHING = new Delivered(0, 0, 0);
 
@@ -61,7 +61,7 @@ final class ExposureAudit {
   private final List<PlainAlert> batch = new ArrayList<>();
   private final List<String> mistakes = new ArrayList<>();
   private @Nullable PlainAlert last;
-  private Delivered delivered = Delivered.NOTHING;
+  private final Map<Taste.Kind, Delivered> delivered = new HashMap<>();
   private int alerts;
   private int misplaced;
   private long entries;
@@ -124,11 +124,11 @@ final class ExposureAudit {
           "exposure %s: the plain stream has %s alerts for %s detections, %s of them not as sent or out of order"
               .formatted(sent.id(), alerts, sent.size(), misplaced));
     }
-    Map<Taste.Group, Long> heldNanos = new EnumMap<>(Taste.Group.class);
+    Map<Taste.Kind, Long> heldNanos = new HashMap<>();
     for (Account account : accounts) {
       account.settle();
       if (account.due > 0) {
-        heldNanos.merge(account.taste.group(), account.heldNanos(), Math::max);
+        heldNanos.merge(account.taste.kind(), account.heldNanos(), Math::max);
       }
     }
     return new Outcome(sent.size(), entries, longestHistory, delivered, heldNanos, mistakes);
@@ -190,8 +190,10 @@ final class ExposureAudit {
       }
       wrongBlocks += (int) checksum.getValue() == holdings.checksum(block) ? 0 : 1;
       if (holdings.nanos(block) <= stopNanos) {
-        delivered =
-            delivered.plus(new Delivered(inBlock, entriesInBlock, holdings.sentBytes(block)));
+        delivered.merge(
+            taste.kind(),
+            new Delivered(inBlock, entriesInBlock, holdings.sentBytes(block)),
+            Delivered::plus);
       }
       checksum.reset();
       inBlock = 0;

@@ -1,5 +1,6 @@
 package skytile.bench;
 
+import static java.util.Comparator.comparing;
 import static java.util.stream.Collectors.joining;
 
 import java.io.IOException;
@@ -7,12 +8,14 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import skytile.bench.ExposureAudit.Delivered;
 import skytile.bench.ExposureAudit.Outcome;
 import skytile.bench.Taste.Group;
+import skytile.bench.Taste.Kind;
 
 /** The figures of a paced run as text. */
 record PacedFigures(
@@ -25,8 +28,7 @@ record PacedFigures(
   private static final long MAX_FLOOR_BYTES = 512 << 20;
 
   List<String> lines() throws IOException, InterruptedException, ExecutionException {
-    Delivered delivered =
-        outcomes.stream().map(Outcome::delivered).reduce(Delivered.NOTHING, Delivered::plus);
+    Delivered delivered = delivered(_ -> true);
     double seconds = (measured.stopNanos() - measured.startNanos()) / 1e9;
     List<String> lines = new ArrayList<>();
     lines.add(
@@ -112,7 +114,7 @@ record PacedFigures(
 
   private List<String> waitLines() {
     List<String> lines = new ArrayList<>();
-    double[] waits = waits(Group::isPrompt);
+    double[] waits = waits(kind -> kind.group().isPrompt());
     if (waits.length > 0) {
       lines.add("wait: " + Percentiles.of(Arrays.stream(waits)).in(" s"));
       int quarter = Math.ceilDiv(waits.length, 4);
@@ -131,22 +133,49 @@ record PacedFigures(
               late));
     }
     for (Group group : Group.values()) {
-      double[] own = waits(group::equals);
+      double[] own = waits(kind -> kind.group() == group);
       if (own.length > 0) {
         lines.add("wait of " + group.words + ": " + Percentiles.of(Arrays.stream(own)).in(" s"));
       }
     }
+    followers.stream()
+        .map(each -> each.taste.kind())
+        .filter(kind -> kind.group().isPrompt())
+        .distinct()
+        .sorted(comparing(Kind::group).thenComparing(Kind::form))
+        .filter(kind -> waits(kind::equals).length > 0)
+        .forEach(kind -> lines.add(account(kind)));
     return lines;
   }
 
+  private String account(Kind kind) {
+    Delivered got = delivered(kind::equals);
+    return String.format(
+        Locale.ROOT,
+        "kind: %s, %s: %.1f million entries, %.2f GB; %s",
+        kind.group().words,
+        kind.form(),
+        got.entries() / 1e6,
+        got.bytes() / 1e9,
+        Percentiles.of(Arrays.stream(waits(kind::equals))).in(" s"));
+  }
+
+  private Delivered delivered(Predicate<Kind> kinds) {
+    return outcomes.stream()
+        .flatMap(outcome -> outcome.delivered().entrySet().stream())
+        .filter(got -> kinds.test(got.getKey()))
+        .map(Map.Entry::getValue)
+        .reduce(Delivered.NOTHING, Delivered::plus);
+  }
+
   /** From when each exposure was due, so that a slow upload hides nothing. */
-  private double[] waits(Predicate<Group> groups) {
+  private double[] waits(Predicate<Kind> kinds) {
     return IntStream.range(0, outcomes.size())
         .boxed()
         .flatMapToDouble(
             i ->
                 outcomes.get(i).heldNanos().entrySet().stream()
-                    .filter(held -> groups.test(held.getKey()))
+                    .filter(held -> kinds.test(held.getKey()))
                     .mapToDouble(held -> sinceStart(held.getValue()))
                     .map(held -> held - i * measured.intervalSeconds())
                     .max()

@@ -1,6 +1,7 @@
 package skytile.bench;
 
 import java.util.HashMap;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -43,6 +44,9 @@ record Taste(
     }
   }
 
+  /** Those that cost a node alike for each entry. */
+  record Kind(Group group, String form) {}
+
   enum Encoding {
     AVRO("application/avro"),
     JSON("application/x-ndjson"),
@@ -70,6 +74,11 @@ record Taste(
   static Taste whole(Map<String, String> query, Predicate<PlainAlert> passes, boolean isLight) {
     Selection selection = new Selection(query, Optional.empty(), passes);
     return new Taste(Group.WHOLE, selection, isLight, Encoding.AVRO, "null", 0);
+  }
+
+  Kind kind() {
+    String form = encoding == Encoding.AVRO && !codec.equals("null") ? codec : encoding.name();
+    return new Kind(group, isLight ? "light" : form.toLowerCase(Locale.ROOT));
   }
 
   boolean hasMatches() {
