@@ -2,15 +2,12 @@ package skytile.table;
 
 import java.util.Arrays;
 import java.util.EnumMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.StringJoiner;
 import java.util.function.DoubleUnaryOperator;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import skytile.table.Declaration.Aspect;
@@ -26,14 +23,6 @@ public final class Binding {
   private static final int FIELDS = Field.values().length;
   private static final List<Field> MAY_BE_CONSTANT =
       List.of(Field.CHIP, Field.EXPOSURE_ID, Field.MJD, Field.BAND);
-  private static final Set<String> KNOWN_NAMES =
-      Stream.of(Field.OF_FILE, Field.OF_CONE, Field.OF_COVERAGE)
-          .flatMap(List::stream)
-          .flatMap(field -> Stream.concat(Stream.of(field.label()), field.aliasKeys().stream()))
-          .map(ColumnNames::key)
-          .collect(Collectors.toUnmodifiableSet());
-  private static final Set<String> OTHER_TIMES =
-      Set.of("mjdobs", "mjdbeg", "mjdend", "dateobs", "dateavg", "datebeg", "jd", "hjd", "bjd");
 
   private final Table table;
   private final Mapping mapping;
@@ -57,7 +46,7 @@ public final class Binding {
     tableWide = Declarations.tableWide(table.metadata());
     Arrays.fill(columns, Row.ABSENT);
     Arrays.fill(conversions, Conversion.NONE);
-    int ra = findRa(table, mapping);
+    int ra = KnownColumns.findRa(table, mapping);
     if (ra != Row.ABSENT) {
       String name = table.columns().get(ra).name();
       nesting = name.substring(0, name.lastIndexOf('.') + 1);
@@ -190,17 +179,6 @@ public final class Binding {
     return conversions[Field.MJD.slot].timeScale()::toTai;
   }
 
-  private static int findRa(Table table, Mapping mapping) {
-    String mapped = mapping.columns().get(Field.RA);
-    int column =
-        mapped == null
-            ? ColumnNames.find(table.columns(), Field.RA)
-            : ColumnNames.find(table.columns(), mapped);
-    return column == Row.ABSENT && mapped == null
-        ? ColumnNames.findAtAnyDepth(table.columns(), Field.RA)
-        : column;
-  }
-
   private int find(Field field) {
     int column = ColumnNames.find(table.columns(), field);
     return column == Row.ABSENT && !nesting.isEmpty()
@@ -231,10 +209,11 @@ public final class Binding {
     Table.Metadata metadata = table.metadata();
     Optional<Parameter> found = Optional.empty();
     if (!mapping.columns().containsKey(field)) {
-      found = parameter(metadata.own(), field);
+      found = Keywords.find(metadata.own(), field);
       // For a time, the name that says "middle" wins, in whichever header it is.
       if (found.isEmpty() ? inPath.isEmpty() : field == Field.MJD) {
-        found = found.filter(Binding::isMiddle).or(() -> parameter(metadata.parameters(), field));
+        found =
+            found.filter(Keywords::isMiddle).or(() -> Keywords.find(metadata.parameters(), field));
       }
     }
     if (found.isEmpty()) {
@@ -264,69 +243,6 @@ public final class Binding {
         field,
         found.get().column(),
         around.stream().filter(each -> each.aspect() != Aspect.TIME_ORIGIN).toList());
-  }
-
-  /**
-   * An id such as MC_O_20270105_7 is the observatory's own, and WFC is a whole camera. FITS's own
-   * keywords, of up to eight capitals, are what tells files apart, so there a name is refused.
-   */
-  private static boolean isName(Parameter parameter, Field field) {
-    return !parameter.column().title().matches("[A-Z0-9_-]{1,8}")
-        && parameter.values().stream()
-            .allMatch(
-                value ->
-                    value.chars().anyMatch(Character::isLetter)
-                        && switch (field) {
-                          case EXPOSURE_ID -> Double.isNaN(Conversion.number(value));
-                          case CHIP -> value.chars().noneMatch(Character::isDigit);
-                          default -> false;
-                        });
-  }
-
-  private static boolean isMiddle(Parameter time) {
-    return Field.MJD.aliasKeys().contains(ColumnNames.key(time.column().name()));
-  }
-
-  private static Optional<Parameter> parameter(List<Parameter> parameters, Field field) {
-    Map<String, Parameter> byTitle = new LinkedHashMap<>();
-    parameters.stream()
-        .filter(each -> !isName(each, field))
-        .forEach(each -> byTitle.putIfAbsent(each.column().title(), each));
-    List<Parameter> distinct = List.copyOf(byTitle.values());
-    List<Parameter> named =
-        distinct.stream().filter(each -> field.isCalled(each.column().name())).toList();
-    // Two names for one value leave no doubt, unless it is a time, whose name may give its scale.
-    if (field != Field.MJD && named.stream().map(Parameter::values).distinct().count() == 1) {
-      return Optional.of(named.getFirst());
-    }
-    int found = ColumnNames.find(distinct.stream().map(Parameter::column).toList(), field);
-    return found == Row.ABSENT ? Optional.empty() : Optional.of(distinct.get(found));
-  }
-
-  static boolean hasPositions(Table table, Mapping mapping) {
-    return findRa(table, mapping) != Row.ABSENT;
-  }
-
-  static boolean hasFlux(Table table, Mapping mapping) {
-    String mapped = mapping.columns().get(Field.FLUX);
-    return mapped == null
-        ? ColumnNames.findAtAnyDepth(table.columns(), Field.FLUX) != Row.ABSENT
-        : !mapped.isEmpty() && ColumnNames.find(table.columns(), mapped) != Row.ABSENT;
-  }
-
-  /** How many of these columns are known by name, or named in the mapping. */
-  static int knownNames(List<Column> columns, Mapping mapping) {
-    int known = 0;
-    for (Column column : columns) {
-      String name = column.name();
-      if (KNOWN_NAMES.contains(ColumnNames.key(ColumnNames.lastPart(name)))
-          || ColumnNames.isViziers(name)
-          || (!name.isEmpty()
-              && mapping.columns().values().stream().anyMatch(name::equalsIgnoreCase))) {
-        known++;
-      }
-    }
-    return known;
   }
 
   private void bindColumn(Field field, int column) {
@@ -449,22 +365,9 @@ public final class Binding {
       if (!has(field)) {
         throw new BadInput(
             "nothing gives the %1$s%2$s; give it with --%1$s, or name its column with --column %1$s=NAME"
-                .formatted(field.label(), field == Field.MJD ? otherTime() : ""));
+                .formatted(field.label(), field == Field.MJD ? Keywords.otherTime(table) : ""));
       }
     }
-  }
-
-  private String otherTime() {
-    return Stream.concat(
-            table.columns().stream(), table.metadata().parameters().stream().map(Parameter::column))
-        .map(Column::name)
-        .filter(name -> OTHER_TIMES.contains(ColumnNames.key(name)))
-        .findFirst()
-        .map(
-            name ->
-                " (%s is there, but need not be the MJD of the exposure's middle, as MJD-AVG is)"
-                    .formatted(name))
-        .orElse("");
   }
 
   /** The field's name in this table. */

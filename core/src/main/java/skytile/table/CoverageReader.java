@@ -25,8 +25,8 @@ public final class CoverageReader {
   public static boolean isCoverage(Table table, Mapping mapping) {
     boolean hasDepth = ColumnNames.find(table.columns(), Field.LIMIT_FLUX) != Row.ABSENT;
     boolean hasCorner = ColumnNames.find(table.columns(), Field.RA1) != Row.ABSENT;
-    return Binding.hasPositions(table, mapping)
-        ? hasDepth && hasCorner && !Binding.hasFlux(table, mapping)
+    return KnownColumns.hasPositions(table, mapping)
+        ? hasDepth && hasCorner && !KnownColumns.hasFlux(table, mapping)
         : hasDepth || hasCorner;
   }
 
@@ -38,7 +38,7 @@ public final class CoverageReader {
         TableChoice.of(
             all,
             each -> isCoverage(each, Mapping.NONE),
-            each -> Binding.hasPositions(each, Mapping.NONE),
+            each -> KnownColumns.hasPositions(each, Mapping.NONE),
             "remove it")) {
       Binding binding = Binding.ofCoverage(table);
       CoverageReader reader = new CoverageReader(binding);

@@ -103,7 +103,7 @@ record CsvHeader(CsvShape shape, long namesLine, long line, List<Column> columns
   private boolean isRow(List<String> cells) {
     return IntStream.range(0, Math.min(cells.size(), columns.size()))
         .filter(at -> NUMBER.matcher(cells.get(at)).matches())
-        .anyMatch(at -> Binding.knownNames(List.of(columns.get(at)), Mapping.NONE) > 0);
+        .anyMatch(at -> KnownColumns.knownNames(List.of(columns.get(at)), Mapping.NONE) > 0);
   }
 
   static CsvReader.CsvReaderBuilder dialect(char separator) {

@@ -36,7 +36,7 @@ final class CsvTable implements Table {
       throw new BadInput(
           "line " + start.substring(0, zero + 1).lines().count() + ": " + CsvRows.ZERO_BYTE);
     }
-    header = CsvHeader.find(bytes, name -> Binding.knownNames(List.of(name), mapping) > 0);
+    header = CsvHeader.find(bytes, name -> KnownColumns.knownNames(List.of(name), mapping) > 0);
     described = header.columns();
     // They would hide the name of a column that may be left out, such as the chip's.
     BadInput.require(

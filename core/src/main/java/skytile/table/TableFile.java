@@ -48,12 +48,14 @@ public final class TableFile {
               && all.stream()
                   .anyMatch(
                       each ->
-                          Binding.hasPositions(each, mapping) && Binding.hasFlux(each, mapping));
+                          KnownColumns.hasPositions(each, mapping)
+                              && KnownColumns.hasFlux(each, mapping));
       for (Table table :
           TableChoice.of(
               all,
               each ->
-                  Binding.hasPositions(each, mapping) || CoverageReader.isCoverage(each, mapping),
+                  KnownColumns.hasPositions(each, mapping)
+                      || CoverageReader.isCoverage(each, mapping),
               each -> mapping.skipsOtherTables() || (hasFluxes && each.columns().size() <= 2),
               "give --skip-other-tables")) {
         reader.accept(all.size() == 1 ? name : name + "#" + (all.indexOf(table) + 1), table);

@@ -51,7 +51,7 @@ final class VizierText {
       int to = headed.get(at + 1);
       int head = headed.get(at);
       if (to - from > 1
-          && !Binding.hasPositions(
+          && !KnownColumns.hasPositions(
               CsvTable.open(slice(bytes, sections, head, head + 1), mapping, budget), mapping)) {
         Section astray = sections.get(from < head ? from : from + 1);
         throw new BadInput(
@@ -103,7 +103,8 @@ final class VizierText {
       return true;
     }
     Table table = CsvTable.open(text, mapping, budget);
-    return Binding.hasPositions(table, mapping) || NameHints.position(table.columns()).isPresent();
+    return KnownColumns.hasPositions(table, mapping)
+        || NameHints.position(table.columns()).isPresent();
   }
 
   private static MemorySegment slice(MemorySegment bytes, List<Section> all, int from, int to) {

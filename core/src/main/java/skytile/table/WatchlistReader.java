@@ -38,7 +38,7 @@ public final class WatchlistReader {
     for (Table table :
         TableChoice.of(
             FileFormat.open(bytes, Mapping.NONE, budget),
-            each -> Binding.hasPositions(each, Mapping.NONE),
+            each -> KnownColumns.hasPositions(each, Mapping.NONE),
             each -> ColumnNames.find(each.columns(), Field.LIMIT_FLUX) != Row.ABSENT,
             "remove it")) {
       Binding binding = Binding.ofColumns(table, withNames ? Field.OF_NAMED_CONE : Field.OF_CONE);
