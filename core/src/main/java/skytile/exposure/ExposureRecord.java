@@ -80,43 +80,26 @@ public record ExposureRecord(
   }
 
   public ExposureRecord under(int fixedRecipe, Premises fixed) {
-    return new ExposureRecord(
-        id,
-        mjd,
-        band,
-        detections,
-        hash,
-        footprint,
-        fixedRecipe,
-        decision,
-        waitSeconds,
-        covered,
-        newObjects,
-        missingChips,
-        extraBytes,
-        Optional.of(fixed));
+    return with(fixedRecipe, Optional.of(fixed), decision, newObjects, waitSeconds);
   }
 
   /** One that has premises keeps its own recipe. */
   public ExposureRecord decided(int fixedRecipe, DecisionHash decided, OptionalInt founded) {
-    return new ExposureRecord(
-        id,
-        mjd,
-        band,
-        detections,
-        hash,
-        footprint,
-        premises.isPresent() ? recipe : fixedRecipe,
-        Optional.of(decided),
-        waitSeconds,
-        covered,
-        founded,
-        missingChips,
-        extraBytes,
-        premises);
+    int kept = premises.isPresent() ? recipe : fixedRecipe;
+    return with(kept, premises, Optional.of(decided), founded, waitSeconds);
   }
 
   public ExposureRecord withWait(OptionalDouble seconds) {
+    return with(recipe, premises, decision, newObjects, seconds);
+  }
+
+  /** The same upload, with what the cluster has settled about it since. */
+  private ExposureRecord with(
+      int recipe,
+      Optional<Premises> premises,
+      Optional<DecisionHash> decision,
+      OptionalInt newObjects,
+      OptionalDouble waitSeconds) {
     return new ExposureRecord(
         id,
         mjd,
@@ -126,7 +109,7 @@ public record ExposureRecord(
         footprint,
         recipe,
         decision,
-        seconds,
+        waitSeconds,
         covered,
         newObjects,
         missingChips,

@@ -134,13 +134,6 @@ public final class ReplicaCalls {
         .thenApply(List::getFirst);
   }
 
-  /** The share of the shards that this node can read without the network, from 0 to 1. */
-  public double localShare() {
-    return map.get()
-        .map(known -> (double) known.shardsOf(peers.self()).size() / known.charter().shards())
-        .orElse(0.0);
-  }
-
   private static List<Integer> holders(ClusterMap known, int shard) {
     return known.replicas().get(shard);
   }

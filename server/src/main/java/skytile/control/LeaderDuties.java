@@ -156,14 +156,13 @@ final class LeaderDuties {
     List<Integer> inLog = log.voters();
     List<Integer> due = rebalancer.nextVoters(map()).orElse(List.of());
     double forAlerts = reports.alertWaitSeconds(members);
+    var statuses =
+        new NodeStatuses(reports, map(), ledger.custody().deleteWatermark(), ledger.lastDecided());
     return new ClusterStatus(
         ledger.watermarks(),
         self,
         members.stream()
-            .map(
-                it ->
-                    reports.node(
-                        map(), it, ledger.custody().deleteWatermark(), ledger.lastDecided()))
+            .map(statuses::of)
             .map(
                 node ->
                     (node.voter() || due.contains(node.member().id()))

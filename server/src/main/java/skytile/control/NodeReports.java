@@ -16,7 +16,6 @@ import skytile.cluster.Member;
 import skytile.cluster.PeerHealth;
 import skytile.cluster.Peers;
 import skytile.cluster.Timeouts;
-import skytile.save.access.ClusterStatus;
 import skytile.save.access.NodeReport;
 import skytile.save.files.FileName;
 import skytile.save.files.Receipt;
@@ -26,7 +25,7 @@ import skytile.world.Scheduler;
 
 /** What the nodes have told this leader since it began to lead. The control thread owns it. */
 final class NodeReports {
-  private record Heard(long nanos, NodeReport report, Map<Integer, NodeReport.Replica> replicas) {}
+  record Heard(long nanos, NodeReport report, Map<Integer, NodeReport.Replica> replicas) {}
 
   private final Scheduler loop;
   private final PeerHealth health;
@@ -93,6 +92,24 @@ final class NodeReports {
   /** As it last reported; 0 if it has not. */
   int memoryMib(int node) {
     return Optional.ofNullable(heard.get(node)).map(last -> last.report().memoryMib()).orElse(0);
+  }
+
+  /** Its release, as it last reported. */
+  Optional<String> version(int node) {
+    return Optional.ofNullable(heard.get(node)).map(last -> last.report().version());
+  }
+
+  /** Whether the node has just reported, even if calls do not reach it. */
+  boolean hears(int node) {
+    return lately(node).isPresent();
+  }
+
+  Optional<String> callFailure(int node) {
+    return callBacks.failure(node);
+  }
+
+  Due due() {
+    return due;
   }
 
   /** Whether the node has just reported that its disk has been failing for this long. */
@@ -248,7 +265,7 @@ final class NodeReports {
     return callBacks.answers(node) && logWaitsForNothing(node);
   }
 
-  private boolean logWaitsForNothing(int node) {
+  boolean logWaitsForNothing(int node) {
     return fresh(node).filter(last -> last.report().logWaitingFor().isEmpty()).isPresent();
   }
 
@@ -364,113 +381,18 @@ final class NodeReports {
     return late > 0 || shards.isEmpty() ? Fitness.PARTLY : Fitness.CAUGHT_UP;
   }
 
-  private List<Integer> lateShards(ClusterMap map, int node, Due measure) {
+  List<Integer> lateShards(ClusterMap map, int node, Due measure) {
     return shardsOf(map, node).stream()
         .filter(shard -> replica(node, shard).filter(measure::isMetBy).isEmpty())
         .toList();
   }
 
-  /** What a node has missed while it ran, in words; empty if nothing. */
-  private Optional<String> arrears(ClusterMap map, Heard last, long lastDecided) {
-    NodeReport report = last.report();
-    if (map.voters().contains(report.node()) && !due.isMetBy(report.files())) {
-      int missing = report.files().missing();
-      return Optional.of(
-          missing == 0 ? "its log is catching up" : "it lacks " + missing + " exposure files");
-    }
-    return Optional.of(lateShards(map, report.node(), due))
-        .filter(late -> !late.isEmpty())
-        .map(late -> catchingUp(last, late, lastDecided));
-  }
-
-  private List<Integer> shardsOf(ClusterMap map, int node) {
+  List<Integer> shardsOf(ClusterMap map, int node) {
     if (indexedVersion != map.version()) {
       indexedVersion = map.version();
       shardsByNode = map.shardsByNode();
     }
     return shardsByNode.getOrDefault(node, List.of());
-  }
-
-  ClusterStatus.Node node(ClusterMap map, Member member, long deleteWatermark, long lastDecided) {
-    int id = member.id();
-    List<Integer> shards = shardsOf(map, id);
-    List<Integer> behind =
-        shards.stream()
-            .filter(
-                shard ->
-                    replica(id, shard)
-                        .filter(it -> it.current() && it.synced() >= deleteWatermark)
-                        .isEmpty())
-            .toList();
-    String waitingFor =
-        fresh(id)
-            .map(last -> waitingFor(last, behind, lastDecided))
-            .orElseGet(() -> absence(map, id, shards));
-    ClusterStatus.Node node =
-        new ClusterStatus.Node(
-            member,
-            map.voters().contains(id),
-            shards.size(),
-            fresh(id).isPresent(),
-            waitingFor,
-            Optional.ofNullable(heard.get(id)).map(last -> last.report().version()),
-            behind.isEmpty()
-                && logWaitsForNothing(id)
-                && fresh(id).map(Heard::report).filter(NodeReports::servesMeanwhile).isPresent(),
-            fresh(id).map(last -> last.report().lateSeconds()).orElse(0.0));
-    return fresh(id)
-        .flatMap(last -> arrears(map, last, lastDecided))
-        .map(node::waitingAlsoFor)
-        .orElse(node);
-  }
-
-  private static boolean servesMeanwhile(NodeReport report) {
-    return report.files().isStuck()
-        || (report.files().waitingFor().isEmpty()
-            && !report.failing().isEmpty()
-            && report.failing().stream().noneMatch(it -> it.kind() == Duty.Kind.DISK));
-  }
-
-  private String absence(ClusterMap map, int node, List<Integer> shards) {
-    if (lately(node).isPresent()) {
-      return "the leader hears it, but cannot call it: " + callBacks.failure(node).orElse("");
-    }
-    if (shards.isEmpty() || !isShortOfSpace(map)) {
-      return "";
-    }
-    boolean isSpared =
-        shards.stream()
-            .map(map.replicas()::get)
-            .allMatch(
-                nodes ->
-                    2 * nodes.stream().filter(it -> it != node && map.voters().contains(it)).count()
-                        > map.voters().size());
-    return "the voters are short of disk, "
-        + (isSpared
-            ? "so files are deleted without it, and it will copy its shards anew"
-            : "and keep all files until it returns or is removed");
-  }
-
-  private static String catchingUp(Heard last, List<Integer> behind, long lastDecided) {
-    long reached =
-        behind.stream()
-            .map(last.replicas()::get)
-            .mapToLong(replica -> replica == null ? 0 : replica.applied())
-            .min()
-            .orElse(0);
-    return "%s of its shards are catching up, and the slowest is at exposure %s of %s"
-        .formatted(behind.size(), reached, lastDecided);
-  }
-
-  private static String waitingFor(Heard last, List<Integer> behind, long lastDecided) {
-    return Stream.of(
-            last.report().logWaitingFor(),
-            last.report().files().waitingFor(),
-            behind.isEmpty() ? "" : catchingUp(last, behind, lastDecided),
-            last.report().failing().stream().findFirst().map(it -> "it " + it.words()).orElse(""))
-        .filter(words -> !words.isEmpty())
-        .findFirst()
-        .orElse("");
   }
 
   private LongStream positions(
@@ -480,7 +402,7 @@ final class NodeReports {
   }
 
   /** The report of a node that is connected both ways. */
-  private Optional<Heard> fresh(int node) {
+  Optional<Heard> fresh(int node) {
     return lately(node).filter(_ -> callBacks.failure(node).isEmpty());
   }
 

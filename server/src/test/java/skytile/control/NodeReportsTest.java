@@ -207,7 +207,7 @@ class NodeReportsTest {
               3,
               false));
 
-      assertThat(nodeReports.node(map, member, 0, 400).waitingFor())
+      assertThat(new NodeStatuses(nodeReports, map, 0, 400).of(member).waitingFor())
           .contains("2 of its shards", "exposure " + applied + " of 400");
     }
   }

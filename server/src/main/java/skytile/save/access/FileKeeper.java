@@ -134,10 +134,10 @@ public final class FileKeeper {
   public NodeReport.Files standing(List<NodeReport.Replica> replicas) {
     noticeDamage(replicas);
     boolean isStuck =
-        files.isAtReserve()
-            || (files.writeFailure().isEmpty()
+        files.room().isAtReserve()
+            || (files.room().writeFailure().isEmpty()
                 && (lacksNextRows() || (!owed.isEmpty() && !fetchFailure.isEmpty())));
-    boolean refusesRows = files.isAtReserve() || files.writeFailure().isPresent();
+    boolean refusesRows = files.room().isAtReserve() || files.room().writeFailure().isPresent();
     List<FileName> unobtainable =
         unfoundSinceNanos.entrySet().stream()
             .filter(since -> loop.hasPassed(Timeouts.LASTING, since.getValue()))
@@ -147,10 +147,10 @@ public final class FileKeeper {
     return new NodeReport.Files(
         waitingFor(),
         isStuck,
-        files.isShortOfSpace(),
+        files.room().isShortOfSpace(),
         refusesRows,
         unobtainable,
-        files.spareBytes(),
+        files.room().spareBytes(),
         firstMissing,
         missedLastTick.size());
   }
@@ -162,7 +162,7 @@ public final class FileKeeper {
     if (!hasRejoined()) {
       return "it is rejoining";
     }
-    if (files.isAtReserve()) {
+    if (files.room().isAtReserve()) {
       return "its disk is full but for reserve-mib, so it takes no uploads";
     }
     long unchecked = owed.stream().filter(files::isUnchecked).count();
@@ -170,10 +170,10 @@ public final class FileKeeper {
         unchecked > 0
             ? "it has yet to check " + unchecked + " exposure files"
             : "it lacks " + owed.size() + " exposure files";
-    if (files.writeFailure().isPresent()) {
+    if (files.room().writeFailure().isPresent()) {
       return (owed.isEmpty() ? "" : lacking + ", and ")
           + "its disk fails to write, so it takes no uploads: "
-          + files.writeFailure().get();
+          + files.room().writeFailure().get();
     }
     if (lacksNextRows()) {
       return "the log has lost the rows of the next exposure to decide; run go-on";
@@ -279,7 +279,9 @@ public final class FileKeeper {
    * the back, and the next tick goes on. A vote and a new exposure come first.
    */
   private void fetchNext() {
-    if (heartbeat.awaitsNewLeader() || heartbeat.holdsUpCommits() || !files.isOpen()) {
+    if (heartbeat.diskNeed().awaitsNewLeader()
+        || heartbeat.diskNeed().holdsUpCommits()
+        || !files.isOpen()) {
       return;
     }
     while (!unwritten.isEmpty() && writes < writesAtOnce(unwritten.getFirst().file())) {
@@ -294,7 +296,7 @@ public final class FileKeeper {
       } else if (!underWay.isEmpty()
           && (!fetchFailure.isEmpty() || aheadBytes + weightOf(file) > MAX_AHEAD_BYTES)) {
         return;
-      } else if (!files.isAtReserve()) {
+      } else if (!files.room().isAtReserve()) {
         next.remove();
         fetch(file);
       }

@@ -60,6 +60,7 @@ public final class Heartbeat implements Supervision {
   private final Set<Integer> awaited = new HashSet<>();
   private final List<Runnable> listeners = new ArrayList<>();
   private final NodeLag lag = new NodeLag();
+  private final DiskNeed diskNeed;
   private Optional<LocalTiles> tiles = Optional.empty();
   private Function<List<NodeReport.Replica>, NodeReport.Files> files = _ -> NodeReport.Files.WELL;
   private BooleanSupplier isSlowAndAsked = () -> false;
@@ -71,9 +72,6 @@ public final class Heartbeat implements Supervision {
   private boolean isResting;
   private long sentNanos;
   private long searchedNanos;
-  private long electionNanos;
-  private long publishedNanos;
-  private long stalledNanos;
   private int searched;
   private volatile long term;
   private volatile EpochStanding standing = EpochStanding.AT_START;
@@ -106,9 +104,7 @@ public final class Heartbeat implements Supervision {
     this.version = version;
     this.sentNanos = loop.nanoTime() - Timeouts.HEARTBEAT.toNanos();
     this.searchedNanos = sentNanos;
-    this.electionNanos = sentNanos - Timeouts.SILENT.toNanos();
-    this.publishedNanos = sentNanos;
-    this.stalledNanos = sentNanos - Timeouts.LASTING.toNanos();
+    this.diskNeed = new DiskNeed(loop, peers, () -> map, () -> isSlowAndAsked.getAsBoolean());
   }
 
   public void start(
@@ -265,51 +261,18 @@ public final class Heartbeat implements Supervision {
     return leader != NOBODY && !loop.hasPassed(duration, answeredNanos);
   }
 
-  /**
-   * A shard's last replica must go on flushing, or it would stop following the log. So must any
-   * replica once alerts have waited, since the others may be giving way too.
-   */
   @Override
   public boolean isDiskNeeded() {
-    return awaitsNewLeader()
-        || (holdsUpCommits()
-            && loop.hasPassed(Timeouts.LASTING, stalledNanos)
-            && map.orElseThrow().replicas().stream().allMatch(this::isLeftToOthers));
+    return diskNeed.isNeeded();
   }
 
   @Override
   public boolean isLastReplica(int shard) {
-    return map.filter(known -> !isLeftToOthers(known.replicas().get(shard))).isPresent();
+    return diskNeed.isLastReplica(shard);
   }
 
-  /**
-   * Whether an election is under way. That begins when the leader has been silent for a second, and
-   * ends two seconds after the next one answers, so that waiting uploads reach the disk first.
-   */
-  boolean awaitsNewLeader() {
-    return !loop.hasPassed(Timeouts.SILENT, electionNanos);
-  }
-
-  /**
-   * Whether uploads wait for this node's slow disk, because the other voters that are present are
-   * no majority. Upkeep would then more than double each upload's time.
-   */
-  boolean holdsUpCommits() {
-    return isSlowAndAsked.getAsBoolean()
-        && map.map(ClusterMap::voters)
-            .filter(voters -> voters.size() > 1)
-            .filter(
-                voters ->
-                    2 * voters.stream().filter(this::isOtherAndPresent).count() <= voters.size())
-            .isPresent();
-  }
-
-  private boolean isLeftToOthers(List<Integer> replicas) {
-    return !replicas.contains(peers.self()) || replicas.stream().anyMatch(this::isOtherAndPresent);
-  }
-
-  private boolean isOtherAndPresent(int node) {
-    return node != peers.self() && !peers.health().isAbsentFor(node, Duration.ZERO);
+  DiskNeed diskNeed() {
+    return diskNeed;
   }
 
   boolean isBehind() {
@@ -328,7 +291,7 @@ public final class Heartbeat implements Supervision {
   private void tick(LocalTiles local) {
     behind = lag.isBehind(loop.nanoTime(), watermarks.lastPublished(), local.replicas());
     if (answeredWithin(LONGEST_ELECTION) && !answeredWithin(Timeouts.LATE)) {
-      electionNanos = loop.nanoTime();
+      diskNeed.noticeSilentLeader();
     }
     if (answeredWithin(ASK_VOTERS_AFTER)) {
       if (loop.hasPassed(Timeouts.HEARTBEAT, sentNanos)) {
@@ -398,7 +361,7 @@ public final class Heartbeat implements Supervision {
     if (bulletin.term() != 0
         && (!Epochs.isBefore(bulletin.term(), term) || !answeredWithin(Timeouts.SILENT))) {
       term = bulletin.term();
-      noticeStall(bulletin.watermarks());
+      diskNeed.noticeStall(watermarks, bulletin.watermarks());
       watermarks = bulletin.watermarks();
       acknowledged =
           acknowledged.filter(
@@ -418,17 +381,6 @@ public final class Heartbeat implements Supervision {
     listeners.forEach(Runnable::run);
     if (hasNews) {
       reportSoon();
-    }
-  }
-
-  /** Publishing has stalled when some shard has gone a second with no replica that appends. */
-  private void noticeStall(Watermarks next) {
-    if (next.lastPublished() != watermarks.lastPublished()
-        || watermarks.lastPublished() >= watermarks.lastDecided()
-        || awaitsNewLeader()) {
-      publishedNanos = loop.nanoTime();
-    } else if (loop.hasPassed(Timeouts.LATE, publishedNanos)) {
-      stalledNanos = loop.nanoTime();
     }
   }
 

@@ -106,9 +106,8 @@ public final class LocalFiles {
   private final int self;
   private final World world;
   private final FileFolder folder;
-  private final WriteProbe probe;
   private final Duty reading;
-  private final Duty storing;
+  private final FileRoom room;
   private final FileSettings settings;
   private final IntSupplier goOns;
   private final NavigableMap<FileName, Copy> copies = new TreeMap<>();
@@ -132,12 +131,9 @@ public final class LocalFiles {
   private boolean isTending;
   private boolean isRemoving;
   private long slowNanos;
-  private long probedNanos;
-  private CompletableFuture<Void> probing = completedFuture(null);
   private int putsUnderWay;
   private long putNanos;
   private long writingBytes;
-  private long freeBytes = Long.MAX_VALUE;
   private long damageFound;
   private FileName scrubbed = FileName.past(0);
   private long scrubCreditBytes;
@@ -151,10 +147,9 @@ public final class LocalFiles {
     this.self = peers.self();
     this.world = world;
     this.folder = new FileFolder(disk);
-    this.probe = new WriteProbe(disk);
     this.reading = peers.duties().add(Duty.Kind.DISK, "read exposure files");
-    this.storing = peers.duties().add(Duty.Kind.DISK, "write exposure files");
-    this.probedNanos = world.loop().nanoTime();
+    Duty storing = peers.duties().add(Duty.Kind.DISK, "write exposure files");
+    this.room = new FileRoom(world, folder, new WriteProbe(disk), settings, storing);
     this.settings = settings;
     this.goOns = goOns;
     this.slowNanos = world.loop().nanoTime() - Timeouts.SLOW.toNanos();
@@ -201,23 +196,8 @@ public final class LocalFiles {
     return damageFound;
   }
 
-  public boolean isShortOfSpace() {
-    return freeBytes < settings.shortBytes();
-  }
-
-  /** Whether no rows are taken, for want of space. */
-  public boolean isAtReserve() {
-    return freeBytes < settings.reserveBytes();
-  }
-
-  /** What more shards may take. It leaves uploads as much room as the reserve has. */
-  public long spareBytes() {
-    return Math.max(0, freeBytes - 2 * settings.reserveBytes());
-  }
-
-  /** Why the disk takes no new file, if it takes none. */
-  public Optional<String> writeFailure() {
-    return probe.failure();
+  public FileRoom room() {
+    return room;
   }
 
   /** Whether the disk is slow, and has just now been sent a file that wants a receipt. */
@@ -266,7 +246,7 @@ public final class LocalFiles {
     if (!isOpen) {
       return notOpen();
     }
-    if (name.kind() == FileName.Kind.ROWS && isAtReserve() && !put.isLogged()) {
+    if (name.kind() == FileName.Kind.ROWS && room.isAtReserve() && !put.isLogged()) {
       return Futures.unavailable("the disk of node " + self + " is full, but for its reserve");
     }
     if (writingBytes >= MAX_WRITING_BYTES) {
@@ -297,14 +277,14 @@ public final class LocalFiles {
                     : timed(
                         () -> {
                           hasBegun.set(true);
-                          probe.watch(bytes.length, () -> folder.write(copy, bytes, isNew));
+                          room.watch(bytes.length, () -> folder.write(copy, bytes, isNew));
                           if (readsBack) {
                             readBack(copy);
                           }
                         })),
         _ -> {
           end.run();
-          freeBytes -= isNew ? bytes.length : 0;
+          room.take(isNew ? bytes.length : 0);
           copies.put(name, copy);
           suspects.remove(name);
           unchecked.remove(name);
@@ -424,21 +404,13 @@ public final class LocalFiles {
         Math.min(0, scrubCreditBytes) + settings.scrubBytesPerSecond() * period.toMillis() / 1000;
     Futures.listen(
         world.loop(),
-        isOpen
-            ? probeIfDue().thenCompose(_ -> measureSpace()).thenCompose(_ -> scrub(copies.size()))
-            : open(),
+        isOpen ? room.check().thenCompose(_ -> scrub(copies.size())) : open(),
         _ -> isTending = false,
         _ -> isTending = false);
   }
 
   private void judgeTheDisk() {
-    if (!isOpen) {
-      storing.failed("their folder does not open");
-    } else if (!probing.isDone() && world.loop().hasPassed(Timeouts.LOST, probedNanos)) {
-      storing.failed("the disk does not answer");
-    } else {
-      probe.failure().ifPresentOrElse(storing::failed, storing::succeeded);
-    }
+    room.judge(isOpen);
     if (readsHang()) {
       reading.failed("the disk does not answer");
     } else if (suspects.isEmpty()) {
@@ -457,20 +429,6 @@ public final class LocalFiles {
               isOpen = true;
             },
             world.loop());
-  }
-
-  private CompletableFuture<Void> measureSpace() {
-    return CompletableFuture.supplyAsync(folder::freeBytes, world.files())
-        .thenAcceptAsync(free -> freeBytes = free, world.loop());
-  }
-
-  private CompletableFuture<Void> probeIfDue() {
-    if (!world.loop().hasPassed(Timeouts.LATE, probedNanos)) {
-      return completedFuture(null);
-    }
-    probedNanos = world.loop().nanoTime();
-    probing = CompletableFuture.runAsync(probe::probe, world.files()).exceptionally(_ -> null);
-    return probing;
   }
 
   private CompletableFuture<Void> scrub(int filesLeft) {

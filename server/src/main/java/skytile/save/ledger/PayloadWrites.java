@@ -43,7 +43,7 @@ public final class PayloadWrites {
    */
   boolean takesInline() {
     return stateMachine.ledger().heldCount() < MAX_HELD_FOR_INLINE
-        && !files.isAtReserve()
+        && !files.room().isAtReserve()
         && !stateMachine.commitsAloneAmongVoters();
   }
 
