@@ -7,11 +7,13 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.StreamSupport;
@@ -23,8 +25,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class WarmUpTest {
-  /** A node gives up far sooner, but tests run without the optimizing compiler. */
-  private static final Duration PATIENCE = Duration.ofSeconds(90);
+  /** Only against a hang. A node's own limit is judged by processor time. */
+  private static final Duration PATIENCE = Duration.ofMinutes(5);
+
+  private static final int CORES = 4;
 
   @Test
   void everyMadeUpDetectionBecomesAnAlertAndNothingIsLeftBehind(@TempDir Path dir)
@@ -57,6 +61,49 @@ class WarmUpTest {
     assertThat(Thread.getAllStackTraces().keySet())
         .filteredOn(thread -> thread.getName().startsWith("rehearsal-"))
         .allSatisfy(thread -> assertThat(thread.join(Duration.ofMinutes(1))).isTrue());
+  }
+
+  @Test
+  void itGivesUpAtItsLimitAndLeavesNothingBehind(@TempDir Path dir) {
+    assertThatThrownBy(() -> WarmUp.play(dir, Duration.ofMillis(100), _ -> {}))
+        .isInstanceOf(TimeoutException.class);
+    assertThat(dir).isEmptyDirectory();
+  }
+
+  /**
+   * Processor time hardly depends on what else the machine does. It is that of a new JVM with the
+   * optimizing compiler, since compiling is most of a node's rehearsal.
+   */
+  @Test
+  void itsWorkFitsIntoANodesLimit(@TempDir Path dir) throws Exception {
+    ProcessBuilder jvm =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "--enable-native-access=ALL-UNNAMED",
+                "-Xms2g",
+                "-XX:ActiveProcessorCount=" + CORES,
+                "-cp",
+                System.getProperty("java.class.path"),
+                Alone.class.getName(),
+                dir.toString())
+            .redirectErrorStream(true);
+    jvm.environment().remove("JAVA_TOOL_OPTIONS");
+    Process rehearsal = jvm.start();
+    List<String> said = rehearsal.inputReader().readAllLines();
+    assertThat(rehearsal.waitFor()).as("%s", said).isZero();
+    assertThat(Duration.parse(Files.readString(dir.resolve("used"))))
+        .isLessThan(WarmUp.LIMIT.multipliedBy(CORES));
+  }
+
+  static final class Alone {
+    private Alone() {}
+
+    static void main(String[] arguments) throws Exception {
+      Path dir = Path.of(arguments[0]);
+      WarmUp.play(dir, PATIENCE, _ -> {});
+      Duration used = ProcessHandle.current().info().totalCpuDuration().orElseThrow();
+      Files.writeString(dir.resolve("used"), used.toString());
+    }
   }
 
   /** A busy machine runs out of time, with streams in the middle of their blocks. */
