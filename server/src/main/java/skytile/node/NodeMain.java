@@ -19,13 +19,24 @@ import skytile.world.Unavailable;
 
 /** A node's process. Its one argument is the settings file. */
 public final class NodeMain {
-  /** The system property that makes a node outlive its terminal. */
+  /**
+   * The system property that makes a node outlive its terminal. Only {@code cluster up} needs it,
+   * since a supervisor must keep its node.
+   */
   public static final String DETACH = "skytile.detach";
 
-  /** The system property with the pid of a process that this node must not outlive. */
+  /**
+   * The system property with the pid of a process that this node must not outlive. Commands with a
+   * cluster of their own, such as {@code demo}, set it.
+   */
   public static final String OWNER = "skytile.owner";
 
-  /** The system property that says that there is room to take all of the node's memory at once. */
+  /**
+   * The system property that says that there is room to take all of the node's memory at once. That
+   * spares the first exposures their page faults, but on a full machine the kernel would kill a
+   * process. So the launcher sets it only once it has seen the room. See
+   * journal/first-exposures.md.
+   */
   public static final String CLAIM_MEMORY = "skytile.claim-memory";
 
   /** The exit status of a refusal that only a person can mend. */

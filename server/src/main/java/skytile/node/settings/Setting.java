@@ -55,6 +55,12 @@ public record Setting<T>(
           text -> within(Double.parseDouble(text), 0.1, 10.0));
   public static final Setting<Integer> SHARDS = whole("shards", null, 1, 4096);
   public static final Setting<Integer> REPLICAS = whole("replicas", null, 1, 7);
+
+  /**
+   * Keeps status from reporting one or two replicas in a cluster that has grown. It is off because
+   * release 3.0.0 wrote such a number by default, so the number alone shows no choice. Turn it on
+   * if so few are meant. See journal/bugs/grown-cluster-keeps-one-replica.md.
+   */
   public static final Setting<Boolean> REPLICAS_CHOSEN =
       of("replicas-chosen", "false", "true or false", Setting::flag);
 
