@@ -31,8 +31,30 @@ import skytile.telescope.Uploads;
  * While it has one named {@code hold}, the telescope queues its exposures. While it has one named
  * {@code mirror-fault}, the minute does not run for faulty mirrors.
  *
- * <p>The system properties that add further clients are listed in {@code
- * docs/internals/testing.md}.
+ * <p>Its filtered subscribers include cones, watchlists and a region, some of which touch an
+ * exposure only at its outermost detection. Each must get exactly what its filter selects from the
+ * full stream. A filter that selects nothing fails, so run it for seven minutes or more. Ten
+ * minutes at one exposure every 2,500 ms leave a record of about 12 GB.
+ *
+ * <ul>
+ *   <li>{@code -Dskytile.past=900} adds long histories. That many exposures of 400 stars come
+ *       first, and then one in six is of that field. Old ones are sent again throughout, and must
+ *       get 200, or 409 with other rows.
+ *   <li>{@code -Dskytile.unevenReaders=true} adds slow and returning subscribers, and a last replay
+ *       from each node.
+ *   <li>{@code -Dskytile.watcher=true} sends through the watcher, which is killed every 5 to 25 s.
+ *   <li>{@code -Dskytile.python=PYTHON} adds the Python package with a position file, killed as
+ *       often. With Kafka, that also adds stock consumers of Java and librdkafka that restart. They
+ *       need {@code kafka-topics=share: objectId % 16 = 15}, and {@code kafka-from} just after the
+ *       past.
+ *   <li>{@code -Dskytile.mirrors=URL,URL} judges mirrors too. Each one's whole stream must have the
+ *       same bytes, within the same minute, and its look-ups must be right.
+ *   <li>{@code -Dskytile.faultyMirrors} names those that you make fail instead. For late, lost,
+ *       damaged and stale slices, run {@code scripts/run-class skytile.faults.FaultyRelay DIR PORT
+ *       SEED} beside a mirror, and let that follow the URLs that it prints.
+ *   <li>{@code -Dskytile.queued=223} begins with a backlog at the telescope.
+ *   <li>{@code -Dskytile.filterNodes=2} reserves the last two nodes for the filtered subscribers.
+ * </ul>
  */
 public final class Soak {
   private static final int PAST = Integer.getInteger("skytile.past", 0);
