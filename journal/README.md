@@ -1,30 +1,28 @@
 # The journal
 
-Each entry records one design decision: the problem, the options with their numbers, what failed, and the choice. An entry describes
-the code as it was then, under the names of that time. [The manual](../docs/README.md) describes the product as it is. Where a later decision has replaced
-an entry's, its line here says so, and the entry stays for its reasons and numbers.
+Each entry records one design decision: the problem, the options with their numbers, what failed, and the choice. An entry has
+the names and the figures of its own time. [The manual](../docs/README.md) describes the product as it is.
 
-[`bugs/`](bugs) has a file for each bug: who found it, its cause, its fix and its test.
+- [Today's design](#todays-design) has the decisions that still stand. Where a later one has replaced a part, the entry's line says so.
+- [History](#history) has the designs that were replaced, and the measurements and checks of earlier code. They stay for their reasons and numbers.
+- [The bugs](bugs/README.md), open and closed, have a list of their own.
 
-## Causes that bugs shared
+## Today's design
+
+### The whole design
 
 | entry | what it decided |
 | --- | --- |
-| [Telling two histories of the log apart](breaks-in-the-log.md) | Each `go-on`, and each start of a lone voter on its own word, is a break with an id. Raft's calls pass only between logs with the same breaks |
-| [A node is judged by its work](judged-by-work.md) | One rule makes a node that fails at a duty give way |
-| [A node that is behind](a-node-that-is-behind.md) | The leader holds each report against what was due, and fitness to lead is only advice |
-| [Editions and receipts](editions-and-receipts.md) | The ledger fixes an exposure's recipe, riders and past as it is saved, a receipt names them, and losses are logged |
-| [Unclear input](unclear-input.md) | Input is used whole or refused, by one mechanism each for bodies, options, Python's arguments, remarks and further tables |
-| [What a stranger's bytes can turn into](what-strangers-can-cost.md) | Every public route and parser, with its bound and its test |
-| [Turns for streams](turns-for-streams.md) | Streams wait for memory that no cache can drop, and only stalled readers are cut. **Overtaken** by [dropping unsent blocks](unsent-blocks-are-a-cache.md) |
-| [What a copied marker proves](copied-markers.md) | A marker that rsync brings counts only once rsync has been through its subfolder. **Overtaken** by [seals](seals.md) |
-| [A position that describes the topic](kafka-ends.md) | Kafka's position holds each partition's end, so that a loss on the brokers shows. **Partly overtaken** by [one writer](kafka-one-writer.md) |
-| [What the fixes cost in speed](cost-of-the-fixes.md) | Nothing that shows in 3.1, and about 4% of the delivered rate in release 4 |
-| [The manual's caveats, read again](caveats-reread.md) | Which of 21 caveats excused a bug, and which stand |
+| [The main job](main-job.md) | The wait is timed from acknowledgment until the slowest subscriber holds 99% of the alerts |
+| [Architecture](architecture.md) | One log orders everything, one resolver decides objects, and alerts are rebuilt on demand and never stored. **Partly overtaken** by [exposure files](exposure-files.md), which took the rows out of the log. [Owners now match](matching-at-owners.md) in place of the one resolver |
+| [Tiling](tiling.md) | Tiles and object ids are nested HEALPix cells |
+| [The size of a tile](tile-size.md) | Tiles are of order 10 by default, since no other order was measurably faster |
+| [The tagged format](tagged-format.md) | Messages and log entries are CBOR, with arrays of numbers as raw bytes after it |
+| [The manual, by reader](manual-by-reader.md) | Each job has a short guide with one safe way to do it, and the rules are in the reference and the internals |
 
-## Growing to 100,000 alerts a second
+### Growing to 100,000 alerts a second
 
-These describe today's design, and overtake what earlier entries say of the resolver, of chunks and of pushing filters down.
+These are the newest, and overtake what other entries say of the resolver, of chunks and of pushing filters down.
 
 | entry | what it decided |
 | --- | --- |
@@ -54,7 +52,7 @@ These describe today's design, and overtake what earlier entries say of the reso
 | [Adding to a backup](incremental-backups.md) | Each range of exposures is a store of its own |
 | [Promoting a mirror](promotion.md) | A log is founded in place, at the last exposure that all shards hold |
 
-## Columns, withdrawal and queries
+### Columns, withdrawal and queries
 
 | entry | what it decided |
 | --- | --- |
@@ -68,20 +66,7 @@ These describe today's design, and overtake what earlier entries say of the reso
 | [Fast exports](fast-exports.md) | Columns in place of the row writer, and what each step gained |
 | [HATS](hats-export.md) | Sorting through spilled runs, and what LSDB needs at the edges |
 
-## The whole design
-
-| entry | what it decided |
-| --- | --- |
-| [The main job](main-job.md) | The wait is timed from acknowledgment until the slowest subscriber holds 99% of the alerts |
-| [Architecture](architecture.md) | One log orders everything, one resolver decides objects, and alerts are rebuilt on demand and never stored. **Partly overtaken** by [exposure files](exposure-files.md), which took the rows out of the log |
-| [Tiling](tiling.md) | Tiles and object ids are nested HEALPix cells |
-| [The size of a tile](tile-size.md) | Tiles are of order 10 by default, since no other order was measurably faster |
-| [The tagged format](tagged-format.md) | Messages and log entries are CBOR, with arrays of numbers as raw bytes after it |
-| [Scaling out](scaling-out.md) | The single log and resolver stay: an exposure takes as long on 100 machines as on 12 |
-| [Design reviews](design-review.md) | What six readings of the code merged, renamed and deleted, and what they left |
-| [The manual, by reader](manual-by-reader.md) | Each job has a short guide with one safe way to do it, and the rules are in the reference and the internals |
-
-## Ingest
+### Ingest
 
 | entry | what it decided |
 | --- | --- |
@@ -94,7 +79,7 @@ These describe today's design, and overtake what earlier entries say of the reso
 | [Short commands](short-commands.md) | `listen --json` renders on four threads, and `ingest` overlaps its start; neither gives up the optimizing compiler |
 | [The HTTP server](http-server.md) | Netty moves the bytes, handlers block on threads, and public requests cannot use up what ingest needs |
 
-## The log
+### The log
 
 | entry | what it decided |
 | --- | --- |
@@ -108,53 +93,45 @@ These describe today's design, and overtake what earlier entries say of the reso
 | [Five voters, one slow](five-voters-one-slow.md) | A slow voter keeps no queue of files, and a shard's last replica catches up in memory |
 | [A shorter election](shorter-election.md) | Three voters have a timer of our own; what a slow voter still costs, and why its two rests stay |
 | [Health that is observed](observed-health.md) | A node tries its disk and times its alerts; a restore makes subscribers wait, and needs a new cluster id |
-| [Backpressure from a slow voter](brake.md) | While the log carried the exposures, the leader paced a burst to its slowest voter and replica. **Overtaken** by [exposure files](exposure-files.md) |
-| [Narrow links](narrow-links.md) | While the log carried the exposures, they were compressed for a voter on a narrow link, and its other traffic waited. **Overtaken** by [exposure files](exposure-files.md) |
 
-## Association and scores
+### Association and scores
 
 | entry | what it decided |
 | --- | --- |
-| [The first association rule](association-rule.md) | Recipe 1 takes the nearest free anchor within 2 arcsec, with twins under 0.5 arcsec. **Overtaken** by [matching by the odds](matching-by-odds.md) |
-| [The speed of association](association-speed.md) | Recipe 1 settles mutually nearest pairs, and never lists all the pairs of a pile-up. **Overtaken** by [matching by the odds](matching-by-odds.md) |
 | [Matching by the odds](matching-by-odds.md) | Recipe 2 measures each chip's scatter and offset, and weighs each object against a new source |
 | [Checking the association rule](matching-check.md) | Other populations found five causes of error. Poor astrometry, and visits that are off, still miss their aims |
 | [Three sums for the outburst score](outburst-refit.md) | The least of three sums of ramps finds 45% by half rise, where one sum found 35% |
-| [Recipe 2](recipe-2.md) | Histories are read in order of time, new fields are unions with null, and a stream is cut where the recipe changes |
+| [Recipe 2](recipe-2.md) | Histories are read in order of time, new fields are unions with null, and a stream is cut where the recipe changes. New exposures get [recipe 3](recipe-3.md), which builds on it |
 | [Recipe 3](recipe-3.md) | An exposure counts once in a summary, the builder takes withdrawals, and a schema's id is its hash |
 | [Upper limits](upper-limits.md) | They are searched for in the register and never stored; the rest of the survey costs nothing, and they do not sharpen the trigger |
 | [Deep fields](deep-fields.md) | A block of visits is passed by the sky that it left uncovered, kept as polygons. It replaces the gaps of [upper limits](upper-limits.md) |
 | [Recipes against the truth](recipes-against-the-truth.md) | Each filter's purity and completeness, the hours in which a place is visible, and counting new objects |
-| [Backlogs](backlog.md) | Waiting exposures are decided as one batch, on one answer from the tiles |
+| [Backlogs](backlog.md) | Waiting exposures are decided as one batch, on one answer from the tiles. For large exposures that is **overtaken** by [pipelined decisions](pipelined-decisions.md) |
 | [Matching early](early-resolution.md) | The leader starts to match an exposure while the log commits it |
 | [The ready field](ready-field.md) | The leader loads an announced field and never updates it; the rule waited for memory, and not for branches |
-| [The outburst score](outburst-score.md) | `outburst` is a cheap formula whose weights were fitted to simulated light curves. **Overtaken** by [the three sums](outburst-refit.md) |
 | [Checking the outburst score](outburst-check.md) | The score is judged on a separately written population, where recipe 1's misses its target |
 
-## Storage
+### Storage
 
 | entry | what it decided |
 | --- | --- |
-| [The history store](history-store.md) | Each shard is immutable sorted runs, which beat tile blobs in RocksDB. Its layout is **overtaken** by [format 2](store-format-2.md). Its flushes and merges are **overtaken** by [one flush file](one-flush-file.md) and [merging by day](merging-by-day.md) |
 | [Store format 2](store-format-2.md) | Light curves are packed, at 30 bytes a detection and a fifth more CPU when warm, in runs that can be copied alone |
 | [One kind of row](one-kind-of-row.md) | A survey's own columns travel as one opaque string for each row, and lie beside the blocks; the cost of 0, 3 and 100 |
 | [One flush file](one-flush-file.md) | A flush writes one file of sections and one list of manifests for all of a node's shards, which is format 3 |
 | [Merging by day](merging-by-day.md) | Reads skip the runs of other fields, so most merges wait for idle time |
-| [What format 2 and recipe 2 cost](cost-of-format-2-and-recipe-2.md) | The crowded case takes 80% more CPU than before, and its profile is flat, so small changes do not win that back. **Overtaken** by [the read path](read-path.md) |
-| [From the store to an alert's bytes](read-path.md) | Alerts are built from the packed blocks, within 2.5 times the floor and faster than one socket takes them |
+| [From the store to an alert's bytes](read-path.md) | Alerts are built from the packed blocks, within 2.5 times the floor and faster than one socket takes them. [Owners' states](owners-state.md) now spare a hot object this walk |
 | [Long histories](long-histories.md) | A long history is left out of its window, and read in pages as it is sent |
 | [Cold fields](cold-fields.md) | A node reads what it has cached, and leaves the rest to each shard's first replica |
 | [Deleting from the store](deleting-from-the-store.md) | A shard is copied anew only after 30 s of failed reads, and its files stay until the copy is synced |
 | [Proving a shard's history](proving-a-shards-history.md) | Each manifest holds a digest of its history, and only a replica that matches the log is read. Its checks of release 1 are **overtaken** by [the migration](release-1-migration.md) |
 | [Release 1's migration](release-1-migration.md) | Its shards are proved by deciding their survey again, in place of counts, comparisons and sampled hashes |
 | [A slow last replica](slow-last-replica.md) | Reads of tiles have their own threads, and fetch the index in large pieces |
-| [Bulk loading](bulk-loading.md) | Each node of a bulk load decides every detection itself, and backups reuse the pages that repair a replica |
+| [Bulk loading](bulk-loading.md) | Each node of a bulk load decides every detection itself, and backups reuse the pages that repair a replica. Its backups are **overtaken** by [copying runs](copying-runs.md) |
 
-## Streams, look-ups and clients
+### Streams, look-ups and clients
 
 | entry | what it decided |
 | --- | --- |
-| [Streaming](streaming.md) | Tile owners keep nothing for a stream, and subscribers share slices of one cache. **Partly overtaken** by [chunks and cursors](chunks-and-cursors.md) |
 | [Stream positions](stream-positions.md) | A position carries a digest of the survey's history, and a mistyped time ends no later range |
 | [Arrow streams](arrow-streams.md) | The node renders Arrow from its Avro blocks, with NaN as null |
 | [Far links](far-links.md) | A far client reads one stream as stripes on several connections |
@@ -167,22 +144,18 @@ These describe today's design, and overtake what earlier entries say of the reso
 | [Who gives way](who-gives-way.md) | A full node evicts stalled requests first, and then those of the client that holds the most |
 | [Three classes of work](classes-of-work.md) | Saving and deciding have their own pools, connections and event loops, and the processors first |
 | [Evaluating filters](filter-evaluation.md) | Conditions run as passes over columns, watchlists as ball trees, and regions as sorted ranges |
-| [Where filters run](filters-where.md) | An earlier design, which sent short conditions to the tile owners and ran other filters on light alerts. **Overtaken** by [work follows delivery](work-follows-delivery.md) |
 | [One budget for memory](memory-budget.md) | Caches, limits and threads follow `memory-mib`, and connections leave descriptors for storage |
-| [Work follows delivery](work-follows-delivery.md) | Every filter runs on cached scalar fields at the node, and only alerts that are delivered are built. **Partly overtaken** by [chunks and cursors](chunks-and-cursors.md) |
-| [Many subscribers](fan-out.md) | Filters near each other share one pass; a node with few filters pushes them down to the tile owners; streams that share rendering are kept together. **Partly overtaken** by [chunks and cursors](chunks-and-cursors.md) |
-| [Chunks and cursors](chunks-and-cursors.md) | Each subscriber is a cursor over shared chunks, and nothing forecasts where the others will be |
+| [Chunks and cursors](chunks-and-cursors.md) | Each subscriber is a cursor over shared chunks, and nothing forecasts where the others will be. Its planning is **overtaken** by [convoys](convoys.md) |
 | [Skipping other fields](skipping.md) | A filtered stream does not read an exposure whose footprint it cannot touch |
 | [Slow replicas](slow-replicas.md) | A second replica is asked after a delay, and not at once. **Partly overtaken** by [one judge of health](one-judge-of-health.md) |
 | [Look-ups](look-ups.md) | Every look-up begins with a quorum read, and has threads apart from exposures |
 | [Many light curves](many-light-curves.md) | One quorum read, then pages that are read by shard and streamed |
 | [The web page](web-page.md) | Charts are drawn with D3, and a node ranks outbursts once for all readers |
 | [The Python client](python-client.md) | Its position is one line, overwritten after each alert and synced once a second |
-| [The Kafka publisher](kafka-publisher.md) | The first design, which wrote alerts and their position in transactions. Its delivery is **overtaken** by [Kafka without transactions](kafka-without-transactions.md) |
 | [Kafka without transactions](kafka-without-transactions.md) | Transactions went, since stock consumers lost alerts at their markers. An alert may repeat after a failure |
 | [One writer for a partition](kafka-one-writer.md) | The lock is a compare-and-set on the positions' own order, and a take-over reads the partitions |
 
-## Running a node
+### Running a node
 
 | entry | what it decided |
 | --- | --- |
@@ -191,26 +164,73 @@ These describe today's design, and overtake what earlier entries say of the reso
 | [Replacing the authority](rolling-rekey.md) | Nodes trust two authorities through rolling restarts, and clients ask for a node's own certificate by name |
 | [Durable waits](durable-waits.md) | Each exposure's wait is recorded in the log, so no restart or election miscounts it |
 
-## Measuring and checking
+### Measuring and checking
 
 | entry | what it decided |
 | --- | --- |
 | [The benchmark](benchmark.md) | Timed subscribers only count and checksum, and a second read goes through the verifier |
 | [A gauge for steady loads](paced-bench.md) | Thousands of subscribers are checked after the clock stops; the figures from before the owners kept any state |
-| [Release 3 against 2](release-3-against-2.md) | Each target beside its floor and both releases: the main job is 7% to 25% faster, and nearly every target is missed |
-| [The figures of release 2.0](figures-of-release-2.0.md) | The night, 100 machines, the peer and the other cases that have not been timed since |
-| [The figures of release 1.1](figures-of-release-1.1.md) | Every case as it was timed before the store, the rule and the streams changed: the baseline for timing them again |
 | [Modules](modules.md) | The build has modules, of which `lab` holds what no survey runs, and the server's folders follow an exposure |
 | [The suite's time](test-time.md) | Tests' processes skip the optimizing compiler, all modules share one queue, and two cores run the suite without its long runs |
 | [The peer](peer.md) | The comparison is with tuned PostgreSQL, Q3C and Kafka: we meet the target in processor time, and miss it in wait |
 | [The floor of plain sockets](socket-floor.md) | No `sendfile`: it cannot encrypt, and gains little for one subscriber |
 | [A night over far links](far-night.md) | Checksums from a second cluster check it. Mirrors now spread over the nodes, and keep a congested feed. That feed is **overtaken** by [the pulled one](pulled-feed.md) |
-| [A whole night](whole-night.md) | What a night's volume showed that single exposures had hidden |
 | [The verifier](verifier.md) | It shares no code with the server, compares histories as digests, and has its own version of the rule |
 | [The simulation](simulation.md) | Whole clusters run on one thread from one seed, with a model in place of Raft |
+
+### Causes that bugs shared
+
+| entry | what it decided |
+| --- | --- |
+| [Telling two histories of the log apart](breaks-in-the-log.md) | Each `go-on`, and each start of a lone voter on its own word, is a break with an id. Raft's calls pass only between logs with the same breaks |
+| [A node is judged by its work](judged-by-work.md) | One rule makes a node that fails at a duty give way |
+| [A node that is behind](a-node-that-is-behind.md) | The leader holds each report against what was due, and fitness to lead is only advice |
+| [Editions and receipts](editions-and-receipts.md) | The ledger fixes an exposure's recipe, riders and past as it is saved, a receipt names them, and losses are logged |
+| [Unclear input](unclear-input.md) | Input is used whole or refused, by one mechanism each for bodies, options, Python's arguments, remarks and further tables |
+| [What a stranger's bytes can turn into](what-strangers-can-cost.md) | Every public route and parser, with its bound and its test |
+
+## History
+
+### Designs that were replaced
+
+| entry | what it decided |
+| --- | --- |
+| [Backpressure from a slow voter](brake.md) | While the log carried the exposures, the leader paced a burst to its slowest voter and replica. **Overtaken** by [exposure files](exposure-files.md) |
+| [Narrow links](narrow-links.md) | While the log carried the exposures, they were compressed for a voter on a narrow link, and its other traffic waited. **Overtaken** by [exposure files](exposure-files.md) |
+| [The first association rule](association-rule.md) | Recipe 1 takes the nearest free anchor within 2 arcsec, with twins under 0.5 arcsec. **Overtaken** by [matching by the odds](matching-by-odds.md) |
+| [The speed of association](association-speed.md) | Recipe 1 settles mutually nearest pairs, and never lists all the pairs of a pile-up. **Overtaken** by [matching by the odds](matching-by-odds.md) |
+| [The outburst score](outburst-score.md) | `outburst` is a cheap formula whose weights were fitted to simulated light curves. **Overtaken** by [the three sums](outburst-refit.md) |
+| [Scaling out](scaling-out.md) | The single log and resolver stay: an exposure takes as long on 100 machines as on 12. The single resolver is **overtaken** by [matching at the owners](matching-at-owners.md) |
+| [The history store](history-store.md) | Each shard is immutable sorted runs, which beat tile blobs in RocksDB. Its layout is **overtaken** by [format 2](store-format-2.md). Its flushes and merges are **overtaken** by [one flush file](one-flush-file.md) and [merging by day](merging-by-day.md) |
+| [Streaming](streaming.md) | Tile owners keep nothing for a stream, and subscribers share slices of one cache. **Partly overtaken** by [chunks and cursors](chunks-and-cursors.md) |
+| [Where filters run](filters-where.md) | An earlier design, which sent short conditions to the tile owners and ran other filters on light alerts. **Overtaken** by [work follows delivery](work-follows-delivery.md) |
+| [Work follows delivery](work-follows-delivery.md) | Every filter runs on cached scalar fields at the node, and only alerts that are delivered are built. **Partly overtaken** by [chunks and cursors](chunks-and-cursors.md) |
+| [Many subscribers](fan-out.md) | Filters near each other share one pass; a node with few filters pushes them down to the tile owners; streams that share rendering are kept together. **Partly overtaken** by [chunks and cursors](chunks-and-cursors.md) |
+| [Turns for streams](turns-for-streams.md) | Streams wait for memory that no cache can drop, and only stalled readers are cut. **Overtaken** by [dropping unsent blocks](unsent-blocks-are-a-cache.md) |
+| [What a copied marker proves](copied-markers.md) | A marker that rsync brings counts only once rsync has been through its subfolder. **Overtaken** by [seals](seals.md) |
+| [The Kafka publisher](kafka-publisher.md) | The first design, which wrote alerts and their position in transactions. Its delivery is **overtaken** by [Kafka without transactions](kafka-without-transactions.md) |
+| [A position that describes the topic](kafka-ends.md) | Kafka's position holds each partition's end, so that a loss on the brokers shows. **Overtaken** by [one writer](kafka-one-writer.md) |
+
+### Figures of earlier code
+
+| entry | what it found |
+| --- | --- |
+| [The figures of release 1.1](figures-of-release-1.1.md) | Every case as it was timed before the store, the rule and the streams changed: the baseline for timing them again |
+| [The figures of release 2.0](figures-of-release-2.0.md) | The night, 100 machines, the peer and the other cases that have not been timed since |
+| [What format 2 and recipe 2 cost](cost-of-format-2-and-recipe-2.md) | The crowded case takes 80% more CPU than before, and its profile is flat, so small changes do not win that back. **Overtaken** by [the read path](read-path.md) |
+| [Release 3 against 2](release-3-against-2.md) | Each target beside its floor and both releases: the main job is 7% to 25% faster, and nearly every target is missed |
+| [What the fixes cost in speed](cost-of-the-fixes.md) | Nothing that shows in 3.1, and about 4% of the delivered rate in release 4 |
+| [A whole night](whole-night.md) | What a night's volume showed that single exposures had hidden |
+
+### Checks and reviews
+
+| entry | what it found |
+| --- | --- |
 | [Fault tests](fault-tests.md) | Every run on real machines, with its waits and findings, and each review of a changed test |
 | [Checking passing errors](passing-errors-check.md) | Three faults that injected disk errors found on real processes, and what held |
 | [Checking exposure files](exposure-files-check.md) | No loss under 123 faults and an upgrade; five faults at the edges, all mended since |
 | [Checking the upgrade](upgrade-check.md) | Old alerts kept their bytes and every client went on, through kills in the migration; four faults beside that path |
 | [Checking the contract](contract-check.md) | What stock clients and a reader of the manual found from outside |
 | [Reading against libraries](reading-against-libraries.md) | What holding the code against Ratis, Kafka and the sky's standards found. Its `lineage` file is **overtaken** by [a digest in each manifest](proving-a-shards-history.md) |
+| [Design reviews](design-review.md) | What six readings of the code merged, renamed and deleted, and what they left |
+| [The manual's caveats, read again](caveats-reread.md) | Which of 21 caveats excused a bug, and which stand |

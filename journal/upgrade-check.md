@@ -1,7 +1,7 @@
 # Checking the upgrade from release 1
 
 The committed fixtures of format 1 are one quiet node and two tiny backups. They cannot show what a cluster's clients see when it
-is killed under load and comes back on another release. This check ran the real release, 32173e9, and was made from the brief, the
+is killed under load and comes back on another release. This check ran the real release, 32173e9, and was made from the requirements, the
 contract and the docs, by a model that wrote none of the code. The machine was one busy 32-core host, so it gives no timings.
 
 ## Under load

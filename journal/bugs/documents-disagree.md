@@ -1,6 +1,6 @@
 # documents-disagree
 
-**Found by** an independent reading of the brief and the manual, which listed 17 places, D1 to D17.
+**Found by** an independent reading of the requirements and the manual, which listed 17 places, D1 to D17.
 
 | | the two statements | how it was settled |
 | --- | --- | --- |

@@ -1,0 +1,491 @@
+# Bugs
+
+Each file says how a bug was found, its cause, its fix and its test. [Some causes were shared](../README.md#causes-that-bugs-shared).
+
+## Open
+
+These are [the known issues](../../README.md#known-issues).
+
+- [slow-outward-link-starves-stock-readers](slow-outward-link-starves-stock-readers.md)
+- [deep-field-costs-grow-with-visits](deep-field-costs-grow-with-visits.md)
+- [slow-reader-evicted-in-its-first-pause](slow-reader-evicted-in-its-first-pause.md)
+- [tests-failed-on-a-starved-machine](tests-failed-on-a-starved-machine.md)
+- [killed-watcher-leaves-a-copy](killed-watcher-leaves-a-copy.md)
+- [unexplained-stops](unexplained-stops.md)
+
+## Closed, with a limit that stays
+
+Each file says why no fix can go further.
+
+- [damage-that-leaves-a-sound-file](damage-that-leaves-a-sound-file.md)
+- [damaged-gzip-saved-short](damaged-gzip-saved-short.md)
+- [guard-cannot-see-an-old-log-after-reboots](guard-cannot-see-an-old-log-after-reboots.md)
+- [kafka-loss-before-the-upgrade-unseen](kafka-loss-before-the-upgrade-unseen.md)
+- [kafka-tombstone-stops-the-publisher](kafka-tombstone-stops-the-publisher.md)
+- [lone-chip-file-gives-false-limits](lone-chip-file-gives-false-limits.md)
+- [lost-exposures-still-streamed](lost-exposures-still-streamed.md)
+- [old-file-resent-with-other-alerts](old-file-resent-with-other-alerts.md)
+- [one-dead-and-one-rebooted-wait](one-dead-and-one-rebooted-wait.md)
+- [one-zone-gets-most-votes](one-zone-gets-most-votes.md)
+- [unacknowledged-upload-counted-as-late](unacknowledged-upload-counted-as-late.md)
+- [unit-in-free-prose-passed-over](unit-in-free-prose-passed-over.md)
+
+## Closed
+
+### Alerts, matching and limits
+
+- [a-lost-exposures-withdrawal-hit-its-successor](a-lost-exposures-withdrawal-hit-its-successor.md)
+- [chain-outlives-the-overlay](chain-outlives-the-overlay.md)
+- [cut-at-a-new-recipe-drops-the-last-block](cut-at-a-new-recipe-drops-the-last-block.md)
+- [dense-field-kills-every-leader](dense-field-kills-every-leader.md)
+- [lone-owner-is-never-blamed](lone-owner-is-never-blamed.md)
+- [old-recipe-resent-with-other-bytes](old-recipe-resent-with-other-bytes.md)
+- [outbursts-count-only-primary-alerts](outbursts-count-only-primary-alerts.md)
+- [pipeline-sized-by-the-leader](pipeline-sized-by-the-leader.md)
+- [receipt-lowers-the-recipe](receipt-lowers-the-recipe.md)
+- [release-2-coverage-resent-with-other-alerts](release-2-coverage-resent-with-other-alerts.md)
+- [rise-rate-from-a-twin](rise-rate-from-a-twin.md)
+- [skipped-row-of-another-chip-leaves-limits](skipped-row-of-another-chip-leaves-limits.md)
+- [swapped-sky-file-changes-limits](swapped-sky-file-changes-limits.md)
+- [upload-of-coverage-alone-gives-false-limits](upload-of-coverage-alone-gives-false-limits.md)
+- [wide-chip-blocks-all-alerts](wide-chip-blocks-all-alerts.md)
+
+### Backups, restores, loads and exports
+
+- [backup-of-release-1-gives-a-stack-trace](backup-of-release-1-gives-a-stack-trace.md)
+- [export-moves-old-columns](export-moves-old-columns.md)
+- [export-reloaded-loses-coverage](export-reloaded-loses-coverage.md)
+- [interrupted-restore-starts-empty](interrupted-restore-starts-empty.md)
+- [load-on-a-node-outside-the-map-never-moves](load-on-a-node-outside-the-map-never-moves.md)
+- [loads-with-unlike-replicas-pass-the-check](loads-with-unlike-replicas-pass-the-check.md)
+- [old-node-joins-restored-cluster](old-node-joins-restored-cluster.md)
+- [raised-replicas-delete-a-load](raised-replicas-delete-a-load.md)
+- [refused-restore-locks-out-the-old-release](refused-restore-locks-out-the-old-release.md)
+- [release-1-backup-restore](release-1-backup-restore.md)
+- [remove-node-frees-an-unstarted-loaded-node](remove-node-frees-an-unstarted-loaded-node.md)
+- [removed-address-cannot-be-added-after-a-restore](removed-address-cannot-be-added-after-a-restore.md)
+- [replan-refused-after-remove-node](replan-refused-after-remove-node.md)
+- [restore-beside-a-running-node](restore-beside-a-running-node.md)
+- [restore-by-settings-beside-a-running-node](restore-by-settings-beside-a-running-node.md)
+- [restore-cannot-be-run-again](restore-cannot-be-run-again.md)
+- [restore-fills-a-plan](restore-fills-a-plan.md)
+- [restore-forgets-added-node](restore-forgets-added-node.md)
+- [restore-from-read-only-image-fails](restore-from-read-only-image-fails.md)
+- [restore-hides-one-replica-of-a-grown-cluster](restore-hides-one-replica-of-a-grown-cluster.md)
+- [restore-into-used-cluster](restore-into-used-cluster.md)
+- [restore-note-check-fails-open](restore-note-check-fails-open.md)
+- [restore-silences-promise-alarm](restore-silences-promise-alarm.md)
+- [restore-without-replan-after-a-reboot](restore-without-replan-after-a-reboot.md)
+- [resumed-backup-seals-damage](resumed-backup-seals-damage.md)
+- [second-load-replaces-the-first](second-load-replaces-the-first.md)
+- [stuck-restore-advises-go-on](stuck-restore-advises-go-on.md)
+- [upgrade-deletes-a-load-of-3-0-0](upgrade-deletes-a-load-of-3-0-0.md)
+
+### Clients
+
+- [cone-needs-a-new-server](cone-needs-a-new-server.md)
+- [java-next-alerts-drops-alerts-on-an-outage](java-next-alerts-drops-alerts-on-an-outage.md)
+- [light-curve-ids-in-pandas](light-curve-ids-in-pandas.md)
+- [listen-gives-no-position-before-its-first-alert](listen-gives-no-position-before-its-first-alert.md)
+- [listen-stopped-in-an-outage-gives-no-position](listen-stopped-in-an-outage-gives-no-position.md)
+- [position-file-stays-empty-and-skips](position-file-stays-empty-and-skips.md)
+- [position-not-synced-after-a-quick-exposure](position-not-synced-after-a-quick-exposure.md)
+- [python-batch-recipe-skips-alerts-when-read-again](python-batch-recipe-skips-alerts-when-read-again.md)
+- [python-batches-abort-at-exit](python-batches-abort-at-exit.md)
+- [python-local-trusts-the-old-folder](python-local-trusts-the-old-folder.md)
+- [python-look-ups-after-fork-swap-answers](python-look-ups-after-fork-swap-answers.md)
+- [python-look-ups-hide-a-stale-mirror](python-look-ups-hide-a-stale-mirror.md)
+- [python-missing-names](python-missing-names.md)
+- [python-order-or-mask-lost](python-order-or-mask-lost.md)
+- [python-row-without-a-position-shifts-matches](python-row-without-a-position-shifts-matches.md)
+- [python-rows-by-position](python-rows-by-position.md)
+- [python-stream-ends-cleanly-after-an-error](python-stream-ends-cleanly-after-an-error.md)
+- [python-tables-that-3.0.0-read-now-fail](python-tables-that-3.0.0-read-now-fail.md)
+- [python-time-scale-dropped](python-time-scale-dropped.md)
+- [python-units-dropped](python-units-dropped.md)
+- [python-watchlist-misread-in-silence](python-watchlist-misread-in-silence.md)
+- [python-wide-stream-never-ends](python-wide-stream-never-ends.md)
+- [python-wide-table](python-wide-table.md)
+- [read-in-parts-drops-an-exclude-iterator](read-in-parts-drops-an-exclude-iterator.md)
+- [read-in-parts-ends-short-on-a-mirror](read-in-parts-ends-short-on-a-mirror.md)
+- [trickle-unnoticed-when-exposures-fit-a-block](trickle-unnoticed-when-exposures-fit-a-block.md)
+
+### Kafka
+
+- [broker-cut-from-controller-stops-and-repeats](broker-cut-from-controller-stops-and-repeats.md)
+- [broker-power-cut-skips-alerts](broker-power-cut-skips-alerts.md)
+- [broker-power-cut-stops-kafka-for-good](broker-power-cut-stops-kafka-for-good.md)
+- [deleted-positions-topic-comes-back-unreplicated](deleted-positions-topic-comes-back-unreplicated.md)
+- [deleted-topic-is-remade-and-written-to](deleted-topic-is-remade-and-written-to.md)
+- [kafka-alerts-past-the-digest-unchecked](kafka-alerts-past-the-digest-unchecked.md)
+- [kafka-consumer-skips-alerts-while-registry-node-is-down](kafka-consumer-skips-alerts-while-registry-node-is-down.md)
+- [kafka-copied-mirror-folder-repeats-alerts](kafka-copied-mirror-folder-repeats-alerts.md)
+- [kafka-cure-kills-every-leader](kafka-cure-kills-every-leader.md)
+- [kafka-dead-standby-stops-a-sound-publisher](kafka-dead-standby-stops-a-sound-publisher.md)
+- [kafka-foreign-avro-taken-for-an-alert](kafka-foreign-avro-taken-for-an-alert.md)
+- [kafka-gap-unseen-on-an-unsynced-topic](kafka-gap-unseen-on-an-unsynced-topic.md)
+- [kafka-guide-consumer-skips-an-alert](kafka-guide-consumer-skips-an-alert.md)
+- [kafka-lagging-broker-taken-for-a-deletion](kafka-lagging-broker-taken-for-a-deletion.md)
+- [kafka-restored-brokers-loss-unseen](kafka-restored-brokers-loss-unseen.md)
+- [kafka-settings-checked-only-at-take-over](kafka-settings-checked-only-at-take-over.md)
+- [kafka-spare-id-escapes-the-fence](kafka-spare-id-escapes-the-fence.md)
+- [kafka-stuck-for-good-after-brokers-power-cut](kafka-stuck-for-good-after-brokers-power-cut.md)
+- [kafka-unclean-election-under-a-running-publisher](kafka-unclean-election-under-a-running-publisher.md)
+- [kafka-whole-comparison-begins-wrongly](kafka-whole-comparison-begins-wrongly.md)
+- [leader-cut-from-brokers-stops-kafka](leader-cut-from-brokers-stops-kafka.md)
+- [leader-that-is-behind-stops-kafka](leader-that-is-behind-stops-kafka.md)
+- [mirror-planned-stop-repeats-kafka-alerts](mirror-planned-stop-repeats-kafka-alerts.md)
+- [old-cluster-takes-its-topics-back](old-cluster-takes-its-topics-back.md)
+- [one-large-alert-halts-all-topics](one-large-alert-halts-all-topics.md)
+- [release-1-topic-refused-after-restore](release-1-topic-refused-after-restore.md)
+- [remove-node-of-the-leader-repeats-kafka-alerts](remove-node-of-the-leader-repeats-kafka-alerts.md)
+- [restore-before-kafka-from-halts-kafka](restore-before-kafka-from-halts-kafka.md)
+- [restore-moves-kafka-port](restore-moves-kafka-port.md)
+- [stuck-kafka-id-multiplies-the-next-outage](stuck-kafka-id-multiplies-the-next-outage.md)
+- [two-surveys-share-a-topic](two-surveys-share-a-topic.md)
+- [unshared-topic](unshared-topic.md)
+- [upgraded-positions-topic-does-not-sync](upgraded-positions-topic-does-not-sync.md)
+
+### The log, its voters and `go-on`
+
+- [closing-raft-hangs](closing-raft-hangs.md)
+- [cut-off-leader-keeps-fencing-its-successor](cut-off-leader-keeps-fencing-its-successor.md)
+- [elections-after-a-bad-spell](elections-after-a-bad-spell.md)
+- [first-node-never-rejoins](first-node-never-rejoins.md)
+- [go-on-counts-a-shortened-log-as-whole](go-on-counts-a-shortened-log-as-whole.md)
+- [go-on-given-twice](go-on-given-twice.md)
+- [go-on-is-rough](go-on-is-rough.md)
+- [go-on-lets-a-half-refilled-founder-lead-alone](go-on-lets-a-half-refilled-founder-lead-alone.md)
+- [go-on-passes-over-a-starting-voter](go-on-passes-over-a-starting-voter.md)
+- [go-on-passes-over-a-voter-hung-before-it-listens](go-on-passes-over-a-voter-hung-before-it-listens.md)
+- [go-on-passes-over-an-unreadable-log](go-on-passes-over-an-unreadable-log.md)
+- [go-on-refuses-and-goes-on](go-on-refuses-and-goes-on.md)
+- [go-on-sticks-in-a-grown-cluster](go-on-sticks-in-a-grown-cluster.md)
+- [grown-cluster-split-brain](grown-cluster-split-brain.md)
+- [leader-exits-after-failed-sync](leader-exits-after-failed-sync.md)
+- [leader-nobody-can-call-stops-cluster](leader-nobody-can-call-stops-cluster.md)
+- [leader-that-cannot-call-out-never-publishes](leader-that-cannot-call-out-never-publishes.md)
+- [leader-too-small-for-a-field-keeps-the-lead](leader-too-small-for-a-field-keeps-the-lead.md)
+- [leader-with-hung-reads-fails-old-reads-everywhere](leader-with-hung-reads-fails-old-reads-everywhere.md)
+- [leader-with-hung-reads-stalls-a-backlog](leader-with-hung-reads-stalls-a-backlog.md)
+- [leader-with-slow-uplink-never-publishes](leader-with-slow-uplink-never-publishes.md)
+- [leaving-voter-with-the-longest-log-blocks-elections](leaving-voter-with-the-longest-log-blocks-elections.md)
+- [lent-vote-forgets-its-term](lent-vote-forgets-its-term.md)
+- [lent-vote-hides-a-higher-term](lent-vote-hides-a-higher-term.md)
+- [log-loses-majority-before-the-tiles](log-loses-majority-before-the-tiles.md)
+- [lone-voter-forgets-its-rivals](lone-voter-forgets-its-rivals.md)
+- [lone-voter-forgets-rivals-after-a-disk-error](lone-voter-forgets-rivals-after-a-disk-error.md)
+- [lone-voter-waits-for-a-removed-node](lone-voter-waits-for-a-removed-node.md)
+- [lowered-memory-stops-each-leader](lowered-memory-stops-each-leader.md)
+- [new-leader-forgets-least-memory](new-leader-forgets-least-memory.md)
+- [new-voters-outside-the-log-show-reachable](new-voters-outside-the-log-show-reachable.md)
+- [newcomer-stays-mute](newcomer-stays-mute.md)
+- [old-copy-of-first-node-leads-alone](old-copy-of-first-node-leads-alone.md)
+- [old-go-on-taken-for-a-new-loss](old-go-on-taken-for-a-new-loss.md)
+- [one-node-answers-as-two-voters](one-node-answers-as-two-voters.md)
+- [own-copy-keeps-a-voter-out](own-copy-keeps-a-voter-out.md)
+- [passing-read-error-makes-a-rival](passing-read-error-makes-a-rival.md)
+- [ratis-truncates-a-set-aside-segment](ratis-truncates-a-set-aside-segment.md)
+- [read-errors-on-leader-stop-all-alerts](read-errors-on-leader-stop-all-alerts.md)
+- [refilled-voter-with-lone-log-never-votes](refilled-voter-with-lone-log-never-votes.md)
+- [remove-node-gives-votes-to-dead-nodes](remove-node-gives-votes-to-dead-nodes.md)
+- [rested-voters-leave-a-sick-leader-in-place](rested-voters-leave-a-sick-leader-in-place.md)
+- [running-newcomer-stays-mute-after-its-promotion](running-newcomer-stays-mute-after-its-promotion.md)
+- [slow-needed-voter-misses-the-minute](slow-needed-voter-misses-the-minute.md)
+- [stale-mark-loses-exposure](stale-mark-loses-exposure.md)
+- [status-all-well-before-the-votes-have-moved](status-all-well-before-the-votes-have-moved.md)
+- [stopping-leader-picks-heir-outside-the-log](stopping-leader-picks-heir-outside-the-log.md)
+- [two-go-ons-share-a-term](two-go-ons-share-a-term.md)
+- [voter-that-missed-a-change-never-votes](voter-that-missed-a-change-never-votes.md)
+- [votes-stay-in-one-zone](votes-stay-in-one-zone.md)
+
+### Mirrors, relays and promotion
+
+- [an-upstream-that-had-just-begun-was-hedged](an-upstream-that-had-just-begun-was-hedged.md)
+- [copy-stays-with-trickling-upstream](copy-stays-with-trickling-upstream.md)
+- [damaged-mirror-cannot-be-rewound](damaged-mirror-cannot-be-rewound.md)
+- [damaged-register-page-stops-a-rewind](damaged-register-page-stops-a-rewind.md)
+- [far-mirror-falls-behind](far-mirror-falls-behind.md)
+- [first-copy-lists-a-page-a-second](first-copy-lists-a-page-a-second.md)
+- [killing-a-dead-mirror-hangs](killing-a-dead-mirror-hangs.md)
+- [mirror-ends-on-large-exposure](mirror-ends-on-large-exposure.md)
+- [mirror-light-curves-drop-objects-while-shards-differ](mirror-light-curves-drop-objects-while-shards-differ.md)
+- [mirror-long-csv-has-no-as-of](mirror-long-csv-has-no-as-of.md)
+- [mirror-pair-never-ready](mirror-pair-never-ready.md)
+- [mirror-stuck-on-swapped-file](mirror-stuck-on-swapped-file.md)
+- [mirror-trusts-what-it-cannot-read](mirror-trusts-what-it-cannot-read.md)
+- [mirror-without-tail-cannot-be-rewound](mirror-without-tail-cannot-be-rewound.md)
+- [mirror-without-tail-follows-another-history](mirror-without-tail-follows-another-history.md)
+- [refused-mirror-is-restarted-for-ever](refused-mirror-is-restarted-for-ever.md)
+- [relay-leaves-varnish-open](relay-leaves-varnish-open.md)
+- [relay-stall-at-frozen-node](relay-stall-at-frozen-node.md)
+- [relay-stays-with-cut-off-node](relay-stays-with-cut-off-node.md)
+- [rewind-cuts-a-mirror-whose-upstream-is-only-behind](rewind-cuts-a-mirror-whose-upstream-is-only-behind.md)
+- [rewind-deletes-what-the-upstream-only-lacks](rewind-deletes-what-the-upstream-only-lacks.md)
+- [rewind-obeys-a-stale-peer](rewind-obeys-a-stale-peer.md)
+- [slow-mirror-never-serves-again](slow-mirror-never-serves-again.md)
+- [stale-mirror-answer-unmarked-as-it-catches-up](stale-mirror-answer-unmarked-as-it-catches-up.md)
+
+### Nodes, disks and replicas
+
+- [absent-member-keeps-one-replica](absent-member-keeps-one-replica.md)
+- [add-node-names-an-existing-node](add-node-names-an-existing-node.md)
+- [both-replicas-in-one-zone](both-replicas-in-one-zone.md)
+- [cut-files-count-as-reachable](cut-files-count-as-reachable.md)
+- [dead-node-on-short-disks-deadlocks](dead-node-on-short-disks-deadlocks.md)
+- [full-disk-in-copy-not-named](full-disk-in-copy-not-named.md)
+- [grown-cluster-keeps-one-replica](grown-cluster-keeps-one-replica.md)
+- [grown-cluster-without-room-looks-healthy](grown-cluster-without-room-looks-healthy.md)
+- [half-of-two-acknowledged-on-one-disk](half-of-two-acknowledged-on-one-disk.md)
+- [ledger-counted-any-majority-of-replicas](ledger-counted-any-majority-of-replicas.md)
+- [merges-fill-the-disk](merges-fill-the-disk.md)
+- [no-mending-at-the-reserve](no-mending-at-the-reserve.md)
+- [node-nobody-can-call-shows-reachable](node-nobody-can-call-shows-reachable.md)
+- [node-of-two-cannot-be-replaced](node-of-two-cannot-be-replaced.md)
+- [node-with-dead-disk-is-never-replaced](node-with-dead-disk-is-never-replaced.md)
+- [oldest-wait-stays-0-without-a-majority](oldest-wait-stays-0-without-a-majority.md)
+- [one-writers-failed-sync-drops-anothers-rename](one-writers-failed-sync-drops-anothers-rename.md)
+- [probes-miss-a-sound-node](probes-miss-a-sound-node.md)
+- [promise-alarm-misses-a-failed-scrape](promise-alarm-misses-a-failed-scrape.md)
+- [proxys-retry-after-date-stops-the-watcher](proxys-retry-after-date-stops-the-watcher.md)
+- [raise-of-replicas-locks-out-an-absent-node](raise-of-replicas-locks-out-an-absent-node.md)
+- [readded-node-stays-stream-only](readded-node-stays-stream-only.md)
+- [rebooting-node-given-up-during-a-removal](rebooting-node-given-up-during-a-removal.md)
+- [refill-is-slow-with-many-files](refill-is-slow-with-many-files.md)
+- [refusal-names-the-wrong-floor](refusal-names-the-wrong-floor.md)
+- [remove-node-waits-for-another-dead-node](remove-node-waits-for-another-dead-node.md)
+- [served-exposure-not-synced](served-exposure-not-synced.md)
+- [shard-moves-fill-the-disks](shard-moves-fill-the-disks.md)
+- [slow-move-loses-its-room-to-files](slow-move-loses-its-room-to-files.md)
+- [small-nodes-exceed-their-memory](small-nodes-exceed-their-memory.md)
+- [stream-only-founder](stream-only-founder.md)
+- [two-nodes-cannot-lose-an-address](two-nodes-cannot-lose-an-address.md)
+- [two-of-five-disks-lose-exposures](two-of-five-disks-lose-exposures.md)
+- [two-slow-disks-both-stop-flushing](two-slow-disks-both-stop-flushing.md)
+- [unreadable-history-passes-after-30-s](unreadable-history-passes-after-30-s.md)
+- [unsynced-rename-trusted-after-restart](unsynced-rename-trusted-after-restart.md)
+- [waiting-decision-blocks-uploads](waiting-decision-blocks-uploads.md)
+
+### Reading tables
+
+- [a-declared-columns-text-was-rounded-twice](a-declared-columns-text-was-rounded-twice.md)
+- [astropy-apparent-frames-are-read-as-icrs](astropy-apparent-frames-are-read-as-icrs.md)
+- [astropy-fits-meta-is-ignored](astropy-fits-meta-is-ignored.md)
+- [astropy-table-equinox-is-ignored](astropy-table-equinox-is-ignored.md)
+- [avro-that-3.0.0-read-is-refused](avro-that-3.0.0-read-is-refused.md)
+- [comment-header-misread-in-silence](comment-header-misread-in-silence.md)
+- [ecsv-json-text](ecsv-json-text.md)
+- [fits-checksum-ignored](fits-checksum-ignored.md)
+- [fits-keyword-twice](fits-keyword-twice.md)
+- [fits-time-without-timesys](fits-time-without-timesys.md)
+- [id-after-a-space](id-after-a-space.md)
+- [joined-parquet-saved-short](joined-parquet-saved-short.md)
+- [later-comment-drops-rows](later-comment-drops-rows.md)
+- [later-header-in-capitals-misread](later-header-in-capitals-misread.md)
+- [later-header-with-a-worded-column-misread](later-header-with-a-worded-column-misread.md)
+- [later-header-with-moved-names-misread](later-header-with-moved-names-misread.md)
+- [line-of-units-ignored](line-of-units-ignored.md)
+- [moc-checksum-ignored](moc-checksum-ignored.md)
+- [moc-second-table-dropped](moc-second-table-dropped.md)
+- [name-words-missed](name-words-missed.md)
+- [name-words-refused](name-words-refused.md)
+- [one-column-comment-header](one-column-comment-header.md)
+- [ordinary-files-newly-refused](ordinary-files-newly-refused.md)
+- [pandas-range-index](pandas-range-index.md)
+- [parquet-long-name](parquet-long-name.md)
+- [parquet-recipe-fails-across-recipes](parquet-recipe-fails-across-recipes.md)
+- [parquet-with-nan-in-pandas-attrs-refused](parquet-with-nan-in-pandas-attrs-refused.md)
+- [partition-folders](partition-folders.md)
+- [quote-in-a-note-swallows-rows](quote-in-a-note-swallows-rows.md)
+- [r-row-names-shift-the-columns](r-row-names-shift-the-columns.md)
+- [ra-and-dec-from-two-catalogues](ra-and-dec-from-two-catalogues.md)
+- [radius-arc-minutes-read-as-arcsec](radius-arc-minutes-read-as-arcsec.md)
+- [radius-in-words-passed-over](radius-in-words-passed-over.md)
+- [repeated-header-drops-rows](repeated-header-drops-rows.md)
+- [repeated-header-taken-for-a-row](repeated-header-taken-for-a-row.md)
+- [rounded-id-not-refused](rounded-id-not-refused.md)
+- [row-of-totals-read-as-a-cone](row-of-totals-read-as-a-cone.md)
+- [rows-below-a-second-table-comment-dropped](rows-below-a-second-table-comment-dropped.md)
+- [second-table-dropped](second-table-dropped.md)
+- [sextractor-epoch-zero-refused](sextractor-epoch-zero-refused.md)
+- [sound-text-tables-now-refused](sound-text-tables-now-refused.md)
+- [stray-quotes-swallow-rows](stray-quotes-swallow-rows.md)
+- [table-with-no-hint-of-positions](table-with-no-hint-of-positions.md)
+- [units-comment-refuses-sound-tables](units-comment-refuses-sound-tables.md)
+- [units-in-a-remark-passed-over](units-in-a-remark-passed-over.md)
+- [units-line-with-mjd-ignored](units-line-with-mjd-ignored.md)
+- [vizier-numeric-unit](vizier-numeric-unit.md)
+- [vizier-several-tables](vizier-several-tables.md)
+- [vizier-two-positions](vizier-two-positions.md)
+- [votable-hex-name-becomes-decimal](votable-hex-name-becomes-decimal.md)
+- [votable-outer-params-are-ignored](votable-outer-params-are-ignored.md)
+- [votable-writes-raw-log-line](votable-writes-raw-log-line.md)
+- [zero-bytes-in-csv-skipped](zero-bytes-in-csv-skipped.md)
+
+### Requests, streams and look-ups
+
+- [513-parts-get-400](513-parts-get-400.md)
+- [a-wide-long-alert-in-arrow-unpacked-every-column-for-each](a-wide-long-alert-in-arrow-unpacked-every-column-for-each.md)
+- [avro-header-stops-node](avro-header-stops-node.md)
+- [avro-watchlist-header-stops-node](avro-watchlist-header-stops-node.md)
+- [between-across-ra-zero](between-across-ra-zero.md)
+- [comment-lines-hold-the-filters-turn](comment-lines-hold-the-filters-turn.md)
+- [content-range-saves-a-fragment](content-range-saves-a-fragment.md)
+- [csv-cut-hidden-by-a-proxy](csv-cut-hidden-by-a-proxy.md)
+- [emptied-node-refuses-all-streams](emptied-node-refuses-all-streams.md)
+- [get-body-filter-ignored](get-body-filter-ignored.md)
+- [gzip-members-overflow-the-stack](gzip-members-overflow-the-stack.md)
+- [gzipped-multipart-crc-unchecked](gzipped-multipart-crc-unchecked.md)
+- [half-a-handshake-stops-node](half-a-handshake-stops-node.md)
+- [hot-history-reads-a-later-pile-up](hot-history-reads-a-later-pile-up.md)
+- [index-keeps-closed-streams-lists](index-keeps-closed-streams-lists.md)
+- [interleaved-times-stall-long-histories](interleaved-times-stall-long-histories.md)
+- [large-avro-block-stops-node](large-avro-block-stops-node.md)
+- [light-curve-not-oldest-first](light-curve-not-oldest-first.md)
+- [light-curves-deny-known-object](light-curves-deny-known-object.md)
+- [listed-columns-slow-a-watchlist](listed-columns-slow-a-watchlist.md)
+- [multipart-preamble-drops-a-part](multipart-preamble-drops-a-part.md)
+- [old-owner-reads-a-whole-sheet](old-owner-reads-a-whole-sheet.md)
+- [old-stream-keeps-histories-cold](old-stream-keeps-histories-cold.md)
+- [pipelined-requests-stop-node](pipelined-requests-stop-node.md)
+- [pool-keeps-every-reply](pool-keeps-every-reply.md)
+- [position-jumps-to-the-end-after-an-empty-range-of-time](position-jumps-to-the-end-after-an-empty-range-of-time.md)
+- [position-passes-an-exposure-saved-out-of-order](position-passes-an-exposure-saved-out-of-order.md)
+- [readers-starve-beside-stalled-ones](readers-starve-beside-stalled-ones.md)
+- [reno-refused-resets-every-connection](reno-refused-resets-every-connection.md)
+- [resume-races-the-replacing-exposure](resume-races-the-replacing-exposure.md)
+- [returning-readers-stop-node](returning-readers-stop-node.md)
+- [rewound-stream-takes-news](rewound-stream-takes-news.md)
+- [schema-lookup-hangs-all-public-http](schema-lookup-hangs-all-public-http.md)
+- [slow-reader-evicted-as-stalled](slow-reader-evicted-as-stalled.md)
+- [snappy-watchlist-with-noexec-tmp](snappy-watchlist-with-noexec-tmp.md)
+- [stalled-finished-streams-shut-out-all-readers](stalled-finished-streams-shut-out-all-readers.md)
+- [stalled-reader-of-a-range-is-reset](stalled-reader-of-a-range-is-reset.md)
+- [stalled-readers-get-a-fast-one-cut](stalled-readers-get-a-fast-one-cut.md)
+- [streams-spill-into-memory](streams-spill-into-memory.md)
+- [text-on-a-boundary-line-ignored](text-on-a-boundary-line-ignored.md)
+- [unfinished-blocks-fill-the-memory](unfinished-blocks-fill-the-memory.md)
+- [warm-up-cut-short-leaks-pages](warm-up-cut-short-leaks-pages.md)
+- [watchlist-table-not-as-of-one-exposure](watchlist-table-not-as-of-one-exposure.md)
+- [where-with-nested-in-stops-node](where-with-nested-in-stops-node.md)
+
+### Secrets and commands
+
+- [admin-token-in-the-clear](admin-token-in-the-clear.md)
+- [cluster-down-trusts-a-foreign-pid](cluster-down-trusts-a-foreign-pid.md)
+- [copy-of-the-plan-cannot-reach-the-cluster](copy-of-the-plan-cannot-reach-the-cluster.md)
+- [disk-error-at-start-exits-as-a-bug](disk-error-at-start-exits-as-a-bug.md)
+- [failed-read-of-a-secret](failed-read-of-a-secret.md)
+- [first-start-on-a-full-disk-exits-70](first-start-on-a-full-disk-exits-70.md)
+- [killed-rekey-cannot-be-finished](killed-rekey-cannot-be-finished.md)
+- [mixed-loopback-plans](mixed-loopback-plans.md)
+- [option-without-effect](option-without-effect.md)
+- [refused-settings-exit-1](refused-settings-exit-1.md)
+- [rekey-leaked-keeps-tokens](rekey-leaked-keeps-tokens.md)
+- [rolling-restart-loop-hangs-on-a-standing-problem](rolling-restart-loop-hangs-on-a-standing-problem.md)
+- [rotation-steps-cannot-be-repeated](rotation-steps-cannot-be-repeated.md)
+- [token-copy-stops-ingest-silently](token-copy-stops-ingest-silently.md)
+- [token-replaced-in-silence](token-replaced-in-silence.md)
+- [two-cluster-up-stop-each-other](two-cluster-up-stop-each-other.md)
+
+### Tests and documents
+
+- [check-upgrade-had-rotted](check-upgrade-had-rotted.md)
+- [documents-disagree](documents-disagree.md)
+- [format-three-test-failed-once](format-three-test-failed-once.md)
+- [manual-omits-where-the-rule-is-worse](manual-omits-where-the-rule-is-worse.md)
+- [mirror-faults-test-failed-once](mirror-faults-test-failed-once.md)
+- [purity-test-ran-out-of-time](purity-test-ran-out-of-time.md)
+- [rejoin-test-fails-now-and-then](rejoin-test-fails-now-and-then.md)
+- [slow-voter-test-chose-its-placement](slow-voter-test-chose-its-placement.md)
+- [straggler-test-failed-once](straggler-test-failed-once.md)
+- [tests-that-check-less-than-they-say](tests-that-check-less-than-they-say.md)
+
+### Upgrades
+
+- [earlier-release-check-missing-on-a-refilled-node](earlier-release-check-missing-on-a-refilled-node.md)
+- [format-1-shard-proved-by-counts](format-1-shard-proved-by-counts.md)
+- [founding-of-release-1-unreadable](founding-of-release-1-unreadable.md)
+- [migration-lists-all-pairs](migration-lists-all-pairs.md)
+- [one-wrong-folder-of-release-1-stops-five-nodes](one-wrong-folder-of-release-1-stops-five-nodes.md)
+- [release-3.0.0-opens-a-later-folder](release-3.0.0-opens-a-later-folder.md)
+- [shards-never-move-to-a-node-of-3.0.0](shards-never-move-to-a-node-of-3.0.0.md)
+- [unstamped-shards-of-another-radius-are-served](unstamped-shards-of-another-radius-are-served.md)
+- [upgrade-from-release-1-audits-for-quadratic-time](upgrade-from-release-1-audits-for-quadratic-time.md)
+
+### The watcher and `ingest`
+
+- [band-in-name-holds-whole-exposure](band-in-name-holds-whole-exposure.md)
+- [chips-any-sends-loose-chips-early](chips-any-sends-loose-chips-early.md)
+- [chips-unchecked-in-one-fits-file](chips-unchecked-in-one-fits-file.md)
+- [ecsv-chips-refused](ecsv-chips-refused.md)
+- [empty-file-turns-an-exposure-into-a-chip](empty-file-turns-an-exposure-into-a-chip.md)
+- [file-saved-twice-after-its-long-time-key-is-read](file-saved-twice-after-its-long-time-key-is-read.md)
+- [first-exposure-lacks-chips-unseen](first-exposure-lacks-chips-unseen.md)
+- [ingest-saves-a-lone-part-file](ingest-saves-a-lone-part-file.md)
+- [ingest-saves-one-chip-of-many-despite-chips](ingest-saves-one-chip-of-many-despite-chips.md)
+- [ingest-takes-a-proxys-200-for-saved](ingest-takes-a-proxys-200-for-saved.md)
+- [ingest-waits-for-a-shard-that-is-away](ingest-waits-for-a-shard-that-is-away.md)
+- [lone-chip-file-passes-chips](lone-chip-file-passes-chips.md)
+- [lone-part-without-ids-saved-short](lone-part-without-ids-saved-short.md)
+- [missing-chip-raises-no-alarm](missing-chip-raises-no-alarm.md)
+- [missing-chips-saved-by-default](missing-chips-saved-by-default.md)
+- [named-exposures-merge](named-exposures-merge.md)
+- [new-exposure-taken-for-a-resend](new-exposure-taken-for-a-resend.md)
+- [numbered-part-passes-chips](numbered-part-passes-chips.md)
+- [old-listing-saves-a-sealed-entry-short](old-listing-saves-a-sealed-entry-short.md)
+- [release-2-file-saved-twice](release-2-file-saved-twice.md)
+- [resend-says-200-and-writes-nothing](resend-says-200-and-writes-nothing.md)
+- [rsync-doubted-e9-waits-for-e90](rsync-doubted-e9-waits-for-e90.md)
+- [rsync-interrupted-first-entry-out-of-turn](rsync-interrupted-first-entry-out-of-turn.md)
+- [rsync-interrupted-saves-a-partial-subfolder](rsync-interrupted-saves-a-partial-subfolder.md)
+- [rsync-link-delay-hides-a-stale-chip](rsync-link-delay-hides-a-stale-chip.md)
+- [rsync-marker-vouches-for-a-stale-chip](rsync-marker-vouches-for-a-stale-chip.md)
+- [rsync-same-second-keeps-a-stale-chip](rsync-same-second-keeps-a-stale-chip.md)
+- [rsync-skipped-file-saves-short](rsync-skipped-file-saves-short.md)
+- [rsync-stopped-once-saves-a-stale-chip](rsync-stopped-once-saves-a-stale-chip.md)
+- [seal-passes-a-table-unread-or-unchecked](seal-passes-a-table-unread-or-unchecked.md)
+- [sealed-link-holds-the-queue](sealed-link-holds-the-queue.md)
+- [second-rsync-vouches-for-the-first](second-rsync-vouches-for-the-first.md)
+- [skip-file-of-a-chip-gives-up-an-exposure](skip-file-of-a-chip-gives-up-an-exposure.md)
+- [spark-temporary-folder-is-read](spark-temporary-folder-is-read.md)
+- [thin-chips-stall-alerts](thin-chips-stall-alerts.md)
+- [watcher-appended-parquet](watcher-appended-parquet.md)
+- [watcher-blind-to-renames-after-folder-is-replaced](watcher-blind-to-renames-after-folder-is-replaced.md)
+- [watcher-checks-chips-by-name-only](watcher-checks-chips-by-name-only.md)
+- [watcher-checksum-files](watcher-checksum-files.md)
+- [watcher-drops-an-exchanged-file](watcher-drops-an-exchanged-file.md)
+- [watcher-ends-on-parquet-without-a-usable-tmp](watcher-ends-on-parquet-without-a-usable-tmp.md)
+- [watcher-folder-of-parquet](watcher-folder-of-parquet.md)
+- [watcher-forgets-folder-whose-coverage-came-first](watcher-forgets-folder-whose-coverage-came-first.md)
+- [watcher-gaps-waits-for-a-field-number](watcher-gaps-waits-for-a-field-number.md)
+- [watcher-hangs-on-a-deleted-file](watcher-hangs-on-a-deleted-file.md)
+- [watcher-holds-for-what-is-settled](watcher-holds-for-what-is-settled.md)
+- [watcher-ignores-counter-after-a-time-in-the-name](watcher-ignores-counter-after-a-time-in-the-name.md)
+- [watcher-ignores-gaps-in-long-ids](watcher-ignores-gaps-in-long-ids.md)
+- [watcher-ignores-missing-chip-of-one-file](watcher-ignores-missing-chip-of-one-file.md)
+- [watcher-misses-change-inside-a-sent-subfolder](watcher-misses-change-inside-a-sent-subfolder.md)
+- [watcher-overtakes-part-file-when-names-start-again](watcher-overtakes-part-file-when-names-start-again.md)
+- [watcher-resends-other-content-after-a-restore](watcher-resends-other-content-after-a-restore.md)
+- [watcher-saves-a-loose-part-short](watcher-saves-a-loose-part-short.md)
+- [watcher-sends-part-of-what-is-vouched-for](watcher-sends-part-of-what-is-vouched-for.md)
+- [watcher-sorts-a-counter-after-a-dot-as-text](watcher-sorts-a-counter-after-a-dot-as-text.md)
+- [watcher-takes-a-times-fraction-for-a-counter](watcher-takes-a-times-fraction-for-a-counter.md)
+- [watcher-waits-for-coverage-after-a-restore](watcher-waits-for-coverage-after-a-restore.md)
+- [whole-exposure-held-as-numbered-part](whole-exposure-held-as-numbered-part.md)
+- [whole-exposure-taken-for-a-chip](whole-exposure-taken-for-a-chip.md)
+
+### The web page
+
+- [page-hidden-tab-never-warns](page-hidden-tab-never-warns.md)
+- [page-keeps-a-replaced-cluster](page-keeps-a-replaced-cluster.md)
+- [page-mirror-never-gets-waits](page-mirror-never-gets-waits.md)
+- [page-mirror-says-promise-kept](page-mirror-says-promise-kept.md)
+- [page-object-is-stale](page-object-is-stale.md)
+- [page-on-a-mirror-misleads](page-on-a-mirror-misleads.md)
+- [page-raw-failures](page-raw-failures.md)
+- [page-search-swaps-labels](page-search-swaps-labels.md)
+- [page-search-takes-a-name-for-degrees](page-search-takes-a-name-for-degrees.md)
+- [page-small-faults](page-small-faults.md)
+- [page-summary-of-a-twin](page-summary-of-a-twin.md)
+- [page-verdict-of-another-night](page-verdict-of-another-night.md)
