@@ -14,6 +14,10 @@ public interface Disk {
   /** The files' names, sorted. */
   List<String> list();
 
+  default boolean has(String name) {
+    return list().contains(name);
+  }
+
   /** Starts an empty file, in place of any of that name. */
   Output create(String name);
 

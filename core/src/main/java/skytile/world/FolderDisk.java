@@ -1,5 +1,6 @@
 package skytile.world;
 
+import org.apache.commons.io.function.Uncheck;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -90,6 +91,11 @@ public final class FolderDisk implements Disk {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  @Override
+  public boolean has(String name) {
+    return Uncheck.getAsBoolean(() -> exists(folder.resolve(name)));
   }
 
   @Override

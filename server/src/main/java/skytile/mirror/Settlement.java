@@ -92,6 +92,17 @@ public final class Settlement {
         hasOne, "this mirror has not finished its first copy, or has lost a shard." + REMEDY);
   }
 
+  /** Reads the whole register. A lone node could mend no page, and could not build its alerts. */
+  public void requireWholeRegister() {
+    List<String> damage = register.damage();
+    if (!damage.isEmpty()) {
+      throw new BadInput(
+          ("%s (pages that fail: %s).%s A whole copy of a page's file also mends it. Nodes, mirrors"
+                  + " and backups keep those in a folder 'register'.")
+              .formatted(damage.getFirst(), damage.size(), REMEDY));
+    }
+  }
+
   public Charter charter() {
     return charter;
   }

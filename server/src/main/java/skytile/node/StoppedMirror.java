@@ -48,9 +48,12 @@ public final class StoppedMirror implements AutoCloseable {
 
   /** The survey's charter. It refuses a mirror that cannot be promoted, and changes nothing. */
   public Charter inspect() throws IOException {
-    return folder.isRetired()
-        ? contents().charter()
-        : new Settlement(MirrorServer.storage(folder)).charter();
+    if (folder.isRetired()) {
+      return contents().charter();
+    }
+    Settlement settlement = new Settlement(MirrorServer.storage(folder));
+    settlement.requireWholeRegister();
+    return settlement.charter();
   }
 
   /** What a mirror that is retired has left to its cluster. */

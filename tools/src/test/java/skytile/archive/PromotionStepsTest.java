@@ -190,6 +190,23 @@ class PromotionStepsTest {
   }
 
   @Test
+  void aFlippedBitAnywhereInAPageIsNamedAndAWholeCopyOfThatFileMendsIt() throws Exception {
+    Disk register = new FolderDisk(mirror.resolve("register"));
+    String name = register.list().stream().filter(it -> it.endsWith(".page")).findAny().orElseThrow();
+    byte[] whole = register.read(name).orElseThrow();
+    for (int eighth = 8; eighth >= 0; eighth--) {
+      byte[] damaged = whole.clone();
+      damaged[(whole.length - 1) * eighth / 8] ^= 4;
+      register.write(name, damaged);
+      Map<Path, FileTime> before = files();
+      assertThat(fails(promote(mirror, cluster, port))).contains(name, "Nothing was promoted");
+      assertThat(files()).isEqualTo(before);
+    }
+    register.write(name, whole);
+    succeeds(promote(mirror, cluster, port));
+  }
+
+  @Test
   void aShardThatIsAheadIsKeptAsItWasBeforeItIsCutBack() throws Exception {
     Lineage end = RegisterStore.open(new FolderDisk(mirror.resolve("register"))).end();
     try (ShardStore shard = new SegmentStore(new FolderDisk(mirror.resolve("shards"))).open(0)) {

@@ -133,7 +133,7 @@ final class PageFile implements AutoCloseable {
 
   /** Checks every byte, and says how many there are. */
   long verify() {
-    parts(0, index.ends().length);
+    checked(0, index.ends().length);
     return file.size();
   }
 
@@ -142,18 +142,21 @@ final class PageFile implements AutoCloseable {
   }
 
   private List<byte[]> parts(int from, int to) {
+    byte[] bytes = checked(from, to);
+    return to - from == 1
+        ? List.of(bytes)
+        : IntStream.range(from, to)
+            .mapToObj(at -> Arrays.copyOfRange(bytes, start(at) - start(from), start(at + 1) - start(from)))
+            .toList();
+  }
+
+  private byte[] checked(int from, int to) {
     byte[] bytes = file.read(partsAt + start(from), start(to) - start(from));
-    List<byte[]> parts = new ArrayList<>();
     for (int at = from; at < to; at++) {
-      int offset = start(at) - start(from);
-      byte[] part =
-          to - from == 1
-              ? bytes
-              : Arrays.copyOfRange(bytes, offset, offset + start(at + 1) - start(at));
-      require(Checksum.of(part, 0, part.length) == index.checksums()[at], "fails its checksum");
-      parts.add(part);
+      int checksum = Checksum.of(bytes, start(at) - start(from), start(at + 1) - start(at));
+      require(checksum == index.checksums()[at], "fails its checksum");
     }
-    return parts;
+    return bytes;
   }
 
   private int start(int part) {

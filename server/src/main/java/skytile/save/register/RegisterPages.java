@@ -104,7 +104,7 @@ final class RegisterPages {
   }
 
   private void write(String name, byte[] bytes) {
-    boolean isNew = !disk.list().contains(name);
+    boolean isNew = !disk.has(name);
     try (Disk.Output file = disk.create(DRAFT)) {
       file.append(bytes, 0, bytes.length);
       file.sync();
@@ -150,6 +150,16 @@ final class RegisterPages {
   void verify(PageRange page) {
     PageFile.require(!unsynced.contains(page.name()), "may not be synced");
     tryRead(page, PageFile::verify);
+  }
+
+  Optional<String> damage(PageRange page) {
+    try {
+      verify(page);
+      return Optional.empty();
+    } catch (Wire.Malformed | UncheckedIOException e) {
+      String file = page.rows() == 0 ? "" : " from " + page.name();
+      return Optional.of(page + " cannot be read" + file + ": " + e.getMessage());
+    }
   }
 
   List<DecidedExposure> heads(PageRange page) {

@@ -335,6 +335,11 @@ public final class RegisterStore {
     appendSynced(List.of());
   }
 
+  /** Checks every byte of every page, side by side, and says what is wrong with each that fails. */
+  public List<String> damage() {
+    return state.pages().parallelStream().flatMap(page -> pages.damage(page).stream()).toList();
+  }
+
   /** Checks about this many bytes, going on from the last call, round and round. */
   public void scrub(long bytes) {
     synchronized (writing) {

@@ -1,5 +1,11 @@
 package skytile.save.register;
 
+import java.lang.reflect.Proxy;
+import java.lang.reflect.InvocationHandler;
+import java.nio.file.Path;
+import org.junit.jupiter.api.io.TempDir;
+import skytile.world.Disk;
+import skytile.world.FolderDisk;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -84,6 +90,24 @@ class RegisterStoreTest {
     }
     assertThat(found).usingRecursiveComparison().isEqualTo(all.subList(0, found.size()));
     return found.size();
+  }
+
+  @Test
+  void writingPagesDoesNotListTheFolderForEach(@TempDir Path dir) {
+    Disk folder = new FolderDisk(dir);
+    List<String> calls = new ArrayList<>();
+    InvocationHandler noting =
+        (_, method, arguments) -> {
+          calls.add(method.getName());
+          return method.invoke(folder, arguments);
+        };
+    Class<?>[] type = {Disk.class};
+    var noted = (Disk) Proxy.newProxyInstance(Disk.class.getClassLoader(), type, noting);
+    RegisterStore store = new RegisterStore(noted, PAGE_ROWS);
+    store.appendSynced(all.subList(0, 1));
+    calls.clear();
+    store.appendSynced(all.subList(1, all.size()));
+    assertThat(calls).contains("rename").doesNotContain("list");
   }
 
   @Test
