@@ -15,7 +15,7 @@ import skytile.exposure.UploadReceipt;
 
 /**
  * Gives each exposure its recipe, its riders and its past, from the feature level of editions on. A
- * new exposure gets the level's recipe and all riders that wait. One that is sent again gets just
+ * new exposure gets the level's recipe and the riders that wait. One that is sent again gets just
  * what its receipt names. This is part of the {@link Ledger}, so it reads nothing but the log.
  */
 final class Editions {
@@ -104,7 +104,7 @@ final class Editions {
     return save.given()
         .receipt()
         .map(own -> own.riders().stream().map(dueByLabel(own)::get).toList())
-        .orElseGet(() -> riders.dueAfter(save.previous()));
+        .orElseGet(() -> riders.takenAfter(save.previous()));
   }
 
   /** The row of an upload that has no {@link #refusal}. */

@@ -52,8 +52,7 @@ final class WaitingRiders {
   }
 
   private Optional<String> lackOfRoom(List<Rider> added) {
-    int chars =
-        Stream.concat(waiting.stream(), added.stream()).mapToInt(it -> it.label().length()).sum();
+    int chars = labelChars(Stream.concat(waiting.stream(), added.stream()));
     return Optional.of(
             "%s columns and withdrawals await the next exposure, which can take no more; try again after it"
                 .formatted(waiting.size()))
@@ -90,7 +89,28 @@ final class WaitingRiders {
     return Stream.concat(register.riders().stream().map(Rider.Carried::rider), next.stream());
   }
 
-  /** Those that a new exposure takes: all but the withdrawals of exposures that are not back. */
+  /**
+   * Those that a new exposure takes: all that are due, unless a loss has put back more than one
+   * receipt holds. It then takes the columns, which always fit, and the oldest withdrawals.
+   */
+  List<Rider> takenAfter(long lastSaved) {
+    List<Rider> due = dueAfter(lastSaved);
+    int room = MAX_LABEL_CHARS - labelChars(due.stream().filter(Rider.NewColumn.class::isInstance));
+    List<Rider> taken = new ArrayList<>();
+    for (Rider rider : due) {
+      room -= rider instanceof Rider.Withdrawal ? rider.label().length() : 0;
+      if (room >= 0 || rider instanceof Rider.NewColumn) {
+        taken.add(rider);
+      }
+    }
+    return List.copyOf(taken);
+  }
+
+  private static int labelChars(Stream<Rider> riders) {
+    return riders.mapToInt(it -> it.label().length()).sum();
+  }
+
+  /** Those that an exposure may take: all but the withdrawals of exposures that are not back. */
   List<Rider> dueAfter(long lastSaved) {
     return waiting.stream()
         .filter(it -> !(it instanceof Rider.Withdrawal of && of.exposureId() > lastSaved))

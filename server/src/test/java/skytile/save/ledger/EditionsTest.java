@@ -1,5 +1,7 @@
 package skytile.save.ledger;
 
+import java.util.SplittableRandom;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -130,6 +132,36 @@ class EditionsTest {
     assertThat(save(2, again).orElseThrow())
         .asString()
         .contains("the column width:float:history", "the withdrawal of exposure 1, chips 1-3,7");
+  }
+
+  @Test
+  void ordersThatALossHasPiledUpTakeEffectInTurnAndEachReceiptFitsInARequest() {
+    SplittableRandom random = new SplittableRandom(1);
+    Terms wide = new Terms(List.of(WIDTH), Optional.empty(), Optional.empty());
+    List<Rider> withdrawals = new ArrayList<>();
+    save(1, Terms.NONE);
+    for (int id = 2, chip = 0; id <= 6; id++) {
+      for (int count = 0; count < 400; count++) {
+        List<Integer> chips =
+            IntStream.iterate(chip++, it -> it + 2).limit(random.nextInt(1, 4)).boxed().toList();
+        withdrawals.add(Rider.Withdrawal.of(sent(1), chips, "clouds"));
+      }
+      ledger.riders().add(withdrawals);
+      save(id, Terms.NONE);
+    }
+    ledger.riders().add(List.of(new Rider.NewColumn(WIDTH)));
+    save(7, wide);
+    ledger.cut(new Command.Cut(0, 0, 1));
+    ledger.losses().note(new Command.NoteLoss(0, 0, NOW_MJD));
+
+    List<Rider> taken = new ArrayList<>();
+    for (int id = 2; id <= 6; id++) {
+      assertThat(save(id, wide)).isEmpty();
+      assertThat(UploadReceipt.of(row(id)).orElseThrow().toString().length()).isLessThan(13_200);
+      taken.addAll(row(id).riders());
+    }
+    assertThat(row(2).riders()).contains(new Rider.NewColumn(WIDTH));
+    assertThat(taken).filteredOn(Rider.Withdrawal.class::isInstance).isEqualTo(withdrawals);
   }
 
   @Test
