@@ -1,5 +1,6 @@
 package skytile.mirror;
 
+import skytile.save.ledger.EarlierRelease;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.time.Duration;
@@ -288,6 +289,11 @@ final class MirrorLedger implements LedgerClient {
   @Override
   public CompletableFuture<Outlook> outlook() {
     return read(_ -> completedFuture(register.outlook()));
+  }
+
+  @Override
+  public CompletableFuture<Boolean> clusterKnowsEditions() {
+    return outlook().thenApply(it -> it.edition().recipe() > EarlierRelease.LAST_RECIPE);
   }
 
   @Override

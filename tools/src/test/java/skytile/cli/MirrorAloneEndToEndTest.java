@@ -73,6 +73,23 @@ class MirrorAloneEndToEndTest {
   }
 
   @Test
+  void itsConesGoOnFromAnIdSinceTheClustersNodesMayKnowNoOtherWay() throws Exception {
+    String cone = "/v1/objects?ra=0&dec=0&radius=648000&limit=";
+    JsonNode second = page(cone + 2).requiredAt("/objects/1");
+    String next = page(cone + 1).get("next").asText();
+    assertThat(next).isEqualTo(second.get("objectId").asText());
+    assertThat(page(cone + "1&next=" + next).at("/objects/0")).isEqualTo(second);
+
+    String ordered = "/v1/objects?ra=0&dec=0&radius=648000&orderBy=dec&limit=";
+    assertThat(page(ordered + "1&next=" + page(ordered + 1).get("next").asText()).at("/objects/0"))
+        .isEqualTo(page(ordered + 2).requiredAt("/objects/1"));
+  }
+
+  private static JsonNode page(String target) throws Exception {
+    return new ObjectMapper().readTree(served(target).body());
+  }
+
+  @Test
   void itAnswersLookUpsAsOfThatExposure() throws Exception {
     String cone =
         "/v1/objects?radius=5&ra=%s&dec=%s"

@@ -30,6 +30,11 @@ public record Question(Optional<String> where, Optional<String> orderBy, Optiona
   /** A row must pass all the filters. */
   record Compiled(List<ObjectFilter> filters, ObjectOrder order) {}
 
+  /** Whether release 3 could be asked the same. */
+  public boolean isPlainCone() {
+    return circle.isPresent() && where.isEmpty() && orderBy.isEmpty();
+  }
+
   Compiled compile(ObjectSchema schema) {
     ObjectNames names = new ObjectNames(schema, circle.map(Circle::centre));
     return new Compiled(

@@ -139,6 +139,11 @@ public interface LedgerClient {
   /** The withdrawals of the exposures in a range of ids, in order. A quorum read. */
   CompletableFuture<List<LoggedWithdrawal>> withdrawals(long first, long last);
 
+  /** Whether all nodes of the survey's cluster do, even if this is a mirror. */
+  default CompletableFuture<Boolean> clusterKnowsEditions() {
+    return knowsEditions();
+  }
+
   /** Whether all members do. This node's map may be older than the leader's. */
   default CompletableFuture<Boolean> knowsEditions() {
     return map().filter(it -> it.has(FeatureLevel.EDITIONS)).isPresent()

@@ -159,7 +159,8 @@ final class ObjectRoutes {
   }
 
   private String next(Asked asked, long[] last) {
-    return answers.hasRows()
+    // Mirrors are upgraded first, and a client may take its next page to a node of release 3.
+    return !asked.question.isPlainCone() || Call.await(answers.ledger.clusterKnowsEditions())
         ? NextPage.after(last, asked.view.asOf(), answers.ledger).text(asked.question)
         : Long.toString(last[0] + 1);
   }
