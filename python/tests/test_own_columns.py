@@ -49,7 +49,7 @@ def names(exposure, suffix=""):
 
 @pytest.fixture(scope="module")
 def survey(tmp_path_factory):
-    settings = ["kafka=embedded", "kafka-topics=real: reliability > 0.5"]
+    settings = ["kafka=embedded", 'kafka-topics=real: "reliability" > 0.5']
     cluster = Cluster(tmp_path_factory.mktemp("own"), nodes=1, settings=settings)
     try:
         with mirror_of(cluster, tmp_path_factory.mktemp("own-mirror")) as mirror:

@@ -23,6 +23,9 @@ public record Topic(String name, Optional<String> condition, String filterId) {
   /** Kafka's own rule, less a leading underscore or dot, which marks its internal topics. */
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,199}");
 
+  /** A band in the wrong quotes is no column. */
+  private static final Pattern QUOTED = Pattern.compile("\"(?![ugrizy]\")(\\w+)\"");
+
   static Topic unfiltered(String name) {
     return new Topic(name, Optional.empty(), "");
   }
@@ -48,11 +51,29 @@ public record Topic(String name, Optional<String> condition, String filterId) {
     try {
       var _ = Where.parse(condition);
     } catch (Where.UnknownName _) {
-      // It may be one of the survey's own columns, which only the publisher can tell.
+      topic.requireUnknownNamesQuoted(condition);
     } catch (BadInput mistake) {
       throw topic.naming(mistake);
     }
     return topic;
+  }
+
+  /**
+   * Only the publisher knows the survey's columns. So quotes mark one, and any other unknown name is
+   * a typing error.
+   */
+  private void requireUnknownNamesQuoted(String text) {
+    List<Column> assumed =
+        QUOTED.matcher(text).results().map(it -> it.group(1)).distinct()
+            .map(quoted -> new Column(quoted, Column.Type.DOUBLE, false)).toList();
+    try {
+      var _ = Where.parse(text, assumed);
+    } catch (Where.UnknownName mistake) {
+      throw naming(
+          new BadInput(mistake.getMessage() + " (A survey's own column goes in double quotes here.)"));
+    } catch (BadInput _) {
+      // It may come of the assumed type.
+    }
   }
 
   /** Its filter, in a survey that has these columns. */

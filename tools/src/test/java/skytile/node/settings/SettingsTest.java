@@ -101,6 +101,9 @@ class SettingsTest {
           kafka               | embeded  | 'embedded', or HOST:PORT
           kafka-topics        | snr > 5  | 'NAME: CONDITION'
           kafka-topics        | a: snr > 5; a: snr < 5 | 32 different names
+          kafka-topics        | a: snrr > 5 | Did you mean snr?
+          kafka-topics        | a: reliability > 0.5 | double quotes
+          kafka-topics        | a: "reliability" > 0.5 AND snrr > 5 | Did you mean snr?
           marks-dir           | data/run | outside data-dir
           node-id             | 1        | cannot be given
           """)
