@@ -1,7 +1,9 @@
 # killed-watcher-leaves-a-copy
 
-**Open. Found by** a fault run that killed watchers, after which the temporary folder held seven `skytile-*.sealed` files.
+**Found by** a fault run that killed watchers, after which the temporary folder held seven `skytile-*.sealed` files.
 
-**Cause** (read). `FileReading` parses a private copy of each sealed file, so that the bytes that it parses are those that it hashed. It deletes the copy afterwards, which a kill prevents. Each kill leaves at most the files that were being read.
+**Cause.** `FileReading` parses a private copy of each sealed file, so that the bytes that it parses are those that it hashed. It deleted the copy afterwards, which a kill prevents. An unpacked gzip file was left in the same way.
 
-**A lead.** The readers of tables take a path. If they took a channel, the copy could lose its name as it is opened, as `SpillFiles` does. There is no test yet.
+**Fix.** Both go through `TableFile.readCopy`, whose file loses its name as it is opened. Only a kill between the two calls that make and open it leaves a file, which is empty.
+
+**Test.** `TableFileTest`.

@@ -144,6 +144,7 @@ public final class ExposureWriter {
 
   private static byte[] avro(Exposure exposure, List<Column> declared, int from, int to) {
     ByteArrayOutputStream out = new ByteArrayOutputStream(512 + AVRO_ROW_BYTES * (to - from));
+    NativeCodecs.loadAheadOfAvro();
     try (DataFileWriter<Integer> file = new DataFileWriter<>(new RowWriter(exposure, declared))) {
       int blockBytes =
           Math.clamp(

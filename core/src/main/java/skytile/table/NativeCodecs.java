@@ -23,8 +23,22 @@ public final class NativeCodecs {
     require("Zstandard", Native::load);
   }
 
+  /**
+   * Unlike Zstandard, it would keep its unpacked file until the exit, and for ever after a kill.
+   */
   static void requireSnappy() {
-    require("Snappy", () -> Snappy.maxCompressedLength(0));
+    require("Snappy", Snappy::cleanUp);
+  }
+
+  /**
+   * For a process that writes Avro files: Avro loads Snappy, needed or not, and leaves its file.
+   */
+  public static void loadAheadOfAvro() {
+    try {
+      requireSnappy();
+    } catch (Unavailable _) {
+      // Only a table that needs it is refused for that.
+    }
   }
 
   private static void require(String library, Runnable load) {

@@ -1,15 +1,22 @@
 package skytile.table;
 
+import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.BiConsumer;
+import org.apache.commons.io.function.IOConsumer;
+import org.apache.commons.io.output.CloseShieldOutputStream;
 import skytile.world.BadInput;
 import skytile.world.Gzip;
 
@@ -23,22 +30,39 @@ public final class TableFile {
    */
   public static void read(Path file, Mapping mapping, BiConsumer<String, Table> reader)
       throws IOException {
-    try {
-      read(file, file.toString(), mapping, reader);
+    try (FileChannel channel = FileChannel.open(file)) {
+      read(channel, file.toString(), mapping, reader);
     } catch (InternalError e) {
       // This is how the JVM reports a mapped file that has become shorter.
       throw new BadInput("the file changed while it was read");
     }
   }
 
-  private static void read(
-      Path file, String name, Mapping mapping, BiConsumer<String, Table> reader)
+  /**
+   * The same for a private copy of these bytes. Its file loses its name at once, so its room is
+   * freed however the process ends.
+   */
+  public static void readCopy(
+      IOConsumer<OutputStream> bytes,
+      String name,
+      Mapping mapping,
+      BiConsumer<String, Table> reader)
       throws IOException {
-    try (Arena arena = Arena.ofShared();
-        FileChannel channel = FileChannel.open(file)) {
+    try (FileChannel copy =
+        FileChannel.open(
+            Files.createTempFile("skytile-", ".table"), READ, WRITE, DELETE_ON_CLOSE)) {
+      bytes.accept(CloseShieldOutputStream.wrap(Channels.newOutputStream(copy)));
+      read(copy, name, mapping, reader);
+    }
+  }
+
+  private static void read(
+      FileChannel channel, String name, Mapping mapping, BiConsumer<String, Table> reader)
+      throws IOException {
+    try (Arena arena = Arena.ofShared()) {
       MemorySegment bytes = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
       if (FileFormat.of(bytes) == FileFormat.GZIP) {
-        readUnpacked(bytes, name, mapping, reader);
+        readCopy(out -> unpack(bytes, out), name, mapping, reader);
         return;
       }
       List<Table> all = FileFormat.open(bytes, mapping, ReadBudget.unlimited());
@@ -60,20 +84,6 @@ public final class TableFile {
               "give --skip-other-tables")) {
         reader.accept(all.size() == 1 ? name : name + "#" + (all.indexOf(table) + 1), table);
       }
-    }
-  }
-
-  private static void readUnpacked(
-      MemorySegment bytes, String name, Mapping mapping, BiConsumer<String, Table> reader)
-      throws IOException {
-    Path unpacked = Files.createTempFile("skytile-", ".table");
-    try {
-      try (OutputStream out = Files.newOutputStream(unpacked)) {
-        unpack(bytes, out);
-      }
-      read(unpacked, name, mapping, reader);
-    } finally {
-      Files.delete(unpacked);
     }
   }
 

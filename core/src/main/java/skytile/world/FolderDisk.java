@@ -1,6 +1,5 @@
 package skytile.world;
 
-import org.apache.commons.io.function.Uncheck;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -19,6 +18,7 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.apache.commons.io.function.Uncheck;
 
 /** A folder of the real file system. */
 public final class FolderDisk implements Disk {

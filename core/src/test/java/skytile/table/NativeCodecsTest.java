@@ -26,6 +26,7 @@ class NativeCodecsTest {
           System.out.println(e.getMessage());
         }
       }
+      Runtime.getRuntime().halt(0); // as a kill does, this runs no hooks
     }
   }
 
@@ -37,8 +38,10 @@ class NativeCodecsTest {
   }
 
   @Test
-  void oneOtherFolderServesBothLibraries(@TempDir Path dir) throws Exception {
+  void oneOtherFolderServesBothLibrariesAndAKillLeavesNothingThere(@TempDir Path dir)
+      throws Exception {
     assertThat(readWith(dir, "-DZstdTempFolder=" + dir)).containsExactly("read", "read", "read");
+    assertThat(dir.toFile().list()).containsExactlyInAnyOrder("no-folder", "errors");
   }
 
   private static List<String> readWith(Path dir, String option) throws Exception {

@@ -1,8 +1,6 @@
 package skytile.telescope;
 
 import java.io.IOException;
-import java.io.OutputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -12,6 +10,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.function.BiConsumer;
+import org.apache.commons.io.function.IOConsumer;
 import skytile.exposure.BadRow;
 import skytile.exposure.CheckedExposure;
 import skytile.exposure.Column;
@@ -89,30 +89,26 @@ final class FileReading {
 
   /** Reads a private copy that has this hash, so that the bytes that are parsed are those. */
   void read(Path file, String hash) throws IOException {
-    Path copy = Files.createTempFile("skytile-", ".sealed");
-    try {
-      try (OutputStream out = Files.newOutputStream(copy)) {
-        Seal.copy(file, hash, out);
-      }
-      read(file, copy);
-    } finally {
-      Files.delete(copy);
-    }
+    readTables(
+        file,
+        reader ->
+            TableFile.readCopy(
+                out -> Seal.copy(file, hash, out), file.toString(), settings.mapping(), reader));
   }
 
   void read(Path file) throws IOException {
-    read(file, file);
+    readTables(file, reader -> TableFile.read(file, settings.mapping(), reader));
   }
 
-  private void read(Path file, Path bytes) throws IOException {
+  private void readTables(Path file, IOConsumer<BiConsumer<String, Table>> tables)
+      throws IOException {
     int before = sources.size();
     reading = file.toString();
     long rowsBefore = rows;
     try {
-      TableFile.read(
-          bytes,
-          settings.mapping(),
-          (name, table) -> read(file, file + name.substring(bytes.toString().length()), table));
+      tables.accept((name, table) -> read(file, name, table));
+    } catch (Seal.Mismatch e) {
+      throw e;
     } catch (BadInput e) {
       throw new BadInput(reading + ": " + e.getMessage());
     }

@@ -1,6 +1,5 @@
 package skytile.mirror;
 
-import skytile.save.ledger.EarlierRelease;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.time.Duration;
@@ -24,6 +23,7 @@ import skytile.save.access.Lapse;
 import skytile.save.access.LedgerClient;
 import skytile.save.access.NodeReport;
 import skytile.save.access.QuorumContact;
+import skytile.save.ledger.EarlierRelease;
 import skytile.save.ledger.Lineage;
 import skytile.save.ledger.LoggedWithdrawal;
 import skytile.save.ledger.Loss;

@@ -54,7 +54,7 @@ public final class NodeMain {
   public static void main(String[] args) throws IOException, InterruptedException {
     Thread.setDefaultUncaughtExceptionHandler((_, bug) -> halt(bug));
     obeyLifetime();
-    requireZstandard();
+    loadCodecs();
     try {
       run(Settings.read(Path.of(args[0])));
     } catch (NoSuchFileException | AccessDeniedException e) {
@@ -94,8 +94,9 @@ public final class NodeMain {
     Optional.ofNullable(Long.getLong(OWNER)).ifPresent(NodeMain::endWith);
   }
 
-  /** Without it, far subscribers, mirrors and Parquet would fail long after the start. */
-  public static void requireZstandard() {
+  /** Without Zstandard, far subscribers, mirrors and Parquet would fail long after the start. */
+  public static void loadCodecs() {
+    NativeCodecs.loadAheadOfAvro();
     try {
       NativeCodecs.requireZstandard();
     } catch (Unavailable e) {

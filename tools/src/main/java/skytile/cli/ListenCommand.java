@@ -22,6 +22,7 @@ import skytile.client.AlertStream;
 import skytile.client.Client;
 import skytile.client.StreamEvent;
 import skytile.client.Subscription;
+import skytile.table.NativeCodecs;
 import skytile.verify.Recorder;
 import skytile.verify.StreamRecording;
 import skytile.world.BadInput;
@@ -96,6 +97,7 @@ final class ListenCommand extends Subcommand implements Callable<Integer> {
   /** Returns whether it got to the end of the stream. Its files are closed by then. */
   private boolean listen(Subscription subscription, CountDownLatch closed)
       throws IOException, InterruptedException {
+    file.ifPresent(_ -> NativeCodecs.loadAheadOfAvro());
     try (Client client = cluster.client();
         AlertStream stream = client.alerts(subscription);
         AlertFile saved = file.map(AlertFile::new).orElse(null);

@@ -164,7 +164,7 @@ final class MirrorCommand extends Subcommand implements Callable<Integer> {
     }
     Thread.setDefaultUncaughtExceptionHandler((_, bug) -> NodeMain.halt(bug));
     NodeMain.obeyLifetime();
-    NodeMain.requireZstandard();
+    NodeMain.loadCodecs();
     try (DataFolder folder = DataFolder.ofMirror(dir)) {
       Runnable standDown = MirrorServer.start(folder, options(folder, trust));
       if (EMBEDDED.equals(kafka)) {

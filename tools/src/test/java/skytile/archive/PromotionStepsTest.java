@@ -192,7 +192,8 @@ class PromotionStepsTest {
   @Test
   void aFlippedBitAnywhereInAPageIsNamedAndAWholeCopyOfThatFileMendsIt() throws Exception {
     Disk register = new FolderDisk(mirror.resolve("register"));
-    String name = register.list().stream().filter(it -> it.endsWith(".page")).findAny().orElseThrow();
+    String name =
+        register.list().stream().filter(it -> it.endsWith(".page")).findAny().orElseThrow();
     byte[] whole = register.read(name).orElseThrow();
     for (int eighth = 8; eighth >= 0; eighth--) {
       byte[] damaged = whole.clone();

@@ -59,18 +59,24 @@ public record Topic(String name, Optional<String> condition, String filterId) {
   }
 
   /**
-   * Only the publisher knows the survey's columns. So quotes mark one, and any other unknown name is
-   * a typing error.
+   * Only the publisher knows the survey's columns. So quotes mark one, and any other unknown name
+   * is a typing error.
    */
   private void requireUnknownNamesQuoted(String text) {
     List<Column> assumed =
-        QUOTED.matcher(text).results().map(it -> it.group(1)).distinct()
-            .map(quoted -> new Column(quoted, Column.Type.DOUBLE, false)).toList();
+        QUOTED
+            .matcher(text)
+            .results()
+            .map(it -> it.group(1))
+            .distinct()
+            .map(quoted -> new Column(quoted, Column.Type.DOUBLE, false))
+            .toList();
     try {
       var _ = Where.parse(text, assumed);
     } catch (Where.UnknownName mistake) {
       throw naming(
-          new BadInput(mistake.getMessage() + " (A survey's own column goes in double quotes here.)"));
+          new BadInput(
+              mistake.getMessage() + " (A survey's own column goes in double quotes here.)"));
     } catch (BadInput _) {
       // It may come of the assumed type.
     }

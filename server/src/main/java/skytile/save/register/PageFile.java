@@ -146,7 +146,9 @@ final class PageFile implements AutoCloseable {
     return to - from == 1
         ? List.of(bytes)
         : IntStream.range(from, to)
-            .mapToObj(at -> Arrays.copyOfRange(bytes, start(at) - start(from), start(at + 1) - start(from)))
+            .mapToObj(
+                at ->
+                    Arrays.copyOfRange(bytes, start(at) - start(from), start(at + 1) - start(from)))
             .toList();
   }
 

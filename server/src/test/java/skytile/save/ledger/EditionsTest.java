@@ -1,11 +1,11 @@
 package skytile.save.ledger;
 
-import java.util.SplittableRandom;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import skytile.cluster.Charter;

@@ -1,17 +1,14 @@
 package skytile.save.register;
 
-import java.lang.reflect.Proxy;
-import java.lang.reflect.InvocationHandler;
-import java.nio.file.Path;
-import org.junit.jupiter.api.io.TempDir;
-import skytile.world.Disk;
-import skytile.world.FolderDisk;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.UncheckedIOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +16,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import skytile.exposure.Band;
 import skytile.exposure.ContentHash;
 import skytile.exposure.Coverage;
@@ -31,6 +29,8 @@ import skytile.save.ledger.Lineage;
 import skytile.save.ledger.RowQuery;
 import skytile.wire.Envelope;
 import skytile.world.BadInput;
+import skytile.world.Disk;
+import skytile.world.FolderDisk;
 import skytile.world.SimulatedDisk;
 import skytile.world.Unavailable;
 
