@@ -1,5 +1,7 @@
 package skytile.alert;
 
+import org.apache.commons.io.function.Uncheck;
+import java.io.OutputStream;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.SerializableString;
@@ -25,6 +27,9 @@ import skytile.world.Invariants;
  * not finite is null.
  */
 public final class AlertJson {
+  /** The text of a usual alert is a little under so many times its Avro. */
+  public static final int GROWTH = 5;
+
   private record Field(SerializableString name, AlertField.Type type, boolean isOptional) {}
 
   private static final JsonFactory FACTORY =
@@ -54,10 +59,16 @@ public final class AlertJson {
 
   /** The same, for alerts that may each be a {@link MatchedAlert}. */
   public static byte[] lines(AlertSchema schema, boolean hasMatches, byte[] alerts, int length) {
+    ByteArrayOutputStream out = new ByteArrayOutputStream(GROWTH * length);
+    writeLines(schema, hasMatches, alerts, 0, length, out);
+    return out.toByteArray();
+  }
+
+  /** The same, for the alerts in a range. It closes the stream. */
+  public static void writeLines(AlertSchema schema, boolean hasMatches, byte[] alerts, int from, int to, OutputStream out) {
     Field[] summary = summary(schema);
-    ByteArrayOutputStream out = new ByteArrayOutputStream(4 * length);
     try (JsonGenerator json = FACTORY.createGenerator(out).setRootValueSeparator(null)) {
-      BinaryDecoder in = DecoderFactory.get().binaryDecoder(alerts, 0, length, null);
+      BinaryDecoder in = DecoderFactory.get().binaryDecoder(alerts, from, to - from, null);
       while (!in.isEnd()) {
         writeAlert(
             json,
@@ -66,18 +77,17 @@ public final class AlertJson {
             summary,
             hasMatches,
             count -> {
-              int from = length - in.inputStream().available();
-              var records = schema.history().reader(alerts, from, length);
+              int start = to - in.inputStream().available();
+              var records = schema.history().reader(alerts, start, to);
               json.flush();
-              out.writeBytes(HistoryJson.of(schema.history(), records, count));
-              in.skipFixed(records.end() - from);
+              HistoryJson.write(schema.history(), records, count, out);
+              in.skipFixed(records.end() - start);
             });
         json.writeRaw('\n');
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return out.toByteArray();
   }
 
   /** Writes one Avro alert as an object. */
@@ -100,8 +110,12 @@ public final class AlertJson {
   /** Turns Avro detections into elements of an array, which may follow others. */
   public static byte[] elements(DetectionLayout layout, byte[] records, boolean areFirst) {
     int count = layout.count(records);
-    byte[] json = HistoryJson.of(layout, layout.reader(records), count);
-    return areFirst || count == 0 ? json : ArrayUtils.addFirst(json, (byte) ',');
+    ByteArrayOutputStream out = new ByteArrayOutputStream(GROWTH * records.length);
+    if (!areFirst && count > 0) {
+      out.write(',');
+    }
+    Uncheck.run(() -> HistoryJson.write(layout, layout.reader(records), count, out));
+    return out.toByteArray();
   }
 
   /** Writes a light curve's Avro detections into an open array. */

@@ -1,41 +1,74 @@
 package skytile.alert;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.Arrays;
 import skytile.exposure.Band;
 import skytile.exposure.Column;
 import skytile.exposure.DetectionLayout;
+import tools.jackson.core.io.NumberOutput;
 
 /** Detections as JSON. They are nearly all of a stream's text, and need no escaping. */
 final class HistoryJson {
-  private static final int USUAL_BYTES = 170;
+  /** Of a detection's own fields. */
+  private static final int MOST_CORE_BYTES = 96 + 7 * 32;
 
-  private record Time(double mjd, String text) {}
+  private static final int MOST_NUMBER_BYTES = 32;
+
+  /** Text is handed on in pieces that stay in the processor's nearest cache. */
+  private static final int PIECE_BYTES = 8 << 10;
+
+  private static final byte[] ID = ascii("{\"detectionId\":\"");
+  private static final byte[] DEC = ascii(",\"dec\":");
+  private static final byte[] FLUX = ascii(",\"flux\":");
+  private static final byte[] FLUX_ERR = ascii(",\"fluxErr\":");
+  private static final byte[] FLAGS = ascii(",\"flags\":");
+  private static final byte[] MJD = ascii("\",\"mjd\":");
+  private static final byte[] NULL = ascii("null");
+  private static final byte[][] BAND_AND_RA = new byte[Band.values().length][];
+
+  static {
+    Arrays.setAll(
+        BAND_AND_RA, code -> ascii(",\"band\":\"" + Band.ofCode(code).letter() + "\",\"ra\":"));
+  }
+
+  private record Time(double mjd, byte[] text) {}
 
   /** Neighbours were seen at the same times. Threads may overwrite each other's entries. */
   private static final Time[] TIMES = new Time[1 << 14];
 
   private HistoryJson() {}
 
-  /** The reader's next records, with commas between them. */
-  static byte[] of(DetectionLayout layout, DetectionLayout.Reader record, int count) {
-    StringBuilder json = new StringBuilder(count * USUAL_BYTES);
-    for (int at = 0; at < count && record.next(); at++) {
-      json.append(at == 0 ? "{\"detectionId\":\"" : ",{\"detectionId\":\"").append(record.id());
-      json.append("\",\"mjd\":").append(time(record.mjd()));
-      json.append(",\"band\":\"").append(Band.ofCode(record.bandCode()).letter());
-      append(json.append("\",\"ra\":"), record.ra());
-      append(json.append(",\"dec\":"), record.dec());
-      append(json.append(",\"flux\":"), record.flux());
-      append(json.append(",\"fluxErr\":"), record.fluxErr());
-      json.append(",\"flags\":").append(Integer.toUnsignedLong(record.flags()));
-      for (int index = 0; index < layout.size(); index++) {
-        Column column = layout.column(index);
-        json.append(",\"").append(column.name()).append("\":").append(value(column, record, index));
-      }
-      json.append('}');
+  /** Writes the reader's next records, with commas between them. */
+  static void write(
+      DetectionLayout layout, DetectionLayout.Reader record, int count, OutputStream out)
+      throws IOException {
+    byte[][] names = new byte[layout.size()][];
+    int mostBytes = MOST_CORE_BYTES;
+    for (int index = 0; index < names.length; index++) {
+      names[index] = ascii(",\"" + layout.column(index).name() + "\":");
+      mostBytes += names[index].length + MOST_NUMBER_BYTES;
     }
-    return json.toString().getBytes(ISO_8859_1);
+    byte[] text = new byte[(int) Math.min((long) count * mostBytes, PIECE_BYTES + mostBytes)];
+    int at = 0;
+    for (int row = 0; row < count && record.next(); row++) {
+      if (text.length - at < mostBytes) {
+        out.write(text, 0, at);
+        at = 0;
+      }
+      if (row > 0) {
+        text[at++] = ',';
+      }
+      at = putCore(record, text, at);
+      for (int index = 0; index < names.length; index++) {
+        at = put(names[index], text, at);
+        at = put(ascii(value(layout.column(index), record, index)), text, at);
+      }
+      text[at++] = '}';
+    }
+    out.write(text, 0, at);
   }
 
   /** A declared column's value. A long is a string, since many readers would round it. */
@@ -48,22 +81,50 @@ final class HistoryJson {
     return type == Column.Type.LONG ? '"' + text + '"' : text;
   }
 
-  private static String time(double mjd) {
+  private static int putCore(DetectionLayout.Reader record, byte[] text, int from) {
+    int at = NumberOutput.outputLong(record.id(), text, put(ID, text, from));
+    at = put(time(record.mjd()), text, put(MJD, text, at));
+    at = put(record.ra(), text, put(BAND_AND_RA[record.bandCode()], text, at));
+    at = put(record.dec(), text, put(DEC, text, at));
+    at = put(record.flux(), text, put(FLUX, text, at));
+    at = put(record.fluxErr(), text, put(FLUX_ERR, text, at));
+    return NumberOutput.outputLong(
+        Integer.toUnsignedLong(record.flags()), text, put(FLAGS, text, at));
+  }
+
+  private static byte[] time(double mjd) {
     int place =
         (Double.hashCode(mjd) * 0x9e3779b9) >>> Integer.numberOfLeadingZeros(TIMES.length - 1);
     Time known = TIMES[place];
     if (known == null || Double.compare(known.mjd, mjd) != 0) {
-      known = new Time(mjd, Double.isFinite(mjd) ? Double.toString(mjd) : "null");
+      byte[] text = new byte[MOST_NUMBER_BYTES];
+      known = new Time(mjd, Arrays.copyOf(text, put(mjd, text, 0)));
       TIMES[place] = known;
     }
     return known.text;
   }
 
-  private static void append(StringBuilder json, double value) {
-    var _ = Double.isFinite(value) ? json.append(value) : json.append("null");
+  private static int put(byte[] bytes, byte[] text, int at) {
+    System.arraycopy(bytes, 0, text, at, bytes.length);
+    return at + bytes.length;
   }
 
-  private static void append(StringBuilder json, float value) {
-    var _ = Float.isFinite(value) ? json.append(value) : json.append("null");
+  /** The library gives a few of the tiniest numbers one digit, where streams have Java's two. */
+  private static int put(double value, byte[] text, int at) {
+    if (Math.abs(value) < Double.MIN_NORMAL) {
+      return put(ascii(Double.toString(value)), text, at);
+    }
+    return Double.isFinite(value) ? NumberOutput.outputDouble(value, text, at) : put(NULL, text, at);
+  }
+
+  private static int put(float value, byte[] text, int at) {
+    if (Math.abs(value) < Float.MIN_NORMAL) {
+      return put(ascii(Float.toString(value)), text, at);
+    }
+    return Float.isFinite(value) ? NumberOutput.outputFloat(value, text, at) : put(NULL, text, at);
+  }
+
+  private static byte[] ascii(String text) {
+    return text.getBytes(US_ASCII);
   }
 }

@@ -55,9 +55,11 @@ class HistoryJsonTest {
   }
 
   private double number() {
-    return switch (random.nextInt(3)) {
+    return switch (random.nextInt(5)) {
       case 0 -> ODD[random.nextInt(ODD.length)];
       case 1 -> Double.longBitsToDouble(random.nextLong());
+      case 2 -> Double.parseDouble(random.nextInt(1000) + "e" + random.nextInt(-50, 40));
+      case 3 -> Math.scalb((double) random.nextInt(1, 9), random.nextInt(-150, 130));
       default -> random.nextDouble(-90, 360);
     };
   }

@@ -16,6 +16,9 @@ public final class SlabRanges {
     }
   }
 
+  /** Copies lie in slabs of at most this size, so that little of the last is wasted. */
+  private static final int PIECE_BYTES = 32 << 10;
+
   private final List<Range> ranges = new ArrayList<>();
   private final List<Slab> held = new ArrayList<>();
 
@@ -71,6 +74,21 @@ public final class SlabRanges {
     other.ranges.forEach(range -> share(range.slab, range.from, range.length));
   }
 
+  /** Appends bytes that another keeps alive, unless it has let go of some. */
+  public boolean tryShare(List<Range> others) {
+    int alive = 0;
+    while (alive < others.size() && others.get(alive).slab.tryRetain()) {
+      alive++;
+    }
+    for (Range range : others.subList(0, alive)) {
+      if (alive == others.size()) {
+        share(range.slab, range.from, range.length);
+      }
+      range.slab.release();
+    }
+    return alive == others.size();
+  }
+
   /** Appends a copy of what remains in a buffer. */
   public void copy(ByteBuffer bytes) {
     copy(bytes, bytes.remaining());
@@ -81,39 +99,50 @@ public final class SlabRanges {
     other.ranges.forEach(range -> copy(range.view(), end - length));
   }
 
+  /** Appends a copy of all that is written to it, which should be about so many bytes. */
+  public OutputStream copier(int expectedBytes) {
+    int end = length + expectedBytes;
+    return new OutputStream() {
+      @Override
+      public void write(byte[] bytes, int from, int count) {
+        copy(ByteBuffer.wrap(bytes, from, count), Math.max(count, end - length));
+      }
+
+      @Override
+      public void write(int one) {
+        write(new byte[] {(byte) one}, 0, 1);
+      }
+    };
+  }
+
   private void copy(ByteBuffer bytes, int comingBytes) {
     for (int done = 0, count; done < bytes.remaining(); done += count) {
-      int free = own == null ? 0 : own.capacity() - ownUsed;
-      count = Math.min(bytes.remaining() - done, free > 0 ? free : Slab.USUAL_BYTES);
-      ByteBuffer piece =
-          count == bytes.remaining() ? bytes : bytes.slice(bytes.position() + done, count);
-      Range _ = copyInOnePiece(piece, comingBytes - done);
+      Slab into = own;
+      if (into == null || ownUsed == into.capacity()) {
+        into = Slab.of(Math.min(Math.max(comingBytes - done, copiedBytes / 2), PIECE_BYTES));
+        own = into;
+        ownUsed = 0;
+      } else {
+        into.retain();
+      }
+      count = Math.min(bytes.remaining() - done, into.capacity() - ownUsed);
+      into.put(ownUsed, bytes.slice(bytes.position() + done, count));
+      share(into, ownUsed, count);
+      into.release();
+      ownUsed += count;
+      copiedBytes += count;
     }
   }
 
-  /**
-   * Appends a contiguous copy, and says where it lies.
-   *
-   * @param comingBytes about how much will be copied from here on
-   */
-  public Range copyInOnePiece(ByteBuffer bytes, int comingBytes) {
-    int count = bytes.remaining();
-    Slab into = own;
-    if (into == null || into.capacity() - ownUsed < count) {
-      int wanted = Math.min(Math.max(comingBytes, copiedBytes / 2), Slab.USUAL_BYTES);
-      into = Slab.of(Math.max(count, wanted));
-      own = into;
-      ownUsed = 0;
-      share(into, 0, count);
-      into.release();
-    } else {
-      share(into, ownUsed, count);
+  /** Where its last bytes lie. */
+  public List<Range> last(int bytes) {
+    List<Range> lastFirst = new ArrayList<>();
+    for (int left = bytes; left > 0; left -= lastFirst.getLast().length) {
+      Range range = ranges.get(ranges.size() - 1 - lastFirst.size());
+      int count = Math.min(left, range.length);
+      lastFirst.add(new Range(range.slab, range.from + range.length - count, count));
     }
-    Range copy = new Range(into, ownUsed, count);
-    into.put(ownUsed, bytes);
-    ownUsed += count;
-    copiedBytes += count;
-    return copy;
+    return List.copyOf(lastFirst.reversed());
   }
 
   public byte[] toArray() {

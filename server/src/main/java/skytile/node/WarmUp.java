@@ -174,7 +174,8 @@ final class WarmUp {
           case 5 -> new JsonLines(schema, hasProgress, hasMatches);
           case 7 -> new ArrowStream(schema, false, hasProgress, hasMatches);
           case 9 -> new AvroContainer("zstandard", hasProgress, hasMatches);
-          default -> new AvroContainer("null", hasProgress, hasMatches);
+          case 11 -> new AvroContainer("deflate", hasProgress, hasMatches);
+ default -> new AvroContainer("null", hasProgress, hasMatches);
         };
   }
 

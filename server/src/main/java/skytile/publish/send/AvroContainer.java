@@ -118,7 +118,7 @@ public record AvroContainer(String codec, boolean hasProgress, boolean hasMatche
   @Override
   public byte[] render(byte[] alerts) {
     return switch (codec) {
-      case "deflate" -> deflate(alerts);
+      case "deflate" -> QuickDeflate.compress(alerts);
       case "zstandard" -> zstandard(alerts);
       default -> alerts;
     };
@@ -171,17 +171,7 @@ public record AvroContainer(String codec, boolean hasProgress, boolean hasMatche
     return Arrays.copyOf(bytes, at + BinaryData.encodeLong(length, bytes, at));
   }
 
-  /** Avro's own codec leaves its native memory for the collector to free, which is far too late. */
-  private static byte[] deflate(byte[] raw) {
-    ByteArrayOutputStream packed = new ByteArrayOutputStream(raw.length);
-    try (Deflater deflater = new Deflater(1, true);
-        DeflaterOutputStream out = new DeflaterOutputStream(packed, deflater, 8192)) {
-      out.write(raw);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-    return packed.toByteArray();
-  }
+  
 
   /** In one call, which sizes the compressor's tables to the block, as Avro's codec does not. */
   private static byte[] zstandard(byte[] raw) {

@@ -1,5 +1,6 @@
 package skytile.publish.send;
 
+import skytile.buffer.SlabRanges;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
@@ -46,6 +47,12 @@ public record JsonLines(AlertSchema schema, boolean hasProgress, boolean hasMatc
   @Override
   public byte[] render(byte[] alerts) {
     return AlertJson.lines(schema, hasMatches, alerts, alerts.length);
+  }
+
+  /** Appends the text of the alerts in a range, which is too large to pass through the heap. */
+  void render(byte[] alerts, int from, int to, SlabRanges out) {
+    int expectedBytes = AlertJson.GROWTH * (alerts.length - from);
+    AlertJson.writeLines(schema, hasMatches, alerts, from, to, out.copier(expectedBytes));
   }
 
   /** A user's text comes only after the history, so the first match is the field itself. */

@@ -30,7 +30,7 @@ final class Renderer {
   /** What a cached block takes of the heap, in all and for each line. */
   private static final long BLOCK_BYTES = 1024;
 
-  private static final long LINE_BYTES = 128;
+  private static final long LINE_BYTES = 152;
 
   private record BlockKey(StreamFormat format, boolean history, LongList alertIds) {}
 
@@ -54,7 +54,7 @@ final class Renderer {
 
   private final Map<Slab, Integer> slabUses = new HashMap<>();
   private long cachedBytes;
-  private final Map<LineKey, Range> lines = new ConcurrentHashMap<>();
+  private final Map<LineKey, List<Range>> lines = new ConcurrentHashMap<>();
   private final Counter jsonBytes =
       Counter.builder("skytile.stream.json.bytes")
           .description("Bytes of JSON lines that were rendered for this node's streams")
@@ -129,8 +129,7 @@ final class Renderer {
     byte[] avro = block.bytes().toArray();
     Supplier<Rendered> work =
         () ->
-            format instanceof JsonLines && !format.hasMatches()
-                ? byLine(format, history, block, avro)
+            format instanceof JsonLines json ? asJson(json, history, block, avro)
                 : new Rendered(block.count(), SlabRanges.copyOf(format.render(avro)), List.of());
     if (avro.length < format.blockBytes() || !places.tryAcquire()) {
       return Futures.attempt(() -> completedFuture(work.get()));
@@ -140,8 +139,12 @@ final class Renderer {
     return rendered;
   }
 
-  private Rendered byLine(StreamFormat format, boolean history, OpenBlock block, byte[] avro) {
+  private Rendered asJson(JsonLines format, boolean history, OpenBlock block, byte[] avro) {
     Rendered made = new Rendered(block.count(), new SlabRanges(), new ArrayList<>());
+    if (format.hasMatches()) {
+      format.render(avro, 0, avro.length, made.bytes);
+      return made;
+    }
     for (int at = 0; at < block.count(); at++) {
       int from = block.start(at);
       int to = block.start(at + 1);
@@ -149,15 +152,14 @@ final class Renderer {
       lines.compute(
           new LineKey(block.alertIds().getLong(at), history),
           (key, known) -> {
-            if (known != null && known.slab().tryRetain()) {
-              made.bytes.share(known.slab(), known.from(), known.length());
-              known.slab().release();
+            if (known != null && made.bytes.tryShare(known)) {
               return known;
             }
-            byte[] line = format.render(Arrays.copyOfRange(avro, from, to));
-            jsonBytes.increment(line.length);
+            int start = made.bytes.length();
+            format.render(avro, from, to, made.bytes);
+            jsonBytes.increment(made.bytes.length() - start);
             made.ownLines.add(key);
-            return made.bytes.copyInOnePiece(ByteBuffer.wrap(line), avro.length - from);
+            return made.bytes.last(made.bytes.length() - start);
           });
     }
     return made;
