@@ -21,6 +21,8 @@ import java.util.random.RandomGenerator;
  * @param queries all else that anyone may ask for: look-ups, replays and copies
  * @param senders filters, renders and writes streams. They never wait for a disk, so a node whose
  *     disk is stuck can still serve or cut its streams
+ * @param slowSenders the same for large blocks that must be rendered, for costly filters and for
+ *     streams that are behind. They give way as queries do
  * @param random safe on any thread
  */
 public record World(
@@ -31,5 +33,5 @@ public record World(
     Executor background,
     SharedPool delivery,
     SharedPool queries,
-    SharedPool senders,
+    SharedPool senders, SharedPool slowSenders,
     RandomGenerator random) {}

@@ -27,6 +27,7 @@ public final class RealWorld implements AutoCloseable {
   private final ExecutorService delivery;
   private final ExecutorService queries;
   private final ExecutorService senders;
+  private final ExecutorService slowSenders;
 
   /**
    * Makes the threads.
@@ -48,8 +49,8 @@ public final class RealWorld implements AutoCloseable {
     delivery = pool(prefix + "delivery", Math.max(4, cores), Niceness.DELIVERY::applyToThisThread);
     queries =
         pool(prefix + "query", Math.clamp(cores / 2, 5, 16), Niceness.QUERIES::applyToThisThread);
-    // Rendering and slow streams leave a few free.
-    senders = pool(prefix + "sender", cores + 4, Niceness.DELIVERY::applyToThisThread);
+    senders = pool(prefix + "sender", Math.max(4, cores), Niceness.DELIVERY::applyToThisThread);
+    slowSenders = pool(prefix + "slow-sender", cores, Niceness.QUERIES::applyToThisThread);
   }
 
   public World world() {
@@ -61,14 +62,14 @@ public final class RealWorld implements AutoCloseable {
         background,
         new FairPool(delivery, System::nanoTime),
         new FairPool(queries, System::nanoTime),
-        new FairPool(senders, System::nanoTime),
+        new FairPool(senders, System::nanoTime), new FairPool(slowSenders, System::nanoTime),
         new SecureRandom());
   }
 
   /** Waits for the tasks that are due, and drops all later ones. */
   @Override
   public void close() {
-    List.of(control, workers, readers, files, background, delivery, queries, senders)
+    List.of(control, workers, readers, files, background, delivery, queries, senders, slowSenders)
         .forEach(ExecutorService::close);
   }
 

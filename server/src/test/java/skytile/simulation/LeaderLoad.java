@@ -167,7 +167,7 @@ public final class LeaderLoad {
                 plain.background(),
                 plain.delivery(),
                 plain.queries(),
-                plain.senders(),
+                plain.senders(), plain.slowSenders(),
                 plain.random()),
             links.of(id, life),
             new SegmentStore(new SimulatedDisk(id)),

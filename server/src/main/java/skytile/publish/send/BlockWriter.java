@@ -108,7 +108,7 @@ final class BlockWriter implements Subscriber {
 
   void start() {
     stream.keepUntil(socket.closed());
-    sender.lateness.watch(stream, progress.format().isRendered(), outbox::readerNanos);
+    sender.lateness.watch(stream, isRendered(), outbox::readerNanos);
     Futures.whenDone(socket.closed(), () -> executor.execute(this::dropUnfinished));
     executor.execute(
         () -> {
@@ -121,6 +121,11 @@ final class BlockWriter implements Subscriber {
   @Override
   public CompletableFuture<?> room() {
     return outbox.room();
+  }
+
+  @Override
+  public boolean isRendered() {
+    return progress.format().isRendered();
   }
 
   @Override

@@ -31,7 +31,7 @@ public final class StreamSender {
   public StreamSender(World world, StreamLimits limits) {
     this(
         world,
-        Math.max(LEAST_BUDGET_BYTES, limits.live().alertCacheBytes() / 8 * 3),
+        Math.max(LEAST_BUDGET_BYTES, limits.live().alertCacheBytes() / 16 * 5),
         limits.live().renders(),
         SMALL_WRITES_A_SECOND);
   }

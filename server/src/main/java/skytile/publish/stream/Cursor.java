@@ -23,8 +23,11 @@ final class Cursor {
 
   private static final int MOST_PICKS = 8;
 
-  /** A replay's bytes count so many times in the queue, to favour streams that can catch up. */
-  private static final int REPLAY_WEIGHT = 4;
+  /**
+   * The bytes of a replay or a broad filter count so many times in the queue, to favour streams that
+   * can catch up, and the whole stream.
+   */
+  private static final int YIELDING_WEIGHT = 4;
 
   private final Streams streams;
   private final OpenStream stream;
@@ -187,10 +190,11 @@ final class Cursor {
       }
       Pick pick = picks.get(orderedPicks);
       if (ordered < pick.size()) {
-        int weight = stream.isReplay() ? REPLAY_WEIGHT : 1;
+        boolean isBroad = queue.filter() != null && pick.size() > Sheet.NARROW_ROWS;
+        int weight = isBroad || stream.isReplay() ? YIELDING_WEIGHT : 1;
         orders.add(
             stream
-                .stockFor(pick)
+                .stockFor(pick, subscriber.isRendered())
                 .order(pick, ordered, stream.selection().history(), windowBytes, weight));
         orderedBytes += orders.getLast().bytes();
         ordered = orders.getLast().to();

@@ -103,7 +103,7 @@ public final class OpenStream {
   /**
    * An executor that runs one task at a time, in this client's share of the senders.
    *
-   * @param isCostly says when its tasks may take long, and so get only some of those threads
+   * @param isCostly says when its tasks may take long, and so give way to others'
    */
   public Executor newExecutor(BooleanSupplier isCostly, Consumer<Throwable> onFailure) {
     return new SerialExecutor(
@@ -117,7 +117,7 @@ public final class OpenStream {
     return streams.senders(false).shareOf(origin());
   }
 
-  /** Streams that are behind get only some of the threads. */
+  /** Streams that are behind give way. */
   Executor senders() {
     return streams.senders(isLive()).shareOf(origin());
   }
@@ -255,12 +255,14 @@ public final class OpenStream {
    * Where a pick's bytes are ordered. Once its heads have left the cache, long histories must be
    * walked for them again, and that must not delay those who keep up.
    */
-  Stock stockFor(Pick pick) {
-    return streams.stock(
-        isLive()
-            && !(pick.hasLongHistories()
-                && pick.heads() == null
-                && streams.convoys().sheets().find(pick.sheetKey(), true).isEmpty()));
+  Stock stockFor(Pick pick, boolean isRendered) {
+    if (!isLive() || !pick.hasLongHistories()) {
+      return streams.stock(isLive());
+    }
+    if (pick.heads() == null && streams.convoys().sheets().find(pick.sheetKey(), true).isEmpty()) {
+      return streams.stock(false);
+    }
+    return isRendered && selection.history() ? streams.stockToRender() : streams.stock(true);
   }
 
   public boolean isLive() {

@@ -85,7 +85,7 @@ final class Stock {
   /** What is to be done once the lock is released. */
   private List<Runnable> due = new ArrayList<>();
 
-  private long heldBytes;
+  private final AtomicLong heldBytes = new AtomicLong();
   private volatile long pinnedBytes;
   private int fetches;
   private long orders;
@@ -259,6 +259,10 @@ final class Stock {
     }
   }
 
+  long heldBytes() {
+    return heldBytes.get();
+  }
+
   /** How much one stream may order ahead: less as the budget fills, so that all get a share. */
   long aheadBytes() {
     return Math.min((long) mostFetches * chunkBytes, (budget.getAsLong() - pinnedBytes) / 8);
@@ -316,7 +320,7 @@ final class Stock {
     while (!queue.isEmpty() && fetches < mostFetches && makeRoom()) {
       serve(queue.first());
     }
-    while (heldBytes > budget.getAsLong() && !spare.isEmpty()) {
+    while (heldBytes() > budget.getAsLong() && !spare.isEmpty()) {
       discard(spare.removeFirst());
     }
     if (due.isEmpty()) {
@@ -505,7 +509,7 @@ final class Stock {
 
   /** Of a chunk that is pinned. */
   private void weigh(Chunk chunk, long weight) {
-    heldBytes += weight - chunk.weight;
+    heldBytes.addAndGet(weight - chunk.weight);
     addPinned(weight - chunk.weight);
     chunk.weight = weight;
   }
@@ -515,7 +519,7 @@ final class Stock {
   }
 
   private void discard(Chunk chunk) {
-    heldBytes -= chunk.weight;
+    heldBytes.addAndGet(-chunk.weight);
     for (int row : chunk.rows) {
       chunk.shelf.byRow.remove(row, chunk);
     }

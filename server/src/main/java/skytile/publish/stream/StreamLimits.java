@@ -45,7 +45,7 @@ public record StreamLimits(
    * @param sheetCacheBytes on the heap, for heads. Streams' picks may take the live lane's again
    * @param keyBytes on the heap, for listings
    * @param fetches chunks on their way at once
-   * @param renders threads for rendering and other slow steps. The pool has a few more
+   * @param renders threads for rendering and other slow steps
    */
   public record Budget(
       long alertCacheBytes, long sheetCacheBytes, long keyBytes, int fetches, int renders) {}

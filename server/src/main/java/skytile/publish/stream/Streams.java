@@ -51,7 +51,12 @@ public final class Streams implements AutoCloseable {
   private final Convoys convoys;
   private final Lane live;
   private final Lane replay;
-  private final SharedPool someSenders;
+  
+  /**
+   * For live streams that render long histories. Their orders lie long, and would pin the memory
+   * that plain streams need. Building those alerts twice costs a tenth of rendering them.
+   */
+  private final Stock toRender;
 
   /**
    * Makes one.
@@ -73,18 +78,7 @@ public final class Streams implements AutoCloseable {
         new TileOwners(
             world, replicas, ledger::map, () -> ledger.lastWatermarks().lastPublished(), waits);
     slots = new StreamSlots(limits);
-    Limiter turns = new Limiter("steps of slow streams", limits.live().renders());
-    someSenders =
-        new FairPool(
-            step -> {
-              var _ =
-                  turns.run(
-                      1,
-                      0,
-                      world.senders().shareOf(turns),
-                      () -> CompletableFuture.runAsync(step, Runnable::run));
-            },
-            world.loop()::nanoTime);
+    
     FilterIndex filters = new FilterIndex();
     scopes = new Scopes(ledger);
     recipes = new Recipes(ledger);
@@ -94,18 +88,24 @@ public final class Streams implements AutoCloseable {
     convoys = new Convoys(this, world.loop(), filters, sheets, limits.live().sheetCacheBytes());
     // Connections hold one quarter of the live lane's memory, and one is never lent.
     long quarter = limits.live().alertCacheBytes() / 4;
-    LongSupplier liveBytes = () -> Math.max(quarter, 3 * quarter - lentBytes.getAsLong());
+    LongSupplier unlent = () -> Math.max(quarter, 3 * quarter - lentBytes.getAsLong());
+    toRender = newStock(true, sheets, () -> unlent.getAsLong() / 4, limits.replay().fetches());
+    LongSupplier liveBytes = () -> Math.max(quarter, unlent.getAsLong() - toRender.heldBytes());
     live = newLane(true, limits.live(), sheets, liveBytes);
     replay = newLane(false, limits.replay(), sheets, limits.replay()::alertCacheBytes);
   }
 
   private Lane newLane(
       boolean isLive, StreamLimits.Budget budget, Sheets sheets, LongSupplier bytes) {
+    return new Lane(
+        newStock(isLive, sheets, bytes, budget.fetches()),
+        new LongHistories(owners, isLive, world.senders(), Math.max(2, budget.renders() / 4)));
+  }
+
+  private Stock newStock(boolean isLive, Sheets sheets, LongSupplier bytes, int fetches) {
     ChunkMaker maker = new ChunkMaker(owners, sheets, isLive);
     Executor executor = world.senders().forMany();
-    return new Lane(
-        new Stock(maker, executor, world.loop(), bytes, budget.fetches(), limits.chunkBytes()),
-        new LongHistories(owners, isLive, world.senders(), Math.max(2, budget.renders() / 4)));
+    return new Stock(maker, executor, world.loop(), bytes, fetches, limits.chunkBytes());
   }
 
   /**
@@ -195,6 +195,7 @@ public final class Streams implements AutoCloseable {
   @Override
   public void close() {
     live.stock().clear();
+    toRender.clear();
     replay.stock().clear();
   }
 
@@ -212,7 +213,7 @@ public final class Streams implements AutoCloseable {
   }
 
   SharedPool senders(boolean isPrompt) {
-    return isPrompt ? world.senders() : someSenders;
+    return isPrompt ? world.senders() : world.slowSenders();
   }
 
   StreamSlots slots() {
@@ -241,6 +242,10 @@ public final class Streams implements AutoCloseable {
 
   Stock stock(boolean isLive) {
     return lane(isLive).stock();
+  }
+
+  Stock stockToRender() {
+    return toRender;
   }
 
   private Lane lane(boolean isLive) {

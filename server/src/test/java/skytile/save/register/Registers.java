@@ -26,8 +26,7 @@ public final class Registers {
         loop,
         loop::execute,
         loop::execute,
-        loop::execute,
-        new SplittableRandom(1));
+        loop::execute, loop::execute, new SplittableRandom(1));
   }
 
   public static RegisterKeeper empty(Scheduler loop) {

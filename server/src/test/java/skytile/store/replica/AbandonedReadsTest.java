@@ -77,8 +77,7 @@ class AbandonedReadsTest {
             reads::add,
             reads::add,
             reads::add,
-            clock::execute,
-            new SplittableRandom(1));
+            clock::execute, clock::execute, new SplittableRandom(1));
     AnchorService.serve(world, owner, shards);
     new AlertSource(world, owner, shards);
     TileLookups.serve(owner, shards, world.queries());
