@@ -1,5 +1,6 @@
 package skytile.buffer;
 
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
