@@ -1,7 +1,5 @@
 package skytile.alert;
 
-import org.apache.commons.io.function.Uncheck;
-import java.io.OutputStream;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.SerializableString;
@@ -9,6 +7,7 @@ import com.fasterxml.jackson.core.StreamWriteFeature;
 import com.fasterxml.jackson.core.io.SerializedString;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
@@ -17,7 +16,7 @@ import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.apache.avro.io.BinaryDecoder;
 import org.apache.avro.io.DecoderFactory;
-import org.apache.commons.lang3.ArrayUtils;
+import org.apache.commons.io.function.Uncheck;
 import skytile.exposure.Band;
 import skytile.exposure.DetectionLayout;
 import skytile.world.Invariants;
@@ -65,7 +64,8 @@ public final class AlertJson {
   }
 
   /** The same, for the alerts in a range. It closes the stream. */
-  public static void writeLines(AlertSchema schema, boolean hasMatches, byte[] alerts, int from, int to, OutputStream out) {
+  public static void writeLines(
+      AlertSchema schema, boolean hasMatches, byte[] alerts, int from, int to, OutputStream out) {
     Field[] summary = summary(schema);
     try (JsonGenerator json = FACTORY.createGenerator(out).setRootValueSeparator(null)) {
       BinaryDecoder in = DecoderFactory.get().binaryDecoder(alerts, from, to - from, null);

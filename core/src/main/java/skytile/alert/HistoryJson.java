@@ -114,7 +114,9 @@ final class HistoryJson {
     if (Math.abs(value) < Double.MIN_NORMAL) {
       return put(ascii(Double.toString(value)), text, at);
     }
-    return Double.isFinite(value) ? NumberOutput.outputDouble(value, text, at) : put(NULL, text, at);
+    return Double.isFinite(value)
+        ? NumberOutput.outputDouble(value, text, at)
+        : put(NULL, text, at);
   }
 
   private static int put(float value, byte[] text, int at) {

@@ -33,5 +33,6 @@ public record World(
     Executor background,
     SharedPool delivery,
     SharedPool queries,
-    SharedPool senders, SharedPool slowSenders,
+    SharedPool senders,
+    SharedPool slowSenders,
     RandomGenerator random) {}

@@ -62,7 +62,8 @@ public final class RealWorld implements AutoCloseable {
         background,
         new FairPool(delivery, System::nanoTime),
         new FairPool(queries, System::nanoTime),
-        new FairPool(senders, System::nanoTime), new FairPool(slowSenders, System::nanoTime),
+        new FairPool(senders, System::nanoTime),
+        new FairPool(slowSenders, System::nanoTime),
         new SecureRandom());
   }
 

@@ -175,7 +175,7 @@ final class WarmUp {
           case 7 -> new ArrowStream(schema, false, hasProgress, hasMatches);
           case 9 -> new AvroContainer("zstandard", hasProgress, hasMatches);
           case 11 -> new AvroContainer("deflate", hasProgress, hasMatches);
- default -> new AvroContainer("null", hasProgress, hasMatches);
+          default -> new AvroContainer("null", hasProgress, hasMatches);
         };
   }
 

@@ -64,7 +64,9 @@ final class FileAudit {
             now,
             now::execute,
             now::execute,
-            now::execute, now::execute, new SplittableRandom(0));
+            now::execute,
+            now::execute,
+            new SplittableRandom(0));
     committed =
         new LedgerStateMachine(
             world,

@@ -41,7 +41,8 @@ final class Life implements Scheduler {
         this::inBackground,
         this::read,
         this::query,
-        pool(MILLI)::execute, pool(MILLI)::execute,
+        pool(MILLI)::execute,
+        pool(MILLI)::execute,
         timeline.random.split());
   }
 

@@ -13,8 +13,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.zip.Deflater;
-import java.util.zip.DeflaterOutputStream;
 import org.apache.avro.Schema;
 import org.apache.avro.SchemaBuilder;
 import org.apache.avro.file.CodecFactory;
@@ -170,8 +168,6 @@ public record AvroContainer(String codec, boolean hasProgress, boolean hasMatche
     int at = BinaryData.encodeInt(count, bytes, 0);
     return Arrays.copyOf(bytes, at + BinaryData.encodeLong(length, bytes, at));
   }
-
-  
 
   /** In one call, which sizes the compressor's tables to the block, as Avro's codec does not. */
   private static byte[] zstandard(byte[] raw) {

@@ -1,6 +1,5 @@
 package skytile.publish.send;
 
-import skytile.buffer.SlabRanges;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
@@ -9,6 +8,7 @@ import java.util.Arrays;
 import java.util.List;
 import skytile.alert.AlertJson;
 import skytile.alert.AlertSchema;
+import skytile.buffer.SlabRanges;
 import skytile.exposure.DetectionLayout;
 import skytile.publish.stream.LongAlert;
 

@@ -61,7 +61,8 @@ final class QuickDeflate {
   private QuickDeflate(byte[] raw) {
     this.raw = raw;
     repeats = new IntArrayList(raw.length / 6);
-    // The fixed codes take at most nine bits for a byte, and others are used only if they do better.
+    // The fixed codes take at most nine bits for a byte, and others are used only if they do
+    // better.
     packed = new byte[raw.length + raw.length / 8 + 4 * Long.BYTES];
   }
 

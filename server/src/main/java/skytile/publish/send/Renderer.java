@@ -5,9 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Metrics;
 import it.unimi.dsi.fastutil.longs.LongList;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -129,7 +127,8 @@ final class Renderer {
     byte[] avro = block.bytes().toArray();
     Supplier<Rendered> work =
         () ->
-            format instanceof JsonLines json ? asJson(json, history, block, avro)
+            format instanceof JsonLines json
+                ? asJson(json, history, block, avro)
                 : new Rendered(block.count(), SlabRanges.copyOf(format.render(avro)), List.of());
     if (avro.length < format.blockBytes() || !places.tryAcquire()) {
       return Futures.attempt(() -> completedFuture(work.get()));

@@ -24,8 +24,8 @@ final class Cursor {
   private static final int MOST_PICKS = 8;
 
   /**
-   * The bytes of a replay or a broad filter count so many times in the queue, to favour streams that
-   * can catch up, and the whole stream.
+   * The bytes of a replay or a broad filter count so many times in the queue, to favour streams
+   * that can catch up, and the whole stream.
    */
   private static final int YIELDING_WEIGHT = 4;
 

@@ -16,9 +16,7 @@ import skytile.exposure.ExposureRecord;
 import skytile.filter.Filter;
 import skytile.filter.FilterIndex;
 import skytile.filter.Screen;
-import skytile.limit.FairPool;
 import skytile.limit.Holder;
-import skytile.limit.Limiter;
 import skytile.owner.ListScope;
 import skytile.owner.LiveWaits;
 import skytile.owner.TileOwners;
@@ -51,7 +49,7 @@ public final class Streams implements AutoCloseable {
   private final Convoys convoys;
   private final Lane live;
   private final Lane replay;
-  
+
   /**
    * For live streams that render long histories. Their orders lie long, and would pin the memory
    * that plain streams need. Building those alerts twice costs a tenth of rendering them.
@@ -78,7 +76,7 @@ public final class Streams implements AutoCloseable {
         new TileOwners(
             world, replicas, ledger::map, () -> ledger.lastWatermarks().lastPublished(), waits);
     slots = new StreamSlots(limits);
-    
+
     FilterIndex filters = new FilterIndex();
     scopes = new Scopes(ledger);
     recipes = new Recipes(ledger);

@@ -26,7 +26,9 @@ public final class Registers {
         loop,
         loop::execute,
         loop::execute,
-        loop::execute, loop::execute, new SplittableRandom(1));
+        loop::execute,
+        loop::execute,
+        new SplittableRandom(1));
   }
 
   public static RegisterKeeper empty(Scheduler loop) {

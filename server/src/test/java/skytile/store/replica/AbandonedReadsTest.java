@@ -77,7 +77,9 @@ class AbandonedReadsTest {
             reads::add,
             reads::add,
             reads::add,
-            clock::execute, clock::execute, new SplittableRandom(1));
+            clock::execute,
+            clock::execute,
+            new SplittableRandom(1));
     AnchorService.serve(world, owner, shards);
     new AlertSource(world, owner, shards);
     TileLookups.serve(owner, shards, world.queries());

@@ -88,7 +88,9 @@ class PointingsTest {
             reads::add,
             reads::add,
             reads::add,
-            clock::execute, clock::execute, new SplittableRandom(1));
+            clock::execute,
+            clock::execute,
+            new SplittableRandom(1));
     DirectLinks links = new DirectLinks();
     Peers first = new Peers(0, MEMBERS, clock, links.of(0));
     Peers second = new Peers(1, MEMBERS, clock, links.of(1));

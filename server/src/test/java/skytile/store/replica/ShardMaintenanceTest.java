@@ -283,7 +283,9 @@ class ShardMaintenanceTest {
               chores::add,
               clock::execute,
               clock::execute,
-              clock::execute, clock::execute, new SplittableRandom(1));
+              clock::execute,
+              clock::execute,
+              new SplittableRandom(1));
       TileSettings settings = new TileSettings(1 << 20, flushPeriod, 1 << 20);
       maintenance =
           new ShardMaintenance(
