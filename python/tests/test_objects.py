@@ -118,6 +118,18 @@ def test_cones_watchlists_and_regions_choose_by_the_anchor(survey, plain):
     assert parquet(ask(survey.urls[0], files=nowhere, format="parquet")).num_rows == 0
 
 
+@pytest.mark.parametrize("where", ["TRUE", "dec < -1 OR nDetections > 3"])
+def test_pages_that_each_search_a_part_of_a_long_watchlist_miss_nothing(survey, where):
+    empty = np.random.default_rng(1).uniform((0, -80), (360, 80), (70_000, 2))
+    rows = "".join(f"{ra},{dec},1\n" for ra, dec in empty)
+    rows += "".join(f"{ra},{dec},90\n" for ra, dec in PLACES)
+    query = {"files": {"watchlist": "ra,dec,radius\n" + rows}, "where": where}
+    whole = parquet(ask(survey.urls[0], format="parquet", **query))["objectId"].to_pylist()
+    paged = list(pages(survey.urls, limit=len(whole) // 4 + 1, **query))
+    assert ids(paged) == whole
+    assert len(paged) == 4
+
+
 @pytest.mark.parametrize(
     ("query", "words"),
     [

@@ -25,7 +25,6 @@ import skytile.exposure.DetectionLayout;
 import skytile.exposure.Edition;
 import skytile.exposure.Ids;
 import skytile.exposure.Withdrawals;
-import skytile.limit.Limiter;
 import skytile.limit.MemoryShare;
 import skytile.store.replica.Shards;
 import skytile.store.shard.ShardStore;
@@ -135,20 +134,13 @@ public final class AlertSource {
 
   private record Listing(int shard, long first, long last) {}
 
-  private static final int LONG_CURVES_MIB = 32;
-
   /** Threads for the lists, heads or walks of one request, which may each wait for the disk. */
   private static final int WIDE_CREW = 8;
 
   private final World world;
   private final Shards shards;
   private final Owner owner;
-
-  /**
-   * A curve that is read in pages can take seconds. Such curves get a few threads of a pool, and
-   * the longest just one, after which its twins find their summary ready.
-   */
-  private final Map<Executor, Limiter> longCurves = new ConcurrentHashMap<>();
+  private final LongCurves longCurves = new LongCurves();
 
   /** For each shard and lane, the end of the last work on its heads. */
   private final Map<Turn, CompletableFuture<Void>> turns = new ConcurrentHashMap<>();
@@ -303,12 +295,7 @@ public final class AlertSource {
       }
       BiFunction<Order, Reading, Optional<Built>> work = isOwners ? this::heads : this::walk;
       if (longest > ShardStore.HELD_CURVE_BYTES) {
-        return longCurves
-            .computeIfAbsent(pool, _ -> new Limiter("MiB of long curves", LONG_CURVES_MIB))
-            .run(
-                Math.max(LONG_CURVES_MIB / 4, longest >> 20),
-                0,
-                pool,
+        return longCurves.read(longest,                pool,
                 () -> read(order, pool, work));
       }
       if (request.history()) {
@@ -443,6 +430,10 @@ public final class AlertSource {
    */
   private Executor poolForAll(boolean live) {
     return live ? world.delivery().shareOf(this) : world.queries();
+  }
+
+  public LongCurves longCurves() {
+    return longCurves;
   }
 
   private Executor pool(boolean live) {

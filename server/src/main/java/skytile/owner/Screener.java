@@ -1,5 +1,6 @@
 package skytile.owner;
 
+import skytile.store.shard.ShardStore;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -59,11 +60,15 @@ public final class Screener {
 
   private final Scheduler loop;
   private final Shards shards;
+  private final LongCurves longCurves;
+  private final Executor queries;
 
   /** All screening has one share of the threads, beside look-ups and the building of alerts. */
   private final Executor pool;
 
-  public Screener(World world, Peers peers, Shards shards) {
+  public Screener(World world, Peers peers, Shards shards, LongCurves longCurves) {
+    this.longCurves = longCurves;
+    queries = world.queries();
     this.shards = shards;
     loop = world.loop();
     pool = world.queries().shareOf(this);
@@ -128,6 +133,13 @@ public final class Screener {
     }
 
     private CompletableFuture<Optional<AlertKeys>> step(int shard, ShardScan scan) {
+      int longest = scan.nextCurveBytes();
+      return longest > ShardStore.HELD_CURVE_BYTES
+          ? longCurves.read(longest, queries, () -> stepNow(shard, scan))
+          : stepNow(shard, scan);
+    }
+
+    private CompletableFuture<Optional<AlertKeys>> stepNow(int shard, ShardScan scan) {
       return shards.readWithCoverage(
           shard,
           request.lastExposure(),

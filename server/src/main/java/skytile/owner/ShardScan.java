@@ -106,6 +106,11 @@ final class ShardScan {
     layout = recipe.schema().detection().inRowOrder(filter::reads);
   }
 
+  /** The length of the longest light curve that the next step will walk. */
+  int nextCurveBytes() {
+    return Arrays.stream(candidates.curveBytes(), 0, nextCandidates()).max().orElse(0);
+  }
+
   /** Does some of the work. The last step gives the alerts. */
   Optional<AlertKeys> step(Reading reading) {
     int before = passed.alertIds.size();
@@ -205,7 +210,8 @@ final class ShardScan {
         .forEach(row -> passed.add(some.objectIds()[row], some.alertIds()[row]));
   }
 
-  private AlertKeys takeCandidates() {
+  /** How many the next step walks. */
+  private int nextCandidates() {
     int most = Math.min(candidates.size(), Math.min(WALKED_ROWS, stepRows));
     int count = 0;
     for (long bytes = 0; count < most && bytes < WALKED_BYTES; ) {
@@ -215,8 +221,12 @@ final class ShardScan {
     while (count < candidates.size() && isTwin(count)) {
       count++;
     }
+    return count;
+  }
+
+  private AlertKeys takeCandidates() {
     BitSet rows = new BitSet();
-    rows.set(0, count);
+    rows.set(0, nextCandidates());
     AlertKeys first = candidates.select(rows);
     rows.flip(0, candidates.size());
     candidates = candidates.select(rows);

@@ -1,5 +1,6 @@
 package skytile.simulation;
 
+import skytile.owner.LongCurves;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -105,7 +106,7 @@ class ScreenedReplaysTest {
     private void countScreenings(Site.Machine machine) {
       Peers peers = machine.services.peers();
       Peers inner = new Peers(peers.self(), List.of(), machine.life, new Unplugged());
-      new Screener(machine.life.world(), inner, machine.services.shards());
+      new Screener(machine.life.world(), inner, machine.services.shards(), new LongCurves());
       peers.handle(
           Screener.ScreenAlerts.class,
           request -> {

@@ -1,5 +1,6 @@
 package skytile.simulation;
 
+import skytile.owner.LongCurves;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -54,7 +55,7 @@ class ScreeningCostTest {
     Peers peers = machine.services.peers();
     Peers owner = new Peers(peers.self(), List.of(), machine.life, new Unplugged());
     new AlertSource(machine.life.world(), owner, machine.services.shards());
-    new Screener(machine.life.world(), owner, machine.services.shards());
+    new Screener(machine.life.world(), owner, machine.services.shards(), new LongCurves());
     peers.handle(
         Screener.ScreenAlerts.class,
         request -> owner.call(owner.self(), request).thenApply(this::note));

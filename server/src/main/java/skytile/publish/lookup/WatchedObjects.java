@@ -49,6 +49,10 @@ public final class WatchedObjects {
     unmatched.set(0, watchlist.size());
   }
 
+  public boolean hasGroups() {
+    return grouped < cover.length;
+  }
+
   /** The listings for the next part of the cover, or none at its end. */
   public List<Listing> nextGroup() {
     Map<Integer, LongArrayList> ofShard = new TreeMap<>();

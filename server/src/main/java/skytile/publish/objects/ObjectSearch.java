@@ -94,7 +94,7 @@ public final class ObjectSearch {
     BadInput.require(
         after.length == 0 || after.length == keys + 1, "next belongs to another order");
     FirstRanks first = new FirstRanks(keys, limit + 1, after);
-    long from = keys == 0 && after.length > 0 ? Math.clamp(after[0], -1, Ranges.END - 1) + 1 : 0;
+    long from = keys == 0 ? idAfter(after) : 0;
     return scan(starts(from), after, limit + 1, first, 0)
         .thenApplyAsync(
             _ -> {
@@ -104,6 +104,11 @@ public final class ObjectSearch {
                   : new Hits(ranks[keys], new long[0]);
             },
             view.threads());
+  }
+
+  /** Where an answer by id goes on after a rank, which may be empty. */
+  public static long idAfter(long[] rank) {
+    return rank.length == 0 ? 0 : Math.clamp(rank[0], -1, Ranges.END - 1) + 1;
   }
 
   private List<ShardStart> starts(long from) {

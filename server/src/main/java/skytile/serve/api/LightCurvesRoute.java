@@ -38,7 +38,7 @@ import skytile.world.Unavailable;
 
 /** Many light curves as one table: {@code POST /v1/light-curves}. */
 final class LightCurvesRoute {
-  private static final int MAX_OBJECTS = MemoryShare.rowsAt(MemoryShare.PROCESS_MIB, 1_000_000);
+  static final int MAX_OBJECTS = MemoryShare.rowsAt(MemoryShare.PROCESS_MIB, 1_000_000);
   private static final int MAX_BODY_BYTES = MemoryShare.FILTER_BODIES.statedBytes();
   private static final int MEMORY_BYTES = MemoryShare.LIGHT_CURVE_TABLES.statedBytes();
   private static final int TURNS = 4;
@@ -220,7 +220,8 @@ final class LightCurvesRoute {
   /** All objects are found before the answer starts, so that too many are a refusal and no cut. */
   private Found find(ByCone cones, CurveBatches curves, Executor threads, boolean hasUnmatched) {
     Watchlist watchlist = cones.watchlist();
-    WatchedObjects search = watched(watchlist, cones.cover(), curves, turns, threads);
+    WatchedObjects search = new WatchedObjects(curves, watchlist, cones.cover(), MAX_OBJECTS);
+    var _ = search(search, Long.MAX_VALUE, turns, threads);
     Long2IntMap rows = search.rows();
     long[] ids = rows.keySet().toLongArray();
     Arrays.sort(ids);
@@ -234,12 +235,10 @@ final class LightCurvesRoute {
         Map.of("Skytile-Unmatched", Integer.toString(unmatched.cardinality())));
   }
 
-  /** Finds all the objects in a watchlist's cones, on a handler's thread. */
-  static WatchedObjects watched(
-      Watchlist watchlist, long[] cover, CurveBatches curves, Limiter turns, Executor threads) {
-    WatchedObjects search = new WatchedObjects(curves, watchlist, cover, MAX_OBJECTS);
+  /** Goes on by rising id until it has over so many objects, and says whether it has ended. Blocks. */
+  static boolean search(WatchedObjects search, long objects, Limiter turns, Executor threads) {
     Queue<WatchedObjects.Listing> pending = new ArrayDeque<>();
-    while (!pending.isEmpty() || pending.addAll(search.nextGroup())) {
+    while (!pending.isEmpty() || (search.rows().size() <= objects && pending.addAll(search.nextGroup()))) {
       Call.requireWanted();
       var steps =
           Stream.generate(pending::remove)
@@ -248,6 +247,6 @@ final class LightCurvesRoute {
               .toList();
       Call.await(Futures.all(steps)).forEach(pending::addAll);
     }
-    return search;
+    return !search.hasGroups();
   }
 }

@@ -203,7 +203,7 @@ final class ObjectAnswers {
       return search.isPresent()
           ? inTime(() -> search.get().find(after, scanRows(rows)))
           : inCone(
-              after.length == 0 ? 0 : Math.clamp(after[0], -1, Ranges.END) + 1, scanRows(rows));
+              ObjectSearch.idAfter(after), scanRows(rows));
     }
 
     private Hits inCone(long from, int rows) {

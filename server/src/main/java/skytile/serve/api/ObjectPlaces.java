@@ -1,5 +1,7 @@
 package skytile.serve.api;
 
+import java.util.function.Supplier;
+import skytile.publish.lookup.WatchedObjects;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntMaps;
 import java.util.Arrays;
@@ -25,17 +27,23 @@ final class ObjectPlaces {
   /**
    * Where the objects must lie.
    *
-   * @param rows of the watchlist: each object's nearest cone
+   * @param rows of the watchlist: each object's nearest cone. A wider place adds to the same map
+   * @param wider present if the search of the watchlist has stopped at some id. It goes further
    */
-  record Place(long[] ranges, Optional<Watchlist> watchlist, Long2IntMap rows) {
+  record Place(long[] ranges, Optional<Watchlist> watchlist, Long2IntMap rows, Optional<Supplier<Place>> wider) {
     static Place of(long[] ranges) {
-      return new Place(ranges, Optional.empty(), Long2IntMaps.EMPTY_MAP);
+      return new Place(ranges, Optional.empty(), Long2IntMaps.EMPTY_MAP, Optional.empty());
     }
 
     long memoryBytes() {
       return watchlist.map(Filter::memoryBytes).orElse(0L)
           + (long) LightCurvesRoute.FOUND_BYTES * rows.size();
     }
+  }
+
+  /** The objects that an answer is likely to need: so many, from an id on. */
+  record Need(long fromId, long objects) {
+    static final Need ALL = new Need(0, Long.MAX_VALUE);
   }
 
   private static final int MAX_BODY_BYTES = MemoryShare.FILTER_BODIES.statedBytes();
@@ -47,7 +55,7 @@ final class ObjectPlaces {
 
   /** Reads the body, and counts what that takes of memory until the taker returns. */
   <T> T handOver(
-      Call call, OptionalDouble radiusArcsec, ObjectView view, Function<Place, T> taker) {
+      Call call, OptionalDouble radiusArcsec, ObjectView view, Need need, Function<Place, T> taker) {
     try (BodyReader.Body body = bodies.open(call, 0)) {
       List<Part> parts = body.parts(3);
       List<Part> region = parts.stream().filter(it -> it.name().equals("region")).limit(1).toList();
@@ -72,18 +80,22 @@ final class ObjectPlaces {
                     cones.isEmpty()
                         ? taker.apply(Place.of(ranges))
                         : searches.pass(
-                            () -> taker.apply(watched((Watchlist) cones.get(), ranges, view))));
+                            () -> taker.apply(watched((Watchlist) cones.get(), ranges, view, need))));
           });
     }
   }
 
-  private Place watched(Watchlist list, long[] within, ObjectView view) {
-    Long2IntMap rows =
-        LightCurvesRoute.watched(
-                list, Ranges.common(within, list.cover()), view.cluster(), listings, view.threads())
-            .rows();
+  private Place watched(Watchlist list, long[] within, ObjectView view, Need need) {
+    long[] cover = Ranges.from(Ranges.common(within, list.cover()), need.fromId);
+    var search = new WatchedObjects(view.cluster(), list, cover, LightCurvesRoute.MAX_OBJECTS);
+    return goOn(list, search, need.objects, view);
+  }
+
+  private Place goOn(Watchlist list, WatchedObjects search, long objects, ObjectView view) {
+    boolean isWhole = LightCurvesRoute.search(search, objects, listings, view.threads());
+    Long2IntMap rows = search.rows();
     long[] ids = rows.keySet().toLongArray();
     Arrays.sort(ids);
-    return new Place(Ranges.ofCells(Healpix.MAX_ORDER, ids), Optional.of(list), rows);
+    return new Place(Ranges.ofCells(Healpix.MAX_ORDER, ids), Optional.of(list), rows, isWhole ? Optional.empty() : Optional.of(() -> goOn(list, search, 4L * rows.size(), view)));
   }
 }

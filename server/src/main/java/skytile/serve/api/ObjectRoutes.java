@@ -1,5 +1,7 @@
 package skytile.serve.api;
 
+import skytile.serve.api.ObjectPlaces.Need;
+import skytile.publish.objects.ObjectSearch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -32,7 +34,11 @@ final class ObjectRoutes {
   record Counted(long asOf, long count) {}
 
   private record Asked(
-      ObjectView view, Question question, Place place, long[] after, ObjectFormats columns) {}
+      ObjectView view, Question question, Place place, long[] after, ObjectFormats columns) {
+    Asked within(Place wider) {
+      return new Asked(view, question, wider, after, columns);
+    }
+  }
 
   private static final int DEFAULT_PAGE = 1000;
   private static final int MAX_PAGE = 10_000;
@@ -85,8 +91,29 @@ final class ObjectRoutes {
     OptionalDouble radius =
         question.circle().isEmpty() ? FilterFactory.radiusArcsec(query) : OptionalDouble.empty();
     return hasBody
-        ? places.handOver(call, radius, view, within)
+        ? places.handOver(call, radius, view, need(call, question, after), within)
         : within.apply(Place.of(Ranges.wholeSky()));
+  }
+
+  /** A page by id needs only its own part of a watchlist. */
+  private static Need need(Call call, Question question, long[] after) {
+    return question.orderBy().isPresent() || isCount(call) || tableFormat(call).isPresent()
+        ? Need.ALL
+        : new Need(ObjectSearch.idAfter(after), call.query().pageSize(DEFAULT_PAGE, MAX_PAGE));
+  }
+
+  private static boolean isCount(Call call) {
+    return call.query().flag("count").orElse(false);
+  }
+
+  private static Optional<String> format(Call call) {
+    return call.query().oneOf("format", "json", "avro", "parquet", "arrow", "csv");
+  }
+
+  private static Optional<TableFormat> tableFormat(Call call) {
+    return format(call).isPresent()
+        ? format(call).flatMap(TableFormat::named)
+        : TableFormat.accepted(call, Response.JSON);
   }
 
   private ObjectFormats columns(Query query, ObjectView view, Question question, Place place) {
@@ -116,12 +143,8 @@ final class ObjectRoutes {
 
   private Response respond(Call call, Asked asked) {
     Query query = call.query();
-    Optional<String> format = query.oneOf("format", "json", "avro", "parquet", "arrow", "csv");
-    Optional<TableFormat> table =
-        format.isPresent()
-            ? format.flatMap(TableFormat::named)
-            : TableFormat.accepted(call, Response.JSON);
-    if (query.flag("count").orElse(false)) {
+    Optional<TableFormat> table = tableFormat(call);
+    if (isCount(call)) {
       BadInput.require(
           Stream.of("orderBy", "columns", "limit", "next", "format")
               .allMatch(name -> query.text(name).isEmpty()),
@@ -130,7 +153,7 @@ final class ObjectRoutes {
     }
     return table.isPresent()
         ? table(call, asked, table.get())
-        : page(asked, query.pageSize(DEFAULT_PAGE, MAX_PAGE), format.equals(Optional.of("avro")));
+        : page(asked, query.pageSize(DEFAULT_PAGE, MAX_PAGE), format(call).equals(Optional.of("avro")));
   }
 
   private long count(Asked asked) {
@@ -140,11 +163,17 @@ final class ObjectRoutes {
   }
 
   private Response page(Asked asked, int limit, boolean isAvro) {
-    long asOf = asked.view.asOf();
-
     try (Answer answer =
         open(asked, limit, rows -> rows * PAGE_CELL_BYTES * asked.columns.columns())) {
-      answer.startAfter(asked.after);
+      if (answer.startAfter(asked.after).last().length > 0 || asked.place.wider().isEmpty()) {
+        return page(asked, answer, isAvro);
+      }
+    }
+    return page(asked.within(asked.place.wider().get().get()), limit, isAvro);
+  }
+
+  private Response page(Asked asked, Answer answer, boolean isAvro) {
+    long asOf = asked.view.asOf();
       List<ObjectRows> batches = new ArrayList<>();
       Optional<String> next =
           answer.forEach(asked.columns.hasValues(), batches::add)
@@ -155,7 +184,6 @@ final class ObjectRoutes {
               ? Response.of(AvroContainer.MEDIA_TYPE, asked.columns.avroPage(asOf, batches, next))
               : Response.of(Response.JSON, asked.columns.jsonPage(asOf, batches, next));
       return page.withHeader(AS_OF, Long.toString(asOf));
-    }
   }
 
   private String next(Asked asked, long[] last) {
