@@ -34,13 +34,15 @@ public final class ParquetExport {
   private static final String OBJECTS = "objects";
 
   private final SurveySnapshot snapshot;
+  private final int servers;
   private final Path folder;
   private final long asOf;
   private final List<Column> columns;
   private final Withdrawals withdrawals;
   private final RecipeSpans recipes;
 
-  private ParquetExport(SurveySnapshot snapshot, Path folder) {
+  private ParquetExport(SurveySnapshot snapshot, int servers, Path folder) {
+    this.servers = servers;
     this.snapshot = snapshot;
     this.folder = folder;
     asOf = snapshot.contents().through();
@@ -67,10 +69,11 @@ public final class ParquetExport {
   /**
    * The folder appears only once it is complete and synced.
    *
+   * @param servers how many share the snapshot's requests
    * @param hatsRows for HATS catalogs, the most rows of a partition. Without it, each shard has a
    *     file
    */
-  public static void write(SurveySnapshot snapshot, Path folder, OptionalLong hatsRows)
+  public static void write(SurveySnapshot snapshot, int servers, Path folder, OptionalLong hatsRows)
       throws IOException {
     NativeCodecs.requireZstandard();
     Path partial = folder.resolveSibling(folder.getFileName() + ".partial");
@@ -82,7 +85,7 @@ public final class ParquetExport {
     // Of two exports that begin at once, only one can make it.
     Disk _ = new FolderDisk(requireNonNull(partial.toAbsolutePath().getParent()));
     Files.createDirectory(partial);
-    ParquetExport export = new ParquetExport(snapshot, partial);
+    ParquetExport export = new ParquetExport(snapshot, servers, partial);
     if (hatsRows.isPresent()) {
       export.writeHats(hatsRows.getAsLong());
     } else {
@@ -142,7 +145,7 @@ public final class ParquetExport {
     Disk ofObjects = new FolderDisk(folder.resolve(OBJECTS));
     Workers.forEach(
         this::writeRegister,
-        reading.source().copiesAtOnce(),
+        servers * reading.source().copiesAtOnce(),
         snapshot.allShards(),
         () -> {
           TableFiles detections = new TableFiles(reading.detections().layout());
@@ -171,7 +174,7 @@ public final class ParquetExport {
       HatsCatalog objects = new HatsCatalog(OBJECTS, reading.objects().layout(), spill);
       Workers.forEach(
           this::writeRegister,
-          reading.source().copiesAtOnce(),
+          servers * reading.source().copiesAtOnce(),
           snapshot.allShards(),
           () -> {
             Rows someDetections = RowSink.buffer(reading.detections().layout());

@@ -80,8 +80,8 @@ class ParquetExportTest {
     }
 
     try (Backup backup = load(exposures, columns.declared())) {
-      ParquetExport.write(backup.snapshot(root), root.resolve("plain"), OptionalLong.empty());
-      ParquetExport.write(backup.snapshot(root), root.resolve("hats"), OptionalLong.of(400));
+      ParquetExport.write(backup.snapshot(root), 1, root.resolve("plain"), OptionalLong.empty());
+      ParquetExport.write(backup.snapshot(root), 1, root.resolve("hats"), OptionalLong.of(400));
     }
 
     for (String layout : List.of("plain", "hats")) {
@@ -110,11 +110,11 @@ class ParquetExportTest {
       var snapshot = new SurveySnapshot(whole.contents(), _ -> failing, whole.register());
       OptionalLong rows = isHats ? OptionalLong.of(10) : OptionalLong.empty();
 
-      assertThatThrownBy(() -> ParquetExport.write(snapshot, root.resolve("out"), rows))
+      assertThatThrownBy(() -> ParquetExport.write(snapshot, 1, root.resolve("out"), rows))
           .hasRootCauseMessage("gone");
       assertThat(root.resolve("out")).doesNotExist();
       assertThat(open).isEmpty();
-      assertThatThrownBy(() -> ParquetExport.write(whole, root.resolve("out"), rows))
+      assertThatThrownBy(() -> ParquetExport.write(whole, 1, root.resolve("out"), rows))
           .hasMessageContaining("out.partial exists already");
     }
   }

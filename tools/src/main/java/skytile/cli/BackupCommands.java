@@ -1,5 +1,6 @@
 package skytile.cli;
 
+import skytile.archive.SpreadPost;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -157,17 +158,17 @@ abstract class BackupCommands extends Subcommand implements Callable<Integer> {
           partitionRows.map(rows -> rows > 0).orElse(true), "--partition-rows must be at least 1");
       if (source.isPresent()) {
         try (Backup backup = new Backup(source.get())) {
-          return export(backup.snapshot(folder));
+          return export(backup.snapshot(folder), 1);
         }
       }
-      try (Client admin = cluster.admin()) {
-        return export(BackupRoutes.snapshot(new AdminPost(admin)));
+      try (SpreadPost post = new SpreadPost(cluster.adminEndpoints())) {
+        return export(BackupRoutes.snapshot(post), post.nodes());
       }
     }
 
-    private String export(SurveySnapshot snapshot) throws IOException {
+    private String export(SurveySnapshot snapshot, int servers) throws IOException {
       ParquetExport.write(
-          snapshot,
+          snapshot, servers,
           folder,
           hats ? OptionalLong.of(partitionRows.orElse(1_000_000L)) : OptionalLong.empty());
       return "Exported " + snapshot.contents().describe();

@@ -89,12 +89,16 @@ final class ClusterOptions {
 
   /** A client with the given token, or else with the folder's token for administration. */
   Client admin() {
+    return new Client(adminEndpoints());
+  }
+
+  Endpoints adminEndpoints() {
     Endpoints endpoints = endpoints();
-    return new Client(
+    return
         givenToken()
             .or(() -> dir().map(at -> new ClusterFolder(at).tokens().current(Tokens.Role.ADMIN)))
             .map(endpoints::withToken)
-            .orElseThrow(() -> new BadInput("give the administration token, with --token-file")));
+            .orElseThrow(() -> new BadInput("give the administration token, with --token-file"));
   }
 
   /** Posts an order that is safe to repeat, until some node answers, and gives that answer. */
