@@ -16,7 +16,7 @@ public final class ObjectSchema {
   public static final int OBJECT_ID = 0;
   public static final int RA = 1;
   public static final int DEC = 2;
-  static final int N_DETECTIONS = 3;
+  public static final int N_DETECTIONS = 3;
   static final int FIRST_MJD = 4;
   static final int LAST_MJD = 5;
   static final int N_NIGHTS = 6;

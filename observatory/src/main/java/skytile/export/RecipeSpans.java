@@ -15,7 +15,7 @@ final class RecipeSpans {
     for (long after = 0; after < last; ) {
       ExposureRecord first = firstAfter.apply(after);
       firstExposures.add(first.id());
- recipes.add(first.recipe());
+      recipes.add(first.recipe());
       after = firstAfter.apply(last - 1).recipe() == first.recipe() ? last : first.id();
       for (long high = last - 1; after < high; ) {
         long middle = (after + high) / 2;

@@ -295,8 +295,7 @@ public final class AlertSource {
       }
       BiFunction<Order, Reading, Optional<Built>> work = isOwners ? this::heads : this::walk;
       if (longest > ShardStore.HELD_CURVE_BYTES) {
-        return longCurves.read(longest,                pool,
-                () -> read(order, pool, work));
+        return longCurves.read(longest, pool, () -> read(order, pool, work));
       }
       if (request.history()) {
         return read(order, crew, work);

@@ -1,6 +1,5 @@
 package skytile.owner;
 
-import skytile.store.shard.ShardStore;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -18,6 +17,7 @@ import skytile.filter.Filter;
 import skytile.filter.Screen;
 import skytile.limit.Limiter;
 import skytile.store.replica.Shards;
+import skytile.store.shard.ShardStore;
 import skytile.world.Futures;
 import skytile.world.Scheduler;
 import skytile.world.World;

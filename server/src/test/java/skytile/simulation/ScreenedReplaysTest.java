@@ -1,6 +1,5 @@
 package skytile.simulation;
 
-import skytile.owner.LongCurves;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -27,6 +26,7 @@ import skytile.exposure.Ids;
 import skytile.exposure.RandomColumns;
 import skytile.exposure.Rider;
 import skytile.node.Services;
+import skytile.owner.LongCurves;
 import skytile.owner.Screener;
 import skytile.owner.StreamPart;
 import skytile.publish.stream.ChunkBytes;

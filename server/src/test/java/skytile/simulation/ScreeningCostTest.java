@@ -1,6 +1,5 @@
 package skytile.simulation;
 
-import skytile.owner.LongCurves;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -22,6 +21,7 @@ import skytile.exposure.Ids;
 import skytile.filter.Where;
 import skytile.owner.AlertKeys;
 import skytile.owner.AlertSource;
+import skytile.owner.LongCurves;
 import skytile.owner.Screener;
 import skytile.owner.StreamPart;
 import skytile.publish.stream.Selection;

@@ -1,6 +1,5 @@
 package skytile.cli;
 
-import skytile.archive.SpreadPost;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -20,6 +19,7 @@ import skytile.archive.BackupWriter;
 import skytile.archive.Preload;
 import skytile.archive.Resharding;
 import skytile.archive.SnapshotCopy;
+import skytile.archive.SpreadPost;
 import skytile.client.Client;
 import skytile.cluster.Charter;
 import skytile.export.ParquetExport;
@@ -168,7 +168,8 @@ abstract class BackupCommands extends Subcommand implements Callable<Integer> {
 
     private String export(SurveySnapshot snapshot, int servers) throws IOException {
       ParquetExport.write(
-          snapshot, servers,
+          snapshot,
+          servers,
           folder,
           hats ? OptionalLong.of(partitionRows.orElse(1_000_000L)) : OptionalLong.empty());
       return "Exported " + snapshot.contents().describe();

@@ -94,11 +94,10 @@ final class ClusterOptions {
 
   Endpoints adminEndpoints() {
     Endpoints endpoints = endpoints();
-    return
-        givenToken()
-            .or(() -> dir().map(at -> new ClusterFolder(at).tokens().current(Tokens.Role.ADMIN)))
-            .map(endpoints::withToken)
-            .orElseThrow(() -> new BadInput("give the administration token, with --token-file"));
+    return givenToken()
+        .or(() -> dir().map(at -> new ClusterFolder(at).tokens().current(Tokens.Role.ADMIN)))
+        .map(endpoints::withToken)
+        .orElseThrow(() -> new BadInput("give the administration token, with --token-file"));
   }
 
   /** Posts an order that is safe to repeat, until some node answers, and gives that answer. */

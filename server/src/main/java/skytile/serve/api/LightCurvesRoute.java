@@ -235,10 +235,13 @@ final class LightCurvesRoute {
         Map.of("Skytile-Unmatched", Integer.toString(unmatched.cardinality())));
   }
 
-  /** Goes on by rising id until it has over so many objects, and says whether it has ended. Blocks. */
+  /**
+   * Goes on by rising id until it has over so many objects, and says whether it has ended. Blocks.
+   */
   static boolean search(WatchedObjects search, long objects, Limiter turns, Executor threads) {
     Queue<WatchedObjects.Listing> pending = new ArrayDeque<>();
-    while (!pending.isEmpty() || (search.rows().size() <= objects && pending.addAll(search.nextGroup()))) {
+    while (!pending.isEmpty()
+        || (search.rows().size() <= objects && pending.addAll(search.nextGroup()))) {
       Call.requireWanted();
       var steps =
           Stream.generate(pending::remove)

@@ -202,8 +202,7 @@ final class ObjectAnswers {
     private Hits find(long[] after, long rows) {
       return search.isPresent()
           ? inTime(() -> search.get().find(after, scanRows(rows)))
-          : inCone(
-              ObjectSearch.idAfter(after), scanRows(rows));
+          : inCone(ObjectSearch.idAfter(after), scanRows(rows));
     }
 
     private Hits inCone(long from, int rows) {

@@ -1,7 +1,5 @@
 package skytile.serve.api;
 
-import java.util.function.Supplier;
-import skytile.publish.lookup.WatchedObjects;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntMaps;
 import java.util.Arrays;
@@ -9,11 +7,13 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import skytile.filter.Filter;
 import skytile.filter.SkyRegion;
 import skytile.filter.Watchlist;
 import skytile.limit.Limiter;
 import skytile.limit.MemoryShare;
+import skytile.publish.lookup.WatchedObjects;
 import skytile.publish.objects.ObjectView;
 import skytile.serve.http.BodyReader;
 import skytile.serve.http.Call;
@@ -30,7 +30,11 @@ final class ObjectPlaces {
    * @param rows of the watchlist: each object's nearest cone. A wider place adds to the same map
    * @param wider present if the search of the watchlist has stopped at some id. It goes further
    */
-  record Place(long[] ranges, Optional<Watchlist> watchlist, Long2IntMap rows, Optional<Supplier<Place>> wider) {
+  record Place(
+      long[] ranges,
+      Optional<Watchlist> watchlist,
+      Long2IntMap rows,
+      Optional<Supplier<Place>> wider) {
     static Place of(long[] ranges) {
       return new Place(ranges, Optional.empty(), Long2IntMaps.EMPTY_MAP, Optional.empty());
     }
@@ -55,7 +59,11 @@ final class ObjectPlaces {
 
   /** Reads the body, and counts what that takes of memory until the taker returns. */
   <T> T handOver(
-      Call call, OptionalDouble radiusArcsec, ObjectView view, Need need, Function<Place, T> taker) {
+      Call call,
+      OptionalDouble radiusArcsec,
+      ObjectView view,
+      Need need,
+      Function<Place, T> taker) {
     try (BodyReader.Body body = bodies.open(call, 0)) {
       List<Part> parts = body.parts(3);
       List<Part> region = parts.stream().filter(it -> it.name().equals("region")).limit(1).toList();
@@ -80,7 +88,8 @@ final class ObjectPlaces {
                     cones.isEmpty()
                         ? taker.apply(Place.of(ranges))
                         : searches.pass(
-                            () -> taker.apply(watched((Watchlist) cones.get(), ranges, view, need))));
+                            () ->
+                                taker.apply(watched((Watchlist) cones.get(), ranges, view, need))));
           });
     }
   }
@@ -96,6 +105,10 @@ final class ObjectPlaces {
     Long2IntMap rows = search.rows();
     long[] ids = rows.keySet().toLongArray();
     Arrays.sort(ids);
-    return new Place(Ranges.ofCells(Healpix.MAX_ORDER, ids), Optional.of(list), rows, isWhole ? Optional.empty() : Optional.of(() -> goOn(list, search, 4L * rows.size(), view)));
+    return new Place(
+        Ranges.ofCells(Healpix.MAX_ORDER, ids),
+        Optional.of(list),
+        rows,
+        isWhole ? Optional.empty() : Optional.of(() -> goOn(list, search, 4L * rows.size(), view)));
   }
 }

@@ -1,7 +1,5 @@
 package skytile.serve.api;
 
-import skytile.serve.api.ObjectPlaces.Need;
-import skytile.publish.objects.ObjectSearch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -13,11 +11,13 @@ import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 import skytile.alert.ObjectRows;
 import skytile.arrow.TableWriter;
+import skytile.publish.objects.ObjectSearch;
 import skytile.publish.objects.ObjectView;
 import skytile.publish.objects.Question;
 import skytile.publish.objects.Question.Circle;
 import skytile.publish.send.AvroContainer;
 import skytile.serve.api.ObjectAnswers.Answer;
+import skytile.serve.api.ObjectPlaces.Need;
 import skytile.serve.api.ObjectPlaces.Place;
 import skytile.serve.http.Call;
 import skytile.serve.http.Query;
@@ -153,7 +153,10 @@ final class ObjectRoutes {
     }
     return table.isPresent()
         ? table(call, asked, table.get())
-        : page(asked, query.pageSize(DEFAULT_PAGE, MAX_PAGE), format(call).equals(Optional.of("avro")));
+        : page(
+            asked,
+            query.pageSize(DEFAULT_PAGE, MAX_PAGE),
+            format(call).equals(Optional.of("avro")));
   }
 
   private long count(Asked asked) {
@@ -174,16 +177,16 @@ final class ObjectRoutes {
 
   private Response page(Asked asked, Answer answer, boolean isAvro) {
     long asOf = asked.view.asOf();
-      List<ObjectRows> batches = new ArrayList<>();
-      Optional<String> next =
-          answer.forEach(asked.columns.hasValues(), batches::add)
-              ? Optional.of(next(asked, answer.first().last()))
-              : Optional.empty();
-      Response.Whole page =
-          isAvro
-              ? Response.of(AvroContainer.MEDIA_TYPE, asked.columns.avroPage(asOf, batches, next))
-              : Response.of(Response.JSON, asked.columns.jsonPage(asOf, batches, next));
-      return page.withHeader(AS_OF, Long.toString(asOf));
+    List<ObjectRows> batches = new ArrayList<>();
+    Optional<String> next =
+        answer.forEach(asked.columns.hasValues(), batches::add)
+            ? Optional.of(next(asked, answer.first().last()))
+            : Optional.empty();
+    Response.Whole page =
+        isAvro
+            ? Response.of(AvroContainer.MEDIA_TYPE, asked.columns.avroPage(asOf, batches, next))
+            : Response.of(Response.JSON, asked.columns.jsonPage(asOf, batches, next));
+    return page.withHeader(AS_OF, Long.toString(asOf));
   }
 
   private String next(Asked asked, long[] last) {

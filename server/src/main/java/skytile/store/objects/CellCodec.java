@@ -101,6 +101,60 @@ final class CellCodec {
     return cells;
   }
 
+  /**
+   * What {@link #read} gives for a few rising rows, without unpacking the others.
+   *
+   * @param like gives the cells of those rows
+   */
+  static long[] pick(ByteBuffer in, int rows, int[] wanted, @Nullable Supplier<long[]> like) {
+    long usual = in.getLong();
+    int count = in.getInt();
+    long[] cells = like == null || count == rows ? new long[wanted.length] : like.get().clone();
+    if (usual != 0) {
+      Arrays.fill(cells, usual);
+    }
+    if (count == 0) {
+      return cells;
+    }
+    int[] places = count == rows ? wanted : placesAmongExceptions(in, rows, count, wanted);
+    long forNull = in.getLong();
+    int entries = in.getInt();
+    BitPacking.View distinct = view(in, entries == 0 ? count : entries);
+    BitPacking.View codes = entries == 0 ? null : view(in, count);
+    for (int each = 0; each < places.length; each++) {
+      if (places[each] >= 0) {
+        long value = distinct.get(codes == null ? places[each] : (int) codes.get(places[each]));
+        cells[each] = value == forNull ? NULL : value;
+      }
+    }
+    return cells;
+  }
+
+  /** A row that is no exception gets a number below 0. */
+  private static int[] placesAmongExceptions(ByteBuffer in, int rows, int count, int[] wanted) {
+    int[] places = new int[wanted.length];
+    if (areFew(count, rows)) {
+      long[] exceptions = unpack(in, count);
+      Arrays.setAll(places, each -> Arrays.binarySearch(exceptions, wanted[each]));
+      return places;
+    }
+    for (int first = 0, before = 0, each = 0; first < rows; first += Long.SIZE) {
+      long bits = in.getLong();
+      for (; each < wanted.length && wanted[each] < first + Long.SIZE; each++) {
+        long own = 1L << wanted[each];
+        places[each] = (bits & own) == 0 ? -1 : before + Long.bitCount(bits & (own - 1));
+      }
+      before += Long.bitCount(bits);
+    }
+    return places;
+  }
+
+  private static BitPacking.View view(ByteBuffer in, int count) {
+    BitPacking.View view = BitPacking.View.at(in.array(), in.position());
+    in.position(view.end(count));
+    return view;
+  }
+
   private static boolean areFew(int count, int rows) {
     return count * ROW_BITS < rows;
   }

@@ -5,7 +5,10 @@ import static skytile.alert.ObjectRows.FIRST_MARKS;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.OptionalInt;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import skytile.alert.ObjectColumn;
 import skytile.alert.ObjectRows;
 import skytile.alert.ObjectSchema;
@@ -47,6 +50,11 @@ public record PackedRows(Label label, Bytes bytes) {
   static final PackedRows NONE = new PackedRows(new Label(0, 0, 0, 0), new Held(new byte[0]));
 
   private static final int ENTRY_BYTES = 24;
+
+  /** Picking one cell costs about as much as unpacking so many. */
+  private static final int UNPACKED_PER_PICK = 16;
+
+  private static final int ONE_READ_BYTES = 1 << 20;
 
   public static PackedRows of(ObjectRows rows) {
     if (rows.size() == 0) {
@@ -98,6 +106,13 @@ public record PackedRows(Label label, Bytes bytes) {
     return bytes instanceof Held ? label.length() : 0;
   }
 
+  /** For a reader of all its columns, who would otherwise wait for the disk for each. */
+  PackedRows readAhead() {
+    return bytes instanceof Held || label.length() > ONE_READ_BYTES
+        ? this
+        : new PackedRows(label, new Held(bytes.read(0, label.length())));
+  }
+
   /** A column that was declared after the block was made is null. */
   public Reader open(ObjectSchema schema) {
     return new Reader(this, schema);
@@ -137,20 +152,51 @@ public record PackedRows(Label label, Bytes bytes) {
       return has(column) ? entries.getDouble(entryOf(column) + 16) : Double.NaN;
     }
 
-    private long[] cells(int column) {
-      if (!has(column)) {
-        long[] nulls = new long[block.rows()];
-        Arrays.fill(nulls, ObjectRows.NULL);
-        return nulls;
+    /** As {@link ObjectRows#select(BitSet)}, but a few rows are unpacked alone. */
+    ObjectRows select(BitSet chosen) {
+      return UNPACKED_PER_PICK * chosen.cardinality() < block.rows()
+          ? new Picked(chosen.stream().toArray()).some
+          : rows.select(chosen);
+    }
+
+    private final class Picked {
+      final ObjectRows some;
+      private final int[] wanted;
+
+      Picked(int[] wanted) {
+        this.wanted = wanted;
+        some = new ObjectRows(rows.schema(), wanted.length, this::cells);
       }
+
+      private long[] cells(int column) {
+        return has(column)
+            ? CellCodec.pick(packed(column), block.rows(), wanted, like(column, some))
+            : nulls(wanted.length);
+      }
+    }
+
+    private long[] cells(int column) {
+      return has(column)
+          ? CellCodec.read(packed(column), block.rows(), like(column, rows))
+          : nulls(block.rows());
+    }
+
+    private static long[] nulls(int count) {
+      long[] nulls = new long[count];
+      Arrays.fill(nulls, ObjectRows.NULL);
+      return nulls;
+    }
+
+    private static @Nullable Supplier<long[]> like(int column, ObjectRows of) {
+      OptionalInt like = ObjectSchema.likeOf(column);
+      return like.isPresent() ? () -> of.cells(like.getAsInt()) : null;
+    }
+
+    private ByteBuffer packed(int column) {
       int entry = entryOf(column);
       int start =
           entry == 0 ? block.label.columns() * ENTRY_BYTES : entries.getInt(entry - ENTRY_BYTES);
-      ByteBuffer packed =
-          block.checked(start, entries.getInt(entry) - start, entries.getInt(entry + 4));
-      OptionalInt like = ObjectSchema.likeOf(column);
-      return CellCodec.read(
-          packed, block.rows(), like.isPresent() ? () -> rows.cells(like.getAsInt()) : null);
+      return block.checked(start, entries.getInt(entry) - start, entries.getInt(entry + 4));
     }
 
     private boolean has(int column) {

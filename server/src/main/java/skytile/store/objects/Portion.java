@@ -12,17 +12,27 @@ import skytile.filter.Extremes;
 /** Rows by rising id, of which only some may count. It can be read only while it is being shown. */
 public final class Portion {
   private final ObjectRows rows;
+  private final Function<BitSet, ObjectRows> selection;
   private final Extremes extremes;
   private final Function<ObjectRows, BitSet> wanted;
   private final List<Supplier<long[]>> outdated;
 
+  /** Rows that all count. */
+  Portion(ObjectRows rows) {
+    this.rows = rows;
+    selection = rows::select;
+    extremes = Extremes.UNKNOWN;
+    wanted = Portion::all;
+    outdated = List.of();
+  }
+
   Portion(
-      ObjectRows rows,
-      Extremes extremes,
+      PackedRows.Reader block,
       Function<ObjectRows, BitSet> wanted,
       List<Supplier<long[]>> outdated) {
-    this.rows = rows;
-    this.extremes = extremes;
+    rows = block.rows();
+    selection = block::select;
+    extremes = block;
     this.wanted = wanted;
     this.outdated = outdated;
   }
@@ -51,6 +61,6 @@ public final class Portion {
         }
       }
     }
-    return rows.select(chosen);
+    return selection.apply(chosen);
   }
 }

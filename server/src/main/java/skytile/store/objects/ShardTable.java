@@ -11,7 +11,6 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skytile.alert.ObjectRows;
 import skytile.alert.ObjectSchema;
-import skytile.filter.Extremes;
 import skytile.sky.Ranges;
 import skytile.store.objects.TablePass.Changes;
 import skytile.store.shard.ShardStore;
@@ -28,8 +27,9 @@ import skytile.world.Unavailable;
 public final class ShardTable {
   private static final Logger LOG = LoggerFactory.getLogger(ShardTable.class);
 
-  /** Walking one object costs about as much as unpacking all columns of so many. */
-  private static final int UNPACKED_PER_WALK = 256;
+  // A walk of a lone object, and each of its detections, cost as much as so many bytes of a block.
+  private static final int OBJECT_BYTES = 48 << 10;
+  private static final int DETECTION_BYTES = 256;
 
   private final int shard;
   private final TableRoom room;
@@ -94,9 +94,7 @@ public final class ShardTable {
   private void show(ShardStore store, TablePass pass, boolean isFetch, Consumer<Portion> reader) {
     Stretch stretch = provedStretch(store, pass);
     boolean isWhole = pass.wantsAllOf(stretch);
-    if (isFetch
-        && !isWhole
-        && UNPACKED_PER_WALK * pass.rangesUpTo(stretch.to()) < stretch.mostRows()) {
+    if (isFetch && !isWhole && isCheaperToWalk(stretch, pass)) {
       stretch = Stretch.blank(stretch.from(), stretch.to());
     }
     Changes changes = changes(store, pass, stretch);
@@ -105,22 +103,29 @@ public final class ShardTable {
             ? Portion::all
             : rows -> pass.wanted(rows.ids(), changes.end());
     ObjectSchema schema = changes.rows().schema();
-    PackedRows.Reader base = stretch.base().open(schema);
-    PackedRows.Reader patch = stretch.patch().open(schema);
+    PackedRows.Reader base = (isFetch ? stretch.base().readAhead() : stretch.base()).open(schema);
+    PackedRows.Reader patch =
+        (isFetch ? stretch.patch().readAhead() : stretch.patch()).open(schema);
     if (stretch.base().rows() > 0) {
-      reader.accept(
-          new Portion(base.rows(), base, shown, List.of(patch.rows()::ids, changes::ids)));
+      reader.accept(new Portion(base, shown, List.of(patch.rows()::ids, changes::ids)));
     }
     if (stretch.patch().rows() > 0) {
-      reader.accept(new Portion(patch.rows(), patch, shown, List.of(changes::ids)));
+      reader.accept(new Portion(patch, shown, List.of(changes::ids)));
     }
     if (changes.rows().size() > 0) {
-      reader.accept(new Portion(changes.rows(), Extremes.UNKNOWN, Portion::all, List.of()));
+      reader.accept(new Portion(changes.rows()));
     }
     if (isWhole) {
       keep(stretch, pass.standpoint, changes);
     }
     pass.moveTo(changes.end(), changes.work() + stretch.mostRows());
+  }
+
+  /** It takes each wanted object to have the stretch's longest history. */
+  private static boolean isCheaperToWalk(Stretch stretch, TablePass pass) {
+    double longest = stretch.base().open(pass.schema()).highest(ObjectSchema.N_DETECTIONS);
+    return pass.rangesUpTo(stretch.to()) * (OBJECT_BYTES + DETECTION_BYTES * longest)
+        < stretch.base().label().length();
   }
 
   private void catchUp(ShardStore store, TablePass pass, boolean hasRoom) {

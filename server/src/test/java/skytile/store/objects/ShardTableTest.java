@@ -103,6 +103,21 @@ class ShardTableTest {
   }
 
   @Test
+  void aFewObjectsWithLongHistoriesAreFetchedWithoutAWalk() {
+    survey = new ModelObjects(random, 8000);
+    survey.observe(survey.stars, 2);
+    long[] few = {survey.stars[5], survey.stars[900], survey.stars[901], survey.stars[7000]};
+    for (int visit = 0; visit < 100; visit++) {
+      survey.observe(few, 2);
+    }
+    tables = open(Sizes.USUAL);
+    tend();
+    long walked = tables.room().walkedObjects();
+    assertRight(101, Ranges.ofCells(Healpix.MAX_ORDER, few));
+    assertThat(tables.room().walkedObjects()).isEqualTo(walked);
+  }
+
+  @Test
   void aFullDiskCostsTimeButNoAnswerAndNoMemory() {
     Sizes tight = new Sizes(64, 5000, 4, 1, 10_000);
     tables = open(tight);
