@@ -20,6 +20,7 @@ import net.sf.jsqlparser.parser.ParseException;
 import net.sf.jsqlparser.parser.Token;
 import net.sf.jsqlparser.statement.select.PlainSelect;
 import org.jspecify.annotations.Nullable;
+import skytile.filter.Excerpt;
 import skytile.world.BadInput;
 
 /**
@@ -36,7 +37,6 @@ final class AdqlText {
   /** A pair of parentheses counts as one. */
   static final int MAX_OPERATORS = 512;
 
-  private static final int EXCERPT = 30;
   private static final Pattern TOKEN =
       Pattern.compile(
           """
@@ -202,10 +202,7 @@ final class AdqlText {
   }
 
   private BadInput mistake(int at, String problem) {
-    String before = text.substring(Math.max(0, at - EXCERPT), at);
-    String after = text.substring(at, Math.min(text.length(), at + EXCERPT));
-    String excerpt = (before + " >>>" + after).replaceAll("\\s+", " ");
-    return new BadInput("at character %s (%s): %s".formatted(at + 1, excerpt, problem));
+    return new BadInput(Excerpt.at(text, at) + ": " + problem);
   }
 
   private static Set<String> words(String list) {

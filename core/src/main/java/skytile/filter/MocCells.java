@@ -1,7 +1,6 @@
 package skytile.filter;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.Arrays;
 import skytile.sky.Healpix;
 import skytile.sky.Ranges;
 import skytile.world.BadInput;
@@ -40,16 +39,7 @@ final class MocCells {
     ends.add(Healpix.firstId(order, last + 1));
   }
 
-  /**
-   * An id is covered where more ranges have started than ended, so starts and ends sort separately.
-   */
   long[] union() {
-    Arrays.sort(starts.elements(), 0, starts.size());
-    Arrays.sort(ends.elements(), 0, ends.size());
-    LongArrayList ranges = new LongArrayList();
-    for (int i = 0; i < starts.size(); i++) {
-      Ranges.append(ranges, starts.getLong(i), ends.getLong(i));
-    }
-    return ranges.toLongArray();
+    return Ranges.union(starts, ends);
   }
 }

@@ -25,7 +25,6 @@ final class WhereText {
   static final int MAX_NESTING = 32;
   static final int MAX_OPERATORS = 256;
 
-  private static final int EXCERPT = 30;
   private static final Pattern NUMBER =
       Pattern.compile("0X[0-9A-F]{1,16}|(?=.{1,60}$)(\\d+\\.?\\d*|\\.\\d+)(E[-+]?\\d{1,3})?");
   private static final Pattern WORD_OR_QUOTE = Pattern.compile("'[^']*+'|\"[^\"]*+\"|[\\w.]++");
@@ -98,11 +97,7 @@ final class WhereText {
   /** A mistake at a character, counted from 1. */
   BadInput mistake(int character, String problem) {
     int at = Math.clamp(character - 1, 0, text.length());
-    String before = text.substring(Math.max(0, at - EXCERPT), at);
-    String after = text.substring(at, Math.min(text.length(), at + EXCERPT));
-    return new BadInput(
-        "%s, at character %s (%s >>>%s): %s"
-            .formatted(parameter, at + 1, before.strip(), after, problem));
+    return new BadInput("%s, %s: %s".formatted(parameter, Excerpt.at(text, at), problem));
   }
 
   // With tabs for all blanks, empty lines end no statement, and 0x1 AND is not read as 0x1A ND.

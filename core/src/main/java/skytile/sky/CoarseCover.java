@@ -1,7 +1,6 @@
 package skytile.sky;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.Arrays;
 
 /**
  * Ids that hold many cones, found far faster than by {@link Cone#cover}. A small cone gets about
@@ -30,15 +29,9 @@ public final class CoarseCover {
     Squares.around(cell, reach, (face, x, y) -> addSquare(face, x, y, reach));
   }
 
-  /** As {@link Ranges}. A union of ranges is the same however their starts and ends are paired. */
+  /** As {@link Ranges}. */
   public long[] ranges() {
-    Arrays.sort(starts.elements(), 0, starts.size());
-    Arrays.sort(ends.elements(), 0, ends.size());
-    LongArrayList ranges = new LongArrayList();
-    for (int at = 0; at < starts.size(); at++) {
-      Ranges.append(ranges, starts.getLong(at), ends.getLong(at));
-    }
-    return ranges.toLongArray();
+    return Ranges.union(starts, ends);
   }
 
   private void addSquare(int face, int x, int y, int reach) {

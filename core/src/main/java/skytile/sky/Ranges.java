@@ -50,6 +50,17 @@ public final class Ranges {
     }
   }
 
+  /** Sorts both lists apart, since an id is covered where more ranges have started than ended. */
+  public static long[] union(LongArrayList starts, LongArrayList ends) {
+    Arrays.sort(starts.elements(), 0, starts.size());
+    Arrays.sort(ends.elements(), 0, ends.size());
+    LongArrayList ranges = new LongArrayList();
+    for (int at = 0; at < starts.size(); at++) {
+      append(ranges, starts.getLong(at), ends.getLong(at));
+    }
+    return ranges.toLongArray();
+  }
+
   /** Whether ranges that {@link #append} built hold an id. */
   public static boolean contains(long[] ranges, long id) {
     return boundsUpTo(ranges, id) % 2 == 1;

@@ -7,10 +7,8 @@ import static org.assertj.core.api.Assertions.within;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalInt;
 import org.apache.avro.Schema;
 import org.apache.avro.file.DataFileWriter;
 import org.apache.avro.generic.GenericDatumReader;
@@ -316,19 +314,8 @@ class ConversionTest {
   }
 
   private static Read read(Path file, Mapping mapping) throws IOException {
-    List<Read> rows = new ArrayList<>();
-    TableFile.read(
-        file,
-        mapping,
-        (_, table) -> {
-          Binding binding = Binding.ofFile(table, mapping, Map.of());
-          binding.checkStamped();
-          DetectionReader reader = new DetectionReader(binding, OptionalInt.empty());
-          table.scan(
-              binding.newRow(),
-              row -> rows.add(new Read(reader.stamp(row).mjd(), reader.read(row))));
-        });
+    List<MeaningTest.Read> rows = MeaningTest.read(file, mapping);
     assertThat(rows).hasSize(1);
-    return rows.getFirst();
+    return new Read(rows.getFirst().stamp().mjd(), rows.getFirst().row());
   }
 }

@@ -37,7 +37,7 @@ class MeaningTest {
 
   @TempDir Path dir;
 
-  private record Read(ExposureStamp stamp, Detection row) {}
+  record Read(ExposureStamp stamp, Detection row) {}
 
   @Test
   void aFitsFileHasAllTheExtensionsThatItCounts() throws IOException {
@@ -521,7 +521,7 @@ class MeaningTest {
     return read(Files.writeString(dir.resolve("table"), file, ISO_8859_1), mapping);
   }
 
-  private static List<Read> read(Path file, Mapping mapping) throws IOException {
+  static List<Read> read(Path file, Mapping mapping) throws IOException {
     List<Read> rows = new ArrayList<>();
     TableFile.read(
         file,

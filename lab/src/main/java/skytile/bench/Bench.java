@@ -20,6 +20,7 @@ import skytile.exposure.Exposure;
 import skytile.survey.Announcer;
 import skytile.survey.Player;
 import skytile.survey.SimulatedSurvey;
+import skytile.telescope.Uploads;
 import skytile.verify.Verifier;
 import skytile.world.BadInput;
 
@@ -264,7 +265,18 @@ public final class Bench {
   }
 
   /** The exposures that a case starts from, up to the id {@code last}. */
-  public record Past(long last, LongFunction<Exposure> exposure) {}
+  public record Past(long last, LongFunction<Exposure> exposure) {
+    /** Sends what the cluster lacks of it, and gives the last id that is then published. */
+    long fill(Client client) throws IOException, InterruptedException, ExecutionException {
+      long saved = client.status().lastSaved();
+      long through = Math.max(saved, last);
+      // The cluster refuses the first, which is a repeat, if it holds anything else.
+      new Player(id -> Uploads.avro(exposure.apply(id)), client::save)
+          .play(Math.max(1, saved), through);
+      RoundRunner.awaitPublished(client, through);
+      return through;
+    }
+  }
 
   /** For loading offline, after the exposure with this id and time. */
   public static Past past(Case which, BenchOptions options, long after, double afterMjd) {

@@ -75,12 +75,7 @@ public final class FailoverBench {
     BenchOptions field = new BenchOptions();
     field.scale = options.scale;
     Bench.Past past = Bench.past(Case.CROWDED, field, 0, 0);
-    long saved = client.status().lastSaved();
-    long first = Math.max(saved, past.last()) + 1;
-    // The cluster refuses the first, which is a repeat, if it holds anything else.
-    new Player(id -> Uploads.avro(past.exposure().apply(id)), client::save)
-        .play(Math.max(1, saved), first - 1);
-    RoundRunner.awaitPublished(client, first - 1);
+    long first = past.fill(client) + 1;
     try {
       seat();
       return time(past, first);

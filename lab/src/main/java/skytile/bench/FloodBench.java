@@ -67,12 +67,7 @@ public final class FloodBench {
 
   /** Says whether the subscriber got every alert, and each flood's request was legal and served. */
   public boolean run() throws IOException, InterruptedException, ExecutionException {
-    long saved = client.status().lastSaved();
-    last = Math.max(saved, past.last());
-    // The cluster refuses the first, which is a repeat, if it holds anything else.
-    new Player(id -> Uploads.avro(past.exposure().apply(id)), client::save)
-        .play(Math.max(1, saved), last);
-    RoundRunner.awaitPublished(client, last);
+    last = past.fill(client);
     node = client.status().json().required("leader").asInt() % client.endpoints().nodes().size();
     FloodRequests requests = requests(past.exposure().apply(past.last()));
     List<String> names =

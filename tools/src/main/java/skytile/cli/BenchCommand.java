@@ -136,12 +136,8 @@ final class BenchCommand extends Subcommand implements Callable<Integer> {
 
   private Bench.Result onGiven(Case which, PrintWriter out)
       throws IOException, InterruptedException, ExecutionException {
-    Optional<LocalCluster> local =
-        cluster.dir().isEmpty()
-            ? Optional.empty()
-            : Optional.of(LocalCluster.open(cluster.dir().get(), LocalCluster.Lifetime.UNLIMITED));
     try (Client client = cluster.client()) {
-      return run(which, client, local, UnaryOperator.identity(), out);
+      return run(which, client, cluster.local(), UnaryOperator.identity(), out);
     }
   }
 

@@ -1,7 +1,6 @@
 package skytile.cli;
 
 import java.io.IOException;
-import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import picocli.CommandLine.Command;
@@ -9,7 +8,6 @@ import picocli.CommandLine.Mixin;
 import skytile.bench.FailoverBench;
 import skytile.bench.FailoverOptions;
 import skytile.client.Client;
-import skytile.deployment.LocalCluster;
 
 @Command(
     name = "bench-failover",
@@ -24,12 +22,7 @@ final class BenchFailoverCommand extends Subcommand implements Callable<Integer>
   @Override
   public Integer call() throws IOException, InterruptedException, ExecutionException {
     try (Client client = cluster.client()) {
-      Optional<LocalCluster> local =
-          cluster.dir().isEmpty()
-              ? Optional.empty()
-              : Optional.of(
-                  LocalCluster.open(cluster.dir().get(), LocalCluster.Lifetime.UNLIMITED));
-      return new FailoverBench(options, client, local, out()).run() ? 0 : 1;
+      return new FailoverBench(options, client, cluster.local(), out()).run() ? 0 : 1;
     }
   }
 }

@@ -16,6 +16,7 @@ import skytile.client.Endpoints;
 import skytile.client.Reply;
 import skytile.cluster.security.Tokens;
 import skytile.deployment.ClusterFolder;
+import skytile.deployment.LocalCluster;
 import skytile.world.BadInput;
 
 /** The options that name a running cluster, for every command that talks to one. */
@@ -63,6 +64,13 @@ final class ClusterOptions {
 
   Optional<Path> dir() {
     return Optional.ofNullable(dir);
+  }
+
+  /** Its processes, if it is named by its folder. */
+  Optional<LocalCluster> local() throws IOException {
+    return dir == null
+        ? Optional.empty()
+        : Optional.of(LocalCluster.open(dir, LocalCluster.Lifetime.UNLIMITED));
   }
 
   /** What is given outright goes before what the folder says. */

@@ -15,7 +15,7 @@ import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import skytile.cli.Main;
+import skytile.cli.CommandRun;
 import skytile.client.AlertStream;
 import skytile.client.Client;
 import skytile.client.Outcome;
@@ -157,17 +157,8 @@ class CatchUpEndToEndTest {
   }
 
   private Process watch(Path inbox) throws IOException {
-    return new ProcessBuilder(
-            ProcessHandle.current().info().command().orElseThrow(),
-            "-cp",
-            System.getProperty("java.class.path"),
-            Main.class.getName(),
-            "ingest",
-            "--watch",
-            inbox.toString(),
-            "--coverage",
-            "--dir",
-            dir.toString())
+    return CommandRun.process(
+            "ingest", "--watch", inbox.toString(), "--coverage", "--dir", dir.toString())
         .redirectErrorStream(true)
         .redirectOutput(dir.resolve("watcher.log").toFile())
         .start();

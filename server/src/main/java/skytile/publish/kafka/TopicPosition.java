@@ -70,100 +70,73 @@ record TopicPosition(
   }
 
   private TopicPosition at(long through, long alertId) {
-    return new TopicPosition(
-        cluster,
-        writer,
-        topicId,
-        partitions,
-        through,
-        alertId,
-        digestAsOf,
-        digest,
-        ends,
-        filter,
-        filterFrom,
-        hasGap);
+    Draft next = new Draft();
+    next.completeThrough = through;
+    next.lastAlert = alertId;
+    return next.position();
   }
 
   TopicPosition withDigest(long asOf, HistoryDigest history) {
-    String text = history.toString();
-    return new TopicPosition(
-        cluster,
-        writer,
-        topicId,
-        partitions,
-        completeThrough,
-        lastAlert,
-        asOf,
-        text,
-        ends,
-        filter,
-        filterFrom,
-        hasGap);
+    Draft next = new Draft();
+    next.digestAsOf = asOf;
+    next.digest = history.toString();
+    return next.position();
   }
 
   TopicPosition writtenBy(UUID by, Tenure.@Nullable Writer process) {
-    return new TopicPosition(
-        by,
-        process,
-        topicId,
-        partitions,
-        completeThrough,
-        lastAlert,
-        digestAsOf,
-        digest,
-        ends,
-        filter,
-        filterFrom,
-        hasGap);
+    Draft next = new Draft();
+    next.cluster = by;
+    next.writer = process;
+    return next.position();
   }
 
   TopicPosition withEnds(@Nullable List<PartitionEnd> now) {
-    return new TopicPosition(
-        cluster,
-        writer,
-        topicId,
-        partitions,
-        completeThrough,
-        lastAlert,
-        digestAsOf,
-        digest,
-        now,
-        filter,
-        filterFrom,
-        hasGap);
+    Draft next = new Draft();
+    next.ends = now;
+    return next.position();
   }
 
   TopicPosition withFilter(@Nullable String id, long fromExposure) {
-    return new TopicPosition(
-        cluster,
-        writer,
-        topicId,
-        partitions,
-        completeThrough,
-        lastAlert,
-        digestAsOf,
-        digest,
-        ends,
-        id,
-        fromExposure,
-        hasGap);
+    Draft next = new Draft();
+    next.filter = id;
+    next.filterFrom = fromExposure;
+    return next.position();
   }
 
   TopicPosition withGap() {
-    return new TopicPosition(
-        cluster,
-        writer,
-        topicId,
-        partitions,
-        completeThrough,
-        lastAlert,
-        digestAsOf,
-        digest,
-        ends,
-        filter,
-        filterFrom,
-        true);
+    Draft next = new Draft();
+    next.hasGap = true;
+    return next.position();
+  }
+
+  /** A copy of all that may change. */
+  private final class Draft {
+    UUID cluster = cluster();
+    Tenure.@Nullable Writer writer = writer();
+    long completeThrough = completeThrough();
+    long lastAlert = lastAlert();
+    long digestAsOf = digestAsOf();
+    @Nullable String digest = digest();
+    @Nullable List<PartitionEnd> ends = ends();
+    @Nullable String filter = filter();
+    long filterFrom = filterFrom();
+    boolean hasGap = hasGap();
+
+    TopicPosition position() {
+      return new TopicPosition(
+          cluster,
+          writer,
+          topicId,
+          partitions,
+          completeThrough,
+          lastAlert,
+          digestAsOf,
+          digest,
+          ends,
+          filter,
+          filterFrom,
+          hasGap);
+    }
   }
 
   /** Whether it does not say whose alerts the topic has, as that of release 1 does not. */

@@ -15,6 +15,7 @@ import skytile.limit.Limiter;
 import skytile.limit.MemoryShare;
 import skytile.limit.Origin;
 import skytile.world.BadInput;
+import skytile.world.BulkInput;
 import skytile.world.Gzip;
 import skytile.world.Unavailable;
 
@@ -194,18 +195,12 @@ public final class BodyReader {
     }
 
     /** A body of unknown size is charged as the largest, once it proves not to be tiny. */
-    private final class Metered extends InputStream {
+    private final class Metered extends BulkInput {
       private final InputStream source;
       private long count;
 
       Metered(InputStream source) {
         this.source = source;
-      }
-
-      @Override
-      public int read() throws IOException {
-        byte[] one = new byte[1];
-        return readNBytes(one, 0, 1) == 0 ? -1 : one[0] & 0xff;
       }
 
       @Override

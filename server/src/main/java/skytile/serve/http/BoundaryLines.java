@@ -5,9 +5,10 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import java.io.IOException;
 import java.io.InputStream;
 import skytile.world.BadInput;
+import skytile.world.BulkInput;
 
 /** Refuses a multipart body with text on a boundary's line, which the parser would pass over. */
-final class BoundaryLines extends InputStream {
+final class BoundaryLines extends BulkInput {
   private static final int OTHER_LINE = -1;
 
   private final InputStream body;
@@ -19,12 +20,6 @@ final class BoundaryLines extends InputStream {
   BoundaryLines(InputStream body, String boundary) {
     this.body = body;
     this.boundary = ("--" + boundary).getBytes(ISO_8859_1);
-  }
-
-  @Override
-  public int read() throws IOException {
-    byte[] one = new byte[1];
-    return readNBytes(one, 0, 1) == 0 ? -1 : one[0] & 0xff;
   }
 
   @Override

@@ -97,7 +97,7 @@ public final class Call {
   /** Some clients send an empty body in chunks, and only reading it shows that it is empty. */
   void requireNoBody() {
     if (HttpUtil.getContentLength(request, 0L) > 0
-        || (HttpUtil.isTransferEncodingChunked(request) && body.read() >= 0)) {
+        || (HttpUtil.isTransferEncodingChunked(request) && body.read(new byte[1], 0, 1) >= 0)) {
       throw new BadInput(
           "%s %s reads no body; put parameters in the URL. A stream's watchlist or region needs POST"
               .formatted(route.method(), route.path()));

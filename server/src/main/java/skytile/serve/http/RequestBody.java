@@ -2,17 +2,17 @@ package skytile.serve.http;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import java.io.InputStream;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import skytile.world.BulkInput;
 import skytile.world.Unavailable;
 
 /**
  * A body on its way from the event loop to the one thread that reads it. The socket is not read
  * while this is full, so a body that nobody asks for costs little memory.
  */
-final class RequestBody extends InputStream {
+final class RequestBody extends BulkInput {
   private static final int NARROW_BYTES = 16 << 10;
   private static final int WIDE_BYTES = 1 << 20;
   private static final long MIN_BYTES_A_SECOND = 64 << 10;
@@ -75,12 +75,6 @@ final class RequestBody extends InputStream {
   synchronized void widen() {
     windowBytes = WIDE_BYTES;
     wantsMore.run();
-  }
-
-  @Override
-  public int read() {
-    byte[] one = new byte[1];
-    return read(one, 0, 1) < 0 ? -1 : one[0] & 0xff;
   }
 
   @Override

@@ -3,6 +3,7 @@ package skytile.store.shard;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 import skytile.cluster.Charter;
 import skytile.exposure.Band;
@@ -74,15 +75,20 @@ final class AgedField {
         Exposure.blank(exposure, 61_000 + exposure + random.nextDouble(), band, ids.length);
     byte[] confidences = new byte[ids.length];
     for (int row = 0; row < ids.length; row++) {
-      Position anchor = Healpix.centreVector(ids[row]).position();
       rows.keys()[row] = Ids.key(random.nextInt(189), random.nextInt(2200));
-      rows.ra()[row] = anchor.raDeg() + random.nextGaussian(0, 0.1 / 3600);
-      rows.dec()[row] = anchor.decDeg() + random.nextGaussian(0, 0.1 / 3600);
-      rows.flux()[row] = (float) random.nextGaussian(5000, 1000);
-      rows.fluxErr()[row] = random.nextFloat(100, 300);
-      rows.flags()[row] = random.nextInt(20) == 0 ? 1 << random.nextInt(4) : 0;
-      confidences[row] = (byte) (random.nextInt(10) == 0 ? random.nextInt(128, 255) : 255);
+      confidences[row] = measure(rows, row, ids[row], random);
     }
     return ModelShard.slice(rows, ids, confidences);
+  }
+
+  /** Fills in a detection of the object, and gives its confidence. */
+  static byte measure(Exposure rows, int row, long objectId, RandomGenerator random) {
+    Position anchor = Healpix.centreVector(objectId).position();
+    rows.ra()[row] = anchor.raDeg() + random.nextGaussian(0, 0.1 / 3600);
+    rows.dec()[row] = anchor.decDeg() + random.nextGaussian(0, 0.1 / 3600);
+    rows.flux()[row] = (float) random.nextGaussian(5000, 1000);
+    rows.fluxErr()[row] = random.nextFloat(100, 300);
+    rows.flags()[row] = random.nextInt(20) == 0 ? 1 << random.nextInt(4) : 0;
+    return (byte) (random.nextInt(10) == 0 ? random.nextInt(128, 255) : 255);
   }
 }

@@ -16,8 +16,6 @@ import skytile.exposure.Exposure;
 import skytile.exposure.Ids;
 import skytile.exposure.Slice;
 import skytile.save.access.Slicer;
-import skytile.sky.Healpix;
-import skytile.sky.Position;
 import skytile.world.FolderDisk;
 
 /**
@@ -142,14 +140,8 @@ public final class WriteCostBench {
     byte[] confidences = new byte[size];
     int firstChip = random.nextInt(60);
     for (int row = 0; row < size; row++) {
-      Position anchor = Healpix.centreVector(ids[row]).position();
       rows.keys()[row] = Ids.key(firstChip + row / 212, row % 212);
-      rows.ra()[row] = anchor.raDeg() + random.nextGaussian(0, 0.1 / 3600);
-      rows.dec()[row] = anchor.decDeg() + random.nextGaussian(0, 0.1 / 3600);
-      rows.flux()[row] = (float) random.nextGaussian(5000, 1000);
-      rows.fluxErr()[row] = random.nextFloat(100, 300);
-      rows.flags()[row] = random.nextInt(20) == 0 ? 1 << random.nextInt(4) : 0;
-      confidences[row] = (byte) (random.nextInt(10) == 0 ? random.nextInt(128, 255) : 255);
+      confidences[row] = AgedField.measure(rows, row, ids[row], random);
     }
     int[] shifts = random.ints(3 * 256, -30_000, 30_000).toArray();
     return Slicer.cut(charter, rows, new Decision(Arrays.copyOf(ids, size), confidences, shifts));
