@@ -34,11 +34,6 @@ final class HistoryJson {
         BAND_AND_RA, code -> ascii(",\"band\":\"" + Band.ofCode(code).letter() + "\",\"ra\":"));
   }
 
-  private record Time(double mjd, byte[] text) {}
-
-  /** Neighbours were seen at the same times. Threads may overwrite each other's entries. */
-  private static final Time[] TIMES = new Time[1 << 14];
-
   private HistoryJson() {}
 
   /** Writes the reader's next records, with commas between them. */
@@ -83,25 +78,13 @@ final class HistoryJson {
 
   private static int putCore(DetectionLayout.Reader record, byte[] text, int from) {
     int at = NumberOutput.outputLong(record.id(), text, put(ID, text, from));
-    at = put(time(record.mjd()), text, put(MJD, text, at));
+    at = put(record.mjd(), text, put(MJD, text, at));
     at = put(record.ra(), text, put(BAND_AND_RA[record.bandCode()], text, at));
     at = put(record.dec(), text, put(DEC, text, at));
     at = put(record.flux(), text, put(FLUX, text, at));
     at = put(record.fluxErr(), text, put(FLUX_ERR, text, at));
     return NumberOutput.outputLong(
         Integer.toUnsignedLong(record.flags()), text, put(FLAGS, text, at));
-  }
-
-  private static byte[] time(double mjd) {
-    int place =
-        (Double.hashCode(mjd) * 0x9e3779b9) >>> Integer.numberOfLeadingZeros(TIMES.length - 1);
-    Time known = TIMES[place];
-    if (known == null || Double.compare(known.mjd, mjd) != 0) {
-      byte[] text = new byte[MOST_NUMBER_BYTES];
-      known = new Time(mjd, Arrays.copyOf(text, put(mjd, text, 0)));
-      TIMES[place] = known;
-    }
-    return known.text;
   }
 
   private static int put(byte[] bytes, byte[] text, int at) {

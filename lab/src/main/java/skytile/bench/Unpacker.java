@@ -4,6 +4,8 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -146,11 +148,10 @@ abstract sealed class Unpacker {
       text = ByteArrays.grow(text, length + size, length);
       body.readInto(text, length, size);
       int start = 0;
-      for (int at = length; at < length + size; at++) {
-        if (text[at] == '\n') {
-          line(start, at + 1 - start);
-          start = at + 1;
-        }
+      ByteBuf all = Unpooled.wrappedBuffer(text); // which searches eight bytes at a time
+      for (int at; (at = all.indexOf(Math.max(start, length), length + size, (byte) '\n')) >= 0; ) {
+        line(start, at + 1 - start);
+        start = at + 1;
       }
       length += size - start;
       System.arraycopy(text, start, text, 0, length);
