@@ -46,11 +46,11 @@ final class Listings {
     return new AlertKeys(objects.toLongArray(), alerts.toLongArray(), new int[objects.size()]);
   }
 
-  /** Gives some alerts the lengths of their light curves up to an exposure. */
+  /** Gives some alerts bounds on the lengths of their light curves up to an exposure. */
   static AlertKeys measured(ShardStore store, long[] objectIds, long[] alertIds, long through) {
     AlertKeys rows = new AlertKeys(objectIds, alertIds, new int[objectIds.length]);
     long[] distinct = rows.objects();
-    int[] lengths = store.lightCurveBytes(distinct, through);
+    int[] lengths = store.roughCurveBytes(distinct, through);
     for (int row = 0, object = -1; row < objectIds.length; row++) {
       boolean isNext = object + 1 < distinct.length && distinct[object + 1] == objectIds[row];
       object = isNext ? object + 1 : Arrays.binarySearch(distinct, objectIds[row]);

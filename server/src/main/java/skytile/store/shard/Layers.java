@@ -34,6 +34,11 @@ record Layers(List<? extends Layer> layers) implements AutoCloseable {
   /** The pieces of a page, and where the next one starts. */
   record Selection(CurveReader reader, CurvePosition next) {}
 
+  /** {@link Layer.Cursor#find}, or a form of it. */
+  interface Search {
+    void find(Layer.Cursor cursor, long[] objectIds, int from, int to, IntConsumer found);
+  }
+
   List<Run> runs() {
     return layers.stream().filter(Run.class::isInstance).map(Run.class::cast).toList();
   }
@@ -206,7 +211,7 @@ record Layers(List<? extends Layer> layers) implements AutoCloseable {
    * Shows the pieces that may have a detection after each object's own exposure, and up to another.
    * It takes one layer at a time, so an object's pieces come oldest first, but not together.
    */
-  void find(long[] objectIds, long[] afters, long through, ObjIntConsumer<Layer.Place> taker) {
+  void find(long[] objectIds, long[] afters, long through, Search search, ObjIntConsumer<Layer.Place> taker) {
     for (int object = 1; object < objectIds.length; object++) {
       Invariants.check(objectIds[object - 1] < objectIds[object], "object ids rise strictly");
     }
@@ -217,10 +222,7 @@ record Layers(List<? extends Layer> layers) implements AutoCloseable {
       for (Layer layer : layers) {
         if (layer.meets(asked)) {
           Layer.Cursor cursor = layer.objects(wanted, scratch.leaves);
-          find(
-              layer.region(),
-              cursor,
-              objectIds,
+          find(layer.region(), cursor, search, objectIds,
               afters,
               object -> {
                 long afterId = Ids.lastOf(afters[object]);
@@ -236,14 +238,14 @@ record Layers(List<? extends Layer> layers) implements AutoCloseable {
 
   /** It passes over the objects that want nothing of the region. */
   private static void find(
-      Region region, Layer.Cursor cursor, long[] objectIds, long[] afters, IntConsumer found) {
+      Region region, Layer.Cursor cursor, Search search, long[] objectIds, long[] afters, IntConsumer found) {
     int from = Bisection.first(objectIds.length, it -> objectIds[it] >= region.fromKey());
     int end = Bisection.first(objectIds.length, it -> objectIds[it] >= region.toObjectId());
     for (int to = from; from < end; from = ++to) {
       while (to < end && afters[to] < region.through()) {
         to++;
       }
-      cursor.find(objectIds, from, to, found);
+      search.find(cursor, objectIds, from, to, found);
     }
   }
 

@@ -149,6 +149,21 @@ final class PackedRun extends Run {
     }
 
     @Override
+    public void findOrBound(long[] objectIds, int from, int to, long[] bytes, IntConsumer found) {
+      LeafFilter filter;
+      for (int first = from, end; first < to && (filter = table.filterAt(objectIds[first])) != null; first = end) {
+        end = Math.min(to, Ranges.boundsUpTo(objectIds, filter.lastKey));
+        if (filter.hasLengths()) {
+          for (int object = first; object < end; object++) {
+            bytes[object] += filter.mostBytes(objectIds[object]);
+          }
+        } else {
+          find(objectIds, first, end, found);
+        }
+      }
+    }
+
+    @Override
     public boolean nextPiece() {
       boolean continues = get(Field.CONTINUES) != 0;
       if (continues) {
