@@ -6,7 +6,10 @@ import static skytile.simulation.Timeline.SECOND;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import skytile.cluster.Charter;
@@ -17,7 +20,7 @@ import skytile.exposure.Visit;
 import skytile.save.ledger.Admission;
 import skytile.simulation.Site.Machine;
 
-/** Large exposures come at once to six nodes. The one without a vote fetches its slices ahead. */
+/** Large exposures come at once to six nodes. Each has a third of the shards, and five vote. */
 class LargeBacklogTest {
   private static final Charter CHARTER = new Charter(10, 2, 12, 2);
   private static final int LAST = 8;
@@ -27,16 +30,7 @@ class LargeBacklogTest {
   void everyReplicaGetsEveryRowThoughAVoterDiesOrFreezesWhileItCuts(boolean dies) {
     Site site = settledSite();
     List<Integer> voters = site.first.voters();
-    boolean[] isFollow = {false};
-    List<Integer> asked = new ArrayList<>();
-    site.links.onCall = (_, request) -> isFollow[0] = Links.isNamed(request, "Follow");
-    site.links.dropsCalls =
-        (from, to) -> {
-          if (isFollow[0] && !voters.contains(from)) {
-            asked.add(to);
-          }
-          return false;
-        };
+    List<Integer> asked = askedForSlices(site, from -> !voters.contains(from));
     LongStream.rangeClosed(1, LAST).forEach(id -> send(site, Telescope.oneMebibyte(id)));
     assertThat(site.timeline.runUntil(() -> !asked.isEmpty(), Duration.ofSeconds(10))).isTrue();
 
@@ -66,6 +60,39 @@ class LargeBacklogTest {
     assertThat(rowsOfAllReplicas(site))
         .isEqualTo(CHARTER.replicas() * LAST * Telescope.oneMebibyte(1).size());
     site.close();
+  }
+
+  @Test
+  void votersTakeTurnsInABacklogAndCutTheirOwnOtherwise() {
+    Site site = settledSite();
+    List<Integer> voters = site.first.voters();
+    List<Integer> askedByVoters = askedForSlices(site, voters::contains);
+    LongStream.range(1, LAST).forEach(id -> send(site, Telescope.oneMebibyte(id)));
+    site.timeline.rest(Duration.ofSeconds(20));
+    assertThat(Set.copyOf(askedByVoters)).hasSizeGreaterThanOrEqualTo(3);
+
+    askedByVoters.clear();
+    send(site, Telescope.oneMebibyte(LAST));
+    site.timeline.rest(Duration.ofSeconds(5));
+    assertThat(askedByVoters).isEmpty();
+    assertThat(rowsOfAllReplicas(site))
+        .isEqualTo(CHARTER.replicas() * LAST * Telescope.oneMebibyte(1).size());
+    site.close();
+  }
+
+  /** Gets the nodes that some askers call for slices from now on. */
+  private static List<Integer> askedForSlices(Site site, IntPredicate askers) {
+    boolean[] isFollow = {false};
+    List<Integer> asked = new ArrayList<>();
+    site.links.onCall = (_, request) -> isFollow[0] = Links.isNamed(request, "Follow");
+    site.links.dropsCalls =
+        (from, to) -> {
+          if (isFollow[0] && askers.test(from)) {
+            asked.add(to);
+          }
+          return false;
+        };
+    return asked;
   }
 
   private static Site settledSite() {

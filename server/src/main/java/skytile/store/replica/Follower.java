@@ -59,8 +59,8 @@ final class Follower {
     this.decided = decided;
     this.shards = shards;
     this.maxUnflushedBytes = maxUnflushedBytes;
-    live = new Lane(new SliceWindow(decided, source::fetch));
-    lagging = new Lane(new SliceWindow(decided, source::fetch));
+    live = new Lane(new SliceWindow(decided, source));
+    lagging = new Lane(new SliceWindow(decided, source));
   }
 
   /** Starts whatever can be started. */

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 import skytile.exposure.ExposureRecord;
 import skytile.limit.MemoryShare;
@@ -21,6 +20,16 @@ import skytile.save.access.SliceService.Followed;
  * only when they are wanted, many in one request. The control thread owns this.
  */
 final class SliceWindow {
+  interface Source {
+    CompletableFuture<Followed> fetch(Follow request);
+
+    /** The same for a request of just this exposure. */
+    CompletableFuture<Followed> fetchLarge(Follow request, ExposureRecord exposure);
+
+    /** Of the exposures that are fetched ahead, if this one is to be the last. */
+    long mostBulkAhead(ExposureRecord next);
+  }
+
   private record Fetch(long after, ExposureRecord exposure, CompletableFuture<Followed> answer) {
     /** Its slices, if they have come. A voter of release 3 may give further exposures with them. */
     Optional<Followed.Slices> exact() {
@@ -38,7 +47,7 @@ final class SliceWindow {
   static final int MAX_BULK = MemoryShare.rowsAt(MemoryShare.PROCESS_MIB, 900_000);
 
   private final DecidedExposures decided;
-  private final Function<Follow, CompletableFuture<Followed>> source;
+  private final Source source;
 
   /** Of consecutive exposures. */
   private final Deque<Fetch> ahead = new ArrayDeque<>();
@@ -48,7 +57,7 @@ final class SliceWindow {
   /** The last exposure that was asked for, unless the answer has yet to say which that is. */
   private Optional<Long> askedThrough = Optional.empty();
 
-  SliceWindow(DecidedExposures decided, Function<Follow, CompletableFuture<Followed>> source) {
+  SliceWindow(DecidedExposures decided, Source source) {
     this.decided = decided;
     this.source = source;
   }
@@ -61,7 +70,7 @@ final class SliceWindow {
       shards = wanted;
       Optional<ExposureRecord> next = largeAfter(after);
       if (next.isEmpty()) {
-        return source.apply(new Follow(after, decided.lineage(), shards, false));
+        return source.fetch(new Follow(after, decided.lineage(), shards, false));
       }
       fetch(after, next.get());
     }
@@ -81,9 +90,9 @@ final class SliceWindow {
   /** Asks for those that have been decided since, as far as there is room. */
   void fill() {
     while (askedThrough.isPresent()) {
-      long room = MAX_BULK - ahead.stream().mapToLong(fetch -> fetch.exposure().bulk()).sum();
+      long bulk = ahead.stream().mapToLong(fetch -> fetch.exposure().bulk()).sum();
       Optional<ExposureRecord> next = largeAfter(askedThrough.get());
-      if (next.isEmpty() || next.get().bulk() > room) {
+      if (next.isEmpty() || bulk + next.get().bulk() > source.mostBulkAhead(next.get())) {
         return;
       }
       fetch(askedThrough.get(), next.get());
@@ -101,7 +110,7 @@ final class SliceWindow {
 
   private void fetch(long after, ExposureRecord exposure) {
     Follow request = new Follow(after, decided.lineage(), shards, true);
-    ahead.add(new Fetch(after, exposure, source.apply(request)));
+    ahead.add(new Fetch(after, exposure, source.fetchLarge(request, exposure)));
     askedThrough = Optional.of(exposure.id());
   }
 

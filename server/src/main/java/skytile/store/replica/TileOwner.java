@@ -44,7 +44,7 @@ public final class TileOwner implements LocalTiles {
         new ShardMaintenance(
             world, store, shards, settings, heartbeat::syncThrough, heartbeat::isDiskNeeded);
     onDisk = store.shards();
-    SliceSource source = new SliceSource(peers, replicas, ownLogWasLedWithin);
+    SliceSource source = new SliceSource(world.loop(), peers, replicas, ownLogWasLedWithin);
     Follower follower =
         new Follower(
             world,

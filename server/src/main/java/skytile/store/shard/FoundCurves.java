@@ -51,7 +51,10 @@ public final class FoundCurves implements AutoCloseable {
     layers.find(
         objectIds,
         afters,
-        through, Layer.Cursor::find, (place, object) -> { byLayer.add(place);
+        through,
+        Layer.Cursor::find,
+        (place, object) -> {
+          byLayer.add(place);
           objects.add(object);
           counts[object]++;
         });
@@ -65,22 +68,30 @@ public final class FoundCurves implements AutoCloseable {
     }
   }
 
-  /** The lengths that would be found, but a block that goes on past their end may count whole.
- *
- * @param isRough whether a short piece may count as long as one of its neighbours
- */
+  /**
+   * The lengths that would be found, but a block that goes on past their end may count whole.
+   *
+   * @param isRough whether a short piece may count as long as one of its neighbours
+   */
   static long[] mostBytes(
       Layers layers,
       long[] objectIds,
       long[] afters,
       long through,
-      boolean isRough, BoundedCache<Record, Object> summaries) { long[] bytes = new long[objectIds.length];
+      boolean isRough,
+      BoundedCache<Record, Object> summaries) {
+    long[] bytes = new long[objectIds.length];
     Tally tally = new Tally();
     BitSet cut = new BitSet();
     layers.find(
         objectIds,
         afters,
-        through, isRough ? (cursor, ids, from, to, found) -> cursor.findOrBound(ids, from, to, bytes, found) : Layer.Cursor::find, (place, object) -> { tally.clear();
+        through,
+        isRough
+            ? (cursor, ids, from, to, found) -> cursor.findOrBound(ids, from, to, bytes, found)
+            : Layer.Cursor::find,
+        (place, object) -> {
+          tally.clear();
           if (!place.count(afters[object], through, tally)
               && !place.count(afters[object], Long.MAX_VALUE, tally)) {
             cut.set(object);

@@ -211,7 +211,12 @@ record Layers(List<? extends Layer> layers) implements AutoCloseable {
    * Shows the pieces that may have a detection after each object's own exposure, and up to another.
    * It takes one layer at a time, so an object's pieces come oldest first, but not together.
    */
-  void find(long[] objectIds, long[] afters, long through, Search search, ObjIntConsumer<Layer.Place> taker) {
+  void find(
+      long[] objectIds,
+      long[] afters,
+      long through,
+      Search search,
+      ObjIntConsumer<Layer.Place> taker) {
     for (int object = 1; object < objectIds.length; object++) {
       Invariants.check(objectIds[object - 1] < objectIds[object], "object ids rise strictly");
     }
@@ -222,7 +227,11 @@ record Layers(List<? extends Layer> layers) implements AutoCloseable {
       for (Layer layer : layers) {
         if (layer.meets(asked)) {
           Layer.Cursor cursor = layer.objects(wanted, scratch.leaves);
-          find(layer.region(), cursor, search, objectIds,
+          find(
+              layer.region(),
+              cursor,
+              search,
+              objectIds,
               afters,
               object -> {
                 long afterId = Ids.lastOf(afters[object]);
@@ -238,7 +247,12 @@ record Layers(List<? extends Layer> layers) implements AutoCloseable {
 
   /** It passes over the objects that want nothing of the region. */
   private static void find(
-      Region region, Layer.Cursor cursor, Search search, long[] objectIds, long[] afters, IntConsumer found) {
+      Region region,
+      Layer.Cursor cursor,
+      Search search,
+      long[] objectIds,
+      long[] afters,
+      IntConsumer found) {
     int from = Bisection.first(objectIds.length, it -> objectIds[it] >= region.fromKey());
     int end = Bisection.first(objectIds.length, it -> objectIds[it] >= region.toObjectId());
     for (int to = from; from < end; from = ++to) {

@@ -21,14 +21,14 @@ final class LeafFilter {
   static final int SHORT_BYTES = 255 * UNIT_BYTES;
 
   final long lastKey;
- private final long[] words = new long[WORDS];
+  private final long[] words = new long[WORDS];
 
   /** In units, the longest piece of the keys that hash to each cell. */
   private final byte[] lengths;
 
   LeafFilter(SortedKeys keys) {
     lastKey = keys.key(keys.size() - 1);
- byte[] longest = new byte[CELLS];
+    byte[] longest = new byte[CELLS];
     boolean areShort = keys instanceof Leaf;
     for (int entry = 0; entry < keys.size(); entry++) {
       long hash = HashCommon.murmurHash3(keys.key(entry));

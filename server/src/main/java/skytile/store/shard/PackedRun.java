@@ -151,7 +151,9 @@ final class PackedRun extends Run {
     @Override
     public void findOrBound(long[] objectIds, int from, int to, long[] bytes, IntConsumer found) {
       LeafFilter filter;
-      for (int first = from, end; first < to && (filter = table.filterAt(objectIds[first])) != null; first = end) {
+      for (int first = from, end;
+          first < to && (filter = table.filterAt(objectIds[first])) != null;
+          first = end) {
         end = Math.min(to, Ranges.boundsUpTo(objectIds, filter.lastKey));
         if (filter.hasLengths()) {
           for (int object = first; object < end; object++) {

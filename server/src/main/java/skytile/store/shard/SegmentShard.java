@@ -364,12 +364,15 @@ final class SegmentShard implements ShardStore {
 
   @Override
   public int[] lightCurveBytes(long[] objectIds, long through) {
- return curveBytes(objectIds, through, false); }
+    return curveBytes(objectIds, through, false);
+  }
 
- @Override public int[] roughCurveBytes(long[] objectIds, long through) {
- return curveBytes(objectIds, through, true); }
+  @Override
+  public int[] roughCurveBytes(long[] objectIds, long through) {
+    return curveBytes(objectIds, through, true);
+  }
 
- private int[] curveBytes(long[] objectIds, long through, boolean isRough) {
+  private int[] curveBytes(long[] objectIds, long through, boolean isRough) {
     @Nullable HotHistory[] hot = files.caches().histories().get(token, objectIds);
     long[] afters = new long[objectIds.length];
     long[] bytes = new long[objectIds.length];
@@ -381,7 +384,8 @@ final class SegmentShard implements ShardStore {
       }
     }
     try (Layers layers = snapshot(afters, through)) {
-      long[] tails = FoundCurves.mostBytes(layers, objectIds, afters, through, isRough, summaries); int[] lengths = new int[objectIds.length];
+      long[] tails = FoundCurves.mostBytes(layers, objectIds, afters, through, isRough, summaries);
+      int[] lengths = new int[objectIds.length];
       for (int object = 0; object < lengths.length; object++) {
         lengths[object] = Math.clamp(bytes[object] + tails[object], 0, Integer.MAX_VALUE);
       }

@@ -124,11 +124,12 @@ public interface ShardStore extends AutoCloseable {
   int[] lightCurveBytes(long[] objectIds, long through);
 
   default int[] lightCurveBytes(long[] objectIds) {
-    return lightCurveBytes(objectIds, Long.MAX_VALUE); }
+    return lightCurveBytes(objectIds, Long.MAX_VALUE);
+  }
 
   /**
-   * A looser bound, by which a short curve may be as long as a neighbour's. For those it reads no leaf of the index
-   * that has been searched before.
+   * A looser bound, by which a short curve may be as long as a neighbour's. For those it reads no
+   * leaf of the index that has been searched before.
    */
   int[] roughCurveBytes(long[] objectIds, long through);
 

@@ -40,7 +40,7 @@ class SliceSourceTest {
 
   private int transfers;
   private final ReplicaCalls replicas = new ReplicaCalls(clock, own, () -> Optional.of(MAP));
-  private final SliceSource source = new SliceSource(own, replicas, _ -> ownLogIsLed);
+  private final SliceSource source = new SliceSource(clock, own, replicas, _ -> ownLogIsLed);
 
   @BeforeEach
   void serve() {

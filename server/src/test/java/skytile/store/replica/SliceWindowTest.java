@@ -120,9 +120,22 @@ class SliceWindowTest {
     clock.advance(Duration.ZERO);
     return new SliceWindow(
         decided,
-        request -> {
-          open.add(new Call(request, new CompletableFuture<>()));
-          return open.getLast().answer();
+        new SliceWindow.Source() {
+          @Override
+          public CompletableFuture<Followed> fetch(Follow request) {
+            open.add(new Call(request, new CompletableFuture<>()));
+            return open.getLast().answer();
+          }
+
+          @Override
+          public CompletableFuture<Followed> fetchLarge(Follow request, ExposureRecord exposure) {
+            return fetch(request);
+          }
+
+          @Override
+          public long mostBulkAhead(ExposureRecord next) {
+            return SliceWindow.MAX_BULK;
+          }
         });
   }
 }
