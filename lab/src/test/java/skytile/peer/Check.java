@@ -41,14 +41,8 @@ final class Check {
     seen = new ReceivedAlert[exposure.size()];
   }
 
-  /** Reads the topic again, with Kafka's own consumer. */
-  void replay(Brokers brokers, Topic topic) {
-    IntStream.range(0, topic.partitions())
-        .parallel()
-        .forEach(partition -> replay(brokers, new TopicPartition(topic.name(), partition)));
-  }
-
-  private void replay(Brokers brokers, TopicPartition partition) {
+  /** Reads with Kafka's own consumer, and gives the offset at which later exposures begin. */
+  long replay(Brokers brokers, TopicPartition partition, long offset) {
     Map<String, Object> settings =
         Map.of(
             "bootstrap.servers",
@@ -60,13 +54,17 @@ final class Check {
     var bytes = new ByteArrayDeserializer();
     try (var consumer = new KafkaConsumer<>(settings, bytes, bytes)) {
       consumer.assign(List.of(partition));
-      consumer.seek(partition, Producers.FIRST_OFFSET);
+      consumer.seek(partition, offset);
       long end = consumer.endOffsets(List.of(partition)).get(partition);
       while (consumer.position(partition) < end) {
         for (var record : consumer.poll(Duration.ofSeconds(1))) {
+          if (read(record.value()).exposureId() > exposure.id()) {
+            return record.offset();
+          }
           got(ByteBuffer.wrap(record.key()).getLong(), record.value());
         }
       }
+      return end;
     }
   }
 

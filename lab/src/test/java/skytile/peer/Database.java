@@ -16,14 +16,24 @@ final class Database implements AutoCloseable {
     void on(DatabaseSession session, int from, int to) throws SQLException, IOException;
   }
 
-  private final List<DatabaseSession> sessions = new ArrayList<>();
+  private final List<DatabaseSession> sessions;
   private final ExecutorService threads;
 
   Database(Postgres postgres, int connections, int spanBytes) throws SQLException {
+    this(new ArrayList<>(), Executors.newFixedThreadPool(connections));
     for (int i = 0; i < connections; i++) {
       sessions.add(new DatabaseSession(postgres.connect(), spanBytes));
     }
-    threads = Executors.newFixedThreadPool(connections);
+  }
+
+  private Database(List<DatabaseSession> sessions, ExecutorService threads) {
+    this.sessions = sessions;
+    this.threads = threads;
+  }
+
+  /** One share of the connections, which are still this one's to close. */
+  Database lane(int index, int of) {
+    return new Database(sessions.subList(sessions.size() * index / of, sessions.size() * (index + 1) / of), threads);
   }
 
   DatabaseSession any() {

@@ -8,6 +8,7 @@ import java.util.concurrent.Callable;
 import java.util.function.ToDoubleFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.LongStream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -19,6 +20,7 @@ import skytile.bench.BenchFilter;
 import skytile.bench.BenchOptions;
 import skytile.bench.Case;
 import skytile.bench.Percentiles;
+import skytile.exposure.Exposure;
 import skytile.node.Ports;
 import skytile.peer.Peer.Timing;
 
@@ -30,6 +32,7 @@ import skytile.peer.Peer.Timing;
 public final class PeerBench implements Callable<Integer> {
   private static final Pattern AUDIENCE = Pattern.compile("([1-9]\\d{0,3})(?:\\+(\\d{1,4}))?");
   private static final int MAX_SPAN_BYTES = 4000;
+  private static final int FIELDS_OF_RATE = 4;
 
   private record Audience(int full, int filtered) {}
 
@@ -48,23 +51,28 @@ public final class PeerBench implements Callable<Integer> {
     require(
         options.spanBytes > 0 && options.spanBytes <= MAX_SPAN_BYTES,
         "--span-bytes must be from 1 to " + MAX_SPAN_BYTES);
+    require(options.fetchers > 0, "--fetchers must be at least 1");
+    if (options.cases.contains(Case.RATE.toString())) {
+      require(options.lanes > 0 && FIELDS_OF_RATE % options.lanes == 0 && options.lanes <= options.connections, "--lanes must be 1, 2 or 4, and at most --connections");
+      require(options.audiences.equals(List.of("1")), "rate takes no --subscribers");
+    }
     List<Audience> audiences = options.audiences.stream().map(this::audience).toList();
     BenchOptions load = new BenchOptions();
     new CommandLine(load)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .parseArgs(
-            "--seed=" + options.seed, "--scale=" + options.scale, "--history=" + options.history);
+            "--seed=" + options.seed, "--scale=" + options.scale, "--history=" + options.history, "--fields=" + FIELDS_OF_RATE);
     load.validate();
     List<String> lines = new ArrayList<>();
     for (Case which : options.cases.stream().map(Case::named).toList()) {
-      run(Bench.past(which, load, 0, 0), audiences).forEach(line -> lines.add(which + " " + line));
+      run(which, Bench.past(which, load, 0, 0), audiences).forEach(line -> lines.add(which + " " + line));
     }
     lines.forEach(spec.commandLine().getOut()::println);
     return 0;
   }
 
   /** A wrong answer ends the run with an exception. */
-  private List<String> run(Bench.Past past, List<Audience> audiences) throws Exception {
+  private List<String> run(Case which, Bench.Past past, List<Audience> audiences) throws Exception {
     PrintWriter out = spec.commandLine().getOut();
     int port = options.basePort != null ? options.basePort : Ports.freeBase(1);
     long startNanos = System.nanoTime();
@@ -81,8 +89,28 @@ public final class PeerBench implements Callable<Integer> {
       peer.load(past);
       out.printf(
           Locale.ROOT, "started and loaded in %.1f s%n", (System.nanoTime() - startNanos) / 1e9);
-      long id = past.last() + 1;
-      peer.rehearse(past.exposure().apply(id));
+peer.rehearse(past.exposure().apply(past.last() + 1));
+      lines.addAll(which == Case.RATE ? sustain(peer, past) : playSingly(peer, past, audiences));
+    }
+    lines.add("check: all right");
+    return lines;
+  }
+
+  private List<String> sustain(Peer peer, Bench.Past past) throws Exception {
+    List<Exposure> all = LongStream.rangeClosed(past.last() + 1, past.last() + options.warmUps + options.exposures).parallel().mapToObj(past.exposure()).toList();
+    peer.sustain(all.subList(0, options.warmUps));
+    Peer.Run run = peer.sustain(all.subList(options.warmUps, all.size()));
+    double alerts = sum(run.outcomes(), Check.Outcome::alerts);
+    List<String> lines = new ArrayList<>(describe(new Audience(1, 0), run.outcomes()));
+    lines.add(String.format(Locale.ROOT, "delivered: %,.0f alerts a second for %.1f s, in %d lanes", alerts / run.seconds(), run.seconds(), options.lanes));
+    lines.add(String.format(Locale.ROOT, "core-seconds: postgres %.1f, kafka %.1f, driver %.1f; %.1f core-us a detection", run.usage().postgres(), run.usage().kafka(), run.usage().driver(), 1e6 * run.usage().total() / alerts));
+    return lines;
+  }
+
+  private List<String> playSingly(Peer peer, Bench.Past past, List<Audience> audiences) throws Exception {
+    PrintWriter out = spec.commandLine().getOut();
+    List<String> lines = new ArrayList<>();
+    long id = past.last() + 1;
       for (Audience audience : audiences) {
         List<BenchFilter> filters =
             BenchFilter.mix(audience.filtered, past.exposure().apply(id), options.seed);
@@ -107,14 +135,19 @@ public final class PeerBench implements Callable<Integer> {
         }
         lines.addAll(report(audience, timings.subList(options.warmUps, timings.size())));
       }
-    }
-    lines.add("check: all right");
     return lines;
   }
 
   private List<String> report(Audience audience, List<Timing> timings) {
-    double alerts = sum(timings, Check.Outcome::alerts);
-    double matches = sum(timings, Check.Outcome::matches);
+    List<String> lines = new ArrayList<>(describe(audience, timings.stream().map(Timing::outcome).toList()));
+    lines.add("wait: " + Percentiles.of(timings.stream().mapToDouble(Timing::waitSeconds)).in(" s"));
+    lines.add("core-seconds: " + Percentiles.of(timings.stream().mapToDouble(each -> each.usage().total())).in(""));
+    return lines;
+  }
+
+  private List<String> describe(Audience audience, List<Check.Outcome> outcomes) {
+    double alerts = sum(outcomes, Check.Outcome::alerts);
+    double matches = sum(outcomes, Check.Outcome::matches);
     return List.of(
         "run: the peer, %s full and %s filtered subscribers, seed %s, %s cores here"
             .formatted(
@@ -126,21 +159,18 @@ public final class PeerBench implements Callable<Integer> {
             Locale.ROOT,
             "load: %,.0f alerts an exposure, %.0f%% with a history, of %.0f on average; %,.0f bytes"
                 + " each",
-            alerts / timings.size(),
+            alerts / outcomes.size(),
             100 * matches / alerts,
-            sum(timings, Check.Outcome::history) / matches,
-            sum(timings, Check.Outcome::bytes) / alerts),
+            sum(outcomes, Check.Outcome::history) / matches,
+            sum(outcomes, Check.Outcome::bytes) / alerts),
         String.format(
             Locale.ROOT,
             "matching: %.3f%% differ from skytile's rule",
-            100 * sum(timings, Check.Outcome::differing) / alerts),
-        "wait: " + Percentiles.of(timings.stream().mapToDouble(Timing::waitSeconds)).in(" s"),
-        "core-seconds: "
-            + Percentiles.of(timings.stream().mapToDouble(each -> each.usage().total())).in(""));
+            100 * sum(outcomes, Check.Outcome::differing) / alerts));
   }
 
-  private static double sum(List<Timing> timings, ToDoubleFunction<Check.Outcome> figure) {
-    return timings.stream().map(Timing::outcome).mapToDouble(figure).sum();
+  private static double sum(List<Check.Outcome> outcomes, ToDoubleFunction<Check.Outcome> figure) {
+    return outcomes.stream().mapToDouble(figure).sum();
   }
 
   private Audience audience(String text) {

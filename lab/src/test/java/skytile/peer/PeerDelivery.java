@@ -1,9 +1,11 @@
 package skytile.peer;
 
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.TopicPartition;
 import skytile.bench.BenchFilter;
 import skytile.filter.Filter;
 import skytile.filter.Where;
@@ -17,18 +19,22 @@ final class PeerDelivery implements AutoCloseable {
   private final List<Topic> topics;
   private final Producers producers;
   private final List<Seat> seats;
+  private final long[] uncheckedOffsets;
 
-  PeerDelivery(Brokers brokers, PeerOptions options, int full, List<BenchFilter> filters)
+  /** It has the share of the partitions and producers that falls to one of so many lanes. */
+  PeerDelivery(Brokers brokers, PeerOptions options, int lanes, int full, List<BenchFilter> filters)
       throws InterruptedException, ExecutionException {
     this.brokers = brokers;
-    topics = brokers.create(options.partitions, filters.size());
+    topics = brokers.create(Math.ceilDiv(options.partitions, lanes), filters.size());
     List<Filter> compiled =
         filters.stream().<Filter>map(each -> Where.parse(each.where())).toList();
-    producers = new Producers(brokers, options.producers, topics, compiled);
+    producers = new Producers(brokers, Math.ceilDiv(options.producers, lanes), topics, compiled);
+    uncheckedOffsets = new long[topics.getFirst().partitions()];
+    Arrays.fill(uncheckedOffsets, Producers.FIRST_OFFSET);
     seats =
         IntStream.rangeClosed(1 - full, filters.size())
             .map(i -> Math.max(0, i))
-            .mapToObj(topic -> new Seat(topic, new PeerSubscriber(brokers, topics.get(topic))))
+            .mapToObj(topic -> new Seat(topic, new PeerSubscriber(brokers, topics.get(topic), options.fetchers)))
             .toList();
   }
 
@@ -36,9 +42,10 @@ final class PeerDelivery implements AutoCloseable {
     return producers;
   }
 
-  /** The topic that has every alert. */
-  Topic whole() {
-    return topics.getFirst();
+  /** Gives the check its exposure's alerts again. Exposures must come in the order sent. */
+  void replayTo(Check check) {
+    String whole = topics.getFirst().name();
+    Arrays.parallelSetAll(uncheckedOffsets, it -> check.replay(brokers, new TopicPartition(whole, it), uncheckedOffsets[it]));
   }
 
   /** Waits until every subscriber has all that was sent, and returns when the last had 99%. */

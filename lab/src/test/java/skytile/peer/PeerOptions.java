@@ -9,7 +9,7 @@ import picocli.CommandLine.Parameters;
 final class PeerOptions {
   private static final int CORES = Runtime.getRuntime().availableProcessors();
 
-  @Parameters(paramLabel = "CASE", description = "ordinary, crowded, deep or year-ten.")
+  @Parameters(paramLabel = "CASE", description = "ordinary, crowded, deep, year-ten or rate.")
   List<String> cases = List.of("ordinary");
 
   @Option(
@@ -35,7 +35,7 @@ final class PeerOptions {
   double scale = 1;
 
   @Option(names = "--history", description = "hit or all: which objects get deep histories.")
-  String history = "hit";
+  String history = "all";
 
   @Option(
       names = "--checkpoint",
@@ -58,6 +58,16 @@ final class PeerOptions {
 
   @Option(names = "--producers", description = "Kafka producers.")
   int producers = 12;
+
+  @Option(names = "--fetchers", description = "A subscriber's connections to each broker.")
+  int fetchers = 1;
+
+  @Option(
+      names = "--lanes",
+      description =
+          "1, 2 or 4: how many fields of rate are worked on at once. They share out the"
+              + " connections, partitions and producers.")
+  int lanes = 4;
 
   @Option(names = "--buffers-mib", description = "PostgreSQL's shared buffers.")
   int buffersMib = 12_288;

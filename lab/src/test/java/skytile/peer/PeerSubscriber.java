@@ -15,7 +15,7 @@ import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import skytile.peer.Brokers.Topic;
 
-/** A timed reader of one topic, with a connection and a thread for each broker that leads some. */
+/** A timed reader of one topic, with a thread for each of its connections. */
 final class PeerSubscriber {
   private static final Duration PATIENCE = Duration.ofMinutes(5);
 
@@ -27,12 +27,12 @@ final class PeerSubscriber {
   private long alerts;
   private Exception failure;
 
-  PeerSubscriber(Brokers brokers, Topic topic) {
-    for (int i = 0; i < Math.min(Brokers.COUNT, topic.partitions()); i++) {
+  PeerSubscriber(Brokers brokers, Topic topic, int fetchersPerBroker) {
+ int connections = Math.min(Brokers.COUNT * fetchersPerBroker, topic.partitions());
+    for (int i = 0; i < connections; i++) {
       int leader = topic.leader(i);
       List<TopicPartition> led =
-          IntStream.range(0, topic.partitions())
-              .filter(partition -> topic.leader(partition) == leader)
+          IntStream.iterate(i, it -> it < topic.partitions(), it -> it + connections)
               .mapToObj(partition -> new TopicPartition(topic.name(), partition))
               .toList();
       ByteBuffer spare = SPARE_BUFFERS.poll();
