@@ -1,67 +1,61 @@
 package skytile.bench;
 
+import static java.util.Objects.requireNonNullElse;
 import static skytile.survey.ForVerifier.sent;
 
-import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
+import java.io.PrintWriter;
 import java.net.URI;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
-import java.util.function.LongPredicate;
+import java.util.Optional;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import java.util.zip.GZIPInputStream;
-import java.util.zip.GZIPOutputStream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 import skytile.alert.Recipe;
+import skytile.bench.NightRecords.Due;
+import skytile.bench.NightRecords.Held;
 import skytile.client.AlertStream;
 import skytile.client.Client;
 import skytile.client.Endpoints;
 import skytile.client.StreamEvent;
 import skytile.client.Subscription;
-import skytile.survey.Announcer;
+import skytile.deployment.LocalCluster;
 import skytile.survey.Player;
 import skytile.survey.SimulatedSurvey;
 import skytile.verify.ReceivedAlert;
 import skytile.verify.Verifier;
+import skytile.world.BadInput;
 
 /**
- * The night of {@code bench}, with ten crowded exposures in a row at the survey's cadence, for
- * subscribers on many machines whose clocks agree. Checking a night takes longer than receiving it,
- * so each role only writes a record, and {@code judge} brings the records together.
+ * The night of {@code bench}, on a {@link NightTimetable}, for subscribers on one machine or on
+ * many whose clocks agree. Checking a night takes longer than receiving it, so each role only
+ * writes a record, and {@code judge} brings the records together.
  */
 @Command(name = "FarNight")
 public final class FarNight {
-  private static final int CROWDED = 10;
-  private static final ObjectMapper JSON = new ObjectMapper();
   private static final long UNIX_NANOS = System.currentTimeMillis() * 1_000_000 - System.nanoTime();
 
-  /** What a subscriber got: how many alerts it held at each Unix time, in milliseconds. */
-  record Held(int subscriber, StreamTally.Sum sum, long[] alerts, long[] millis) {
-    long millisAt(long count) {
-      int at = Arrays.binarySearch(alerts, count);
-      return millis[at >= 0 ? at : -at - 1];
-    }
-  }
-
-  /** What a subscriber should get: how many alerts before each exposure, and after the last. */
-  record Due(StreamTally.Sum sum, long[] alerts) {}
-
+  @Spec private CommandSpec spec;
   @Mixin private final BenchOptions options = new BenchOptions();
 
   @Option(names = "--cadence", description = "Seconds before each crowded exposure.")
   private double cadenceSeconds = 30;
+
+  @Option(names = "--crowded", description = "How many crowded exposures come in a row.")
+  private int crowded = 10;
+
+  @Option(names = "--outage", description = "How many exposures an outage holds back.")
+  private int heldBack = 40;
 
   @Option(names = "--record", required = true, description = "The folder of the records.")
   private Path record;
@@ -73,7 +67,11 @@ public final class FarNight {
   private List<URI> urls;
 
   public static void main(String[] args) {
-    System.exit(new CommandLine(new FarNight()).execute(args));
+    System.exit(commandLine().execute(args));
+  }
+
+  static CommandLine commandLine() {
+    return new CommandLine(new FarNight()).setCaseInsensitiveEnumValuesAllowed(true);
   }
 
   private Client client() {
@@ -85,8 +83,24 @@ public final class FarNight {
     return Case.NIGHT.exposures(options);
   }
 
-  private boolean isCrowded(long slot) {
-    return slot >= count() / 2 && slot < count() / 2 + CROWDED;
+  static int fields(BenchOptions options) {
+    return requireNonNullElse(options.fields, 20);
+  }
+
+  private NightTimetable timetable() {
+    NightTimetable timetable =
+        new NightTimetable(count(), crowded, heldBack, options.intervalSeconds, cadenceSeconds);
+    BadInput.require(
+        crowded >= 0
+            && crowded <= count()
+            && (heldBack == 0
+                || (heldBack > 0 && timetable.firstAfterOutage() < timetable.firstCrowded())),
+        "%s exposures have no room for that --crowded and --outage".formatted(count()));
+    return timetable;
+  }
+
+  private PrintWriter out() {
+    return spec.commandLine().getOut();
   }
 
   private NumberedWorkload night() {
@@ -94,18 +108,22 @@ public final class FarNight {
         new Night(
             options.seed,
             options.scaled(Night.DETECTIONS),
-            options.fields,
+            fields(options),
             options.pastVisits,
-            this::isCrowded);
+            timetable()::isCrowded);
     return new NumberedWorkload(
         options.seed, 0, SimulatedSurvey.FIRST_MJD, 0, true, BenchColumns.NONE, night);
   }
 
-  /** Number 0 takes everything, and the others have filters. */
+  /** Number 0, or the first {@code --full}, take everything. The others have filters. */
   private List<SubscriberChoice> choices(NumberedWorkload night) {
     int filtered = options.filtered == null ? Case.NIGHT.filtered : options.filtered;
     return SubscriberChoice.mix(
-        1, List.of(), filtered, night.exposure(night.lastOfPast() + 1), options.seed);
+        Math.max(1, requireNonNullElse(options.full, 1)),
+        List.of(),
+        filtered,
+        night.exposure(night.lastOfPast() + 1),
+        options.seed);
   }
 
   @Command(description = "Ingests the nights before.")
@@ -119,31 +137,14 @@ public final class FarNight {
 
   @Command(description = "Sends the night, and announces each pointing. Start it last.")
   void send() throws Exception {
-    NumberedWorkload night = night();
-    long first = night.lastOfPast() + 1;
-    long[] savedMillis = new long[count()];
+    Optional<Processes> processes =
+        options.cold || options.victim().isPresent()
+            ? Optional.of(new Processes(LocalCluster.open(dir, LocalCluster.Lifetime.UNLIMITED)))
+            : Optional.empty();
     try (Client client = client()) {
-      Announcer announcer = new Announcer(client, night::pointing);
-      new Player(
-              night::upload,
-              id -> (long) (1e9 * secondsUntil(id - first)),
-              client::save,
-              saved -> {
-                savedMillis[(int) (saved.exposureId() - first)] = millis(saved.savedNanos());
-                System.out.println("saved " + saved.exposureId());
-                announcer.announce(saved.exposureId() + 1);
-              })
-          .play(first, first + count() - 1);
+      write(
+          "saved", new NightSender(client, night(), timetable(), options, processes, out()).send());
     }
-    write("saved", savedMillis);
-  }
-
-  /** The exposure after the last crowded one also waits a whole cadence. */
-  private double secondsUntil(long slot) {
-    return LongStream.rangeClosed(1, slot)
-        .mapToDouble(
-            it -> isCrowded(it) || isCrowded(it - 1) ? cadenceSeconds : options.intervalSeconds)
-        .sum();
   }
 
   @Command(description = "Runs the subscribers FROM to UNTIL, of a cluster or a mirror.")
@@ -160,7 +161,7 @@ public final class FarNight {
             new Audience(
                 client, client.endpoints().nodes(), from, mine, first, first + count() - 1)) {
       audience.awaitConnected();
-      System.out.println("connected");
+      out().println("connected");
       while (client.status().lastSaved() < first + count() - 1) {
         Thread.sleep(2000);
       }
@@ -174,24 +175,25 @@ public final class FarNight {
     }
   }
 
-  @Command(description = "Puts the alerts of every Nth exposure through the verifier.")
+  @Command(
+      description = "Puts the alerts of every Nth exposure, and the peak, through the verifier.")
   int verify(@Parameters(paramLabel = "N") int every) throws Exception {
     NumberedWorkload night = night();
     Verifier verifier = Checker.knowing(night, night.lastOfPast(), 2);
     try (Client client = client()) {
       for (int slot = 0; slot < count(); slot++) {
         long id = night.lastOfPast() + 1 + slot;
-        if (slot % every == 0) {
+        if (slot % every == 0 || slot == timetable().peak()) {
           verifier.saved(sent(night.exposure(id)), Recipe.NEWEST);
           new Replay(client, verifier, 0).read(id, _ -> {});
           verifier.forget(id);
-          System.out.println(id + " broken: " + verifier.findings().broken());
+          out().println(id + " broken: " + verifier.findings().broken());
         } else {
           verifier.savedAsHistory(sent(night.exposure(id)), Recipe.NEWEST);
         }
       }
     }
-    System.out.println(verifier.findings());
+    out().println(verifier.findings());
     return verifier.findings().broken().isEmpty() ? 0 : 1;
   }
 
@@ -252,54 +254,15 @@ public final class FarNight {
   @Command(description = "Checks the named records of 'hold', and prints their waits.")
   int judge(@Parameters(paramLabel = "NAME", arity = "1..*") List<String> names)
       throws IOException {
-    long[] saved = read("saved", long[].class);
-    Due[] due = read("due", Due[].class);
-    double[] waits = new double[count()];
-    for (String name : names) {
-      for (Held held : read("held-" + name, Held[].class)) {
-        Due mine = due[held.subscriber];
-        if (!held.sum.equals(mine.sum)) {
-          System.out.println("WRONG: " + name + " got " + held.sum + ", and not " + mine.sum);
-          return 1;
-        }
-        for (int slot = 0; slot < count(); slot++) {
-          long alerts = mine.alerts[slot + 1] - mine.alerts[slot];
-          if (alerts > 0) {
-            long at = held.millisAt(mine.alerts[slot] + Percentiles.ninetyNinePercent(alerts));
-            waits[slot] = Math.max(waits[slot], (at - saved[slot]) / 1e3);
-          }
-        }
-      }
-    }
-    Files.write(
-        record.resolve("waits.txt"), Arrays.stream(waits).mapToObj(String::valueOf).toList());
-    report("the night", waits, _ -> true);
-    report("crowded", waits, this::isCrowded);
-    report("ordinary", waits, slot -> !isCrowded(slot));
-    System.out.println("all right: " + due[0].sum + " in the whole stream");
-    return 0;
+    return new NightRecords(record).judge(names, timetable(), out()) ? 0 : 1;
   }
 
-  private static void report(String what, double[] waits, LongPredicate slots) {
-    IntStream chosen = IntStream.range(0, waits.length).filter(slots::test);
-    System.out.println(what + ": " + Percentiles.of(chosen.mapToDouble(i -> waits[i])).in(" s"));
-  }
-
-  private static long millis(long nanoTime) {
+  /** As Unix time. */
+  static long millis(long nanoTime) {
     return (nanoTime + UNIX_NANOS) / 1_000_000;
   }
 
   private void write(String name, Object value) throws IOException {
-    Path file = Files.createDirectories(record).resolve(name + ".json.gz");
-    try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(file))) {
-      JSON.writeValue(out, value);
-    }
-  }
-
-  private <T> T read(String name, Class<T> type) throws IOException {
-    Path file = record.resolve(name + ".json.gz");
-    try (InputStream in = new GZIPInputStream(Files.newInputStream(file))) {
-      return JSON.readValue(in, type);
-    }
+    new NightRecords(record).write(name, value);
   }
 }

@@ -19,7 +19,6 @@ import skytile.exposure.Decision;
 import skytile.exposure.DetectionCodec;
 import skytile.exposure.Exposure;
 import skytile.exposure.Ids;
-import skytile.peer.Brokers.Topic;
 import skytile.sky.Healpix;
 import skytile.sky.Vector;
 import skytile.verify.ReceivedAlert;

@@ -33,7 +33,9 @@ final class Database implements AutoCloseable {
 
   /** One share of the connections, which are still this one's to close. */
   Database lane(int index, int of) {
-    return new Database(sessions.subList(sessions.size() * index / of, sessions.size() * (index + 1) / of), threads);
+    return new Database(
+        sessions.subList(sessions.size() * index / of, sessions.size() * (index + 1) / of),
+        threads);
   }
 
   DatabaseSession any() {

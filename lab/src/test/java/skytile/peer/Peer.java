@@ -132,7 +132,8 @@ record Peer(
    * Plays exposures as fast as it can. They are dealt to lanes, which must share no sky. Each lane
    * has a topic and keeps no order with the others, so one's commits overlap another's matching.
    */
-  Run sustain(List<Exposure> exposures) throws SQLException, InterruptedException, ExecutionException {
+  Run sustain(List<Exposure> exposures)
+      throws SQLException, InterruptedException, ExecutionException {
     int lanes = options.lanes;
     List<PeerDelivery> deliveries = new ArrayList<>();
     try (ExecutorService threads = Executors.newFixedThreadPool(lanes)) {
@@ -141,7 +142,10 @@ record Peer(
         PeerDelivery delivery = new PeerDelivery(brokers, options, lanes, 1, List.of());
         deliveries.add(delivery);
         Database share = database.lane(lane, lanes);
-        List<Exposure> own = IntStream.iterate(lane, i -> i < exposures.size(), i -> i + lanes).mapToObj(exposures::get).toList();
+        List<Exposure> own =
+            IntStream.iterate(lane, i -> i < exposures.size(), i -> i + lanes)
+                .mapToObj(exposures::get)
+                .toList();
         work.add(() -> heldNanos(own, share, delivery));
       }
       database.any().vacuum();
@@ -198,6 +202,7 @@ record Peer(
     return new Usage(
         postgres.coreSeconds(),
         kafka.coreSeconds(),
-        Servers.coreSeconds(ProcessHandle.current()) - deliveries.stream().mapToDouble(PeerDelivery::subscriberCoreSeconds).sum());
+        Servers.coreSeconds(ProcessHandle.current())
+            - deliveries.stream().mapToDouble(PeerDelivery::subscriberCoreSeconds).sum());
   }
 }

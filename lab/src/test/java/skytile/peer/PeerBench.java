@@ -53,7 +53,11 @@ public final class PeerBench implements Callable<Integer> {
         "--span-bytes must be from 1 to " + MAX_SPAN_BYTES);
     require(options.fetchers > 0, "--fetchers must be at least 1");
     if (options.cases.contains(Case.RATE.toString())) {
-      require(options.lanes > 0 && FIELDS_OF_RATE % options.lanes == 0 && options.lanes <= options.connections, "--lanes must be 1, 2 or 4, and at most --connections");
+      require(
+          options.lanes > 0
+              && FIELDS_OF_RATE % options.lanes == 0
+              && options.lanes <= options.connections,
+          "--lanes must be 1, 2 or 4, and at most --connections");
       require(options.audiences.equals(List.of("1")), "rate takes no --subscribers");
     }
     List<Audience> audiences = options.audiences.stream().map(this::audience).toList();
@@ -61,11 +65,15 @@ public final class PeerBench implements Callable<Integer> {
     new CommandLine(load)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .parseArgs(
-            "--seed=" + options.seed, "--scale=" + options.scale, "--history=" + options.history, "--fields=" + FIELDS_OF_RATE);
+            "--seed=" + options.seed,
+            "--scale=" + options.scale,
+            "--history=" + options.history,
+            "--fields=" + FIELDS_OF_RATE);
     load.validate();
     List<String> lines = new ArrayList<>();
     for (Case which : options.cases.stream().map(Case::named).toList()) {
-      run(which, Bench.past(which, load, 0, 0), audiences).forEach(line -> lines.add(which + " " + line));
+      run(which, Bench.past(which, load, 0, 0), audiences)
+          .forEach(line -> lines.add(which + " " + line));
     }
     lines.forEach(spec.commandLine().getOut()::println);
     return 0;
@@ -89,7 +97,7 @@ public final class PeerBench implements Callable<Integer> {
       peer.load(past);
       out.printf(
           Locale.ROOT, "started and loaded in %.1f s%n", (System.nanoTime() - startNanos) / 1e9);
-peer.rehearse(past.exposure().apply(past.last() + 1));
+      peer.rehearse(past.exposure().apply(past.last() + 1));
       lines.addAll(which == Case.RATE ? sustain(peer, past) : playSingly(peer, past, audiences));
     }
     lines.add("check: all right");
@@ -97,51 +105,73 @@ peer.rehearse(past.exposure().apply(past.last() + 1));
   }
 
   private List<String> sustain(Peer peer, Bench.Past past) throws Exception {
-    List<Exposure> all = LongStream.rangeClosed(past.last() + 1, past.last() + options.warmUps + options.exposures).parallel().mapToObj(past.exposure()).toList();
+    List<Exposure> all =
+        LongStream.rangeClosed(past.last() + 1, past.last() + options.warmUps + options.exposures)
+            .parallel()
+            .mapToObj(past.exposure())
+            .toList();
     peer.sustain(all.subList(0, options.warmUps));
     Peer.Run run = peer.sustain(all.subList(options.warmUps, all.size()));
     double alerts = sum(run.outcomes(), Check.Outcome::alerts);
     List<String> lines = new ArrayList<>(describe(new Audience(1, 0), run.outcomes()));
-    lines.add(String.format(Locale.ROOT, "delivered: %,.0f alerts a second for %.1f s, in %d lanes", alerts / run.seconds(), run.seconds(), options.lanes));
-    lines.add(String.format(Locale.ROOT, "core-seconds: postgres %.1f, kafka %.1f, driver %.1f; %.1f core-us a detection", run.usage().postgres(), run.usage().kafka(), run.usage().driver(), 1e6 * run.usage().total() / alerts));
+    lines.add(
+        String.format(
+            Locale.ROOT,
+            "delivered: %,.0f alerts a second for %.1f s, in %d lanes",
+            alerts / run.seconds(),
+            run.seconds(),
+            options.lanes));
+    lines.add(
+        String.format(
+            Locale.ROOT,
+            "core-seconds: postgres %.1f, kafka %.1f, driver %.1f; %.1f core-us a detection",
+            run.usage().postgres(),
+            run.usage().kafka(),
+            run.usage().driver(),
+            1e6 * run.usage().total() / alerts));
     return lines;
   }
 
-  private List<String> playSingly(Peer peer, Bench.Past past, List<Audience> audiences) throws Exception {
+  private List<String> playSingly(Peer peer, Bench.Past past, List<Audience> audiences)
+      throws Exception {
     PrintWriter out = spec.commandLine().getOut();
     List<String> lines = new ArrayList<>();
     long id = past.last() + 1;
-      for (Audience audience : audiences) {
-        List<BenchFilter> filters =
-            BenchFilter.mix(audience.filtered, past.exposure().apply(id), options.seed);
-        out.println(
-            "  exposure  handed over s    wait s  committed s   core-s  postgres   kafka  driver");
-        List<Timing> timings = new ArrayList<>();
-        for (int i = -options.warmUps; i < options.exposures; i++, id++) {
-          Timing timing = peer.play(past.exposure().apply(id), audience.full, filters);
-          out.printf(
-              Locale.ROOT,
-              "%10d %14.3f %9.3f %12.3f %8.2f %9.2f %7.2f %7.2f%s%n",
-              id,
-              timing.handedOverSeconds(),
-              timing.waitSeconds(),
-              timing.committedSeconds(),
-              timing.usage().total(),
-              timing.usage().postgres(),
-              timing.usage().kafka(),
-              timing.usage().driver(),
-              i < 0 ? "  warm-up" : "");
-          timings.add(timing);
-        }
-        lines.addAll(report(audience, timings.subList(options.warmUps, timings.size())));
+    for (Audience audience : audiences) {
+      List<BenchFilter> filters =
+          BenchFilter.mix(audience.filtered, past.exposure().apply(id), options.seed);
+      out.println(
+          "  exposure  handed over s    wait s  committed s   core-s  postgres   kafka  driver");
+      List<Timing> timings = new ArrayList<>();
+      for (int i = -options.warmUps; i < options.exposures; i++, id++) {
+        Timing timing = peer.play(past.exposure().apply(id), audience.full, filters);
+        out.printf(
+            Locale.ROOT,
+            "%10d %14.3f %9.3f %12.3f %8.2f %9.2f %7.2f %7.2f%s%n",
+            id,
+            timing.handedOverSeconds(),
+            timing.waitSeconds(),
+            timing.committedSeconds(),
+            timing.usage().total(),
+            timing.usage().postgres(),
+            timing.usage().kafka(),
+            timing.usage().driver(),
+            i < 0 ? "  warm-up" : "");
+        timings.add(timing);
       }
+      lines.addAll(report(audience, timings.subList(options.warmUps, timings.size())));
+    }
     return lines;
   }
 
   private List<String> report(Audience audience, List<Timing> timings) {
-    List<String> lines = new ArrayList<>(describe(audience, timings.stream().map(Timing::outcome).toList()));
-    lines.add("wait: " + Percentiles.of(timings.stream().mapToDouble(Timing::waitSeconds)).in(" s"));
-    lines.add("core-seconds: " + Percentiles.of(timings.stream().mapToDouble(each -> each.usage().total())).in(""));
+    List<String> lines =
+        new ArrayList<>(describe(audience, timings.stream().map(Timing::outcome).toList()));
+    lines.add(
+        "wait: " + Percentiles.of(timings.stream().mapToDouble(Timing::waitSeconds)).in(" s"));
+    lines.add(
+        "core-seconds: "
+            + Percentiles.of(timings.stream().mapToDouble(each -> each.usage().total())).in(""));
     return lines;
   }
 

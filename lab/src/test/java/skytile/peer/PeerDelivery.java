@@ -34,7 +34,10 @@ final class PeerDelivery implements AutoCloseable {
     seats =
         IntStream.rangeClosed(1 - full, filters.size())
             .map(i -> Math.max(0, i))
-            .mapToObj(topic -> new Seat(topic, new PeerSubscriber(brokers, topics.get(topic), options.fetchers)))
+            .mapToObj(
+                topic ->
+                    new Seat(
+                        topic, new PeerSubscriber(brokers, topics.get(topic), options.fetchers)))
             .toList();
   }
 
@@ -45,7 +48,9 @@ final class PeerDelivery implements AutoCloseable {
   /** Gives the check its exposure's alerts again. Exposures must come in the order sent. */
   void replayTo(Check check) {
     String whole = topics.getFirst().name();
-    Arrays.parallelSetAll(uncheckedOffsets, it -> check.replay(brokers, new TopicPartition(whole, it), uncheckedOffsets[it]));
+    Arrays.parallelSetAll(
+        uncheckedOffsets,
+        it -> check.replay(brokers, new TopicPartition(whole, it), uncheckedOffsets[it]));
   }
 
   /** Waits until every subscriber has all that was sent, and returns when the last had 99%. */

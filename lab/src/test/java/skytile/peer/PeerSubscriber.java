@@ -28,7 +28,7 @@ final class PeerSubscriber {
   private Exception failure;
 
   PeerSubscriber(Brokers brokers, Topic topic, int fetchersPerBroker) {
- int connections = Math.min(Brokers.COUNT * fetchersPerBroker, topic.partitions());
+    int connections = Math.min(Brokers.COUNT * fetchersPerBroker, topic.partitions());
     for (int i = 0; i < connections; i++) {
       int leader = topic.leader(i);
       List<TopicPartition> led =
