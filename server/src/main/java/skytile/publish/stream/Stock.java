@@ -2,7 +2,7 @@ package skytile.publish.stream;
 
 import static java.util.Comparator.comparingLong;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -114,7 +114,7 @@ final class Stock {
   /** The chunks of one kind, by their rows in the sheet. */
   private static final class Shelf {
     final Kind kind;
-    final Int2ObjectOpenHashMap<Chunk> byRow = new Int2ObjectOpenHashMap<>();
+    final RowMap<Chunk> byRow = new RowMap<>();
     final NavigableSet<Order> small = new TreeSet<>(FAIRLY);
 
     /** Chunks of a batch that are on their way. Meanwhile small orders gather for the next. */
@@ -370,12 +370,15 @@ final class Stock {
     LongArrayList places = new LongArrayList();
     BitSet seen = new BitSet();
     for (Order order : batch) {
+      int[] rows = order.pick.rows();
       for (int index = order.from; index < order.to; index++) {
-        int row = order.pick.rows()[index];
-        if (!seen.get(row) && order.find(index) == null) {
-          seen.set(row);
-          places.add((long) row << Integer.SIZE | gathered.size());
-          gathered.add(order.pick.keys(), index, index + 1);
+        int first = index;
+        for (; index < order.to && !seen.get(rows[index]) && order.find(index) == null; index++) {
+          seen.set(rows[index]);
+          places.add((long) rows[index] << Integer.SIZE | places.size());
+        }
+        if (index > first) {
+          gathered.add(order.pick.keys(), first, index);
         }
       }
     }
