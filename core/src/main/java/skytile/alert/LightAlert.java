@@ -1,5 +1,6 @@
 package skytile.alert;
 
+import skytile.exposure.DetectionLayout;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
@@ -108,14 +109,53 @@ public record LightAlert(AlertSchema schema, byte[] bytes, int from, int to) {
     out.put((byte) 0);
   }
 
+  /** The list in its whole form, which fills the buffer. */
+  public byte[] listIn(ByteBuffer whole) {
+    int start = to - 2 - from;
+    int end = start;
+    for (int varints = nWithdrawn() == 0 ? 0 : nWithdrawn() + 1; varints > 0; ) {
+      varints -= whole.get(end++) >= 0 ? 1 : 0;
+    }
+    byte[] list = new byte[end - start];
+    whole.get(start, list);
+    return list;
+  }
+
+  /** The history's records in the same, which has this list. */
+  public ByteBuffer recordsIn(ByteBuffer whole, byte[] list) {
+    int count = startOfCount();
+    int start = to - 1 - from + list.length + BinaryData.skipLong(bytes, count) - count;
+    return whole.slice(start, whole.limit() - 1 - start);
+  }
+
+  /** Its own detection, as the histories of later alerts with the same columns have it. */
+  public byte[] entry() {
+    DetectionLayout columns = schema.detection();
+    DetectionCodec.Reader core = detection();
+    byte[] entry = new byte[core.end() - core.start() + schema.history().maxAddedBytes()];
+    int length = core.copyTo(entry, 0);
+    for (int index = 0, at = core.end(), end; index < columns.size(); index++, at = end) {
+      end = columns.skip(index, bytes, at);
+      if (columns.column(index).history()) {
+        System.arraycopy(bytes, at, entry, length, end - at);
+        length += end - at;
+      }
+    }
+    return length == entry.length ? entry : Arrays.copyOf(entry, length);
+  }
+
   /** Of {@code nHistory}, which follows the ids, the detection and {@code isPrimary}. */
   private int startOfCount() {
+    return schema.detection().skip(bytes, detection().end()) + schema.historyTypeBytes() + 1;
+  }
+
+  private DetectionCodec.Reader detection() {
     int at = from;
     for (int id = 0; id < IDS; id++) {
       at = BinaryData.skipLong(bytes, at);
     }
     var detection = new DetectionCodec.Reader(bytes, at, to);
     detection.next();
-    return schema.detection().skip(bytes, detection.end()) + schema.historyTypeBytes() + 1;
+    return detection;
   }
 }

@@ -64,7 +64,7 @@ public final class SurveyFollower {
   /** What it keeps on disk. */
   public record Disks(RegisterKeeper register, Store shards) {}
 
-  private static final Duration HISTORIES_STAY_HOT = Duration.ofMinutes(2);
+  
 
   private final Peers peers;
   private final ReplicaCalls replicas;
@@ -111,8 +111,7 @@ public final class SurveyFollower {
     objectTables =
         new TableRoom(disks.shards().scratch(), disks.shards()::spareBytes, TableRoom.Sizes.USUAL);
     serveObjects(world);
-    streams = new Streams(world, ledger, replicas, limits, disks.shards()::borrowedBytes);
-    world.loop().every(HISTORIES_STAY_HOT, disks.shards()::dropIdleHistories);
+    streams = new Streams(world, ledger, replicas, limits);
     ledger
         .decided()
         .onAdvance(new Primer(world.loop(), ledger, replicas, alerts, streams::recipeOf)::advance);

@@ -1,5 +1,9 @@
 package skytile.owner;
 
+import skytile.wire.ByteSink;
+import skytile.store.shard.OpenCurves;
+import skytile.store.shard.FoundCurves;
+import skytile.exposure.DetectionLayout;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -9,7 +13,7 @@ import skytile.alert.LightAlert;
 import skytile.alert.Recipe;
 import skytile.buffer.AlertBytes;
 import skytile.exposure.Withdrawals;
-import skytile.store.shard.Histories;
+
 import skytile.store.shard.ShardStore;
 
 /**
@@ -19,9 +23,6 @@ import skytile.store.shard.ShardStore;
  */
 public record Heads(AlertKeys keys, Recipe recipe, byte[] bytes, int[] ends) {
   private static final int ROW_BYTES = 24;
-
-  /** An object that has come back within ten seconds will most likely do so again. */
-  private static final double STARE_DAYS = 10.0 / 86_400;
 
   /** Those of some keys, from those of their first rows and of the rest. */
   static Heads of(AlertKeys keys, Heads first, Heads rest) {
@@ -106,37 +107,40 @@ public record Heads(AlertKeys keys, Recipe recipe, byte[] bytes, int[] ends) {
   boolean join(
       ShardStore store, Withdrawals withdrawals, boolean onlyIfCached, AlertBytes.Builder out) {
     long[] objects = keys.where(row -> alert(row).historyLength() > 0).objects();
-    try (Histories histories =
-        store.histories(objects, keys.lastExposure() - 1, recipe.schema().history())) {
-      if (onlyIfCached && !histories.isCached()) {
+    try (FoundCurves found = store.find(objects, 0, keys.lastExposure() - 1)) {
+      if (onlyIfCached && !found.isCached()) {
         return false;
       }
-
-      byte[] room = ByteArrays.EMPTY_ARRAY;
-      for (int row = 0; row < keys.size(); row++) {
-        int object = Arrays.binarySearch(objects, keys.objectIds()[row]);
-        long through = keys.exposureId(row) - 1;
-        LightAlert light = alert(row);
-        ByteBuffer alert = out.begin(light.mostWholeBytes());
-        if (light.historyLength() > 0 && light.daysSincePrevious() < STARE_DAYS) {
-          histories.expectAgain(object);
-        }
-        byte[] list =
-            light.nWithdrawn() == 0 ? ByteArrays.EMPTY_ARRAY : histories.withdrawnList(object);
-        if (light.hasList(list)) {
-          light.writeWith(list, () -> histories.write(object, through, alert), alert);
-        } else {
-          // The list comes before the records that it is made from.
-          room = ByteArrays.grow(room, light.mostWholeBytes(), 0);
-          ByteBuffer records = ByteBuffer.wrap(room);
-          histories.write(object, through, records);
-          list = light.listWithdrawn(room, records.position(), withdrawals.asOf(through + 1));
-          histories.keepWithdrawnList(object, list);
-          light.writeWith(list, () -> alert.put(records.flip()), alert);
-        }
-        out.end();
+      try (OpenCurves curves = found.open(recipe.schema().history().wanted())) {
+        join(objects, curves, withdrawals, out);
       }
       return true;
+    }
+  }
+
+  private void join(
+      long[] objects, OpenCurves curves, Withdrawals withdrawals, AlertBytes.Builder out) {
+    DetectionLayout layout = recipe.schema().history();
+    byte[] room = ByteArrays.EMPTY_ARRAY;
+    for (int row = 0; row < keys.size(); row++) {
+      int object = Arrays.binarySearch(objects, keys.objectIds()[row]);
+      long through = keys.exposureId(row) - 1;
+      LightAlert light = alert(row);
+      ByteBuffer alert = out.begin(light.mostWholeBytes());
+      if (light.nWithdrawn() == 0) {
+        light.writeWith(
+            ByteArrays.EMPTY_ARRAY,
+            () -> curves.write(object, through, layout, ByteSink.into(alert)),
+            alert);
+      } else {
+        // The list comes before the records that it is made from.
+        room = ByteArrays.grow(room, light.mostWholeBytes(), 0);
+        ByteBuffer records = ByteBuffer.wrap(room);
+        curves.write(object, through, layout, ByteSink.into(records));
+        byte[] list = light.listWithdrawn(room, records.position(), withdrawals.asOf(through + 1));
+        light.writeWith(list, () -> alert.put(records.flip()), alert);
+      }
+      out.end();
     }
   }
 

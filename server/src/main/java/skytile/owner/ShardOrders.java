@@ -19,24 +19,25 @@ final class ShardOrders {
 
   private static final int NO_SHARD = -1;
 
-  private final @Nullable Heads heads;
+  private final @Nullable HotRows hot;
   private final int[] shardOfRow;
   private final int[][] rowsOfShard;
   private final List<Integer> shards = new ArrayList<>();
   private int runs;
-  private long bareBytes;
+  private long ownBytes;
 
-  /** With heads, an alert that has no history is whole already, and goes to no shard. */
-  ShardOrders(AlertKeys keys, @Nullable Heads heads, Charter charter) {
-    this.heads = heads;
+  /** With heads, an alert whose history is hot or empty goes to no shard. */
+  ShardOrders(AlertKeys keys, @Nullable HotRows hot, Charter charter) {
+    this.hot = hot;
     long[] objectIds = keys.objectIds();
     shardOfRow = new int[objectIds.length];
     int[] counts = new int[charter.shards()];
     long tile = -1;
     for (int row = 0, shard = NO_SHARD; row < objectIds.length; row++) {
-      if (heads != null && heads.alert(row).historyLength() == 0) {
+      int bytes = hot == null ? 0 : hot.mostBytes(row);
+if (bytes > 0) {
         shardOfRow[row] = NO_SHARD;
-        bareBytes += heads.end(row) - heads.start(row);
+        ownBytes += bytes;
         continue;
       }
       if (charter.tileOf(objectIds[row]) != tile) {
@@ -89,13 +90,12 @@ final class ShardOrders {
     for (Built built : answers) {
       bytes -= shares && built.joined().isPresent() ? built.length() : 0;
     }
-    AlertBytes.Builder out = new AlertBytes.Builder(shardOfRow.length, bytes + bareBytes);
+    AlertBytes.Builder out = new AlertBytes.Builder(shardOfRow.length, bytes + ownBytes);
     NavigableMap<Integer, LongHistory> leftOut = new TreeMap<>();
     Built[] byShard = byShard(answers);
     int[] next = new int[byShard.length];
     for (int row = 0; row < shardOfRow.length; row++) {
-      if (heads != null && shardOfRow[row] == NO_SHARD) {
-        heads.copy(row, out);
+      if (hot != null && shardOfRow[row] == NO_SHARD) { hot.write(row, out);
         continue;
       }
       Built built = byShard[shardOfRow[row]];
@@ -114,7 +114,13 @@ final class ShardOrders {
       }
     }
     answers.forEach(built -> built.joined().ifPresent(AlertBytes::release));
-    return new BuiltAlerts(out.build(), leftOut);
+    AlertBytes all = out.build();
+    for (int row = 0; hot != null && row < shardOfRow.length; row++) {
+      if (shardOfRow[row] != NO_SHARD) {
+        hot.offer(row, all, rowsOfShard[shardOfRow[row]].length);
+      }
+    }
+    return new BuiltAlerts(all, leftOut);
   }
 
   private Built[] byShard(List<Built> answers) {

@@ -55,6 +55,7 @@ public final class TileOwners {
   private final Supplier<Optional<ClusterMap>> map;
   private final LongSupplier published;
   private final LiveWaits waits;
+ private final HotHistories histories;
 
   /** Puts answers together, which may come on a thread of the network. */
   private final Executor finisher;
@@ -64,7 +65,8 @@ public final class TileOwners {
       ReplicaCalls replicas,
       Supplier<Optional<ClusterMap>> map,
       LongSupplier published,
-      LiveWaits waits) {
+      LiveWaits waits, HotHistories histories) {
+this.histories = histories;
     this.published = published;
     finisher = world.senders().forMany();
     this.waits = waits;
@@ -175,6 +177,11 @@ public final class TileOwners {
                     .thenApply(second -> Heads.of(keys, first, second)));
   }
 
+  /** Brings hot histories up to date, also where nobody takes these heads' alerts. */
+  public void follow(Heads heads) {
+    new HotRows(histories, heads).release(/* wereUsed= */ false);
+  }
+
   /** The alerts of these heads, with their histories. */
   public CompletableFuture<BuiltAlerts> whole(Heads heads, boolean live) {
     return whole(heads.keys(), heads, heads.recipe(), live);
@@ -192,10 +199,7 @@ public final class TileOwners {
       AlertKeys keys, @Nullable Heads heads, Recipe recipe, boolean live) {
     return withMap(
         live,
-        known -> {
-          Fetch fetch = new Fetch(known, keys, heads, recipe, true, live);
-          return fetch.fromNearest().thenApplyAsync(fetch.orders::alerts, finisher);
-        });
+        known -> new Fetch(known, keys, heads, recipe, true, live).whole());
   }
 
   /** The calls for some alerts. */
@@ -206,7 +210,8 @@ public final class TileOwners {
     private final Recipe recipe;
     private final boolean history;
     private final boolean live;
-    private final ShardOrders orders;
+    private final @Nullable HotRows hot;
+private final ShardOrders orders;
 
     Fetch(
         ClusterMap known,
@@ -221,7 +226,20 @@ public final class TileOwners {
       this.recipe = recipe;
       this.history = history;
       this.live = live;
-      orders = new ShardOrders(keys, heads, known.charter());
+      hot = heads == null ? null : new HotRows(histories, heads);
+      orders = new ShardOrders(keys, hot, known.charter());
+    }
+
+    CompletableFuture<BuiltAlerts> whole() {
+      CompletableFuture<BuiltAlerts> built =
+          orders.shards().isEmpty()
+              ? CompletableFuture.completedFuture(List.<Built>of()).thenApply(orders::alerts)
+              : fromNearest().thenApplyAsync(orders::alerts, finisher);
+      if (hot != null) {
+        Futures.whenDone(built, () -> hot.release(/* wereUsed= */ true));
+      }
+      // A caller that gave up must not release histories that are being copied.
+      return built.copy();
     }
 
     CompletableFuture<List<Built>> fromOwners(List<Integer> shards) {

@@ -1,5 +1,6 @@
 package skytile.simulation;
 
+import skytile.owner.HotHistories;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.micrometer.core.instrument.MeterRegistry;
@@ -125,7 +126,7 @@ class OwnersSimulationTest {
             node.replicas(),
             () -> node.ledger().map().map(it -> it.withFeatureLevel(1)),
             () -> 0,
-            new LiveWaits(life::nanoTime, life));
+            new LiveWaits(life::nanoTime, life), new HotHistories(0));
     var listed = owners.list(1, 1, RECIPE, ListScope.ALL, true, /* unmeasured= */ true);
     site.timeline.rest(Duration.ofSeconds(30));
     AlertKeys keys = merged(listed.resultNow());
@@ -165,7 +166,7 @@ class OwnersSimulationTest {
             node.replicas(),
             node.ledger()::map,
             published::get,
-            new LiveWaits(life::nanoTime, life));
+            new LiveWaits(life::nanoTime, life), new HotHistories(0));
     Function<ListScope, AlertKeys> list =
         scope -> {
           asked.clear();
@@ -188,7 +189,7 @@ class OwnersSimulationTest {
     var waits = new LiveWaits(world.loop()::nanoTime, world.delivery());
     var owners =
         new TileOwners(
-            world, server.services.replicas(), server.services.ledger()::map, () -> 0, waits);
+            world, server.services.replicas(), server.services.ledger()::map, () -> 0, waits, new HotHistories(0));
     CompletableFuture<Heads> heads =
         owners
             .list(id, id, RECIPE, ListScope.ALL, true, false)

@@ -213,10 +213,9 @@ final class Convoy implements Requester {
     }
   }
 
-  /** Without a filter, heads that have been dropped are cheapest made along with the histories. */
+  /** Without a filter, dropped heads of short histories are cheapest made along with those. */
   private boolean needsHeads(Party party, Outline known, int index) {
-    return party.isFiltered()
-        || (party.isLive()
+    return party.isFiltered() || known.isDeep() || (party.isLive()
             && known.paysForHeads()
             && !sheets.wasLoadedLive(new Sheet.Key(known.span(), index)));
   }

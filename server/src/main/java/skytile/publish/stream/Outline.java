@@ -25,11 +25,12 @@ final class Outline {
   private final AlertKeys lasts;
   private final List<Cone> fields = new ArrayList<>();
   private final boolean paysForHeads;
+private final boolean isDeep;
   private final int rows;
   private final long listingNanos;
 
   Outline(
-      Span.Key span, AlertKeys listing, int sheetRows, boolean paysForHeads, long listingNanos) {
+      Span.Key span, AlertKeys listing, int sheetRows, boolean paysForHeads, boolean isDeep, long listingNanos) {
     rows = listing.size();
     this.listingNanos = listingNanos;
     this.span = span;
@@ -45,6 +46,7 @@ final class Outline {
     firsts = firstKeys.take();
     lasts = lastKeys.take();
     this.paysForHeads = paysForHeads;
+this.isDeep = isDeep;
   }
 
   /** Merges lists that are each in order. Tiles are ranges of ids, so whole runs move at once. */
@@ -87,6 +89,11 @@ final class Outline {
   /** Whether live streams with no filter should have the heads all the same. */
   boolean paysForHeads() {
     return paysForHeads;
+  }
+
+  /** Whether any stream should, since each of its chunks would otherwise ask for a few. */
+  boolean isDeep() {
+    return isDeep;
   }
 
   /** The first sheet with an alert that is still to come, or else the number of sheets. */

@@ -63,6 +63,7 @@ final class Sheets {
   private final FilterIndex filters;
   private final Scopes scopes;
   private final Screens screens = new Screens();
+private final DeepFields deepFields = new DeepFields();
   private final Executor executor;
   private final LongSupplier nanoTime;
   private final int sheetRows;
@@ -195,14 +196,15 @@ final class Sheets {
     CompletableFuture<Listing> listing(Span span, Asker asker) {
       Span.Key key = span.key();
       // Finding the histories' lengths is most of a listing's cost, and heads tell them too.
-      boolean getsHeads = isLive && scopes.hasLiveFilters();
+      boolean getsHeads = (isLive && scopes.hasLiveFilters()) || deepFields.has(span);
       Supplier<CompletableFuture<Listing>> job =
           () -> {
             long startNanos = nanoTime.getAsLong();
             return list(span, key, getsHeads, span.exposures().size() > 1 ? mostScreened : 0)
                 .thenApply(
                     keys -> {
-                      boolean paysForHeads = getsHeads || keys.hasLongHistories();
+                      deepFields.note(span, keys);
+ boolean paysForHeads = getsHeads || keys.hasLongHistories();
                       return new Listing(
                           keys,
                           !getsHeads,
@@ -210,8 +212,7 @@ final class Sheets {
                               key,
                               keys,
                               span.sheetRows(keys.size(), sheetRows(key.recipe())),
-                              paysForHeads,
-                              nanoTime.getAsLong() - startNanos));
+                              paysForHeads, deepFields.has(span), nanoTime.getAsLong() - startNanos));
                     });
           };
       return listings.get(
@@ -244,9 +245,11 @@ final class Sheets {
     private Sheet sheet(Heads heads) {
       Sheet sheet = new Sheet(heads.keys(), heads);
       ChunkMaker.builtBytes(isLive).increment(heads.start(heads.size()));
-      if (isLive) {
-        sheet.sift(filters);
+      if (!isLive || scopes.hasLiveFilters()) {
+        // A filter takes an object now and then, and its history must not have gaps by then.
+        executor.execute(() -> owners.follow(heads));
       }
+      if (isLive) { sheet.sift(filters); }
       return sheet;
     }
 

@@ -1,5 +1,7 @@
 package skytile.publish.stream;
 
+import skytile.limit.MemoryShare;
+import skytile.owner.HotHistories;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -36,7 +38,9 @@ public final class Streams implements AutoCloseable {
   /** Live streams have one, and those that are behind have another. */
   private record Lane(Stock stock, LongHistories longHistories) {}
 
-  private final World world;
+  private static final Duration HISTORIES_STAY_HOT = Duration.ofMinutes(2);
+
+private final World world;
   private final StreamLimits limits;
   private final LedgerClient ledger;
   private final LiveWaits waits;
@@ -56,25 +60,18 @@ public final class Streams implements AutoCloseable {
    */
   private final Stock toRender;
 
-  /**
-   * Makes one.
-   *
-   * @param lentBytes what hot histories have of the live lane's memory. They make chunks cheap to
-   *     build again, so fewer need be kept
-   */
-  public Streams(
-      World world,
-      LedgerClient ledger,
-      ReplicaCalls replicas,
-      StreamLimits limits,
-      LongSupplier lentBytes) {
+  /** They borrow from the live lane, whose chunks they make cheap to build again. */
+  private final HotHistories histories = new HotHistories(MemoryShare.HOT_HISTORIES.bytes());
+
+  public Streams(World world, LedgerClient ledger, ReplicaCalls replicas, StreamLimits limits) {
     this.world = world;
     this.limits = limits;
     this.ledger = ledger;
     waits = new LiveWaits(world.loop()::nanoTime, world.delivery());
     owners =
         new TileOwners(
-            world, replicas, ledger::map, () -> ledger.lastWatermarks().lastPublished(), waits);
+            world, replicas, ledger::map, () -> ledger.lastWatermarks().lastPublished(), waits, histories);
+world.loop().every(HISTORIES_STAY_HOT, histories::dropIdle);
     slots = new StreamSlots(limits);
 
     FilterIndex filters = new FilterIndex();
@@ -86,7 +83,7 @@ public final class Streams implements AutoCloseable {
     convoys = new Convoys(this, world.loop(), filters, sheets, limits.live().sheetCacheBytes());
     // Connections hold one quarter of the live lane's memory, and one is never lent.
     long quarter = limits.live().alertCacheBytes() / 4;
-    LongSupplier unlent = () -> Math.max(quarter, 3 * quarter - lentBytes.getAsLong());
+    LongSupplier unlent = () -> Math.max(quarter, 3 * quarter - histories.borrowedBytes());
     toRender = newStock(true, sheets, () -> unlent.getAsLong() / 4, limits.replay().fetches());
     LongSupplier liveBytes = () -> Math.max(quarter, unlent.getAsLong() - toRender.heldBytes());
     live = newLane(true, limits.live(), sheets, liveBytes);
@@ -195,6 +192,7 @@ public final class Streams implements AutoCloseable {
     live.stock().clear();
     toRender.clear();
     replay.stock().clear();
+histories.clear();
   }
 
   /** The last exposure whose alerts replicas can screen, or 0. */

@@ -23,7 +23,7 @@ public final class FoundCurves implements AutoCloseable {
 
   private final Layers layers;
   private final long[] objectIds;
-  private final long[] afters;
+  private final long after;
   private final long through;
   private final BoundedCache<Record, Object> summaries;
   private final Layer.Place[] places;
@@ -37,20 +37,20 @@ public final class FoundCurves implements AutoCloseable {
   FoundCurves(
       Layers layers,
       long[] objectIds,
-      long[] afters,
+      long after,
       long through,
       BoundedCache<Record, Object> summaries) {
     this.layers = layers;
     this.objectIds = objectIds;
     this.summaries = summaries;
-    this.afters = afters;
+    this.after = after;
     this.through = through;
     List<Layer.Place> byLayer = new ArrayList<>(4 * objectIds.length);
     IntArrayList objects = new IntArrayList(4 * objectIds.length);
     int[] counts = new int[objectIds.length + 1];
     layers.find(
         objectIds,
-        afters,
+        after,
         through,
         Layer.Cursor::find,
         (place, object) -> {
@@ -76,7 +76,6 @@ public final class FoundCurves implements AutoCloseable {
   static long[] mostBytes(
       Layers layers,
       long[] objectIds,
-      long[] afters,
       long through,
       boolean isRough,
       BoundedCache<Record, Object> summaries) {
@@ -85,24 +84,23 @@ public final class FoundCurves implements AutoCloseable {
     BitSet cut = new BitSet();
     layers.find(
         objectIds,
-        afters,
+        0,
         through,
         isRough
             ? (cursor, ids, from, to, found) -> cursor.findOrBound(ids, from, to, bytes, found)
             : Layer.Cursor::find,
         (place, object) -> {
           tally.clear();
-          if (!place.count(afters[object], through, tally)
-              && !place.count(afters[object], Long.MAX_VALUE, tally)) {
+          if (!place.count(0, through, tally)
+              && !place.count(0, Long.MAX_VALUE, tally)) {
             cut.set(object);
           }
           bytes[object] += tally.bytes;
         });
     if (!cut.isEmpty()) {
       long[] ids = cut.stream().mapToLong(it -> objectIds[it]).toArray();
-      long[] theirAfters = cut.stream().mapToLong(it -> afters[it]).toArray();
       long[] exact =
-          new FoundCurves(layers, ids, theirAfters, through, summaries).sizes(through).bytes;
+          new FoundCurves(layers, ids, 0, through, summaries).sizes(through).bytes;
       for (int at = 0, object = -1; at < exact.length; at++) {
         object = cut.nextSetBit(object + 1);
         bytes[object] = exact[at];
@@ -119,8 +117,8 @@ public final class FoundCurves implements AutoCloseable {
       Tally tally = new Tally();
       for (int at = starts[object]; at < starts[object + 1]; at++) {
         Layer.Place place = places[at];
-        if (!place.count(afters[object], within(through), tally)) {
-          cut.add(new OpenCurves.Part(object, afters[object], at, at + 1));
+        if (!place.count(after, within(through), tally)) {
+          cut.add(new OpenCurves.Part(object, after, at, at + 1));
         }
       }
       sizes.counts[object] = tally.detections;
@@ -172,7 +170,7 @@ public final class FoundCurves implements AutoCloseable {
     List<OpenCurves.Part> tails = new ArrayList<>(objects.length);
     for (int at = 0; at < objects.length; at++) {
       Invariants.check(at == 0 || objects[at - 1] < objects[at], "objects rise strictly");
-      long after = Math.max(afterExposures[at], afters[objects[at]]);
+      long after = Math.max(afterExposures[at], this.after);
       int first = starts[objects[at]];
       int end = starts[objects[at] + 1];
       while (first < end && places[first].lastId() <= Ids.lastOf(after)) {

@@ -208,12 +208,12 @@ record Layers(List<? extends Layer> layers) implements AutoCloseable {
   }
 
   /**
-   * Shows the pieces that may have a detection after each object's own exposure, and up to another.
+   * Shows the pieces that may have a detection after one exposure, and up to another.
    * It takes one layer at a time, so an object's pieces come oldest first, but not together.
    */
   void find(
       long[] objectIds,
-      long[] afters,
+      long after,
       long through,
       Search search,
       ObjIntConsumer<Layer.Place> taker) {
@@ -222,19 +222,18 @@ record Layers(List<? extends Layer> layers) implements AutoCloseable {
     }
     Region asked = Region.ofExposures(0, through).around(objectIds);
     SeekHints wanted = SeekHints.keys(objectIds);
-    long throughId = Ids.lastOf(through);
+    long afterId = Ids.lastOf(after);
+long throughId = Ids.lastOf(through);
     try (Scratch scratch = Scratch.take()) {
       for (Layer layer : layers) {
-        if (layer.meets(asked)) {
+        Region region = layer.region();
+        if (layer.meets(asked) && after < region.through()) {
           Layer.Cursor cursor = layer.objects(wanted, scratch.leaves);
-          find(
-              layer.region(),
-              cursor,
-              search,
+search.find(cursor,
               objectIds,
-              afters,
+              Bisection.first(objectIds.length, it -> objectIds[it] >= region.fromKey()),
+              Bisection.first(objectIds.length, it -> objectIds[it] >= region.toObjectId()),
               object -> {
-                long afterId = Ids.lastOf(afters[object]);
                 for (Layer.Place place = null;
                     (place = cursor.placeAfter(place, afterId, throughId)) != null; ) {
                   taker.accept(place, object);
@@ -242,24 +241,6 @@ record Layers(List<? extends Layer> layers) implements AutoCloseable {
               });
         }
       }
-    }
-  }
-
-  /** It passes over the objects that want nothing of the region. */
-  private static void find(
-      Region region,
-      Layer.Cursor cursor,
-      Search search,
-      long[] objectIds,
-      long[] afters,
-      IntConsumer found) {
-    int from = Bisection.first(objectIds.length, it -> objectIds[it] >= region.fromKey());
-    int end = Bisection.first(objectIds.length, it -> objectIds[it] >= region.toObjectId());
-    for (int to = from; from < end; from = ++to) {
-      while (to < end && afters[to] < region.through()) {
-        to++;
-      }
-      search.find(cursor, objectIds, from, to, found);
     }
   }
 

@@ -41,7 +41,6 @@ final class SegmentShard implements ShardStore {
   private static final int APPENDS_A_SEARCH = 8;
 
   private final ShardFiles files;
-  private final long token;
   private final Scrub scrub = new Scrub();
   private final BoundedCache<Record, Object> summaries = LongCurve.newCache();
 
@@ -72,7 +71,7 @@ final class SegmentShard implements ShardStore {
   SegmentShard(ShardFiles files, List<Run> runs, Lineage position, boolean justWritten) {
     this.files = files;
     manifestLock = files.manifests();
-    token = files.caches().histories().newToken();
+    
     this.runs = runs;
     diskBytes = bytesOf(runs);
     applied = position;
@@ -373,23 +372,11 @@ final class SegmentShard implements ShardStore {
   }
 
   private int[] curveBytes(long[] objectIds, long through, boolean isRough) {
-    @Nullable HotHistory[] hot = files.caches().histories().get(token, objectIds);
-    long[] afters = new long[objectIds.length];
-    long[] bytes = new long[objectIds.length];
-    for (int object = 0; object < hot.length; object++) {
-      HotHistory.Mark mark = HotHistory.markOf(hot[object]);
-      if (mark.through() <= through) {
-        afters[object] = mark.through();
-        bytes[object] = mark.bytes();
-      }
-    }
-    try (Layers layers = snapshot(afters, through)) {
-      long[] tails = FoundCurves.mostBytes(layers, objectIds, afters, through, isRough, summaries);
-      int[] lengths = new int[objectIds.length];
-      for (int object = 0; object < lengths.length; object++) {
-        lengths[object] = Math.clamp(bytes[object] + tails[object], 0, Integer.MAX_VALUE);
-      }
-      return lengths;
+    noteSearch(objectIds.length);
+    try (Layers layers = snapshot(0)) {
+      return Arrays.stream(FoundCurves.mostBytes(layers, objectIds, through, isRough, summaries))
+          .mapToInt(bytes -> Math.clamp(bytes, 0, Integer.MAX_VALUE))
+          .toArray();
     }
   }
 
@@ -409,22 +396,11 @@ final class SegmentShard implements ShardStore {
   }
 
   @Override
-  public Histories histories(long[] objectIds, long through, DetectionLayout entries) {
-    return new Histories(
-        files.caches().histories(), token, entries, objectIds, through, applied(), this::find);
-  }
-
-  @Override
   public FoundCurves find(long[] objectIds, long after, long through) {
-    long[] afters = new long[objectIds.length];
-    Arrays.fill(afters, after);
-    return find(objectIds, afters, through);
-  }
-
-  private FoundCurves find(long[] objectIds, long[] afters, long through) {
-    Layers layers = snapshot(afters, through);
+    noteSearch(objectIds.length);
+    Layers layers = snapshot(Math.min(after, through));
     try {
-      return new FoundCurves(layers, objectIds, afters, through, summaries);
+      return new FoundCurves(layers, objectIds, after, through, summaries);
     } catch (RuntimeException e) {
       layers.close();
       throw e;
@@ -503,15 +479,6 @@ final class SegmentShard implements ShardStore {
 
   Layers snapshot() {
     return snapshot(-1);
-  }
-
-  private Layers snapshot(long[] afters, long through) {
-    noteSearch(afters.length);
-    long after = through;
-    for (long each : afters) {
-      after = Math.min(after, each);
-    }
-    return snapshot(after);
   }
 
   /** The layers that end after an exposure. They are in order, so the others are never touched. */

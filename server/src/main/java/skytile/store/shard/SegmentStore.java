@@ -63,15 +63,9 @@ public final class SegmentStore implements Store {
     return List.copyOf(all);
   }
 
-  @Override
-  public long borrowedBytes() {
-    return caches.histories().borrowedBytes();
-  }
+  
 
-  @Override
-  public void dropIdleHistories() {
-    caches.histories().dropIdle();
-  }
+  
 
   @Override
   public void expect(List<Integer> shards) {

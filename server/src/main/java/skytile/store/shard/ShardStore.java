@@ -157,8 +157,6 @@ public interface ShardStore extends AutoCloseable {
    */
   FoundCurves find(long[] objectIds, long after, long through);
 
-  /** Prepares to write histories, up to an exposure at most. Ids rise strictly. */
-  Histories histories(long[] objectIds, long through, DetectionLayout entries);
 
   /**
    * Brings a few megabytes of the light curves in the ranges into the page cache, from an id on.

@@ -16,12 +16,6 @@ public interface Store {
   /** The shards that have anything on disk. */
   List<Integer> shards();
 
-  /** What its hot histories take of the memory for alerts. This does not block. */
-  long borrowedBytes();
-
-  /** Drops the hot histories that were not used since the last call. This does not block. */
-  void dropIdleHistories();
-
   /**
    * Says which shards the node is meant to hold. A list of manifests that cannot be read may be all
    * that names one of them, so it is kept until each has been written anew. This does not block.

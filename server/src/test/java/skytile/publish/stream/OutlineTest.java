@@ -38,7 +38,7 @@ class OutlineTest {
               .toList();
       AlertKeys listing = Outline.merge(lists);
       int sheetRows = random.nextInt(1, 100);
-      Outline outline = new Outline(SPAN, listing, sheetRows, false, 0);
+      Outline outline = new Outline(SPAN, listing, sheetRows, false, false, 0);
 
       int next = 0;
       for (int sheet = 0; sheet < outline.sheets(); sheet++) {
@@ -73,7 +73,7 @@ class OutlineTest {
                           Healpix.index(Healpix.MAX_ORDER, at.raDeg(), at.decDeg()), 1L << 28, 0))
               .sorted(Comparator.comparingLong(Row::objectId))
               .toList();
-      Cone field = new Outline(SPAN, of(rows), 100, false, 0).field(0);
+      Cone field = new Outline(SPAN, of(rows), 100, false, false, 0).field(0);
       for (Row row : rows) {
         var seen =
             AwkwardSky.within(Healpix.centre(row.objectId), Filter.ANCHOR_REACH_ARCSEC, random);

@@ -1,5 +1,6 @@
 package skytile.store.shard;
 
+import skytile.wire.ByteSink;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -218,8 +219,8 @@ public final class PaceBench {
       }
       if (histories[at] > 0) {
         ShardStore shard = shards.get(CHARTER.shardOf(ids[at]));
-        try (Histories one = shard.histories(new long[] {ids[at]}, through, DetectionLayout.CORE)) {
-          one.write(0, through, out);
+        try (FoundCurves found = shard.find(new long[] {ids[at]}, 0, through); OpenCurves one = found.open(ExtrasWanted.NONE)) {
+          one.write(0, through, ByteSink.into(out));
         }
       }
     }
