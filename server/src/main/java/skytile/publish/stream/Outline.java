@@ -1,8 +1,11 @@
 package skytile.publish.stream;
 
+import skytile.exposure.Ids;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.PriorityQueue;
+import it.unimi.dsi.fastutil.objects.ObjectHeapPriorityQueue;
 import skytile.filter.Filter;
 import skytile.owner.AlertKeys;
 import skytile.owner.ListScope;
@@ -19,6 +22,9 @@ final class Outline {
   private static final int CELL_ORDER = 10;
 
   private static final double CELL_REACH_ARCSEC = 240;
+
+  /** A sheet with more is taken by larger cells, so that a wide field costs no more. */
+  private static final int MOST_CELLS = 1024;
 
   private final Span.Key span;
   private final AlertKeys firsts;
@@ -49,24 +55,24 @@ private final boolean isDeep;
 this.isDeep = isDeep;
   }
 
-  /** Merges lists that are each in order. Tiles are ranges of ids, so whole runs move at once. */
+  /** Merges lists that are each in order.  */
   static AlertKeys merge(List<AlertKeys> lists) {
-    var merged = new AlertKeys.Builder(lists.stream().mapToInt(AlertKeys::size).sum());
-    PriorityQueue<Head> heads = new PriorityQueue<>();
-    lists.stream().filter(rows -> rows.size() > 0).forEach(rows -> heads.add(new Head(rows, 0)));
-    while (!heads.isEmpty()) {
-      Head head = heads.remove();
-      Head rival = heads.peek();
-      int end = head.row + 1;
-      while (end < head.rows.size() && (rival == null || rival.isAfter(head.rows, end))) {
-        end++;
-      }
-      merged.add(head.rows, head.row, end);
-      if (end < head.rows.size()) {
-        heads.add(new Head(head.rows, end));
+    int size = lists.stream().mapToInt(AlertKeys::size).sum();
+    var merged = new AlertKeys(new long[size], new long[size], new int[size]);
+    var heads = new ObjectHeapPriorityQueue<Head>();
+    lists.stream().filter(rows -> rows.size() > 0).forEach(rows -> heads.enqueue(new Head(rows)));
+    for (int row = 0; row < size; row++) {
+      Head head = heads.first();
+      merged.objectIds()[row] = head.objectId;
+      merged.alertIds()[row] = head.alertId;
+      merged.curveBytes()[row] = head.rows.curveBytes()[head.row];
+      if (head.next()) {
+        heads.changed();
+      } else {
+        heads.dequeue();
       }
     }
-    return merged.take();
+    return merged;
   }
 
   Span.Key span() {
@@ -138,28 +144,56 @@ this.isDeep = isDeep;
   }
 
   private static Cone fieldOf(long[] objects, int from, int to) {
+    int order = CELL_ORDER;
+    double reachArcsec = CELL_REACH_ARCSEC;
+    LongSet cells = cellsOf(objects, from, to, order);
+    for (; cells.size() > MOST_CELLS; reachArcsec *= 2) {
+      cells = cellsOf(objects, from, to, --order);
+    }
     Vector centre = Healpix.centreVector(objects[(from + to) / 2]);
     double radiusArcsec = 0;
-    long last = -1;
-    for (int row = from; row < to; row++) {
-      long cell = Healpix.parent(objects[row], CELL_ORDER);
-      if (cell != last) {
-        radiusArcsec =
-            Math.max(radiusArcsec, centre.separationArcsec(Healpix.centreVector(CELL_ORDER, cell)));
-        last = cell;
-      }
+    for (long cell : cells.toLongArray()) {
+      radiusArcsec =
+          Math.max(radiusArcsec, centre.separationArcsec(Healpix.centreVector(order, cell)));
     }
-    return new Cone(centre, radiusArcsec + CELL_REACH_ARCSEC + Filter.ANCHOR_REACH_ARCSEC);
+    return new Cone(centre, radiusArcsec + reachArcsec + Filter.ANCHOR_REACH_ARCSEC);
   }
 
-  private record Head(AlertKeys rows, int row) implements Comparable<Head> {
-    boolean isAfter(AlertKeys other, int otherRow) {
-      return rows.compare(row, other.objectIds()[otherRow], other.alertIds()[otherRow]) > 0;
+  /** It stops once they are too many. */
+  private static LongSet cellsOf(long[] objects, int from, int to, int order) {
+    LongSet cells = new LongOpenHashSet();
+    for (int row = from; row < to && cells.size() <= MOST_CELLS; row++) {
+      cells.add(Healpix.parent(objects[row], order));
+    }
+    return cells;
+  }
+
+  /** The next row of a list. */
+  private static final class Head implements Comparable<Head> {
+    final AlertKeys rows;
+    int row = -1;
+    long objectId;
+    long alertId;
+
+    Head(AlertKeys rows) {
+      this.rows = rows;
+      next();
+    }
+
+    boolean next() {
+      if (++row == rows.size()) {
+        return false;
+      }
+      objectId = rows.objectIds()[row];
+      alertId = rows.alertIds()[row];
+      return true;
     }
 
     @Override
     public int compareTo(Head other) {
-      return rows.compare(row, other.rows.objectIds()[other.row], other.rows.alertIds()[other.row]);
+      int order = Long.compare(Ids.exposureOf(alertId), Ids.exposureOf(other.alertId));
+      order = order != 0 ? order : Long.compare(objectId, other.objectId);
+      return order != 0 ? order : Long.compare(alertId, other.alertId);
     }
   }
 }
