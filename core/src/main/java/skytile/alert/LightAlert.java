@@ -1,12 +1,12 @@
 package skytile.alert;
 
-import skytile.exposure.DetectionLayout;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.function.LongPredicate;
 import org.apache.avro.io.BinaryData;
 import skytile.exposure.DetectionCodec;
+import skytile.exposure.DetectionLayout;
 import skytile.world.Invariants;
 
 /** An encoded alert whose history is empty, as a range of bytes. */

@@ -64,8 +64,6 @@ public final class SurveyFollower {
   /** What it keeps on disk. */
   public record Disks(RegisterKeeper register, Store shards) {}
 
-  
-
   private final Peers peers;
   private final ReplicaCalls replicas;
   private final LedgerClient ledger;

@@ -1,9 +1,5 @@
 package skytile.owner;
 
-import skytile.wire.ByteSink;
-import skytile.store.shard.OpenCurves;
-import skytile.store.shard.FoundCurves;
-import skytile.exposure.DetectionLayout;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -12,9 +8,12 @@ import org.apache.commons.lang3.ArrayUtils;
 import skytile.alert.LightAlert;
 import skytile.alert.Recipe;
 import skytile.buffer.AlertBytes;
+import skytile.exposure.DetectionLayout;
 import skytile.exposure.Withdrawals;
-
+import skytile.store.shard.FoundCurves;
+import skytile.store.shard.OpenCurves;
 import skytile.store.shard.ShardStore;
+import skytile.wire.ByteSink;
 
 /**
  * The scalar fields of some alerts, which nobody changes.

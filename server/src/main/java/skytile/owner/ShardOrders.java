@@ -35,7 +35,7 @@ final class ShardOrders {
     long tile = -1;
     for (int row = 0, shard = NO_SHARD; row < objectIds.length; row++) {
       int bytes = hot == null ? 0 : hot.mostBytes(row);
-if (bytes > 0) {
+      if (bytes > 0) {
         shardOfRow[row] = NO_SHARD;
         ownBytes += bytes;
         continue;
@@ -95,7 +95,8 @@ if (bytes > 0) {
     Built[] byShard = byShard(answers);
     int[] next = new int[byShard.length];
     for (int row = 0; row < shardOfRow.length; row++) {
-      if (hot != null && shardOfRow[row] == NO_SHARD) { hot.write(row, out);
+      if (hot != null && shardOfRow[row] == NO_SHARD) {
+        hot.write(row, out);
         continue;
       }
       Built built = byShard[shardOfRow[row]];

@@ -55,7 +55,7 @@ public final class TileOwners {
   private final Supplier<Optional<ClusterMap>> map;
   private final LongSupplier published;
   private final LiveWaits waits;
- private final HotHistories histories;
+  private final HotHistories histories;
 
   /** Puts answers together, which may come on a thread of the network. */
   private final Executor finisher;
@@ -65,8 +65,9 @@ public final class TileOwners {
       ReplicaCalls replicas,
       Supplier<Optional<ClusterMap>> map,
       LongSupplier published,
-      LiveWaits waits, HotHistories histories) {
-this.histories = histories;
+      LiveWaits waits,
+      HotHistories histories) {
+    this.histories = histories;
     this.published = published;
     finisher = world.senders().forMany();
     this.waits = waits;
@@ -197,9 +198,7 @@ this.histories = histories;
 
   private CompletableFuture<BuiltAlerts> whole(
       AlertKeys keys, @Nullable Heads heads, Recipe recipe, boolean live) {
-    return withMap(
-        live,
-        known -> new Fetch(known, keys, heads, recipe, true, live).whole());
+    return withMap(live, known -> new Fetch(known, keys, heads, recipe, true, live).whole());
   }
 
   /** The calls for some alerts. */
@@ -211,7 +210,7 @@ this.histories = histories;
     private final boolean history;
     private final boolean live;
     private final @Nullable HotRows hot;
-private final ShardOrders orders;
+    private final ShardOrders orders;
 
     Fetch(
         ClusterMap known,

@@ -1,11 +1,5 @@
 package skytile.owner;
 
-import skytile.exposure.Column;
-import skytile.exposure.Edition;
-import skytile.exposure.RandomColumns;
-import skytile.exposure.Withdrawals;
-import skytile.exposure.Withdrawals.Withdrawal;
-import skytile.world.SimulatedDisk;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -23,8 +17,14 @@ import skytile.buffer.AlertBytes;
 import skytile.buffer.Pages;
 import skytile.cluster.Charter;
 import skytile.coverage.LastLimits;
+import skytile.exposure.Column;
 import skytile.exposure.DetectionLayout;
+import skytile.exposure.Edition;
+import skytile.exposure.RandomColumns;
+import skytile.exposure.Withdrawals;
+import skytile.exposure.Withdrawals.Withdrawal;
 import skytile.owner.AlertSource.Built;
+import skytile.world.SimulatedDisk;
 
 class HotHistoriesTest {
   private static final Charter ONE_SHARD = new Charter(10, 1, 1, 1);

@@ -121,7 +121,12 @@ class ConvoysTest {
 
     assertThat(stalled.alertIds).hasSize(12);
     assertThat(heads).hasSize(12 * 1100);
-    assertThat(histories).filteredOn(id -> Ids.exposureOf(id) > 1).hasSize(11 * 40);
+    // From the tenth exposure on they are hot.
+    assertThat(histories)
+        .filteredOn(id -> Ids.exposureOf(id) > 1)
+        .doesNotHaveDuplicates()
+        .hasSize(9 * 40)
+        .allMatch(id -> Ids.exposureOf(id) <= 10);
   }
 
   @Test

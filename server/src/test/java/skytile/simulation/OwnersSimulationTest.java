@@ -1,6 +1,5 @@
 package skytile.simulation;
 
-import skytile.owner.HotHistories;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.micrometer.core.instrument.MeterRegistry;
@@ -33,6 +32,7 @@ import skytile.owner.AlertKeys;
 import skytile.owner.AlertSource;
 import skytile.owner.BuiltAlerts;
 import skytile.owner.Heads;
+import skytile.owner.HotHistories;
 import skytile.owner.ListScope;
 import skytile.owner.LiveWaits;
 import skytile.owner.StreamPart;
@@ -126,7 +126,8 @@ class OwnersSimulationTest {
             node.replicas(),
             () -> node.ledger().map().map(it -> it.withFeatureLevel(1)),
             () -> 0,
-            new LiveWaits(life::nanoTime, life), new HotHistories(0));
+            new LiveWaits(life::nanoTime, life),
+            new HotHistories(0));
     var listed = owners.list(1, 1, RECIPE, ListScope.ALL, true, /* unmeasured= */ true);
     site.timeline.rest(Duration.ofSeconds(30));
     AlertKeys keys = merged(listed.resultNow());
@@ -166,7 +167,8 @@ class OwnersSimulationTest {
             node.replicas(),
             node.ledger()::map,
             published::get,
-            new LiveWaits(life::nanoTime, life), new HotHistories(0));
+            new LiveWaits(life::nanoTime, life),
+            new HotHistories(0));
     Function<ListScope, AlertKeys> list =
         scope -> {
           asked.clear();
@@ -189,7 +191,12 @@ class OwnersSimulationTest {
     var waits = new LiveWaits(world.loop()::nanoTime, world.delivery());
     var owners =
         new TileOwners(
-            world, server.services.replicas(), server.services.ledger()::map, () -> 0, waits, new HotHistories(0));
+            world,
+            server.services.replicas(),
+            server.services.ledger()::map,
+            () -> 0,
+            waits,
+            new HotHistories(0));
     CompletableFuture<Heads> heads =
         owners
             .list(id, id, RECIPE, ListScope.ALL, true, false)

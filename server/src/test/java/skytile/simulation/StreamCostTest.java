@@ -11,9 +11,11 @@ import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalDouble;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
@@ -38,6 +40,7 @@ import skytile.owner.AlertSource.ListAlerts;
 import skytile.owner.StreamPart;
 import skytile.publish.send.AvroContainer;
 import skytile.publish.send.Framing;
+import skytile.publish.stream.ChunkBytes;
 import skytile.publish.stream.Selection;
 
 /** What a stream costs a node, and its reader, beside the alerts that it is sent. */
@@ -52,6 +55,7 @@ class StreamCostTest {
   private int listed;
   private int built;
   private int builds;
+  private final Set<ChunkBytes> chunks = new HashSet<>();
   private CompletableFuture<?> gate = CompletableFuture.completedFuture(true);
 
   /** A connection that takes everything at once. */
@@ -206,7 +210,7 @@ class StreamCostTest {
                 .filter(row -> row != 7)
                 .mapToObj(row -> Ids.alertId(2, row))
                 .toList());
-    assertThat(builds).isGreaterThan(100);
+    assertThat(chunks).hasSizeGreaterThan(100);
   }
 
   @Test
@@ -250,7 +254,7 @@ class StreamCostTest {
             StreamPart.WHOLE,
             Optional.of(Where.parse(condition)),
             true);
-    Taker taker = new Taker(new ArrayList<>());
+    Taker taker = new Taker(new ArrayList<>(), chunks::add);
     site.insist(node -> node.streams().open(selection), it -> it.deliverTo(taker, machine.life));
     return taker.alertIds();
   }

@@ -2,11 +2,16 @@ package skytile.simulation;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import skytile.publish.stream.ChunkBytes;
 import skytile.publish.stream.Subscriber;
 
-/** A subscriber that takes one alert at a time, and notes its id. */
-record Taker(List<Long> alertIds) implements Subscriber {
+/** A subscriber that takes one alert at a time, and notes its id and its chunk. */
+record Taker(List<Long> alertIds, Consumer<ChunkBytes> chunks) implements Subscriber {
+  Taker(List<Long> alertIds) {
+    this(alertIds, _ -> {});
+  }
+
   @Override
   public CompletableFuture<?> room() {
     return CompletableFuture.completedFuture(true);
@@ -15,6 +20,7 @@ record Taker(List<Long> alertIds) implements Subscriber {
   @Override
   public int take(ChunkBytes alerts, int from, int to) {
     alertIds.add(alerts.alertId(from));
+    chunks.accept(alerts);
     return from + 1;
   }
 

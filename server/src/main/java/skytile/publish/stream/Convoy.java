@@ -215,7 +215,9 @@ final class Convoy implements Requester {
 
   /** Without a filter, dropped heads of short histories are cheapest made along with those. */
   private boolean needsHeads(Party party, Outline known, int index) {
-    return party.isFiltered() || known.isDeep() || (party.isLive()
+    return party.isFiltered()
+        || known.isDeep()
+        || (party.isLive()
             && known.paysForHeads()
             && !sheets.wasLoadedLive(new Sheet.Key(known.span(), index)));
   }

@@ -1,11 +1,11 @@
 package skytile.publish.stream;
 
-import skytile.exposure.Ids;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import it.unimi.dsi.fastutil.objects.ObjectHeapPriorityQueue;
 import java.util.ArrayList;
 import java.util.List;
-import it.unimi.dsi.fastutil.objects.ObjectHeapPriorityQueue;
+import skytile.exposure.Ids;
 import skytile.filter.Filter;
 import skytile.owner.AlertKeys;
 import skytile.owner.ListScope;
@@ -31,12 +31,17 @@ final class Outline {
   private final AlertKeys lasts;
   private final List<Cone> fields = new ArrayList<>();
   private final boolean paysForHeads;
-private final boolean isDeep;
+  private final boolean isDeep;
   private final int rows;
   private final long listingNanos;
 
   Outline(
-      Span.Key span, AlertKeys listing, int sheetRows, boolean paysForHeads, boolean isDeep, long listingNanos) {
+      Span.Key span,
+      AlertKeys listing,
+      int sheetRows,
+      boolean paysForHeads,
+      boolean isDeep,
+      long listingNanos) {
     rows = listing.size();
     this.listingNanos = listingNanos;
     this.span = span;
@@ -52,10 +57,10 @@ private final boolean isDeep;
     firsts = firstKeys.take();
     lasts = lastKeys.take();
     this.paysForHeads = paysForHeads;
-this.isDeep = isDeep;
+    this.isDeep = isDeep;
   }
 
-  /** Merges lists that are each in order.  */
+  /** Merges lists that are each in order. */
   static AlertKeys merge(List<AlertKeys> lists) {
     int size = lists.stream().mapToInt(AlertKeys::size).sum();
     var merged = new AlertKeys(new long[size], new long[size], new int[size]);

@@ -63,7 +63,7 @@ final class Sheets {
   private final FilterIndex filters;
   private final Scopes scopes;
   private final Screens screens = new Screens();
-private final DeepFields deepFields = new DeepFields();
+  private final DeepFields deepFields = new DeepFields();
   private final Executor executor;
   private final LongSupplier nanoTime;
   private final int sheetRows;
@@ -204,7 +204,7 @@ private final DeepFields deepFields = new DeepFields();
                 .thenApply(
                     keys -> {
                       deepFields.note(span, keys);
- boolean paysForHeads = getsHeads || keys.hasLongHistories();
+                      boolean paysForHeads = getsHeads || keys.hasLongHistories();
                       return new Listing(
                           keys,
                           !getsHeads,
@@ -212,7 +212,9 @@ private final DeepFields deepFields = new DeepFields();
                               key,
                               keys,
                               span.sheetRows(keys.size(), sheetRows(key.recipe())),
-                              paysForHeads, deepFields.has(span), nanoTime.getAsLong() - startNanos));
+                              paysForHeads,
+                              deepFields.has(span),
+                              nanoTime.getAsLong() - startNanos));
                     });
           };
       return listings.get(
@@ -249,7 +251,9 @@ private final DeepFields deepFields = new DeepFields();
         // A filter takes an object now and then, and its history must not have gaps by then.
         executor.execute(() -> owners.follow(heads));
       }
-      if (isLive) { sheet.sift(filters); }
+      if (isLive) {
+        sheet.sift(filters);
+      }
       return sheet;
     }
 

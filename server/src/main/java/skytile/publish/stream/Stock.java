@@ -2,7 +2,6 @@ package skytile.publish.stream;
 
 import static java.util.Comparator.comparingLong;
 
-
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.time.Duration;
 import java.util.ArrayList;

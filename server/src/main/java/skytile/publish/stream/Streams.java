@@ -1,7 +1,5 @@
 package skytile.publish.stream;
 
-import skytile.limit.MemoryShare;
-import skytile.owner.HotHistories;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -19,6 +17,8 @@ import skytile.filter.Filter;
 import skytile.filter.FilterIndex;
 import skytile.filter.Screen;
 import skytile.limit.Holder;
+import skytile.limit.MemoryShare;
+import skytile.owner.HotHistories;
 import skytile.owner.ListScope;
 import skytile.owner.LiveWaits;
 import skytile.owner.TileOwners;
@@ -40,7 +40,7 @@ public final class Streams implements AutoCloseable {
 
   private static final Duration HISTORIES_STAY_HOT = Duration.ofMinutes(2);
 
-private final World world;
+  private final World world;
   private final StreamLimits limits;
   private final LedgerClient ledger;
   private final LiveWaits waits;
@@ -70,8 +70,13 @@ private final World world;
     waits = new LiveWaits(world.loop()::nanoTime, world.delivery());
     owners =
         new TileOwners(
-            world, replicas, ledger::map, () -> ledger.lastWatermarks().lastPublished(), waits, histories);
-world.loop().every(HISTORIES_STAY_HOT, histories::dropIdle);
+            world,
+            replicas,
+            ledger::map,
+            () -> ledger.lastWatermarks().lastPublished(),
+            waits,
+            histories);
+    world.loop().every(HISTORIES_STAY_HOT, histories::dropIdle);
     slots = new StreamSlots(limits);
 
     FilterIndex filters = new FilterIndex();
@@ -192,7 +197,7 @@ world.loop().every(HISTORIES_STAY_HOT, histories::dropIdle);
     live.stock().clear();
     toRender.clear();
     replay.stock().clear();
-histories.clear();
+    histories.clear();
   }
 
   /** The last exposure whose alerts replicas can screen, or 0. */

@@ -8,7 +8,7 @@ record Caches(
     BoundedCache<RunFile.NodeKey, Directory> directories,
     BoundedCache<RunFile.NodeKey, Times> times) {
   Caches() {
-    
+
     this(
         new BoundedCache<>(MemoryShare.RUN_DIRECTORIES.bytes()),
         new BoundedCache<>(MemoryShare.TIME_TABLES.bytes()));

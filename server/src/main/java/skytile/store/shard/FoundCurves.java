@@ -91,16 +91,14 @@ public final class FoundCurves implements AutoCloseable {
             : Layer.Cursor::find,
         (place, object) -> {
           tally.clear();
-          if (!place.count(0, through, tally)
-              && !place.count(0, Long.MAX_VALUE, tally)) {
+          if (!place.count(0, through, tally) && !place.count(0, Long.MAX_VALUE, tally)) {
             cut.set(object);
           }
           bytes[object] += tally.bytes;
         });
     if (!cut.isEmpty()) {
       long[] ids = cut.stream().mapToLong(it -> objectIds[it]).toArray();
-      long[] exact =
-          new FoundCurves(layers, ids, 0, through, summaries).sizes(through).bytes;
+      long[] exact = new FoundCurves(layers, ids, 0, through, summaries).sizes(through).bytes;
       for (int at = 0, object = -1; at < exact.length; at++) {
         object = cut.nextSetBit(object + 1);
         bytes[object] = exact[at];

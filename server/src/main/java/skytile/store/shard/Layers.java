@@ -208,8 +208,8 @@ record Layers(List<? extends Layer> layers) implements AutoCloseable {
   }
 
   /**
-   * Shows the pieces that may have a detection after one exposure, and up to another.
-   * It takes one layer at a time, so an object's pieces come oldest first, but not together.
+   * Shows the pieces that may have a detection after one exposure, and up to another. It takes one
+   * layer at a time, so an object's pieces come oldest first, but not together.
    */
   void find(
       long[] objectIds,
@@ -223,13 +223,14 @@ record Layers(List<? extends Layer> layers) implements AutoCloseable {
     Region asked = Region.ofExposures(0, through).around(objectIds);
     SeekHints wanted = SeekHints.keys(objectIds);
     long afterId = Ids.lastOf(after);
-long throughId = Ids.lastOf(through);
+    long throughId = Ids.lastOf(through);
     try (Scratch scratch = Scratch.take()) {
       for (Layer layer : layers) {
         Region region = layer.region();
         if (layer.meets(asked) && after < region.through()) {
           Layer.Cursor cursor = layer.objects(wanted, scratch.leaves);
-search.find(cursor,
+          search.find(
+              cursor,
               objectIds,
               Bisection.first(objectIds.length, it -> objectIds[it] >= region.fromKey()),
               Bisection.first(objectIds.length, it -> objectIds[it] >= region.toObjectId()),

@@ -7,10 +7,8 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import skytile.association.KnownObjects;
 import skytile.association.SearchArea;
-import skytile.exposure.DetectionLayout;
 import skytile.exposure.ExtrasWanted;
 import skytile.exposure.LightCurves;
 import skytile.exposure.Slice;
@@ -71,7 +69,7 @@ final class SegmentShard implements ShardStore {
   SegmentShard(ShardFiles files, List<Run> runs, Lineage position, boolean justWritten) {
     this.files = files;
     manifestLock = files.manifests();
-    
+
     this.runs = runs;
     diskBytes = bytesOf(runs);
     applied = position;

@@ -63,10 +63,6 @@ public final class SegmentStore implements Store {
     return List.copyOf(all);
   }
 
-  
-
-  
-
   @Override
   public void expect(List<Integer> shards) {
     manifests.expect(shards);

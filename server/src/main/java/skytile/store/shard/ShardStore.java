@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.Optional;
 import skytile.association.KnownObjects;
 import skytile.association.SearchArea;
-import skytile.exposure.DetectionLayout;
 import skytile.exposure.ExtrasWanted;
 import skytile.exposure.LightCurves;
 import skytile.exposure.Slice;
@@ -156,7 +155,6 @@ public interface ShardStore extends AutoCloseable {
    * @param after the last exposure to leave out. Levels that end by then are not looked at
    */
   FoundCurves find(long[] objectIds, long after, long through);
-
 
   /**
    * Brings a few megabytes of the light curves in the ranges into the page cache, from an id on.

@@ -1,6 +1,5 @@
 package skytile.store.shard;
 
-import skytile.wire.ByteSink;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -21,13 +20,13 @@ import skytile.association.SearchArea;
 import skytile.cluster.Charter;
 import skytile.exposure.Band;
 import skytile.exposure.Curve;
-import skytile.exposure.DetectionLayout;
 import skytile.exposure.Exposure;
 import skytile.exposure.ExtrasWanted;
 import skytile.exposure.Ids;
 import skytile.exposure.Slice;
 import skytile.sky.Healpix;
 import skytile.sky.Position;
+import skytile.wire.ByteSink;
 import skytile.world.FolderDisk;
 
 /**
@@ -219,7 +218,8 @@ public final class PaceBench {
       }
       if (histories[at] > 0) {
         ShardStore shard = shards.get(CHARTER.shardOf(ids[at]));
-        try (FoundCurves found = shard.find(new long[] {ids[at]}, 0, through); OpenCurves one = found.open(ExtrasWanted.NONE)) {
+        try (FoundCurves found = shard.find(new long[] {ids[at]}, 0, through);
+            OpenCurves one = found.open(ExtrasWanted.NONE)) {
           one.write(0, through, ByteSink.into(out));
         }
       }
