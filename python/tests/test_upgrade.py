@@ -17,7 +17,6 @@ import skytile
 from cluster import FIXTURES, ROOT, restored, restored_from_release_1
 
 OLD_ALERTS = 9
-IN_HAND = 278368616559
 
 
 @pytest.fixture(scope="module")
@@ -87,12 +86,18 @@ def test_one_night_into_parquet_crosses_a_change_of_recipe(upgraded, tmp_path):
     assert night["matchConfidence"].is_null().to_pylist() == [True] * OLD_ALERTS + [False] * 2
 
 
-def test_a_position_of_release_2_goes_on_in_its_restored_backup(tmp_path):
-    with zipfile.ZipFile(FIXTURES / "node/format-2.zip") as stored:
+@pytest.mark.parametrize(("version", "last"), [(2, 1037), (3, 1047), (4, 1054), (5, 1047)])
+def test_each_formats_position_goes_on_in_its_restored_backup(tmp_path, version, last):
+    """Each fixture's reader stopped with the last exposure's fifth alert in hand."""
+    with zipfile.ZipFile(FIXTURES / f"node/format-{version}.zip") as stored:
         stored.extractall(tmp_path)
     cluster = restored(tmp_path / "backup", tmp_path / "cluster")
     try:
-        with skytile.Client(cluster.urls).alerts(position_file=tmp_path / "position") as stream:
-            assert next(stream)["alertId"] == IN_HAND
+        client = skytile.Client(cluster.urls)
+        whole = client.alerts(from_exposure=last, until_exposure=last)
+        expected = [alert["alertId"] for alert in whole][4:]
+        rest = client.alerts(position_file=tmp_path / "position", until_exposure=last)
+        assert [alert["alertId"] for alert in rest] == expected
+        assert len(expected) > 300
     finally:
         cluster.run("down")

@@ -277,7 +277,7 @@ class AdqlQueryTest {
             .toList();
     SplittableRandom random = new SplittableRandom(1);
     int answered = 0;
-    for (int round = 0; round < 3000; round++) {
+    for (int round = 0; round < 5000; round++) {
       List<String> query = new ArrayList<>(List.of(words));
       for (int edits = random.nextInt(1, 3); edits > 0; edits--) {
         int at = random.nextInt(query.size());

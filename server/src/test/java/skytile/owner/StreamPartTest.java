@@ -26,28 +26,45 @@ class StreamPartTest {
     double tolerance = 4 * Math.sqrt(count - 1.0) * CELL_ARCMIN / sideArcmin;
     SplittableRandom random = new SplittableRandom(count);
     for (int field = 0; field < 10; field++) {
-      double ra = random.nextDouble(330);
-      double dec = random.nextDouble(-30, 30);
-      double side = sideArcmin / 60;
-      long[] objects =
-          LongStream.generate(
-                  () ->
-                      Healpix.index(
-                          Healpix.MAX_ORDER,
-                          ra + random.nextDouble(side),
-                          dec + random.nextDouble(side)))
-              .limit(OBJECTS)
-              .toArray();
-      long[] sizes =
-          parts(count)
-              .mapToLong(part -> LongStream.of(objects).filter(part::holds).count())
-              .toArray();
+      long[] sizes = sizesInAField(random, sideArcmin, count);
 
       assertThat(LongStream.of(sizes).sum()).isEqualTo(OBJECTS);
       for (long size : sizes) {
         assertThat((double) size * count / OBJECTS).isBetween(1 - tolerance, 1 + tolerance);
       }
     }
+  }
+
+  /** The README's limits state these, for a usual field. */
+  @ParameterizedTest
+  @CsvSource({"60, 1.3", "180, 1.1"})
+  void theLargestOfTwelvePartsIsAsStated(double sideArcmin, double timesTheMean) {
+    SplittableRandom random = new SplittableRandom(1);
+    double largest =
+        LongStream.generate(
+                () -> LongStream.of(sizesInAField(random, sideArcmin, 12)).max().orElseThrow())
+            .limit(30)
+            .average()
+            .orElseThrow();
+    assertThat(largest * 12 / OBJECTS).isLessThan(timesTheMean + 0.05);
+  }
+
+  private static long[] sizesInAField(SplittableRandom random, double sideArcmin, int count) {
+    double ra = random.nextDouble(330);
+    double dec = random.nextDouble(-30, 30);
+    double side = sideArcmin / 60;
+    long[] objects =
+        LongStream.generate(
+                () ->
+                    Healpix.index(
+                        Healpix.MAX_ORDER,
+                        ra + random.nextDouble(side),
+                        dec + random.nextDouble(side)))
+            .limit(OBJECTS)
+            .toArray();
+    return parts(count)
+        .mapToLong(part -> LongStream.of(objects).filter(part::holds).count())
+        .toArray();
   }
 
   @Test
