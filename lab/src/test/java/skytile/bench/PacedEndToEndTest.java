@@ -26,9 +26,11 @@ import skytile.client.Client;
 import skytile.client.Endpoints;
 import skytile.client.FakeNode;
 import skytile.node.TestCluster;
+import skytile.world.LongRun;
 
 /** The subscribers read a real node through a proxy, which plants each fault. */
 @SuppressWarnings("NullAway.Init")
+@LongRun
 class PacedEndToEndTest {
   private TestCluster cluster;
   private Client client;

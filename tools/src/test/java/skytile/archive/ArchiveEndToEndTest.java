@@ -43,8 +43,10 @@ import skytile.survey.SimulatedSurvey;
 import skytile.survey.SurveyPlan;
 import skytile.telescope.Uploads;
 import skytile.world.FolderDisk;
+import skytile.world.LongRun;
 
 /** Loading, backing up, restoring and exporting, by their commands and on real node processes. */
+@LongRun
 class ArchiveEndToEndTest {
   private static final Duration PATIENCE = Duration.ofSeconds(90);
   private static final SimulatedSurvey SURVEY =

@@ -32,12 +32,14 @@ import skytile.node.TestMirror;
 import skytile.table.ExposureWriter;
 import skytile.table.UploadFormat;
 import skytile.telescope.SurveyColumns;
+import skytile.world.LongRun;
 
 /**
  * One survey with random declarations goes through every kind of copy, always with some columns
  * that still await their exposure. {@code -Dcolumns.seed=N} runs another.
  */
 @Timeout(600)
+@LongRun
 class ColumnsAtRestEndToEndTest {
   private static final Duration PATIENCE = Duration.ofSeconds(90);
   private static final int STARS = 60;

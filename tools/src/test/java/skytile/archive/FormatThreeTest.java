@@ -1,8 +1,11 @@
 package skytile.archive;
 
+import skytile.world.LongRun;
+
 /**
  * What release 3 stored. Its node's shards have runs of their own, and sections in two flush files.
  */
+@LongRun
 class FormatThreeTest extends StoredSurveyChecks {
   FormatThreeTest() {
     super(

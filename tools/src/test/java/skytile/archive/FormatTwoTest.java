@@ -7,8 +7,10 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import skytile.node.TestMirror;
 import skytile.world.Folders;
+import skytile.world.LongRun;
 
 /** What release 2 stored. */
+@LongRun
 class FormatTwoTest extends StoredSurveyChecks {
   FormatTwoTest() {
     super(

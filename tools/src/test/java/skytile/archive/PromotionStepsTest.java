@@ -41,11 +41,13 @@ import skytile.wire.Wire;
 import skytile.world.Disk;
 import skytile.world.FolderDisk;
 import skytile.world.Folders;
+import skytile.world.LongRun;
 
 /**
  * Promotes a mirror of release 3.1 that was killed with three exposures in its files alone, and has
  * lost the second of them. {@code -Dskytile.killStride=1} kills at every step.
  */
+@LongRun
 class PromotionStepsTest {
   private static final long HELD = 1052;
   private static final int KILLED = 128 + 9;

@@ -24,8 +24,10 @@ import skytile.deployment.LocalSetup;
 import skytile.exposure.Ids;
 import skytile.node.Ports;
 import skytile.world.Folders;
+import skytile.world.LongRun;
 
 /** Receipts and resumes across restores, as a sender and a reader see them. */
+@LongRun
 class ReceiptsEndToEndTest {
   private static final Duration PATIENCE = Duration.ofSeconds(90);
 

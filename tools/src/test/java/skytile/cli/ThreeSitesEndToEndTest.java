@@ -29,8 +29,10 @@ import skytile.client.StreamEvent;
 import skytile.client.Subscription;
 import skytile.client.Upload;
 import skytile.node.settings.Settings;
+import skytile.world.LongRun;
 
 /** Follows the operators' page on three sites, with its own commands and host names. */
+@LongRun
 class ThreeSitesEndToEndTest {
   private static final Duration PATIENCE = Duration.ofMinutes(3);
   private static final int ROWS = 20_000;

@@ -28,11 +28,13 @@ import skytile.client.Client;
 import skytile.client.Outcome;
 import skytile.client.Upload;
 import skytile.node.TestCluster;
+import skytile.world.LongRun;
 
 /** A node with little memory, and pile-ups whose alerts are several times its caches. */
 @Timeout(180)
 @ParameterizedClass(name = "https={0}")
 @ValueSource(booleans = {false, true})
+@LongRun
 class SlowReadersTest {
   private static final int TWINS = 2000;
   private static final long[] EXPOSURES = {1, 2, 1000, 1001};
