@@ -41,6 +41,13 @@ final class Outbox {
   private final SmallWrites small;
   private final Runnable askForRefill;
   private final Queue<Unsent> items = new ArrayDeque<>();
+
+  /**
+   * Held while the kernel reads blocks, and to drop them. The outbox's own lock is taken after it,
+   * and is free during a write, or the stream could add nothing while its socket is busy.
+   */
+  private final Object writing = new Object();
+
   private volatile CompletableFuture<?> room = CompletableFuture.completedFuture(null);
 
   /** It grows with what the socket takes without delay, so a slow reader holds little. */
@@ -190,7 +197,13 @@ final class Outbox {
   }
 
   /** Lets go of all its memory. */
-  synchronized void drop() {
+  void drop() {
+    synchronized (writing) {
+      dropBlocks();
+    }
+  }
+
+  private synchronized void dropBlocks() {
     boolean dropsBlock = false;
     for (Unsent item : items) {
       dropsBlock |= item instanceof Unsent.Block block && !block.isDropped();
@@ -207,15 +220,17 @@ final class Outbox {
   List<Unsent.Block> beginRefill() {
     List<Unsent.Block> all = new ArrayList<>();
     CompletableFuture<?> opened;
-    synchronized (this) {
-      drop();
-      blocks = Blocks.REFILLING;
-      for (Unsent item : items) {
-        if (item instanceof Unsent.Block block) {
-          all.add(block);
+    synchronized (writing) {
+      synchronized (this) {
+        dropBlocks();
+        blocks = Blocks.REFILLING;
+        for (Unsent item : items) {
+          if (item instanceof Unsent.Block block) {
+            all.add(block);
+          }
         }
+        opened = room;
       }
-      opened = room;
     }
     opened.complete(null);
     return all;
@@ -253,8 +268,10 @@ final class Outbox {
     Runnable next;
     CompletableFuture<?> opened;
     try {
+      synchronized (writing) {
+        next = sendSome();
+      }
       synchronized (this) {
-        next = isClosed ? () -> {} : sendSome();
         // Not as soon as one block fits, which would wake the stream's executor for each.
         opened = hasRoom(2) ? room : null;
       }
@@ -269,8 +286,35 @@ final class Outbox {
     }
   }
 
-  /** Makes at most one write, and returns what is to be done outside the lock. */
+  /** Makes at most one write, and returns what is to be done outside the locks. */
   private Runnable sendSome() {
+    List<ByteBuffer> views = new ArrayList<>();
+    IntList ends;
+    boolean hasBytes;
+    synchronized (this) {
+      if (isClosed) {
+        return () -> {};
+      }
+      noteRoomInSocket();
+      ends = show(views);
+      if (ends.isEmpty()) {
+        return rest();
+      }
+      hasBytes = ends.getInt(ends.size() - 1) > sentOfFirst;
+    }
+    int taken = hasBytes ? socket.offer(views) : 0;
+    synchronized (this) {
+      pass(ends, taken);
+      sinceNanos = clock.getAsLong();
+      CompletableFuture<?> writable = socket.writable();
+      isFull = !writable.isDone();
+      return isFull || !items.isEmpty()
+          ? () -> Futures.whenDone(writable, () -> socket.execute(this::send))
+          : rest();
+    }
+  }
+
+  private void noteRoomInSocket() {
     if (isFull) {
       long waitedNanos = clock.getAsLong() - sinceNanos;
       windowBytes = waitedNanos < SLOW_NANOS ? windowBytes : LEAST_WINDOW_BYTES;
@@ -278,14 +322,10 @@ final class Outbox {
       sinceNanos += waitedNanos;
       isFull = false;
     }
-    if (write()) {
-      sinceNanos = clock.getAsLong();
-      CompletableFuture<?> writable = socket.writable();
-      isFull = !writable.isDone();
-      if (isFull || !items.isEmpty()) {
-        return () -> Futures.whenDone(writable, () -> socket.execute(this::send));
-      }
-    }
+  }
+
+  /** Nothing more can be written for now. */
+  private Runnable rest() {
     isSendDue = false;
     small.written();
     if (items.isEmpty() && whenEmpty != null) {
@@ -306,9 +346,8 @@ final class Outbox {
     return () -> {};
   }
 
-  /** Offers what is at hand, and says whether there was anything. */
-  private boolean write() {
-    List<ByteBuffer> views = new ArrayList<>();
+  /** Adds what is at hand and unsent, and gives where each of those items ends. */
+  private IntList show(List<ByteBuffer> views) {
     IntList ends = new IntArrayList();
     int end = 0;
     for (Unsent item : items) {
@@ -326,7 +365,11 @@ final class Outbox {
         break;
       }
     }
-    int taken = end > sentOfFirst ? socket.offer(views) : 0;
+    return ends;
+  }
+
+  /** Lets go of the items that the socket has now taken whole. */
+  private void pass(IntList ends, int taken) {
     windowBytes = Math.min(MOST_WINDOW_BYTES, windowBytes + taken / 4);
     int sent = sentOfFirst + taken;
     sentOfFirst = sent;
@@ -339,7 +382,6 @@ final class Outbox {
         items.remove();
       }
     }
-    return !ends.isEmpty();
   }
 
   private void read(Unsent.Paged alert) {
