@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import skytile.alert.AlertColumns;
 import skytile.alert.Recipe;
@@ -55,17 +54,23 @@ class ShardScanTest {
       AtomicLong counted = new AtomicLong();
       ShardScan scan = new ShardScan(filter, recipe, exposures, ListScope.ALL, counted);
 
-      AlertKeys found =
-          Stream.generate(() -> scan.step(reading))
-              .flatMap(Optional::stream)
-              .findFirst()
-              .orElseThrow();
+      int longestWalk = 0;
+      Optional<AlertKeys> end = Optional.empty();
+      for (; end.isEmpty(); end = scan.step(reading)) {
+        longestWalk = Math.max(longestWalk, scan.nextCurveBytes());
+      }
+      AlertKeys found = end.get();
 
       AlertKeys wanted =
           all.where(row -> passing.get(row) && Ranges.contains(exposures, all.exposureId(row)));
       assertThat(found.alertIds()).as(text).isNotEmpty().isEqualTo(wanted.alertIds());
       assertThat(found.objectIds()).isEqualTo(wanted.objectIds());
       assertThat(counted).hasValue(wanted.size());
+      if (text.contains("rise30")) {
+        assertThat(longestWalk).isGreaterThanOrEqualTo(found.longestCurveBytes());
+      } else {
+        assertThat(longestWalk).isZero();
+      }
     }
   }
 }

@@ -108,7 +108,11 @@ record Layers(List<? extends Layer> layers) implements AutoCloseable {
       LongArrayList found = new LongArrayList();
       LongPredicate isLater =
           layer.region().after() >= after ? _ -> true : endsAfter(layer, ranges, after);
-      scan(layer, ranges, id -> !isLater.test(id) || (found.add(id) && found.size() < limit));
+      long end = all.length < limit ? Long.MAX_VALUE : all[limit - 1];
+      scan(
+          layer,
+          ranges,
+          id -> id < end && (!isLater.test(id) || (found.add(id) && found.size() < limit)));
       all = union(all, found, limit);
     }
     return all;
