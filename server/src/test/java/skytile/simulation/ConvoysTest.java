@@ -28,8 +28,10 @@ import skytile.owner.AlertSource;
 import skytile.owner.AlertSource.BuildAlerts;
 import skytile.owner.StreamPart;
 import skytile.publish.stream.ChunkBytes;
+import skytile.publish.stream.OpenStream;
 import skytile.publish.stream.Selection;
 import skytile.publish.stream.Selection.Bounds;
+import skytile.publish.stream.StreamLimits;
 import skytile.publish.stream.Subscriber;
 
 /** Many live streams on one node. A row's flux is its key. */
@@ -43,6 +45,7 @@ class ConvoysTest {
   private final List<Long> histories = new ArrayList<>();
   private CompletableFuture<?> listingGate = CompletableFuture.completedFuture(true);
   private int walks;
+  private final List<OpenStream> opened = new ArrayList<>();
   private long last;
 
   /** Takes one alert at a time, and then pauses. */
@@ -167,6 +170,46 @@ class ConvoysTest {
   }
 
   @Test
+  void whoeverResumesWhereALateNodeHasGotToIsLive() {
+    Reader foremost = open(ALL, "flux = 0");
+    expose(1, Duration.ofSeconds(1));
+    listingGate = new CompletableFuture<>();
+    IntStream.range(0, 50).forEach(_ -> expose(1, Duration.ofMillis(150)));
+    assertThat(foremost.alertIds).hasSize(1);
+    Reader resumed = open(Bounds.between(2, Long.MAX_VALUE), "flux < 1");
+    assertThat(opened.getLast().isLive()).isTrue();
+    listingGate.complete(null);
+    site.timeline.rest(Duration.ofSeconds(30));
+    assertThat(resumed.alertIds).hasSize(50);
+    listingGate = new CompletableFuture<>();
+    open(Bounds.between(2, 2), "flux < 2");
+    assertThat(opened.getLast().isLive()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFilterTakesItsAlertsFromAWholeStreamsChunksUnlessThatIsSlow(boolean isSlow) {
+    site.streams = StreamLimits.at(256);
+    machine.life.kill();
+    site.start(machine);
+    observe();
+    expose(8000, Duration.ofSeconds(5));
+    Bounds next = Bounds.between(2, Long.MAX_VALUE);
+    Reader whole = open(next, "");
+    whole.pauseNanos =
+        () -> whole.alertIds.size() % 256 > 0 ? 0 : (isSlow ? 500 : 10) * Timeline.MILLI;
+    Reader third = open(next, "alertId % 3 = 0");
+    expose(8000, Duration.ofSeconds(3));
+    assertThat(third.alertIds).hasSizeBetween(2666, 2667);
+    if (isSlow) {
+      assertThat(whole.alertIds).hasSizeLessThan(4000);
+    } else {
+      assertThat(whole.alertIds).hasSize(8000);
+      assertThat(histories).hasSizeLessThan(8400); // the first sheet's may come too soon
+    }
+  }
+
+  @Test
   void aStreamThatGetsNothingHearsOfFewOfManyFastExposuresAndOfTheLast() {
     Reader quiet = open(ALL, "flux < 0");
     Reader whole = open(ALL, "");
@@ -227,7 +270,12 @@ class ConvoysTest {
             Optional.of(where).filter(text -> !text.isEmpty()).map(Where::parse),
             true);
     Reader reader = new Reader();
-    site.insist(node -> node.streams().open(selection), it -> it.deliverTo(reader, machine.life));
+    site.insist(
+        node -> node.streams().open(selection),
+        it -> {
+          opened.add(it);
+          it.deliverTo(reader, machine.life);
+        });
     site.timeline.rest(Duration.ofMillis(200));
     return reader;
   }

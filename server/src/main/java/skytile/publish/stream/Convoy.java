@@ -176,6 +176,9 @@ final class Convoy implements Requester {
       resume();
       return;
     }
+    if (sheet != null && sheet.hasHeads() && party.isLive()) {
+      streams.front().reach(known.span().first(), known.span().last());
+    }
     position = new Deal(convoys, party, at, index, sheet, position, known.endOf(index)).to(seats);
     if (position.exposureId() > at.last().id()) {
       ahead = after(at, ahead);

@@ -171,6 +171,8 @@ final class Cursor {
     }
     if (isSent) {
       finish(pick);
+    } else if (orders.isEmpty()) {
+      await(clearToOrder(pick), () -> {});
     } else {
       send(pick, orders.element());
     }
@@ -190,6 +192,12 @@ final class Cursor {
       }
       Pick pick = picks.get(orderedPicks);
       if (ordered < pick.size()) {
+        if (!clearToOrder(pick).isDone()) {
+          return;
+        }
+        if (ordered == 0 && leads(pick)) {
+          streams.slipstream().begin(pick.sheetKey());
+        }
         boolean isBroad = queue.filter() != null && pick.size() > Sheet.NARROW_ROWS;
         int weight = isBroad || stream.isReplay() ? YIELDING_WEIGHT : 1;
         orders.add(
@@ -204,6 +212,20 @@ final class Cursor {
         ordered = 0;
       }
     }
+  }
+
+  private CompletableFuture<?> clearToOrder(Pick pick) {
+    return !pick.isDense() && pick.size() >= Slipstream.LEAST_ROWS && takesLiveHistories()
+        ? streams.slipstream().clear(pick.sheetKey())
+        : Slipstream.NOW;
+  }
+
+  private boolean leads(Pick pick) {
+    return pick.isDense() && !pick.hasLongHistories() && takesLiveHistories();
+  }
+
+  private boolean takesLiveHistories() {
+    return stream.selection().history() && stream.isLive();
   }
 
   private void send(Pick pick, Stock.Order order) {
@@ -253,6 +275,9 @@ final class Cursor {
 
   private void finish(Pick pick) {
     if (completeBefore(pick.span(), pick.end().exposureId())) {
+      if (leads(pick)) {
+        streams.slipstream().finish(pick.sheetKey());
+      }
       position = pick.end();
       stream.completeBefore(position.exposureId());
       queue.finish(picks.removeFirst());

@@ -51,6 +51,7 @@ public final class Streams implements AutoCloseable {
   private final Recipes recipes;
   private final SharedReads<LedgerClient, Outlook> outlooks;
   private final Convoys convoys;
+  private final Slipstream slipstream;
   private final Lane live;
   private final Lane replay;
 
@@ -78,6 +79,7 @@ public final class Streams implements AutoCloseable {
             histories);
     world.loop().every(HISTORIES_STAY_HOT, histories::dropIdle);
     slots = new StreamSlots(limits);
+    slipstream = new Slipstream(world.loop());
 
     FilterIndex filters = new FilterIndex();
     scopes = new Scopes(ledger);
@@ -231,6 +233,14 @@ public final class Streams implements AutoCloseable {
 
   Screens screens() {
     return convoys.sheets().screens();
+  }
+
+  Front front() {
+    return starts.front();
+  }
+
+  Slipstream slipstream() {
+    return slipstream;
   }
 
   Scopes scopes() {

@@ -10,7 +10,7 @@ import java.util.List;
  * thread at a time may move it, and any may ask.
  */
 final class SubscriberLag {
-  private static final long LIVE_FOR_NANOS = Duration.ofSeconds(60).toNanos();
+  static final long LIVE_FOR_NANOS = Duration.ofSeconds(60).toNanos();
 
   /** A subscriber that comes over from a failed node may have missed this many exposures. */
   private static final int NEARLY_CURRENT = 2;
