@@ -12,7 +12,9 @@ import org.junit.jupiter.api.io.TempDir;
 import skytile.bench.NightRecords.Held;
 import skytile.bench.NightRecords.Saved;
 import skytile.node.TestCluster;
+import skytile.world.LongRun;
 
+@LongRun
 class FarNightEndToEndTest {
   @TempDir private Path dir;
   @TempDir private Path record;
@@ -55,15 +57,12 @@ class FarNightEndToEndTest {
 
   private String run(String role, int status) {
     String night =
-        "--dir %s --record %s --scale 0.005 --fields 3 --past-visits 3 --exposures 12 --crowded 2"
-            + " --outage 2 --interval 0.05 --cadence 0.1 --full 2 --filtered 4 %s";
+        ("--dir %s --record %s --scale 0.005 --fields 3 --past-visits 3 --exposures 12 --crowded 2"
+                + " --outage 2 --interval 0.05 --cadence 0.1 --full 2 --filtered 4 %s")
+            .formatted(dir, record, role);
     StringWriter out = new StringWriter();
     PrintWriter printer = new PrintWriter(out, true);
-    int got =
-        FarNight.commandLine()
-            .setOut(printer)
-            .setErr(printer)
-            .execute(night.formatted(dir, record, role).split(" "));
+    int got = FarNight.commandLine().setOut(printer).setErr(printer).execute(night.split(" "));
     assertThat(got).as("%s", out).isEqualTo(status);
     return out.toString();
   }

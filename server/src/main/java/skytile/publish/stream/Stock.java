@@ -453,7 +453,7 @@ final class Stock {
 
   private void grant(Order order) {
     for (int index = order.from; index < order.to; index++) {
-      Chunk chunk = order.shelf.byRow.get(order.pick.rows()[index]);
+      Chunk chunk = Objects.requireNonNull(order.shelf.byRow.get(order.pick.rows()[index]));
       order.chunkOf[index - order.from] = chunk;
       if (chunk.pinnedBy != order.number) {
         chunk.pinnedBy = order.number;
