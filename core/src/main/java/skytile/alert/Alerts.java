@@ -22,14 +22,9 @@ public record Alerts(
     List<LeftOut> longHistories) {
   public record LeftOut(int row, LongHistory history) {}
 
-  /** Takes a range of bytes. */
-  public interface Sink {
-    void append(byte[] bytes, int from, int to);
-  }
-
   public static final Alerts NONE = light(new byte[0], new int[0]);
 
-  private static final byte[] END_OF_ARRAY = {0};
+  private static final byte END_OF_ARRAY = 0;
 
   public static Alerts light(byte[] alerts, int[] ends) {
     int[] zeros = new int[ends.length];
@@ -72,16 +67,12 @@ public record Alerts(
     return headEnds[row] - headStart(row);
   }
 
-  public void write(int row, Sink out) {
-    out.append(heads, headStart(row), headEnds[row]);
-    if (historyEnds[row] > historyStarts[row]) {
-      out.append(histories, historyStarts[row], historyEnds[row]);
-      out.append(END_OF_ARRAY, 0, 1);
-    }
-  }
-
   public void write(int row, ByteBuffer out) {
-    write(row, (bytes, from, to) -> out.put(bytes, from, to - from));
+    out.put(heads, headStart(row), headLength(row));
+    if (historyEnds[row] > historyStarts[row]) {
+      out.put(histories, historyStarts[row], historyEnds[row] - historyStarts[row]);
+      out.put(END_OF_ARRAY);
+    }
   }
 
   public byte[] bytes(int row) {

@@ -1,5 +1,6 @@
 package skytile.association;
 
+import skytile.sky.Ranges;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
@@ -88,7 +89,7 @@ public record SearchArea(long[] ranges, long[] masks) {
 
   /** The first range that ends past an id, or {@link #size}. */
   private int rangeFrom(long id) {
-    return Bisection.first(size(), range -> ranges[2 * range + 1] > id);
+    return Ranges.boundsUpTo(ranges, id) / 2;
   }
 
   /** Those of the objects that it holds. */

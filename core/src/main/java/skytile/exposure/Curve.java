@@ -67,9 +67,12 @@ public final class Curve {
     recordsEnd = keepsRecords ? recordsEnd : 0;
   }
 
+  /** Whether {@link #addIds} may take any. */
+  public boolean needsIds() { return !withdrawals.isEmpty(); }
+
   /** Takes the ids that it needs of the last rows, if those were added as columns alone. */
   public void addIds(int firstRow, IntToLongFunction idOfRow) {
-    for (int row = withdrawals.isEmpty() ? size : firstRow; row < size; row++) {
+    for (int row = firstRow; row < size; row++) {
       if (withdrawals.mayTouch(exposureId[row])) {
         ids[row] = idOfRow.applyAsLong(row);
       }

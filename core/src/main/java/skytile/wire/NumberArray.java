@@ -12,7 +12,9 @@ public enum NumberArray {
   FLOATS(float[].class, Float.BYTES),
   DOUBLES(double[].class, Double.BYTES);
 
-  final Class<?> type;
+  private static final NumberArray[] KINDS = values();
+
+ final Class<?> type;
   private final int elementBytes;
 
   NumberArray(Class<?> type, int elementBytes) {
@@ -22,9 +24,12 @@ public enum NumberArray {
 
   /** The length of an array's elements. */
   public static int bytes(Object array) {
-    NumberArray kind =
-        Arrays.stream(values()).filter(each -> each.type.isInstance(array)).findAny().orElseThrow();
-    return Math.multiplyExact(Array.getLength(array), kind.elementBytes);
+    for (NumberArray kind : KINDS) {
+      if (kind.type == array.getClass()) {
+        return Math.multiplyExact(Array.getLength(array), kind.elementBytes);
+      }
+    }
+    throw new IllegalArgumentException("not an array of numbers: " + array.getClass());
   }
 
   public static void write(ByteBuffer out, Object array) {
