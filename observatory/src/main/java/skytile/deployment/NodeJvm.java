@@ -71,9 +71,10 @@ public final class NodeJvm {
                 // and so would that which still waits for the compiler.
                 "-XX:NmethodSweepActivity=0",
                 "-XX:TieredCompileTaskTimeout=60000",
-                // Less inlining halves the compiler's work, which the first exposures wait for.
+                // Less inlining cuts the compiler's work, which the first exposures wait for.
                 "-XX:MaxInlineLevel=9",
                 "-XX:InlineSmallCode=1000",
+"-XX:FreqInlineSize=100",
                 // Or the C library keeps hundreds of MiB that buffers and the compiler have freed.
                 "-XX:TrimNativeHeapInterval=5000",
                 "-XX:+UseTransparentHugePages"));
