@@ -1,12 +1,12 @@
 package skytile.association;
 
-import skytile.sky.Ranges;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.List;
 import skytile.sky.Healpix;
 import skytile.sky.RadixSort;
+import skytile.sky.Ranges;
 import skytile.world.Bisection;
 
 /**

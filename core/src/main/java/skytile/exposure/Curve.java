@@ -68,7 +68,9 @@ public final class Curve {
   }
 
   /** Whether {@link #addIds} may take any. */
-  public boolean needsIds() { return !withdrawals.isEmpty(); }
+  public boolean needsIds() {
+    return !withdrawals.isEmpty();
+  }
 
   /** Takes the ids that it needs of the last rows, if those were added as columns alone. */
   public void addIds(int firstRow, IntToLongFunction idOfRow) {

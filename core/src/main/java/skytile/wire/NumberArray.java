@@ -2,7 +2,6 @@ package skytile.wire;
 
 import java.lang.reflect.Array;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 
 /** The arrays of numbers, each copied whole to or from a buffer, whose position moves past it. */
 public enum NumberArray {
@@ -14,7 +13,7 @@ public enum NumberArray {
 
   private static final NumberArray[] KINDS = values();
 
- final Class<?> type;
+  final Class<?> type;
   private final int elementBytes;
 
   NumberArray(Class<?> type, int elementBytes) {

@@ -74,7 +74,7 @@ public final class NodeJvm {
                 // Less inlining cuts the compiler's work, which the first exposures wait for.
                 "-XX:MaxInlineLevel=9",
                 "-XX:InlineSmallCode=1000",
-"-XX:FreqInlineSize=100",
+                "-XX:FreqInlineSize=100",
                 // Or the C library keeps hundreds of MiB that buffers and the compiler have freed.
                 "-XX:TrimNativeHeapInterval=5000",
                 "-XX:+UseTransparentHugePages"));

@@ -1,5 +1,6 @@
 package skytile.node;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -11,6 +12,7 @@ import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skytile.cluster.ReplicaCalls;
+import skytile.cluster.security.NodeIdentity;
 import skytile.follow.SurveyFollower;
 import skytile.publish.kafka.KafkaSettings;
 import skytile.publish.kafka.Publisher;
@@ -47,7 +49,8 @@ final class Frontend {
       ProcessMetrics metrics,
       DataFolder data,
       Optional<KafkaSettings> kafka,
-      boolean warmsUp) {
+      boolean warmsUp,
+      Optional<NodeIdentity> amongPeers) {
     this.world = world;
     this.follower = follower;
     this.metrics = metrics;
@@ -55,7 +58,7 @@ final class Frontend {
     warm =
         warmsUp
             ? CompletableFuture.runAsync(
-                    () -> warmUp(data.rehearsal(), streams),
+                    () -> warmUp(data.rehearsal(), streams, amongPeers),
                     Thread.ofPlatform().name("warm-up")::start)
                 .thenCompose(_ -> follower.tiles().shards().sky().prepared())
             : CompletableFuture.completedFuture(null);
@@ -116,14 +119,22 @@ final class Frontend {
   }
 
   /** A failed warm-up, as on a full disk, only makes the first exposures slower. */
-  private static void warmUp(Path scratch, Streams streams) {
+  private static void warmUp(Path scratch, Streams streams, Optional<NodeIdentity> amongPeers) {
     if (Boolean.getBoolean(NodeMain.CLAIM_MEMORY)) {
       streams.claimMemory();
     }
     try {
+      long startNanos = System.nanoTime();
       WarmUp.play(scratch, WarmUp.LIMIT, _ -> {});
+      if (amongPeers.isPresent()) {
+        WarmUpCalls.play(amongPeers.get(), WarmUp.LIMIT.minusNanos(System.nanoTime() - startNanos));
+      }
       LOG.info("warmed up");
-    } catch (ExecutionException | TimeoutException | InterruptedException | RuntimeException e) {
+    } catch (IOException
+        | ExecutionException
+        | TimeoutException
+        | InterruptedException
+        | RuntimeException e) {
       LOG.warn("the warm-up was cut short: {}", e.toString());
     }
   }

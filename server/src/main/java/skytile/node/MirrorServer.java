@@ -98,7 +98,14 @@ public final class MirrorServer {
                 options.address()));
     mirror.start();
     Frontend frontend =
-        new Frontend(world, mirror.follower(), metrics, folder, options.kafka(), options.warmsUp());
+        new Frontend(
+            world,
+            mirror.follower(),
+            metrics,
+            folder,
+            options.kafka(),
+            options.warmsUp(),
+            Optional.empty());
     Runtime.getRuntime().addShutdownHook(new Thread(frontend::standDown, "stand-down"));
     addMetrics(metrics, mirror);
     List<Route> routes =

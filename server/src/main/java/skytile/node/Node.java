@@ -86,7 +86,13 @@ final class Node {
     services.start(LoadCheck.start(world, services.ledger(), shards));
     frontend =
         new Frontend(
-            world, services.follower(), metrics, data, kafka, settings.get(Setting.WARM_UP));
+            world,
+            services.follower(),
+            metrics,
+            data,
+            kafka,
+            settings.get(Setting.WARM_UP),
+            Optional.of(settings.identity()).filter(_ -> settings.members().size() > 1));
     new NodeMetrics(metrics, settings, world.loop(), services);
     world.loop().execute(this::checkCharter);
     world

@@ -1,7 +1,5 @@
 package skytile.cluster.transport;
 
-import io.micrometer.core.instrument.Counter;
-import io.micrometer.core.instrument.Metrics;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -17,6 +15,7 @@ import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import skytile.cluster.Timeouts;
 import skytile.world.Network.Reply;
@@ -37,11 +36,6 @@ abstract class PeerConnection extends SimpleChannelInboundHandler<ByteBuf>
   /** After this many bytes the event loop gets to read, and to serve its other connections. */
   private static final int MAX_BYTES_A_TURN = 256 << 10;
 
-  private static final Counter SENT_BYTES =
-      Counter.builder("skytile.peer.sent.bytes")
-          .description("What this node has sent to other nodes")
-          .register(Metrics.globalRegistry);
-
   /** Not virtual threads, whose carriers are busy with public requests and never interrupt one. */
   private static final Executor DECODERS =
       Executors.newCachedThreadPool(
@@ -51,6 +45,7 @@ abstract class PeerConnection extends SimpleChannelInboundHandler<ByteBuf>
   final SendQueue outbox = new SendQueue();
   final MessageAssembler assembler = new MessageAssembler(this);
   private @Nullable Channel secured;
+  private IntConsumer onSent = _ -> {};
   private boolean sendIsDue;
   private @Nullable String endReason;
 
@@ -61,7 +56,8 @@ abstract class PeerConnection extends SimpleChannelInboundHandler<ByteBuf>
   /** The connection is gone for good. */
   abstract void ended(String reason);
 
-  final void attachTo(Channel channel, SslContext tls) {
+  final void attachTo(Channel channel, SslContext tls, IntConsumer onSent) {
+    this.onSent = onSent;
     SslHandler cipher = tls.newHandler(channel.alloc());
     cipher.setCloseNotifyFlushTimeoutMillis(1); // a dead peer must not hold up the closing
     channel
@@ -110,7 +106,7 @@ abstract class PeerConnection extends SimpleChannelInboundHandler<ByteBuf>
       var _ = channel.write(frame, channel.voidPromise());
     }
     channel.flush();
-    SENT_BYTES.increment(bytes);
+    onSent.accept(bytes);
     sendIsDue = false;
     sendSoon();
   }

@@ -1,9 +1,12 @@
 package skytile.cluster.transport;
 
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Metrics;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
@@ -14,14 +17,17 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import skytile.cluster.security.NodeIdentity;
 import skytile.cluster.security.Tls;
 import skytile.world.Network;
@@ -38,6 +44,11 @@ public final class TlsNetwork implements Network, AutoCloseable {
    */
   private static final int CONNECT_MILLIS = 2500;
 
+  private static final Counter SENT_BYTES =
+      Counter.builder("skytile.peer.sent.bytes")
+          .description("What this node has sent to other nodes")
+          .register(Metrics.globalRegistry);
+
   private record Peer(String host, int port, Lane lane, Optional<Addressee> meant) {}
 
   private final InetSocketAddress listen;
@@ -46,9 +57,24 @@ public final class TlsNetwork implements Network, AutoCloseable {
   private final SslContext clientTls;
   private final Map<Peer, PeerClient> clients = new ConcurrentHashMap<>();
   private final EventLoopGroup loops;
+  private final IntConsumer onSent;
+  private volatile int port;
 
   public TlsNetwork(InetSocketAddress listen, NodeIdentity identity, Addressee self)
       throws IOException {
+    this(listen, identity, self, SENT_BYTES::increment);
+  }
+
+  /** For a node 0 that calls only itself, on any free port. Its bytes are not counted. */
+  public static TlsNetwork onLoopback(NodeIdentity identity) throws IOException {
+    var anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+    return new TlsNetwork(anyPort, identity, new Addressee(UUID.randomUUID(), 0), _ -> {});
+  }
+
+  private TlsNetwork(
+      InetSocketAddress listen, NodeIdentity identity, Addressee self, IntConsumer onSent)
+      throws IOException {
+    this.onSent = onSent;
     this.self = self;
     this.listen = listen;
     this.serverTls = Tls.peerServer(identity);
@@ -82,18 +108,24 @@ public final class TlsNetwork implements Network, AutoCloseable {
   @Override
   public void serve(Function<byte[], CompletableFuture<Reply>> handler) {
     UnknownConnections unknown = new UnknownConnections();
-    var _ =
+    ChannelFuture bound =
         new ServerBootstrap()
             .group(loops)
             .channel(NioServerSocketChannel.class)
             .childHandler(
                 onOpen(
                     channel -> {
-                      new PeerServer(channel, self, handler).attachTo(channel, serverTls);
+                      new PeerServer(channel, self, handler).attachTo(channel, serverTls, onSent);
                       unknown.add(channel);
                     }))
             .bind(listen)
             .syncUninterruptibly();
+    port = ((InetSocketAddress) bound.channel().localAddress()).getPort();
+  }
+
+  /** The one that it serves on. */
+  public int port() {
+    return port;
   }
 
   @Override
@@ -135,7 +167,7 @@ public final class TlsNetwork implements Network, AutoCloseable {
             .disableResolver()
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
             .option(ChannelOption.IP_TOS, typeOfService(peer.lane()))
-            .handler(onOpen(channel -> client.attachTo(channel, clientTls)))
+            .handler(onOpen(channel -> client.attachTo(channel, clientTls, onSent)))
             .connect(address)
             .addListener(
                 attempt -> {

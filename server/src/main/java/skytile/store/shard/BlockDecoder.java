@@ -51,7 +51,9 @@ final class BlockDecoder {
       boolean hasRecords = into.keepsRecords || past < stored.endRow();
       into.reserve(stored.endRow() - from, hasRecords ? stored.place().recordBytes() : 0);
       block.addColumns(from, past, into);
-      if (into.needsIds()) { into.addIds(first, row -> block.id(from + row - first)); }
+      if (into.needsIds()) {
+        into.addIds(first, row -> block.id(from + row - first));
+      }
       if (into.keepsRecords) {
         into.recordsEnd = block.writeRecords(from, past, into.records, into.recordsEnd);
       }
