@@ -174,6 +174,7 @@ def test_pages_stay_as_of_one_exposure_on_a_mirror_and_past_a_dead_node(survey, 
         query = {"where": "nNights >= 2", "orderBy": "lastFlux DESC"}
         expected = selected(tmp_path / "export", *query.values())
         with mirror_of(cluster, tmp_path / "mirror") as mirror:
+            assert ask(mirror, where="typo > 0").status_code == 400
             got = []
             for number, page in enumerate(pages([*cluster.urls[1:], mirror], limit=25, **query)):
                 got += page

@@ -28,6 +28,7 @@ import net.sf.jsqlparser.expression.operators.relational.IsBooleanExpression;
 import net.sf.jsqlparser.expression.operators.relational.IsNullExpression;
 import net.sf.jsqlparser.expression.operators.relational.LikeExpression;
 import net.sf.jsqlparser.schema.Column;
+import skytile.filter.Where;
 import skytile.world.BadInput;
 
 /**
@@ -257,7 +258,7 @@ final class Translator {
   }
 
   private BadInput noColumn(String name) {
-    return new BadInput(
+    return new Where.UnknownName(
         "%s has no column %s. It has %s"
             .formatted(
                 table.name(),

@@ -16,8 +16,8 @@ public final class Where extends Filter {
 
   /** The mistake that declaring a column would mend. */
   public static final class UnknownName extends BadInput {
-    UnknownName(BadInput mistake) {
-      super(String.valueOf(mistake.getMessage()));
+    public UnknownName(String message) {
+      super(message);
     }
   }
 

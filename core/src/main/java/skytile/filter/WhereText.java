@@ -173,7 +173,9 @@ final class WhereText {
       default ->
           throw word.matches("\"?[A-Z_].*")
               ? new Where.UnknownName(
-                  mistake(at, "there is no such name. " + names.advice(token.image)))
+                  String.valueOf(
+                      mistake(at, "there is no such name. " + names.advice(token.image))
+                          .getMessage()))
               : unexpected(token);
     };
   }

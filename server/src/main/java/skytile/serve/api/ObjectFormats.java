@@ -27,11 +27,11 @@ import skytile.alert.ObjectRows;
 import skytile.alert.ObjectSchema;
 import skytile.arrow.TableWriter;
 import skytile.filter.ObjectNames;
+import skytile.filter.Where;
 import skytile.serve.api.ObjectPlaces.Place;
 import skytile.serve.http.Json;
 import skytile.sky.Healpix;
 import skytile.sky.Vector;
-import skytile.world.BadInput;
 
 /** Some columns of objects' rows, as pages and as batches of a table. */
 final class ObjectFormats {
@@ -210,7 +210,7 @@ final class ObjectFormats {
         .findAny()
         .orElseThrow(
             () ->
-                new BadInput(
+                new Where.UnknownName(
                     "columns has '%s', but the columns are %s"
                         .formatted(name, String.join(", ", names))));
   }

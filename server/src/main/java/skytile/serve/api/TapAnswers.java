@@ -26,10 +26,14 @@ final class TapAnswers {
   }
 
   void check(TapRequest request) {
-    var _ = parse(request, objects.view());
+    var _ = UnheardColumns.vouching(objects.ledger, () -> parse(request, objects.view()));
   }
 
   Response answer(Call call, TapRequest request) {
+    return UnheardColumns.vouching(objects.ledger, () -> run(call, request));
+  }
+
+  private Response run(Call call, TapRequest request) {
     ObjectView view = objects.view();
     TapResult result = new TapResult(request, parse(request, view), view.asOf());
     AdqlQuery query = result.query();

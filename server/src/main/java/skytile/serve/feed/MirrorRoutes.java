@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Optional;
 import skytile.exposure.Ids;
 import skytile.save.access.LedgerClient;
+import skytile.serve.api.UnheardColumns;
 import skytile.serve.http.Call;
 import skytile.serve.http.HttpError;
 import skytile.serve.http.Query;
@@ -58,7 +59,8 @@ public final class MirrorRoutes {
 
   /** Judges the answer's age last, since it grows while the answer is made. */
   private static Response answer(LedgerClient ledger, long asOf, Route route, Call call) {
-    Response named = with(route.handler().handle(call), AS_OF, Long.toString(asOf));
+    Response made = UnheardColumns.vouching(ledger, () -> route.handler().handle(call));
+    Response named = with(made, AS_OF, Long.toString(asOf));
     return ledger.isStale(asOf) ? with(named, STALE, "true") : named;
   }
 

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import skytile.save.access.LedgerClient;
+import skytile.save.ledger.Outlook;
 import skytile.serve.http.Response;
 import skytile.serve.http.Route;
 
@@ -22,9 +23,12 @@ class MirrorRoutesTest {
                 LedgerClient.class.getClassLoader(),
                 new Class<?>[] {LedgerClient.class},
                 (_, method, arguments) ->
-                    method.getName().equals("isStale")
-                        ? (long) arguments[0] < held
-                        : CompletableFuture.completedFuture(held));
+                    switch (method.getName()) {
+                      case "isStale" -> (long) arguments[0] < held;
+                      case "mayTrail" -> true;
+                      case "outlook" -> CompletableFuture.completedFuture(Outlook.EARLIER);
+                      default -> CompletableFuture.completedFuture(held);
+                    });
     Route catchingUp =
         Route.get(
             "/v1/objects",
