@@ -113,7 +113,7 @@ public final class SurveyFollower {
     ledger
         .decided()
         .onAdvance(new Primer(world.loop(), ledger, replicas, alerts, streams::recipeOf)::advance);
-    sender = new StreamSender(world, limits);
+    sender = new StreamSender(world, limits, streams.loan());
     feed = new Feed(world, ledger, source.files(), source.lastSaved());
     var _ = pointings.listen(feed::announce);
   }

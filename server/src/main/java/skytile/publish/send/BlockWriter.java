@@ -159,8 +159,6 @@ final class BlockWriter implements Subscriber {
     if (length >= blockBytes) {
       finishBlock();
       outbox.flush();
-    } else {
-      pause();
     }
     return end;
   }
@@ -178,7 +176,8 @@ final class BlockWriter implements Subscriber {
     }
   }
 
-  private void pause() {
+  @Override
+  public void pause() {
     if (gathered != null && !gathered.isDropped()) {
       gathered.pause();
       if (countUnfinished(gathered.bytes().weight())) {

@@ -18,6 +18,7 @@ import java.util.function.Supplier;
 import skytile.buffer.Slab;
 import skytile.buffer.SlabRanges;
 import skytile.buffer.SlabRanges.Range;
+import skytile.publish.stream.Loan;
 import skytile.world.Futures;
 
 /**
@@ -25,10 +26,10 @@ import skytile.world.Futures;
  * alerts in a block. A line of JSON is also shared among different blocks. Any thread may use it.
  */
 final class Renderer {
-  /** What a cached block takes of the heap, in all and for each line. */
-  private static final long BLOCK_BYTES = 1024;
+  /** Twice what a cached block takes of the heap, so that short lines cannot fill that. */
+  private static final long BLOCK_BYTES = 2048;
 
-  private static final long LINE_BYTES = 152;
+  private static final long LINE_BYTES = 304;
 
   private record BlockKey(StreamFormat format, boolean history, LongList alertIds) {}
 
@@ -46,6 +47,7 @@ final class Renderer {
 
   private final Semaphore places;
   private final long cacheBytes;
+  private final Loan loan;
 
   /** Oldest first, since streams pass through them in order. */
   private final Map<BlockKey, Cached> blocks = new LinkedHashMap<>();
@@ -58,7 +60,8 @@ final class Renderer {
           .description("Bytes of JSON lines that were rendered for this node's streams")
           .register(Metrics.globalRegistry);
 
-  Renderer(int atOnce, long cacheBytes) {
+  Renderer(int atOnce, long cacheBytes, Loan loan) {
+    this.loan = loan;
     places = new Semaphore(2 * atOnce);
     this.cacheBytes = cacheBytes;
   }
@@ -86,7 +89,7 @@ final class Renderer {
               fresh.block.completeExceptionally(failure);
             });
       }
-      return cached.block.thenApply(made -> share(cached, made));
+      return cached.block.thenApply(made -> share(cached, made, !cached.equals(fresh)));
     } finally {
       block.bytes().release();
     }
@@ -104,7 +107,13 @@ final class Renderer {
 
   private synchronized Rendered count(Rendered made) {
     weigh(made, 1);
-    for (var oldest = blocks.values().iterator(); cachedBytes > cacheBytes && oldest.hasNext(); ) {
+    trim();
+    return made;
+  }
+
+  private synchronized void trim() {
+    long mostBytes = cacheBytes + loan.bytes();
+    for (var oldest = blocks.values().iterator(); cachedBytes > mostBytes && oldest.hasNext(); ) {
       Cached cached = oldest.next();
       if (cached.waiters == 0) {
         oldest.remove();
@@ -112,10 +121,10 @@ final class Renderer {
         free(cached.block.resultNow());
       }
     }
-    return made;
   }
 
-  private synchronized SlabRanges share(Cached cached, Rendered made) {
+  private synchronized SlabRanges share(Cached cached, Rendered made, boolean isAgain) {
+    loan.raise(isAgain ? made.bytes.length() : 0, this::trim);
     SlabRanges shared = new SlabRanges();
     shared.share(made.bytes);
     cached.waiters--;
@@ -147,14 +156,15 @@ final class Renderer {
     for (int at = 0; at < block.count(); at++) {
       int from = block.start(at);
       int to = block.start(at + 1);
+      int start = made.bytes.length();
       // Under the map's lock, since a crowd comes to each line at the same moment.
       lines.compute(
           new LineKey(block.alertIds().getLong(at), history),
           (key, known) -> {
             if (known != null && made.bytes.tryShare(known)) {
+              loan.raise(made.bytes.length() - start, this::trim);
               return known;
             }
-            int start = made.bytes.length();
             format.render(avro, from, to, made.bytes);
             jsonBytes.increment(made.bytes.length() - start);
             made.ownLines.add(key);

@@ -5,6 +5,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import skytile.alert.AlertSchema;
+import skytile.publish.stream.Loan;
 import skytile.publish.stream.OpenStream;
 import skytile.publish.stream.StreamLimits;
 import skytile.world.World;
@@ -28,26 +29,31 @@ public final class StreamSender {
   final Turns markTurns;
   final Turns endTurns;
 
-  public StreamSender(World world, StreamLimits limits) {
+  public StreamSender(World world, StreamLimits limits, Loan loan) {
     this(
         world,
         Math.max(LEAST_BUDGET_BYTES, limits.live().alertCacheBytes() / 16 * 5),
         limits.live().renders(),
-        SMALL_WRITES_A_SECOND);
+        SMALL_WRITES_A_SECOND,
+        loan);
   }
 
   /**
-   * Makes one.
+   * Makes one that borrows no memory.
    *
    * @param budgetBytes for unfinished and unsent blocks. Cached ones may take a third as much
    */
   public StreamSender(World world, long budgetBytes, int renders, int writesPerSecond) {
+    this(world, budgetBytes, renders, writesPerSecond, new Loan(world.loop(), () -> 0));
+  }
+
+  private StreamSender(World world, long budgetBytes, int renders, int writesPerSecond, Loan loan) {
     clock = world.loop()::nanoTime;
     memory = new SendMemory(budgetBytes);
     alertTurns = new Turns(clock, writesPerSecond, Duration.ofMillis(600));
     markTurns = new Turns(clock, writesPerSecond / 7, Duration.ofSeconds(5));
     endTurns = new Turns(clock, writesPerSecond / 4, Duration.ofSeconds(3));
-    renderer = new Renderer(renders, budgetBytes / 3);
+    renderer = new Renderer(renders, budgetBytes / 3, loan);
     lateness = new Lateness(world.loop(), world.senders());
   }
 

@@ -198,7 +198,7 @@ final class Cursor {
         if (ordered == 0 && leads(pick)) {
           streams.slipstream().begin(pick.sheetKey());
         }
-        boolean isBroad = queue.filter() != null && pick.size() > Sheet.NARROW_ROWS;
+        boolean isBroad = queue.filter() != null && !isNarrow(pick);
         int weight = isBroad || stream.isReplay() ? YIELDING_WEIGHT : 1;
         orders.add(
             stream
@@ -220,6 +220,10 @@ final class Cursor {
         : Slipstream.NOW;
   }
 
+  private static boolean isNarrow(Pick pick) {
+    return pick.size() <= Sheet.NARROW_ROWS;
+  }
+
   private boolean leads(Pick pick) {
     return pick.isDense() && !pick.hasLongHistories() && takesLiveHistories();
   }
@@ -236,6 +240,7 @@ final class Cursor {
     try {
       offer(pick, order);
     } finally {
+      subscriber.pause();
       if (sent < order.to()) {
         order.putAside();
       } else {
@@ -259,6 +264,9 @@ final class Cursor {
         exposureEnd = StreamPoint.startOf(exposureId + 1).rowIn(keys);
       }
       sent += offer(order.run(sent, Math.min(order.to(), exposureEnd)));
+      if (isNarrow(pick)) {
+        subscriber.pause(); // or each alert of a block would keep another slab alive
+      }
       position = StreamPoint.after(keys.objectIds()[sent - 1], keys.alertIds()[sent - 1]);
     } while (sent < order.to() && subscriber.room().isDone() && hasTime());
   }

@@ -269,7 +269,8 @@ final class Stock {
   }
 
   /**
-   * Orders a pick's alerts from one on, up to about so many bytes, and at least one.
+   * Orders a pick's alerts from one on, up to about so many bytes, and at least one. A stream that
+   * takes everything gets the rest of the first chunk too, which it pins anyway.
    *
    * @param weight how many times its bytes count in the queue
    */
@@ -277,7 +278,10 @@ final class Stock {
     Kind kind = new Kind(pick.sheetKey(), history);
     int to = from;
     long bytes = 0;
-    while (to < pick.size() && to - from < MOST_ROWS && bytes < Math.min(mostBytes, chunkBytes)) {
+    int lastPinned = pick.isDense() ? endOfDenseChunk(kind, pick.rows()[from]) : -1;
+    while (to < pick.size()
+        && to - from < MOST_ROWS
+        && (bytes < Math.min(mostBytes, chunkBytes) || pick.rows()[to] <= lastPinned)) {
       bytes += kind.cost(pick.keys(), to++);
     }
     Order order;
@@ -295,6 +299,13 @@ final class Stock {
     }
     tasks.forEach(Runnable::run);
     return order;
+  }
+
+  /** The last row of the chunk that has this one among its neighbours, or else -1. */
+  private synchronized int endOfDenseChunk(Kind kind, int row) {
+    Shelf shelf = shelves.get(kind);
+    Chunk chunk = shelf == null ? null : shelf.byRow.get(row);
+    return chunk == null || !chunk.isDense ? -1 : chunk.rows[chunk.rows.length - 1];
   }
 
   /** Frees every chunk that no order pins. */

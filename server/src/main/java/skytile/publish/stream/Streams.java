@@ -52,6 +52,7 @@ public final class Streams implements AutoCloseable {
   private final SharedReads<LedgerClient, Outlook> outlooks;
   private final Convoys convoys;
   private final Slipstream slipstream;
+  private final Loan loan;
   private final Lane live;
   private final Lane replay;
 
@@ -92,7 +93,9 @@ public final class Streams implements AutoCloseable {
     long quarter = limits.live().alertCacheBytes() / 4;
     LongSupplier unlent = () -> Math.max(quarter, 3 * quarter - histories.borrowedBytes());
     toRender = newStock(true, sheets, () -> unlent.getAsLong() / 4, limits.replay().fetches());
-    LongSupplier liveBytes = () -> Math.max(quarter, unlent.getAsLong() - toRender.heldBytes());
+    LongSupplier left = () -> Math.max(quarter, unlent.getAsLong() - toRender.heldBytes());
+    loan = new Loan(world.loop(), () -> left.getAsLong() - quarter);
+    LongSupplier liveBytes = () -> Math.max(quarter, left.getAsLong() - loan.bytes());
     live = newLane(true, limits.live(), sheets, liveBytes);
     replay = newLane(false, limits.replay(), sheets, limits.replay()::alertCacheBytes);
   }
@@ -182,6 +185,10 @@ public final class Streams implements AutoCloseable {
   /** How long this node has been waiting for alerts that its live subscribers want. */
   public Duration longestLiveWait() {
     return waits.longest();
+  }
+
+  public Loan loan() {
+    return loan;
   }
 
   public int openStreams() {

@@ -18,11 +18,14 @@ public interface Subscriber {
   default void expect(List<DecidedExposure> exposures) {}
 
   /**
-   * Offers consecutive alerts of one exposure. The bytes are valid only during the call.
+   * Offers consecutive alerts of one exposure. The bytes are valid until the next {@link #pause}.
    *
    * @return the row after the last that it took, which is at least one
    */
   int take(ChunkBytes alerts, int from, int to);
+
+  /** Ends the use of the bytes that have been offered. It comes in the same task. */
+  default void pause() {}
 
   /** Offers an alert that no chunk holds whole. */
   default void take(LongAlert alert) {
