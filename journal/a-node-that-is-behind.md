@@ -13,7 +13,7 @@
 | The leader compares exposure ids | A backlog logs the decision of an old exposure now, so sound voters would look behind |
 | The leader compares the number of the first logged file that the voter lacks or has not heard of, and each shard's position, with what the ledger had 4 s ago | Chosen. The first report after any absence is judged rightly |
 
-Every voter keeps that 4 s of history, so an election does not reset it. A node that is behind in this way stays ready for clients, since its streams read from any replica; `NodeLag` still turns them away after 10 s.
+Every voter keeps that 4 s of history, so an election does not reset it. A node that is behind in this way stays ready for clients, since its streams read from any replica; `NodeLag` still turns them away after 10 s, or [sooner after an absence](bugs/returned-node-holds-subscribers.md).
 
 ## Who leads
 
