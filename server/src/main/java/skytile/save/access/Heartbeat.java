@@ -289,7 +289,12 @@ public final class Heartbeat implements Supervision {
   }
 
   private void tick(LocalTiles local) {
-    behind = lag.isBehind(loop.nanoTime(), watermarks.lastPublished(), answeredWithin(Timeouts.SLOW), local.replicas());
+    behind =
+        lag.isBehind(
+            loop.nanoTime(),
+            watermarks.lastPublished(),
+            answeredWithin(Timeouts.SLOW),
+            local.replicas());
     if (answeredWithin(LONGEST_ELECTION) && !answeredWithin(Timeouts.LATE)) {
       diskNeed.noticeSilentLeader();
     }

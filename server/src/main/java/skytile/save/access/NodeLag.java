@@ -26,7 +26,8 @@ final class NodeLag {
   private boolean wasInTouch;
 
   /** Notes the published watermark, and says whether the replicas lack what it was a while ago. */
-  boolean isBehind(long nowNanos, long published, boolean isInTouch, List<NodeReport.Replica> replicas) {
+  boolean isBehind(
+      long nowNanos, long published, boolean isInTouch, List<NodeReport.Replica> replicas) {
     if (recent.isEmpty() || published != recent.getLast().published()) {
       recent.add(new Heard(published, nowNanos, !wasInTouch));
     }
