@@ -76,7 +76,7 @@ final class Assessor {
     this.limits = recipe.isFirst() ? LastLimits.NONE : limits;
     this.withdrawals = recipe.heeded(withdrawals);
     primaries = new Primaries(this.withdrawals);
-    outburst = new Outburst(recipe.isFirst() ? OutburstFormula.RECIPE_1 : OutburstFormula.RECIPE_2);
+    outburst = new Outburst(OutburstFormula.of(recipe));
   }
 
   /** Turns to an object, and gives its anchor. */
@@ -205,11 +205,11 @@ final class Assessor {
             limits.before(
                 objectId, anchor, twins.exposureId[own], mjd, detectedIn, known, withdrawals),
             leftOut);
-    // A star in outburst will most likely be walked for its next alert too.
+    // Outside a stare, a star in outburst will most likely be walked for its next alert too.
     boolean isKept =
         keeper != null
             && detections >= ObjectState.LEAST_HISTORY
-            && walked.outburst() == 0
+            && (walked.outburst() == 0 || RunningOutburst.pays(history, mjd, walked.summary().daysSincePrevious()))
             && keeper.wants(objectId, detections);
     state = isKept ? ObjectState.after(recipe, objectId, history, walked, twins, own) : null;
     return walked;

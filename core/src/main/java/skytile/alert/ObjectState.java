@@ -47,6 +47,10 @@ public final class ObjectState {
   private final HistoryTotals totals = new HistoryTotals();
   private final Trail trail;
   private final OutburstBound outburst;
+  
+/** Only for a star in a stare whose score the bound did not rule out. */
+  private @Nullable RunningOutburst rising;
+
   private int detections;
   private LimitMark last;
 
@@ -83,6 +87,11 @@ public final class ObjectState {
     if (!state.endsBefore(mark.mjd())) {
       return null;
     }
+    int primary = Assessor.strongest(twins, own);
+    if (!state.outburst.rulesOut(mark.mjd(), twins.band[own], twins.flux[primary], twins.fluxErr[primary])
+        && RunningOutburst.pays(history, mark.mjd(), walked.summary().daysSincePrevious())) {
+      state.rising = new RunningOutburst(OutburstFormula.of(recipe), history, mark.mjd());
+    }
     state.add(twins, own);
     return state;
   }
@@ -107,7 +116,7 @@ public final class ObjectState {
   }
 
   public long heapBytes() {
-    return FIXED_BYTES + trail.heapBytes();
+    return FIXED_BYTES + trail.heapBytes() + (rising == null ? 0 : RunningOutburst.HEAP_BYTES);
   }
 
   /** Whether it can be brought up to an exposure. A withdrawal nearby may change its past. */
@@ -133,7 +142,11 @@ public final class ObjectState {
     if (!leadsTo(exposureId, recipe, withdrawals)
         || !endsBefore(mjd)
         || !trail.covers(mjd)
-        || !outburst.rulesOut(mjd, band, twins.flux[primary], twins.fluxErr[primary])) {
+        ) {
+      return null;
+    }
+    float score = outburst(mjd, band, twins.flux[primary], twins.fluxErr[primary]);
+    if (Float.isNaN(score)) {
       return null;
     }
     Summary summary = totals.summary(mjd, band, trail);
@@ -150,14 +163,20 @@ public final class ObjectState {
             totals.flaggedShare(),
             twins.id(primary),
             twins.flux[primary],
-            summary,
-            0,
-            trail.riseRate(mjd, band, recipe.countsPrimaries()),
+            summary, score, trail.riseRate(mjd, band, recipe.countsPrimaries()),
             mark.limit(),
             Optional.empty());
     last = mark;
     add(twins, own);
     return assessment;
+  }
+
+  /** NaN if only a walk can tell. */
+  private float outburst(double mjd, int band, float flux, float fluxErr) {
+    if (outburst.rulesOut(mjd, band, flux, fluxErr)) {
+      return 0;
+    }
+    return rising == null ? Float.NaN : rising.score(mjd, band, flux, fluxErr);
   }
 
   /** Recipe 3 orders detections of one time by their strength, so a new one need not be last. */
@@ -168,12 +187,16 @@ public final class ObjectState {
   private void add(Curve twins, int own) {
     int primary = Assessor.strongest(twins, own);
     double mjd = twins.mjd[own];
-    for (int row = own, end = twins.endOfTwins(own); row < end; row++, detections++) {
+    rising = rising != null && rising.holdsAt(mjd) ? rising : null;
+for (int row = own, end = twins.endOfTwins(own); row < end; row++, detections++) {
       if (row == primary || !recipe.countsPrimaries()) {
         totals.add(mjd, twins.band[row], twins.flux[row]);
         totals.addFlagged(twins.isFlagged(row) ? 1 : 0);
         trail.add(mjd, twins.band[row], twins.flux[row], mjd);
         outburst.add(mjd, twins.band[row], twins.flux[row], twins.fluxErr[row], mjd);
+        if (rising != null) {
+          rising.add(mjd, twins.band[row], twins.flux[row], twins.fluxErr[row], mjd);
+        }
       }
     }
   }

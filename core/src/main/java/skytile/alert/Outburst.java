@@ -6,7 +6,7 @@ package skytile.alert;
  * object after object on one thread, so that scoring allocates nothing.
  */
 final class Outburst {
-  private static final double NONE = Double.NEGATIVE_INFINITY;
+  static final double NONE = Double.NEGATIVE_INFINITY;
 
   private static final int LEAST_NIGHTS = 2;
 
@@ -43,19 +43,17 @@ final class Outburst {
         if (isMeasured(history.flux[i], history.fluxErr[i])) {
           past.add(history.mjd[i], history.band[i], history.flux[i], history.fluxErr[i]);
           if (past.largest(band) >= flux) {
-            return squashed(best);
+            return squashed(formula, best);
           }
         }
       }
-      if (past.nights > 0 && past.excess(band, flux, fluxErr) > 0) {
+      if (past.isExceededBy(band, flux, fluxErr)) {
         follow(history, next, flux);
         rise.add(mjd, band, flux, fluxErr);
-        if (rise.nights >= LEAST_NIGHTS) {
-          best = Math.max(best, formula.evidence(past, rise, mjd, cut == 0));
-        }
+        best = Math.max(best, evidence(formula, past, rise, mjd, RECENT_DAYS[cut]));
       }
     }
-    return squashed(best);
+    return squashed(formula, best);
   }
 
   /**
@@ -101,7 +99,12 @@ final class Outburst {
     return Float.isFinite(flux) && fluxErr > 0 && Float.isFinite(fluxErr);
   }
 
-  private float squashed(double evidence) {
+  /** Of one cut, whose rise ends with the new detection. */
+  static double evidence(OutburstFormula formula, Past past, Rise rise, double mjd, double days) {
+    return rise.nights < LEAST_NIGHTS ? NONE : formula.evidence(past, rise, mjd, days == RECENT_DAYS[0]);
+  }
+
+  static float squashed(OutburstFormula formula, double evidence) {
     return evidence == NONE
         ? 0
         : Score.squashed(formula.steepness * (evidence - formula.rareEvidence));

@@ -84,6 +84,10 @@ enum OutburstFormula {
     this.discountsWildPoint = discountsWildPoint;
   }
 
+  static OutburstFormula of(Recipe recipe) {
+    return recipe.isFirst() ? RECIPE_1 : RECIPE_2;
+  }
+
   /** The least margin if all three hold. Otherwise the shortfalls add up, to rank near misses. */
   private static double weakest(double a, double b, double c) {
     double least = Math.min(a, Math.min(b, c));

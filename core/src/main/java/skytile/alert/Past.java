@@ -143,6 +143,10 @@ final class Past {
     return faintnessSum / detections;
   }
 
+  boolean isExceededBy(int band, float flux, float fluxErr) {
+    return nights > 0 && excess(band, flux, fluxErr) > 0;
+  }
+
   float largest(int band) {
     return largest[band];
   }

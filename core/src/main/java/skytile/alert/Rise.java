@@ -36,6 +36,21 @@ final class Rise {
     this.past = past;
   }
 
+  Rise(Rise other) {
+    past = other.past;
+    System.arraycopy(other.latest, 0, latest, 0, latest.length);
+    nights = other.nights;
+    detections = other.detections;
+    snr = other.snr;
+    excess = other.excess;
+    excessNightBefore = other.excessNightBefore;
+    growth = other.growth;
+    negatives = other.negatives;
+    lastMjd = other.lastMjd;
+    fallen = other.fallen;
+    moved = other.moved;
+  }
+
   void clear() {
     System.arraycopy(past.latest, 0, latest, 0, latest.length);
     nights = 0;

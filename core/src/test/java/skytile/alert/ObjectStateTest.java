@@ -175,6 +175,39 @@ class ObjectStateTest {
     assertThat(outbursts).isGreaterThan(alerts / 100);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+ void aStarThatRisesInAStareIsSeldomWalked(int recipe) {
+    long outbursts = 0;
+    long fromState = 0;
+    for (int seed = 0; seed < SEEDS / 3; seed++) {
+      Random random = new Random(seed * 1_000_003L);
+      Star star = new Star(recipe, seed % 10 == 0);
+      double day = 0;
+      for (int visit = 0; visit < 400; visit++) {
+        day += visit < 80 ? 1 + random.nextInt(64) / 32.0 : visit % 100 == 0 ? 0.75 : 1.0 / 256;
+        double level = visit < 75 ? 500 : 1500 + 10 * visit;
+        float flux =
+            random.nextInt(1500) == 0
+                ? ODD[random.nextInt(ODD.length)]
+                : (float) (level * Math.exp(0.2 * random.nextGaussian()));
+        long id = Ids.alertId(visit + 1L, 0);
+        int band = random.nextInt(visit < 80 ? seed % 2 : 0, 3);
+star.curve.add(new Seen(id, 60_000 + day, band, flux, 50, 0));
+        int before = star.fromState;
+        byte[] alert = star.alertsFrom(visit + 1).get(id);
+        assertThat(alert).isEqualTo(star.walked(new long[] {id}, false).bytes(0));
+        var columns = AlertColumns.decode(star.recipe.schema(), alert, 1);
+        if (columns.doubles(AlertField.OUTBURST)[0] > 0) {
+          outbursts++;
+          fromState += star.fromState - before;
+        }
+      }
+    }
+    assertThat(outbursts).isGreaterThan(SEEDS * 80L);
+    assertThat(fromState).isGreaterThan(outbursts * 4 / 5);
+  }
+
   @Test
   void aWildFluxAtTheStartOfANightHidesNoOutburst() {
     Star star = new Star(3, false);
