@@ -209,7 +209,8 @@ final class Assessor {
     boolean isKept =
         keeper != null
             && detections >= ObjectState.LEAST_HISTORY
-            && (walked.outburst() == 0 || RunningOutburst.pays(history, mjd, walked.summary().daysSincePrevious()))
+            && (walked.outburst() == 0
+                || RunningOutburst.pays(history, mjd, walked.summary().daysSincePrevious()))
             && keeper.wants(objectId, detections);
     state = isKept ? ObjectState.after(recipe, objectId, history, walked, twins, own) : null;
     return walked;

@@ -47,8 +47,8 @@ public final class ObjectState {
   private final HistoryTotals totals = new HistoryTotals();
   private final Trail trail;
   private final OutburstBound outburst;
-  
-/** Only for a star in a stare whose score the bound did not rule out. */
+
+  /** Only for a star in a stare whose score the bound did not rule out. */
   private @Nullable RunningOutburst rising;
 
   private int detections;
@@ -88,7 +88,8 @@ public final class ObjectState {
       return null;
     }
     int primary = Assessor.strongest(twins, own);
-    if (!state.outburst.rulesOut(mark.mjd(), twins.band[own], twins.flux[primary], twins.fluxErr[primary])
+    if (!state.outburst.rulesOut(
+            mark.mjd(), twins.band[own], twins.flux[primary], twins.fluxErr[primary])
         && RunningOutburst.pays(history, mark.mjd(), walked.summary().daysSincePrevious())) {
       state.rising = new RunningOutburst(OutburstFormula.of(recipe), history, mark.mjd());
     }
@@ -139,10 +140,7 @@ public final class ObjectState {
     double mjd = twins.mjd[own];
     int band = twins.band[own];
     int primary = Assessor.strongest(twins, own);
-    if (!leadsTo(exposureId, recipe, withdrawals)
-        || !endsBefore(mjd)
-        || !trail.covers(mjd)
-        ) {
+    if (!leadsTo(exposureId, recipe, withdrawals) || !endsBefore(mjd) || !trail.covers(mjd)) {
       return null;
     }
     float score = outburst(mjd, band, twins.flux[primary], twins.fluxErr[primary]);
@@ -163,7 +161,9 @@ public final class ObjectState {
             totals.flaggedShare(),
             twins.id(primary),
             twins.flux[primary],
-            summary, score, trail.riseRate(mjd, band, recipe.countsPrimaries()),
+            summary,
+            score,
+            trail.riseRate(mjd, band, recipe.countsPrimaries()),
             mark.limit(),
             Optional.empty());
     last = mark;
@@ -188,7 +188,7 @@ public final class ObjectState {
     int primary = Assessor.strongest(twins, own);
     double mjd = twins.mjd[own];
     rising = rising != null && rising.holdsAt(mjd) ? rising : null;
-for (int row = own, end = twins.endOfTwins(own); row < end; row++, detections++) {
+    for (int row = own, end = twins.endOfTwins(own); row < end; row++, detections++) {
       if (row == primary || !recipe.countsPrimaries()) {
         totals.add(mjd, twins.band[row], twins.flux[row]);
         totals.addFlagged(twins.isFlagged(row) ? 1 : 0);

@@ -101,7 +101,9 @@ final class Outburst {
 
   /** Of one cut, whose rise ends with the new detection. */
   static double evidence(OutburstFormula formula, Past past, Rise rise, double mjd, double days) {
-    return rise.nights < LEAST_NIGHTS ? NONE : formula.evidence(past, rise, mjd, days == RECENT_DAYS[0]);
+    return rise.nights < LEAST_NIGHTS
+        ? NONE
+        : formula.evidence(past, rise, mjd, days == RECENT_DAYS[0]);
   }
 
   static float squashed(OutburstFormula formula, double evidence) {

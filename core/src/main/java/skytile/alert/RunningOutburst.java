@@ -114,8 +114,7 @@ final class RunningOutburst {
       if (cut.past.isExceededBy(band, flux, fluxErr)) {
         Rise rise = new Rise(cut.rise);
         rise.add(mjd, band, flux, fluxErr);
-        best =
-            Math.max(best, Outburst.evidence(formula, cut.past, rise, mjd, cut.days));
+        best = Math.max(best, Outburst.evidence(formula, cut.past, rise, mjd, cut.days));
       }
     }
     return Outburst.squashed(formula, best);

@@ -177,7 +177,7 @@ class ObjectStateTest {
 
   @ParameterizedTest
   @ValueSource(ints = {2, 3})
- void aStarThatRisesInAStareIsSeldomWalked(int recipe) {
+  void aStarThatRisesInAStareIsSeldomWalked(int recipe) {
     long outbursts = 0;
     long fromState = 0;
     for (int seed = 0; seed < SEEDS / 3; seed++) {
@@ -193,7 +193,7 @@ class ObjectStateTest {
                 : (float) (level * Math.exp(0.2 * random.nextGaussian()));
         long id = Ids.alertId(visit + 1L, 0);
         int band = random.nextInt(visit < 80 ? seed % 2 : 0, 3);
-star.curve.add(new Seen(id, 60_000 + day, band, flux, 50, 0));
+        star.curve.add(new Seen(id, 60_000 + day, band, flux, 50, 0));
         int before = star.fromState;
         byte[] alert = star.alertsFrom(visit + 1).get(id);
         assertThat(alert).isEqualTo(star.walked(new long[] {id}, false).bytes(0));

@@ -41,6 +41,7 @@ final class WarmUpSky {
 
   private static final int STARS = 120;
   private static final int NOISE = 80;
+  private static final int LAST_NIGHT = 205;
 
   private WarmUpSky() {}
 
@@ -64,26 +65,30 @@ final class WarmUpSky {
       made.fluxErr()[row] = 200;
       made.flags()[row] = chance.nextInt(10) == 0 ? 1 << chance.nextInt(12) : 0;
     }
-    return id < FIRST_COVERED ? made : made.with(coverage(chance));
+    return id < FIRST_COVERED
+        ? made
+        : made.with(coverage(new Position(270, -41.95), SIDE_DEG, chance));
   }
 
   /**
-   * One of many exposures of a sparse field, elsewhere and later. Some have the time of the one
-   * before, so that states are made again and again.
+   * One of many exposures of a sparse field, elsewhere and later: half a year of nights, and then a
+   * stare. Some have the time of the one before, so that states are made again and again.
    */
   static Exposure stare(int id) {
     Random chance = new Random(id);
     int time = id - id / 10;
-    Exposure made = Exposure.blank(id, 61_230 + time / 2880.0, Band.R, STARS + NOISE);
+    double mjd = 61_230 + Math.min(time, LAST_NIGHT) + time / 2880.0;
+    Exposure made = Exposure.blank(id, mjd, BANDS.get(id % BANDS.size()), STARS + NOISE);
     for (int row = 0; row < made.size(); row++) {
       Position place = placeOf(row < STARS ? row : chance.nextDouble(STARS));
       made.keys()[row] = Ids.key(row / 1000, row % 1000);
       made.ra()[row] = place.raDeg() + chance.nextGaussian() * SCATTER_DEG;
       made.dec()[row] = place.decDeg() + chance.nextGaussian() * SCATTER_DEG;
-      made.flux()[row] = (float) Math.exp(chance.nextGaussian(8, 1));
+      made.flux()[row] =
+          (float) Math.exp(chance.nextGaussian(row % 7 == 0 ? 6 + id / 40.0 : 8, 0.5));
       made.fluxErr()[row] = 200;
     }
-    return made;
+    return made.with(coverage(new Position(29.5, -23.5), 7, chance));
   }
 
   /** Filters on the stare, which differ in their numbers, as those of a real crowd do. */
@@ -106,10 +111,10 @@ final class WarmUpSky {
   }
 
   /** Dithered chips, with gaps between them. */
-  private static Coverage coverage(Random chance) {
-    double pitch = SIDE_DEG / CHIPS_ACROSS;
-    double east = 270 + 0.1 * pitch * chance.nextGaussian();
-    double north = -41.95 + 0.1 * pitch * chance.nextGaussian();
+  private static Coverage coverage(Position corner, double sideDeg, Random chance) {
+    double pitch = sideDeg / CHIPS_ACROSS;
+    double east = corner.raDeg() + 0.1 * pitch * chance.nextGaussian();
+    double north = corner.decDeg() + 0.1 * pitch * chance.nextGaussian();
     double side = 0.9 * pitch;
     List<Coverage.Chip> chips = new ArrayList<>();
     for (int chip = 0; chip < CHIPS_ACROSS * CHIPS_ACROSS; chip++) {
