@@ -460,7 +460,9 @@ Each file says why no fix can go further.
 - [watcher-forgets-folder-whose-coverage-came-first](watcher-forgets-folder-whose-coverage-came-first.md)
 - [watcher-gaps-waits-for-a-field-number](watcher-gaps-waits-for-a-field-number.md)
 - [watcher-hangs-on-a-deleted-file](watcher-hangs-on-a-deleted-file.md)
+- [watcher-holds-at-a-half-tidied-entry](watcher-holds-at-a-half-tidied-entry.md)
 - [watcher-holds-for-what-is-settled](watcher-holds-for-what-is-settled.md)
+- [watcher-holds-what-it-could-resend](watcher-holds-what-it-could-resend.md)
 - [watcher-ignores-counter-after-a-time-in-the-name](watcher-ignores-counter-after-a-time-in-the-name.md)
 - [watcher-ignores-gaps-in-long-ids](watcher-ignores-gaps-in-long-ids.md)
 - [watcher-ignores-missing-chip-of-one-file](watcher-ignores-missing-chip-of-one-file.md)
@@ -470,6 +472,7 @@ Each file says why no fix can go further.
 - [watcher-saves-a-loose-part-short](watcher-saves-a-loose-part-short.md)
 - [watcher-sends-part-of-what-is-vouched-for](watcher-sends-part-of-what-is-vouched-for.md)
 - [watcher-sorts-a-counter-after-a-dot-as-text](watcher-sorts-a-counter-after-a-dot-as-text.md)
+- [watcher-stops-at-what-is-no-file](watcher-stops-at-what-is-no-file.md)
 - [watcher-takes-a-times-fraction-for-a-counter](watcher-takes-a-times-fraction-for-a-counter.md)
 - [watcher-waits-for-coverage-after-a-restore](watcher-waits-for-coverage-after-a-restore.md)
 - [whole-exposure-held-as-numbered-part](whole-exposure-held-as-numbered-part.md)

@@ -184,14 +184,19 @@ record Arrival(
   }
 
   long fingerprintWithout(List<Integer> chips) throws IOException {
-    return fingerprint(Parcel.of(tablesAndMissing()).without(chips).files());
+    return fingerprint(without(chips).files());
+  }
+
+  Parcel without(List<Integer> chips) throws IOException {
+    return Parcel.of(tablesAndMissing()).without(chips);
   }
 
   /** When the last of its paths, or else seals, came or changed, by the file system's clock. */
   Instant came() throws IOException {
     Instant came = Instant.EPOCH;
     for (Path path : paths.isEmpty() ? seals : paths) {
-      Instant changed = FileTimes.of(path).changed();
+      // A link may lead nowhere.
+      Instant changed = Files.exists(path) ? FileTimes.of(path).changed() : came;
       came = changed.isAfter(came) ? changed : came;
     }
     return came;

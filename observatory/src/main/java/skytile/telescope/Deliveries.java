@@ -54,8 +54,8 @@ final class Deliveries {
    * What may have been sent of an arrival, which can since have gained a coverage or chips. None of
    * these needs a seal, since it counts only if it has the content that the cluster or the log has.
    */
-  List<Parcel> earlierForms(Arrival arrival) throws IOException {
-    Parcel chosen = Parcel.of(arrival.tablesAndMissing()).without(sent.choiceFor(arrival).chips());
+  List<Parcel> earlierForms(Arrival arrival, List<Integer> missingChips) throws IOException {
+    Parcel chosen = arrival.without(missingChips);
     List<Integer> marked = chipsOf(chosen.files().stream().filter(FileNames::isMissingChip));
     return withAndWithoutCoverage(
         List.of(
@@ -69,7 +69,7 @@ final class Deliveries {
    * exposure.
    */
   List<Parcel> formsToLookUp(Arrival arrival) throws IOException {
-    List<Parcel> forms = new ArrayList<>(earlierForms(arrival));
+    List<Parcel> forms = new ArrayList<>(earlierForms(arrival, sent.choiceFor(arrival).chips()));
     if (arrival.isChips() && !sent.knows(arrival.name())) {
       Parcel all = Parcel.of(arrival.tablesAndMissing());
       List<Path> tables = all.files().stream().filter(FileNames::isTable).toList();
@@ -180,6 +180,12 @@ final class Deliveries {
     private Delivery(Arrival arrival, Parcel parcel, Staging staging) throws Hold {
       this.arrival = arrival;
       this.parcel = parcel;
+      for (Path file : parcel.files()) {
+        if (FileNames.isTable(file) && !Files.isRegularFile(file)) {
+          // Opening a pipe would stop the watcher for good.
+          throw Hold.waiting(arrival, file + " is gone, or is no plain file");
+        }
+      }
       try {
         // These come first, so that a change during the reading shows later.
         files = arrival.fingerprintWithout(parcel.missingChips());

@@ -8,8 +8,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -35,6 +37,9 @@ final class EntryQueue {
   /** They hold nothing new, and may be what is left of a saved exposure. Others may pass them. */
   final Set<String> remnants = new HashSet<>();
 
+  /** Those that are saved and have only lost files since, with the fingerprint of the rest. */
+  final Map<String, Long> thinned = new HashMap<>();
+
   private final Path folder;
   private final boolean allowsGaps;
   private final Optional<Duration> settle;
@@ -44,6 +49,7 @@ final class EntryQueue {
   private final IngestOutput output;
   private final FolderIndex index;
   private final Set<Path> ignored = new HashSet<>();
+  private long lastSaved;
 
   EntryQueue(
       Path folder,
@@ -64,7 +70,9 @@ final class EntryQueue {
   }
 
   /** Forgets what was passed over, as after a restore, and returns every arrival in the folder. */
-  List<Arrival> reopenAll() throws IOException {
+  List<Arrival> reopenAll(long lastOfTheCluster) throws IOException {
+    lastSaved = lastOfTheCluster;
+    thinned.clear();
     unconfirmed.clear();
     remnants.clear();
     index.reopenAll();
@@ -106,7 +114,9 @@ final class EntryQueue {
     }
     retireTheSent(all);
     List<Arrival> unsent = all.stream().filter(each -> !sent.has(each)).toList();
-    remnants.retainAll(unsent.stream().map(Arrival::name).collect(Collectors.toSet()));
+    Set<String> names = unsent.stream().map(Arrival::name).collect(Collectors.toSet());
+    remnants.retainAll(names);
+    thinned.keySet().retainAll(names);
     return new Inbox(unsent, temporary.stream().map(this::byItself).toList(), skips, sent.last());
   }
 
@@ -160,6 +170,13 @@ final class EntryQueue {
     }
   }
 
+  /** Whether it is a saved arrival, though it has changed. */
+  boolean isWhatWasSent(Arrival arrival) throws IOException {
+    Long rest = thinned.get(arrival.name());
+    return hasTheSealThatWasSent(arrival)
+        || (rest != null && rest == arrival.fingerprintWithout(List.of()));
+  }
+
   boolean hasTheSealThatWasSent(Arrival arrival) throws IOException {
     try {
       return sent.knows(arrival.name())
@@ -175,9 +192,15 @@ final class EntryQueue {
     return FileNames.isOfChips(file, sent.choiceFor(name).chips());
   }
 
+  /** What the cluster has lost comes first, in its old order, which may not be that of names. */
   List<Arrival> waiting(Inbox inbox) {
+    Map<String, Long> lostIds =
+        sent.receipts.firstIdsAfter(
+            Math.max(lastSaved, inbox.last().id()),
+            inbox.unsent().stream().map(Arrival::name).collect(Collectors.toSet()));
     return inbox.unsent().stream()
         .filter(arrival -> !unconfirmed.contains(arrival.name()))
+        .sorted(Comparator.comparingLong(each -> lostIds.getOrDefault(each.name(), Long.MAX_VALUE)))
         .limit(LOOK_AHEAD + remnants.size())
         .toList();
   }
@@ -197,8 +220,7 @@ final class EntryQueue {
       if (each.equals(arrival)) {
         waitIf(arrival, now.mayHaveOvertaken(arrival, allowsGaps));
         return true;
-      } else if (!remnants.contains(each.name())
-          || (hasDetections(each) && !hasTheSealThatWasSent(each))) {
+      } else if (!remnants.contains(each.name()) || (hasDetections(each) && !isWhatWasSent(each))) {
         break;
       } else if (!now.isPast(each.name(), arrival)) {
         throw Hold.waiting(each, NO_DETECTIONS);

@@ -201,7 +201,7 @@ final class Readiness {
   private void doubtMismatches(Predicate<Path> which) throws IOException {
     for (Path file : tables().stream().filter(which).toList()) {
       String hash = hashes.get(FileNames.absolute(file));
-      if (hash != null && !hash.equals(Seal.hashOf(file))) {
+      if (hash != null && Files.isRegularFile(file) && !hash.equals(Seal.hashOf(file))) {
         doubts.put(file, String.valueOf(new Seal.Mismatch(file).getMessage()));
       }
     }

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.stream.Stream;
@@ -45,6 +46,10 @@ public final class Receipts {
   private final Optional<LogFile> log;
   private final NavigableMap<Long, Content> contents = new TreeMap<>();
   private final Map<Long, String> receipts = new HashMap<>();
+
+  /** A link to an entry, a copy or a rename gives its exposures a further name. */
+  private final Map<Long, String> firstNames = new HashMap<>();
+
   private final StringBuilder unsynced = new StringBuilder();
 
   Receipts(Optional<LogFile> log, List<String> lines) {
@@ -53,10 +58,11 @@ public final class Receipts {
     LogFile.matching(lines, "saved", " (?<hash>-?[0-9]+)" + ID + MJD)
         .map(Receipts::contentIn)
         .forEach(
-            next -> contents.merge(next.id, next, (one, _) -> one.mjd == next.mjd ? one : next));
+            next ->
+                put(contents.merge(next.id, next, (one, _) -> one.mjd == next.mjd ? one : next)));
     LogFile.matching(lines, "content", ID + MJD + " (?<hash>[0-9a-f]{32})")
         .map(Receipts::contentIn)
-        .forEach(content -> contents.put(content.id, content));
+        .forEach(this::put);
     LogFile.matching(lines, "receipt", ID + " (?<receipt>\\S+)")
         .forEach(line -> receipts.put(Long.valueOf(line.group("id")), line.group("receipt")));
   }
@@ -90,13 +96,18 @@ public final class Receipts {
   }
 
   void add(Content content, Optional<String> receipt) {
-    Content before = contents.put(content.id, content);
-    if (!content.equals(before)) {
+    if (!content.equals(contents.get(content.id))) {
+      put(content);
       unsynced.append(LogFile.line(content.name, content.id, content.mjd, content.hash, "content"));
     }
     if (receipt.isPresent() && !receipt.get().equals(receipts.put(content.id, receipt.get()))) {
       unsynced.append(LogFile.line(content.name, content.id, receipt.get(), "receipt"));
     }
+  }
+
+  private void put(Content content) {
+    contents.put(content.id, content);
+    firstNames.putIfAbsent(content.id, content.name);
   }
 
   public void sync() throws IOException {
@@ -109,6 +120,21 @@ public final class Receipts {
   /** Those that a cluster has lost, if this is its last id. */
   Collection<Content> after(long lastSaved) {
     return contents.tailMap(lastSaved, false).values();
+  }
+
+  /**
+   * The lowest id after this that each of these names had. It stops at an id that none of them had,
+   * since an entry whose name the log lacks may hold that.
+   */
+  Map<String, Long> firstIdsAfter(long lastSaved, Set<String> present) {
+    Map<String, Long> ids = new HashMap<>();
+    for (long id = lastSaved + 1; ; id++) {
+      String name = firstNames.get(id);
+      if (name == null || !present.contains(name)) {
+        return ids;
+      }
+      ids.putIfAbsent(name, id);
+    }
   }
 
   /** The name that the log has for an id, which may be a watcher's, or else this file's. */

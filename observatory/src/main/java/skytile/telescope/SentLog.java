@@ -4,6 +4,7 @@ import static skytile.telescope.LogFile.ID;
 import static skytile.telescope.LogFile.MJD;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Comparator;
@@ -57,6 +58,8 @@ final class SentLog {
 
   private record Sealed(String digest, boolean listsCoverage) {}
 
+  private record NameAndTime(String name, double mjd) {}
+
   private record Key(String name, long fingerprint) {
     static Key of(Arrival arrival) {
       return new Key(arrival.name(), arrival.fingerprint());
@@ -68,6 +71,7 @@ final class SentLog {
   private final Map<Key, Proof> sent = new HashMap<>();
   private final Map<String, Proof> newestByName = new HashMap<>();
   private final Map<String, Choice> choices = new HashMap<>();
+  private final Map<NameAndTime, List<Integer>> missingChips = new HashMap<>();
   private final Map<String, Sealed> seals = new HashMap<>();
   private final Map<Integer, Instant> lastLacked = new HashMap<>();
 
@@ -82,7 +86,9 @@ final class SentLog {
     LogFile.matching(lines, "saved", " (?<paths>-?[0-9]+)" + ID + MJD + more)
         .forEach(line -> put(Long.parseLong(line.group("paths")), proofIn(line)));
     LogFile.matching(lines, "without", MJD + " (?<chips>[-,0-9]*)")
-        .forEach(line -> choices.put(LogFile.nameIn(line), choiceIn(line)));
+        .forEach(
+            line ->
+                put(LogFile.nameIn(line), Double.parseDouble(line.group("mjd")), choiceIn(line)));
     LogFile.matching(lines, "lacked", " (?<chips>[-,0-9]+) (?<time>[-0-9]+T[0-9:.]+Z)")
         .forEach(
             line -> {
@@ -120,6 +126,11 @@ final class SentLog {
   private void put(long fingerprint, Proof proof) {
     sent.put(new Key(proof.name, fingerprint), proof);
     newestByName.put(proof.name, proof);
+  }
+
+  private void put(String name, double mjd, Choice choice) {
+    choices.put(name, choice);
+    missingChips.put(new NameAndTime(name, mjd), choice.chips);
   }
 
   /** Whether the cluster lacks the last arrival, as it does once a restore has lost any. */
@@ -170,6 +181,22 @@ final class SentLog {
     return newestByName.containsKey(name);
   }
 
+  /**
+   * Whether an arrival of this name is saved, and none of these tables has come or changed since.
+   */
+  boolean isNewerThanItsTables(Arrival arrival) throws IOException {
+    Proof proof = newestByName.get(arrival.name());
+    if (proof == null || proof.files.isEmpty()) {
+      return false;
+    }
+    for (Path file : arrival.without(choiceFor(arrival).chips).files()) {
+      if (!Files.exists(file) || FileTimes.of(file).changed().isAfter(proof.came)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   /** Whether the exposure of just this seal is saved. */
   boolean hasSealed(Arrival arrival, Seal seal) {
     Sealed sealed = seals.get(arrival.name());
@@ -199,12 +226,17 @@ final class SentLog {
     return choices.getOrDefault(name, Choice.NONE);
   }
 
+  /** Those that it was sent without, whatever has had its name since. */
+  List<Integer> missingChipsOf(Receipts.Content exposure) {
+    return missingChips.getOrDefault(new NameAndTime(exposure.name(), exposure.mjd()), List.of());
+  }
+
   /** Returns once it is on the disk. */
   void choose(Arrival arrival, double mjd, List<Integer> chips) throws IOException {
     Choice choice = chips.isEmpty() ? Choice.NONE : new Choice(mjd, chips);
     if (!choice.equals(choiceFor(arrival))) {
       log.append(LogFile.line(arrival.name(), mjd, Chips.format(chips), "without"));
-      choices.put(arrival.name(), choice);
+      put(arrival.name(), mjd, choice);
     }
   }
 

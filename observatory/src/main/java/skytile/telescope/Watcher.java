@@ -51,6 +51,7 @@ public final class Watcher {
   private final CoverageWait coverageWait;
   private final LateChips lateChips;
   private final Deliveries deliveries;
+  private final LostExposures lostExposures;
   private List<Object> lastCompared = List.of();
   private boolean knowsItsPlace;
   private long retryNanos;
@@ -90,6 +91,7 @@ public final class Watcher {
         new EntryQueue(
             folder, settings.allowGaps(), promises.settle(), sent, stillness, lateChips, output);
     deliveries = new Deliveries(settings, connection, register, sent, output);
+    lostExposures = new LostExposures(sent, register, deliveries);
     retryNanos = nanoTime.getAsLong();
   }
 
@@ -172,15 +174,15 @@ public final class Watcher {
    */
   private void findPlace() throws IOException, InterruptedException {
     sent.forgetUnsaved(register);
-    List<Long> lost =
-        sent.receipts.after(register.lastId()).stream().map(Receipts.Content::id).toList();
+    long lastSaved = register.lastId();
+    List<Long> lost = sent.receipts.after(lastSaved).stream().map(Receipts.Content::id).toList();
     if (!lost.isEmpty()) {
       output.note(
           "the cluster lacks exposures %s to %s, which it had acknowledged, and must get them again first"
               .formatted(lost.getFirst(), lost.getLast()));
     }
     coverageWait.follow(false, sent.lastSealListedCoverage());
-    List<Arrival> all = entries.reopenAll();
+    List<Arrival> all = entries.reopenAll(lastSaved);
     List<Arrival> unsent = new ArrayList<>();
     for (Arrival each : entries.look().unsent()) {
       if (entries.hasDetections(each)) {
@@ -230,18 +232,12 @@ public final class Watcher {
     if (isSavedOrARemnant(arrival, look, inbox.last())) {
       return true;
     }
-    entries.awaitWriters(inbox.namedBefore(arrival));
-    Optional<Receipts.Content> lost = firstLostOf(arrival, inbox.last().id());
-    Optional<Whole> whole =
-        lost.isPresent()
-            ? Optional.empty()
-            : Optional.of(
-                Readiness.of(
-                    arrival,
-                    promises,
-                    chips,
-                    sent.choiceFor(arrival).chips(),
-                    stillness.of(arrival)));
+    Optional<Receipts.Content> lost = lostExposures.firstOf(arrival, inbox.last().id());
+    Optional<Whole> whole = Optional.empty();
+    if (lost.isEmpty()) {
+      entries.awaitWriters(inbox.namedBefore(arrival));
+      whole = Optional.of(whole(arrival));
+    }
     var attempt =
         Optional.of(
             new Attempt(
@@ -253,24 +249,13 @@ public final class Watcher {
     failed = attempt;
     if (!(whole.isPresent()
         ? sendWhole(arrival, whole.get(), attempt.get())
-        : sendAgain(arrival, lost.orElseThrow(), inbox))) {
+        : sendAgain(arrival, lost.orElseThrow(), attempt.get()))) {
       return false;
     }
     failed = Optional.empty();
     waitingSinceNanos = Optional.of(System.nanoTime());
     lastTrouble = "";
     return true;
-  }
-
-  /** A table of many exposures may have lost only its last ones. */
-  private Optional<Receipts.Content> firstLostOf(Arrival arrival, long afterId)
-      throws InterruptedException {
-    List<Receipts.Content> own =
-        sent.receipts.after(afterId).stream()
-            .filter(it -> it.name().equals(arrival.name()))
-            .toList();
-    long lastSaved = own.isEmpty() ? afterId : register.lastId();
-    return own.stream().filter(it -> it.id() > lastSaved).findFirst();
   }
 
   /** Whether it holds nothing new, so that others may pass it. */
@@ -283,13 +268,18 @@ public final class Watcher {
         if (isPassed && confirm(arrival)) {
           return true;
         }
+        checkIsThinned(arrival);
         lastCompared = List.of(arrival, look);
       }
-      if (!entries.hasTheSealThatWasSent(arrival)) {
+      if (!entries.isWhatWasSent(arrival)) {
         entries.remnants.remove(arrival.name());
         return false;
       } else if (entries.remnants.add(arrival.name())) {
-        output.note(arrival.name() + " is saved as it was sealed, and has changed since");
+        output.note(
+            arrival.name()
+                + (entries.hasTheSealThatWasSent(arrival)
+                    ? " is saved as it was sealed, and has changed since"
+                    : " is saved, and has lost files since"));
       }
       return true;
     }
@@ -307,34 +297,48 @@ public final class Watcher {
     return true;
   }
 
+  /** A job that deletes files by their age leaves part of an arrival, of which nothing is new. */
+  private void checkIsThinned(Arrival arrival) throws IOException, InterruptedException {
+    long tables = arrival.fingerprintWithout(List.of());
+    if (sent.isNewerThanItsTables(arrival)) {
+      Parcel rest = arrival.without(sent.choiceFor(arrival).chips());
+      try (Delivery delivery = deliveries.read(arrival, rest)) {
+        if (!delivery.isNew()) {
+          entries.thinned.put(arrival.name(), tables);
+        }
+      } catch (Hold reportedAtItsTurn) {
+        // Its times alone do not prove which exposure it is.
+      }
+    }
+  }
+
   private void noteLateCoverage(Arrival arrival, String fate) {
     output.note(arrival.name() + ": the coverage " + fate);
     coverageWait.follow(true, false);
   }
 
-  /** Sends what the cluster has lost. The log vouches for it, so it needs no seal. */
-  private boolean sendAgain(Arrival arrival, Receipts.Content lost, Inbox inbox)
+  /** Sends what the cluster has lost. Only what the log does not vouch for needs a seal. */
+  private boolean sendAgain(Arrival arrival, Receipts.Content lost, Attempt attempt)
       throws Hold, IOException, InterruptedException {
-    Receipts.Content other = lost;
-    for (Parcel form : deliveries.earlierForms(arrival)) {
-      Delivery read;
-      try {
-        read = deliveries.readAgain(arrival, form);
-      } catch (Hold notThisForm) {
-        continue;
-      }
-      try (Delivery delivery = read) {
-        if (delivery.wasLost()) {
-          boolean isNext = entries.isNext(arrival, delivery.plan, inbox);
-          if (isNext) {
-            send(arrival, delivery, Optional.empty());
-          }
-          return isNext;
-        }
-        other = delivery.contradicted().orElse(other);
-      }
+    Optional<Delivery> asSaved = lostExposures.read(arrival, lost);
+    if (asSaved.isEmpty()) {
+      return sendWhole(arrival, whole(arrival), attempt);
     }
-    throw Hold.forAPerson(arrival, sent.receipts.describe(other));
+    try (Delivery delivery = asSaved.get()) {
+      // It has the ids that it had, so only a gap in those can hide another sender's exposure.
+      boolean isNext =
+          delivery.plan.fresh().stream().allMatch(step -> step.id() == step.previous() + 1)
+              || entries.isNext(arrival, delivery.plan, attempt.inbox);
+      if (isNext) {
+        send(arrival, delivery, Optional.empty());
+      }
+      return isNext;
+    }
+  }
+
+  private Whole whole(Arrival arrival) throws Hold, IOException {
+    return Readiness.of(
+        arrival, promises, chips, sent.choiceFor(arrival).chips(), stillness.of(arrival));
   }
 
   private boolean sendWhole(Arrival arrival, Whole whole, Attempt attempt)

@@ -81,6 +81,7 @@ class ChipDeadlineTest extends WatchedInbox {
         "cut seal",
         "bare end",
         "written again",
+        "dangling link",
         "only seal"
       })
   void aChipIsLateUnlessItHasTheBytesOfAWholeSeal(String state) throws Exception {
@@ -104,6 +105,10 @@ class ChipDeadlineTest extends WatchedInbox {
         Files.delete(seal);
       }
       case "cut seal" -> Files.writeString(seal, Files.readString(seal).replace("end\n", ""));
+      case "dangling link" -> {
+        Files.delete(file);
+        Files.createSymbolicLink(file, dir.resolve("gone"));
+      }
       case "bare end" -> Files.writeString(seal, "end\n");
       case "written again" -> Files.writeString(file, "exposureId,mj");
       default -> Files.delete(file);
@@ -226,6 +231,39 @@ class ChipDeadlineTest extends WatchedInbox {
     writeAllBut(3, 5);
     assertThat(rig.settle()).as(rig.output()).containsExactly(1, 2, 3);
     assertThat(rig.saved.get(3L).missingChips()).containsExactly(5);
+  }
+
+  /** As a job does that deletes files by their age. */
+  @ParameterizedTest
+  @CsvSource({"e%s/%s.csv, true, e1/?.csv*", "e%s-chip%s.csv, false, e1-chip0.csv*"})
+  void aSavedEntryThatIsHalfTidiedAwayHoldsNothingUp(String layout, boolean hasIds, String oldest)
+      throws Exception {
+    this.layout = layout;
+    this.hasIds = hasIds;
+    writeAllBut(1);
+    assertThat(rig.settle()).containsExactly(1);
+    assertThat(TestFiles.shell(inbox, "rm " + oldest)).isZero();
+    writeAllBut(2);
+    assertThat(rig.settle()).as(rig.output()).containsExactly(1, 2);
+    rig.allowsGaps = true;
+    rig.restart();
+    writeAllBut(4);
+    assertThat(rig.settle()).as(rig.output()).containsExactly(1, 2, 4);
+
+    rig.restoreTo(0);
+    waitsFor("has lost exposure 1");
+  }
+
+  @Test
+  void aNewEntryOfOldFilesIsNotTakenForWhatIsLeftOfASavedOne() throws Exception {
+    writeAllBut(2);
+    assertThat(TestFiles.shell(inbox, "mv e2 ../next")).isZero();
+    writeAllBut(1);
+    assertThat(rig.settle()).containsExactly(1);
+    assertThat(TestFiles.shell(inbox, "rm e1/0.csv*")).isZero();
+    rig.settle();
+    assertThat(TestFiles.shell(inbox, "rm -r e1 && mv ../next e1")).isZero();
+    assertThat(rig.settle()).as(rig.output()).containsExactly(1, 2);
   }
 
   private void writeAllBut(int number, Integer... late) throws IOException {

@@ -144,6 +144,8 @@ final class WatchRig implements AutoCloseable {
     } else if (isOfRelease3 && query.containsKey("missingChips")) {
       reply(
           exchange, 400, Map.of("error", "unknown parameter 'missingChips'; this route takes mjd"));
+    } else if (Long.parseLong(query.get("previous")) > last) {
+      reply(exchange, 425, Map.of("error", "too early", "lastSaved", last));
     } else {
       stall(duringAnUpload.getAndSet(""));
       long id = Long.parseLong(path.replaceFirst(".*/", ""));

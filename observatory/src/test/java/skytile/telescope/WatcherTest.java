@@ -18,6 +18,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -183,6 +184,15 @@ class WatcherTest extends WatchedInbox {
     Files.writeString(chip, row(1, 1, 1), APPEND);
     rig.settle();
     assertThat(rig.output()).contains("holding the queue at e1", "409");
+  }
+
+  @Test
+  @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void aPipeThatIsNamedAsATableIsNeverOpened() throws Exception {
+    assertThat(TestFiles.shell(inbox, "mkfifo e1.csv")).isZero();
+    rig.trustsRenames = false;
+    rig.restart();
+    waitsFor("e1.csv");
   }
 
   @Test
