@@ -90,7 +90,8 @@ public final class ObjectState {
     int primary = Assessor.strongest(twins, own);
     if (!state.outburst.rulesOut(
             mark.mjd(), twins.band[own], twins.flux[primary], twins.fluxErr[primary])
-        && RunningOutburst.pays(history, mark.mjd(), walked.summary().daysSincePrevious())) {
+        && state.outburst.hasNoWildFor(twins.flux[primary])
+&& RunningOutburst.pays(history, mark.mjd(), walked.summary().daysSincePrevious())) {
       state.rising = new RunningOutburst(OutburstFormula.of(recipe), history, mark.mjd());
     }
     state.add(twins, own);

@@ -29,6 +29,14 @@ final class OutburstBound {
   /** At least the size of any flux that is recent by the longest cut. */
   private float largestRecent;
 
+  // A pivot is a detection without which a night would start elsewhere: the first of a night, or
+  // one that alone holds a night together. These are the sizes of two nights' largest.
+  private float pivotOfNight;
+  private float pivotOfNightBefore;
+
+  private float lastSize;
+  private double secondLastMjd = Double.NEGATIVE_INFINITY;
+
   /** Of a history that is in order of time, and ends by this time. */
   OutburstBound(History history, double nowMjd) {
     float[] largest = new float[Past.BANDS];
@@ -58,7 +66,10 @@ final class OutburstBound {
     if (!Outburst.isMeasured(flux, fluxErr)) {
       return false;
     }
+    pivotOfNight = pivotOfNightWith(mjd);
     if (startsNight(mjd)) {
+      pivotOfNightBefore = pivotOfNight;
+      pivotOfNight = Math.abs(flux);
       firstMjd = Math.min(firstMjd, mjd);
       endOfNightBefore = lastMjd;
       startOfNightBefore = startOfNight;
@@ -67,8 +78,10 @@ final class OutburstBound {
     if (nowMjd - mjd <= RECENT_DAYS[0] && Math.abs(flux) > largestRecent) {
       largestRecent = Math.abs(flux);
     }
-    lastMjd = mjd;
-    return true;
+    lastSize = Math.abs(flux);
+secondLastMjd = lastMjd;
+lastMjd = mjd;
+return true;
   }
 
   /** Whether the score of a detection that is not before the last is sure to be 0. */
@@ -77,8 +90,9 @@ final class OutburstBound {
       return true;
     }
     Sight own = new Sight(mjd, band, flux, fluxErr);
-    // A wild flux is left out of the rise, whose nights may then start elsewhere.
-    boolean knowsNights = largestRecent <= Outburst.WILD * flux;
+    // A wild flux is left out of the rise, whose nights start elsewhere if that was a pivot.
+    float pivot = Math.max(pivotOfNightBefore, pivotOfNightWith(mjd));
+    boolean knowsNights = Math.min(largestRecent, pivot) <= Outburst.WILD * flux;
     for (double days : RECENT_DAYS) {
       if (mjd - firstMjd > days
           && !isRecentAndDim(own, mjd, days)
@@ -87,6 +101,18 @@ final class OutburstBound {
       }
     }
     return true;
+  }
+
+  /** Whether a rise to this flux is sure to leave nothing out. */
+  boolean hasNoWildFor(float flux) {
+    return largestRecent <= Outburst.WILD * flux;
+  }
+
+  /** The next detection's time shows whether the last one holds their night together. */
+  private float pivotOfNightWith(double nextMjd) {
+    return !startsNight(nextMjd) && nextMjd - secondLastMjd > Past.NIGHT_GAP_DAYS
+        ? Math.max(pivotOfNight, lastSize)
+        : pivotOfNight;
   }
 
   private boolean hasNoRun(double mjd, double days) {

@@ -217,6 +217,32 @@ class ObjectStateTest {
     assertThat(see(star, 201, 0, 3500).doubles(AlertField.OUTBURST)[0]).isPositive();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void norDoesOneThatAloneHoldsANightTogether(int detectionsSince) {
+    Star star = new Star(3, false);
+    IntStream.range(0, 200).forEach(day -> see(star, day, 0, 400 + day % 7));
+    see(star, 200, 0, 3000);
+    see(star, 200.4, 0, -1e6f);
+    IntStream.range(0, detectionsSince).forEach(_ -> see(star, 200.7, 0, 3200));
+    assertThat(see(star, 200.8, 0, 3500).doubles(AlertField.OUTBURST)[0]).isPositive();
+  }
+
+  @Test
+  void starsWithManyWildFluxesAreSeldomWalkedInALongStare() {
+    Random random = new Random(1);
+    int fromState = 0;
+    for (int stars = 0; stars < 50; stars++) {
+      Star star = new Star(3, false);
+      for (int visit = 0; visit < 560; visit++) {
+        double day = 3 * Math.min(visit, 60) + visit / 2880.0;
+        see(star, day, random.nextInt(6), (float) (250 / random.nextDouble(0.0005, 1)));
+      }
+      fromState += star.fromState;
+    }
+    assertThat(fromState).isGreaterThan(50 * 500 * 97 / 100);
+  }
+
   @Test
   void theRateRunsFromTheStrongestOfTwoAtOneTimeInAThinnedNight() {
     Star star = new Star(3, false);
