@@ -91,7 +91,7 @@ public final class ObjectState {
     if (!state.outburst.rulesOut(
             mark.mjd(), twins.band[own], twins.flux[primary], twins.fluxErr[primary])
         && state.outburst.hasNoWildFor(twins.flux[primary])
-&& RunningOutburst.pays(history, mark.mjd(), walked.summary().daysSincePrevious())) {
+        && RunningOutburst.pays(history, mark.mjd(), walked.summary().daysSincePrevious())) {
       state.rising = new RunningOutburst(OutburstFormula.of(recipe), history, mark.mjd());
     }
     state.add(twins, own);

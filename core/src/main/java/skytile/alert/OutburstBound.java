@@ -79,9 +79,9 @@ final class OutburstBound {
       largestRecent = Math.abs(flux);
     }
     lastSize = Math.abs(flux);
-secondLastMjd = lastMjd;
-lastMjd = mjd;
-return true;
+    secondLastMjd = lastMjd;
+    lastMjd = mjd;
+    return true;
   }
 
   /** Whether the score of a detection that is not before the last is sure to be 0. */

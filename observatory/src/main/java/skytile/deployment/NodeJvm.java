@@ -72,8 +72,6 @@ public final class NodeJvm {
                 "-XX:NmethodSweepActivity=0",
                 "-XX:TieredCompileTaskTimeout=60000",
                 // Less inlining cuts the compiler's work, which the first exposures wait for.
-                "-XX:MaxInlineLevel=9",
-                "-XX:InlineSmallCode=1000",
                 "-XX:FreqInlineSize=100",
                 // Or the C library keeps hundreds of MiB that buffers and the compiler have freed.
                 "-XX:TrimNativeHeapInterval=5000",
