@@ -43,8 +43,6 @@ public final class ReplicaCalls {
 
   private record Call(List<Integer> shards, CompletableFuture<?> reply) {}
 
-  private static final long GOLDEN_RATIO = 0x9e3779b97f4a7c15L;
-
   private final Scheduler loop;
   private final Peers peers;
 
@@ -131,32 +129,17 @@ public final class ReplicaCalls {
 
   /** Asks any voter, in the same way. */
   public <R> CompletableFuture<R> askVoter(Patience patience, Request<R> request) {
-    return new Inquiry<R>(
-            (known, _) -> rotated(known.voters(), peers.self()), true, patience, _ -> request)
+    return new Inquiry<R>((known, _) -> spread(known.voters()), true, patience, _ -> request)
         .start(List.of(0))
         .thenApply(List::getFirst);
   }
 
-  /**
-   * Asks the voter whose turn it is, and then the next ones. So a site's nodes agree on it.
-   *
-   * @param turn such as an exposure's id. Steps of 5 or 10 are dealt out like any others
-   */
-  public <R> CompletableFuture<R> askVoterInTurn(long turn, Patience patience, Request<R> request) {
-    BiFunction<ClusterMap, Integer, List<Integer>> voters =
-        (known, _) ->
-            rotated(
-                known.voters(),
-                (int) Math.unsignedMultiplyHigh(turn * GOLDEN_RATIO, known.voters().size()));
-    return new Inquiry<R>(voters, false, patience, _ -> request)
-        .start(List.of(0))
-        .thenApply(List::getFirst);
-  }
-
-  /** How many voters this node's site has. */
-  public int nearVoters() {
-    return (int)
-        map.get().stream().flatMap(known -> known.voters().stream()).filter(this::isNear).count();
+  /** The voters of this node's site, on whose order its nodes agree. */
+  public List<Integer> nearVoters() {
+    return map.get().stream()
+        .flatMap(known -> known.voters().stream())
+        .filter(this::isNear)
+        .toList();
   }
 
   /** Over how many nodes one copy of the survey is spread, rounded down. */
@@ -168,9 +151,9 @@ public final class ReplicaCalls {
     return known.replicas().get(shard);
   }
 
-  private static List<Integer> rotated(List<Integer> voters, int places) {
+  private List<Integer> spread(List<Integer> voters) {
     List<Integer> rotated = new ArrayList<>(voters);
-    Collections.rotate(rotated, places);
+    Collections.rotate(rotated, peers.self());
     return rotated;
   }
 

@@ -1,6 +1,10 @@
 package skytile.store.replica;
 
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import skytile.cluster.Peers;
@@ -32,10 +36,19 @@ final class SliceSource implements SliceWindow.Source {
 
   private static final long BACKLOG_ENDS_NANOS = Duration.ofSeconds(2).toNanos();
 
+  private static final Duration GRACE = Timeouts.HEARTBEAT.multipliedBy(2);
+  private static final long GRACE_NANOS_A_ROW = 2000;
+
+  /** A voter that has refused or lagged misses its turns for so long. */
+  private static final Duration REST = Timeouts.SLOW;
+
+  private static final long GOLDEN_RATIO = 0x9e3779b97f4a7c15L;
+
   private final Scheduler loop;
   private final Peers peers;
   private final ReplicaCalls others;
   private final Predicate<Duration> ownLogWasLedWithin;
+  private final Map<Integer, Long> lapsedNanos = new HashMap<>();
   private long backlogEndNanos;
 
   SliceSource(
@@ -56,24 +69,42 @@ final class SliceSource implements SliceWindow.Source {
 
   @Override
   public CompletableFuture<Followed> fetchLarge(Follow request, ExposureRecord exposure) {
-    boolean isInTurn = isInTurn(exposure);
+    Optional<Integer> inTurn = voterInTurn(exposure);
     long now = loop.nanoTime();
     long leftNanos = Math.max(0, backlogEndNanos - now) + NANOS_A_ROW * exposure.bulk();
     backlogEndNanos = now + Math.min(leftNanos, BACKLOG_ENDS_NANOS);
-    return isInTurn
-        ? others.askVoterInTurn(exposure.id(), Patience.USUAL, request)
-        : fetch(request);
+    return inTurn.map(voter -> fetchFrom(voter, request, exposure)).orElseGet(() -> fetch(request));
   }
 
   @Override
   public long mostBulkAhead(ExposureRecord next) {
-    return (long) SliceWindow.MAX_BULK * (isInTurn(next) ? LEAST_TURNS : 1);
+    return (long) SliceWindow.MAX_BULK * (voterInTurn(next).isPresent() ? LEAST_TURNS : 1);
   }
 
-  private boolean isInTurn(ExposureRecord exposure) {
-    return backlogEndNanos - loop.nanoTime() > 0
-        && exposure.bulk() <= MAX_BULK_IN_TURN
-        && others.nodesACopy() >= LEAST_TURNS
-        && others.nearVoters() >= LEAST_TURNS;
+  private Optional<Integer> voterInTurn(ExposureRecord exposure) {
+    List<Integer> voters = others.nearVoters();
+    if (backlogEndNanos - loop.nanoTime() <= 0
+        || exposure.bulk() > MAX_BULK_IN_TURN
+        || Math.min(voters.size(), others.nodesACopy()) < LEAST_TURNS) {
+      return Optional.empty();
+    }
+    // A remainder would give all turns to one voter where ids rise by fives or tens.
+    int voter =
+        voters.get((int) Math.unsignedMultiplyHigh(exposure.id() * GOLDEN_RATIO, voters.size()));
+    Long lapsed = lapsedNanos.get(voter);
+    return Optional.of(voter).filter(_ -> lapsed == null || loop.hasPassed(REST, lapsed));
+  }
+
+  /** All replicas wait for that one voter, so it gets only a moment. */
+  private CompletableFuture<Followed> fetchFrom(
+      int voter, Follow request, ExposureRecord exposure) {
+    return peers
+        .call(voter, request, GRACE.plusNanos(GRACE_NANOS_A_ROW * exposure.bulk()))
+        .exceptionallyComposeAsync(
+            _ -> {
+              lapsedNanos.put(voter, loop.nanoTime());
+              return fetch(request);
+            },
+            loop);
   }
 }
