@@ -57,6 +57,11 @@ Whole clusters, in core-µs a detection: three nodes of two shared cores, one ru
 Other speed work lies between the first two columns, and one run cannot show 3%. So the owner's steps were timed side by side, eight times, just before and after the change.
 With histories of 1,000 the medians were 2.52 and 2.54 for a hot head, 8.2 and 7.6 for a join, and 37.5 and 37.1 for a whole walk. No cost shows, within a spread of about a tenth.
 
+A profile is a finer gauge. One node took 30,000 detections a second with histories of 400 to 600 and 300 filters, and had no column declared. Of 104 core-seconds, with the loading and without the compiler, **0.7%** lay in or below any method for editions, extras, sides or layouts.
+Two thirds of that reads the records, which a node without columns would also do. The profile cannot see what columns cost other code, such as by larger objects.
+
+On a quiet cluster of 3x8 at d5462b74, `bench paced --filtered 0 --mean-history 100` cost 56.7 core-µs a detection with no column, 59.2 with 3, and 135.9 with 100. Each is a single run.
+
 ## Memory
 
 Every bound counted core records. An entry can now be 30 times as long, and its JSON longer still, since even a null has its name. So a layout has a weight, from which follow the detections of a page and the length at which a history is read in pages.

@@ -67,3 +67,35 @@ So an object that was seen once pays for its id, its time, its score and two cop
 
 `bench-objects --objects 100000000 --shape 3x8` made 102.8 million objects. This is one run, on a machine whose host took about a sixth of the processor time, and beside an idle cluster. Selective questions and orders over the whole sky took 0.06 to 0.43 s, and 0.7 to 5.3 core-seconds.
 The first query after the load took 19.6 s, since it had most of the table to make, and one after a further exposure 0.19 s. DuckDB was not run at this size.
+
+## Why the first query stays slow
+
+Making a row takes 1.4 to 2 core-µs with short histories. The profile is flat: reading the curve takes three tenths, the newest alert's scores a quarter, packing a tenth, and the index most of the rest.
+Only the listing had waste, a sixth of the time with many layers, since each layer was listed up to the whole limit of a step. It now stops at the last id that can count. That gain was not timed.
+
+So 103 million rows cost at least 140 core-seconds: 10 s on the fifteen threads that queries have, and 6 s on all 24 cores. Only upkeep could bring that to 2 s, and the bench adds objects hundreds of times as fast as a survey does.
+But a detection costs only about 14 core-µs until it is published, so keeping up with a stream of new objects would cost a tenth more for each replica that did it. The main job comes first, and upkeep keeps its 4% of a thread.
+
+## What upkeep costs
+
+One node took 30,000 detections a second with histories of 400 to 600 and 300 filters, on shared cores. The table's code had 1.0% of 104 core-seconds in a profile, with the loading and without the compiler.
+
+## Cones against 3.1.0
+
+A plain cone now has 44 columns, and had 4. These are a node's core-ms for a cone of 274 objects, on a field of 1,500 visits, each from one run on a busy machine.
+
+| | warm | files evicted |
+| --- | --- | --- |
+| 3.1.0 | 1.1 | 2.1 |
+| with `columns=` naming the old four, as Python's `cone()` does | 1.2, 1.4 | 3.0, 2.6 |
+| whole rows, by unpacking all of each block | 4.4 | 6.3 |
+| whole rows, picked out of the blocks | 3.2 | 5.3 |
+
+So a request that names no columns **is slower than it was**, by about 2 ms. We kept the whole rows, since a cone that gives only positions was one of the complaints.
+
+Whether to walk a few objects or read their block was first judged by their number alone, so a small cone on a deep field walked whole histories beside a table that had the rows. The stretch's longest history now counts too.
+
+## Pages of a watchlist
+
+Each page searched the whole list. A cache would have held tens of megabytes for clients that may have left, and the next page may go to another node. Instead a page by id searches from its first id on, and goes four times as far whenever it is not yet full.
+With 610,000 cones a page fell from 3.0 core-seconds to 0.9, most of which reads the list. A page with `orderBy` still needs all of it, so a long answer is best asked for as one table.

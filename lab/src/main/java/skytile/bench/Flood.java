@@ -58,9 +58,9 @@ final class Flood implements AutoCloseable {
     return bytes.sum();
   }
 
-  /** Waits until some answer has begun, and gives the seconds to that, or NaN after a minute. */
+  /** Waits until some answer has begun, and gives the seconds to that, or NaN if none does. */
   double firstAnswerSeconds() {
-    return firstAnswer.completeOnTimeout(Double.NaN, 1, TimeUnit.MINUTES).join();
+    return firstAnswer.completeOnTimeout(Double.NaN, 5, TimeUnit.MINUTES).join();
   }
 
   private void repeat(int client) {
