@@ -113,8 +113,10 @@ final class ColumnEncoder {
   private void findRange(ObjectColumn.Type type) {
     long low = Long.MAX_VALUE;
     long high = Long.MIN_VALUE;
+    int unused = unusedBits(type);
+    long magnitude = magnitudeBits(type);
     for (int at = 0; at < count; at++) {
-      long rank = rank(type, values[at]);
+      long rank = rank(values[at], unused, magnitude);
       low = Math.min(low, rank);
       high = Math.max(high, rank);
     }
@@ -228,14 +230,18 @@ final class ColumnEncoder {
   }
 
   /** A signed number that orders values as they are ordered. It is its own inverse. */
-  private static long rank(ObjectColumn.Type type, long bits) {
-    if (type == ObjectColumn.Type.DOUBLE) {
-      return bits ^ (bits >> 63 >>> 1);
-    }
-    int low = (int) bits;
-    return type == ObjectColumn.Type.LONG
-        ? bits
-        : type == ObjectColumn.Type.FLOAT ? low ^ (low >> 31 >>> 1) : low;
+  private static long rank(long bits, int unused, long magnitude) {
+    long signed = bits << unused >> unused;
+    return signed ^ ((signed >> 63) & magnitude);
+  }
+
+  private static int unusedBits(ObjectColumn.Type type) {
+    return type == ObjectColumn.Type.LONG || type == ObjectColumn.Type.DOUBLE ? 0 : Integer.SIZE;
+  }
+
+  /** The bits in which a negative value differs from its rank. */
+  private static long magnitudeBits(ObjectColumn.Type type) {
+    return type.isReal() ? Long.MAX_VALUE >>> unusedBits(type) : 0;
   }
 
   private static byte[] bound(ObjectColumn.Type type, long rank) {
@@ -246,7 +252,7 @@ final class ColumnEncoder {
           case LONG, DOUBLE -> Long.BYTES;
         };
     byte[] word = new byte[Long.BYTES];
-    ByteBuffer.wrap(word).order(ByteOrder.LITTLE_ENDIAN).putLong(rank(type, rank));
+    ByteBuffer.wrap(word).order(ByteOrder.LITTLE_ENDIAN).putLong(rank(rank, unusedBits(type), magnitudeBits(type)));
     return Arrays.copyOf(word, length);
   }
 
