@@ -38,3 +38,18 @@ The profile is now flat: the objects' rows take a quarter, Zstandard 15%, the ke
   A curve that a page cuts is read again in pages, so no length of curve needs more memory.
 - **Recipes.** An object's scores need the recipe of its newest exposure. Reading the whole register first held up the shards for 1.3 s, and longer with each night. Recipes never fall, so bisection finds them, and the coverage is written beside the shards.
 - **Open files.** A shard of a backup is closed once it is read, and fewer are read at once as increments pile up. One shard still holds a file of each increment.
+
+## A second look
+
+16 million detections of 3.4 million objects, from one node on busy cores. Equal runs took 18 to 33 core-seconds in the command, so gains are read from the profile. The files kept their bytes.
+
+| change | before | after |
+| --- | --- | --- |
+| a column's range is found without a branch on its type | 1.0 to 1.2 core-s | 0.1 |
+| an object's recipe is not sought in a tree of boxed ids | 0.4 core-s | 0.03 |
+| each request goes to the node with the fewest under way, and 16 shards are read in place of 12 | one node read every page | not timed |
+
+An export of next to nothing costs 9 core-seconds, and the rest about 0.6 core-µs a row in the command and 0.2 in the node. On ten cores that would allow 11 million rows a second at 100 million, if every core were full throughout. **The aim is still not shown.**
+
+Up to 5 core-seconds go to the interpreter, while the workers keep the compiler from its cores. One loop that seemed slow was only that, and rewriting it gained nothing.
+`-Xbatch` doubled the wait, and the first compiler alone, less inlining and later profiling all stayed within the noise.

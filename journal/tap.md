@@ -69,3 +69,22 @@ One node with 995,563 objects and 500,000 exposures, on eight cores that other w
 | `coverage` | 2.7, 2.6, 0.9 |
 
 The runs differ by more than the floods do, so they do not show that the target is met. `tap-schema` missed it each time.
+
+A quiet machine then gave 3.4 for `tap-schema`, 2.7 for `coverage`, and 2.0 to 2.1 for `tap` and `objects-table`. We suspected work outside the class of queries, but **the gauge was wrong**.
+It took the usual times once, and each exposure lengthens the field's histories: an exposure's alerts had 92 MB when the usual times began, and 137 MB six floods later. Each flood is now held against the exposures just before it.
+
+These are single runs on a quiet 3x8 with 300 clients, each the median of seven exposures. The last two columns changed the scheduling of the queries' threads from outside.
+
+| flood | as it is | time slices of 20 ms | `SCHED_IDLE` |
+| --- | --- | --- | --- |
+| `tap-schema` | 1.64 | 1.25 | 1.21 |
+| `coverage` | 1.18 | 1.07 | 1.13 |
+| `tap` | 1.69 | 1.50 | 1.14 |
+| `objects` | 1.44 | 1.17 | 1.12 |
+| the usual wait | 0.15 to 0.20 s | 0.24 to 0.27 s | 0.24 to 0.27 s |
+
+So these four meet the target. The later columns also had a warmer compiler and a longer usual wait, which flatter them. Neither was built: under `SCHED_IDLE` a thread that holds a lock can starve, and `coverage` gave a third as many answers.
+The run came before [the fix to the garbage of XML answers](bugs/xml-answers-flood-the-collector.md). `objects-table` and `objects-list` were not timed again on a quiet machine.
+
+`objects-table` had shown no answer at all. The flood's clients name themselves as a proxy would, so their CSV [is made once before it starts](bugs/csv-cut-hidden-by-a-proxy.md), and 800,000 ordered rows outlasted the flood. An ordered row cost 30 core-µs among 3 million, since each is fetched from another place.
+A flood now runs until an answer has begun, and fails if none does.

@@ -252,7 +252,9 @@ final class ColumnEncoder {
           case LONG, DOUBLE -> Long.BYTES;
         };
     byte[] word = new byte[Long.BYTES];
-    ByteBuffer.wrap(word).order(ByteOrder.LITTLE_ENDIAN).putLong(rank(rank, unusedBits(type), magnitudeBits(type)));
+    ByteBuffer.wrap(word)
+        .order(ByteOrder.LITTLE_ENDIAN)
+        .putLong(rank(rank, unusedBits(type), magnitudeBits(type)));
     return Arrays.copyOf(word, length);
   }
 
