@@ -1,5 +1,6 @@
 package skytile.store.replica;
 
+import skytile.limit.MemoryShare;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,6 +24,9 @@ import skytile.world.Unavailable;
 public final class RunCopy {
   /** Reads under way, so that the source's disk, the link and this disk all work at once. */
   private static final int WINDOW = 4;
+
+  /** Offers that one copy holds in memory: 8 MiB by default. */
+  private static final long GATHERED_BYTES = ((long) MemoryShare.PROCESS_MIB << 20) / 512;
 
   private record Asked(
       List<Offer.Stretch> stretches, CompletableFuture<ShardRuns.RunBytes> reply) {}
@@ -48,6 +52,37 @@ public final class RunCopy {
    * pages.
    */
   public static CompletableFuture<Optional<ShardRuns.Offered>> ask(
+      ShardCopy.Source source, ShardRuns.OfferRuns wanted) {
+    return gather(source, wanted, GATHERED_BYTES);
+  }
+
+  /**
+   * Each commit writes the list of all shards' manifests, which can outweigh an offer that is full
+   * of small runs. Such an offer needs no more of its node, so it joins the next, if that comes.
+   */
+  private static CompletableFuture<Optional<ShardRuns.Offered>> gather(
+      ShardCopy.Source source, ShardRuns.OfferRuns wanted, long roomBytes) {
+    return askOnce(source, wanted)
+        .thenCompose(
+            first -> {
+              long bytes = first.map(it -> it.offer().bytesIfAllEnclosed()).orElse(0L);
+              if (bytes < Offer.MESSAGE_BYTES || bytes >= roomBytes) {
+                return CompletableFuture.completedFuture(first);
+              }
+              Offer offer = first.orElseThrow().offer();
+              int last = offer.shards().getLast();
+              List<Integer> rest = wanted.shards().stream().filter(it -> it > last).toList();
+              if (rest.isEmpty()) {
+                return CompletableFuture.completedFuture(first);
+              }
+              return gather(source, new ShardRuns.OfferRuns(rest, wanted.after(), wanted.asOf()), roomBytes - bytes)
+                  .exceptionally(_ -> Optional.empty()) // those shards' own copy meets it again
+                  .thenApply(
+                      next -> next.map(it -> new ShardRuns.Offered(it.node(), offer.then(it.offer()))).or(() -> first));
+            });
+  }
+
+  private static CompletableFuture<Optional<ShardRuns.Offered>> askOnce(
       ShardCopy.Source source, ShardRuns.OfferRuns wanted) {
     return source
         .offer(wanted)

@@ -1,5 +1,6 @@
 package skytile.store.shard;
 
+import java.util.stream.Stream;
 import java.util.List;
 import skytile.save.ledger.Lineage;
 
@@ -27,6 +28,9 @@ public record Offer(long after, long through, List<Lot> lots) {
   /** The bytes that one read may ask for. */
   public static final int READ_BYTES = 1 << 20;
 
+  /** An offer ends with the shard that takes its own bytes past this. */
+  public static final int MESSAGE_BYTES = 2 << 20;
+
   /** A run that is no larger comes with the offer. So a read names few runs. */
   static final int ENCLOSED_BYTES = 64 << 10;
 
@@ -35,5 +39,18 @@ public record Offer(long after, long through, List<Lot> lots) {
 
   public List<Integer> shards() {
     return lots.stream().map(Lot::shard).toList();
+  }
+
+  /** Those of its runs, or 0 if any has yet to be read from the giver. */
+  public long bytesIfAllEnclosed() {
+    List<OfferedRun> runs = lots.stream().flatMap(lot -> lot.runs().stream()).toList();
+    return runs.stream().allMatch(run -> run.bytes().length == run.label().bytes())
+        ? runs.stream().mapToLong(run -> run.bytes().length).sum()
+        : 0;
+  }
+
+  /** With the later shards of another offer of the same exposures. */
+  public Offer then(Offer next) {
+    return new Offer(after, through, Stream.concat(lots.stream(), next.lots.stream()).toList());
   }
 }

@@ -16,10 +16,7 @@ import skytile.world.Unavailable;
  * tell the replica that they are read from of its damage. Calls block.
  */
 public final class Offering {
-  /** An offer ends with the shard that takes its own bytes past this. */
-  private static final long MESSAGE_BYTES = 2 << 20;
-
-  /** Or the bytes of its runs past this, which are worth the syncs of a commit. */
+  /** An offer also ends once its runs have so many bytes, which are worth the syncs of a commit. */
   private static final long COMMIT_BYTES = 32 << 20;
 
   /** Light curves that must be packed anew are left to pages if they are longer than this. */
@@ -37,7 +34,7 @@ public final class Offering {
   }
 
   public boolean isFull() {
-    return messageBytes >= MESSAGE_BYTES || runBytes >= COMMIT_BYTES;
+    return messageBytes >= Offer.MESSAGE_BYTES || runBytes >= COMMIT_BYTES;
   }
 
   /** Adds a shard that has applied all that is wanted. */
