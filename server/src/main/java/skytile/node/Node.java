@@ -26,6 +26,7 @@ import skytile.node.settings.Setting;
 import skytile.node.settings.Settings;
 import skytile.publish.kafka.KafkaSettings;
 import skytile.save.access.ClusterLedger;
+import skytile.save.raft.LogState;
 import skytile.save.raft.RatisLog;
 import skytile.save.register.RegisterStore;
 import skytile.serve.api.ColumnRoutes;
@@ -35,6 +36,7 @@ import skytile.serve.api.PointingRoute;
 import skytile.serve.api.PublicApi;
 import skytile.serve.api.RejoinRoute;
 import skytile.serve.api.WithdrawalRoute;
+import skytile.serve.backup.BackupContents;
 import skytile.serve.backup.LoadCheck;
 import skytile.serve.http.HttpLimits;
 import skytile.serve.http.HttpServer;
@@ -70,6 +72,7 @@ final class Node {
     data.requireNoLoadUnderWay();
     SpillFiles.keepIn(data.root(), Wiring.reserveBytes(settings));
     Disk shards = new FolderDisk(data.shards());
+    boolean warmsUp = settings.get(Setting.WARM_UP) && !endsAnOutage(settings, shards);
     Member self = settings.self();
     ProcessMetrics metrics = new ProcessMetrics(data.root().toFile());
     world = new RealWorld("", onBug).world();
@@ -91,7 +94,7 @@ final class Node {
             metrics,
             data,
             kafka,
-            settings.get(Setting.WARM_UP),
+            warmsUp,
             Optional.of(settings.identity()).filter(_ -> settings.members().size() > 1));
     new NodeMetrics(metrics, settings, world.loop(), services);
     world.loop().execute(this::checkCharter);
@@ -106,6 +109,16 @@ final class Node {
     if (!Settings.isLoopback(settings.listenHost())) {
       KernelSettings.warnIfMissing();
     }
+  }
+
+  /** The whole survey waits for a lone node's first start after a promotion or a restore. */
+  private static boolean endsAnOutage(Settings settings, Disk shards) throws IOException {
+    return settings.members().size() == 1
+        && LogState.of(DataFolder.logOf(settings)) == LogState.FOUNDED
+        && BackupContents.read(shards)
+            .flatMap(BackupContents::outlook)
+            .filter(it -> !it.losses().isEmpty())
+            .isPresent();
   }
 
   /** Hands over the lead before a planned stop, which spares the others an election. */

@@ -210,6 +210,20 @@ class PromotionStepsTest {
   }
 
   @Test
+  void theSurveyDoesNotWaitForARehearsal() throws Exception {
+    succeeds("promote", mirror, "--dir=" + cluster, "--base-port=" + port, "--set=marks-dir=marks");
+    try {
+      assertThat(succeeds("cluster", "up", "--dir=" + cluster)).contains("is ready");
+      assertThat(cluster.resolve("node-0/node.log"))
+          .content()
+          .contains("listens")
+          .doesNotContain("warm");
+    } finally {
+      succeeds("cluster", "down", "--dir=" + cluster);
+    }
+  }
+
+  @Test
   void aShardThatIsAheadIsKeptAsItWasBeforeItIsCutBack() throws Exception {
     Lineage end = RegisterStore.open(new FolderDisk(mirror.resolve("register"))).end();
     try (ShardStore shard = new SegmentStore(new FolderDisk(mirror.resolve("shards"))).open(0)) {

@@ -1,6 +1,5 @@
 package skytile.store.replica;
 
-import skytile.limit.MemoryShare;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,6 +9,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import skytile.limit.MemoryShare;
 import skytile.save.ledger.Lineage;
 import skytile.store.shard.Consignment;
 import skytile.store.shard.Offer;
@@ -75,10 +75,15 @@ public final class RunCopy {
               if (rest.isEmpty()) {
                 return CompletableFuture.completedFuture(first);
               }
-              return gather(source, new ShardRuns.OfferRuns(rest, wanted.after(), wanted.asOf()), roomBytes - bytes)
+              return gather(
+                      source,
+                      new ShardRuns.OfferRuns(rest, wanted.after(), wanted.asOf()),
+                      roomBytes - bytes)
                   .exceptionally(_ -> Optional.empty()) // those shards' own copy meets it again
                   .thenApply(
-                      next -> next.map(it -> new ShardRuns.Offered(it.node(), offer.then(it.offer()))).or(() -> first));
+                      next ->
+                          next.map(it -> new ShardRuns.Offered(it.node(), offer.then(it.offer())))
+                              .or(() -> first));
             });
   }
 

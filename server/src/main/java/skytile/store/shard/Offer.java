@@ -1,7 +1,7 @@
 package skytile.store.shard;
 
-import java.util.stream.Stream;
 import java.util.List;
+import java.util.stream.Stream;
 import skytile.save.ledger.Lineage;
 
 /**
