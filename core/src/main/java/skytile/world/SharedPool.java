@@ -20,4 +20,12 @@ public interface SharedPool extends Executor {
   default Executor forMany() {
     return task -> shareOf(new Object()).execute(task);
   }
+
+  /**
+   * Runs tasks before all others. It is for the few short steps that every client waits for, one
+   * after another, each of which would otherwise wait a whole round of the clients.
+   */
+  default Executor first() {
+    return this;
+  }
 }

@@ -33,6 +33,7 @@ public final class FairPool implements SharedPool {
   private final Map<Object, Share> shares = new LinkedHashMap<>();
   private final NavigableSet<Share> ready =
       new TreeSet<>(comparingLong((Share it) -> it.usedNanos).thenComparingLong(it -> it.turn));
+  private final Queue<Runnable> urgent = new ArrayDeque<>();
   private long virtualNanos;
   private long turns;
   private int busyClients;
@@ -53,6 +54,16 @@ public final class FairPool implements SharedPool {
     return task -> submit(client, task);
   }
 
+  @Override
+  public Executor first() {
+    return task -> {
+      synchronized (this) {
+        urgent.add(task);
+      }
+      threads.execute(this::runNext);
+    };
+  }
+
   private void submit(Object client, Runnable task) {
     synchronized (this) {
       Share share = shares.computeIfAbsent(client, _ -> new Share());
@@ -69,13 +80,20 @@ public final class FairPool implements SharedPool {
   }
 
   private void runNext() {
-    Share share;
-    Runnable task;
-    synchronized (this) {
-      share = ready.removeFirst();
-      task = share.waiting.remove();
-      lineUp(share);
+    next().run();
+  }
+
+  private synchronized Runnable next() {
+    if (!urgent.isEmpty()) {
+      return urgent.remove();
     }
+    Share share = ready.removeFirst();
+    Runnable task = share.waiting.remove();
+    lineUp(share);
+    return () -> run(task, share);
+  }
+
+  private void run(Runnable task, Share share) {
     long startNanos = nanoTime.getAsLong();
     try {
       task.run();

@@ -60,6 +60,8 @@ public final class TileOwners {
   /** Puts answers together, which may come on a thread of the network. */
   private final Executor finisher;
 
+  private final Executor liveHeadsFinisher;
+
   public TileOwners(
       World world,
       ReplicaCalls replicas,
@@ -70,6 +72,7 @@ public final class TileOwners {
     this.histories = histories;
     this.published = published;
     finisher = world.senders().forMany();
+ liveHeadsFinisher = world.senders().first();
     this.waits = waits;
     this.replicas = replicas;
     this.map = map;
@@ -165,7 +168,7 @@ public final class TileOwners {
           Fetch fetch = new Fetch(known, keys, null, recipe, false, live);
           return fetch
               .fromOwners(fetch.orders.shards())
-              .thenApplyAsync(built -> fetch.orders.heads(keys, recipe, built), finisher);
+              .thenApplyAsync(built -> fetch.orders.heads(keys, recipe, built), live ? liveHeadsFinisher : finisher);
         });
   }
 

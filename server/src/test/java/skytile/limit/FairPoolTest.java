@@ -47,6 +47,18 @@ class FairPoolTest {
   }
 
   @Test
+  void aChainOfFirstTasksWaitsForNoRoundOfTheClients() {
+    for (int chain = 0; chain < 1000; chain++) {
+      repeat(Object::new, 0, 1000);
+    }
+    AtomicBoolean ran = new AtomicBoolean();
+    pool.first().execute(() -> pool.first().execute(() -> ran.set(true)));
+    runUntil(1000);
+    assertThat(ran).isTrue();
+    assertThat(thread).hasSize(1000);
+  }
+
+  @Test
   void aFloodOfNewClientsStarvesNoOldOne() {
     repeat(() -> "old", 0, 1000);
     for (int chain = 0; chain < 9; chain++) {

@@ -74,14 +74,17 @@ record Party(
 
   /**
    * No member's client can use up the share of a convoy of several. One filter may be broad, so
-   * convoys with just one have a limited share.
+   * convoys with just one have a limited share. That of most of the node's streams goes first.
    */
   Executor senders(Streams streams) {
     SharedPool pool = streams.senders(isLive && !isCostly);
     if (seats.size() == 1) {
       return pool.shareOf(origin);
     }
-    return isFiltered && !hasSeveralFilters() ? pool.shareOf(Convoy.class) : pool.forMany();
+    if (isFiltered && !hasSeveralFilters()) {
+      return pool.shareOf(Convoy.class);
+    }
+    return isLive && 2 * seats.size() > streams.openStreams() ? pool.first() : pool.forMany();
   }
 
   boolean hasSeveralFilters() {

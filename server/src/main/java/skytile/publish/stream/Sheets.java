@@ -1,5 +1,6 @@
 package skytile.publish.stream;
 
+import skytile.world.SharedPool;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.Optional;
@@ -64,7 +65,7 @@ final class Sheets {
   private final Scopes scopes;
   private final Screens screens = new Screens();
   private final DeepFields deepFields = new DeepFields();
-  private final Executor executor;
+  private final SharedPool senders;
   private final LongSupplier nanoTime;
   private final int sheetRows;
   private final int mostScreened;
@@ -77,7 +78,7 @@ final class Sheets {
     this.scopes = scopes;
     this.owners = owners;
     this.filters = filters;
-    executor = world.senders().forMany();
+    senders = world.senders();
     nanoTime = world.loop()::nanoTime;
     long sheetBytes = limits.replay().sheetCacheBytes() / LEAST_SHEETS;
     int leastRows = Math.min(LEAST_ROWS, limits.chunkBytes() / Sheet.KEY_BYTES);
@@ -167,7 +168,8 @@ final class Sheets {
 
   private final class Lane {
     final boolean isLive;
-    final SharedCache<Span.Key, Listing> listings;
+ final Executor executor;
+ final SharedCache<Span.Key, Listing> listings;
     final SharedCache<Kind, Sheet> sheets;
 
     // Heads and screens can take long, and a listing should not wait for those of another stream.
@@ -180,6 +182,7 @@ final class Sheets {
 
     Lane(boolean isLive, StreamLimits.Budget budget) {
       this.isLive = isLive;
+ executor = isLive ? senders.first() : senders.forMany();
       listings =
           new SharedCache<>(budget::keyBytes, it -> Math.min(it.heapBytes(), budget.keyBytes()));
       sheets =
@@ -249,7 +252,7 @@ final class Sheets {
       ChunkMaker.builtBytes(isLive).increment(heads.start(heads.size()));
       if (!isLive || scopes.hasLiveFilters()) {
         // A filter takes an object now and then, and its history must not have gaps by then.
-        executor.execute(() -> owners.follow(heads));
+        senders.forMany().execute(() -> owners.follow(heads));
       }
       if (isLive) {
         sheet.sift(filters);
