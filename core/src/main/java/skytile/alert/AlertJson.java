@@ -45,6 +45,12 @@ public final class AlertJson {
   /** The fields of detections that have declared columns. A survey has a handful of such kinds. */
   private static final Map<DetectionLayout, Field[]> WIDE = new ConcurrentHashMap<>();
 
+  /** Adds a history's text to a line. */
+  public interface HistoryText {
+    /** Does as {@link HistoryJson#write}, for the records from this offset of the alerts. */
+    int write(int from, int count) throws IOException;
+  }
+
   private interface Entries {
     void write(int detections) throws IOException;
   }
@@ -59,13 +65,13 @@ public final class AlertJson {
   /** The same, for alerts that may each be a {@link MatchedAlert}. */
   public static byte[] lines(AlertSchema schema, boolean hasMatches, byte[] alerts, int length) {
     ByteArrayOutputStream out = new ByteArrayOutputStream(GROWTH * length);
-    writeLines(schema, hasMatches, alerts, 0, length, out);
+    writeLines(schema, hasMatches, alerts, 0, length, out, (from, count) -> HistoryJson.write(schema.history(), alerts, from, count, out));
     return out.toByteArray();
   }
 
   /** The same, for the alerts in a range. It closes the stream. */
   public static void writeLines(
-      AlertSchema schema, boolean hasMatches, byte[] alerts, int from, int to, OutputStream out) {
+      AlertSchema schema, boolean hasMatches, byte[] alerts, int from, int to, OutputStream out, HistoryText history) {
     Field[] summary = summary(schema);
     try (JsonGenerator json = FACTORY.createGenerator(out).setRootValueSeparator(null)) {
       BinaryDecoder in = DecoderFactory.get().binaryDecoder(alerts, from, to - from, null);
@@ -78,10 +84,8 @@ public final class AlertJson {
             hasMatches,
             count -> {
               int start = to - in.inputStream().available();
-              var records = schema.history().reader(alerts, start, to);
               json.flush();
-              HistoryJson.write(schema.history(), records, count, out);
-              in.skipFixed(records.end() - start);
+ in.skipFixed(history.write(start, count) - start);
             });
         json.writeRaw('\n');
       }
@@ -114,7 +118,7 @@ public final class AlertJson {
     if (!areFirst && count > 0) {
       out.write(',');
     }
-    Uncheck.run(() -> HistoryJson.write(layout, layout.reader(records), count, out));
+    Uncheck.run(() -> HistoryJson.write(layout, records, 0, count, out));
     return out.toByteArray();
   }
 

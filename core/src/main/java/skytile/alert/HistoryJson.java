@@ -11,7 +11,7 @@ import skytile.exposure.DetectionLayout;
 import tools.jackson.core.io.NumberOutput;
 
 /** Detections as JSON. They are nearly all of a stream's text, and need no escaping. */
-final class HistoryJson {
+public final class HistoryJson {
   /** Of a detection's own fields. */
   private static final int MOST_CORE_BYTES = 96 + 7 * 32;
 
@@ -36,10 +36,9 @@ final class HistoryJson {
 
   private HistoryJson() {}
 
-  /** Writes the reader's next records, with commas between them. */
-  static void write(
-      DetectionLayout layout, DetectionLayout.Reader record, int count, OutputStream out)
-      throws IOException {
+  /** Writes so many records, with commas between them, and gives the offset after them. */
+  public static int write(DetectionLayout layout, byte[] records, int from, int count, OutputStream out) throws IOException {
+    DetectionLayout.Reader record = layout.reader(records, from, records.length);
     byte[][] names = new byte[layout.size()][];
     int mostBytes = MOST_CORE_BYTES;
     for (int index = 0; index < names.length; index++) {
@@ -64,9 +63,10 @@ final class HistoryJson {
       text[at++] = '}';
     }
     out.write(text, 0, at);
-  }
+ return record.end();
+ }
 
-  /** A declared column's value. A long is a string, since many readers would round it. */
+ /** A declared column's value. A long is a string, since many readers would round it. */
   static String value(Column column, DetectionLayout.Reader record, int index) {
     Column.Type type = column.type();
     if (!record.isMeasured(index) || Double.isInfinite(type.toDouble(record.bits(index)))) {

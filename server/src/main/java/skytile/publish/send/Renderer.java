@@ -48,6 +48,7 @@ final class Renderer {
   private final Semaphore places;
   private final long cacheBytes;
   private final Loan loan;
+ private final HistoryTexts histories;
 
   /** Oldest first, since streams pass through them in order. */
   private final Map<BlockKey, Cached> blocks = new LinkedHashMap<>();
@@ -60,7 +61,8 @@ final class Renderer {
           .description("Bytes of JSON lines that were rendered for this node's streams")
           .register(Metrics.globalRegistry);
 
-  Renderer(int atOnce, long cacheBytes, Loan loan) {
+  Renderer(int atOnce, long cacheBytes, Loan loan, HistoryTexts histories) {
+ this.histories = histories;
     this.loan = loan;
     places = new Semaphore(2 * atOnce);
     this.cacheBytes = cacheBytes;
@@ -150,7 +152,7 @@ final class Renderer {
   private Rendered asJson(JsonLines format, boolean history, OpenBlock block, byte[] avro) {
     Rendered made = new Rendered(block.count(), new SlabRanges(), new ArrayList<>());
     if (format.hasMatches()) {
-      format.render(avro, 0, avro.length, made.bytes);
+      format.render(avro, 0, avro.length, histories, made.bytes);
       return made;
     }
     for (int at = 0; at < block.count(); at++) {
@@ -165,7 +167,7 @@ final class Renderer {
               loan.raise(made.bytes.length() - start, this::trim);
               return known;
             }
-            format.render(avro, from, to, made.bytes);
+            format.render(avro, from, to, histories, made.bytes);
             jsonBytes.increment(made.bytes.length() - start);
             made.ownLines.add(key);
             return made.bytes.last(made.bytes.length() - start);

@@ -1,0 +1,91 @@
+package skytile.publish.send;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import java.util.zip.CRC32C;
+import skytile.alert.AlertJson;
+import skytile.alert.HistoryJson;
+import skytile.buffer.SlabRanges;
+import skytile.exposure.DetectionLayout;
+
+/**
+ * Keeps the JSON of long histories, in stretches from their start. An object's next alert begins
+ * with the same ones, which are then sent from where they lie. Any thread may use it.
+ */
+final class HistoryTexts {
+  /** Their usual text nearly fills a slab. */
+  static final int STRETCH_ENTRIES = 176;
+
+  /** A detection's id tells its object, and so the stretch. The checksum only makes sure. */
+  private record Stretch(long lastId, long checksum, DetectionLayout layout) {}
+
+  private final long mostBytes;
+
+  /** The longest unused first. */
+  private final SequencedMap<Stretch, SlabRanges> texts = new LinkedHashMap<>();
+
+  private long heldBytes;
+
+  HistoryTexts(long mostBytes) {
+    this.mostBytes = mostBytes;
+  }
+
+  /** Appends the text of so many records, and gives the offset after them. */
+  int write(DetectionLayout layout, byte[] records, int from, int count, SlabRanges out)
+      throws IOException {
+    
+    int start = from;
+    int left = count;
+    // Something is always left for the end, so a comma follows every stretch.
+    for (var record = layout.reader(records, from, records.length);
+        left > STRETCH_ENTRIES;
+        left -= STRETCH_ENTRIES) {
+      for (int entry = 0; entry < STRETCH_ENTRIES; entry++) {
+        boolean _ = record.next();
+      }
+      CRC32C checksum = new CRC32C();
+      checksum.update(records, start, record.end() - start);
+      Stretch stretch = new Stretch(record.id(), checksum.getValue(), layout);
+      if (!share(stretch, out)) {
+        SlabRanges text = render(layout, records, start, record.end());
+        out.share(text);
+        keep(stretch, text);
+      }
+      start = record.end();
+    }
+    return HistoryJson.write(layout, records, start, left, out.copier(AlertJson.GROWTH * (records.length - start)));
+  }
+
+  private static SlabRanges render(DetectionLayout layout, byte[] records, int from, int to)
+      throws IOException {
+    SlabRanges text = new SlabRanges();
+    OutputStream out = text.copier(AlertJson.GROWTH * (to - from));
+    int _ = HistoryJson.write(layout, records, from, STRETCH_ENTRIES, out);
+    out.write(',');
+    return text;
+  }
+
+  private synchronized boolean share(Stretch stretch, SlabRanges out) {
+    SlabRanges text = texts.get(stretch);
+    if (text != null) {
+      texts.putLast(stretch, text);
+      out.share(text);
+    }
+    return text != null;
+  }
+
+  private synchronized void keep(Stretch stretch, SlabRanges text) {
+    if (texts.putIfAbsent(stretch, text) != null) {
+      text.release();
+      return;
+    }
+    heldBytes += text.weight();
+    while (heldBytes > mostBytes) {
+      SlabRanges oldest = texts.pollFirstEntry().getValue();
+      heldBytes -= oldest.weight();
+      oldest.release();
+    }
+  }
+}
