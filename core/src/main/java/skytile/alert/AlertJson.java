@@ -65,13 +65,26 @@ public final class AlertJson {
   /** The same, for alerts that may each be a {@link MatchedAlert}. */
   public static byte[] lines(AlertSchema schema, boolean hasMatches, byte[] alerts, int length) {
     ByteArrayOutputStream out = new ByteArrayOutputStream(GROWTH * length);
-    writeLines(schema, hasMatches, alerts, 0, length, out, (from, count) -> HistoryJson.write(schema.history(), alerts, from, count, out));
+    writeLines(
+        schema,
+        hasMatches,
+        alerts,
+        0,
+        length,
+        out,
+        (from, count) -> HistoryJson.write(schema.history(), alerts, from, count, out));
     return out.toByteArray();
   }
 
   /** The same, for the alerts in a range. It closes the stream. */
   public static void writeLines(
-      AlertSchema schema, boolean hasMatches, byte[] alerts, int from, int to, OutputStream out, HistoryText history) {
+      AlertSchema schema,
+      boolean hasMatches,
+      byte[] alerts,
+      int from,
+      int to,
+      OutputStream out,
+      HistoryText history) {
     Field[] summary = summary(schema);
     try (JsonGenerator json = FACTORY.createGenerator(out).setRootValueSeparator(null)) {
       BinaryDecoder in = DecoderFactory.get().binaryDecoder(alerts, from, to - from, null);
@@ -85,7 +98,7 @@ public final class AlertJson {
             count -> {
               int start = to - in.inputStream().available();
               json.flush();
- in.skipFixed(history.write(start, count) - start);
+              in.skipFixed(history.write(start, count) - start);
             });
         json.writeRaw('\n');
       }

@@ -37,7 +37,9 @@ public final class HistoryJson {
   private HistoryJson() {}
 
   /** Writes so many records, with commas between them, and gives the offset after them. */
-  public static int write(DetectionLayout layout, byte[] records, int from, int count, OutputStream out) throws IOException {
+  public static int write(
+      DetectionLayout layout, byte[] records, int from, int count, OutputStream out)
+      throws IOException {
     DetectionLayout.Reader record = layout.reader(records, from, records.length);
     byte[][] names = new byte[layout.size()][];
     int mostBytes = MOST_CORE_BYTES;
@@ -63,10 +65,10 @@ public final class HistoryJson {
       text[at++] = '}';
     }
     out.write(text, 0, at);
- return record.end();
- }
+    return record.end();
+  }
 
- /** A declared column's value. A long is a string, since many readers would round it. */
+  /** A declared column's value. A long is a string, since many readers would round it. */
   static String value(Column column, DetectionLayout.Reader record, int index) {
     Column.Type type = column.type();
     if (!record.isMeasured(index) || Double.isInfinite(type.toDouble(record.bits(index)))) {

@@ -68,7 +68,7 @@ final class StreamFollower {
    * @param onAnswer is run once, when it has been taken or refused
    */
   void follow(Runnable onAnswer) {
-    try {
+    try (unpacker) {
       Optional<RawResponse> first;
       try {
         first = connectFirst();

@@ -15,10 +15,7 @@ import org.apache.arrow.flatbuf.Message;
 import org.apache.arrow.flatbuf.MessageHeader;
 import org.apache.arrow.flatbuf.RecordBatch;
 import org.apache.avro.Schema;
-import org.apache.avro.file.Codec;
 import org.apache.avro.file.DataFileConstants;
-import org.apache.avro.file.DeflateCodec;
-import org.apache.avro.file.ZstandardCodec;
 import org.apache.avro.generic.GenericDatumReader;
 import org.apache.avro.generic.GenericRecord;
 import org.apache.avro.io.BinaryDecoder;
@@ -30,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * Cuts one subscriber's streams into blocks and progress marks, and notes them in its holdings. It
  * decodes no more than the first id of a block, until it is asked where to resume.
  */
-abstract sealed class Unpacker {
+abstract sealed class Unpacker implements AutoCloseable {
   final Holdings holdings;
 
   private Unpacker(Holdings holdings) {
@@ -54,6 +51,9 @@ abstract sealed class Unpacker {
   /** Of the last block that was noted. */
   abstract long lastAlertId() throws IOException;
 
+  @Override
+  public void close() {}
+
   static CRC32C checksum(byte[] bytes, int offset, int length) {
     CRC32C checksum = new CRC32C();
     checksum.update(bytes, offset, length);
@@ -61,10 +61,11 @@ abstract sealed class Unpacker {
   }
 
   private static final class OfAvro extends Unpacker {
-    private final @Nullable Codec codec;
+    private final @Nullable BlockCodec codec;
     private @Nullable BinaryDecoder decoder;
     private String schema = "";
     private byte[] spare = {};
+    private byte[] packed = {};
     private ByteBuffer last = ByteBuffer.allocate(0);
     private int lastCount;
 
@@ -72,8 +73,8 @@ abstract sealed class Unpacker {
       super(holdings);
       codec =
           switch (codecName) {
-            case DataFileConstants.DEFLATE_CODEC -> new DeflateCodec(1);
-            case DataFileConstants.ZSTANDARD_CODEC -> new ZstandardCodec(1, false, true);
+            case DataFileConstants.DEFLATE_CODEC -> new BlockCodec.Deflate();
+            case DataFileConstants.ZSTANDARD_CODEC -> new BlockCodec.Zstandard();
             default -> null;
           };
     }
@@ -87,11 +88,9 @@ abstract sealed class Unpacker {
     int read(RawResponse body) throws IOException {
       int count = (int) body.readLong();
       int size = (int) body.readLong();
-      spare = ByteArrays.grow(spare, size, 0);
-      body.readInto(spare, 0, size);
+      ByteBuffer block = readBlock(body, size);
+      spare = block.array();
       body.skip(DataFileConstants.SYNC_SIZE);
-      ByteBuffer block = ByteBuffer.wrap(spare, 0, size);
-      block = codec == null ? block : codec.decompress(block);
       BinaryDecoder in = decoder(block);
       if (in.readIndex() != RawSubscriber.ALERT_BRANCH[0]) {
         holdings.complete(in.readLong());
@@ -117,6 +116,24 @@ abstract sealed class Unpacker {
           (record.get(0) instanceof GenericRecord matched ? matched : record).get("alertId");
     }
 
+    @Override
+    public void close() {
+      if (codec != null) {
+        codec.close();
+      }
+    }
+
+    private ByteBuffer readBlock(RawResponse body, int size) throws IOException {
+      if (codec == null) {
+        byte[] plain = ByteArrays.grow(spare, size, 0);
+        body.readInto(plain, 0, size);
+        return ByteBuffer.wrap(plain, 0, size);
+      }
+      packed = ByteArrays.grow(packed, size, 0);
+      body.readInto(packed, 0, size);
+      return codec.open(packed, size, spare);
+    }
+
     private BinaryDecoder decoder(ByteBuffer block) {
       decoder =
           DecoderFactory.get()
@@ -129,7 +146,10 @@ abstract sealed class Unpacker {
     private static final ObjectMapper JSON = new ObjectMapper();
     private static final String START = "{\"alertId\":\"";
 
-    private byte[] text = {};
+    /** The start of the line at hand, which is all of a progress mark. */
+    private final byte[] text = new byte[512];
+
+    private final CRC32C checksum = new CRC32C();
     private int length;
     private long lastAlertId;
 
@@ -139,35 +159,46 @@ abstract sealed class Unpacker {
 
     @Override
     void begin(RawResponse body) {
+      beginLine();
+    }
+
+    private void beginLine() {
+      checksum.reset();
       length = 0;
     }
 
     @Override
     int read(RawResponse body) throws IOException {
       int size = body.leftInChunk();
-      text = ByteArrays.grow(text, length + size, length);
-      body.readInto(text, length, size);
-      int start = 0;
-      ByteBuf all = Unpooled.wrappedBuffer(text); // which searches eight bytes at a time
-      for (int at; (at = all.indexOf(Math.max(start, length), length + size, (byte) '\n')) >= 0; ) {
-        line(start, at + 1 - start);
-        start = at + 1;
-      }
-      length += size - start;
-      System.arraycopy(text, start, text, 0, length);
+      body.readChunk(this::take);
       return size;
     }
 
-    private void line(int start, int size) {
-      String head = new String(text, start, Math.min(size, 40), US_ASCII);
+    private void take(ByteBuffer piece) {
+      ByteBuf all = Unpooled.wrappedBuffer(piece); // which searches eight bytes at a time
+      for (int from = 0, to; from < piece.limit(); from = to) {
+        int newline = all.indexOf(from, piece.limit(), (byte) '\n');
+        to = newline < 0 ? piece.limit() : newline + 1;
+        if (length < text.length) {
+          piece.get(from, text, length, Math.min(to - from, text.length - length));
+        }
+        checksum.update(piece.slice(from, to - from));
+        length += to - from;
+        if (newline >= 0) {
+          endLine();
+          beginLine();
+        }
+      }
+    }
+
+    private void endLine() {
+      String head = new String(text, 0, Math.min(length, 40), US_ASCII);
       if (head.startsWith(START) && head.charAt(START.length()) != '"') {
         lastAlertId = Long.parseLong(head, START.length(), head.indexOf('"', START.length()), 10);
-        holdings.add(lastAlertId, 1, size, checksum(text, start, size));
+        holdings.add(lastAlertId, 1, length, checksum);
       } else {
         holdings.complete(
-            Uncheck.get(() -> JSON.readTree(text, start, size))
-                .required("completeThrough")
-                .asLong());
+            Uncheck.get(() -> JSON.readTree(text, 0, length)).required("completeThrough").asLong());
       }
     }
 

@@ -72,7 +72,7 @@ public final class TileOwners {
     this.histories = histories;
     this.published = published;
     finisher = world.senders().forMany();
- liveHeadsFinisher = world.senders().first();
+    liveHeadsFinisher = world.senders().first();
     this.waits = waits;
     this.replicas = replicas;
     this.map = map;
@@ -168,7 +168,9 @@ public final class TileOwners {
           Fetch fetch = new Fetch(known, keys, null, recipe, false, live);
           return fetch
               .fromOwners(fetch.orders.shards())
-              .thenApplyAsync(built -> fetch.orders.heads(keys, recipe, built), live ? liveHeadsFinisher : finisher);
+              .thenApplyAsync(
+                  built -> fetch.orders.heads(keys, recipe, built),
+                  live ? liveHeadsFinisher : finisher);
         });
   }
 

@@ -35,7 +35,7 @@ final class HistoryTexts {
   /** Appends the text of so many records, and gives the offset after them. */
   int write(DetectionLayout layout, byte[] records, int from, int count, SlabRanges out)
       throws IOException {
-    
+
     int start = from;
     int left = count;
     // Something is always left for the end, so a comma follows every stretch.
@@ -55,7 +55,8 @@ final class HistoryTexts {
       }
       start = record.end();
     }
-    return HistoryJson.write(layout, records, start, left, out.copier(AlertJson.GROWTH * (records.length - start)));
+    return HistoryJson.write(
+        layout, records, start, left, out.copier(AlertJson.GROWTH * (records.length - start)));
   }
 
   private static SlabRanges render(DetectionLayout layout, byte[] records, int from, int to)

@@ -52,7 +52,14 @@ public record JsonLines(AlertSchema schema, boolean hasProgress, boolean hasMatc
   /** Appends the text of the alerts in a range, which is too large to pass through the heap. */
   void render(byte[] alerts, int from, int to, HistoryTexts histories, SlabRanges out) {
     int expectedBytes = AlertJson.GROWTH * (alerts.length - from);
-    AlertJson.writeLines(schema, hasMatches, alerts, from, to, out.copier(expectedBytes), (start, count) -> histories.write(schema.history(), alerts, start, count, out));
+    AlertJson.writeLines(
+        schema,
+        hasMatches,
+        alerts,
+        from,
+        to,
+        out.copier(expectedBytes),
+        (start, count) -> histories.write(schema.history(), alerts, start, count, out));
   }
 
   /** A user's text comes only after the history, so the first match is the field itself. */

@@ -48,7 +48,7 @@ final class Renderer {
   private final Semaphore places;
   private final long cacheBytes;
   private final Loan loan;
- private final HistoryTexts histories;
+  private final HistoryTexts histories;
 
   /** Oldest first, since streams pass through them in order. */
   private final Map<BlockKey, Cached> blocks = new LinkedHashMap<>();
@@ -62,7 +62,7 @@ final class Renderer {
           .register(Metrics.globalRegistry);
 
   Renderer(int atOnce, long cacheBytes, Loan loan, HistoryTexts histories) {
- this.histories = histories;
+    this.histories = histories;
     this.loan = loan;
     places = new Semaphore(2 * atOnce);
     this.cacheBytes = cacheBytes;

@@ -41,7 +41,8 @@ public final class StreamSender {
   /**
    * Makes one that borrows no memory.
    *
-   * @param budgetBytes for unfinished and unsent blocks. Cached ones may take a third as much, and so may the text of histories
+   * @param budgetBytes for unfinished and unsent blocks. Cached ones may take a third as much, and
+   *     so may the text of histories
    */
   public StreamSender(World world, long budgetBytes, int renders, int writesPerSecond) {
     this(world, budgetBytes, renders, writesPerSecond, new Loan(world.loop(), () -> 0));
@@ -54,7 +55,7 @@ public final class StreamSender {
     markTurns = new Turns(clock, writesPerSecond / 7, Duration.ofSeconds(5));
     endTurns = new Turns(clock, writesPerSecond / 4, Duration.ofSeconds(3));
     HistoryTexts histories = new HistoryTexts(Math.max(0, budgetBytes - LEAST_BUDGET_BYTES) / 3);
- renderer = new Renderer(renders, budgetBytes / 3, loan, histories);
+    renderer = new Renderer(renders, budgetBytes / 3, loan, histories);
     lateness = new Lateness(world.loop(), world.senders());
   }
 

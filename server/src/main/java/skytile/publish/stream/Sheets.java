@@ -1,6 +1,5 @@
 package skytile.publish.stream;
 
-import skytile.world.SharedPool;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.Optional;
@@ -24,6 +23,7 @@ import skytile.owner.ListScope;
 import skytile.owner.TileOwners;
 import skytile.sky.Ranges;
 import skytile.world.Futures;
+import skytile.world.SharedPool;
 import skytile.world.World;
 
 /**
@@ -168,8 +168,8 @@ final class Sheets {
 
   private final class Lane {
     final boolean isLive;
- final Executor executor;
- final SharedCache<Span.Key, Listing> listings;
+    final Executor executor;
+    final SharedCache<Span.Key, Listing> listings;
     final SharedCache<Kind, Sheet> sheets;
 
     // Heads and screens can take long, and a listing should not wait for those of another stream.
@@ -182,7 +182,7 @@ final class Sheets {
 
     Lane(boolean isLive, StreamLimits.Budget budget) {
       this.isLive = isLive;
- executor = isLive ? senders.first() : senders.forMany();
+      executor = isLive ? senders.first() : senders.forMany();
       listings =
           new SharedCache<>(budget::keyBytes, it -> Math.min(it.heapBytes(), budget.keyBytes()));
       sheets =
