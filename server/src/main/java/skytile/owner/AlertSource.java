@@ -148,7 +148,7 @@ public final class AlertSource {
   private final SharedCache<Listing, AlertKeys> listings =
       new SharedCache<>(MemoryShare.LISTING_CACHE::bytes, rows -> 512 + 20L * rows.size());
 
-  /** When live heads were last asked for. */
+  /** When live alerts were last asked for. */
   private volatile long askedNanos;
 
   public AlertSource(World world, Peers peers, Shards shards) {
@@ -163,7 +163,7 @@ public final class AlertSource {
     peers.handleWhileWanted(ReadDetections.class, this::page);
   }
 
-  /** Whether no live stream depends on its states, which must not get ahead of one. */
+  /** Whether it serves no live stream, which priming would get ahead of, or compete with. */
   boolean isUnasked() {
     return world.loop().hasPassed(HotObjects.IDLE, askedNanos);
   }
@@ -238,6 +238,9 @@ public final class AlertSource {
   }
 
   private CompletableFuture<ByShard<Built>> build(BuildAlerts request, Requester asker) {
+    if (request.live()) {
+      askedNanos = world.loop().nanoTime();
+    }
     Building building = new Building(request, asker);
     var built = ByShard.of(request.orders(), Order::shard, building::build);
     Futures.whenDone(built, building.joined::discard);
@@ -290,9 +293,7 @@ public final class AlertSource {
             (store, coverage) -> join(order, store, coverage.withdrawals()));
       }
       boolean isOwners = request.live() && !request.history();
-      if (isOwners) {
-        askedNanos = world.loop().nanoTime();
-      }
+
       BiFunction<Order, Reading, Optional<Built>> work = isOwners ? this::heads : this::walk;
       if (longest > ShardStore.HELD_CURVE_BYTES) {
         return longCurves.read(longest, pool, () -> read(order, pool, work));

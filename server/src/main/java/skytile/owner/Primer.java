@@ -14,9 +14,9 @@ import skytile.world.Futures;
 import skytile.world.Scheduler;
 
 /**
- * Makes the states of a stare whose heads nobody takes, so that its first subscribers do not wait
- * for them. It works on one shard at a time, and only while no exposure comes, so it takes nothing
- * from a backlog. The control thread owns it.
+ * Makes the states of a stare that nobody takes, so that its first subscribers do not wait for
+ * them. It works on one shard at a time, and only while no exposure comes, so it takes nothing from
+ * a backlog. The control thread owns it.
  */
 public final class Primer {
   private static final Duration PAUSE = Duration.ofMillis(300);
