@@ -148,8 +148,11 @@ final class ArrowColumn {
     Object[] arrays = {
       ids, doubles[0], letterEnds, doubles[1], doubles[2], floats[0], floats[1], flags
     };
+    // Room for all the entries that may follow, so that no column is copied as it grows.
+    int most = (source.limit() - from) / DetectionCodec.MIN_BYTES;
     for (int child = 0; child < arrays.length; child++) {
-      NumberArray.write(children[child].room(NumberArray.bytes(arrays[child])), arrays[child]);
+      int width = NumberArray.bytes(arrays[child]) / count;
+      NumberArray.write(children[child].room(most * width), arrays[child]);
       children[child].rows += count;
     }
     band.text = (band.text.remaining() < count ? grown(band.text, count) : band.text).put(letters);

@@ -1,5 +1,6 @@
 package skytile.publish.send;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -45,8 +46,8 @@ final class QuickDeflate {
 
   private final byte[] raw;
 
-  /** For each repeat: where it starts, its length, and how far back its original lies. */
-  private final IntArrayList repeats;
+  /** For each repeat: where it starts, then 16 bits of length, and 16 of distance back. */
+  private final LongArrayList repeats;
 
   private final int[] symbolCounts = new int[SYMBOLS];
   private final int[] distanceCounts = new int[DISTANCE_SYMBOLS];
@@ -60,7 +61,7 @@ final class QuickDeflate {
 
   private QuickDeflate(byte[] raw) {
     this.raw = raw;
-    repeats = new IntArrayList(raw.length / 6);
+    repeats = new LongArrayList(raw.length / 8);
     // The fixed codes take at most nine bits for a byte, and others are used only if they do
     // better.
     packed = new byte[raw.length + raw.length / 8 + 4 * Long.BYTES];
@@ -106,9 +107,7 @@ final class QuickDeflate {
       equal = Long.numberOfTrailingZeros(own ^ (long) LONG.get(raw, at + length - distance)) / 8;
       length += equal;
     }
-    repeats.add(at);
-    repeats.add(length);
-    repeats.add(distance);
+    repeats.add((long) at << Integer.SIZE | (long) length << Character.SIZE | distance);
     symbolCounts[END_OF_BLOCK + 1 + symbolOf(length - 3, LENGTH_BITS)]++;
     distanceCounts[symbolOf(distance - 1, DISTANCE_BITS)]++;
     return length;
@@ -139,12 +138,13 @@ final class QuickDeflate {
 
   private void write(HuffmanCode symbols, HuffmanCode distances) {
     int at = 0;
-    for (int next = 0; next < repeats.size(); next += 3) {
-      int start = repeats.getInt(next);
-      int length = repeats.getInt(next + 1);
+    for (int next = 0; next < repeats.size(); next++) {
+ long repeat = repeats.getLong(next);
+ int start = (int) (repeat >>> Integer.SIZE);
+ int length = (int) repeat >>> Character.SIZE;
       putLiterals(symbols, at, start);
       putNumber(symbols, END_OF_BLOCK + 1, length - 3, LENGTH_BITS);
-      putNumber(distances, 0, repeats.getInt(next + 2) - 1, DISTANCE_BITS);
+      putNumber(distances, 0, (char) repeat - 1, DISTANCE_BITS);
       at = start + length;
     }
     putLiterals(symbols, at, raw.length);
