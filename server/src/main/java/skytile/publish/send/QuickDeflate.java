@@ -1,7 +1,6 @@
 package skytile.publish.send;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -139,9 +138,9 @@ final class QuickDeflate {
   private void write(HuffmanCode symbols, HuffmanCode distances) {
     int at = 0;
     for (int next = 0; next < repeats.size(); next++) {
- long repeat = repeats.getLong(next);
- int start = (int) (repeat >>> Integer.SIZE);
- int length = (int) repeat >>> Character.SIZE;
+      long repeat = repeats.getLong(next);
+      int start = (int) (repeat >>> Integer.SIZE);
+      int length = (int) repeat >>> Character.SIZE;
       putLiterals(symbols, at, start);
       putNumber(symbols, END_OF_BLOCK + 1, length - 3, LENGTH_BITS);
       putNumber(distances, 0, (char) repeat - 1, DISTANCE_BITS);

@@ -180,9 +180,7 @@ final class Cursor {
   }
 
   private void orderAhead() {
-    while (orders.isEmpty()
-        || (orders.getLast().isGranted()
-            && orderedBytes < Math.min(windowBytes, orders.getLast().stock().aheadBytes()))) {
+    while (orders.isEmpty() || (orders.getLast().isGranted() && orderedBytes < aheadBytes())) {
       if (orderedPicks == picks.size()) {
         Pick next = picks.size() < MOST_PICKS ? queue.take() : null;
         if (next == null) {
@@ -198,8 +196,7 @@ final class Cursor {
         if (ordered == 0 && leads(pick)) {
           streams.slipstream().begin(pick.sheetKey());
         }
-        boolean isBroad = queue.filter() != null && !isNarrow(pick);
-        int weight = isBroad || stream.isReplay() ? YIELDING_WEIGHT : 1;
+        int weight = isBroad(pick) || stream.isReplay() ? YIELDING_WEIGHT : 1;
         orders.add(
             stream
                 .stockFor(pick, subscriber.isRendered())
@@ -212,6 +209,16 @@ final class Cursor {
         ordered = 0;
       }
     }
+  }
+
+  /** While the cores are full, a stream's pace follows this more than its place in the queue. */
+  private long aheadBytes() {
+    int weight = isBroad(picks.getFirst()) && stream.isLive() ? YIELDING_WEIGHT : 1;
+    return Math.min(windowBytes, orders.getLast().stock().aheadBytes() / weight);
+  }
+
+  private boolean isBroad(Pick pick) {
+    return queue.filter() != null && !isNarrow(pick);
   }
 
   private CompletableFuture<?> clearToOrder(Pick pick) {
