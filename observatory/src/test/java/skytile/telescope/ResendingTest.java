@@ -23,7 +23,7 @@ class ResendingTest extends WatchedInbox {
   @ValueSource(booleans = {true, false})
   void aTableThatTheLossInterruptedGoesOnUnderItsSeal(boolean hasIds) throws Exception {
     int id = hasIds ? 1 : 0;
-    writeSealed(inbox, "night1.csv", table(id, 1, 0) + row(2 * id, 2, 0) + row(3 * id, 3, 0));
+    writeSealed(inbox, "night1.csv", table(id, 1, 0) + row(2L * id, 2, 0) + row(3L * id, 3, 0));
     assertThat(rig.settle()).containsExactly(1, 2, 3);
     String log = Files.readString(rig.log);
     Files.writeString(rig.log, log.substring(0, log.indexOf("\nnight1.csv 3 ")));
