@@ -175,6 +175,7 @@ These are the newest, and overtake what other entries say of the resolver, of ch
 | [The peer](peer.md) | The comparison is with tuned PostgreSQL, Q3C and Kafka: we meet the target in processor time, and miss it in wait |
 | [The floor of plain sockets](socket-floor.md) | No `sendfile`: it cannot encrypt, and gains little for one subscriber |
 | [A night over far links](far-night.md) | Checksums from a second cluster check it. Mirrors now spread over the nodes, and keep a congested feed. That feed is **overtaken** by [the pulled one](pulled-feed.md) |
+| [A whole night on release 4](whole-night.md) | One machine plays cold fields, a backlog, a crowded run and a lost leader to 300 checked subscribers |
 | [The verifier](verifier.md) | It shares no code with the server, compares histories as digests, and has its own version of the rule |
 | [The simulation](simulation.md) | Whole clusters run on one thread from one seed, with a model in place of Raft |
 

@@ -176,3 +176,20 @@ ours ordinary --warm-ups 1 --exposures 3 --full 300
 
 Use a new `DIR` for `crowded`, with the counts in the table above, and for each case with `--full 0 --parts 3`.
 The peer needs about 40 GiB of memory and 20 GB of disk.
+
+## The sustained rate, and more connections
+
+Release 4 aims at three times the peer's speed for a crowded exposure on one connection, and five times in eight parts and in the sustained rate. The peer could show only the first, so it gained these, each in its favour:
+
+- `--fetchers 4` gives its subscriber twelve connections, to stand beside our eight parts. It cannot use fewer than three.
+- `rate` plays the exposures of `bench rate` without waiting for Kafka. Its four fields run side by side, in no common order, so one's commits overlap another's matching. There is no vacuum, and the last commits come after the clock. Every history is still checked.
+
+It now loads every object's history by default, as `bench` does. The runs above had `--history hit`. These pairs play the same exposures:
+
+```sh
+scripts/peer-bench crowded --seed 33 --rehearsal 800000 --fetchers 4
+./skytile bench crowded --seed 33 --full 0 --parts 8
+
+scripts/peer-bench rate --seed 33 --rehearsal 800000 --warm-ups 8 --exposures 20 --connections 64
+./skytile bench rate --seed 33 --backlog 6 --exposures 20
+```

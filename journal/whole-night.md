@@ -1,73 +1,35 @@
-# A whole night
+# A whole night on release 4
 
-## The problem
+## The question
 
-Single exposures on a fresh cluster miss what builds up: merges, trimming of the log, subscribers that drift apart, and a
-failure that comes while exposures keep arriving.
+Release 4 was tuned on a stare, in which one field stays hot. A night is the opposite: each exposure is of another field, some are crowded, an outage leaves a backlog, and a machine is lost.
+No night had run since [release 2's](figures-of-release-2.0.md#a-whole-night). Do 300 subscribers wait at most 1.5 s at the 99th percentile, and 4 s at worst, outside the backlog?
 
-## A first night, at half size
-
-The aim was 50 million detections with less memory than state. I halved each exposure and kept all 1,200, since the check
-reads every alert again and there were 25 minutes for everything. Loading and the reference took 86 s, the night 7
-minutes and its check 6, so the full size would indeed have overrun.
-
-Memory was not limited. Instead the store's files were dropped from the page cache every 10 s, while a field came
-round every 7 s. So reads were a mix of cold and warm, and there was no pressure on the kernel to reclaim. Other work and the
-night itself kept the 32 cores at a load of 140 to 210.
-
-All 25 million alerts were right. The median wait was 0.26 s, the 99th percentile 2.9 s and the worst 4.7 s.
-
-- The leader was killed at the acknowledgment of a crowded exposure of 210,576 detections, which waited 4.7 s. The two
-  before it were still on their way, and waited over 3 s. Waits were back to normal 20 exposures, or 7 s, later.
-- The other eleven crowded exposures waited 0.9 to 2.2 s. At the real pace of one exposure in 30 s, none would delay the next.
-- The node stayed dead for the last 550 exposures, and usual waits rose from about 0.2 s to about 0.3 s.
-- A bump of some 0.3 s comes every 31 exposures, or 11 s, which is the period of the cache's emptying.
-- Nothing else grew, and the largest node held 3.5 GiB.
-
-## The full night failed twice
-
-That run had given up the two things that mattered. With 50 million detections, and page cache for a quarter to a half of the
-state, the same benchmark broke the promise. Every row has seed 62, an exposure each 0.5 s and the leader killed, on a shared machine.
-
-| code | read from disk | median wait | 99th percentile, worst | verdict |
-| --- | --- | --- | --- | --- |
-| `0a0eb87` | 1 to 2 GB/s, the disk's limit | | | **Failed.** Subscribers were still behind five minutes after the last exposure |
-| with advice to the kernel | 0.3 to 1 GB/s | 0.26 s | 206 s, 221 s | **Broke the minute** for 99 exposures. Every alert was right; a node grew to 4.11 GiB |
-| `1026b8d`: and a new rule for who is live | 0.4 to 1.2 GB/s | 0.27 s | 3.0 s, 17.7 s | Every promise kept; 3.5 GiB |
-
-An attempt before these gave no verdict, because my memory limit killed the node that the benchmark restarts at the end.
-
-**The kernel read four times too much.** A field is about a megabyte in each of some 250 runs, and this disk reads 8 MB ahead. The
-cold benchmarks have one field, so there all of that was useful, and we had removed our prefetching as worthless. With twenty fields
-it was other fields' data, and it pushed out what was wanted.
+## The set-up
 
 | option | verdict |
 | --- | --- |
-| tell operators to lower the disk's read-ahead | A note, not a fix, and it slows merges |
-| `POSIX_FADV_RANDOM` alone | Not built. A cold crowded exposure would be some hundred thousand small reads, one after another on each thread |
-| direct I/O | Not built. It gives up the page cache for warm fields |
-| **advise each read's own stretches first, joined across gaps of 64 KiB** | Chosen. The pages are then present, so the kernel guesses nothing |
+| release 2's: eight nodes, and subscribers and mirrors 150 ms away | Its links were [part of the figure](far-night.md), and a mirror's cost can be timed alone |
+| three nodes and the readers on separate machines | Twenty whole streams and 280 filtered take about 3.7 TB in 25 minutes, which our machines' links cannot carry |
+| **one machine of 32 cores: three nodes of eight, and eight for the telescope and the readers** | Chosen. It has no far link and only one disk, so its figures do not compare with release 2's |
 
-Over the night's first 80 exposures (seed 61, one run each) that took reads from 973 to 259 MB an exposure, and the median wait from 0.38
-to 0.20 s.
+`FarNight` plays 1,200 exposures of 20 fields a second apart, after 91 visits to each. Each pointing is announced two thirds of an interval ahead.
 
-**Being a little behind was a trap.** A subscriber counted as live only if it had touched the newest exposure within 60 s. Otherwise it
-got the replays' lane, which is meant to be small. In the second run the long waits came every 19 exposures, which is how often a field
-returns. So they were the subscribers to cones, who had come from the dead node, and resumed from their last alert up to 19 exposures
-back. They shared two listings at a time, made about 1.1 exposures a second against 2 arriving, and never touched the newest again. Now
-it is enough to reach what was the newest under a minute ago (`stream.Lag`). They are back after 20 s, which is the night's worst wait.
+- **Cold.** The nodes are restarted first. Their files leave the page cache between any two visits to a field, but what a node holds in its own memory stays.
+- **The outage** holds back 40 exposures, which is 20 minutes of the survey. They set out together, unannounced, and new ones follow. Those that are due before the backlog has drained have a line of their own.
+- **The peak** is ten crowded exposures, 30 s apart. At the fifth's acknowledgment the leader freezes, with a third of the readers on it. Timed readers notice only a cut, so it is killed 2 s later, which is the longest that our clients stay.
+- **The check.** Each stream must have the checksum of what its filter selects from a replay. Every 50th exposure, and the one of the loss, goes through the verifier.
 
-At the real pace the small lane is thirty times faster than the telescope, so a real night would have recovered. We fixed it anyway, since a
-backlog also comes at this speed. Starting a stream in the live lane from further back would remove the 17.7 s too. We left that: anyone
-could then fill the live cache with old windows. [Later we removed it](skipping.md) in two other ways.
+Give [each role](../docs/reference/tools.md#a-night-on-many-machines) `--seed 71 --past-visits 91 --interval 1 --full 20`, and `send` also `--cold --pause leader`. The nodes have `log-slack-mib=512`, to fit the disk.
 
-**Memory crept past 4 GiB,** although heap and buffers are limited to 3.5. We took the rest for memory that the C library had kept, and had
-the JVM trim it every 5 s. The next run stayed at 3.5 GiB, but it also had no subscribers in the replays' lane for minutes, so that is no proof.
+## A trial at a tenth of the size
 
-## Two more timings on the first night's data
+It had 200 exposures 0.3 s apart, after 20 visits, on a machine with a load of 150, so only its shape counts. All 300 streams were right. The usual wait was 0.2 s, and three stretches stood out:
 
-**Repair.** I killed one node, deleted its data folder, started it, and polled `status` until all 64 shards were healthy:
-15 s and 12 s for 2.5 GiB, at a load of 35 and with no ingest. The first 4 s or so were the node's start.
+| when | wait | of which until published |
+| --- | --- | --- |
+| the first 25 exposures, on cold nodes | up to 2.8 s | 0.3 s |
+| the backlog, and the 12 exposures behind it | up to 7.7 s | 1.0 s |
+| the exposure of the loss | 2.8 s, of which 2 s are the freeze | 0.1 s |
 
-**Python.** `Client.alerts` replayed three exposures of 17,000 to 19,000 alerts in 1.3, 1.4 and 0.9 s, nearly all of it the
-client's own processor time. With `history=False` each took 0.09 s.
+So a backlog is bound by its delivery.
