@@ -80,7 +80,8 @@ final class BlockWriter implements Subscriber {
     toMatch = stream.selection().filter().flatMap(Filter::toMatch);
     StreamFormat format = formats.apply(stream.start().schema());
     isTagged = format.isTagged();
-    executor = stream.newExecutor(() -> rendersMuch, this::cut);
+    boolean rendersHistories = format.isRendered() && stream.selection().history();
+ executor = stream.newExecutor(() -> rendersHistories || rendersMuch, this::cut);
     outbox =
         new Outbox(
             socket,
