@@ -81,7 +81,7 @@ final class BlockWriter implements Subscriber {
     StreamFormat format = formats.apply(stream.start().schema());
     isTagged = format.isTagged();
     boolean rendersHistories = format.isRendered() && stream.selection().history();
- executor = stream.newExecutor(() -> rendersHistories || rendersMuch, this::cut);
+    executor = stream.newExecutor(() -> rendersHistories || rendersMuch, this::cut);
     outbox =
         new Outbox(
             socket,

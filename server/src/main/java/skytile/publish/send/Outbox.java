@@ -34,19 +34,6 @@ final class Outbox {
 
   private static final long SLOW_NANOS = Duration.ofMillis(100).toNanos();
 
-  private static final long PERIOD_NANOS = Duration.ofMillis(300).toNanos();
-
-  /** A stream that gets more than this within a period waits for no phase. */
-  private static final int SMALL_BYTES = 512 << 10;
-
-  /** Multiples of it spread any number of streams evenly over a period. */
-  private static final double GOLDEN_RATIO = 0.6180339887;
-
-  private long largeUntilNanos = Long.MIN_VALUE;
-  private long periodStartNanos;
-  private long periodBytes;
-  private boolean awaitsPhase;
-
   final long number;
   private final StreamSocket socket;
   private final SendMemory memory;
@@ -126,17 +113,11 @@ final class Outbox {
 
   /** Announces a block of so many bytes, and says whether it will wait for a turn. */
   synchronized boolean announce(int bytes) {
-    long now = clock.getAsLong();
-    if (now - periodStartNanos > PERIOD_NANOS) {
-      periodStartNanos = now;
-      periodBytes = 0;
+    Duration wait = small.announce(bytes);
+    if (!wait.isZero()) {
+      socket.schedule(wait, this::takeTurn);
     }
-    periodBytes += bytes;
-    largeUntilNanos = periodBytes > SMALL_BYTES ? now + PERIOD_NANOS : largeUntilNanos;
-    if (now > largeUntilNanos) {
-      windowBytes = Math.max(windowBytes, 2 * SMALL_BYTES);
-    }
-    return now > largeUntilNanos;
+    return awaitsTurn();
   }
 
   /** Queues a block that is about to be {@linkplain #fill filled} from these alerts. */
@@ -172,34 +153,8 @@ final class Outbox {
   }
 
   void flush() {
-    if (!waitsForPhase()) {
-      wake();
-    }
-    memory.trim();
-  }
-
-  private synchronized boolean waitsForPhase() {
-    closeRoomIfFull();
-    boolean waits =
-        announce(0)
-            && room.isDone()
-            && whenEmpty == null
-            && !items.isEmpty()
-            && !(items.peek() instanceof Unsent.Literal);
-    if (waits && !awaitsPhase) {
-      awaitsPhase = true;
-      long phaseNanos = (long) (((number * GOLDEN_RATIO) % 1) * PERIOD_NANOS);
-      long waitNanos = Math.floorMod(phaseNanos - clock.getAsLong(), PERIOD_NANOS);
-      socket.schedule(Duration.ofNanos(waitNanos), this::reachPhase);
-    }
-    return waits;
-  }
-
-  private void reachPhase() {
-    synchronized (this) {
-      awaitsPhase = false;
-    }
     wake();
+    memory.trim();
   }
 
   /** Has the socket's thread look at what is queued, now or at its turn, unless it is going to. */
