@@ -79,7 +79,7 @@ Exposures of five rows cost 7 to 18% less processor time than in 3.1.0, in four 
 
 ## What is left
 
-These are estimates, and none was built. Together they would not reach 8 core-µs.
+These are estimates, and none was built, though [leaves' filters](what-grows-with-nodes.md#what-gained) later gave half of the first. Together they would not reach 8 core-µs.
 
 | idea | gain | price |
 | --- | --- | --- |
