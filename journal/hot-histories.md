@@ -17,7 +17,7 @@ At a history of 100,000, writing fell from 55 to 3.6. At 110, which is too short
 
 ## Why Avro, and on the heap
 
-**Overtaken:** they have [left the heap](stare-under-pressure.md), and some now come in at their first use.
+**Overtaken:** they have [left the heap](stare-under-pressure.md) and [the store](cost-of-an-entry.md), and some now come in at their first use.
 
 Packed blocks would hold twice as many, but cost 15 ns to decode where a copy costs 4. The heap has a way to drop caches before it runs out, and the room outside it belongs to
 alerts on their way. A hot history is an exact prefix of a curve that never changes, so it needs no invalidation: it is keyed by the opening of its shard. Two readers may append the same tail, and

@@ -52,6 +52,24 @@ Those stars are steady. On the simulated sky, with its variables and outbursts, 
 
 So kept pasts could save about 1 µs at most. A field in which every star rises, or in which exposures share their times under recipe 3, is walked for every alert. A walk that finds a score makes no state, which would double its cost.
 
+## Wild fluxes, and stars that rise in a stare
+
+Those figures hid a case. The benchmark's fluxes have a heavy tail, and after a past of 60 detections a fifth of them lie above it. The bound gave up whenever any flux of the last 90 days was wild,
+since the score leaves one such out. In a stare there soon always is one, so those alerts were walked, and the walk grew with the stare.
+
+The cells are core-seconds for heads, in each five seconds of `bench paced --filtered 0 --light --detections 5000 --per-second 10 --mean-history 60`. They are single runs on a busy machine, whose load fell from run to run.
+
+| each change, on top of those above | | | | |
+| --- | --- | --- | --- | --- |
+| before | 2.8 | 3.0 | 3.3 | 4.1 |
+| `RunningOutburst` keeps a rising star's three pasts and rises | 2.5 | 3.4 | 3.4 | 4.1 |
+| the bound heeds only a wild flux on which a night's start hangs | 2.2 | 1.6 | 1.6 | 1.7 |
+
+**We guessed wrong first:** we took those stars for risers, and built the second row, which a wild flux defeats too. It stays for true risers, of whose scores `ObjectStateTest` has over four fifths come from the state, where none did.
+It reuses `Past` and `Rise`, so no formula is written twice. It is made only if no cut will pass a detection for six more visits. Its gain in a cluster was not measured.
+
+Its first version forgot to clear a `Past`. The usual 60 seeds passed, and the 73rd did not, so a test now has that case. The final code passed 3,000 seeds.
+
 ## What went wrong
 
 - **Making a state costs as much as the walk.** We had guessed a third. A survey's usual field does not return for days, so it would have paid double for nothing.

@@ -45,6 +45,7 @@ class ConvoysTest {
   private final List<Long> histories = new ArrayList<>();
   private CompletableFuture<?> listingGate = CompletableFuture.completedFuture(true);
   private int walks;
+  private int measuredLists;
   private final List<OpenStream> opened = new ArrayList<>();
   private long last;
 
@@ -94,7 +95,10 @@ class ConvoysTest {
     new AlertSource(machine.life.world(), owner, machine.services.shards());
     peers.handle(
         AlertSource.ListAlerts.class,
-        request -> listingGate.thenCompose(_ -> owner.call(owner.self(), request)));
+        request -> {
+          measuredLists += request.unmeasured() ? 0 : 1;
+          return listingGate.thenCompose(_ -> owner.call(owner.self(), request));
+        });
     peers.handle(
         BuildAlerts.class,
         request -> {
@@ -130,6 +134,18 @@ class ConvoysTest {
         .doesNotHaveDuplicates()
         .hasSize(9 * 40)
         .allMatch(id -> Ids.exposureOf(id) <= 10);
+  }
+
+  @Test
+  void aStareToAWholeStreamSoonNeedsOnlyHeads() {
+    IntStream.range(0, 120).forEach(_ -> expose(40, Duration.ofSeconds(1)));
+    Reader reader = open(Bounds.between(last + 1, Long.MAX_VALUE), "");
+    IntStream.range(0, 6).forEach(_ -> expose(40, Duration.ofSeconds(2)));
+
+    assertThat(reader.alertIds).hasSize(6 * 40);
+    assertThat(measuredLists).isOne();
+    assertThat(walks).isZero();
+    assertThat(histories).hasSize(2 * 40);
   }
 
   @Test

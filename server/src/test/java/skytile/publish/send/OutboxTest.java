@@ -1,0 +1,97 @@
+package skytile.publish.send;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.junit.jupiter.api.Test;
+
+class OutboxTest {
+  private static final Duration PATIENCE = Duration.ofSeconds(20);
+
+  /** Its writes last until they are let go. */
+  private static final class HeldSocket implements StreamSocket {
+    final CompletableFuture<Void> isWriting = new CompletableFuture<>();
+    final CompletableFuture<Void> letGo = new CompletableFuture<>();
+    final CompletableFuture<Void> closed = new CompletableFuture<>();
+    final ByteArrayOutputStream got = new ByteArrayOutputStream();
+    private final Executor thread;
+
+    HeldSocket(Executor thread) {
+      this.thread = thread;
+    }
+
+    @Override
+    public int offer(List<ByteBuffer> bytes) {
+      isWriting.complete(null);
+      letGo.join();
+      int before = got.size();
+      for (ByteBuffer some : bytes) {
+        got.write(some.array(), some.position(), some.remaining());
+      }
+      return got.size() - before;
+    }
+
+    @Override
+    public void execute(Runnable task) {
+      thread.execute(task);
+    }
+
+    @Override
+    public void schedule(Duration delay, Runnable task) {
+      throw new AssertionError("nothing here waits for a turn");
+    }
+
+    @Override
+    public CompletableFuture<?> writable() {
+      return CompletableFuture.completedFuture(null);
+    }
+
+    @Override
+    public void end() {
+      closed.complete(null);
+    }
+
+    @Override
+    public void abort() {
+      closed.completeExceptionally(new AssertionError("the stream was cut"));
+    }
+
+    @Override
+    public CompletableFuture<Void> closed() {
+      return closed;
+    }
+  }
+
+  @Test
+  void aStreamAddsToItWhileItsSocketWritesAndAllIsSent() {
+    try (ExecutorService thread = Executors.newSingleThreadExecutor()) {
+      HeldSocket socket = new HeldSocket(thread);
+      Turns turns = new Turns(() -> 0, 1000, Duration.ZERO);
+      Outbox outbox = new Outbox(socket, new SendMemory(1 << 20), turns, () -> 0, () -> {});
+      try {
+        outbox.add(new Unsent.Literal(new byte[] {1, 2}));
+        outbox.flush();
+        assertThat(socket.isWriting).succeedsWithin(PATIENCE);
+
+        assertThat(
+                CompletableFuture.runAsync(
+                    () -> {
+                      outbox.add(new Unsent.Literal(new byte[] {3}));
+                      outbox.finish(socket::end);
+                    }))
+            .succeedsWithin(PATIENCE);
+      } finally {
+        socket.letGo.complete(null);
+      }
+      assertThat(socket.closed).succeedsWithin(PATIENCE);
+      assertThat(socket.got.toByteArray()).containsExactly(1, 2, 3);
+    }
+  }
+}
