@@ -8,6 +8,8 @@ import org.junit.jupiter.api.Test;
 
 /** {@code -Dsimulation.from=SEED -Dsimulation.seeds=COUNT} runs other seeds. */
 class SimulationTest {
+  private static final long FILTERED_SEEDS = Math.min(200, Long.getLong("simulation.seeds", 200));
+
   @Test
   void everyPromiseHoldsUnderFaults() {
     long from = Long.getLong("simulation.from", 0);
@@ -35,7 +37,7 @@ class SimulationTest {
       "flux > 400", "flux < 0 OR flux IS NULL", "flux >= 0 AND flux % 1000.5 <= 400"
     };
     assertThat(
-            LongStream.range(0, 200)
+            LongStream.range(0, FILTERED_SEEDS)
                 .parallel()
                 .mapToObj(seed -> Simulation.runFiltered(seed, conditions))
                 .toList())
@@ -48,7 +50,7 @@ class SimulationTest {
     String north = "cone(0, 90, 45 * 3600)";
     String south = "cone(0, -90, 85 * 3600)";
     assertThat(
-            LongStream.range(200, 400)
+            LongStream.range(200, 200 + FILTERED_SEEDS)
                 .parallel()
                 .mapToObj(
                     seed ->
