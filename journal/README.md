@@ -30,7 +30,8 @@ These are the newest, and overtake what other entries say of the resolver, of ch
 | [Owners keep a running state](owners-state.md) | A state that may say "I cannot tell" keeps every recipe's bytes; why there are no checkpoints on disk |
 | [Heads and histories](heads-and-histories.md) | Heads come from the owner, and histories from the nearest replica; where one walk beats that join |
 | [The layout of histories](history-layout.md) | Bit columns beat byte rows, and short pieces share blocks |
-| [Hot histories](hot-histories.md) | A stare's histories are kept as Avro, and filters spare the search for new objects |
+| [Hot histories](hot-histories.md) | A stare's histories are kept as Avro, and filters spare the search for new objects. **Partly overtaken** by [the cost of an entry](cost-of-an-entry.md) |
+| [What an entry costs](cost-of-an-entry.md) | Only two passes touch its bytes; hot histories move from the store to the stream server |
 | [Marks for last limits](last-limit-marks.md) | A last limit follows from the previous alert's, and a deep field's gaps are stored |
 | [The index of filters](filter-index.md) | Thousands of filters share terms, sorted thresholds and one search by place |
 | [Convoys](convoys.md) | One sifting for all filters, one fair queue for bytes, and the trap of losing the heads |
@@ -40,8 +41,10 @@ These are the newest, and overtake what other entries say of the resolver, of ch
 | [The first seconds of a stare](cold-stare.md) | The JVM dropped the rehearsal's code, and the rehearsal had no long history |
 | [A stare with full caches, and past capacity](stare-under-pressure.md) | Hot histories leave the heap; two kinds of overload |
 | [What a row costs](cost-of-a-row.md) | Each stage's time, bytes and floor; what gained, what did not, and why 3 million a second is missed |
+| [What grows with the number of nodes](what-grows-with-nodes.md) | The compiler, calls and voters; the AOT cache and other failures; the limits at 100 and 1,000 nodes |
 | [Losing the leader's site](losing-the-leaders-site.md) | The timeline, its floor, five causes, and ballast for far connections |
 | [From built alerts to sockets](cost-of-sending.md) | Sockets, marks, formats and TLS beside their floors; how a node's own lateness is measured |
+| [One large exposure to one reader](one-large-exposure.md) | The outbox's lock made a cursor and its socket take turns; tunings that did nothing |
 | [Kafka beside a bare producer](kafka-rate.md) | A checkpoint holds no sending up |
 | [Pipelined decisions](pipelined-decisions.md) | A decision names its predecessor's digest, so several are under way |
 | [Matching at the owners](matching-at-owners.md) | Owners settle what is closed, and a rotating coordinator the seam; what saturates next |
@@ -221,7 +224,7 @@ These are the newest, and overtake what other entries say of the resolver, of ch
 | [What format 2 and recipe 2 cost](cost-of-format-2-and-recipe-2.md) | The crowded case takes 80% more CPU than before, and its profile is flat, so small changes do not win that back. **Overtaken** by [the read path](read-path.md) |
 | [Release 3 against 2](release-3-against-2.md) | Each target beside its floor and both releases: the main job is 7% to 25% faster, and nearly every target is missed |
 | [What the fixes cost in speed](cost-of-the-fixes.md) | Nothing that shows in 3.1, and about 4% of the delivered rate in release 4 |
-| [A whole night](whole-night.md) | What a night's volume showed that single exposures had hidden |
+| [The first whole night](first-whole-night.md) | What a night's volume showed that single exposures had hidden |
 
 ### Checks and reviews
 

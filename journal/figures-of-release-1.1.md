@@ -133,7 +133,7 @@ each live node. That is all the page cache there is, and a node's tiles grow fro
 ![The wait for each exposure of the night](night.svg)
 
 Three nights of 120 exposures on the idle machine, with `--exposures 120 --seed 82` and no limit on memory, have worst waits of
-1.6, 1.6 and 1.9 s. The journal says what [little memory](whole-night.md) and [the kill](skipping.md) can cost.
+1.6, 1.6 and 1.9 s. The journal says what [little memory](first-whole-night.md) and [the kill](skipping.md) can cost.
 
 ## Storage
 
@@ -160,7 +160,7 @@ All on the shared machine unless a row says idle, and single runs unless it give
 | look-ups during ingest with 100 million objects, median and 99th percentile (target 50 ms) | alert 11 and 46 ms, light curve 8 and 28 ms, 1′ cone 9 and 37 ms; one replica, in the page cache | [look-ups](look-ups.md) |
 | Kafka, to one consumer through the embedded brokers, which sync; all on 8 cores | medians of three runs: ordinary 0.27, 0.48 and 0.36 s; crowded 1.5, 1.7 and, at a load of 87, 5.3 s. The first crowded one after a start takes 3.0 to 5.9 s | [Kafka](kafka-publisher.md) |
 | the Python client, replaying alerts with about 51 earlier detections | 33,000 to 37,000 alerts a second; 140,000 with `history="lazy"`, or 16,000 if every history is then read | [Python](python-client.md) |
-| repair of a wiped node with 2.5 GiB, from its start | two runs: 15 and 12 s | [a whole night](whole-night.md#two-more-timings-on-the-first-nights-data) |
+| repair of a wiped node with 2.5 GiB, from its start | two runs: 15 and 12 s | [a whole night](first-whole-night.md#two-more-timings-on-the-first-nights-data) |
 | `cluster up` until three nodes are warm and ready | idle: 9.2, 9.8 and 7.9 s | [start-up](start-up.md) |
 | a rolling restart under load | 18 s, with a worst wait of 0.48 s | the same |
 | backup, restore and Parquet export of 32 million detections | 10.9, 6.5 and 26 s | [bulk loading](bulk-loading.md) |

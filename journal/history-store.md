@@ -83,7 +83,7 @@ and against advising the rest of a call once one read proved slow (seconds, two 
 It gained nothing there. That disk reads 8 MB ahead, where Linux's default is 128 KB, and was being
 shared. A disk with the default was not tried. So I removed prefetching after commit `a13321c`.
 That was a mistake, since I had timed only a store with one field, where all that the kernel reads ahead is wanted.
-[A whole night](whole-night.md) brought advice back, in a simpler form.
+[A whole night](first-whole-night.md) brought advice back, in a simpler form.
 
 The first two exposures in a fresh JVM cost 3 to 10 core-seconds more, until the index walk is
 compiled. A node has to warm these reads before it says that it is ready.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-The worst wait of [a whole night](whole-night.md) was 17.7 s, where the failure itself cost under 4. The long waits belonged to
+The worst wait of [a whole night](first-whole-night.md) was 17.7 s, where the failure itself cost under 4. The long waits belonged to
 subscribers to a cone, who resume from their last alert. That may be many exposures back, and the node read every one of them, to find
 nothing. In the benchmark a field returns every 19 exposures. In a survey it returns after days, so such a subscriber would have waited
 far longer than the minute.

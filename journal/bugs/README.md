@@ -10,7 +10,6 @@ These are [the known issues](../../README.md#known-issues).
 - [deep-field-costs-grow-with-visits](deep-field-costs-grow-with-visits.md)
 - [slow-reader-evicted-in-its-first-pause](slow-reader-evicted-in-its-first-pause.md)
 - [tests-failed-on-a-starved-machine](tests-failed-on-a-starved-machine.md)
-- [killed-watcher-leaves-a-copy](killed-watcher-leaves-a-copy.md)
 - [unexplained-stops](unexplained-stops.md)
 
 ## Closed, with a limit that stays
@@ -40,6 +39,7 @@ Each file says why no fix can go further.
 - [dense-field-kills-every-leader](dense-field-kills-every-leader.md)
 - [lone-owner-is-never-blamed](lone-owner-is-never-blamed.md)
 - [old-recipe-resent-with-other-bytes](old-recipe-resent-with-other-bytes.md)
+- [orders-after-a-loss-overflow-a-receipt](orders-after-a-loss-overflow-a-receipt.md)
 - [outbursts-count-only-primary-alerts](outbursts-count-only-primary-alerts.md)
 - [pipeline-sized-by-the-leader](pipeline-sized-by-the-leader.md)
 - [receipt-lowers-the-recipe](receipt-lowers-the-recipe.md)
@@ -143,6 +143,7 @@ Each file says why no fix can go further.
 - [restore-moves-kafka-port](restore-moves-kafka-port.md)
 - [stuck-kafka-id-multiplies-the-next-outage](stuck-kafka-id-multiplies-the-next-outage.md)
 - [two-surveys-share-a-topic](two-surveys-share-a-topic.md)
+- [typing-error-in-kafka-topics-passes](typing-error-in-kafka-topics-passes.md)
 - [unshared-topic](unshared-topic.md)
 - [upgraded-positions-topic-does-not-sync](upgraded-positions-topic-does-not-sync.md)
 
@@ -208,6 +209,7 @@ Each file says why no fix can go further.
 - [far-mirror-falls-behind](far-mirror-falls-behind.md)
 - [first-copy-lists-a-page-a-second](first-copy-lists-a-page-a-second.md)
 - [killing-a-dead-mirror-hangs](killing-a-dead-mirror-hangs.md)
+- [mirror-denies-a-new-column](mirror-denies-a-new-column.md)
 - [mirror-ends-on-large-exposure](mirror-ends-on-large-exposure.md)
 - [mirror-light-curves-drop-objects-while-shards-differ](mirror-light-curves-drop-objects-while-shards-differ.md)
 - [mirror-long-csv-has-no-as-of](mirror-long-csv-has-no-as-of.md)
@@ -216,6 +218,7 @@ Each file says why no fix can go further.
 - [mirror-trusts-what-it-cannot-read](mirror-trusts-what-it-cannot-read.md)
 - [mirror-without-tail-cannot-be-rewound](mirror-without-tail-cannot-be-rewound.md)
 - [mirror-without-tail-follows-another-history](mirror-without-tail-follows-another-history.md)
+- [promotion-accepts-a-damaged-page](promotion-accepts-a-damaged-page.md)
 - [refused-mirror-is-restarted-for-ever](refused-mirror-is-restarted-for-ever.md)
 - [relay-leaves-varnish-open](relay-leaves-varnish-open.md)
 - [relay-stall-at-frozen-node](relay-stall-at-frozen-node.md)
@@ -225,6 +228,7 @@ Each file says why no fix can go further.
 - [rewind-obeys-a-stale-peer](rewind-obeys-a-stale-peer.md)
 - [slow-mirror-never-serves-again](slow-mirror-never-serves-again.md)
 - [stale-mirror-answer-unmarked-as-it-catches-up](stale-mirror-answer-unmarked-as-it-catches-up.md)
+- [upgraded-mirrors-next-fails-at-an-old-node](upgraded-mirrors-next-fails-at-an-old-node.md)
 
 ### Nodes, disks and replicas
 
@@ -247,13 +251,13 @@ Each file says why no fix can go further.
 - [one-writers-failed-sync-drops-anothers-rename](one-writers-failed-sync-drops-anothers-rename.md)
 - [probes-miss-a-sound-node](probes-miss-a-sound-node.md)
 - [promise-alarm-misses-a-failed-scrape](promise-alarm-misses-a-failed-scrape.md)
-- [proxys-retry-after-date-stops-the-watcher](proxys-retry-after-date-stops-the-watcher.md)
 - [raise-of-replicas-locks-out-an-absent-node](raise-of-replicas-locks-out-an-absent-node.md)
 - [readded-node-stays-stream-only](readded-node-stays-stream-only.md)
 - [rebooting-node-given-up-during-a-removal](rebooting-node-given-up-during-a-removal.md)
 - [refill-is-slow-with-many-files](refill-is-slow-with-many-files.md)
 - [refusal-names-the-wrong-floor](refusal-names-the-wrong-floor.md)
 - [remove-node-waits-for-another-dead-node](remove-node-waits-for-another-dead-node.md)
+- [returned-node-holds-subscribers](returned-node-holds-subscribers.md)
 - [served-exposure-not-synced](served-exposure-not-synced.md)
 - [shard-moves-fill-the-disks](shard-moves-fill-the-disks.md)
 - [slow-move-loses-its-room-to-files](slow-move-loses-its-room-to-files.md)
@@ -280,6 +284,7 @@ Each file says why no fix can go further.
 - [fits-time-without-timesys](fits-time-without-timesys.md)
 - [id-after-a-space](id-after-a-space.md)
 - [joined-parquet-saved-short](joined-parquet-saved-short.md)
+- [killed-process-leaves-snappy](killed-process-leaves-snappy.md)
 - [later-comment-drops-rows](later-comment-drops-rows.md)
 - [later-header-in-capitals-misread](later-header-in-capitals-misread.md)
 - [later-header-with-a-worded-column-misread](later-header-with-a-worded-column-misread.md)
@@ -368,6 +373,7 @@ Each file says why no fix can go further.
 - [warm-up-cut-short-leaks-pages](warm-up-cut-short-leaks-pages.md)
 - [watchlist-table-not-as-of-one-exposure](watchlist-table-not-as-of-one-exposure.md)
 - [where-with-nested-in-stops-node](where-with-nested-in-stops-node.md)
+- [xml-answers-flood-the-collector](xml-answers-flood-the-collector.md)
 
 ### Secrets and commands
 
@@ -426,6 +432,7 @@ Each file says why no fix can go further.
 - [ingest-saves-one-chip-of-many-despite-chips](ingest-saves-one-chip-of-many-despite-chips.md)
 - [ingest-takes-a-proxys-200-for-saved](ingest-takes-a-proxys-200-for-saved.md)
 - [ingest-waits-for-a-shard-that-is-away](ingest-waits-for-a-shard-that-is-away.md)
+- [killed-watcher-leaves-a-copy](killed-watcher-leaves-a-copy.md)
 - [lone-chip-file-passes-chips](lone-chip-file-passes-chips.md)
 - [lone-part-without-ids-saved-short](lone-part-without-ids-saved-short.md)
 - [missing-chip-raises-no-alarm](missing-chip-raises-no-alarm.md)
@@ -434,6 +441,7 @@ Each file says why no fix can go further.
 - [new-exposure-taken-for-a-resend](new-exposure-taken-for-a-resend.md)
 - [numbered-part-passes-chips](numbered-part-passes-chips.md)
 - [old-listing-saves-a-sealed-entry-short](old-listing-saves-a-sealed-entry-short.md)
+- [proxys-retry-after-date-stops-the-watcher](proxys-retry-after-date-stops-the-watcher.md)
 - [release-2-file-saved-twice](release-2-file-saved-twice.md)
 - [resend-says-200-and-writes-nothing](resend-says-200-and-writes-nothing.md)
 - [rsync-doubted-e9-waits-for-e90](rsync-doubted-e9-waits-for-e90.md)
