@@ -1,5 +1,9 @@
 package skytile.publish.send;
 
+import skytile.world.Invariants;
+import org.jspecify.annotations.Nullable;
+import java.util.function.IntFunction;
+import java.util.Objects;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.micrometer.core.instrument.Counter;
@@ -29,7 +33,7 @@ final class Renderer {
   /** Twice what a cached block takes of the heap, so that short lines cannot fill that. */
   private static final long BLOCK_BYTES = 2048;
 
-  private static final long LINE_BYTES = 304;
+  private static final long LINE_BYTES = 336;
 
   private record BlockKey(StreamFormat format, boolean history, LongList alertIds) {}
 
@@ -45,6 +49,18 @@ final class Renderer {
     int waiters;
   }
 
+  /** One alert's JSON, which the first who asks renders while any others wait. */
+  private static final class Line {
+    private @Nullable List<Range> text;
+
+    synchronized List<Range> text(IntFunction<List<Range>> render, int index) {
+      if (text == null) {
+        text = render.apply(index);
+      }
+      return text;
+    }
+  }
+
   private final Semaphore places;
   private final long cacheBytes;
   private final Loan loan;
@@ -55,7 +71,7 @@ final class Renderer {
 
   private final Map<Slab, Integer> slabUses = new HashMap<>();
   private long cachedBytes;
-  private final Map<LineKey, List<Range>> lines = new ConcurrentHashMap<>();
+  private final Map<LineKey, Line> lines = new ConcurrentHashMap<>();
   private final Counter jsonBytes =
       Counter.builder("skytile.stream.json.bytes")
           .description("Bytes of JSON lines that were rendered for this node's streams")
@@ -155,24 +171,34 @@ final class Renderer {
       format.render(avro, 0, avro.length, histories, made.bytes);
       return made;
     }
-    for (int at = 0; at < block.count(); at++) {
-      int from = block.start(at);
-      int to = block.start(at + 1);
-      int start = made.bytes.length();
-      // Under the map's lock, since a crowd comes to each line at the same moment.
-      lines.compute(
-          new LineKey(block.alertIds().getLong(at), history),
-          (key, known) -> {
-            if (known != null && made.bytes.tryShare(known)) {
-              loan.raise(made.bytes.length() - start, this::trim);
-              return known;
-            }
-            format.render(avro, from, to, histories, made.bytes);
-            jsonBytes.increment(made.bytes.length() - start);
-            made.ownLines.add(key);
-            return made.bytes.last(made.bytes.length() - start);
-          });
+    SlabRanges own = new SlabRanges();
+    IntFunction<List<Range>> render =
+        at -> {
+          int start = own.length();
+          format.render(avro, block.start(at), block.start(at + 1), histories, own);
+          return own.last(own.length() - start);
+        };
+    // A crowd comes to the same lines at the same moment. Each first renders those that nobody has
+    // begun, so that they work side by side.
+    Line[] all = new Line[block.count()];
+    for (int at = 0; at < all.length; at++) {
+      LineKey key = new LineKey(block.alertIds().getLong(at), history);
+      Line fresh = new Line();
+      all[at] = Objects.requireNonNullElse(lines.putIfAbsent(key, fresh), fresh);
+      if (all[at].equals(fresh)) {
+        made.ownLines.add(key);
+        var _ = fresh.text(render, at);
+      }
     }
+    for (int at = 0; at < all.length; at++) {
+      // Another block's line may have left the cache meanwhile.
+      boolean isShared =
+          made.bytes.tryShare(all[at].text(render, at)) || made.bytes.tryShare(render.apply(at));
+      Invariants.check(isShared, "a block's own lines are alive");
+    }
+    jsonBytes.increment(own.length());
+    loan.raise(made.bytes.length() - own.length(), this::trim);
+    own.release();
     return made;
   }
 
