@@ -29,7 +29,8 @@ All on three nodes of eight cores of an otherwise idle machine, warm, with 20,00
 | 3,500, at most 500 ms, and turns for streams' ends (15 s) | 0.50 | 0.76 | 27 | 910 |
 
 - **Fewer marks were our first guess,** and gave little. The wake-ups for alerts matter.
-- **Fixed phases** delay every stream, also on a node with nothing else to do, unless their period follows some measure of load. A queue delays nobody until it forms. The phases were a patch of 20 lines for this measurement alone.
+- **Fixed phases** delay every stream, also on a node with nothing else to do, unless their period follows some measure of load. A queue delays nobody until it forms. The phases were a patch of 20 lines for this measurement.
+  44020d12 has it, carried over to later code, and 90416165, "Go back from fixed phases to turns", removes it.
 - **A queue at its longest wait no longer smooths.** It only shifts the burst, as the row of 1,500 shows. So the rate must carry a node's usual crowd within that wait.
 - **The queues' 99th percentiles were the last two exposures.** All 5,000 streams ended there at once, ahead of the last alerts. Ends now have a slower queue of their own.
   The last row is the better of two plays. The other waited 1.8 s and 3.2 s, in a run during which the host took a tenth of the processor time.

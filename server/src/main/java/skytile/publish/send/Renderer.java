@@ -1,9 +1,5 @@
 package skytile.publish.send;
 
-import skytile.world.Invariants;
-import org.jspecify.annotations.Nullable;
-import java.util.function.IntFunction;
-import java.util.Objects;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.micrometer.core.instrument.Counter;
@@ -14,16 +10,20 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import skytile.buffer.Slab;
 import skytile.buffer.SlabRanges;
 import skytile.buffer.SlabRanges.Range;
 import skytile.publish.stream.Loan;
 import skytile.world.Futures;
+import skytile.world.Invariants;
 
 /**
  * Compresses blocks or turns them into JSON or Arrow, once for all streams that have the same
