@@ -226,6 +226,19 @@ class ConvoysTest {
   }
 
   @Test
+  void aReaderThatIsSlowButSteadyHoldsAFilterOnlyBriefly() {
+    site.streams = StreamLimits.at(256);
+    machine.life.kill();
+    site.start(machine);
+    Reader whole = open(ALL, "");
+    whole.pauseNanos = () -> whole.alertIds.size() % 256 > 0 ? 0 : 30 * Timeline.MILLI;
+    Reader tenth = open(ALL, "alertId % 10 = 0");
+    expose(40_000, Duration.ofMillis(2500));
+    assertThat(tenth.alertIds.size()).isEqualTo(4000);
+    assertThat(whole.alertIds.size()).isBetween(10_000, 30_000);
+  }
+
+  @Test
   void aStreamThatGetsNothingHearsOfFewOfManyFastExposuresAndOfTheLast() {
     Reader quiet = open(ALL, "flux < 0");
     Reader whole = open(ALL, "");

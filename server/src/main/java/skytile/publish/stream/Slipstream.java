@@ -14,6 +14,9 @@ final class Slipstream {
   /** Nobody waits for a stream that takes longer over a sheet. */
   static final Duration PATIENCE = Duration.ofMillis(150);
 
+  /** Nor for longer over a span, or one reader on a narrow link would set the pace of all. */
+  private static final Duration PATIENCE_A_SPAN = Duration.ofSeconds(2);
+
   /** A filter that takes fewer alerts of a sheet waits for nobody. */
   static final int LEAST_ROWS = 32;
 
@@ -23,9 +26,10 @@ final class Slipstream {
    * Where the foremost whole stream is.
    *
    * @param step counts the sheets that it has begun to order, and those that it has sent
+   * @param sinceNanos when the span was begun
    * @param over is done once it has moved on, or has taken too long
    */
-  private record Lead(Span.Key span, int step, CompletableFuture<Void> over) {}
+  private record Lead(Span.Key span, int step, long sinceNanos, CompletableFuture<Void> over) {}
 
   private final Scheduler loop;
   private volatile @Nullable Lead lead;
@@ -46,13 +50,16 @@ final class Slipstream {
   /** Is done if a filter should order from a sheet now. If not, it asks again once that is done. */
   CompletableFuture<?> clear(Sheet.Key sheet) {
     Lead known = lead;
-    return known != null && known.step < 2 * sheet.index() + 2 && known.span.equals(sheet.span())
+    return known != null
+            && known.step < 2 * sheet.index() + 2
+            && known.span.equals(sheet.span())
+            && !loop.hasPassed(PATIENCE_A_SPAN, known.sinceNanos)
         ? known.over
         : NOW;
   }
 
   private void move(Span.Key span, int step) {
-    Lead next = new Lead(span, step, new CompletableFuture<>());
+    CompletableFuture<Void> over = new CompletableFuture<>();
     Lead last;
     synchronized (this) {
       last = lead;
@@ -60,9 +67,10 @@ final class Slipstream {
           && (span.equals(last.span) ? step <= last.step : span.last() <= last.span.last())) {
         return;
       }
-      lead = next;
+      long sinceNanos = last != null && span.equals(last.span) ? last.sinceNanos : loop.nanoTime();
+      lead = new Lead(span, step, sinceNanos, over);
     }
-    loop.schedule(PATIENCE, () -> next.over.complete(null));
+    loop.schedule(PATIENCE, () -> over.complete(null));
     if (last != null) {
       last.over.complete(null);
     }
