@@ -41,6 +41,40 @@ The files' times part a copy's start from its copying. These are with 836 MiB a 
 A command's start is mostly the loading of classes, and a restore's also 1.5 s for the new cluster's folder. While copying, a restore's threads waited most for syncs, half of them for each shard's first, empty manifest.
 Next came closing mapped files, for which the JVM stops each thread in turn. Half of those were manifests, so a file that is read whole is no longer mapped. That gain was lost in the noise.
 
+## With a live subscriber, and with 4,096 shards
+
+These are single runs on ten shared cores, with the sources taken out of the page cache. A subscriber got 40,000 rows about every second. A rate is from 5% of the bytes to 95%.
+
+| 0.6 GiB in 256 shards, at a load of 60 | until 5%, s | MiB/s | of a plain copy | median and worst wait, s |
+| --- | --- | --- | --- | --- |
+| a plain copy, and the calm wait | 0.1 | 757 | | 0.08, 0.10 |
+| a refill | 7.1 | 336 | 44% | 0.12, 0.39 |
+| a backup | 2.7 | 279 | 37% | 0.16, 0.20 |
+| a restore | 2.1 | 409 | 54% | |
+| a move to a fourth node | 7.2 | 142 | 19% | 0.29, 1.16 |
+| a mirror's first copy | 4.6 | 107 | 14% | 0.18, 0.33 |
+
+So the aim is still missed. Each taker is a new process on the givers' cores, and its compilers took 14 to 19 core-seconds where its copying threads took about 1.5.
+A move also goes in rounds, each of which waits for the map and a flush. The store had just been uploaded, so the mirror may have followed exposure files in place of runs; we did not check.
+
+**With 4,096 shards there was a cliff:** 15 to 24 MiB/s for a refill, a backup and a restore, and 4 for a mirror, at a load of 150. Every run was small enough to come with its offer, so an offer was full at 2 MiB.
+Each offer's commit wrote the list of all manifests twice, 5 MB, and held the store's lock meanwhile. A profile by the clock showed most threads waiting there.
+
+| option | verdict |
+| --- | --- |
+| Larger offers | They come too late on a narrow link |
+| Name small runs, and read them later | Each would need a pin, and merges retire thousands of them |
+| Let several consignments share a write of the list | It changes the store's commit, for at most 6 or 12 times fewer |
+| The taker joins full offers that held all their runs | Chosen. Nothing changes on the wire or in the store. It takes 1/512 of `memory-mib` for each copy |
+
+| 8 million detections in 4,096 shards | commits before | after | seconds before | after |
+| --- | --- | --- | --- | --- |
+| a backup | 170 | 12 | 18.6 | 8.3 |
+| a restore | 169 | 12 | 16.9 | 5.3 |
+| a mirror, until it is ready | 171 | 46 | 31 | 9 |
+
+The counts are the change's alone. The machine's load fell meanwhile, and the second mirror had 4,096 MiB for 2,500, so the seconds overstate it. Offers that have any large run are not joined.
+
 ## Choices
 
 None of the rejected designs was built, so these are reasons and not timings.

@@ -55,4 +55,20 @@ That file now has the group's totals too, so a promotion reads those files and a
 | with totals, and under a profiler | 12, 10 |
 
 Most of what is left is the JVM's start and the new cluster's set-up. The node then took 13 processor seconds to be ready without its warm-up, and 10 to 22 s on the clock. The warm-up adds up to 20 s on so busy a machine.
-The price is that a flipped bit in an old page no longer refuses the promotion, just as one in a tile does not. A missing page still does. A mirror's groups that release 3 wrote are still read whole.
+The price was that [a flipped bit in an old page passed](bugs/promotion-accepts-a-damaged-page.md). A mirror's groups that release 3 wrote are still decoded whole.
+
+## From the command to the first exposure
+
+Every page is now checked, and no row is decoded. With a made-up register of 4 GiB in 1,000 pages, `promote` took 6.8 s and `cluster up` 8.8, at a load of 60.
+That disk read at 3 GB/s or more, so this shows only that the check costs little processor time. With 189 chips an exposure, ten years make a register of about 50 GB.
+**So the aim of 30 s at any size needs a disk of over 3 GB/s by then.** We chose that over founding a cluster that cannot build some alerts.
+
+The rehearsal was the largest cost, and the survey is down while it runs. A lone node now skips it at its first start after a loss.
+
+| each a single run, on shared cores | the machine's load | `promote` | an exposure is accepted | its alerts are held |
+| --- | --- | --- | --- | --- |
+| with the rehearsal, 0.3 GiB | 190 | 5.1 s | 28.7 s | 29.1 s |
+| the same, 0.4 GiB in 4,096 shards | 150 | 9.9 | 37.3 | 38.2 |
+| without it, 0.6 GiB | 60 | 5.6 | 16.2 | 20.8 |
+
+The loads differ, but in all three runs other nodes' rehearsals took their full 20 s. The price is in the last column, which includes a replay of the exposure before. That had the mirror's bytes.
