@@ -43,6 +43,7 @@ These are the newest, and overtake what other entries say of the resolver, of ch
 | [What a row costs](cost-of-a-row.md) | Each stage's time, bytes and floor; what gained, what did not, and why 3 million a second is missed |
 | [What grows with the number of nodes](what-grows-with-nodes.md) | The compiler, calls and voters; the AOT cache and other failures; the limits at 100 and 1,000 nodes |
 | [Losing the leader's site](losing-the-leaders-site.md) | The timeline, its floor, five causes, and ballast for far connections |
+| [Sites and copies against their aims](sites-and-copies-against-their-aims.md) | Each aim, its floor, what was seen, and why some are missed |
 | [From built alerts to sockets](cost-of-sending.md) | Sockets, marks, formats and TLS beside their floors; how a node's own lateness is measured |
 | [One large exposure to one reader](one-large-exposure.md) | The outbox's lock made a cursor and its socket take turns; tunings that did nothing |
 | [Kafka beside a bare producer](kafka-rate.md) | A checkpoint holds no sending up |
