@@ -4,7 +4,7 @@
 
 Twelve nodes of two cores [published 1.6 and delivered 2.0 times what three did](growth-at-full-size.md), because a row cost nearly twice as much there. The aim is 3 times.
 
-Unless a figure is called quiet, it is one run on a shared machine of 32 cores, at a load of 80 to 300. The same code varied by up to a third between runs, so the time for matching is the control.
+Except under the heading of the quiet machine, each figure is one run on a shared machine of 32 cores, at a load of 80 to 300. The same code varied by up to a third between runs, so the time for matching is the control.
 A pair such as 6.6; 12.4 is core-µs a row, first to publish, and then to publish and deliver in twelve parts.
 
 ## The account
@@ -46,6 +46,22 @@ The last has a general cause. With [no traps](first-exposures.md), the compiler 
 | Hedging the voter in turn like any replica, in "Let the voters of a large cluster take turns to cut a backlog" (4e06f2fc) | A slow voter answers pings, so all replicas waited up to 2 s for it. With one stopped nine tenths of the time, publishing paused for 1.96 s. "Let a voter that lags miss its turns at cutting" (86bdd03e) gave 0.65 s, on a less busy machine |
 
 A wrong lead: with `memory-mib=1024`, twelve nodes spent 4.5 core-µs a row on collections and on the barriers that each marking cycle sets on compiled methods. At the default it is about 0.7. Small heaps are no model of a large cluster.
+
+## On a quiet machine
+
+Single runs at b804fffd, over 16 million rows in exposures of 400,000, in millions a second, with core-µs a row in brackets.
+
+| nodes x cores | published | delivered | busiest node over the mean |
+| --- | --- | --- | --- |
+| 3x2 | 1.12 (4.9) | 0.44 (12.2) | |
+| 12x2 | 2.07 (8.0) | 1.00 (19.6) | 1.32; 1.14 |
+| 3x8 | 2.60 (7.2) | 1.26 (16.9) | |
+
+**Twelve nodes give 1.85 and 2.3 times what three do, so the aim is missed.** The earlier 1.6 and 2.0 were over 8 million rows, which doubles the compiler's share, so this does not show how much the changes gained.
+The longer run also has longer histories and more merges. On the shared machine, 3x8 cost 14.3 core-µs before these changes and 14.8 after, so three large nodes gained nothing measurable.
+
+The same three nodes with four times the cores give only 2.3 and 2.9 times as much. So two thirds of the rise in a row's cost comes with 24 busy cores, and not with more nodes: against 3x8, twelve nodes pay 11 and 16% more.
+We suspect caches and memory that one machine's cores share, and have not shown it. Separate machines would tell.
 
 ## Other cases
 
