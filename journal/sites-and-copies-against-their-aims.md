@@ -20,7 +20,7 @@ Peak load is twenty exposures of 5,000 rows a second. The busy runs had a fifth 
 | from `promote` to an accepted exposure | 30 s | three starts of Java | 16 s at load 60, where it was 29 and 37 | It grows with [the register](promotion.md#from-the-command-to-the-first-exposure) |
 
 **Two cliffs came out,** the returned node and the commits, and both are linked above. We left elections alone.
-In the three runs with two minutes away, every node replayed the seconds around each fault with the live stream's bytes. The other runs ended before that comparison.
+In three runs with two minutes away, every node replayed the seconds around each fault with the live stream's bytes. The other runs ended before that comparison.
 
 **Not explained.** Six nodes on ten shared cores fell over 30 s behind once a site was lost, and caught up later while another was. Three nodes once fell 38 s behind at two fifths of peak, at a load near 200.
 We take both for want of cores. No store larger than memory was copied.
