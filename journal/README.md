@@ -45,6 +45,8 @@ These are the newest, and overtake what other entries say of the resolver, of ch
 | [Losing the leader's site](losing-the-leaders-site.md) | The timeline, its floor, five causes, and ballast for far connections |
 | [Sites and copies against their aims](sites-and-copies-against-their-aims.md) | Each aim, its floor, what was seen, and why some are missed |
 | [From built alerts to sockets](cost-of-sending.md) | Sockets, marks, formats and TLS beside their floors; how a node's own lateness is measured |
+| [Uneven subscribers](uneven-subscribers.md) | What each kind of stream costs, who waits past capacity, and what is left |
+| [Making JSON and deflate cheaper](dear-formats.md) | What an entry costs in each, and why deflate has an encoder of our own |
 | [One large exposure to one reader](one-large-exposure.md) | The outbox's lock made a cursor and its socket take turns; tunings that did nothing |
 | [Kafka beside a bare producer](kafka-rate.md) | A checkpoint holds no sending up |
 | [Pipelined decisions](pipelined-decisions.md) | A decision names its predecessor's digest, so several are under way |

@@ -66,3 +66,16 @@ being changed. None failed on a time limit. A third, of 7003dc1e, passed in **49
 
 Each module now has its own tests. Maven would run them a module at a time, each waiting for the last one's slowest class, so `-Pone-queue` has the tools' Surefire scan them all.
 The simulation needs the simulated sky and the verifier, which therefore became `referee`, below the server. A module for the simulation alone would have had no source.
+
+## Release 4 outgrew the hour again
+
+A run of the short command on two cores had done 78 classes after 31 minutes. By those classes' times in CI it would have needed about 70, so we stopped it. No single test was the cause: Python's took 18 minutes, and there were over 300 classes.
+
+| change, none of which touches `--all` | what it saves on two cores |
+| --- | --- |
+| Ten more classes with real clusters are long runs | about 6 minutes, estimated from CI |
+| The simulations run 40 seeds each | a second for each seed of the main one, which had 1,000 |
+| So do the two filtered simulations, which at first did not heed that number | their 400 seeds had kept one of the two JVMs for 7 minutes |
+| The recipes' purity is left out, and Java is compiled beside Python's tests | little. The guess was that those tests leave a core idle, but they then took 19 minutes |
+
+`WarmUpTest` had been given 90 s on the clock, which said nothing of a node's limit of 20. It now also rehearses in a new JVM with the optimizing compiler, and bounds the processor time by that limit on four cores. At a load of 170 it took 49 of those 80 core-seconds.

@@ -367,6 +367,7 @@ Each file says why no fix can go further.
 - [stalled-finished-streams-shut-out-all-readers](stalled-finished-streams-shut-out-all-readers.md)
 - [stalled-reader-of-a-range-is-reset](stalled-reader-of-a-range-is-reset.md)
 - [stalled-readers-get-a-fast-one-cut](stalled-readers-get-a-fast-one-cut.md)
+- [steady-reader-sets-the-filters-pace](steady-reader-sets-the-filters-pace.md)
 - [streams-spill-into-memory](streams-spill-into-memory.md)
 - [text-on-a-boundary-line-ignored](text-on-a-boundary-line-ignored.md)
 - [unfinished-blocks-fill-the-memory](unfinished-blocks-fill-the-memory.md)
