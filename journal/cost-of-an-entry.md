@@ -57,12 +57,13 @@ e03d3218, "Keep hot histories in the stream server, and grow them from heads", r
 
 ## Other cases, scaled down
 
-Single runs on a machine so busy that only their answers and processor times count. All but the first two rows had some exposures checked by the verifier, which found nothing wrong.
+Single runs on a machine so busy that only their answers and processor times count. All but the first three rows had some exposures checked by the verifier, which found nothing wrong.
 
 | case | seen |
 | --- | --- |
 | 10,000 detections a second with histories of 1,000, and `memory-mib=512`, which holds a tenth of them | 3.0 and 2.5 cores, against 4.3 and 3.4 for 3.1.0. Both had 595 to 631 MiB, with a profiler inside |
 | the 17 million detections before that, 20 s after their load | The three nodes' shards had 1,931 MiB against 2,657, and they had written 10,067 against 10,183. Merges may not have ended. States and hot histories store nothing |
+| light alerts of 4,000 stars, four times a second, in three turns | 106, 79 and 69 core-µs a detection at a history of 3,000, and 94, 91 and 77 at 60 to 120. That is all the nodes' time, and most of it is for each exposure |
 | one object of 100,000 entries, and 200 filters | Narrow filters waited 0.17 s at worst |
 | an owner dies, at 25,000 detections a second with histories of 300 | 1.6 s at worst |
 | a fiftieth of a crowded field of year ten, cold, before these changes | 95 MB read for 83 MB of alerts |

@@ -33,7 +33,9 @@ class OutboxTest {
       letGo.join();
       int before = got.size();
       for (ByteBuffer some : bytes) {
-        got.write(some.array(), some.position(), some.remaining());
+        while (some.hasRemaining()) {
+          got.write(some.get());
+        }
       }
       return got.size() - before;
     }
