@@ -59,6 +59,24 @@ That gave 0.76 s there, between the 0.85 of a plain 2,500 and the 0.66 of a plai
 
 **The rate is a constant, chosen for these readers.** A node cannot see how busy its readers' machine is. Readers on separate machines would be better off by about 0.3 s with no turns, and slower ones on one machine would still tip.
 
+## Marks and ends stand back
+
+At one exposure of 100,000 a second, the streams that got nothing knew so first. Their marks, and at the last exposure their ends, woke the readers just ahead of the alerts.
+Each row is one play of 7 s on the same idle cluster, with 5,000 filters.
+
+| | median wait, s | 99th percentile |
+| --- | --- | --- |
+| as before, three plays | 0.91, 0.82, 0.82 | 1.42, 1.20, 1.31 |
+| no turn until a stream's exposure is complete | 0.93 | 1.48 |
+| a sprint of 0.6 s | 0.86 | 1.47 |
+| **marks and ends 0.6 s later while alerts queue,** chosen | 0.59 | 0.74 |
+| and no turn until the exposure is complete | 0.58 | 0.74 |
+| and the longer sprint | 0.60 | 0.72 |
+| and that sprint at 10,000 a second | 0.76 | 0.84 |
+| and at 100,000, for a second | 0.96 | 1.53 |
+
+The readers' cores fell from 4.1 to 2.1. We had guessed that the rate itself kept this load from 0.5 s, but faster turns are worse: the readers set the limit. It was not timed at five or twenty exposures a second, where it adds no write.
+
 ## What it replaced
 
 Marks had two gaps, which grew with the node's count of streams. Now a mark always follows alerts, and loses its padding if another joins it in the queue. A lone mark takes a turn, so a node with a few hundred streams no longer delays any.

@@ -56,5 +56,16 @@ The senders' time fell from 42 core-seconds to 17, and the wait to 1.11 times pl
 
 ## What is left
 
+With all of this, and hot histories at the stream servers, we played three loads in a row on an idle machine. Those are the worst waits, in seconds, and the blocks were not checked.
+
+| load | whole stream | broad filters | narrow and plain | narrow and rendered | nodes' core-seconds |
+| --- | --- | --- | --- | --- | --- |
+| the target's, for 16 s from cold | 8.7 | 12.8 | 1.7 | 2.4 | 422, of 384 in time |
+| twice as fast for 8 s, while the host took 7% | 18.5 | 22 | 14.7 | 15 | 528 |
+| the target's, and a node dies | 18.7 | 24 | 12.7 | 14.9 | 477 |
+
+**So the target is still missed for this population:** it needs 26 cores, where it needed 40, and two nodes cannot carry it at all. The readers need 6.4 cores.
+At twice the pace, 2 to 4 GB/s went out in the first half of the time, against about 7.5 at the target's. We have not found why it falls that far.
+
 - The busiest node takes three parts and the broadest filters, whose histories do not all stay hot. Joining the others was 10 to 16% of its time.
 - With exposures twice too fast, saving, matching, heads and narrow filters all double, and they go first. They are about half of the load, so little is left for the whole stream. Nine tenths of the best rate would need them to be a tenth, or uploads to be refused.

@@ -95,7 +95,7 @@ final class BlockWriter implements Subscriber {
             stream.start(),
             formats,
             framing.hasCheckpoints(),
-            sender.markTurns,
+            sender::takeMarkTurn,
             this::after);
   }
 
@@ -267,7 +267,7 @@ final class BlockWriter implements Subscriber {
     if (takesNews()) {
       hasEnded = true;
       after(
-          sender.endTurns.take(),
+          sender.takeEndTurn(),
           () -> {
             progress.end();
             outbox.finish(socket::end);

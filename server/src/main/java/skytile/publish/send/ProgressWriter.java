@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import skytile.alert.AlertSchema;
 import skytile.exposure.DecidedExposure;
@@ -24,7 +25,7 @@ final class ProgressWriter {
   private final Outbox outbox;
   private final Function<AlertSchema, StreamFormat> formats;
   private final boolean hasCheckpoints;
-  private final Turns turns;
+  private final Supplier<Duration> turns;
   private final BiConsumer<Duration, Runnable> timer;
   private final ProgressTracker progress;
   private final long lastOldId;
@@ -49,7 +50,7 @@ final class ProgressWriter {
       StreamRange start,
       Function<AlertSchema, StreamFormat> formats,
       boolean hasCheckpoints,
-      Turns turns,
+      Supplier<Duration> turns,
       BiConsumer<Duration, Runnable> timer) {
     this.outbox = outbox;
     this.formats = formats;
@@ -112,7 +113,7 @@ final class ProgressWriter {
     if (!awaitsTurn) {
       awaitsTurn = true;
       timer.accept(
-          turns.take(),
+          turns.get(),
           () -> {
             awaitsTurn = false;
             settle();

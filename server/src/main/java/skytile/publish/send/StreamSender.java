@@ -26,8 +26,8 @@ public final class StreamSender {
 
   // Marks and ends have turns of their own, so that no alert waits behind them.
   final Turns alertTurns;
-  final Turns markTurns;
-  final Turns endTurns;
+  private final Turns markTurns;
+  private final Turns endTurns;
 
   public StreamSender(World world, StreamLimits limits, Loan loan) {
     this(
@@ -52,8 +52,8 @@ public final class StreamSender {
     clock = world.loop()::nanoTime;
     memory = new SendMemory(budgetBytes);
     alertTurns = new Turns(clock, writesPerSecond, Duration.ofMillis(600));
-    markTurns = new Turns(clock, writesPerSecond / 7, Duration.ofSeconds(5));
-    endTurns = new Turns(clock, writesPerSecond / 4, Duration.ofSeconds(3));
+    markTurns = new Turns(clock, writesPerSecond / 7, Duration.ofMillis(4800));
+    endTurns = new Turns(clock, writesPerSecond / 4, Duration.ofMillis(2400));
     HistoryTexts histories = new HistoryTexts(Math.max(0, budgetBytes - LEAST_BUDGET_BYTES) / 3);
     renderer = new Renderer(renders, budgetBytes / 3, loan, histories);
     lateness = new Lateness(world.loop(), world.senders());
@@ -66,6 +66,14 @@ public final class StreamSender {
       Framing framing,
       StreamSocket socket) {
     new BlockWriter(this, stream, formats, framing, socket).start();
+  }
+
+  Duration takeMarkTurn() {
+    return markTurns.takeAfter(alertTurns);
+  }
+
+  Duration takeEndTurn() {
+    return endTurns.takeAfter(alertTurns);
   }
 
   /** How late this node itself is in handing alerts to readers that keep up. */

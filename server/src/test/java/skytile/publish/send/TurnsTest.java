@@ -46,6 +46,18 @@ class TurnsTest {
   }
 
   @Test
+  void otherWritesStandBackOnlyWhileTheseAreCrowded() {
+    Turns marks = new Turns(() -> now, 100, Duration.ofSeconds(1));
+    IntStream.range(0, Turns.BURST).forEach(_ -> turns.take());
+    assertThat(marks.takeAfter(turns)).isZero();
+    assertThat(turns.take()).isPositive();
+    now += 1000 * MILLI;
+    assertThat(marks.takeAfter(turns)).as("at the next exposure").hasSeconds(10);
+    now += 1000 * MILLI;
+    assertThat(marks.takeAfter(turns)).isZero();
+  }
+
+  @Test
   void aStreamTakesOneTurnAtATimeAndNoneWhileItGetsMuch() {
     IntStream.range(0, 2000).forEach(_ -> turns.take());
     SmallWrites stream = new SmallWrites(turns, () -> now);
