@@ -24,6 +24,7 @@ final class Audience implements AutoCloseable {
 
   private final ExecutorService threads =
       Executors.newThreadPerTaskExecutor(Thread.ofPlatform().name("subscriber").daemon().factory());
+  private final List<RawSubscriber> subscribers = new ArrayList<>();
   private final List<Future<StreamTally>> tallies = new ArrayList<>();
   private final List<Future<Boolean>> connections = new ArrayList<>();
 
@@ -50,6 +51,7 @@ final class Audience implements AutoCloseable {
         subscriber.limitTo(slow.bytesPerSecond());
       }
       CompletableFuture<Boolean> connected = new CompletableFuture<>();
+      subscribers.add(subscriber);
       connections.add(connected);
       tallies.add(
           threads.submit(
@@ -83,6 +85,18 @@ final class Audience implements AutoCloseable {
   /** What each got, in the order of their choices. */
   List<StreamTally> awaitEnd() throws InterruptedException, ExecutionException {
     return await(tallies);
+  }
+
+  /** The exposure of each one's latest alerts. */
+  List<Long> positions() {
+    return subscribers.stream().map(RawSubscriber::exposureId).toList();
+  }
+
+  /** Ends those that still read, and gives what each has got. */
+  List<StreamTally> stop() {
+    close();
+    threads.close();
+    return subscribers.stream().map(RawSubscriber::tally).toList();
   }
 
   private static <T> List<T> await(List<Future<T>> futures)

@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.apache.avro.io.BinaryData;
 import skytile.client.Client;
+import skytile.exposure.Ids;
 import skytile.client.Container;
 import skytile.client.QueryString;
 import skytile.client.Reply;
@@ -41,7 +42,7 @@ final class RawSubscriber {
   private long alerts;
   private long bytes;
 
-  private long markId;
+  private volatile long markId;
   private long markAlerts;
   private long markBytes;
 
@@ -53,6 +54,16 @@ final class RawSubscriber {
     this.nodes = nodes;
     this.firstNode = firstNode;
     this.query = new TreeMap<>(query);
+  }
+
+  /** That of its latest block, or 0. Any thread may ask. */
+  long exposureId() {
+    return Ids.exposureOf(markId);
+  }
+
+  /** For when it has stopped reading. */
+  StreamTally tally() {
+    return tally;
   }
 
   /** From now on it reads no faster than a link of this rate would carry. */

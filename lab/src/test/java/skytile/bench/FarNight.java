@@ -11,6 +11,9 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -162,16 +165,22 @@ public final class FarNight {
                 client, client.endpoints().nodes(), from, mine, first, first + count() - 1)) {
       audience.awaitConnected();
       out().println("connected");
-      while (client.status().lastSaved() < first + count() - 1) {
-        Thread.sleep(2000);
+      try (ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {
+        Runnable report = () -> out().printf("%tT at %s%n", System.currentTimeMillis(), audience.positions());
+        var _ = timer.scheduleAtFixedRate(report, 10, 10, TimeUnit.SECONDS);
+        while (client.status().lastSaved() < first + count() - 1) {
+          Thread.sleep(2000);
+        }
+        audience.awaitEnd();
+      } finally {
+        List<Held> held = new ArrayList<>();
+        for (StreamTally got : audience.stop()) {
+          long[] alerts = got.counts();
+          long[] millis = LongStream.of(alerts).map(it -> millis(got.nanosAt(it))).toArray();
+          held.add(new Held(from + held.size(), got.sum(), alerts, millis));
+        }
+        write("held-" + name, held);
       }
-      List<Held> held = new ArrayList<>();
-      for (StreamTally got : audience.awaitEnd()) {
-        long[] alerts = got.counts();
-        long[] millis = LongStream.of(alerts).map(it -> millis(got.nanosAt(it))).toArray();
-        held.add(new Held(from + held.size(), got.sum(), alerts, millis));
-      }
-      write("held-" + name, held);
     }
   }
 

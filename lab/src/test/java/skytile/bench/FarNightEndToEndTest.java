@@ -49,6 +49,10 @@ class FarNightEndToEndTest {
     records.write("held-flipped", held);
     assertThat(run("judge flipped", 1)).contains("WRONG: subscriber 1");
 
+    held[1] = new Held(1, new StreamTally().sum(), new long[0], new long[0]);
+    records.write("held-short", held);
+    assertThat(run("judge short", 1)).contains("worst Infinity", "1 of the subscribers lack");
+
     Saved[] saved = records.read("saved", Saved[].class);
     saved[3] = new Saved(saved[3].detections() + 1, 0, 0);
     records.write("saved", saved);

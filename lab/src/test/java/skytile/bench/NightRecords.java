@@ -23,7 +23,10 @@ record NightRecords(Path folder) {
 
   /** What a subscriber got: how many alerts it held at each time. */
   record Held(int subscriber, StreamTally.Sum sum, long[] alerts, long[] millis) {
-    long millisAt(long count) {
+    double millisAt(long count) {
+      if (count > sum.alerts()) {
+        return Double.POSITIVE_INFINITY;
+      }
       int at = Arrays.binarySearch(alerts, count);
       return millis[at >= 0 ? at : -at - 1];
     }
@@ -48,10 +51,13 @@ record NightRecords(Path folder) {
     }
     double[] waits = new double[saved.length];
     int subscribers = 0;
+    int unfinished = 0;
     for (String name : names) {
       for (Held held : read("held-" + name, Held[].class)) {
         Due mine = due[held.subscriber];
-        if (!held.sum.equals(mine.sum)) {
+        if (held.sum.alerts() < mine.sum.alerts()) {
+          unfinished++;
+        } else if (!held.sum.equals(mine.sum)) {
           out.println(
               "WRONG: subscriber "
                   + held.subscriber
@@ -71,6 +77,10 @@ record NightRecords(Path folder) {
       }
     }
     report(saved, waits, timetable, out);
+    if (unfinished > 0) {
+      out.println("WRONG: " + unfinished + " of the subscribers lack alerts");
+      return false;
+    }
     out.println(
         "all right: " + subscribers + " subscribers, and " + due[0].sum + " in the whole stream");
     return true;
