@@ -33,3 +33,20 @@ It had 200 exposures 0.3 s apart, after 20 visits, on a machine with a load of 1
 | the exposure of the loss | 2.8 s, of which 2 s are the freeze | 0.1 s |
 
 So a backlog is bound by its delivery.
+
+## The first run collapsed
+
+It ran at 0a59f41c, and began before this entry was written. It gave no waits, since the readers gave up and kept no record; they now keep one.
+By their processor time, they kept up through the crowded run and the loss, and needed about 110 s for the backlog. Two minutes after the crowded run the host took over four cores, and the streams on the two nodes that were left fell behind.
+The readers then worked at about 5% of their usual rate for eleven minutes, while each node used two or three of its eight cores. They had not recovered 300 s after the last upload.
+
+A first attempt to show it on one node failed: streams that were all frozen at one place caught up in 36 s. **They must be apart.** So we froze 10 whole streams and 140 filtered in ten groups, six exposures apart, and let them go on a minute after the last of 160.
+That had a quarter of the detections, 135 past visits and `memory-mib=1400`, on a busy machine. Each row is one run.
+
+| the order of work for streams that are behind | sent in the first 21 s | built for that | core-seconds | the end |
+| --- | --- | --- | --- | --- |
+| fair by bytes | 0.46 GB | 0.36 GB | 22 | stopped there |
+| **from the rear** | 3.6 GB | 1.2 GB | 28 | all 67 GB after 97 s, with 8.5 GB built; every stream right |
+
+The price is that a narrow filter that has fallen behind waits for broad streams that are further back. Only streams that have been live are ranked so, or a client that asked again and again for an old exposure would starve the others.
+So a crowd that reconnects far behind, at many places, is still served by bytes. We did not try keeping a late node's streams in the live lane, whose larger cache would only put the trap off.

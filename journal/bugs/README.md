@@ -369,6 +369,7 @@ Each file says why no fix can go further.
 - [stalled-readers-get-a-fast-one-cut](stalled-readers-get-a-fast-one-cut.md)
 - [steady-reader-sets-the-filters-pace](steady-reader-sets-the-filters-pace.md)
 - [streams-spill-into-memory](streams-spill-into-memory.md)
+- [streams-that-fall-behind-never-catch-up](streams-that-fall-behind-never-catch-up.md)
 - [text-on-a-boundary-line-ignored](text-on-a-boundary-line-ignored.md)
 - [unfinished-blocks-fill-the-memory](unfinished-blocks-fill-the-memory.md)
 - [warm-up-cut-short-leaks-pages](warm-up-cut-short-leaks-pages.md)

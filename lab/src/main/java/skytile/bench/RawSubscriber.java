@@ -11,11 +11,11 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.apache.avro.io.BinaryData;
 import skytile.client.Client;
-import skytile.exposure.Ids;
 import skytile.client.Container;
 import skytile.client.QueryString;
 import skytile.client.Reply;
 import skytile.client.StreamEvent;
+import skytile.exposure.Ids;
 import skytile.world.Unavailable;
 
 /**

@@ -166,7 +166,8 @@ public final class FarNight {
       audience.awaitConnected();
       out().println("connected");
       try (ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {
-        Runnable report = () -> out().printf("%tT at %s%n", System.currentTimeMillis(), audience.positions());
+        Runnable report =
+            () -> out().printf("%tT at %s%n", System.currentTimeMillis(), audience.positions());
         var _ = timer.scheduleAtFixedRate(report, 10, 10, TimeUnit.SECONDS);
         while (client.status().lastSaved() < first + count() - 1) {
           Thread.sleep(2000);

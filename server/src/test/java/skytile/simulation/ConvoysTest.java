@@ -186,6 +186,22 @@ class ConvoysTest {
   }
 
   @Test
+  void streamsThatHaveFallenBehindOneByOneGatherAndShareTheirWork() {
+    List<Reader> readers = IntStream.range(0, 8).mapToObj(_ -> open(ALL, "")).toList();
+    for (Reader reader : readers) {
+      reader.room = new CompletableFuture<>();
+      IntStream.range(0, 2).forEach(_ -> expose(1100, Duration.ofSeconds(2)));
+    }
+    IntStream.range(0, 8).forEach(_ -> expose(1100, Duration.ofSeconds(10)));
+    histories.clear();
+    readers.forEach(reader -> reader.room.complete(null));
+    site.timeline.rest(Duration.ofMinutes(5));
+
+    assertThat(readers).allMatch(reader -> reader.alertIds.size() == 24 * 1100);
+    assertThat(histories.size()).isLessThan(3 * 24 * 1100); // apart, it is nearly six times
+  }
+
+  @Test
   void whoeverResumesWhereALateNodeHasGotToIsLive() {
     Reader foremost = open(ALL, "flux = 0");
     expose(1, Duration.ofSeconds(1));

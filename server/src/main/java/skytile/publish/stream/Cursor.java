@@ -197,10 +197,11 @@ final class Cursor {
           streams.slipstream().begin(pick.sheetKey());
         }
         int weight = isBroad(pick) || stream.isReplay() ? YIELDING_WEIGHT : 1;
-        orders.add(
-            stream
-                .stockFor(pick, subscriber.isRendered())
-                .order(pick, ordered, stream.selection().history(), windowBytes, weight));
+        Stock stock = stream.stockFor(pick, subscriber.isRendered());
+        if (stock.equals(streams.stock(false)) && stream.hasBeenLive()) {
+          weight = Stock.BY_POSITION;
+        }
+        orders.add(stock.order(pick, ordered, stream.selection().history(), windowBytes, weight));
         orderedBytes += orders.getLast().bytes();
         ordered = orders.getLast().to();
       }

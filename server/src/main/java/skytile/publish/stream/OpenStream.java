@@ -41,6 +41,8 @@ public final class OpenStream {
   /** Whether {@link Scopes} counts it. */
   private boolean countsAsLive;
 
+  private volatile boolean hasBeenLive;
+
   /**
    * Takes a slot, or throws {@link Unavailable}.
    *
@@ -241,6 +243,7 @@ public final class OpenStream {
   }
 
   private synchronized void countAsLive(boolean isLive) {
+    hasBeenLive = hasBeenLive || isLive;
     if (countsAsLive != (isLive && !isStopped())) {
       countsAsLive = !countsAsLive;
       streams.scopes().count(selection, countsAsLive ? 1 : -1);
@@ -263,6 +266,11 @@ public final class OpenStream {
       return streams.stock(false);
     }
     return isRendered && selection.history() ? streams.stockToRender() : streams.stock(true);
+  }
+
+  /** If so, it is a straggler whenever it needs the lane of the streams that are behind. */
+  boolean hasBeenLive() {
+    return hasBeenLive;
   }
 
   public boolean isLive() {

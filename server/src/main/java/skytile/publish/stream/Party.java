@@ -21,6 +21,7 @@ import skytile.world.SharedPool;
  *
  * @param range that of the member who goes furthest
  * @param isLive whether any member is
+ * @param hasBeenLive likewise
  * @param isReplay whether all are
  * @param patch the {@linkplain OpenStream#patch patch} of a member who travels alone
  */
@@ -33,6 +34,7 @@ record Party(
     boolean isFiltered,
     boolean isCostly,
     boolean isLive,
+    boolean hasBeenLive,
     boolean isReplay) {
   /**
    * A larger live party is taken to want every field, since asking would cost more than it saves.
@@ -43,12 +45,14 @@ record Party(
   static @Nullable Party of(List<Seat> seats, Scopes scopes) {
     PickQueue furthest = null;
     boolean isLive = false;
+    boolean hasBeenLive = false;
     boolean isReplay = true;
     for (Seat seat : seats) {
       PickQueue member = seat.queue;
       if (member != null) {
         OpenStream stream = member.stream();
         isLive = isLive || stream.isLive();
+        hasBeenLive = hasBeenLive || stream.hasBeenLive();
         isReplay = isReplay && stream.isReplay();
         if (furthest == null || stream.start().until() > furthest.stream().start().until()) {
           furthest = member;
@@ -69,6 +73,7 @@ record Party(
             furthest.filter() != null,
             furthest.filter() != null && furthest.indexed() == null,
             isLive,
+            hasBeenLive,
             isReplay);
   }
 
@@ -99,7 +104,7 @@ record Party(
   }
 
   Sheets.Asker asker(Requester convoy) {
-    return new Sheets.Asker(convoy, origin, isLive, isReplay);
+    return new Sheets.Asker(convoy, origin, isLive, hasBeenLive, isReplay);
   }
 
   /** That of its members now, which may have changed since they boarded. */

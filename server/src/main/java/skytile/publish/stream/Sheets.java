@@ -56,7 +56,8 @@ final class Sheets {
   private static final int MOST_SCREENED = 1 << 18;
 
   /** For whom something is loaded. */
-  record Asker(Requester requester, Origin origin, boolean isLive, boolean isReplay) {}
+  record Asker(
+      Requester requester, Origin origin, boolean isLive, boolean hasBeenLive, boolean isReplay) {}
 
   private record Kind(Sheet.Key sheet, boolean hasHeads) {}
 
@@ -177,6 +178,9 @@ final class Sheets {
     final Limiter sheetCalls;
     final Limiter screeningCalls;
 
+    /** Lets stragglers' calls at those from the rear, whoever asks, as the {@link Stock} does. */
+    final Limiter stragglers;
+
     /** A larger listing counts as several calls, which bounds the memory of those on their way. */
     final long rowsOfCall;
 
@@ -193,6 +197,7 @@ final class Sheets {
       listingCalls = new Limiter("listings", atOnce);
       sheetCalls = new Limiter("sheets", atOnce);
       screeningCalls = new Limiter("screenings", atOnce);
+      stragglers = new Limiter("stragglers", atOnce);
       rowsOfCall = budget.keyBytes() / Sheet.KEY_BYTES / atOnce;
     }
 
@@ -299,12 +304,18 @@ final class Sheets {
         Asker first,
         Requester all,
         Supplier<CompletableFuture<T>> job) {
-      return calls.run(
-          isLive ? Holder.NODE : Holder.pinned(first.origin),
-          weight,
-          isLive ? 0 : rank(span, first),
-          executor,
-          () -> all.hasLeft() ? Futures.unavailable("its subscribers have left") : job.get());
+      Supplier<CompletableFuture<T>> call =
+          () ->
+              calls.run(
+                  isLive ? Holder.NODE : Holder.pinned(first.origin),
+                  weight,
+                  isLive ? 0 : rank(span, first),
+                  executor,
+                  () ->
+                      all.hasLeft() ? Futures.unavailable("its subscribers have left") : job.get());
+      return !isLive && first.hasBeenLive
+          ? stragglers.run(1, span.first(), executor, call)
+          : call.get();
     }
 
     /**

@@ -36,6 +36,10 @@ import skytile.world.Scheduler;
  * <p>Orders are granted fairly by their bytes, so a narrow stream goes before broad ones. The small
  * orders for one sheet are granted together, and their rows are cut into chunks by range.
  *
+ * <p>That would drive {@linkplain OpenStream#hasBeenLive stragglers} apart, until each had every
+ * alert built for itself and none could catch up. So among those the furthest back goes first,
+ * which gathers them, and together they get most of the turns.
+ *
  * <p>A granted order pins its chunks, and no order is granted while the budget is pinned. So under
  * any load, what is built is also sent. That cannot deadlock: an order needs nothing more once it
  * is granted, a stream places its next only then, and one that lies unread is revoked if others
@@ -43,6 +47,11 @@ import skytile.world.Scheduler;
  */
 final class Stock {
   private static final Duration UNREAD = Duration.ofMillis(250);
+
+  /** In place of a weight, for the order of a straggler. */
+  static final int BY_POSITION = 0;
+
+  private static final int TURNS_OF_STRAGGLERS = 4;
   private static final int MOST_ROWS = 4096;
   private static final int CHUNKS_A_BATCH = 16;
 
@@ -51,6 +60,11 @@ final class Stock {
 
   private static final Comparator<Order> FAIRLY =
       comparingLong((Order it) -> it.rank).thenComparingLong(it -> it.number);
+
+  private static final Comparator<Order> FROM_THE_REAR =
+      comparingLong((Order it) -> it.shelf.kind.sheet.span().first())
+          .thenComparingInt(it -> it.pick.sheet())
+          .thenComparingLong(it -> it.number);
 
   /** What is built: a sheet's alerts, with their histories or without. */
   record Kind(Sheet.Key sheet, boolean history) {
@@ -75,6 +89,7 @@ final class Stock {
 
   private final Map<Kind, Shelf> shelves = new HashMap<>();
   private final NavigableSet<Order> queue = new TreeSet<>(FAIRLY);
+  private final NavigableSet<Order> stragglers = new TreeSet<>(FROM_THE_REAR);
 
   /** Chunks that no order pins, the longest unused first. */
   private final SequencedSet<Chunk> spare = new LinkedHashSet<>();
@@ -89,6 +104,7 @@ final class Stock {
   private volatile long pinnedBytes;
   private int fetches;
   private long orders;
+  private long turns;
 
   /** The bytes that a stream would have been granted, had it always been waiting. */
   private long fairBytes;
@@ -158,6 +174,7 @@ final class Stock {
     private final Shelf shelf;
     private final long number = ++orders;
     private final long rank;
+    private final NavigableSet<Order> line;
     private final Chunk[] chunkOf;
     private final List<Chunk> pinned = new ArrayList<>();
     private final CompletableFuture<Void> ready = new CompletableFuture<>();
@@ -173,6 +190,7 @@ final class Stock {
       this.bytes = bytes;
       this.shelf = shelf;
       rank = fairBytes + bytes * weight;
+      line = weight == BY_POSITION ? stragglers : queue;
       chunkOf = new Chunk[to - from];
     }
 
@@ -272,7 +290,7 @@ final class Stock {
    * Orders a pick's alerts from one on, up to about so many bytes, and at least one. A stream that
    * takes everything gets the rest of the first chunk too, which it pins anyway.
    *
-   * @param weight how many times its bytes count in the queue
+   * @param weight how many times its bytes count in the queue, or {@link #BY_POSITION}
    */
   Order order(Pick pick, int from, boolean history, long mostBytes, int weight) {
     Kind kind = new Kind(pick.sheetKey(), history);
@@ -293,7 +311,7 @@ final class Stock {
       if (order.isInStock()) {
         grant(order);
       } else if (!(order.isSmall() && shelf.small.add(order) && shelf.batched > 0)) {
-        queue.add(order);
+        order.line.add(order);
       }
       tasks = settle();
     }
@@ -328,8 +346,9 @@ final class Stock {
 
   /** Grants what can be granted, and gives what is to be done outside the lock. */
   private List<Runnable> settle() {
-    while (!queue.isEmpty() && fetches < mostFetches && makeRoom()) {
-      serve(queue.first());
+    while (queue.size() + stragglers.size() > 0 && fetches < mostFetches && makeRoom()) {
+      boolean isOthersTurn = !queue.isEmpty() && ++turns % (TURNS_OF_STRAGGLERS + 1) == 0;
+      serve((isOthersTurn || stragglers.isEmpty() ? queue : stragglers).first());
     }
     while (heldBytes() > budget.getAsLong() && !spare.isEmpty()) {
       discard(spare.removeFirst());
@@ -365,7 +384,7 @@ final class Stock {
         batch.add(shelf.small.removeFirst());
       }
     }
-    batch.forEach(queue::remove);
+    batch.forEach(order -> order.line.remove(order));
     long bytes = batch.stream().mapToLong(Order::bytes).sum();
     fairBytes += Math.ceilDiv(bytes, queue.size() + batch.size());
     build(batch, first.isSmall() && shelf.small.isEmpty());
@@ -458,7 +477,7 @@ final class Stock {
     fetches--;
     unpin(chunk);
     if (isBatched && --chunk.shelf.batched == 0) {
-      queue.addAll(chunk.shelf.small);
+      chunk.shelf.small.forEach(order -> order.line.add(order));
     }
   }
 
@@ -497,7 +516,7 @@ final class Stock {
 
   private void end(Order order) {
     if (!order.hasEnded && !order.isGranted) {
-      queue.remove(order);
+      order.line.remove(order);
       order.shelf.small.remove(order);
       leave(order.shelf);
     }

@@ -35,6 +35,7 @@ class SpanTest {
             /* isFiltered= */ true,
             /* isCostly= */ false,
             /* isLive= */ true,
+            /* hasBeenLive= */ true,
             /* isReplay= */ false);
     ExposureRecord empty = blank(1, 61_000);
 

@@ -93,6 +93,32 @@ class StockTest {
   }
 
   @Test
+  void stragglersGoFromTheRearWhateverTheirSizes() {
+    Stock stock = stock(100, 1);
+    order(stock, 0);
+    straggle(stock, 3, 30);
+    straggle(stock, 1, IntStream.range(10, 20).toArray());
+    straggle(stock, 2, 20, 21);
+    while (!pending.isEmpty()) {
+      deliver(0);
+    }
+
+    assertThat(built).containsExactly(List.of(0), range(10, 20), range(20, 22), List.of(30));
+  }
+
+  @Test
+  void stragglersAndOthersDoNotStarveEachOther() {
+    Stock stock = stock(100, 1);
+    for (int from = 0; from < 200; from += 10) {
+      order(stock, IntStream.range(from, from + 10).toArray());
+      straggle(stock, 1 + from, 399);
+    }
+    IntStream.range(0, 10).forEach(_ -> deliver(0));
+
+    assertThat(built.subList(1, 11)).filteredOn(List.of(399)::equals).hasSize(8);
+  }
+
+  @Test
   void whileTheBudgetIsPinnedNothingIsBuiltUntilWhatLiesUnreadIsRevoked() {
     Stock stock = stock(2, 4);
     Stock.Order read = order(stock, IntStream.range(0, 10).toArray());
@@ -218,12 +244,21 @@ class StockTest {
     return stock.order(pick(rows), 0, true, CHUNK_BYTES, 1);
   }
 
+  private static void straggle(Stock stock, int sheet, int... rows) {
+    var _ = stock.order(pick(sheet, rows), 0, true, CHUNK_BYTES, Stock.BY_POSITION);
+  }
+
   private static Pick pick(int[] rows) {
+    return pick(0, rows);
+  }
+
+  private static Pick pick(int sheet, int[] rows) {
     int[] curveBytes = new int[rows.length];
     Arrays.fill(curveBytes, ALERT_BYTES - Recipe.of(Recipe.NEWEST).schema().maxHeadBytes());
     long[] ids = IntStream.of(rows).mapToLong(row -> Ids.alertId(1, row)).toArray();
     AlertKeys keys = new AlertKeys(ids, ids, curveBytes);
-    return new Pick(SPAN, 0, keys, rows, rows.length == ROWS, true, null, StreamPoint.startOf(2));
+    return new Pick(
+        SPAN, sheet, keys, rows, rows.length == ROWS, true, null, StreamPoint.startOf(2));
   }
 
   private static List<Integer> range(int from, int to) {
