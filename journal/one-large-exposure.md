@@ -25,6 +25,13 @@ The limits on inlining were meant to shorten [a cold start](cold-stare.md). Besi
 
 The primer of states also took a crowded field that came back for a stare that nobody takes, and listed and walked it on every node in mid-delivery. A node that builds live alerts no longer primes. We did not time that alone.
 
+With all of these, at e19ba800 on the idle machine, four announced exposures waited 0.69, 0.73, 0.73 and 0.67 s. That equals 3.1.0, and is 2.3 times one socket, where the aim was 1.5.
+
+## An old, cold field is still slower
+
+`bench year-ten --cold` waited 0.44 s with 3.1.0, 0.58 at d5462b74, and 0.52 at e19ba800. Its histories are long, so their heads come first. A profile shows all three sheets' heads being made together, before the first history is sent,
+where 3.1.0 sent each chunk as it was walked. We take that for the cause. Walking a field that is not in a stare, on a node without filters, should mend it, and was not built.
+
 ## What did nothing
 
 Four exposures each, in turn on one cluster. The flow was 325 to 414 ms with none of these.
