@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -167,7 +168,13 @@ public final class FarNight {
       out().println("connected");
       try (ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {
         Runnable report =
-            () -> out().printf("%tT at %s%n", System.currentTimeMillis(), audience.positions());
+            () ->
+                out()
+                    .printf(
+                        Locale.ROOT,
+                        "%tT at %s%n",
+                        System.currentTimeMillis(),
+                        audience.positions());
         var _ = timer.scheduleAtFixedRate(report, 10, 10, TimeUnit.SECONDS);
         while (client.status().lastSaved() < first + count() - 1) {
           Thread.sleep(2000);
