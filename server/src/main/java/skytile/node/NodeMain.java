@@ -96,12 +96,12 @@ public final class NodeMain {
 
   /** Without Zstandard, far subscribers, mirrors and Parquet would fail long after the start. */
   public static void loadCodecs() {
-    NativeCodecs.loadAheadOfAvro();
     try {
       NativeCodecs.requireZstandard();
     } catch (Unavailable e) {
       throw new BadInput(String.valueOf(e.getMessage()));
     }
+    NativeCodecs.loadAheadOfAvro();
   }
 
   private static void endWith(long owner) {
