@@ -70,7 +70,7 @@ Not counted are 7 changes of membership, 39 kills and pauses of mirrors, 7 kills
 ## What was found
 
 - **A first upload can be a 200.** In the further run, at up to 18 exposures a second, the leader was killed under an exposure's only upload, which was answered as a repeat.
-  The likely cause is that the node asked the next leader, which found it saved. Its receipt and alerts were right. The check was not loosened.
+  [The likely cause](bugs/only-upload-gets-200.md), which the simulation reproduces, is that the node asked the next leader, which found it saved. Its receipt and alerts were right. The check was not loosened.
 - [A mirror denied a column that it had not heard of](bugs/mirror-denies-a-new-column.md). That is mended.
 - The guides to promotion and restore lacked the step of giving lost declarations and withdrawals again, without which every resend that names one is a 409. They have it now.
 - The page of promises did not name those two among what loses exposures, and said that no decision reads the time of day, though the check of a position does. It is corrected.

@@ -70,7 +70,7 @@ We suspect caches and memory that one machine's cores share, and have not shown 
 - The ZTF table's 13,637 exposures took 51 s and 219 core-seconds, against 252 s and 474 in 3.1.0, both at a load near 200.
 - On nine nodes, a voter's death paused a backlog for 1.8 s.
 - **An owner that is slow within its grace slows all.** One of nine was stopped for 180 ms in every 200. It never lagged by 0.4 s, so it was kept, and the rate fell from 28 to 11 exposures a second.
-  Adding up an owner's lag would catch it, but also an owner that merely has a field's densest tiles. That was not built.
+  Adding up an owner's lag would catch it, but also an owner that merely has a field's densest tiles. That was not built, so [the bug is open](bugs/owner-within-its-grace-slows-a-backlog.md).
 
 ## What saturates next
 

@@ -9,6 +9,9 @@ These are [the known issues](../../README.md#known-issues).
 - [slow-outward-link-starves-stock-readers](slow-outward-link-starves-stock-readers.md)
 - [deep-field-costs-grow-with-visits](deep-field-costs-grow-with-visits.md)
 - [slow-reader-evicted-in-its-first-pause](slow-reader-evicted-in-its-first-pause.md)
+- [owner-within-its-grace-slows-a-backlog](owner-within-its-grace-slows-a-backlog.md)
+- [open-files-have-no-cap](open-files-have-no-cap.md)
+- [only-upload-gets-200](only-upload-gets-200.md)
 - [tests-failed-on-a-starved-machine](tests-failed-on-a-starved-machine.md)
 - [unexplained-stops](unexplained-stops.md)
 

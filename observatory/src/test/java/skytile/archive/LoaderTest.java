@@ -27,6 +27,7 @@ import skytile.sky.Healpix;
 import skytile.store.shard.SegmentStore;
 import skytile.store.shard.ShardStore;
 import skytile.store.shard.Store;
+import skytile.world.KnownBug;
 import skytile.world.SimulatedDisk;
 
 class LoaderTest {
@@ -126,6 +127,25 @@ class LoaderTest {
         .usingRecursiveComparison()
         .ignoringFields("register.premises") // a node that was spared the grid cannot know its past
         .isEqualTo(BackupContents.empty(CHARTER).sparing(2, fromLastOfGrid));
+  }
+
+  @Test
+  @KnownBug(value = "open-files-have-no-cap", fails = "[open files]")
+  void aLoadHoldsFewerFilesOpenThanItHasShards() {
+    Charter many = new Charter(13, 3, 128, 1);
+    StarGrid grid = new StarGrid(50_000, 0);
+    Exposure stars = grid.exposure(1, many, _ -> true);
+    SimulatedDisk disk = new SimulatedDisk(1);
+    Loader.Target node =
+        new Loader.Target(
+            new SegmentStore(disk), IntStream.range(0, many.shards()).boxed().toList());
+    try (LoadedShards shards =
+        new LoadedShards(many, List.of(node), new SegmentStore(new SimulatedDisk(2)))) {
+      shards.append(stars, grid.decision(stars));
+      shards.flush();
+
+      assertThat(disk.openFiles()).as("open files").isLessThan(many.shards());
+    }
   }
 
   @Test

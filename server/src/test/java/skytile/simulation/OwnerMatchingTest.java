@@ -41,6 +41,7 @@ import skytile.save.files.LocalFiles;
 import skytile.save.ledger.Admission;
 import skytile.save.ledger.Lineage;
 import skytile.simulation.Site.Machine;
+import skytile.world.KnownBug;
 import skytile.world.SimulatedDisk;
 
 /** A backlog of overlapping fields is matched at the owners, and gets the whole-sky decisions. */
@@ -202,6 +203,39 @@ class OwnerMatchingTest {
           return assertThat(backlog.callsOf("Measure").count() / 2 * ROWS)
               .isBetween(2L * ROWS, (long) MemoryShare.maxDetections(mib));
         });
+  }
+
+  @Test
+  @KnownBug(value = "owner-within-its-grace-slows-a-backlog", fails = "[with a stuttering owner]")
+  void anOwnerThatStuttersCostsUnderTwiceAsMuchAsOneThatFreezes() {
+    long frozen = backlogMillis(Duration.ofMinutes(1));
+
+    assertThat(frozen).as("a frozen owner is passed over").isBetween(400L, 1500L);
+    assertThat(backlogMillis(Duration.ofMillis(300)))
+        .as("with a stuttering owner")
+        .isLessThan(2 * frozen);
+  }
+
+  /** An owner that does not lead stops for so long after every 20 ms of work. */
+  private static long backlogMillis(Duration stop) {
+    return Backlog.of(
+        threeNodes(),
+        backlog -> {
+          Site site = backlog.site;
+          Machine owner = site.machines.get((backlog.leader().member.id() + 1) % 3);
+          backlog.send();
+          backlog.await(() -> backlog.savedThrough == EXPOSURES);
+          stutter(site.timeline, owner.life, stop.toNanos());
+          long millis = backlog.nanosUntilDecided(EXPOSURES) / MILLI;
+          backlog.verify();
+          return millis;
+        });
+  }
+
+  private static void stutter(Timeline timeline, Life life, long stopNanos) {
+    life.pause(true);
+    timeline.after(stopNanos, () -> life.pause(false));
+    timeline.after(stopNanos + 20 * MILLI, () -> stutter(timeline, life, stopNanos));
   }
 
   private static Site threeNodes() {

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import skytile.cluster.Peers;
 import skytile.save.ledger.Admission;
 import skytile.save.ledger.SaveRequests;
+import skytile.world.KnownBug;
 import skytile.world.Unavailable;
 
 /** A refused request saves nothing, so one whose outcome is open must not be refused. */
@@ -66,6 +67,33 @@ class RefusalTest {
     assertThat(copies).hasValue(2);
     assertThat(sentTwice).singleElement().isInstanceOf(Unavailable.class);
     assertThat(send(other, 1)).containsExactly(full);
+  }
+
+  /** The leader commits the upload and dies, and its answer never arrives. */
+  @Test
+  @KnownBug(value = "only-upload-gets-200", fails = "[the answer to the only upload]")
+  void anUploadThatOutlivesItsLeaderIsNotCalledARepeat() {
+    rest(20_000);
+    int leader = site.log.leader().orElseThrow();
+    Site.Machine other = site.machines.get((leader + 1) % 3);
+    site.links.onCall =
+        (from, request) -> {
+          if (Links.isNamed(request, "SaveExposure")) {
+            site.links.cut(leader, from);
+          }
+        };
+    List<Object> only = send(other, 1);
+    assertThat(only).isEmpty();
+    site.machines.get(leader).life.kill();
+    rest(10_000);
+
+    assertThat(other.services.ledger().lastWatermarks().lastSaved()).isEqualTo(1);
+    assertThat(only)
+        .singleElement()
+        .isInstanceOfAny(Admission.Saved.class, Admission.AlreadySaved.class);
+    assertThat(only.getFirst())
+        .as("the answer to the only upload")
+        .isInstanceOf(Admission.Saved.class);
   }
 
   private List<Object> send(Site.Machine to, long id) {

@@ -16,6 +16,7 @@ import skytile.alert.ObjectRows;
 import skytile.sky.Healpix;
 import skytile.sky.Ranges;
 import skytile.store.objects.TableRoom.Sizes;
+import skytile.world.KnownBug;
 import skytile.world.SimulatedDisk;
 import skytile.world.Unavailable;
 
@@ -170,6 +171,17 @@ class ShardTableTest {
     }
     survey.observe(new long[] {survey.stars[1]}, 3);
     assertRight(survey.store.applied(), Ranges.wholeSky());
+  }
+
+  @Test
+  @KnownBug(value = "open-files-have-no-cap", fails = "[open files]")
+  void notEveryFileStaysOpen() {
+    survey = new ModelObjects(random, 16_000);
+    survey.observe(survey.stars, 2);
+    tend();
+
+    assertThat(disk.list()).hasSizeGreaterThan(50);
+    assertThat(disk.openFiles()).as("open files").isLessThan(disk.list().size());
   }
 
   private ObjectTables open(Sizes sizes) {
