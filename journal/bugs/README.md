@@ -7,6 +7,7 @@ Each file says how a bug was found, its cause, its fix and its test. [Some cause
 These are [the known issues](../../README.md#known-issues).
 
 - [slow-outward-link-starves-stock-readers](slow-outward-link-starves-stock-readers.md)
+- [streams-behind-wait-for-all-further-back](streams-behind-wait-for-all-further-back.md)
 - [deep-field-costs-grow-with-visits](deep-field-costs-grow-with-visits.md)
 - [slow-reader-evicted-in-its-first-pause](slow-reader-evicted-in-its-first-pause.md)
 - [owner-within-its-grace-slows-a-backlog](owner-within-its-grace-slows-a-backlog.md)

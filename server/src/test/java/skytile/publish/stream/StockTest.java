@@ -28,6 +28,7 @@ import skytile.exposure.Ids;
 import skytile.owner.AlertKeys;
 import skytile.owner.BuiltAlerts;
 import skytile.owner.ListScope;
+import skytile.world.KnownBug;
 import skytile.world.ManualClock;
 import skytile.world.Unavailable;
 
@@ -104,6 +105,18 @@ class StockTest {
     }
 
     assertThat(built).containsExactly(List.of(0), range(10, 20), range(20, 22), List.of(30));
+  }
+
+  @Test
+  @KnownBug(value = "streams-behind-wait-for-all-further-back", fails = "to contain: [[399]]")
+  void aStragglerDoesNotWaitForAllWhoAreFurtherBack() {
+    Stock stock = stock(100, 1);
+    order(stock, 0);
+    straggle(stock, 99, 399);
+    IntStream.rangeClosed(1, 50).forEach(sheet -> straggle(stock, sheet, 1));
+    IntStream.range(0, 10).forEach(_ -> deliver(0));
+
+    assertThat(built).contains(List.of(399));
   }
 
   @Test
