@@ -76,3 +76,40 @@ In the second, the last exposure is nearly always the worst, as the streams end.
 Every subscriber got the right alerts. But the whole stream waited 18 s at the median, and narrow filters 30 s. The nodes used 805 core-seconds, where 480 were to be had in time.
 The wait was worst in the first quarter, so we suspect the cold start again, and the cost of JSON and deflate. A second run was profiled, while its host took a third of the processor time. The senders' threads used the most: 20 core-seconds in the first 4 s, against 13 for sockets and 11 for building.
 Of the samples in Java, cold heads took 18%, rendering 14%, and dealing sheets to filters 8%. Later, heads were decoded again for sheets (8%), and replicas screened for streams that were behind (8%).
+
+## The plain cases had got slower
+
+Everything above timed the new loads. When we at last timed release 3's own cases in turn with it, five had got worse, and no test had noticed. Three nodes shared the 32 cores with their readers, and each figure is one run's median.
+
+| case | 3.1.0 | d5462b74 | mended | cause |
+| --- | --- | --- | --- | --- |
+| `crowded --announce 4` | 0.71 s | 0.93 | 0.71 (e19ba800, `--history hit`) | [a lock held during writes](one-large-exposure.md) |
+| the same with `--full 20 --filtered 280` | 1.94 | 2.56 | 1.86 (b804fffd) | filters ran ahead of the whole streams, so alerts were built 1.4 times |
+| `fan-out --scale 0.25` | 2.81 | 3.65 | 3.07 (b804fffd; the floor rose from 2.5 to 2.8) | most bytes were copied |
+| `json --scale 0.25` | 1.39 | 2.15 | 2.43 (b804fffd) | each line was rendered four times, and the first cure made it serial |
+| `year-ten --cold` | 0.44 | 0.58 | 0.52 (e19ba800) | partly the lock. Probably all heads are also made before a history is sent |
+| `ordinary --nodes 1` | 0.112 | 0.121 | | |
+| `crowded --mirror --scale 0.5` | 0.47 | 0.47 | | |
+| `crowded --full 0 --parts 8` | 0.69 | 0.44 | | |
+| `returning --scale 0.5`, until caught up | 2.65 | 2.21 | | |
+| `ordinary --full 20 --filtered 280 --kill leader`, worst | 1.23 | 1.52 | | not looked into |
+
+**A rewrite for a new load needs the old loads timed from its first day.** The same goes for the [whole night](whole-night.md), whose first run collapsed.
+
+## The last figures
+
+At 895cc917, in turn with 3.1.0 and for 20 s, the target's load waited 0.64, 0.60 and 0.61 s at the median, and 0.75, 0.70 and 0.87 at the 99th percentile. The worst were 0.77, 0.71 and 1.00 s, and the host took 7% in the third.
+The nodes used 10.2 to 11.6 cores. 3.1.0 used 21, refused 1,936 subscribers, and sent 27 to 30% of the whole stream.
+
+The manual's other figures come from these commits:
+
+| figures | commit | entry |
+| --- | --- | --- |
+| uneven subscribers | about e19ba800 | [uneven-subscribers](uneven-subscribers.md) |
+| 3x2 and 12x2 | b804fffd | [what-grows-with-nodes](what-grows-with-nodes.md) |
+| the peer | 4bf47f98 | [peer](peer.md) |
+| sites; copies | e19ba800; 4bf47f98 | [sites-and-copies-against-their-aims](sites-and-copies-against-their-aims.md) |
+| floods | 0a59f41c | [tap](tap.md) |
+| objects, past filters and columns | d5462b74 and just before | [table-of-objects](table-of-objects.md), [columns-in-alerts](columns-in-alerts.md) |
+
+Twelve local nodes gave 1.9 and 2.3 times what three did, short of the 3 that would have justified 24 machines, so those were not timed.

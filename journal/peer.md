@@ -193,3 +193,14 @@ scripts/peer-bench crowded --seed 33 --rehearsal 800000 --fetchers 4
 scripts/peer-bench rate --seed 33 --rehearsal 800000 --warm-ups 8 --exposures 20 --connections 64
 ./skytile bench rate --seed 33 --backlog 6 --exposures 20
 ```
+
+At 4bf47f98 they ran once each on the same 32 cores, whose host took away about a sixth of the processor time. Every check was right.
+
+| case | the peer | skytile | ratio |
+| --- | --- | --- | --- |
+| crowded; ours on one connection | 1.69, 2.06, 1.79 s | 0.88, 0.92, 0.88 s, where one socket needs 0.44 | 2.0 |
+| crowded; ours in eight parts | the same | 0.47, 0.48, 0.47 s, where the sockets need 0.11 | 3.8 |
+| sustained | 319,516 a second, at 60 core-µs | 1,177,222, at 16 core-µs | 3.7 |
+
+All three aims are missed. The first ratio is against the peer's twelve connections, since its three were not timed; three times would leave 0.16 s beyond the socket, which is about the decision alone.
+The waits leave out the upload, which took the peer 1.1 to 1.5 s and us 0.15. Only one tuning of the peer's rate was tried.

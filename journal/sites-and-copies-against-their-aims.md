@@ -28,3 +28,18 @@ With its own site lost, the subscriber read those over the far link. It got abou
 
 **Not explained.** Six nodes on ten shared cores fell over 30 s behind once a site was lost, and caught up later while another was. Three nodes once fell 38 s behind at two fifths of peak, at a load near 200.
 Neither recurred on the quiet machine at peak. No store larger than memory was copied.
+
+## Copies on the quiet machine
+
+One run at 4bf47f98 had 60 million detections, and a subscriber whose usual wait was 0.08 s. The rate is that between 5% and 95% of the bytes.
+
+| copy | in all | until 5% | MiB/s | of a plain copy | the subscriber's median and worst wait |
+| --- | --- | --- | --- | --- | --- |
+| plain | 2.7 s | 0.2 s | 1,279 | | |
+| restore | 5.6 | 3.1 | 693 | 54% | |
+| backup | 5.9 | 3.0 | 630 | 49% | 0.10, 0.15 s |
+| move | 8.2 | 6.2 | 591 | 46% | 0.13, 0.40 |
+| refill | 10.1 | 7.4 | 579 | 45% | 0.10, 0.33 |
+| a mirror's first | 15.0 | 5.5 | 177 | 14% | 0.11, 0.20 |
+
+All miss 60%. In so short a copy the compiler used more than any other thread of the refill, and the mirror's rehearsal ran beside its copy. `promote` took 4.5 s, and the first exposure was accepted after 12.7 s.

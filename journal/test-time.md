@@ -79,3 +79,5 @@ A run of the short command on two cores had done 78 classes after 31 minutes. By
 | The recipes' purity is left out, and Java is compiled beside Python's tests | little. The guess was that those tests leave a core idle, but they then took 19 minutes |
 
 `WarmUpTest` had been given 90 s on the clock, which said nothing of a node's limit of 20. It now also rehearses in a new JVM with the optimizing compiler, and bounds the processor time by that limit on four cores. At a load of 170 it took 49 of those 80 core-seconds.
+
+The next run on two cores, before the filtered simulations were cut, took 61 minutes 40 s. Two of its 3,675 Java tests failed for causes that had nothing to do with the cores, and have been mended. No run has yet passed within the hour.

@@ -13,6 +13,7 @@ These are [the known issues](../../README.md#known-issues).
 - [owner-within-its-grace-slows-a-backlog](owner-within-its-grace-slows-a-backlog.md)
 - [open-files-have-no-cap](open-files-have-no-cap.md)
 - [only-upload-gets-200](only-upload-gets-200.md)
+- [overload-lowers-the-rate](overload-lowers-the-rate.md)
 - [tests-failed-on-a-starved-machine](tests-failed-on-a-starved-machine.md)
 - [unexplained-stops](unexplained-stops.md)
 
