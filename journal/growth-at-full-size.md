@@ -86,7 +86,7 @@ Everything above timed the new loads. When we at last timed release 3's own case
 | `crowded --announce 4` | 0.71 s | 0.93 | 0.71 (e19ba800, `--history hit`) | [a lock held during writes](one-large-exposure.md) |
 | the same with `--full 20 --filtered 280` | 1.94 | 2.56 | 1.86 (b804fffd) | filters ran ahead of the whole streams, so alerts were built 1.4 times |
 | `fan-out --scale 0.25` | 2.81 | 3.65 | 3.07 (b804fffd; the floor rose from 2.5 to 2.8) | most bytes were copied |
-| `json --scale 0.25` | 1.39 | 2.15 | 2.43 (b804fffd) | each line was rendered four times, and the first cure made it serial |
+| `json --scale 0.25` | 1.39 | 2.15 | 2.43 (b804fffd), then 1.77 (e71b970b) | each line was rendered four times, and the first cure made it serial. It now takes 15 core-seconds, where 3.1.0 took 21, and still waits longer |
 | `year-ten --cold` | 0.44 | 0.58 | 0.52 (e19ba800) | partly the lock. Probably all heads are also made before a history is sent |
 | `ordinary --nodes 1` | 0.112 | 0.121 | | |
 | `crowded --mirror --scale 0.5` | 0.47 | 0.47 | | |
@@ -100,6 +100,9 @@ Everything above timed the new loads. When we at last timed release 3's own case
 
 At 895cc917, in turn with 3.1.0 and for 20 s, the target's load waited 0.64, 0.60 and 0.61 s at the median, and 0.75, 0.70 and 0.87 at the 99th percentile. The worst were 0.77, 0.71 and 1.00 s, and the host took 7% in the third.
 The nodes used 10.2 to 11.6 cores. 3.1.0 used 21, refused 1,936 subscribers, and sent 27 to 30% of the whole stream.
+
+At e71b970b, in single runs, the same load without filters waited 0.16 s, and 0.24 at the 99th percentile, on 7.0 cores. With a history of 144 and 5,000 filters, one exposure a second waited 0.59 and 0.79 s, and twenty waited 0.39 and 0.52.
+Sixteen million rows in exposures of 400,000 were published at 2.29 million a second and delivered at 1.20, for 18 core-µs each. Eight million in exposures of 40,000 gave 1.84 and 1.21. The first table's runs had 8 million, with shorter histories and fewer merges, so they do not compare with the 1.20.
 
 The manual's other figures come from these commits:
 

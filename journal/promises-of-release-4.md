@@ -87,6 +87,12 @@ The checker catches each of 65 faults that are planted in the record, with the f
 | A repeat's `previousReceipt` is not checked | 53 wrong pasts accepted |
 | A new Kafka publisher skips its first alert | alerts missing from both topics. The product also saw the gap, and halted |
 
+## After the last fix
+
+The run was repeated at e71b970b with seed 41: 202 faults, 6,941 exposures, two promotions and 10.7 million compared alerts. All 61 faults that were planted in its record were caught.
+**It did not pass.** Three exposures' only uploads were answered with 200, each while the leader was being killed or its disk failed. That is the open bug [only-upload-gets-200](bugs/only-upload-gets-200.md).
+A fourth report, of a 409 without a cause, follows from it: a rival's other content was rightly refused, but the check knew of no request that could have saved the first. The check was not loosened. Every other judged promise held.
+
 ## What failed in the check itself
 
 - It needs 14 cores to itself, for 19 minutes. With three to six, a cluster did not heal within two minutes, and in another trial a whole JSON stream fell three minutes behind and replays did not end in time, though no byte was wrong.

@@ -1,6 +1,6 @@
 # only-upload-gets-200
 
-**Open.** **Found by** an independent fault run, once in about 13,000 uploads. The leader was killed under an exposure's only upload, which got 200, "saved before", in place of 201.
+**Open.** **Found by** an independent fault run, once in about 13,000 uploads, and three times in a later run's 6,941. The leader was killed under an exposure's only upload, which got 200, "saved before", in place of 201.
 The exposure is saved once, and either status acknowledges it. Only a sender that counts 201s, or takes a 200 as a sign of a second sender, is misled.
 
 **Cause.** The leader commits the entry and dies before it answers. `LeaderCalls` sends the request again to the next leader, which finds the exposure saved. An entry does not say which request made it. Release 3.1.0 retries by the same code.
