@@ -104,6 +104,9 @@ The nodes used 10.2 to 11.6 cores. 3.1.0 used 21, refused 1,936 subscribers, and
 At e71b970b, in single runs, the same load without filters waited 0.16 s, and 0.24 at the 99th percentile, on 7.0 cores. With a history of 144 and 5,000 filters, one exposure a second waited 0.59 and 0.79 s, and twenty waited 0.39 and 0.52.
 Sixteen million rows in exposures of 400,000 were published at 2.29 million a second and delivered at 1.20, for 18 core-µs each. Eight million in exposures of 40,000 gave 1.84 and 1.21. The first table's runs had 8 million, with shorter histories and fewer merges, so they do not compare with the 1.20.
 
+In turn with [`first-end-to-end`](main-job.md), `bench ordinary --history hit --seed 310` waited 0.19, 0.17 and 0.17 s at the median, against its 0.27, 0.17 and 0.15. The worst were 0.21, 0.18 and 0.22 s, against 0.37, 0.34 and 0.25.
+So a lone ordinary exposure is steadier, and no quicker, than in the first build that ran. Each commit used its own `bench`, and today's load also has coverage. Crowded exposures were not compared.
+
 The manual's other figures come from these commits:
 
 | figures | commit | entry |

@@ -50,3 +50,22 @@ That had a quarter of the detections, 135 past visits and `memory-mib=1400`, on 
 
 The price is that a narrow filter that has fallen behind waits for broad streams that are further back. Only streams that have been live are ranked so, or a client that asked again and again for an old exposure would starve the others.
 So a crowd that reconnects far behind, at many places, is still served by bytes. We did not try keeping a late node's streams in the live lane, whose larger cache would only put the trap off.
+
+## The second run
+
+It ran at 895cc917, with that fix, on a newer processor than the first. All 300 subscribers got the right alerts: 49,428,110 in 168 GB for a whole stream. The verifier found nothing in the 1.6 million that it read.
+
+| exposures | median wait, s | 99th percentile | worst |
+| --- | --- | --- | --- |
+| all 1,200 | 0.56 | 28.2 | 31.3 |
+| **all 1,128 outside the backlog** | 0.54 | **25.6** | **26.3** |
+| the first 300 | 0.34 | 0.78 | 0.82 |
+| the backlog of 40; the 32 that were due before it had drained | 22.8; 20.2 | | 30.7; 31.3 |
+| from then to the peak. The first few were still catching up | 0.45 | 3.9 | 5.6 |
+| the ten crowded. The worst is that of the loss | 2.1 | | 4.5 |
+| the next 390, on two nodes | 0.61 | 1.37 | 1.56 |
+| the last 200 | 0.74 | 26.2 | 26.3 |
+
+**Both aims are missed.** The last 43 exposures fell behind in a minute in which the host took 119 core-seconds. In the minute before it had taken 1, and the busier node used half of its cores.
+That coincidence is all that we have for a cause. A short shortage should not cost 26 s, and we suspect [the rate that falls under overload](bugs/overload-lowers-the-rate.md).
+The streams finished about 25 s after the last upload. None was a minute behind, so this run does not show that serving from the rear cures the collapse at full size.
