@@ -11,8 +11,11 @@ public final class FeatureLevel {
   /** Release 4: recipe 3, riders, the check of receipts in the log, and the record of losses. */
   public static final int EDITIONS = 2;
 
+  /** Release 4.1: what keeps the answers right after a retry, a loss and a resend. */
+  public static final int RECOVERY = 3;
+
   /** That of this release. */
-  public static final int OWN = EDITIONS;
+  public static final int OWN = RECOVERY;
 
   private FeatureLevel() {}
 
