@@ -227,7 +227,7 @@ final class Translator {
 
   /** Programs that hold ids as text put them in quotes. */
   private String numberOrId(Expression node) {
-    return string(node).filter(it -> it.matches("\\d{1,19}")).orElseGet(() -> of(node));
+    return string(node).filter(it -> it.matches("-?\\d{1,19}")).orElseGet(() -> of(node));
   }
 
   private boolean isText(Expression node) {

@@ -12,14 +12,6 @@ import skytile.exposure.DetectionLayout;
  * asked for, since filters read few of many. Once all rows are noted, it is safe on any thread.
  */
 public final class DeclaredValues {
-  /**
-   * A column of whole numbers, or of booleans as 0 and 1.
-   *
-   * @param values in which the least long stands for null
-   * @param least the rows that really hold that number
-   */
-  public record Wholes(long[] values, BitSet least) {}
-
   static final DeclaredValues NONE = new DeclaredValues(DetectionLayout.CORE, 0, new byte[0], 0);
 
   /** A row's places are noted this many columns apart. */
@@ -54,7 +46,7 @@ public final class DeclaredValues {
     return at + bytesAfter;
   }
 
-  /** It is null in all rows if they are from before the column. */
+  /** Booleans are 0 and 1. It is null in all rows if they are from before the column. */
   public Wholes wholes(Column column) {
     return wholes.computeIfAbsent(column, this::decodeWholes);
   }

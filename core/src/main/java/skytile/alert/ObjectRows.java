@@ -194,8 +194,8 @@ public final class ObjectRows {
         && (number < 0 || (cells(FIRST_MARKS + number / Long.SIZE)[row] & 1L << number) == 0);
   }
 
-  /** The rows in which a column holds the number that otherwise stands for null. */
-  public BitSet leastLongs(int column) {
+  /** The values of a survey's own column of longs. */
+  public Wholes longs(int column) {
     BitSet rows = new BitSet();
     int number = column - ObjectSchema.ofDeclared(0);
     long[] marks = cells(FIRST_MARKS + number / Long.SIZE);
@@ -204,7 +204,7 @@ public final class ObjectRows {
         rows.set(row);
       }
     }
-    return rows;
+    return new Wholes(cells(column), rows);
   }
 
   /** A Boolean, an Integer, a Long, a Float, a Double, or a band's letter. */

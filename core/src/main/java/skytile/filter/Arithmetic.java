@@ -1,8 +1,9 @@
 package skytile.filter;
 
 import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.Arrays;
+import java.util.BitSet;
 import java.util.function.LongUnaryOperator;
+import skytile.alert.Wholes;
 import skytile.filter.Term.Numeric;
 import skytile.filter.Term.Real;
 import skytile.filter.Term.Whole;
@@ -49,28 +50,45 @@ enum Arithmetic {
     return new Whole(
         form(left, right),
         batch -> {
-          long[] a = left.values().apply(batch);
-          long[] b = right.values().apply(batch);
-          int rowOfA = Comparison.rowMask(a.length);
-          int rowOfB = Comparison.rowMask(b.length);
-          long[] result = new long[Math.max(a.length, b.length)];
+          Wholes a = left.values().apply(batch);
+          Wholes b = right.values().apply(batch);
+          int rowOfA = Comparison.rowMask(a.size());
+          int rowOfB = Comparison.rowMask(b.size());
+          long[] result = new long[Math.max(a.size(), b.size())];
+          BitSet least = new BitSet(0);
           for (int row = 0; row < result.length; row++) {
-            long x = a[row & rowOfA];
-            long y = b[row & rowOfB];
-            result[row] = x == Term.NULL || y == Term.NULL ? withNull(x, y) : apply(x, y);
+            long x = a.values()[row & rowOfA];
+            long y = b.values()[row & rowOfB];
+            boolean hasX = !a.isNull(row & rowOfA);
+            boolean hasY = !b.isNull(row & rowOfB);
+            if (hasX && hasY ? isDefined(x, y) : choosesOperand() && (hasX || hasY)) {
+              result[row] = !hasX ? y : !hasY ? x : apply(x, y);
+              if (result[row] == Long.MIN_VALUE) {
+                least.set(row);
+              }
+            } else {
+              result[row] = Long.MIN_VALUE;
+            }
           }
-          return result;
+          return new Wholes(result, least);
         },
-        this == BIT_AND);
+        this == BIT_AND,
+        Math.min(Long.SIZE, bitsOfResult(left.bits(), right.bits())));
+  }
+
+  private int bitsOfResult(int left, int right) {
+    return this == SHIFT_LEFT
+        ? Long.SIZE
+        : this == MULTIPLY ? left + right : 1 + Math.max(left, right);
   }
 
   private Form form(Numeric left, Numeric right) {
     return Form.costing(this == POWER ? POWER_STEPS : 1, name(), left.form(), right.form());
   }
 
-  /** The three that choose an operand pass over a null, which is below every number. */
-  private long withNull(long x, long y) {
-    return this == LEAST || this == GREATEST || this == COALESCE ? Math.max(x, y) : Term.NULL;
+  /** These pass over a null. */
+  private boolean choosesOperand() {
+    return this == LEAST || this == GREATEST || this == COALESCE;
   }
 
   static Real abs(Real real) {
@@ -87,21 +105,30 @@ enum Arithmetic {
                 }));
   }
 
-  /** The absolute value of a null is null. */
+  /** That of the least long overflows to itself, and so is null. */
   static Whole abs(Whole whole) {
-    return map("abs", whole, Math::abs);
+    return map("abs", whole, Math.min(whole.bits(), Long.SIZE - 1), Math::abs);
   }
 
   /** Whether the value is in the set: 1, 0, or null for a null. */
   static Whole isIn(Whole whole, LongSet set) {
-    return map(set, whole, value -> value == Term.NULL ? value : set.contains(value) ? 1 : 0);
+    return map(set, whole, 1, value -> set.contains(value) ? 1 : 0);
   }
 
-  static Whole map(Object operator, Whole whole, LongUnaryOperator function) {
-    return new Whole(
+  /** A null stays one, and the function may give the least long for another. */
+  static Whole map(Object operator, Whole whole, int bits, LongUnaryOperator function) {
+    return Whole.of(
         Form.of(operator, whole.form()),
-        whole.values().andThen(v -> Arrays.stream(v).map(function).toArray()),
-        false);
+        bits,
+        batch -> {
+          Wholes given = whole.values().apply(batch);
+          long[] result = new long[given.size()];
+          for (int row = 0; row < result.length; row++) {
+            result[row] =
+                given.isNull(row) ? Long.MIN_VALUE : function.applyAsLong(given.values()[row]);
+          }
+          return result;
+        });
   }
 
   private double apply(double x, double y) {
@@ -121,20 +148,32 @@ enum Arithmetic {
   }
 
   // Math's exact methods throw, which would make a filter that always overflows very slow.
+  private boolean isDefined(long x, long y) {
+    return switch (this) {
+      case ADD -> ((x ^ (x + y)) & (y ^ (x + y))) >= 0;
+      case SUBTRACT -> ((x ^ y) & (x ^ (x - y))) >= 0;
+      case MULTIPLY -> Math.multiplyHigh(x, y) == (x * y) >> 63;
+      case REMAINDER -> y != 0;
+      case SHIFT_LEFT -> y >= 0 && y < Long.SIZE && x << y >> y == x;
+      case SHIFT_RIGHT -> y >= 0 && y < Long.SIZE;
+      case DIVIDE, POWER, LEAST, GREATEST, COALESCE, BIT_AND, BIT_OR -> true;
+    };
+  }
+
   private long apply(long x, long y) {
     return switch (this) {
-      case ADD -> ((x ^ (x + y)) & (y ^ (x + y))) < 0 ? Term.NULL : x + y;
-      case SUBTRACT -> ADD.apply(x, -y);
-      case MULTIPLY -> Math.multiplyHigh(x, y) == (x * y) >> 63 ? x * y : Term.NULL;
+      case ADD -> x + y;
+      case SUBTRACT -> x - y;
+      case MULTIPLY -> x * y;
       case DIVIDE, POWER -> throw new IllegalStateException(this + " is for real numbers");
       case LEAST -> Math.min(x, y);
       case GREATEST -> Math.max(x, y);
       case COALESCE -> x;
-      case REMAINDER -> y == 0 ? Term.NULL : x % y;
+      case REMAINDER -> x % y;
       case BIT_AND -> x & y;
       case BIT_OR -> x | y;
-      case SHIFT_LEFT -> y >= 0 && y < Long.SIZE && x << y >> y == x ? x << y : Term.NULL;
-      case SHIFT_RIGHT -> y >= 0 && y < Long.SIZE ? x >> y : Term.NULL;
+      case SHIFT_LEFT -> x << y;
+      case SHIFT_RIGHT -> x >> y;
     };
   }
 }

@@ -2,6 +2,7 @@ package skytile.filter;
 
 import java.util.BitSet;
 import java.util.function.Function;
+import skytile.alert.Wholes;
 import skytile.filter.Term.Condition;
 import skytile.filter.Term.Numeric;
 import skytile.filter.Term.Real;
@@ -31,8 +32,7 @@ enum Comparison {
   }
 
   private static long order(long left, long right) {
-    long order = 3 ^ isBelow(right, left) ^ (isBelow(left, right) << 1);
-    return left == Term.NULL || right == Term.NULL ? 0 : order;
+    return 3 ^ isBelow(right, left) ^ (isBelow(left, right) << 1);
   }
 
   /** 1 or 0: the sign of the difference, or of the left side where the difference may overflow. */
@@ -42,10 +42,7 @@ enum Comparison {
 
   /** Exact, even where the whole number has more digits than a double. */
   private static long order(long left, double right) {
-    if (left == Term.NULL) {
-      return 0;
-    }
-    if (right >= 0x1p63 || right <= -0x1p63) {
+    if (right >= 0x1p63) {
       return order(0.0, right);
     }
     return (double) left == right ? order(left, (long) right) : order((double) left, right);
@@ -77,16 +74,18 @@ enum Comparison {
         left,
         right,
         batch -> {
-          long[] a = left.values().apply(batch);
-          long[] b = right.values().apply(batch);
-          int rowOfA = rowMask(a.length);
-          int rowOfB = rowMask(b.length);
+          Wholes a = left.values().apply(batch);
+          Wholes b = right.values().apply(batch);
+          int rowOfA = rowMask(a.size());
+          int rowOfB = rowMask(b.size());
           return collect(
               batch.size(),
               (from, to) -> {
                 long orders = 0;
                 for (int row = to - 1; row >= from; row--) {
-                  orders = orders << 2 | order(a[row & rowOfA], b[row & rowOfB]);
+                  long order = order(a.values()[row & rowOfA], b.values()[row & rowOfB]);
+                  boolean isNull = a.isNull(row & rowOfA) || b.isNull(row & rowOfB);
+                  orders = orders << 2 | (isNull ? 0 : order);
                 }
                 return orders;
               });
@@ -98,16 +97,17 @@ enum Comparison {
         left,
         right,
         batch -> {
-          long[] a = left.values().apply(batch);
+          Wholes a = left.values().apply(batch);
           double[] b = right.values().apply(batch);
-          int rowOfA = rowMask(a.length);
+          int rowOfA = rowMask(a.size());
           int rowOfB = rowMask(b.length);
           return collect(
               batch.size(),
               (from, to) -> {
                 long orders = 0;
                 for (int row = to - 1; row >= from; row--) {
-                  orders = orders << 2 | order(a[row & rowOfA], b[row & rowOfB]);
+                  long order = order(a.values()[row & rowOfA], b[row & rowOfB]);
+                  orders = orders << 2 | (a.isNull(row & rowOfA) ? 0 : order);
                 }
                 return orders;
               });

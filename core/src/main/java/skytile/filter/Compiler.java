@@ -57,13 +57,12 @@ final class Compiler {
           "<<", Arithmetic.SHIFT_LEFT,
           ">>", Arithmetic.SHIFT_RIGHT);
 
-  private record Compiled(Term term, int steps, int fieldsRead) {}
+  private record Compiled(Term term, int steps) {}
 
   private final WhereText text;
   private final IdentityHashMap<Expression, Compiled> compiled = new IdentityHashMap<>();
   private int steps;
   private boolean hasRealRemainder;
-  private int fieldsRead;
   private int character = 1;
 
   Compiler(WhereText text) {
@@ -101,14 +100,12 @@ final class Compiler {
   private Term term(Expression node) {
     Compiled known = compiled.get(node);
     if (known != null) {
-      fieldsRead += known.fieldsRead();
       spend(known.steps());
       return known.term();
     }
     int stepsBefore = steps;
-    int fieldsBefore = fieldsRead;
     Term term = newTerm(node);
-    compiled.put(node, new Compiled(term, steps - stepsBefore, fieldsRead - fieldsBefore));
+    compiled.put(node, new Compiled(term, steps - stepsBefore));
     return term;
   }
 
@@ -153,7 +150,6 @@ final class Compiler {
   }
 
   private Term field(Column column) {
-    fieldsRead++;
     return text.names.field(nameOf(column)).orElseThrow(Compiler::unsupported);
   }
 
@@ -234,11 +230,9 @@ final class Compiler {
 
   /** The value of a number that has been compiled, or NaN if it depends on the alert. */
   private double ifConstant(Expression node) {
-    Compiled known = Objects.requireNonNull(compiled.get(node));
-    return known.fieldsRead() == 0
-            && !(known.term() instanceof Text || known.term() instanceof Condition)
-        ? Typing.real(known.term()).constant()
-        : Double.NaN;
+    Term term = Objects.requireNonNull(compiled.get(node)).term();
+    Real value = Typing.real(Typing.facing(term, term instanceof Text ? Whole.of(0) : term));
+    return value.form().isConstant() ? value.constant() : Double.NaN;
   }
 
   private Condition in(Expression value, List<? extends Expression> members) {
@@ -317,7 +311,6 @@ final class Compiler {
       }
       case "separation" -> {
         double[] values = constants(arguments, 2, "separation(ra, dec)");
-        fieldsRead++;
         spend(Derived.ALTITUDE_STEPS);
         yield ObjectNames.separation(values[0], values[1]);
       }
@@ -361,12 +354,11 @@ final class Compiler {
   }
 
   private double constant(Expression node) {
-    int before = fieldsRead;
-    Term term = term(node);
-    if (fieldsRead > before) {
+    Real value = Typing.real(term(node));
+    if (!value.form().isConstant()) {
       throw new BadInput("this function takes the numbers of a fixed place, not fields");
     }
-    return Typing.real(term).constant();
+    return value.constant();
   }
 
   private static Condition notIf(boolean negated, Condition condition) {

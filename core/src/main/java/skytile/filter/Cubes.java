@@ -95,8 +95,9 @@ final class Cubes {
 
   private static Probe grid(int level) {
     Whole value =
-        new Whole(
+        Whole.of(
             Form.ofPlace(8, "cube " + level),
+            Long.SIZE - 1,
             batch -> {
               double[] xyz = Derived.directions(batch.alerts());
               long[] cubes = new long[batch.size()];
@@ -107,8 +108,7 @@ final class Cubes {
                 }
               }
               return cubes;
-            },
-            false);
+            });
     return new Probe(value, MARK_BITS);
   }
 

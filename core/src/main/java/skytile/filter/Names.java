@@ -6,11 +6,9 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.commons.text.similarity.DamerauLevenshteinDistance;
 import skytile.alert.AlertField;
-import skytile.alert.DeclaredValues.Wholes;
 import skytile.exposure.Column;
 import skytile.filter.Term.BandOfAlert;
 import skytile.filter.Term.Real;
@@ -94,11 +92,14 @@ final class Names {
 
   private static Term termOf(Column column) {
     Form form = Form.declared(column);
-    Function<TestedRows, Wholes> read = batch -> batch.alerts().declared().wholes(column);
-    Whole whole = new Whole(form, batch -> batch.partOf(read.apply(batch).values()), false);
+    Whole whole =
+        new Whole(
+            form,
+            batch -> batch.partOf(batch.alerts().declared().wholes(column)),
+            false,
+            column.type() == Column.Type.LONG ? Long.SIZE : Integer.SIZE);
     return switch (column.type()) {
-      case INT -> whole;
-      case LONG -> whole.withLeast(read.andThen(Wholes::least));
+      case INT, LONG -> whole;
       case BOOLEAN -> Comparison.EQUAL.of(whole, Whole.of(1));
       case FLOAT, DOUBLE ->
           new Real(form, batch -> batch.partOf(batch.alerts().declared().reals(column)));
@@ -107,7 +108,8 @@ final class Names {
 
   private static Term termOf(AlertField field) {
     Whole whole =
-        new Whole(Form.field(field), batch -> batch.partOf(batch.alerts().longs(field)), false);
+        Whole.of(
+            Form.field(field), Long.SIZE - 1, batch -> batch.partOf(batch.alerts().longs(field)));
     Real real = new Real(Form.field(field), batch -> batch.partOf(batch.alerts().doubles(field)));
     return switch (field.type()) {
       case ID, INT, FLAGS -> whole;

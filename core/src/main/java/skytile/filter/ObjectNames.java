@@ -34,6 +34,7 @@ public final class ObjectNames {
   /** A position is worked out from an id, so whatever reads one is tested last. */
   private static final int PLACE_STEPS = 200;
 
+  private static final int ID_BITS = 62;
   private static final long OF_PLACE = Form.ofPlace(0, "").fields;
 
   private final Names names;
@@ -57,6 +58,10 @@ public final class ObjectNames {
   /** The stored column that a value is, if it is no more than that. */
   Optional<Integer> columnOf(Real value) {
     return Optional.ofNullable(columnOfForm.get(value.form()));
+  }
+
+  static boolean isColumn(Form form) {
+    return form.operator() instanceof Integer;
   }
 
   static boolean readsPlace(Form form) {
@@ -97,11 +102,16 @@ public final class ObjectNames {
       return Names.OF_ALERTS.field(index == ObjectSchema.RA ? "ra" : "dec").orElseThrow();
     }
     Form form = Form.costing(0, index, Form.field(AlertField.OBJECT_ID));
+    int bits = index == ObjectSchema.OBJECT_ID ? ID_BITS : Integer.SIZE;
     Whole whole =
-        new Whole(form, batch -> batch.partOf(requireNonNull(batch.objects()).cells(index)), false);
+        Whole.of(form, bits, batch -> batch.partOf(requireNonNull(batch.objects()).cells(index)));
     Real real = new Real(form, batch -> batch.partOf(requireNonNull(batch.objects()).reals(index)));
     if (type == ObjectColumn.Type.LONG && index != ObjectSchema.OBJECT_ID) {
-      return whole.withLeast(batch -> requireNonNull(batch.objects()).leastLongs(index));
+      return new Whole(
+          form,
+          batch -> batch.partOf(requireNonNull(batch.objects()).longs(index)),
+          false,
+          Long.SIZE);
     }
     columnOfForm.put(type.isReal() ? form : whole.toReal().form(), index);
     return switch (type) {

@@ -1,11 +1,13 @@
 package skytile.filter;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import skytile.alert.ObjectRows;
+import skytile.alert.Wholes;
 import skytile.exposure.Band;
 import skytile.filter.Term.Numeric;
 import skytile.filter.Term.Real;
@@ -20,7 +22,7 @@ import skytile.world.BadInput;
 public final class ObjectOrder {
   private static final int MAX_EXPRESSIONS = 4;
 
-  /** With its null, a column of longs has one value more than a key can tell apart. */
+  /** With its null, a long has one value more than a key can tell apart. */
   public static final int MAX_KEYS = 2 * MAX_EXPRESSIONS;
 
   private static final Pattern DIRECTION =
@@ -31,6 +33,7 @@ public final class ObjectOrder {
   private record Key(Numeric value, int sign, Optional<Integer> column) {}
 
   private final List<Key> keys = new ArrayList<>();
+  private boolean hasKeysOfRelease40 = true;
 
   /** Without a text it has no key. A mistake is thrown as {@link BadInput}. */
   public ObjectOrder(ObjectNames names, Optional<String> orderBy) {
@@ -49,14 +52,33 @@ public final class ObjectOrder {
           !value.form().isConstant(),
           "orderBy has a constant, which orders nothing. Name a column");
       keys.add(new Key(value, isDescending ? -1 : 1, names.columnOf(value.toReal())));
-      if (value instanceof Whole whole && whole.least() != null) {
-        keys.add(keys.size() - (isDescending ? 0 : 1), new Key(whole.least(), 1, Optional.empty()));
+      if (value instanceof Whole whole && whole.mayBeLeast()) {
+        keys.add(
+            keys.size() - (isDescending ? 0 : 1), new Key(ifLeast(whole), 1, Optional.empty()));
+        hasKeysOfRelease40 &= ObjectNames.isColumn(whole.form());
       }
     }
   }
 
   public int keyCount() {
     return keys.size();
+  }
+
+  /** Release 4.0 gave only a plain column two keys. Ranks with other keys cannot be merged. */
+  public boolean hasKeysOfRelease40() {
+    return hasKeysOfRelease40;
+  }
+
+  /** Tells the least long from a null, which share the other key. */
+  private static Real ifLeast(Whole whole) {
+    return new Real(
+        Form.of("ifLeast", whole.form()),
+        batch -> {
+          Wholes values = whole.values().apply(batch);
+          double[] reals = new double[values.size()];
+          Arrays.setAll(reals, row -> values.least().get(row) ? -0x1p63 : Double.NaN);
+          return reals;
+        });
   }
 
   /** One of the keys, for each row. */
@@ -66,7 +88,7 @@ public final class ObjectOrder {
     long[] all = new long[rows.size()];
     switch (key.value()) {
       case Whole whole -> {
-        long[] values = whole.values().apply(batch);
+        long[] values = whole.values().apply(batch).values();
         for (int row = 0; row < all.length; row++) {
           all[row] = keyOf(key.sign() * values[row & Comparison.rowMask(values.length)]);
         }
@@ -99,7 +121,7 @@ public final class ObjectOrder {
   private static Numeric sortable(Term term) {
     return term instanceof Term.BandOfAlert(Whole code)
         ? Arithmetic.map(
-            "letter", code, it -> it == Term.NULL ? it : Band.ofCode((int) it).letter().charAt(0))
+            "letter", code, Character.SIZE, it -> Band.ofCode((int) it).letter().charAt(0))
         : (Numeric) Typing.facing(term, term);
   }
 

@@ -3,6 +3,7 @@ package skytile.filter;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import skytile.alert.ObjectRows;
+import skytile.alert.Wholes;
 import skytile.filter.Term.Numeric;
 import skytile.filter.Term.Real;
 import skytile.filter.Term.Whole;
@@ -28,9 +29,9 @@ public final class ObjectValue {
     TestedRows batch = ObjectNames.tested(rows, value.form());
     return switch (value) {
       case Whole whole -> {
-        long[] values = whole.values().apply(batch);
-        int mask = Comparison.rowMask(values.length);
-        yield row -> values[row & mask] == Term.NULL ? null : values[row & mask];
+        Wholes values = whole.values().apply(batch);
+        int mask = Comparison.rowMask(values.size());
+        yield row -> values.isNull(row & mask) ? null : values.values()[row & mask];
       }
       case Real real -> {
         double[] values = real.values().apply(batch);

@@ -174,7 +174,7 @@ public final class Sieve {
     }
 
     private void lookUp(Probe probe) {
-      long[] values = probe.value().values().apply(batch);
+      long[] values = probe.value().values().apply(batch).values();
       int rowMask = Comparison.rowMask(values.length);
       long[] keys = new long[batch.size()];
       for (int row = 0; row < keys.length; row++) {

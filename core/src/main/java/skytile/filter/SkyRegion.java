@@ -79,7 +79,8 @@ public final class SkyRegion extends Filter {
       }
     }
     Whole probe =
-        new Whole(Form.ofPlace(1, "cell " + order), batch -> Derived.cells(batch, order), false);
+        Whole.of(
+            Form.ofPlace(1, "cell " + order), Long.SIZE - 1, batch -> Derived.cells(batch, order));
     return Keys.of(probe, cells.longStream());
   }
 }

@@ -7,7 +7,7 @@ import java.util.BitSet;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
+import skytile.alert.Wholes;
 import skytile.sky.Cone;
 
 /**
@@ -15,9 +15,6 @@ import skytile.sky.Cone;
  * for each row, or with just one if all rows have the same.
  */
 sealed interface Term {
-  /** What stands for null among whole numbers, as NaN does among real ones. */
-  long NULL = Long.MIN_VALUE;
-
   /** A number of either kind. */
   sealed interface Numeric extends Term {
     Form form();
@@ -45,66 +42,44 @@ sealed interface Term {
   /**
    * A mask is the result of {@code &}. As a condition, it is true where any bit is set.
    *
-   * @param least for a survey's column of longs, which may hold the very number that stands for
-   *     null: it is that number in those rows, and null in the others
+   * @param bits no value's size has more
    */
-  record Whole(Form form, Function<TestedRows, long[]> values, boolean isMask, @Nullable Real least)
+  record Whole(Form form, Function<TestedRows, Wholes> values, boolean isMask, int bits)
       implements Numeric {
-    Whole(Form form, Function<TestedRows, long[]> values, boolean isMask) {
-      this(form, values, isMask, null);
-    }
-
-    /** The function tells in which of all a batch's alerts the least long is no null. */
-    Whole withLeast(Function<TestedRows, BitSet> rows) {
-      Function<TestedRows, double[]> ifLeast =
-          batch -> {
-            BitSet some = rows.apply(batch);
-            double[] reals = new double[some.isEmpty() ? 1 : batch.size()];
-            Arrays.setAll(
-                reals,
-                row -> !some.isEmpty() && some.get(batch.alertRow(row)) ? -0x1p63 : Double.NaN);
-            return reals;
-          };
-      return new Whole(form, values, false, new Real(Form.of("ifLeast", form), ifLeast));
-    }
-
-    /** Joins a test of its values with the same test of its {@link #least}. */
-    Condition completing(Condition test, Function<Real, Condition> ofLeast) {
-      if (least == null) {
-        return test;
-      }
-      Condition rest = ofLeast.apply(least);
-      return new Condition(
-          test.form(),
-          batch -> test.truth().apply(batch).orElse(rest.truth().apply(batch)),
-          test.scope(),
-          test.shape());
-    }
-
     static Whole of(long value) {
-      long[] one = {value};
-      return new Whole(Form.costing(0, value), _ -> one, false);
+      BitSet least = new BitSet(1);
+      least.set(0, value == Long.MIN_VALUE);
+      Wholes one = new Wholes(new long[] {value}, least);
+      int bits = Long.SIZE - Long.numberOfLeadingZeros(Math.abs(value));
+      return new Whole(Form.costing(0, value), _ -> one, false, bits);
+    }
+
+    /** Of values that have under 64 bits, and so can use the least long for null. */
+    static Whole of(Form form, int bits, Function<TestedRows, long[]> values) {
+      return new Whole(form, values.andThen(Wholes::of), false, bits);
+    }
+
+    boolean mayBeLeast() {
+      return bits >= Long.SIZE;
     }
 
     @Override
     public Real toReal() {
-      Real plain =
-          new Real(
-              Form.of("real", form),
-              values.andThen(
-                  wholes -> {
-                    double[] reals = new double[wholes.length];
-                    for (int i = 0; i < reals.length; i++) {
-                      reals[i] = wholes[i] == NULL ? Double.NaN : (double) wholes[i];
-                    }
-                    return reals;
-                  }));
-      return least == null ? plain : Arithmetic.COALESCE.of(plain, least);
+      return new Real(
+          Form.of("real", form),
+          values.andThen(
+              wholes -> {
+                double[] reals = new double[wholes.size()];
+                for (int i = 0; i < reals.length; i++) {
+                  reals[i] = wholes.isNull(i) ? Double.NaN : (double) wholes.values()[i];
+                }
+                return reals;
+              }));
     }
 
-    /** Of a term that reads no field. */
+    /** Of a term that reads no field. A null gives the least long. */
     long constant() {
-      return values.apply(TestedRows.NO_FIELDS)[0];
+      return values.apply(TestedRows.NO_FIELDS).values()[0];
     }
   }
 
@@ -112,8 +87,7 @@ sealed interface Term {
   record Literal(BigDecimal value, boolean writtenWhole) implements Term {
     Optional<Whole> toWhole() {
       boolean fits =
-          value.stripTrailingZeros().scale() <= 0
-              && value.abs().compareTo(BigDecimal.valueOf(Long.MAX_VALUE)) <= 0;
+          value.stripTrailingZeros().scale() <= 0 && value.toBigInteger().bitLength() < Long.SIZE;
       return fits ? Optional.of(Whole.of(value.longValue())) : Optional.empty();
     }
 
@@ -177,25 +151,22 @@ sealed interface Term {
     }
 
     static Condition isIn(Whole whole, LongSet set, Scope scope) {
-      // No member is the least long, so that gives what a comparison with any of them does.
-      Condition isIn =
-          whole.completing(
-              Comparison.EQUAL.of(Arithmetic.isIn(whole, set), Whole.of(1)),
-              least -> Comparison.EQUAL.of(least, Real.of(0)));
+      Condition isIn = Comparison.EQUAL.of(Arithmetic.isIn(whole, set), Whole.of(1));
       return new Condition(isIn.form, isIn.truth, scope, Keys.of(whole, set.longStream()));
     }
 
     /** 1, 0 or null. */
     Whole toWhole() {
-      return new Whole(
+      return Whole.of(
           Form.of("whole", form),
+          1,
           batch -> {
             Truth value = truth.apply(batch);
             long[] wholes = new long[batch.size()];
-            Arrays.setAll(wholes, row -> value.yes().get(row) ? 1 : value.no().get(row) ? 0 : NULL);
+            Arrays.setAll(
+                wholes, row -> value.yes().get(row) ? 1 : value.no().get(row) ? 0 : Long.MIN_VALUE);
             return wholes;
-          },
-          false);
+          });
     }
   }
 }

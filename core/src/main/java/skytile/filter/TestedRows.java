@@ -6,6 +6,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import skytile.alert.AlertColumns;
 import skytile.alert.ObjectRows;
+import skytile.alert.Wholes;
 
 /**
  * The rows that a term is worked out for, numbered from 0.
@@ -53,6 +54,14 @@ record TestedRows(
       part[row] = column[rows[row]];
     }
     return part;
+  }
+
+  Wholes partOf(Wholes column) {
+    BitSet least = new BitSet(0);
+    for (int row = 0; row < size && !column.least().isEmpty(); row++) {
+      least.set(row, column.least().get(alertRow(row)));
+    }
+    return new Wholes(partOf(column.values()), least);
   }
 
   long[] partOf(long[] column) {

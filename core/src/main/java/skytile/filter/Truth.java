@@ -18,13 +18,6 @@ record Truth(BitSet yes, BitSet no) {
     return new Truth(no, yes);
   }
 
-  /** Takes the other's value where this is unknown. No row is known in both. */
-  Truth orElse(Truth other) {
-    yes.or(other.yes);
-    no.or(other.no);
-    return this;
-  }
-
   Truth and(Truth other) {
     yes.and(other.yes);
     no.or(other.no);

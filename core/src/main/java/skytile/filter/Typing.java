@@ -13,6 +13,7 @@ import skytile.world.BadInput;
 /** The type rules: which operands each operator takes, and how they are converted. */
 final class Typing {
   private static final BigDecimal EXACT_IN_A_DOUBLE = BigDecimal.valueOf(1L << 53);
+  private static final BigDecimal LEAST_LONG = BigDecimal.valueOf(Long.MIN_VALUE);
 
   private Typing() {}
 
@@ -56,11 +57,7 @@ final class Typing {
 
   private static Condition compareNumbers(Comparison comparison, Term a, Term b) {
     if (a instanceof Whole whole) {
-      Condition test =
-          b instanceof Whole other
-              ? other.completing(comparison.of(whole, other), least -> comparison.of(whole, least))
-              : comparison.of(whole, real(b));
-      return whole.completing(test, least -> compareNumbers(comparison, least, b));
+      return b instanceof Whole other ? comparison.of(whole, other) : comparison.of(whole, real(b));
     }
     return b instanceof Whole whole
         ? compareNumbers(comparison.mirrored(), whole, real(a))
@@ -83,7 +80,7 @@ final class Typing {
     return switch (term) {
       case BandOfAlert band -> band.code();
       case Text text when other instanceof BandOfAlert -> Whole.of(Band.parse(text.value()).code());
-      case Text text when other instanceof Whole -> quotedId(text.value());
+      case Text text when other instanceof Whole -> facing(quotedId(text.value()), other);
       case Condition condition -> condition.toWhole();
       case Whole mask when mask.isMask() && other instanceof Condition -> condition(mask).toWhole();
       case Literal literal
@@ -91,6 +88,10 @@ final class Typing {
           literal.toReal();
       case Literal literal when other instanceof Whole && literal.toWhole().isPresent() ->
           literal.toWhole().get();
+      // The nearest double may be the least long itself.
+      case Literal literal
+          when other instanceof Whole && literal.value().compareTo(LEAST_LONG) < 0 ->
+          Real.of(Double.NEGATIVE_INFINITY);
       default -> number(term);
     };
   }
@@ -99,11 +100,11 @@ final class Typing {
     return term instanceof BandOfAlert || term instanceof Condition;
   }
 
-  private static Term quotedId(String digits) {
+  private static Literal quotedId(String digits) {
     if (!digits.matches("-?\\d{1,30}")) {
       throw new BadInput("only a whole number may be quoted here");
     }
-    return number(new Literal(new BigDecimal(digits), true));
+    return new Literal(new BigDecimal(digits), true);
   }
 
   /** A whole or a real number. */

@@ -91,6 +91,10 @@ public final class RandomColumns {
   }
 
   public Extras extras(List<Map<Integer, Long>> values) {
+    return extras(declared, values);
+  }
+
+  public static Extras extras(List<Column> declared, List<Map<Integer, Long>> values) {
     ExtrasBuffer extras = new ExtrasBuffer();
     int[] order = Column.inRowOrder(declared);
     for (int row = 0; row < values.size(); row++) {

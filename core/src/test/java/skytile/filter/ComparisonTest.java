@@ -14,7 +14,15 @@ import skytile.filter.Term.Whole;
 class ComparisonTest {
   private static final AlertColumns ONE = Batches.of(1, new SplittableRandom(1));
   private static final long[] WHOLES = {
-    Term.NULL, -Long.MAX_VALUE, -(1L << 62), -1, 0, 1, 1L << 62, Long.MAX_VALUE - 1, Long.MAX_VALUE
+    Long.MIN_VALUE,
+    -Long.MAX_VALUE,
+    -(1L << 62),
+    -1,
+    0,
+    1,
+    1L << 62,
+    Long.MAX_VALUE - 1,
+    Long.MAX_VALUE
   };
   private static final double[] REALS = {
     Double.NaN,
@@ -35,9 +43,12 @@ class ComparisonTest {
   void wholeNumbersCompareAsJavasDo() {
     for (long a : WHOLES) {
       for (long b : WHOLES) {
-        boolean known = a != Term.NULL && b != Term.NULL;
-        check(a + ", " + b, it -> it.of(Whole.of(a), Whole.of(b)), known, a <= b, a >= b);
+        check(a + ", " + b, it -> it.of(Whole.of(a), Whole.of(b)), true, a <= b, a >= b);
       }
+      Whole none = Arithmetic.REMAINDER.of(Whole.of(a), Whole.of(0));
+      check(a + ", null", it -> it.of(Whole.of(a), none), false, false, false);
+      check("null, " + a, it -> it.of(none, Whole.of(a)), false, false, false);
+      check("null, null", it -> it.of(none, none), false, false, false);
     }
   }
 

@@ -13,25 +13,15 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import net.sf.jsqlparser.parser.CCJSqlParserConstants;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import skytile.alert.AlertColumns;
-import skytile.alert.Alerts;
-import skytile.alert.Recipe;
-import skytile.coverage.LastLimits;
 import skytile.exposure.Column;
-import skytile.exposure.DetectionCodec;
-import skytile.exposure.Edition;
 import skytile.exposure.Extras;
 import skytile.exposure.ExtrasBuffer;
-import skytile.exposure.Ids;
-import skytile.exposure.LightCurves;
-import skytile.exposure.Matches;
 import skytile.exposure.RandomColumns;
-import skytile.exposure.Withdrawals;
 
 /** Conditions on a survey's own columns. */
 class DeclaredWhereTest {
@@ -160,20 +150,7 @@ class DeclaredWhereTest {
     return Double.isNaN(real) ? Optional.empty() : Optional.of(new BigDecimal(real));
   }
 
-  /** The first alerts of as many objects. */
   private static AlertColumns alerts(List<Column> declared, Extras extras) {
-    long[] objects = LongStream.range(0, ROWS).toArray();
-    long[] ids = IntStream.range(0, ROWS).mapToLong(row -> Ids.alertId(1, row)).toArray();
-    byte[] records = new byte[ROWS * DetectionCodec.MAX_BYTES];
-    int[] ends = new int[ROWS];
-    for (int row = 0, end = 0; row < ROWS; end = ends[row++]) {
-      ends[row] = DetectionCodec.write(ids[row], 6e4, 2, 10, 20, 0, 0, row, records, end);
-    }
-    int[] rowEnds = IntStream.rangeClosed(1, ROWS).toArray();
-    var curves =
-        new LightCurves(objects, records, ends, rowEnds, Matches.ofRecipe1(ROWS), extras.ifAny());
-    Recipe recipe = Recipe.of(new Edition(Recipe.NEWEST, declared));
-    Alerts light = recipe.build(objects, ids, curves, LastLimits.NONE, Withdrawals.NONE, false);
-    return AlertColumns.decode(recipe.schema(), light.heads(), ROWS);
+    return new FirstDetections(ROWS, declared, extras).alerts();
   }
 }

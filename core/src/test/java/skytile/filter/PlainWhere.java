@@ -251,27 +251,28 @@ record PlainWhere(AlertColumns alerts, RandomGenerator random) {
     return op.replace("!=", "<>").contains(order < 0 ? "<" : order > 0 ? ">" : "=");
   }
 
-  private static BigDecimal exact(Number a) {
-    return a instanceof Long whole
-        ? BigDecimal.valueOf(whole)
-        : new BigDecimal(Math.clamp(a.doubleValue(), -Double.MAX_VALUE, Double.MAX_VALUE));
+  static BigDecimal exact(Number a) {
+    if (Double.isInfinite(a.doubleValue())) {
+      return BigDecimal.valueOf(a.doubleValue() > 0 ? 1 : -1, -400);
+    }
+    return a instanceof Long whole ? BigDecimal.valueOf(whole) : new BigDecimal(a.doubleValue());
   }
 
-  private static Number abs(Number a) {
+  static Number abs(Number a) {
     return switch (a) {
       case null -> null;
-      case Long whole -> Long.valueOf(Math.abs(whole));
+      case Long whole -> apply(whole, "*", whole < 0 ? -1L : 1L);
       default -> Double.valueOf(Math.abs(a.doubleValue()));
     };
   }
 
-  private static Number apply(Number a, String op, Number b) {
+  static Number apply(Number a, String op, Number b) {
     if (a == null || b == null) {
       return null;
     }
     if (a instanceof Long x && b instanceof Long y && !op.equals("/")) {
       BigInteger result = applyExactly(BigInteger.valueOf(x), op, y);
-      return result == null || result.abs().bitLength() > 63 ? null : result.longValue();
+      return result == null || result.bitLength() > 63 ? null : result.longValue();
     }
     double x = a.doubleValue();
     double y = b.doubleValue();

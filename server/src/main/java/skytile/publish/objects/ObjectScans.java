@@ -47,6 +47,7 @@ public final class ObjectScans {
    * @param ranges for the shards that have none of their own
    * @param after as in {@link FirstRanks}
    * @param limit 0 asks for a count
+   * @param keys how many the asker's order has. Release 4.0 does not say
    */
   public record ScanObjects(
       List<ShardStart> starts,
@@ -56,7 +57,8 @@ public final class ObjectScans {
       long[] ranges,
       List<ShardRanges> ownRanges,
       long[] after,
-      int limit)
+      int limit,
+      int keys)
       implements Request.Query<ByShard<Scanned>> {
     long[] rangesOf(int shard) {
       return ownRanges.stream()

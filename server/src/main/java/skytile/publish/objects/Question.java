@@ -9,6 +9,7 @@ import skytile.filter.ObjectNames;
 import skytile.filter.ObjectOrder;
 import skytile.sky.Cone;
 import skytile.sky.Position;
+import skytile.world.Unavailable;
 
 /** What is asked of the objects, in words that each owner compiles for itself. */
 public record Question(Optional<String> where, Optional<String> orderBy, Optional<Circle> circle) {
@@ -33,6 +34,12 @@ public record Question(Optional<String> where, Optional<String> orderBy, Optiona
   /** Whether release 3 could be asked the same. */
   public boolean isPlainCone() {
     return circle.isPresent() && where.isEmpty() && orderBy.isEmpty();
+  }
+
+  static void requireSameKeys(boolean areSame) {
+    if (!areSame) {
+      throw new Unavailable("this order is answered once every node runs release 4.1");
+    }
   }
 
   Compiled compile(ObjectSchema schema) {
