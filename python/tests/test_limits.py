@@ -134,10 +134,12 @@ def test_a_place_with_no_object_has_its_visits_on_every_node_and_mirror(cluster,
         never = client.coverage(222.3, 34.6)
         assert never.empty
         assert never.dtypes.equals(within.dtypes)
-    target = f"{cluster.urls[0]}/v1/coverage?ra=222.3&dec=33.6&limit=2&untilMjd={times[8]}&next="
-    pages = [requests.get(f"{target}{start}").json() for start in (0, first + 4, first + 8)]
-    assert [(len(page["visits"]), page["next"]) for page in pages] == [
+    target = f"{cluster.urls[0]}/v1/coverage?ra=222.3&dec=33.6&limit=2&untilMjd={times[8]}"
+    pages = [requests.get(target).json()]
+    while pages[-1]["next"] is not None:
+        pages.append(requests.get(target, params={"next": pages[-1]["next"]}).json())
+    assert [(len(page["visits"]), page["visits"][0]["exposureId"]) for page in pages] == [
+        (2, rows[0][0]),
         (2, first + 4),
-        (2, first + 8),
-        (1, None),
+        (1, first + 8),
     ]

@@ -1,7 +1,9 @@
 package skytile.alert;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.avro.Schema;
@@ -10,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import skytile.exposure.Column;
 import skytile.exposure.DetectionLayout;
 import skytile.exposure.Edition;
+import skytile.world.BadInput;
 import skytile.world.Unavailable;
 
 /**
@@ -107,6 +110,19 @@ public final class AlertSchema {
         IntStream.rangeClosed(1, declared.size())
             .mapToObj(count -> Recipe.of(new Edition(Recipe.NEWEST, declared.subList(0, count))));
     return Stream.concat(Recipe.ALL.stream(), widening).map(Recipe::schema).toList();
+  }
+
+  /** Refuses a new column whose schema would have an earlier schema's id. */
+  public static void requireNewIds(List<Column> declared, List<Column> added) {
+    List<Column> columns = Stream.concat(declared.stream(), added.stream()).toList();
+    Set<Integer> ids = new HashSet<>();
+    for (AlertSchema schema : all(columns)) {
+      if (!ids.add(schema.id) && schema.columns.size() > declared.size()) {
+        throw new BadInput(
+            "with %s, the alerts' schema would by chance have the id %s of an earlier one; choose another name"
+                .formatted(schema.columns.getLast().name(), schema.id));
+      }
+    }
   }
 
   /** The one that a stream names in its header. */

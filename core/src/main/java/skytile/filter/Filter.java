@@ -1,11 +1,13 @@
 package skytile.filter;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.BitSet;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import skytile.alert.AlertColumns;
 import skytile.alert.AlertField;
@@ -153,6 +155,11 @@ public sealed class Filter permits Where, Watchlist, Exclusion, SkyRegion, Filte
   @Override
   public final int hashCode() {
     return condition.form().hashCode() + System.identityHashCode(toMatch().orElse(null));
+  }
+
+  /** {@code Arrays.hashCode} would often collide on the round numbers of cells' edges. */
+  static long fingerprintOf(LongStream numbers) {
+    return numbers.sequential().reduce(1, (hash, next) -> HashCommon.murmurHash3(hash + next));
   }
 
   static final class Both extends Filter {

@@ -1,6 +1,7 @@
 package skytile.filter;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
 import java.util.List;
 import skytile.filter.Term.Condition;
 import skytile.filter.Term.Whole;
@@ -38,6 +39,11 @@ public final class SkyRegion extends Filter {
   /** Just the ids whose anchors lie in it, as {@link Ranges} that nobody changes. */
   public long[] ranges() {
     return ranges;
+  }
+
+  /** A hash of its cells, which is the same on every machine. */
+  public long fingerprint() {
+    return fingerprintOf(Arrays.stream(ranges));
   }
 
   @Override

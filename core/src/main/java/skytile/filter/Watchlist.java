@@ -2,6 +2,7 @@ package skytile.filter;
 
 import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
@@ -101,6 +102,11 @@ public final class Watchlist extends Filter {
       }
     }
     return held;
+  }
+
+  /** A hash of its rows' cones, which is the same on every machine. */
+  public long fingerprint() {
+    return fingerprintOf(Arrays.stream(cones.nodes()).mapToLong(Double::doubleToLongBits));
   }
 
   /** Reads a table whose every row has its radius. */

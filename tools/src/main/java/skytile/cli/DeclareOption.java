@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Option;
+import skytile.alert.AlertSchema;
 import skytile.exposure.Column;
 import skytile.serve.api.TakenNames;
 import skytile.table.NewColumns;
@@ -23,6 +24,7 @@ final class DeclareOption {
     List<Column> columns =
         declarations.stream().map(Column::parse).map(TakenNames::requireFree).distinct().toList();
     NewColumns.require(columns);
+    AlertSchema.requireNewIds(List.of(), columns);
     return columns;
   }
 }

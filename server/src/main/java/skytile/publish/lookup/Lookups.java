@@ -54,9 +54,6 @@ public final class Lookups {
   public record LightCurve(
       long objectId, long asOf, DetectionLayout layout, LongHistories.Page first) {}
 
-  /** A page of a cone, and the last exposure that it is complete through. */
-  public record InCone(long asOf, ConePage page) {}
-
   /** A read takes a millisecond or so, and asking a second replica costs little. */
   private static final ReplicaCalls.Patience PATIENCE =
       new ReplicaCalls.Patience(Duration.ofMillis(250), Duration.ofSeconds(15));
@@ -234,16 +231,6 @@ public final class Lookups {
   }
 
   /** Up to {@code limit} of the objects whose anchors are in the cone, from that id on. */
-  public CompletableFuture<InCone> cone(Cone cone, long fromId, int limit) {
-    return ledger
-        .freshDecided()
-        .thenComposeAsync(
-            decided ->
-                cone(cone, decided, fromId, limit).thenApply(page -> new InCone(decided, page)),
-            threads);
-  }
-
-  /** The same as of a decided exposure. */
   public CompletableFuture<ConePage> cone(Cone cone, long asOf, long fromId, int limit) {
     return ConeScan.page(charter(), catalog(asOf), cone, fromId, limit);
   }

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import skytile.alert.AlertSchema;
 import skytile.exposure.Column;
 import skytile.exposure.Rider;
 import skytile.save.access.ClusterLedger;
@@ -13,6 +14,7 @@ import skytile.serve.http.Call;
 import skytile.serve.http.Query;
 import skytile.serve.http.Response;
 import skytile.serve.http.Route;
+import skytile.table.NewColumns;
 
 /** Lists and declares a survey's own columns. Both answer with those of the next new exposure. */
 public final class ColumnRoutes {
@@ -27,21 +29,26 @@ public final class ColumnRoutes {
 
   public static Route declaring(ClusterLedger ledger) {
     return Route.of(
-            "POST", "/v1/admin/columns", call -> answer(Call.await(ledger.add(declared(call)))))
+            "POST",
+            "/v1/admin/columns",
+            call -> answer(Call.await(ledger.add(declared(call, ledger)))))
         .taking("add")
         .needing(Route.Access.ADMIN);
   }
 
-  private static List<Rider> declared(Call call) {
+  private static List<Rider> declared(Call call, LedgerClient ledger) {
     String list =
         call.query()
             .text("add")
             .filter(it -> !it.isEmpty())
             .orElseThrow(() -> Query.missing("add"));
-    return Column.parseAll(list).stream()
-        .map(TakenNames::requireFree)
-        .<Rider>map(Rider.NewColumn::new)
-        .toList();
+    List<Column> asked = Column.parseAll(list).stream().map(TakenNames::requireFree).toList();
+    List<Column> declared = Call.await(ledger.outlook()).edition().columns();
+    List<Column> added = asked.stream().distinct().filter(it -> !declared.contains(it)).toList();
+    if (NewColumns.objection(declared, added).isEmpty()) { // or else the ledger tells it
+      AlertSchema.requireNewIds(declared, added);
+    }
+    return asked.stream().<Rider>map(Rider.NewColumn::new).toList();
   }
 
   private static Response answer(Outlook outlook) {

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import skytile.publish.lookup.ConePage;
 import skytile.publish.lookup.Lookups;
+import skytile.save.access.LedgerClient;
 import skytile.serve.api.VoTable.Column;
 import skytile.serve.http.Call;
 import skytile.serve.http.Query;
@@ -50,10 +51,12 @@ final class ConeRoutes {
     }
   }
 
+  private final LedgerClient ledger;
   private final Lookups lookups;
   private final HandlerLimiter limiter = new HandlerLimiter("cone searches", 8);
 
-  ConeRoutes(Lookups lookups) {
+  ConeRoutes(LedgerClient ledger, Lookups lookups) {
+    this.ledger = ledger;
     this.lookups = lookups;
   }
 
@@ -81,12 +84,13 @@ final class ConeRoutes {
     long maxRows = query.whole("MAXREC", 0, Long.MAX_VALUE).orElse(Long.MAX_VALUE);
     long limit = Math.min(MAX_VO_ROWS, maxRows);
     Cone cone = new Cone(centre, radiusDeg * 3600);
+    long asOf = Call.await(ledger.freshDecided());
     List<Long> ids = new ArrayList<>();
     Optional<Long> next = Optional.of(0L);
     for (int pages = 0; next.isPresent() && ids.size() < limit && pages < MAX_VO_PAGES; pages++) {
       Call.requireWanted();
       int wanted = (int) Math.min(MAX_PAGE, limit - ids.size());
-      ConePage page = Call.await(lookups.cone(cone, next.get(), wanted)).page();
+      ConePage page = Call.await(lookups.cone(cone, asOf, next.get(), wanted));
       Arrays.stream(page.objectIds()).forEach(ids::add);
       next = page.next();
     }
@@ -99,9 +103,10 @@ final class ConeRoutes {
     }
     Iterator<List<String>> rows = ids.stream().map(id -> Found.of(id, centre).cells()).iterator();
     return Response.of(
-        VO_TYPE,
-        VoTable.of(
-            VoTable.Version.V1_1, "objects", COLUMNS, rows, next.isPresent(), warning(call)));
+            VO_TYPE,
+            VoTable.of(
+                VoTable.Version.V1_1, "objects", COLUMNS, rows, next.isPresent(), warning(call)))
+        .withHeader(FixedExposure.HEADER, Long.toString(asOf));
   }
 
   /** The protocol forbids refusing a parameter that is not supported, so the answer names it. */

@@ -32,7 +32,7 @@ final class CoverageRoute {
     }
   }
 
-  record Page(long asOf, List<VisitView> visits, Optional<Long> next) {}
+  record Page(long asOf, List<VisitView> visits, Optional<String> next) {}
 
   private final LedgerClient ledger;
   private final Lookups lookups;
@@ -51,14 +51,16 @@ final class CoverageRoute {
   private Response answer(Call call) {
     Query query = call.query();
     int limit = query.pageSize(DEFAULT_PAGE, MAX_PAGE);
-    VisitsWanted wanted =
-        new VisitsWanted(
-            Position.wrapRa(query.requiredDecimal("ra", -360, 720)),
-            query.requiredDecimal("dec", -90, 90),
-            query.whole("next", 0, Long.MAX_VALUE).orElse(0L),
-            Call.await(ledger.freshDecided()),
-            query.decimal("fromMjd", 0, 100_000).orElse(0.0),
-            query.decimal("untilMjd", 0, 100_000).orElse(Double.POSITIVE_INFINITY));
+    double ra = Position.wrapRa(query.requiredDecimal("ra", -360, 720));
+    double dec = query.requiredDecimal("dec", -90, 90);
+    double fromMjd = query.decimal("fromMjd", 0, 100_000).orElse(0.0);
+    double untilMjd = query.decimal("untilMjd", 0, 100_000).orElse(Double.POSITIVE_INFINITY);
+    String question = "visits " + List.of(ra, dec, fromMjd, untilMjd);
+    Optional<NextPage> given = query.text("next").map(text -> NextPage.parse(text, question));
+    long asOf =
+        given.map(it -> it.asOf().idIn(ledger)).orElseGet(() -> Call.await(ledger.freshDecided()));
+    long fromId = given.map(it -> it.rank()[0]).orElse(0L);
+    VisitsWanted wanted = new VisitsWanted(ra, dec, fromId, asOf, fromMjd, untilMjd);
     List<UpperLimit> found = new ArrayList<>();
     Optional<Long> next = Optional.of(wanted.fromId());
     for (int step = 0; next.isPresent() && found.size() <= limit && step < MAX_STEPS; step++) {
@@ -69,10 +71,15 @@ final class CoverageRoute {
       next = some.next();
     }
     return Response.json(
-        200,
-        new Page(
-            wanted.asOf(),
-            found.stream().limit(limit).map(VisitView::of).toList(),
-            found.size() > limit ? Optional.of(found.get(limit).exposureId()) : next));
+            200,
+            new Page(
+                wanted.asOf(),
+                found.stream().limit(limit).map(VisitView::of).toList(),
+                (found.size() > limit ? Optional.of(found.get(limit).exposureId()) : next)
+                    .map(
+                        id ->
+                            new NextPage(FixedExposure.of(asOf, ledger), new long[] {id})
+                                .text(question))))
+        .withHeader(FixedExposure.HEADER, Long.toString(asOf));
   }
 }

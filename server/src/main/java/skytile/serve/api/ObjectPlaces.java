@@ -45,6 +45,17 @@ final class ObjectPlaces {
     }
   }
 
+  /** What a query's body holds. */
+  record Sent(Optional<SkyRegion> region, Optional<Watchlist> watchlist) {
+    static final Sent NOTHING = new Sent(Optional.empty(), Optional.empty());
+
+    /** The same on every machine, whatever the files' formats. It is empty for no body. */
+    String fingerprint() {
+      return region.map(it -> " region " + it.fingerprint()).orElse("")
+          + watchlist.map(it -> " watchlist " + it.fingerprint()).orElse("");
+    }
+  }
+
   /** The objects that an answer is likely to need: so many, from an id on. */
   record Need(long fromId, long objects) {
     static final Need ALL = new Need(0, Long.MAX_VALUE);
@@ -58,12 +69,7 @@ final class ObjectPlaces {
   private final Limiter listings = new Limiter("listings of objects in the making", 4);
 
   /** Reads the body, and counts what that takes of memory until the taker returns. */
-  <T> T handOver(
-      Call call,
-      OptionalDouble radiusArcsec,
-      ObjectView view,
-      Need need,
-      Function<Place, T> taker) {
+  <T> T handOver(Call call, OptionalDouble radiusArcsec, Function<Sent, T> taker) {
     try (BodyReader.Body body = bodies.open(call, 0)) {
       List<Part> parts = body.parts(3);
       List<Part> region = parts.stream().filter(it -> it.name().equals("region")).limit(1).toList();
@@ -77,21 +83,24 @@ final class ObjectPlaces {
           region,
           OptionalDouble.empty(),
           false,
-          moc -> {
-            long[] ranges = moc.map(it -> ((SkyRegion) it).ranges()).orElse(Ranges.wholeSky());
-            return filters.handOver(
-                Optional.empty(),
-                list,
-                radiusArcsec,
-                !list.isEmpty(),
-                cones ->
-                    cones.isEmpty()
-                        ? taker.apply(Place.of(ranges))
-                        : searches.pass(
-                            () ->
-                                taker.apply(watched((Watchlist) cones.get(), ranges, view, need))));
-          });
+          moc ->
+              filters.handOver(
+                  Optional.empty(),
+                  list,
+                  radiusArcsec,
+                  !list.isEmpty(),
+                  cones ->
+                      taker.apply(
+                          new Sent(
+                              moc.map(SkyRegion.class::cast), cones.map(Watchlist.class::cast)))));
     }
+  }
+
+  <T> T within(Sent sent, ObjectView view, Supplier<Need> need, Function<Place, T> taker) {
+    long[] ranges = sent.region.map(SkyRegion::ranges).orElse(Ranges.wholeSky());
+    return sent.watchlist.isEmpty()
+        ? taker.apply(Place.of(ranges))
+        : searches.pass(() -> taker.apply(watched(sent.watchlist.get(), ranges, view, need.get())));
   }
 
   private Place watched(Watchlist list, long[] within, ObjectView view, Need need) {

@@ -6,7 +6,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 import skytile.alert.ObjectRows;
@@ -19,6 +18,7 @@ import skytile.publish.send.AvroContainer;
 import skytile.serve.api.ObjectAnswers.Answer;
 import skytile.serve.api.ObjectPlaces.Need;
 import skytile.serve.api.ObjectPlaces.Place;
+import skytile.serve.api.ObjectPlaces.Sent;
 import skytile.serve.http.Call;
 import skytile.serve.http.Query;
 import skytile.serve.http.Response;
@@ -26,7 +26,6 @@ import skytile.serve.http.Route;
 import skytile.serve.http.StreamConnection;
 import skytile.sky.Cone;
 import skytile.sky.Position;
-import skytile.sky.Ranges;
 import skytile.world.BadInput;
 
 /** Queries on objects: {@code GET} and {@code POST /v1/objects}. */
@@ -34,9 +33,14 @@ final class ObjectRoutes {
   record Counted(long asOf, long count) {}
 
   private record Asked(
-      ObjectView view, Question question, Place place, long[] after, ObjectFormats columns) {
+      ObjectView view,
+      Question question,
+      String wording,
+      Place place,
+      long[] after,
+      ObjectFormats columns) {
     Asked within(Place wider) {
-      return new Asked(view, question, wider, after, columns);
+      return new Asked(view, question, wording, wider, after, columns);
     }
   }
 
@@ -47,7 +51,6 @@ final class ObjectRoutes {
   /** A value of a page: as a cell, and as text in a buffer that grows. */
   private static final int PAGE_CELL_BYTES = 64;
 
-  private static final String AS_OF = "Skytile-As-Of";
   private static final String RELEASE_3_COLUMNS = "objectId,ra,dec,separationArcsec";
 
   private final ObjectAnswers answers;
@@ -73,26 +76,36 @@ final class ObjectRoutes {
     Query query = call.query();
     Question question =
         new Question(query.text("where"), query.text("orderBy"), circle(query, hasBody));
+    OptionalDouble radius =
+        question.circle().isEmpty() ? FilterFactory.radiusArcsec(query) : OptionalDouble.empty();
+    return hasBody
+        ? places.handOver(call, radius, sent -> answer(call, question, sent))
+        : answer(call, question, Sent.NOTHING);
+  }
+
+  private Response answer(Call call, Question question, Sent sent) {
+    Query query = call.query();
+    String wording = question + sent.fingerprint();
     // Release 3 goes on from an id, and its nodes may be serving the same client's pages.
-    boolean isFromId = query.text("next").filter(text -> text.matches("-?\\d+")).isPresent();
+    boolean isFromId =
+        question.isPlainCone()
+            && query.text("next").filter(text -> text.matches("-?\\d+")).isPresent();
     Optional<NextPage> next =
-        query.text("next").filter(_ -> !isFromId).map(text -> NextPage.parse(text, question));
+        query.text("next").filter(_ -> !isFromId).map(text -> NextPage.parse(text, wording));
     long[] after =
         isFromId
             ? new long[] {query.whole("next", 0, Long.MAX_VALUE).orElseThrow() - 1}
             : next.map(NextPage::rank).orElse(new long[0]);
-    next.ifPresent(it -> it.requireSameHistory(answers.ledger));
-    ObjectView view = answers.view(next.map(NextPage::asOf));
-    Function<Place, Response> within =
+    ObjectView view = answers.view(next.map(it -> it.asOf().idIn(answers.ledger)));
+    return places.within(
+        sent,
+        view,
+        () -> need(call, question, after),
         place ->
             respond(
                 call,
-                new Asked(view, question, place, after, columns(query, view, question, place)));
-    OptionalDouble radius =
-        question.circle().isEmpty() ? FilterFactory.radiusArcsec(query) : OptionalDouble.empty();
-    return hasBody
-        ? places.handOver(call, radius, view, need(call, question, after), within)
-        : within.apply(Place.of(Ranges.wholeSky()));
+                new Asked(
+                    view, question, wording, place, after, columns(query, view, question, place))));
   }
 
   /** A page by id needs only its own part of a watchlist. */
@@ -186,13 +199,14 @@ final class ObjectRoutes {
         isAvro
             ? Response.of(AvroContainer.MEDIA_TYPE, asked.columns.avroPage(asOf, batches, next))
             : Response.of(Response.JSON, asked.columns.jsonPage(asOf, batches, next));
-    return page.withHeader(AS_OF, Long.toString(asOf));
+    return page.withHeader(FixedExposure.HEADER, Long.toString(asOf));
   }
 
   private String next(Asked asked, long[] last) {
     // Mirrors are upgraded first, and a client may take its next page to a node of release 3.
     return !asked.question.isPlainCone() || Call.await(answers.ledger.clusterKnowsEditions())
-        ? NextPage.after(last, asked.view.asOf(), answers.ledger).text(asked.question)
+        ? new NextPage(FixedExposure.of(asked.view.asOf(), answers.ledger), last)
+            .text(asked.wording)
         : Long.toString(last[0] + 1);
   }
 
@@ -220,7 +234,10 @@ final class ObjectRoutes {
             body.end();
           };
       return format.respond(
-          call, Map.of(AS_OF, Long.toString(asked.view.asOf())), send, answer::close);
+          call,
+          Map.of(FixedExposure.HEADER, Long.toString(asked.view.asOf())),
+          send,
+          answer::close);
     } catch (RuntimeException refusal) {
       answer.close();
       throw refusal;

@@ -28,7 +28,7 @@ public final class PublicApi {
             new LookupRoutes(lookups).routes(),
             new ObjectRoutes(objects).routes(),
             new TapRoutes(new TapAnswers(objects)).routes(),
-            new ConeRoutes(lookups).routes(),
+            new ConeRoutes(ledger, lookups).routes(),
             List.of(new OutburstRoute(ledger, lookups).route()),
             List.of(new CoverageRoute(ledger, lookups).route()),
             PageRoutes.routes())

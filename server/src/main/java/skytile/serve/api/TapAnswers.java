@@ -4,6 +4,7 @@ import java.util.Optional;
 import skytile.adql.AdqlQuery;
 import skytile.adql.TapSchema;
 import skytile.alert.ObjectRows;
+import skytile.alert.ObjectSchema;
 import skytile.publish.objects.ObjectView;
 import skytile.publish.objects.Question;
 import skytile.serve.api.ObjectAnswers.Answer;
@@ -13,6 +14,9 @@ import skytile.sky.Ranges;
 
 /** Answers queries of ADQL, within the limits that all queries on objects share. */
 final class TapAnswers {
+  /** The table of objects as of an exposure, with the first so many declared columns. */
+  record FixedTable(FixedExposure asOf, int declared) {}
+
   private final ObjectAnswers objects;
   private final HandlerLimiter parsings = new HandlerLimiter("readings of ADQL", 2);
 
@@ -25,18 +29,37 @@ final class TapAnswers {
     return new TapSchema(objects.view().schema());
   }
 
-  void check(TapRequest request) {
-    var _ = UnheardColumns.vouching(objects.ledger, () -> parse(request, objects.view()));
+  /** Checks a query, and fixes the table that it is to be answered from. */
+  FixedTable check(TapRequest request) {
+    return UnheardColumns.vouching(
+        objects.ledger,
+        () -> {
+          ObjectView view = objects.view();
+          var _ = parse(request, view.schema());
+          return new FixedTable(
+              FixedExposure.of(view.asOf(), objects.ledger), view.schema().declared().size());
+        });
   }
 
   Response answer(Call call, TapRequest request) {
-    return UnheardColumns.vouching(objects.ledger, () -> run(call, request));
+    return UnheardColumns.vouching(
+        objects.ledger,
+        () -> {
+          ObjectView view = objects.view();
+          return run(call, request, view, parse(request, view.schema()));
+        });
   }
 
-  private Response run(Call call, TapRequest request) {
-    ObjectView view = objects.view();
-    TapResult result = new TapResult(request, parse(request, view), view.asOf());
-    AdqlQuery query = result.query();
+  /** A column keeps its index, so a query of the earlier columns reads today's rows. */
+  Response answer(Call call, TapRequest request, FixedTable table) {
+    ObjectView view = objects.view(Optional.of(table.asOf.idIn(objects.ledger)));
+    ObjectSchema then =
+        ObjectSchema.of(view.schema().declared().stream().limit(table.declared).toList());
+    return run(call, request, view, parse(request, then));
+  }
+
+  private Response run(Call call, TapRequest request, ObjectView view, AdqlQuery query) {
+    TapResult result = new TapResult(request, query, view.asOf());
     if (result.limit() == 0) {
       return result.whole(_ -> true);
     }
@@ -60,7 +83,7 @@ final class TapAnswers {
     }
   }
 
-  private AdqlQuery parse(TapRequest request, ObjectView view) {
-    return parsings.pass(() -> new AdqlQuery(request.adql(), new TapSchema(view.schema())));
+  private AdqlQuery parse(TapRequest request, ObjectSchema schema) {
+    return parsings.pass(() -> new AdqlQuery(request.adql(), new TapSchema(schema)));
   }
 }

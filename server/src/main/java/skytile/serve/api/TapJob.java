@@ -8,12 +8,14 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import skytile.serve.api.TapAnswers.FixedTable;
 import skytile.serve.http.Query;
 import skytile.world.BadInput;
 
 /**
  * A job of the IVOA's UWS. It moves from PENDING to one of the other phases, and no further.
- * Running it only checks its query, which is answered when the result is fetched.
+ * Running it only checks its query and fixes its table. It is answered when the result is fetched.
  */
 record TapJob(String id, Instant created, Map<String, List<String>> parameters, Outcome outcome) {
   enum Phase {
@@ -23,15 +25,16 @@ record TapJob(String id, Instant created, Map<String, List<String>> parameters, 
     ABORTED
   }
 
-  /** The mistake is empty but in the phase ERROR. */
-  record Outcome(Phase phase, Optional<Instant> ended, String mistake) {}
+  /** The mistake is empty but in the phase ERROR, and the table but in the phase COMPLETED. */
+  record Outcome(
+      Phase phase, Optional<Instant> ended, String mistake, Optional<FixedTable> table) {}
 
   static final Duration LIFE = Duration.ofHours(1);
 
   private static final String[] NIL = {"xsi:nil", "true"};
 
   TapJob(String id, Map<String, List<String>> parameters) {
-    this(id, now(), parameters, new Outcome(Phase.PENDING, Optional.empty(), ""));
+    this(id, now(), parameters, new Outcome(Phase.PENDING, Optional.empty(), "", Optional.empty()));
   }
 
   Phase phase() {
@@ -59,18 +62,17 @@ record TapJob(String id, Instant created, Map<String, List<String>> parameters, 
   }
 
   /** Obeys the parameter PHASE, if it is given. */
-  TapJob after(Query orders, Consumer<TapRequest> check) {
+  TapJob after(Query orders, Function<TapRequest, FixedTable> check) {
     Optional<String> order = orders.oneOf("PHASE", "RUN", "ABORT");
     if (order.isEmpty() || phase() != Phase.PENDING) {
       return this;
     } else if (order.get().equals("ABORT")) {
-      return ended(Phase.ABORTED, "");
+      return ended(Phase.ABORTED, "", Optional.empty());
     }
     try {
-      check.accept(request());
-      return ended(Phase.COMPLETED, "");
+      return ended(Phase.COMPLETED, "", Optional.of(check.apply(request())));
     } catch (BadInput mistake) {
-      return ended(Phase.ERROR, String.valueOf(mistake.getMessage()));
+      return ended(Phase.ERROR, String.valueOf(mistake.getMessage()), Optional.empty());
     }
   }
 
@@ -129,8 +131,9 @@ record TapJob(String id, Instant created, Map<String, List<String>> parameters, 
         });
   }
 
-  private TapJob ended(Phase phase, String mistake) {
-    return new TapJob(id, created, parameters, new Outcome(phase, Optional.of(now()), mistake));
+  private TapJob ended(Phase phase, String mistake, Optional<FixedTable> table) {
+    return new TapJob(
+        id, created, parameters, new Outcome(phase, Optional.of(now()), mistake, table));
   }
 
   private static void root(XmlWriter xml, String name, String version) {

@@ -94,7 +94,7 @@ final class TapJobs {
   private Response create(Call call) {
     Map<String, List<String>> given = TapRequest.parameters(call);
     TapJob job = changed(new TapJob(UUID.randomUUID().toString(), Map.of()), given);
-    keep(job);
+    jobs.put(job.id(), new Kept(job));
     return seeOther(PublicUrl.of(call) + PATH + "/" + job.id());
   }
 
@@ -105,12 +105,18 @@ final class TapJobs {
     if (TapRequest.only(ORDERS, given).oneOf("ACTION", "DELETE").isPresent()) {
       return delete(call);
     }
-    keep(changed(kept.job, given));
+    while (!replace(kept, changed(kept.job, given))) {
+      kept = find(call);
+    }
     return seeOther(url(call));
   }
 
-  private void keep(TapJob job) {
-    Optional.ofNullable(jobs.put(job.id(), new Kept(job))).ifPresent(Kept::evict);
+  /** False if another request has changed or deleted the job meanwhile. */
+  private boolean replace(Kept old, TapJob job) {
+    Kept next = new Kept(job);
+    boolean isReplaced = jobs.replace(job.id(), old, next);
+    (isReplaced ? old : next).evict();
+    return isReplaced;
   }
 
   private TapJob changed(TapJob job, Map<String, List<String>> given) {
@@ -123,12 +129,13 @@ final class TapJobs {
   }
 
   private Response delete(Call call) {
-    find(call).evict();
+    Optional.ofNullable(jobs.remove(find(call).job.id())).ifPresent(Kept::evict);
     return seeOther(PublicUrl.of(call) + PATH);
   }
 
   private Response result(Call call) {
-    return answers.answer(call, inPhase(Phase.COMPLETED, call).request());
+    TapJob job = inPhase(Phase.COMPLETED, call);
+    return answers.answer(call, job.request(), job.outcome().table().orElseThrow());
   }
 
   private Response part(Call call) {

@@ -150,6 +150,6 @@ record TapResult(TapRequest request, AdqlQuery query, long asOf) {
   }
 
   private Map<String, String> headers() {
-    return Map.of("Skytile-As-Of", Long.toString(asOf));
+    return Map.of(FixedExposure.HEADER, Long.toString(asOf));
   }
 }
