@@ -38,9 +38,9 @@ class DataFolderTest {
     Settings node = clusterSharingOneFolder().get(0);
     Files.createFile(
         Files.createDirectories(node.path(Setting.DATA_DIR))
-            .resolve("skytile-format-6-cluster-" + node.get(Setting.CLUSTER_ID) + "-node-0"));
+            .resolve("skytile-format-7-cluster-" + node.get(Setting.CLUSTER_ID) + "-node-0"));
     assertThatThrownBy(() -> DataFolder.open(node))
-        .hasMessageContaining("format 6, and this release reads formats 1 to 5");
+        .hasMessageContaining("format 7, and this release reads formats 1 to 6");
   }
 
   @ParameterizedTest
@@ -51,7 +51,7 @@ class DataFolderTest {
     String owner = "-cluster-" + node.get(Setting.CLUSTER_ID) + "-node-0";
     Files.createFile(root.resolve("skytile-format-" + format + owner));
     DataFolder.open(node).close();
-    assertThat(root.resolve("skytile-format-5" + owner)).exists();
+    assertThat(root.resolve("skytile-format-6" + owner)).exists();
   }
 
   private List<Settings> clusterSharingOneFolder() {
