@@ -151,7 +151,8 @@ class ExposureFilesTest {
     restart(second, second.exposures::wipe);
     rest(5);
 
-    assertThat(askLeader(new SaveRequests.SaveExposure(record, 0, false, stored, Optional.empty())))
+    assertThat(
+            askLeader(new SaveRequests.SaveExposure(record, 0, false, stored, Optional.empty(), 1)))
         .isEqualTo(Optional.empty());
     assertThat(status().watermarks().lastSaved()).isZero();
   }

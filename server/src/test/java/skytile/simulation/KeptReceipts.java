@@ -65,7 +65,7 @@ final class KeptReceipts {
         answer -> {
           switch (answer) {
             case Admission.Saved(var receipt) -> keep(index, receipt.orElseThrow());
-            case Admission.AlreadySaved(var receipt) -> keep(index, receipt.orElseThrow());
+            case Admission.AlreadySaved(var receipt, _) -> keep(index, receipt.orElseThrow());
             case Admission.Conflict(String why) -> {
               assertThat(why).containsAnyOf("which this cluster lacks", "Upgrade every node");
               lacks.add(why);

@@ -13,8 +13,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import skytile.cluster.Peers;
 import skytile.save.ledger.Admission;
+import skytile.save.ledger.RequestIds;
 import skytile.save.ledger.SaveRequests;
-import skytile.world.KnownBug;
 import skytile.world.Unavailable;
 
 /** A refused request saves nothing, so one whose outcome is open must not be refused. */
@@ -71,7 +71,6 @@ class RefusalTest {
 
   /** The leader commits the upload and dies, and its answer never arrives. */
   @Test
-  @KnownBug(value = "only-upload-gets-200", fails = "[the answer to the only upload]")
   void anUploadThatOutlivesItsLeaderIsNotCalledARepeat() {
     rest(20_000);
     int leader = site.log.leader().orElseThrow();
@@ -94,6 +93,49 @@ class RefusalTest {
     assertThat(only.getFirst())
         .as("the answer to the only upload")
         .isInstanceOf(Admission.Saved.class);
+  }
+
+  @Test
+  void aRepeatThatOutlivesItsLeaderIsStillARepeat() {
+    rest(20_000);
+    int leader = site.log.leader().orElseThrow();
+    Site.Machine other = site.machines.get((leader + 1) % 3);
+    site.log.stallsEntries = true;
+    List<Object> first = send(other, 1);
+    List<Object> second = send(other, 1);
+    site.links.cut(leader, other.member.id());
+    site.log.stallsEntries = false;
+    rest(500);
+    assertThat(List.of(first, second)).allMatch(List::isEmpty);
+    site.machines.get(leader).life.kill();
+    rest(10_000);
+
+    assertThat(List.of(first.getFirst().getClass(), second.getFirst().getClass()))
+        .isEqualTo(List.of(Admission.Saved.class, Admission.AlreadySaved.class));
+  }
+
+  /** A leader of release 4.0 does not know which request saved an exposure. */
+  @Test
+  void anUploadThatWasSentTwiceIsNotCalledARepeatOnAGuess() {
+    rest(20_000);
+    int leader = site.log.leader().orElseThrow();
+    Site.Machine other = site.machines.get((leader + 1) % 3);
+    Admission.Saved saved = (Admission.Saved) send(other, 1).getFirst();
+    Admission repeat = new Admission.AlreadySaved(saved.receipt(), RequestIds.UNKNOWN);
+    AtomicInteger copies = new AtomicInteger();
+    Peers peers = site.machines.get(leader).services.peers();
+    peers.handle(
+        SaveRequests.SaveExposure.class,
+        _ ->
+            copies.incrementAndGet() == 1
+                ? new CompletableFuture<>()
+                : completedFuture(Optional.of(repeat)));
+    List<Object> sentTwice = send(other, 2);
+    other.life.execute(site.links::breakLastSave);
+    rest(1000);
+
+    assertThat(sentTwice).singleElement().isInstanceOf(Unavailable.class);
+    assertThat(send(other, 2)).containsExactly(repeat);
   }
 
   private List<Object> send(Site.Machine to, long id) {

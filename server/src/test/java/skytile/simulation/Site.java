@@ -247,7 +247,8 @@ final class Site {
             List.of(),
             0,
             List.of(),
-            Optional.empty());
+            Optional.empty(),
+            List.of());
     log.replaceWith(
         Wire.encode(new byte[] {StoredFormat.CURRENT}, Ledger.Snapshot.class, snapshot));
   }

@@ -63,7 +63,8 @@ class StuckVotersTest {
             List.of(),
             0,
             List.of(),
-            Optional.empty());
+            Optional.empty(),
+            List.of());
     site.machines.forEach(it -> it.life.kill());
     site.log.replaceWith(
         Wire.encode(new byte[] {StoredFormat.CURRENT}, Ledger.Snapshot.class, snapshot));

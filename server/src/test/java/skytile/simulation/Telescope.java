@@ -6,7 +6,9 @@ import static skytile.simulation.Timeline.MILLI;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -27,6 +29,7 @@ final class Telescope {
   private final SplittableRandom random;
   private final BitSet acknowledged = new BitSet();
   private final int window;
+  private final Map<Integer, Integer> requests = new HashMap<>();
   private int sent;
   private int allowed;
 
@@ -139,10 +142,17 @@ final class Telescope {
   private void send(int index) {
     long knownSaved = lastAcknowledged();
     site.insist(
-        services -> services.ledger().save(exposures.get(index), previous(index), false),
+        services -> {
+          requests.merge(index, 1, Integer::sum);
+          return services.ledger().save(exposures.get(index), previous(index), false);
+        },
         admission -> {
           switch (admission) {
-            case Admission.Saved _, Admission.AlreadySaved _ -> acknowledge(index);
+            case Admission.Saved _ -> acknowledge(index);
+            case Admission.AlreadySaved _ -> {
+              assertThat(requests.get(index)).as("an only upload is no repeat").isGreaterThan(1);
+              acknowledge(index);
+            }
             case Admission.Conflict conflict -> throw new AssertionError(conflict.reason());
             case Admission.OtherColumns other -> throw new AssertionError(other);
             case Admission.TooEarly early -> {

@@ -48,11 +48,11 @@ final class LeaderCalls {
   /**
    * The same for a request that changes something.
    *
-   * @param isNotNow the answers that refuse it only for now. Once it has been sent twice, the other
-   *     copy may yet be carried out, so such an answer fails the call, whose outcome is then open
+   * @param isInconclusive the answers that do not say what another copy of it has done, or may yet
+   *     do. Once it has been sent twice, such an answer fails the call, whose outcome is then open
    */
-  <R> CompletableFuture<R> call(Request<R> request, Duration limit, Predicate<R> isNotNow) {
-    Call<R> call = new Call<>(request, limit, isNotNow);
+  <R> CompletableFuture<R> call(Request<R> request, Duration limit, Predicate<R> isInconclusive) {
+    Call<R> call = new Call<>(request, limit, isInconclusive);
     loop.execute(
         () -> {
           open.add(call);
@@ -65,14 +65,14 @@ final class LeaderCalls {
   private final class Call<R> {
     private final Request<R> request;
     private final Duration limit;
-    private final Predicate<R> isNotNow;
+    private final Predicate<R> isInconclusive;
     private final CompletableFuture<R> result = new CompletableFuture<>();
     private CompletableFuture<R> attempt = LedgerStateMachine.notLeading();
     private String lastFailure = "";
     private int copies;
 
-    Call(Request<R> request, Duration limit, Predicate<R> isNotNow) {
-      this.isNotNow = isNotNow;
+    Call(Request<R> request, Duration limit, Predicate<R> isInconclusive) {
+      this.isInconclusive = isInconclusive;
       this.request = request;
       this.limit = limit;
     }
@@ -90,14 +90,14 @@ final class LeaderCalls {
     }
 
     private void answered(R answer) {
-      if (isNotNow.test(answer)) {
-        loop.execute(() -> refused(answer));
+      if (isInconclusive.test(answer)) {
+        loop.execute(() -> passIfSentOnce(answer));
       } else {
         result.complete(answer);
       }
     }
 
-    private void refused(R answer) {
+    private void passIfSentOnce(R answer) {
       if (copies == 1) {
         result.complete(answer);
       } else {

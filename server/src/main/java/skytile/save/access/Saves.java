@@ -15,6 +15,7 @@ import skytile.save.files.QuorumWrites;
 import skytile.save.files.Receipt;
 import skytile.save.ledger.Admission;
 import skytile.save.ledger.EarlierRelease;
+import skytile.save.ledger.RequestIds;
 import skytile.save.ledger.SaveRequests;
 import skytile.save.ledger.Stored;
 import skytile.save.ledger.Terms;
@@ -146,16 +147,17 @@ final class Saves {
 
   private CompletableFuture<Admission> log(Upload upload, Stored rows, int triesLeft) {
     SaveRequests.CheckSave save = upload.check();
+    long requestId = world.random().nextLong() | 1; // never UNKNOWN
     return leader
         .call(
             new SaveRequests.SaveExposure(
-                save.exposure(), save.previous(), save.jump(), rows, save.terms()),
+                save.exposure(), save.previous(), save.jump(), rows, save.terms(), requestId),
             Timeouts.SLOW,
-            Saves::isNotNow)
+            Saves::isSilentOnOtherCopies)
         .thenCompose(
             answer ->
                 answer
-                    .map(CompletableFuture::completedFuture)
+                    .map(it -> completedFuture(forRequest(requestId, it)))
                     .orElseGet(
                         () ->
                             triesLeft > 0
@@ -164,9 +166,22 @@ final class Saves {
                                     "the voters keep restarting; send it again")));
   }
 
-  private static boolean isNotNow(Optional<Admission> answer) {
+  /** A leader that gets the second copy of a request may find that the first has saved it. */
+  private static Admission forRequest(long requestId, Admission answer) {
+    return answer instanceof Admission.AlreadySaved(var receipt, long by) && by == requestId
+        ? new Admission.Saved(receipt)
+        : answer;
+  }
+
+  private static boolean isSilentOnOtherCopies(Optional<Admission> answer) {
     return answer
-        .map(it -> it instanceof Admission.TooEarly || it instanceof Admission.Backlogged)
+        .map(
+            it ->
+                switch (it) {
+                  case Admission.TooEarly _, Admission.Backlogged _ -> true;
+                  case Admission.AlreadySaved saved -> saved.requestId() == RequestIds.UNKNOWN;
+                  case Admission.Saved _, Admission.Conflict _, Admission.OtherColumns _ -> false;
+                })
         .orElse(true);
   }
 

@@ -16,6 +16,7 @@ import skytile.save.ledger.EarlierRelease;
 import skytile.save.ledger.Terms;
 import skytile.world.Futures;
 import skytile.world.Scheduler;
+import skytile.world.Unavailable;
 
 /**
  * Gives and checks the receipts that the ledger cannot: those of exposures without premises, and
@@ -25,6 +26,15 @@ import skytile.world.Scheduler;
 final class UploadReceipts {
   /** In pauses of {@link Timeouts#RETRY}. */
   private static final long WAITS_FOR_DECISION = Timeouts.ANSWER.dividedBy(Timeouts.RETRY);
+
+  private static final class Undecided extends Unavailable {
+    Undecided(long id) {
+      super(
+          ("a receipt of recipe 2 names the decisions up to exposure %s, which are not"
+                  + " made yet; send it again")
+              .formatted(id));
+    }
+  }
 
   private final Scheduler loop;
   private final LedgerClient ledger;
@@ -107,22 +117,21 @@ final class UploadReceipts {
   CompletableFuture<Admission> complete(long exposureId, Terms terms, Admission answer) {
     return switch (answer) {
       case Admission.Saved(Optional<UploadReceipt> told) ->
-          own(exposureId, told)
+          own(exposureId, terms, told)
               .thenCompose(
                   it ->
                       unless(
-                          terms.otherThan(it),
-                          () -> completedFuture(new Admission.Saved(Optional.of(it)))));
-      case Admission.AlreadySaved(Optional<UploadReceipt> told) ->
-          own(exposureId, told)
+                          it.flatMap(terms::otherThan),
+                          () -> completedFuture(new Admission.Saved(it))));
+      case Admission.AlreadySaved(Optional<UploadReceipt> told, long requestId) ->
+          own(exposureId, terms, told)
               .thenCombine(
                   otherPrevious(terms),
                   (it, other) ->
-                      terms
-                          .otherThan(it)
+                      it.flatMap(terms::otherThan)
                           .or(() -> other)
                           .<Admission>map(Admission.Conflict::new)
-                          .orElse(new Admission.AlreadySaved(Optional.of(it))));
+                          .orElse(new Admission.AlreadySaved(it, requestId)));
       default -> completedFuture(answer);
     };
   }
@@ -133,13 +142,23 @@ final class UploadReceipts {
         .thenApply(saved -> given.filter(_ -> !given.equals(saved)).map(Terms::otherPrevious));
   }
 
-  private CompletableFuture<UploadReceipt> own(long exposureId, Optional<UploadReceipt> told) {
+  /**
+   * Empty if it would name a decision that is not made. A shard that is down must not stop the
+   * acknowledgments, so only a sender that asks for its own receipt to be checked waits for that.
+   */
+  private CompletableFuture<Optional<UploadReceipt>> own(
+      long exposureId, Terms terms, Optional<UploadReceipt> told) {
     return (told.isPresent() ? completedFuture(told) : find(exposureId))
         .thenCompose(
             found ->
-                found
-                    .map(CompletableFuture::completedFuture)
-                    .orElseGet(() -> Futures.unavailable("the exposure was given up just now")));
+                found.isPresent()
+                    ? completedFuture(found)
+                    : Futures.unavailable("the exposure was given up just now"))
+        .exceptionallyCompose(
+            failure ->
+                Futures.cause(failure) instanceof Undecided && terms.receipt().isEmpty()
+                    ? completedFuture(Optional.empty())
+                    : CompletableFuture.failedFuture(failure));
   }
 
   /** The receipt of an exposure, if it is saved. */
@@ -175,10 +194,7 @@ final class UploadReceipts {
                 return completedFuture(digest.get());
               }
               if (waitsLeft == 0) {
-                return Futures.unavailable(
-                    ("a receipt of recipe 2 names the decisions up to exposure %s, which are not"
-                            + " made yet; send it again")
-                        .formatted(id));
+                throw new Undecided(id);
               }
               CompletableFuture<Void> pause = new CompletableFuture<>();
               loop.schedule(Timeouts.RETRY, () -> pause.complete(null));

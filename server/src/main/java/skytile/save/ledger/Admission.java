@@ -11,12 +11,16 @@ public sealed interface Admission {
    * It is on the disks of a majority.
    *
    * @param receipt the leader has none for an exposure without premises, and the node that took the
-   *     upload adds it
+   *     upload adds it, unless the decisions that it would name are not made
    */
   record Saved(Optional<UploadReceipt> receipt) implements Admission {}
 
-  /** The same content was saved under this id before. */
-  record AlreadySaved(Optional<UploadReceipt> receipt) implements Admission {}
+  /**
+   * The same content was saved under this id before.
+   *
+   * @param requestId of the request that saved it, as far as {@link RequestIds} knows
+   */
+  record AlreadySaved(Optional<UploadReceipt> receipt, long requestId) implements Admission {}
 
   /** It must be read again, under these columns. */
   record OtherColumns(List<Column> columns) implements Admission {}

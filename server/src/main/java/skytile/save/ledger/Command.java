@@ -61,6 +61,7 @@ public sealed interface Command {
    * @param appendedAt for timing its wait. Admission never reads it.
    * @param rows its {@link ExposureFile}. Empty in format 1, where the chunks hold the rows
    * @param terms below the feature level of editions they are passed over, as release 3 does
+   * @param requestId for {@link RequestIds}. Admission never reads it
    */
   record Save(
       ExposureRecord exposure,
@@ -70,7 +71,8 @@ public sealed interface Command {
       boolean limitsLeaps,
       Optional<Timestamp> appendedAt,
       Optional<Stored> rows,
-      Optional<Terms> terms)
+      Optional<Terms> terms,
+      long requestId)
       implements Command {
     public Save(ExposureRecord exposure, long previous, boolean jump, int maxBacklog) {
       this(exposure, previous, jump, maxBacklog, Optional.empty());
@@ -82,14 +84,23 @@ public sealed interface Command {
         boolean jump,
         int maxBacklog,
         Optional<Terms> terms) {
-      this(exposure, previous, jump, maxBacklog, true, Optional.empty(), Optional.empty(), terms);
+      this(
+          exposure,
+          previous,
+          jump,
+          maxBacklog,
+          true,
+          Optional.empty(),
+          Optional.empty(),
+          terms,
+          RequestIds.UNKNOWN);
     }
 
     Terms given() {
       return terms.orElse(Terms.NONE);
     }
 
-    public Save with(Stored stored, Timestamp time) {
+    public Save with(Stored stored, Timestamp time, long request) {
       return new Save(
           exposure,
           previous,
@@ -98,7 +109,8 @@ public sealed interface Command {
           limitsLeaps,
           Optional.of(time),
           Optional.of(stored),
-          terms);
+          terms,
+          request);
     }
 
     /**

@@ -41,7 +41,8 @@ public final class Ledger {
       List<Appended> appended,
       int cuts,
       List<Rider> waiting,
-      Optional<Losses.State> losses) {}
+      Optional<Losses.State> losses,
+      List<RequestIds.SavedBy> requests) {}
 
   /** When a leader put an unpublished exposure into the log. */
   public record Appended(long exposureId, Timestamp time) {}
@@ -57,6 +58,7 @@ public final class Ledger {
   private final WaitingRiders riders = new WaitingRiders(register);
   private final Losses losses = new Losses();
   private final Editions editions = new Editions(register, riders, losses);
+  private final RequestIds requests = new RequestIds();
   private final NavigableMap<Long, HeldExposure> held = new TreeMap<>();
 
   private final NavigableMap<Long, Timestamp> appendedAt = new TreeMap<>();
@@ -78,6 +80,7 @@ public final class Ledger {
     cuts = snapshot.cuts();
     riders.putBack(snapshot.waiting());
     snapshot.losses().ifPresent(losses::restore);
+    snapshot.requests().forEach(requests::put);
   }
 
   /** Empty while rows of format 1 are held, since those are read from the log's entries. */
@@ -98,7 +101,8 @@ public final class Ledger {
                 .toList(),
             cuts,
             riders.all(),
-            Optional.of(losses.state())));
+            Optional.of(losses.state()),
+            requests.all()));
   }
 
   private void begin(ClusterMap founded, Optional<Register.Base> base, List<ExposureRecord> later) {
@@ -282,7 +286,7 @@ public final class Ledger {
 
   private Admission repeat(ExposureRecord sent, ExposureRecord saved) {
     return saved.hash().equals(sent.hash())
-        ? new Admission.AlreadySaved(UploadReceipt.of(saved))
+        ? new Admission.AlreadySaved(UploadReceipt.of(saved), requests.of(saved.id()))
         : new Admission.Conflict(
             "exposure %s is already saved, with other content; the next id is %s"
                 .formatted(sent.id(), lastSaved() + 1));
@@ -333,6 +337,7 @@ public final class Ledger {
               : save.exposure();
       register.put(exposure);
       riders.saved(exposure, save.previous());
+      requests.put(new RequestIds.SavedBy(exposure.id(), save.requestId()));
       save.appendedAt().ifPresent(time -> appendedAt.put(exposure.id(), time));
       held.put(exposure.id(), new HeldExposure(exposure, rows.payload(), Optional.empty()));
     }

@@ -51,9 +51,16 @@ public final class SaveRequests {
   /**
    * Asks the leader to save an exposure. The answer is empty if the entry was void, or if rows that
    * came inline are wanted as a file.
+   *
+   * @param requestId random, and the same in each copy of one request
    */
   public record SaveExposure(
-      ExposureRecord exposure, long previous, boolean jump, Stored rows, Optional<Terms> terms)
+      ExposureRecord exposure,
+      long previous,
+      boolean jump,
+      Stored rows,
+      Optional<Terms> terms,
+      long requestId)
       implements Request<Optional<Admission>> {}
 
   private static final Duration WAIT_FOR_PREVIOUS = Timeouts.SILENT;
@@ -246,11 +253,10 @@ public final class SaveRequests {
               if (stateMachine.leads()
                   && save.refusal(newest(), expectedBacklog()).isEmpty()
                   && refusalNow(save).stream().allMatch(Admission.TooEarly.class::isInstance)) {
-                return append(save, request.rows());
+                return append(save, request);
               }
               return stateMachine.whenCurrent(
-                  () ->
-                      refusalNow(save).isPresent() ? refusal(save) : append(save, request.rows()));
+                  () -> refusalNow(save).isPresent() ? refusal(save) : append(save, request));
             });
   }
 
@@ -281,7 +287,8 @@ public final class SaveRequests {
     return inFlight.tailMap(stateMachine.ledger().lastSaved(), false);
   }
 
-  private CompletableFuture<Optional<Admission>> append(Command.Save save, Stored rows) {
+  private CompletableFuture<Optional<Admission>> append(Command.Save save, SaveExposure request) {
+    Stored rows = request.rows();
     long id = save.exposure().id();
     if (lacksPremises()) {
       return Futures.unavailable(
@@ -294,7 +301,8 @@ public final class SaveRequests {
     if (rows.payload() instanceof Payload.Inline(byte[] content)) {
       onInline.accept(FileName.of(FileName.Kind.ROWS, id, content), content);
     }
-    CompletableFuture<Void> recorded = stateMachine.record(save.with(rows, clock.now()));
+    CompletableFuture<Void> recorded =
+        stateMachine.record(save.with(rows, clock.now(), request.requestId()));
     stateMachine.watch().signal();
     Futures.whenDone(
         recorded,
@@ -308,7 +316,7 @@ public final class SaveRequests {
   }
 
   private static Admission verdict(Admission refusal) {
-    return refusal instanceof Admission.AlreadySaved(var receipt)
+    return refusal instanceof Admission.AlreadySaved(var receipt, _)
         ? new Admission.Saved(receipt)
         : refusal;
   }

@@ -300,9 +300,8 @@ final class IngestRoute {
       Exposure exposure,
       CheckedExposure checked) {
     return switch (admission) {
-      case Admission.Saved(var receipt) -> saved(201, receipt.orElseThrow(), exposure, checked);
-      case Admission.AlreadySaved(var receipt) ->
-          saved(200, receipt.orElseThrow(), exposure, checked);
+      case Admission.Saved(var receipt) -> saved(201, receipt, exposure, checked);
+      case Admission.AlreadySaved(var receipt, _) -> saved(200, receipt, exposure, checked);
       case Admission.OtherColumns _ ->
           throw new HttpError(
               409,
@@ -359,10 +358,10 @@ final class IngestRoute {
   }
 
   private static Response saved(
-      int status, UploadReceipt receipt, Exposure exposure, CheckedExposure checked) {
+      int status, Optional<UploadReceipt> receipt, Exposure exposure, CheckedExposure checked) {
     Map<String, Object> answer = new LinkedHashMap<>();
     answer.put("exposureId", exposure.id());
-    answer.put("receipt", receipt.toString());
+    receipt.ifPresent(it -> answer.put("receipt", it.toString()));
     answer.put("detections", exposure.size());
     answer.put("coveredChips", exposure.coverage().size());
     answer.put("badRowCount", checked.badRowCount());

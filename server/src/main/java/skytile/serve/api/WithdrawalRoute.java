@@ -51,7 +51,7 @@ public final class WithdrawalRoute {
             .orElseThrow(() -> new HttpError(404, "no exposure " + id + " has been saved"));
     List<Integer> empty = emptyAmong(chips, id);
     BadInput.require(
-        evenIfEmpty || chips.isEmpty() || !empty.equals(chips),
+        evenIfEmpty || chips.isEmpty() || !empty.equals(chips) || isLogged(id, chips),
         ("exposure %s has no detection and no coverage on chips %s, so nothing was withdrawn."
                 + " Check the numbers. If a receipt names this order, add --even-if-empty")
             .formatted(id, Chips.format(chips)));
@@ -60,6 +60,12 @@ public final class WithdrawalRoute {
         WithdrawnView.of(exposure, Call.await(ledger.withdrawals(id, id)))
             .orElseThrow(() -> new Unavailable("exposure " + id + " was lost meanwhile"));
     return Response.json(200, new Answer(id, withdrawn, empty));
+  }
+
+  /** An earlier try, whose answer was lost, may have come while the tiles could not tell. */
+  private boolean isLogged(long exposureId, List<Integer> chips) {
+    return Call.await(ledger.withdrawals(exposureId, exposureId)).stream()
+        .anyMatch(it -> it.order().chips().equals(chips));
   }
 
   /** Only the tiles know. A withdrawal does not wait for a backlog, or for tiles that are down. */

@@ -12,7 +12,7 @@ final class Admissions {
   static final UploadReceipt RECEIPT =
       new UploadReceipt(7, 3, new ContentHash(1, 2), HistoryDigest.origin(2), List.of());
   static final Admission SAVED = new Admission.Saved(Optional.of(RECEIPT));
-  static final Admission REPEAT = new Admission.AlreadySaved(Optional.of(RECEIPT));
+  static final Admission REPEAT = new Admission.AlreadySaved(Optional.of(RECEIPT), 1);
 
   private Admissions() {}
 }
