@@ -29,7 +29,6 @@ import skytile.mirror.feed.FeedReader;
 import skytile.node.RealWorld;
 import skytile.publish.feed.FeedNews;
 import skytile.save.access.QuorumContact;
-import skytile.save.ledger.Outlook;
 import skytile.serve.feed.HttpUpstream;
 import skytile.serve.feed.PresentHistory;
 import skytile.sky.Pointing;
@@ -192,7 +191,7 @@ final class FeedReaders implements AutoCloseable {
     public void hear(QuorumContact word) {}
 
     @Override
-    public void expect(int nextRecipe, Optional<Outlook> outlook) {}
+    public void expect(FeedNews news, long sentNanos) {}
 
     @Override
     public void trouble(String why) {}

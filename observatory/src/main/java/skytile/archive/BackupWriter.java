@@ -143,7 +143,12 @@ public final class BackupWriter {
           "holds " + Rider.describe(rider.label()) + ", which its source lacks");
     }
     require(
-        outlook.losses().containsAll(earlier.losses()),
+        earlier.losses().stream()
+            .allMatch(
+                loss ->
+                    outlook.losses().stream()
+                        .anyMatch(
+                            it -> it.mjd() == loss.mjd() && it.lastLostId() >= loss.lastLostId())),
         "holds the record of a restore or a loss that its source lacks");
   }
 

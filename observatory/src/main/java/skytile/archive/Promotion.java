@@ -37,19 +37,21 @@ import skytile.world.FolderDisk;
  *
  * @param address the node's
  * @param lastLostId as the operator states it, or 0
+ * @param despiteDamage whether the operator does without a lost tail or outlook
  */
 public record Promotion(
     Path mirrorDir,
     ClusterFolder cluster,
     Address address,
     Map<String, String> settings,
-    long lastLostId) {
+    long lastLostId,
+    boolean despiteDamage) {
   /** In the cluster's folder, with the mirror's id. */
   private static final String ORIGIN = "promoted-from";
 
   /** Says what the cluster was founded on. */
   public BackupContents run() throws IOException {
-    try (StoppedMirror mirror = new StoppedMirror(mirrorDir)) {
+    try (StoppedMirror mirror = new StoppedMirror(mirrorDir, despiteDamage)) {
       requireOutsideData();
       try (var _ = new FolderLock(cluster.dir())) {
         boolean isOwn =

@@ -120,6 +120,22 @@ class BackupWriterTest {
         .containsExactly(rider);
   }
 
+  @Test
+  void aLossWhoseLastIdWasStatedLaterIsStillTheSameLoss() throws IOException {
+    SurveySnapshot plain = survey(1, 4);
+    SurveySnapshot restored = with(plain, plain.contents().after(new Loss(61_000, 0)));
+    SurveySnapshot stated = with(plain, plain.contents().after(new Loss(61_000, 5)));
+    Path folder = root.resolve("backup");
+
+    write(restored, folder);
+    write(stated, folder);
+
+    assertThat(open(folder).contents().lastLostId()).isEqualTo(5);
+    assertRefused(stated, restored, "a restore or a loss");
+    assertRefused(
+        stated, with(plain, plain.contents().after(new Loss(61_001, 5))), "a restore or a loss");
+  }
+
   private void assertRefused(SurveySnapshot held, SurveySnapshot source, String reason)
       throws IOException {
     Path folder = Files.createTempDirectory(root, "held");

@@ -20,6 +20,7 @@ import skytile.world.Scheduler;
 record FeedInbox(
     Scheduler loop,
     MirrorRegister register,
+    Kinship kinship,
     Intake intake,
     Freshness freshness,
     Consumer<Pointing> pointings)
@@ -58,9 +59,42 @@ record FeedInbox(
     }
   }
 
+  /** Another history's orders and losses must not reach this mirror's backups or its promotion. */
   @Override
-  public void expect(int nextRecipe, Optional<Outlook> outlook) {
-    register.hear(nextRecipe, outlook);
+  public void expect(FeedNews news, long sentNanos) {
+    Optional<Outlook> told = news.isOfRelease3() ? Optional.of(Outlook.EARLIER) : news.outlook();
+    boolean hasAll = kinship.hasAllOfRegister(news);
+    if (told.isEmpty()) {
+      return;
+    }
+    if (hasAll) {
+      whenTrue(
+          register.hear(news.nextRecipe(), told.get()),
+          () ->
+              news.outlookAge()
+                  .ifPresent(age -> freshness.hasOrdersAsOf(sentNanos - age.toNanos())));
+    } else if (!told.get().losses().isEmpty()) {
+      news.position()
+          .filter(at -> at.isStamped() && at.exposureId() < last())
+          .ifPresent(
+              at ->
+                  whenTrue(
+                      register.rows().continues(at),
+                      () -> register.hearOfLosses(told.get().losses())));
+    }
+  }
+
+  /** After a failure, the next news tries again. */
+  private void whenTrue(CompletableFuture<Boolean> answer, Runnable then) {
+    Futures.listen(
+        loop,
+        answer,
+        holds -> {
+          if (holds) {
+            then.run();
+          }
+        },
+        _ -> {});
   }
 
   @Override

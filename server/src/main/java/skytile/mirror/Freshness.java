@@ -34,6 +34,9 @@ final class Freshness {
   /** A mirror that is behind still streams, unless it has published nothing for this long. */
   private static final Duration STUCK = Duration.ofSeconds(30);
 
+  private static final String AWAITS_ORDERS =
+      "catching up: it has yet to hear the cluster's latest columns, withdrawals and losses";
+
   private final Scheduler loop;
   private final DiskWrites writes;
   private final Lapses lapses = new Lapses();
@@ -44,8 +47,11 @@ final class Freshness {
   private volatile Optional<Heard> heard = Optional.empty();
   private volatile OptionalLong answeredNanos = OptionalLong.empty();
 
-  /** The mirror holds all that the cluster had at this time. */
+  /** The mirror holds all exposures that the cluster had at this time. */
   private volatile OptionalLong completeNanos = OptionalLong.empty();
+
+  /** The same for columns, withdrawals and losses, which may come without an exposure. */
+  private volatile Optional<Long> ordersNanos = Optional.empty();
 
   private volatile long movedNanos;
   private volatile long published;
@@ -77,6 +83,15 @@ final class Freshness {
     askedNanosBySaved.headMap(saved).values().removeIf(at -> !isRecent(at));
   }
 
+  /** Hears that the cluster's outlook of that time is on disk. */
+  void hasOrdersAsOf(long nanos) {
+    ordersNanos = Optional.of(ordersNanos.filter(before -> before - nanos > 0).orElse(nanos));
+  }
+
+  Optional<Long> ordersNanos() {
+    return ordersNanos;
+  }
+
   /** Hears what is wrong with an upstream. */
   void lost(String why) {
     trouble = why;
@@ -104,7 +119,7 @@ final class Freshness {
       movedNanos = loop.nanoTime();
     }
     if (applied > published) {
-      age().ifPresent(age -> lapses.arrived(published, applied, age));
+      exposuresAge().ifPresent(age -> lapses.arrived(published, applied, age));
       published = applied;
     }
     long current = replicas.stream().filter(NodeReport.Replica::current).count();
@@ -156,10 +171,22 @@ final class Freshness {
 
   /** Whether it holds all that the cluster had 15 s ago. */
   boolean isReady() {
-    return isInTouch() && completeNanos.stream().anyMatch(this::isRecent);
+    return isInTouch() && hasRecentExposures() && ordersNanos.filter(this::isRecent).isPresent();
+  }
+
+  private boolean hasRecentExposures() {
+    return completeNanos.stream().anyMatch(this::isRecent);
   }
 
   Optional<Duration> age() {
+    return exposuresAge()
+        .flatMap(
+            age ->
+                ordersNanos.map(
+                    at -> Duration.ofNanos(Math.max(age.toNanos(), loop.nanoTime() - at))));
+  }
+
+  private Optional<Duration> exposuresAge() {
     return completeNanos.stream().mapToObj(at -> Duration.ofNanos(loop.nanoTime() - at)).findAny();
   }
 
@@ -185,7 +212,7 @@ final class Freshness {
         .or(() -> lackOfMemory.map(why -> "this mirror waits for more memory: " + why))
         .orElse(
             isInTouch()
-                ? "this mirror is " + progress
+                ? "this mirror is " + (hasRecentExposures() ? AWAITS_ORDERS : progress)
                 : "this mirror has lost touch with the cluster: " + trouble);
   }
 

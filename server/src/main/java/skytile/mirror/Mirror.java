@@ -135,7 +135,8 @@ public final class Mirror {
             world,
             upstream,
             config.connections(),
-            new FeedInbox(loop, register, intake, freshness, pointings::announce));
+            new FeedInbox(
+                loop, register, new Kinship(register), intake, freshness, pointings::announce));
   }
 
   public void start() {

@@ -18,6 +18,7 @@ import skytile.exposure.ExposureRecord;
 import skytile.exposure.HistoryDigest;
 import skytile.exposure.Rider;
 import skytile.save.access.ClusterStatus;
+import skytile.save.access.DatedOutlook;
 import skytile.save.access.DecidedExposures;
 import skytile.save.access.Lapse;
 import skytile.save.access.LedgerClient;
@@ -288,7 +289,24 @@ final class MirrorLedger implements LedgerClient {
 
   @Override
   public CompletableFuture<Outlook> outlook() {
-    return read(_ -> completedFuture(register.outlook()));
+    return read(_ -> completedFuture(knownOutlook()));
+  }
+
+  private Outlook knownOutlook() {
+    return register
+        .outlook()
+        .orElseThrow(
+            () ->
+                new Unavailable(
+                    "this mirror has no whole file register/outlook, so an upstream must give it"
+                        + " the survey's columns, withdrawals and losses: "
+                        + freshness.whyBehind()));
+  }
+
+  @Override
+  public Optional<DatedOutlook> heardOutlook() {
+    Optional<Long> asOfNanos = freshness.ordersNanos();
+    return register.outlook().map(it -> new DatedOutlook(it, asOfNanos));
   }
 
   @Override
@@ -300,7 +318,7 @@ final class MirrorLedger implements LedgerClient {
   public CompletableFuture<List<LoggedWithdrawal>> withdrawals(long first, long last) {
     return read(
         _ -> {
-          List<Rider> heard = register.outlook().waiting();
+          List<Rider> heard = knownOutlook().waiting();
           return register
               .keeper()
               .riders(register.end().exposureId())
@@ -320,14 +338,17 @@ final class MirrorLedger implements LedgerClient {
     return read(_ ->
             register
                 .watch()
-                .until(() -> register.outlook().losses().size() >= count, WAIT_FOR_EXPOSURE))
+                .until(
+                    () -> register.outlook().filter(it -> it.losses().size() >= count).isPresent(),
+                    WAIT_FOR_EXPOSURE))
         .thenCompose(_ -> LedgerClient.super.losses(count));
   }
 
   /** An upstream of a later release may name one that this mirror will stop at. */
   @Override
   public int nextRecipe() {
-    return Math.min(Recipe.NEWEST, register.outlook().edition().recipe());
+    return Math.min(
+        Recipe.NEWEST, register.outlook().map(it -> it.edition().recipe()).orElse(Recipe.NEWEST));
   }
 
   @Override

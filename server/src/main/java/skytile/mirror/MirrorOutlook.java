@@ -10,62 +10,87 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import skytile.exposure.Column;
 import skytile.exposure.Edition;
+import skytile.exposure.ExposureRecord;
 import skytile.exposure.RegisterRow;
 import skytile.exposure.Rider;
+import skytile.save.ledger.EarlierRelease;
 import skytile.save.ledger.Loss;
 import skytile.save.ledger.Outlook;
-import skytile.wire.Envelope;
+import skytile.save.register.RegisterStore;
 import skytile.world.Disk;
 
 /**
  * A mirror's copy of the {@link Outlook}. Upstreams may lag behind each other, so it adds up what
  * they say: no loss is forgotten, and a rider waits until this mirror has the row that carries it.
  * The control thread owns it, but any thread may read it.
+ *
+ * <p>Readers get only what is on disk. A mirror that is new, or has lost its copy, has none until
+ * an upstream gives one that is as new as its rows.
  */
 final class MirrorOutlook {
-  private static final String FILE = "outlook";
-
   private final Disk disk;
   private final DiskWrites writes;
-  private volatile Outlook outlook;
-  private long lastExpected;
+  private Optional<Outlook> latest;
+  private volatile Optional<Outlook> stored;
+  private boolean isKeptTwice;
+  private Optional<ExposureRecord> lastExpected = Optional.empty();
   private CompletableFuture<Void> written = CompletableFuture.completedFuture(null);
 
-  /** Blocks while it reads the disk. */
-  MirrorOutlook(Disk disk, DiskWrites writes) {
+  /** Blocks while it reads the disk. The register has been loaded. */
+  MirrorOutlook(Disk disk, RegisterStore register, DiskWrites writes) {
     this.disk = disk;
     this.writes = writes;
-    outlook = read(disk);
-  }
-
-  static Outlook read(Disk disk) {
-    return Notes.read(disk, FILE, Outlook.class).orElse(Outlook.EARLIER);
+    latest = OutlookFiles.read(disk, register);
+    stored = latest;
+    isKeptTwice = latest.filter(it -> OutlookFiles.bothHold(disk, it)).isPresent();
   }
 
   /** As of this mirror's last exposure. */
-  Outlook asOf(long lastHeld) {
-    Outlook now = outlook;
-    return new Outlook(lastHeld, now.edition(), now.declared(), now.waiting(), now.losses());
+  Optional<Outlook> asOf(long lastHeld) {
+    return stored.map(
+        it -> new Outlook(lastHeld, it.edition(), it.declared(), it.waiting(), it.losses()));
   }
 
-  /** Takes the recipe of an upstream's next exposure, and its outlook if it sent that. */
-  void hear(int recipe, Optional<Outlook> theirs, long lastHeld) {
-    Outlook own = outlook;
-    // One from before this mirror's last exposure may list riders that have left since. One of
-    // another history must not take away the columns of the alerts that this mirror has.
+  /** Completes once both files have all that it has heard, if it has an outlook at all. */
+  CompletableFuture<Void> sync() {
+    latest.ifPresent(this::write);
+    return written;
+  }
+
+  /**
+   * Takes the outlook of an upstream that has all of this mirror's rows, and says whether the
+   * mirror now knows all that it tells.
+   *
+   * @param recipe that of the upstream's next exposure, which may be newer than its outlook
+   */
+  boolean hear(int recipe, Outlook theirs, long lastHeld) {
+    long last = Math.max(lastHeld, lastExpected.map(ExposureRecord::id).orElse(0L));
+    int newest = Math.max(recipe, lastExpected.map(ExposureRecord::recipe).orElse(0));
+    if (latest.isEmpty() && theirs.lastSaved() < last && newest > EarlierRelease.LAST_RECIPE) {
+      return false;
+    }
+    Outlook own = latest.orElse(theirs);
+    // One from before this mirror's last exposure may list riders that have left since, and lack
+    // the columns of rows that are being written.
     Outlook current =
-        theirs
-            .filter(it -> it.lastSaved() >= lastHeld)
-            .filter(
-                it ->
-                    it.declared()
-                        .containsAll(own.declaredThrough(Math.max(lastHeld, lastExpected))))
-            .orElse(own);
+        theirs.lastSaved() >= lastHeld && theirs.declared().containsAll(own.declaredThrough(last))
+            ? theirs
+            : own;
     keep(
-        new Edition(Math.max(recipe, own.edition().recipe()), current.edition().columns()),
+        new Edition(Math.max(newest, own.edition().recipe()), current.edition().columns()),
         current.declared(),
         Stream.concat(own.waiting().stream(), current.waiting().stream()).distinct(),
-        sum(own.losses(), theirs.orElse(own).losses()));
+        sum(own.losses(), theirs.losses()));
+    return true;
+  }
+
+  /**
+   * Takes those of an upstream that has only the start of this mirror's rows, as after a restore.
+   */
+  void hearOfLosses(List<Loss> theirs) {
+    latest.ifPresent(
+        own ->
+            keep(own.edition(), own.declared(), own.waiting().stream(), sum(own.losses(), theirs)));
   }
 
   private static List<Loss> sum(List<Loss> own, List<Loss> theirs) {
@@ -81,29 +106,43 @@ final class MirrorOutlook {
    * Completes once they are on disk, since no alert of those rows can be built without them.
    */
   CompletableFuture<Void> expect(long lastHeld, List<RegisterRow> rows) {
-    Outlook own = outlook;
-    lastExpected = rows.isEmpty() ? lastHeld : rows.getLast().id();
-    List<Rider.Carried> added = ridersOf(rows).filter(Rider.Carried::isColumn).toList();
-    List<Rider.Carried> declared =
-        Stream.concat(own.declaredThrough(lastHeld).stream(), added.stream()).toList();
-    if (!declared.equals(own.declaredThrough(lastExpected))) {
-      Edition carried =
-          Edition.of(own.edition().recipe(), declared.stream().map(Rider.Carried::rider));
-      boolean wasForetold =
-          Collections.indexOfSubList(own.edition().columns(), carried.columns()) == 0;
-      keep(wasForetold ? own.edition() : carried, declared, own.waiting().stream(), own.losses());
+    if (!rows.isEmpty()) {
+      lastExpected = Optional.of(rows.getLast().head().exposure());
+      latest.ifPresent(own -> expect(own, lastHeld, rows));
     }
-    return added.isEmpty() ? CompletableFuture.completedFuture(null) : written;
+    return written;
+  }
+
+  private void expect(Outlook own, long lastHeld, List<RegisterRow> rows) {
+    ExposureRecord last = rows.getLast().head().exposure();
+    int recipe = Math.max(last.recipe(), own.edition().recipe());
+    List<Rider.Carried> declared =
+        Stream.concat(
+                own.declaredThrough(lastHeld).stream(),
+                ridersOf(rows).filter(Rider.Carried::isColumn))
+            .toList();
+    if (recipe > own.edition().recipe() || !declared.equals(own.declaredThrough(last.id()))) {
+      List<Column> foretold = own.edition().columns();
+      Edition carried = Edition.of(recipe, declared.stream().map(Rider.Carried::rider));
+      boolean wasForetold = Collections.indexOfSubList(foretold, carried.columns()) == 0;
+      keep(
+          wasForetold ? new Edition(recipe, foretold) : carried,
+          declared,
+          own.waiting().stream(),
+          own.losses());
+    }
   }
 
   /** The mirror now has those rows, so their riders wait no longer. */
   void took(List<RegisterRow> rows) {
     Set<String> labels = ridersOf(rows).map(it -> it.rider().label()).collect(Collectors.toSet());
-    keep(
-        outlook.edition(),
-        outlook.declared(),
-        outlook.waiting().stream().filter(it -> !labels.contains(it.label())),
-        outlook.losses());
+    latest.ifPresent(
+        own ->
+            keep(
+                own.edition(),
+                own.declared(),
+                own.waiting().stream().filter(it -> !labels.contains(it.label())),
+                own.losses()));
   }
 
   private static Stream<Rider.Carried> ridersOf(List<RegisterRow> rows) {
@@ -120,11 +159,21 @@ final class MirrorOutlook {
                     !(it instanceof Rider.NewColumn(Column column))
                         || edition.columns().contains(column))
             .toList();
-    Outlook next = new Outlook(0, edition, declared, waiting, losses);
-    if (!next.equals(outlook)) {
-      outlook = next;
-      written =
-          written.thenCompose(_ -> writes.persist(() -> disk.write(FILE, Envelope.encode(next))));
+    write(new Outlook(0, edition, declared, waiting, losses));
+  }
+
+  private void write(Outlook next) {
+    if (isKeptTwice && latest.equals(Optional.of(next))) {
+      return;
     }
+    if (latest.isEmpty()) {
+      written = writes.persist(() -> OutlookFiles.setAside(disk));
+    }
+    latest = Optional.of(next);
+    isKeptTwice = true;
+    written =
+        written
+            .thenCompose(_ -> writes.persist(() -> OutlookFiles.write(disk, next)))
+            .thenRun(() -> stored = Optional.of(next));
   }
 }

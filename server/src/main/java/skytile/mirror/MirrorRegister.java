@@ -19,12 +19,12 @@ import skytile.exposure.HistoryDigest;
 import skytile.exposure.RegisterRow;
 import skytile.publish.feed.FeedNews;
 import skytile.save.ledger.Lineage;
+import skytile.save.ledger.Loss;
 import skytile.save.ledger.Outlook;
 import skytile.save.ledger.RegisterView;
 import skytile.save.register.RegisterKeeper;
 import skytile.save.register.RegisterSource;
 import skytile.save.register.RegisterStore;
-import skytile.wire.Envelope;
 import skytile.world.BadInput;
 import skytile.world.Disk;
 import skytile.world.Watch;
@@ -37,8 +37,6 @@ import skytile.world.World;
  */
 final class MirrorRegister {
   static final Member SELF = new Member(0, "", 0, "", true);
-
-  static final String CHARTER = "charter";
 
   private final Disk disk;
   private final DiskWrites writes;
@@ -57,9 +55,9 @@ final class MirrorRegister {
     this.writes = writes;
     load(storage.register());
     lostTail = new LostTail(storage);
-    outlook = new MirrorOutlook(disk, writes);
+    outlook = new MirrorOutlook(disk, storage.register(), writes);
     keeper = new RegisterKeeper(world, storage.register(), upstream);
-    Optional<Charter> stored = Notes.read(disk, CHARTER, Charter.class);
+    Optional<Charter> stored = CharterFile.read(disk);
     fitsData = stored.isPresent() ? _ -> true : CharterEvidence.read(storage);
     stored.ifPresent(this::found);
   }
@@ -87,13 +85,19 @@ final class MirrorRegister {
     return store().end();
   }
 
-  Outlook outlook() {
+  /** Empty while it is not known. */
+  Optional<Outlook> outlook() {
     return outlook.asOf(end().exposureId());
   }
 
-  void hear(int nextRecipe, Optional<Outlook> theirs) {
-    outlook.hear(nextRecipe, theirs, end().exposureId());
-    watch().signal();
+  /** As {@link MirrorOutlook#hear}, once it is on disk. */
+  CompletableFuture<Boolean> hear(int nextRecipe, Outlook theirs) {
+    boolean isKnown = outlook.hear(nextRecipe, theirs, end().exposureId());
+    return outlook.sync().thenRun(watch()::signal).thenApply(_ -> isKnown);
+  }
+
+  void hearOfLosses(List<Loss> theirs) {
+    outlook.hearOfLosses(theirs);
   }
 
   LostTail lostTail() {
@@ -156,7 +160,10 @@ final class MirrorRegister {
     listeners.forEach(Runnable::run);
     if (charterWritten.isEmpty()) { // several upstreams are met at once, and one write serves all
       charterWritten =
-          Optional.of(writes.persist(() -> disk.write(CHARTER, Envelope.encode(charter()))));
+          Optional.of(
+              outlook
+                  .sync()
+                  .thenCompose(_ -> writes.persist(() -> CharterFile.write(disk, charter()))));
     }
     return charterWritten.get();
   }

@@ -16,8 +16,10 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import skytile.alert.Recipe;
 import skytile.cluster.Charter;
 import skytile.exposure.DecidedExposure;
+import skytile.exposure.Edition;
 import skytile.exposure.Rider;
 import skytile.exposure.Slice;
 import skytile.save.ledger.Lineage;
@@ -25,6 +27,7 @@ import skytile.save.ledger.Outlook;
 import skytile.save.ledger.RowQuery;
 import skytile.save.ledger.StoredHistory;
 import skytile.save.register.RegisterStore;
+import skytile.save.register.RegisterSummary;
 import skytile.store.shard.CorruptData;
 import skytile.store.shard.ShardStore;
 import skytile.wire.Wire;
@@ -62,6 +65,7 @@ public final class Settlement {
   private final Charter charter;
   private final StoredHistory stored;
   private final long vouched;
+  private final Optional<Outlook> outlook;
 
   /** Refuses a mirror that plainly has no whole exposure. It only reads. */
   public Settlement(Mirror.Storage storage) {
@@ -69,9 +73,10 @@ public final class Settlement {
     register = storage.register();
     register.load();
     charter =
-        Notes.read(storage.notes(), MirrorRegister.CHARTER, Charter.class)
+        CharterFile.read(storage.notes())
             .orElseThrow(() -> new BadInput("this mirror has no charter of a survey." + REMEDY));
     stored = storage.shards().history();
+    outlook = OutlookFiles.read(storage.notes(), register);
     vouched =
         (Fork.hasAll(register, stored)
                 ? register.end()
@@ -103,6 +108,40 @@ public final class Settlement {
     }
   }
 
+  /**
+   * Refuses a mirror that has lost a small file. No row and no receipt names what awaits an
+   * exposure, so nothing would notice its loss later.
+   */
+  public void requireUndamaged() {
+    String remedy =
+        REMEDY
+            + " To go on without that, add --despite-damage, and repeat the lost orders before the"
+            + " next exposure.";
+    BadInput.require(
+        !register.isTailUnread() && !new LostTail(storage).isPending(),
+        "this mirror's file register/tail is missing or damaged, or was until lately. It has the"
+            + " newest exposures, with their withdrawals and columns."
+            + remedy);
+    BadInput.require(
+        outlook.isPresent(),
+        "this mirror's file register/outlook and its spare are missing, damaged or unreadable. They"
+            + " have the withdrawals and columns that await an exposure, and the record of earlier"
+            + " losses."
+            + remedy);
+  }
+
+  /**
+   * Refuses what {@link #run} would refuse of the shards. On a disk that only reads, it changes
+   * nothing.
+   */
+  public void requireWholeShards() {
+    forEach(allShards(), shard -> open(shard).close());
+  }
+
+  private List<Integer> allShards() {
+    return IntStream.range(0, charter.shards()).boxed().toList();
+  }
+
   public Charter charter() {
     return charter;
   }
@@ -119,7 +158,7 @@ public final class Settlement {
     Map<Integer, ShardStore> open = new ConcurrentSkipListMap<>();
     try (ExecutorService threads = Executors.newCachedThreadPool()) {
       try {
-        forEach(IntStream.range(0, charter.shards()).boxed().toList(), shard -> open(shard, open));
+        forEach(allShards(), shard -> open.put(shard, open(shard)));
         position = replay(List.copyOf(open.values()));
         ahead =
             open.entrySet().stream()
@@ -152,13 +191,14 @@ public final class Settlement {
     }
   }
 
-  private void open(int shard, Map<Integer, ShardStore> into) {
+  private ShardStore open(int shard) {
     try {
       ShardStore store = storage.shards().open(shard);
-      into.put(shard, store);
       if (store.damage().isPresent()) {
+        store.close();
         throw new CorruptData("a file is missing or cut short");
       }
+      return store;
     } catch (CorruptData e) {
       throw new BadInput(
           "this mirror's shard %s is damaged: %s.".formatted(shard, e.getMessage()) + REMEDY);
@@ -235,8 +275,22 @@ public final class Settlement {
 
   /** The riders of later rows wait again, as after a cut of the log. */
   private Outlook outlookAt(long id) {
-    return MirrorOutlook.read(storage.notes())
+    return outlook
+        .orElseGet(() -> outlookOfRows(id))
         .cutAfter(id, rowsAfter(id).flatMap(row -> row.exposure().riders().stream()), this::isHeld);
+  }
+
+  private Outlook outlookOfRows(long through) {
+    List<Rider.Carried> declared =
+        RegisterSummary.of(register, through).riders().stream()
+            .filter(Rider.Carried::isColumn)
+            .toList();
+    return new Outlook(
+        through,
+        Edition.of(Recipe.NEWEST, declared.stream().map(Rider.Carried::rider)),
+        declared,
+        List.of(),
+        List.of());
   }
 
   private boolean isHeld(Rider.Withdrawal order) {

@@ -18,9 +18,12 @@ import skytile.save.register.RegisterStore;
 import skytile.serve.backup.BackupContents;
 import skytile.serve.backup.PromotedContents;
 import skytile.store.shard.CorruptData;
+import skytile.store.shard.SegmentStore;
+import skytile.store.shard.Store;
 import skytile.world.BadInput;
 import skytile.world.Disk;
 import skytile.world.FolderDisk;
+import skytile.world.ReadOnlyDisk;
 
 /**
  * The locked folder of a mirror that is being promoted. It is a mirror until its label is renamed,
@@ -30,9 +33,15 @@ import skytile.world.FolderDisk;
 public final class StoppedMirror implements AutoCloseable {
   private final Path root;
   private final DataFolder folder;
+  private final boolean despiteDamage;
 
-  /** Changes nothing, so the release that wrote the folder can still run on it. */
-  public StoppedMirror(Path root) throws IOException {
+  /**
+   * Changes nothing, so the release that wrote the folder can still run on it.
+   *
+   * @param despiteDamage whether the operator does without a lost tail or outlook
+   */
+  public StoppedMirror(Path root, boolean despiteDamage) throws IOException {
+    this.despiteDamage = despiteDamage;
     this.root = root;
     folder = DataFolder.ofStoppedMirror(root);
   }
@@ -51,9 +60,21 @@ public final class StoppedMirror implements AutoCloseable {
     if (folder.isRetired()) {
       return contents().charter();
     }
-    Settlement settlement = new Settlement(MirrorServer.storage(folder));
+    Mirror.Storage own = MirrorServer.storage(folder);
+    Store unchanging = new SegmentStore(new ReadOnlyDisk(new FolderDisk(folder.shards())));
+    Settlement settlement =
+        settlement(new Mirror.Storage(own.notes(), own.register(), own.exposures(), unchanging));
     settlement.requireWholeRegister();
+    settlement.requireWholeShards();
     return settlement.charter();
+  }
+
+  private Settlement settlement(Mirror.Storage storage) {
+    Settlement settlement = new Settlement(storage);
+    if (!despiteDamage) {
+      settlement.requireUndamaged();
+    }
+    return settlement;
   }
 
   /** What a mirror that is retired has left to its cluster. */
@@ -120,7 +141,7 @@ public final class StoppedMirror implements AutoCloseable {
 
   private BackupContents settle(long lastLostId) {
     Mirror.Storage storage = MirrorServer.storage(folder);
-    Settlement settlement = new Settlement(storage);
+    Settlement settlement = settlement(storage);
     Settlement.Outcome outcome = settlement.run(this::keepShards);
     return PromotedContents.of(
         settlement.charter(),

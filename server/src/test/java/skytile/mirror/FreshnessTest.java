@@ -102,6 +102,7 @@ class FreshnessTest {
   private void learn(long saved, long applied) {
     freshness.hear(new QuorumContact(Lineage.unstamped(saved), 0));
     freshness.answered(saved, clock.nanoTime());
+    freshness.hasOrdersAsOf(clock.nanoTime());
     freshness.observe(List.of(new NodeReport.Replica(0, applied, applied, true, 0)), true);
   }
 }

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import skytile.exposure.Band;
@@ -19,6 +18,7 @@ import skytile.exposure.Premises;
 import skytile.exposure.RegisterRow;
 import skytile.exposure.Rider;
 import skytile.save.ledger.Outlook;
+import skytile.save.register.RegisterStore;
 import skytile.save.register.Registers;
 import skytile.world.ManualClock;
 import skytile.world.SimulatedDisk;
@@ -29,8 +29,9 @@ class MirrorOutlookTest {
 
   private final ManualClock clock = new ManualClock();
   private final SimulatedDisk disk = new SimulatedDisk(1);
+  private final RegisterStore register = RegisterStore.open(disk);
   private final MirrorOutlook outlook =
-      new MirrorOutlook(disk, new DiskWrites(Registers.worldOn(clock)));
+      new MirrorOutlook(disk, register, new DiskWrites(Registers.worldOn(clock)));
 
   @Test
   void aRowsColumnIsOnDiskBeforeTheRowWhateverTheNewsHasSaid() {
@@ -41,7 +42,7 @@ class MirrorOutlookTest {
     assertThat(written).isCompleted();
     disk.powerCut();
 
-    Outlook stored = MirrorOutlook.read(disk);
+    Outlook stored = OutlookFiles.read(disk, register).orElseThrow();
     assertThat(stored.edition()).isEqualTo(Edition.of(3, Stream.of(REAL)));
     assertThat(stored.cutAfter(1, Stream.empty(), _ -> true).waiting()).isEmpty();
     assertThat(stored.cutAfter(0, Stream.empty(), _ -> true).waiting()).containsExactly(REAL);
@@ -49,24 +50,48 @@ class MirrorOutlookTest {
 
   @Test
   void anotherHistoryCannotTakeAwayTheColumnsOfItsAlerts() {
+    outlook.hear(3, Outlook.EARLIER, 0);
     var _ = outlook.expect(0, firstRowWith(REAL));
     outlook.took(firstRowWith(REAL));
     outlook.hear(3, waiting(5, WHOLE), 1);
-    assertThat(outlook.asOf(1).edition()).isEqualTo(Edition.of(3, Stream.of(REAL)));
-    assertThat(outlook.asOf(1).waiting()).isEmpty();
+    assertThat(synced(1).edition()).isEqualTo(Edition.of(3, Stream.of(REAL)));
+    assertThat(synced(1).waiting()).isEmpty();
   }
 
   @Test
   void aLostColumnDoesNotWaitBesideItsSuccessor() {
     outlook.hear(3, waiting(0, REAL), 0);
     outlook.hear(3, waiting(0, WHOLE), 0);
-    assertThat(outlook.asOf(0).waiting()).containsExactly(WHOLE);
+    assertThat(synced(0).waiting()).containsExactly(WHOLE);
   }
 
-  private static Optional<Outlook> waiting(long lastSaved, Rider rider) {
-    return Optional.of(
-        new Outlook(
-            lastSaved, Edition.of(3, Stream.of(rider)), List.of(), List.of(rider), List.of()));
+  @Test
+  void nobodyIsToldOfAnOrderThatAPowerCutWouldTake() {
+    outlook.hear(3, Outlook.EARLIER, 0);
+    assertThat(synced(0).waiting()).isEmpty();
+    disk.fillUp(0);
+
+    outlook.hear(3, waiting(0, REAL), 0);
+
+    assertThat(synced(0).waiting()).isEmpty();
+    disk.heal();
+    assertThat(synced(0).waiting()).containsExactly(REAL);
+  }
+
+  @Test
+  void oneFromBeforeItsLastRowDoesNotStandInForALostOne() {
+    assertThat(outlook.hear(3, waiting(4, REAL), 5)).isFalse();
+    assertThat(outlook.hear(3, waiting(5, REAL), 5)).isTrue();
+  }
+
+  private Outlook synced(long lastHeld) {
+    clock.advance(Duration.ofSeconds(2));
+    return outlook.asOf(lastHeld).orElseThrow();
+  }
+
+  private static Outlook waiting(long lastSaved, Rider rider) {
+    return new Outlook(
+        lastSaved, Edition.of(3, Stream.of(rider)), List.of(), List.of(rider), List.of());
   }
 
   private static List<RegisterRow> firstRowWith(Rider rider) {

@@ -54,6 +54,7 @@ class FeedFloodTest {
                     case "map" -> Optional.of(site.first);
                     case "lastWord" -> Optional.empty();
                     case "nextRecipe" -> Recipe.NEWEST;
+                    case "heardOutlook" -> Optional.empty();
                     case "outlook" -> new CompletableFuture<>();
                     case "exposures" -> {
                       waitsReadFrom.add(arguments[0]);

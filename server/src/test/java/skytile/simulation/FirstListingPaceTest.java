@@ -24,7 +24,6 @@ import skytile.publish.feed.SliceRange;
 import skytile.save.access.DecidedExposures;
 import skytile.save.access.QuorumContact;
 import skytile.save.ledger.Lineage;
-import skytile.save.ledger.Outlook;
 import skytile.sky.Pointing;
 
 /** A new mirror's reader against an upstream that has a long register, and none of its files. */
@@ -78,6 +77,7 @@ class FirstListingPaceTest implements FeedSources, FeedSources.Connection, FeedL
             List.of(),
             2,
             1,
+            Optional.empty(),
             Optional.empty()));
   }
 
@@ -142,7 +142,7 @@ class FirstListingPaceTest implements FeedSources, FeedSources.Connection, FeedL
   public void hear(QuorumContact word) {}
 
   @Override
-  public void expect(int nextRecipe, Optional<Outlook> outlook) {}
+  public void expect(FeedNews news, long sentNanos) {}
 
   @Override
   public void trouble(String why) {}

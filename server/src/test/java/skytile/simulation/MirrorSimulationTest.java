@@ -490,7 +490,8 @@ class MirrorSimulationTest {
         news.pointings(),
         news.connections(),
         news.nextRecipe(),
-        news.outlook());
+        news.outlook(),
+        news.standing());
   }
 
   private static DecidedExposure withNextRecipe(DecidedExposure decided) {

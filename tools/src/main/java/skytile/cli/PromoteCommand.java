@@ -47,6 +47,13 @@ final class PromoteCommand extends Subcommand implements Callable<Integer> {
       description = "This machine's name, if others are to reach the cluster or to join it.")
   private String host = Address.LOOPBACK;
 
+  @Option(
+      names = "--despite-damage",
+      description =
+          "Go on though the mirror has lost the tail of its register, or the orders that awaited an"
+              + " exposure. Repeat the lost orders before the next exposure.")
+  private boolean despiteDamage;
+
   @Mixin private SetOption settings = new SetOption();
   @Mixin private LastLostOption lastLost = new LastLostOption();
 
@@ -56,7 +63,8 @@ final class PromoteCommand extends Subcommand implements Callable<Integer> {
     ClusterFolder cluster = new ClusterFolder(dir);
     Address address = ClusterCommand.address(host + ":" + basePort);
     BackupContents contents =
-        new Promotion(mirror, cluster, address, settings.values, lastLost.id()).run();
+        new Promotion(mirror, cluster, address, settings.values, lastLost.id(), despiteDamage)
+            .run();
     if (contents.endsInEarlierRelease()) {
       err().println(EarlierRelease.WARNING);
     }

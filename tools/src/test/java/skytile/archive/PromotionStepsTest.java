@@ -186,7 +186,10 @@ class PromotionStepsTest {
           Files.delete(mirror.resolve(file));
         }
       }
+      Map<Path, FileTime> before = files();
       assertThat(fails(promote(mirror, cluster, port))).contains("missing", "Nothing was promoted");
+      assertThat(files()).isEqualTo(before);
+      assertThat(cluster).doesNotExist();
       DataFolder.ofMirror(mirror).close();
     }
   }
@@ -207,6 +210,21 @@ class PromotionStepsTest {
     }
     register.write(name, whole);
     succeeds(promote(mirror, cluster, port));
+  }
+
+  @Test
+  void aLostTailIsGivenUpOnlyAtTheOperatorsWord() throws Exception {
+    for (boolean isMissing : List.of(true, false)) {
+      unpack();
+      Path tail = Files.write(mirror.resolve("register/tail"), new byte[100]);
+      if (isMissing) {
+        Files.delete(tail);
+      }
+
+      assertThat(fails(promote(mirror, cluster, port)))
+          .contains("register/tail", "Nothing was promoted");
+      succeeds(promote(mirror, cluster, port, "--despite-damage"));
+    }
   }
 
   @Test

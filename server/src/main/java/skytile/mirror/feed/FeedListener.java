@@ -1,14 +1,12 @@
 package skytile.mirror.feed;
 
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import skytile.cluster.Charter;
 import skytile.exposure.DecidedExposure;
 import skytile.exposure.ExposureRecord;
 import skytile.publish.feed.FeedNews;
 import skytile.save.access.QuorumContact;
-import skytile.save.ledger.Outlook;
 import skytile.sky.Pointing;
 
 /**
@@ -29,8 +27,8 @@ public interface FeedListener {
   /** Takes an upstream's word from a quorum, which is at most as old as it says. */
   void hear(QuorumContact word);
 
-  /** Takes the recipe of the next new exposure, and the outlook if the upstream sent one. */
-  void expect(int nextRecipe, Optional<Outlook> outlook);
+  /** Takes the outlook of news that was sent no earlier than that. */
+  void expect(FeedNews news, long sentNanos);
 
   /** Hears what is wrong with an upstream. Others may be well. */
   void trouble(String why);

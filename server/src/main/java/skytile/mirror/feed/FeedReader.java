@@ -341,7 +341,7 @@ public final class FeedReader {
         long last = heardOf();
         news.decided().stream().filter(it -> it.id() > last).forEach(decided::add);
       }
-      listener.expect(news.nextRecipe(), news.outlook());
+      listener.expect(news, link.sentNanos(news));
       word.ifPresent(listener::hear);
       takeWaits(news.waits());
       pointedNanos.values().removeIf(nanos -> loop.hasPassed(POINTING_REMEMBERED, nanos));

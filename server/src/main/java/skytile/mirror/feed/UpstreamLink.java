@@ -166,6 +166,11 @@ final class UpstreamLink {
     }
   }
 
+  /** The earliest that the news which it has just taken can have been sent. */
+  long sentNanos(FeedNews news) {
+    return Math.min(loop.nanoTime(), askedNanos + MILLISECONDS.toNanos(news.heldMillis()));
+  }
+
   boolean isGreeted() {
     return charter.isPresent();
   }

@@ -1,10 +1,12 @@
 package skytile.publish.feed;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import skytile.cluster.Charter;
 import skytile.exposure.DecidedExposure;
 import skytile.save.access.QuorumContact;
+import skytile.save.ledger.Lineage;
 import skytile.save.ledger.Outlook;
 import skytile.sky.Pointing;
 import skytile.wire.Tag;
@@ -22,6 +24,7 @@ import skytile.wire.Tag;
  * @param connections how many data connections a mirror may keep to this sender
  * @param nextRecipe that of the next new exposure; 0 from release 3
  * @param outlook up to a few seconds old. It is left out while it is being read
+ * @param standing from release 4.1 on
  */
 public record FeedNews(
     Charter charter,
@@ -34,9 +37,41 @@ public record FeedNews(
     List<Pointing> pointings,
     int connections,
     int nextRecipe,
-    Optional<Outlook> outlook) {
+    Optional<Outlook> outlook,
+    Optional<Standing> standing) {
   /** The most that {@link #connections} can be. */
   public static final int MAX_CONNECTIONS = 32;
+
+  /**
+   * What the sender's outlook rests on.
+   *
+   * @param decided its history, up to {@link #last}
+   * @param outlookAgeMillis the outlook has all that the cluster had acknowledged so long before
+   *     this answer. It is empty if the sender cannot tell
+   */
+  @Tag("FeedStanding")
+  public record Standing(Lineage decided, Optional<Long> outlookAgeMillis) {}
+
+  /** Such a survey has no orders and no record of losses. */
+  public boolean isOfRelease3() {
+    return nextRecipe == 0;
+  }
+
+  /** A position of the sender's history. An earlier release names only its cluster's. */
+  public Optional<Lineage> position() {
+    return standing.map(Standing::decided).or(() -> word.map(QuorumContact::decided));
+  }
+
+  /** An earlier release does not say, but read its outlook about as the poll came. */
+  public Optional<Duration> outlookAge() {
+    return standing
+        .map(Standing::outlookAgeMillis)
+        .orElseGet(
+            () ->
+                word.map(
+                    it -> Math.max(it.ageMillis(), heldMillis + NewsDesk.WAITS_LAST.toMillis())))
+        .map(Duration::ofMillis);
+  }
 
   /**
    * Asks for news.

@@ -16,9 +16,9 @@ import java.util.concurrent.CompletableFuture;
 import skytile.cluster.ClusterMap;
 import skytile.exposure.DecidedExposure;
 import skytile.exposure.ExposureRecord;
+import skytile.save.access.DatedOutlook;
 import skytile.save.access.DecidedExposures;
 import skytile.save.access.LedgerClient;
-import skytile.save.ledger.Outlook;
 import skytile.sky.Pointing;
 import skytile.world.Futures;
 import skytile.world.Scheduler;
@@ -36,7 +36,7 @@ final class NewsDesk {
   private static final int ENOUGH_RIDERS = 1000;
 
   /** All mirrors that ask within this time share one read of the waits, and of the outlook. */
-  private static final Duration WAITS_LAST = Duration.ofSeconds(1);
+  static final Duration WAITS_LAST = Duration.ofSeconds(1);
 
   /** An exposure that has no wait by the time that this many follow it will never have one. */
   private static final int WAITS_AWAITED = 64;
@@ -48,7 +48,7 @@ final class NewsDesk {
   private final LedgerClient ledger;
   private final Deque<Announced> pointings = new ArrayDeque<>();
   private final Map<Long, CompletableFuture<FeedNews.Waits>> waits = new HashMap<>();
-  private Optional<CompletableFuture<Optional<Outlook>>> outlook = Optional.empty();
+  private Optional<CompletableFuture<Optional<DatedOutlook>>> outlook = Optional.empty();
 
   NewsDesk(Scheduler loop, LedgerClient ledger) {
     this.loop = loop;
@@ -69,7 +69,7 @@ final class NewsDesk {
     }
     long askedNanos = loop.nanoTime();
     CompletableFuture<FeedNews.Waits> later = waitsAfter(poll.waitsAfter());
-    CompletableFuture<Optional<Outlook>> told = outlook();
+    CompletableFuture<Optional<DatedOutlook>> read = outlook();
     CompletableFuture<List<DecidedExposure>> next =
         poll.atOnce() ? completedFuture(List.of()) : ledger.awaitDecided(poll.after() + 1);
     return next.thenApplyAsync(
@@ -77,6 +77,11 @@ final class NewsDesk {
           ClusterMap map = ledger.map().orElseThrow();
           pointings.removeIf(it -> loop.hasPassed(POINTING_LASTS, it.atNanos()));
           long heldMillis = NANOSECONDS.toMillis(loop.nanoTime() - askedNanos);
+          Optional<DatedOutlook> told =
+              ledger
+                  .heardOutlook()
+                  .or(() -> read.getNow(Optional.empty()))
+                  .filter(_ -> ledger.decided().isKnown());
           return new FeedNews(
               map.charter(),
               map.members().stream()
@@ -91,7 +96,12 @@ final class NewsDesk {
               pointings.stream().map(Announced::pointing).toList(),
               connections,
               ledger.nextRecipe(),
-              told.getNow(Optional.empty()));
+              told.map(DatedOutlook::outlook),
+              Optional.of(
+                  new FeedNews.Standing(
+                      ledger.decided().lineage(),
+                      told.flatMap(DatedOutlook::asOfNanos)
+                          .map(nanos -> NANOSECONDS.toMillis(loop.nanoTime() - nanos) + 1))));
         },
         loop);
   }
@@ -104,11 +114,15 @@ final class NewsDesk {
     return decided.subList(0, count);
   }
 
-  private CompletableFuture<Optional<Outlook>> outlook() {
+  private CompletableFuture<Optional<DatedOutlook>> outlook() {
     if (outlook.isEmpty()) {
+      Optional<Long> askedNanos = Optional.of(loop.nanoTime());
       outlook =
           Optional.of(
-              ledger.outlook().thenApply(Optional::of).exceptionally(_ -> Optional.empty()));
+              ledger
+                  .outlook()
+                  .thenApply(it -> Optional.of(new DatedOutlook(it, askedNanos)))
+                  .exceptionally(_ -> Optional.empty()));
       Futures.whenDone(
           outlook.get(), () -> loop.schedule(WAITS_LAST, () -> outlook = Optional.empty()));
     }

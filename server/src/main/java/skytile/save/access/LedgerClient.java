@@ -136,6 +136,11 @@ public interface LedgerClient {
   /** The outlook, after a quorum read. */
   CompletableFuture<Outlook> outlook();
 
+  /** A mirror's copy of that, which needs no read. A node keeps none. */
+  default Optional<DatedOutlook> heardOutlook() {
+    return Optional.empty();
+  }
+
   /** The withdrawals of the exposures in a range of ids, in order. A quorum read. */
   CompletableFuture<List<LoggedWithdrawal>> withdrawals(long first, long last);
 

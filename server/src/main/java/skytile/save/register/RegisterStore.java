@@ -326,6 +326,11 @@ public final class RegisterStore {
     }
   }
 
+  /** The name under which a file of this folder is set aside, among those that it has. */
+  public static String asideName(String name, List<String> names) {
+    return RegisterPages.asideName(name, names);
+  }
+
   /** Makes it end with this exposure, with all rows published, as a new cluster's base must. */
   public void closeAt(long id) {
     if (end().exposureId() > id) {

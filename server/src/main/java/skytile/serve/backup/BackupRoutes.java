@@ -176,11 +176,19 @@ public final class BackupRoutes {
         .needing(Route.Access.ADMIN);
   }
 
-  /** A mirror or a backup of release 3 would keep a page without its extras, so it must refuse. */
+  /** A mirror or a backup of release 3 would leave out what it does not know, so it must refuse. */
   static byte[] encode(Record answer) {
-    boolean hasExtras = answer instanceof Curves it && it.page().curves().anyExtras().isPresent();
+    boolean isTooNew =
+        switch (answer) {
+          case Curves it -> it.page().curves().anyExtras().isPresent();
+          case Head it ->
+              it.outlook()
+                  .filter(next -> !next.waiting().isEmpty() || !next.losses().isEmpty())
+                  .isPresent();
+          default -> false;
+        };
     return Envelope.encode(
-        answer, hasExtras ? StoredFormat.NOT_FOR_RELEASE_3 : StoredFormat.CURRENT);
+        answer, isTooNew ? StoredFormat.NOT_FOR_RELEASE_3 : StoredFormat.CURRENT);
   }
 
   static Charter charter(LedgerClient ledger) {

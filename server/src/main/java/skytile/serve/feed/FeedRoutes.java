@@ -22,6 +22,7 @@ import skytile.serve.http.Query;
 import skytile.serve.http.Response;
 import skytile.serve.http.Route;
 import skytile.wire.Envelope;
+import skytile.wire.StoredFormat;
 
 /** What a mirror reads of a node, or of another mirror. None of it needs a token. */
 public final class FeedRoutes {
@@ -95,7 +96,12 @@ public final class FeedRoutes {
             query.whole("waitsAfter", 0, Ids.MAX_EXPOSURE).orElse(after),
             query.flag("atOnce").orElse(false));
     followers.polled(call.caller(), poll.held());
-    return answer(Call.await(feed.news(poll, followers.count())));
+    FeedNews news = Call.await(feed.news(poll, followers.count()));
+    // A mirror of release 3 would stay ready without these orders, so it must refuse.
+    boolean hasOrders = news.outlook().filter(it -> !it.waiting().isEmpty()).isPresent();
+    return Response.of(
+        MEDIA_TYPE,
+        Envelope.encode(news, hasOrders ? StoredFormat.NOT_FOR_RELEASE_3 : StoredFormat.CURRENT));
   }
 
   private Response slices(Call call) {

@@ -54,6 +54,7 @@ class PresentHistoryTest {
                 List.of(),
                 1,
                 0,
+                Optional.empty(),
                 Optional.empty()));
       }
       long id = Long.parseLong(path.substring(path.lastIndexOf('/') + 1));
