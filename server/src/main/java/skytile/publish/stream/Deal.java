@@ -2,8 +2,10 @@ package skytile.publish.stream;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.IdentityHashMap;
+import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import skytile.filter.Filter;
@@ -25,9 +27,6 @@ final class Deal {
   private final int from;
   private final int to;
   private final Pick nothing;
-
-  /** By filter, or by null for none. */
-  private final IdentityHashMap<FilterIndex.@Nullable Entry, Pick> picks = new IdentityHashMap<>();
 
   /**
    * Prepares to deal the alerts between two positions, or the first of them.
@@ -58,16 +57,25 @@ final class Deal {
     List<Seat> drowsy = new ArrayList<>();
     List<Runnable> departures = new ArrayList<>();
     boolean isMixed = party.hasSeveralFilters();
-    for (Seat seat : seats) {
-      PickQueue member = seat.queue;
-      if (member == null) {
-        continue;
-      }
-      FilterIndex.Entry indexed = member.indexed();
-      if (isMixed && sheet != null && indexed != null && sheet.isBroad(indexed)) {
-        departures.add(() -> member.leaveAsBroad(seat));
-      } else if (member.accept(seat, sheet == null ? nothing : pickOf(member, sheet))) {
-        drowsy.add(seat);
+    for (List<Seat> equals : byFilter(seats)) {
+      // A queue keeps only what it is allowed, so no more than one pick is ever held beyond that.
+      Pick pick = null;
+      for (Seat seat : equals) {
+        PickQueue member = seat.queue;
+        if (member == null) {
+          continue;
+        }
+        FilterIndex.Entry indexed = member.indexed();
+        if (isMixed && sheet != null && indexed != null && sheet.isBroad(indexed)) {
+          departures.add(() -> member.leaveAsBroad(seat));
+          continue;
+        }
+        if (pick == null) {
+          pick = sheet == null ? nothing : pickOf(rowsOf(member, sheet), sheet);
+        }
+        if (member.accept(seat, pick)) {
+          drowsy.add(seat);
+        }
       }
     }
     departures.forEach(Runnable::run);
@@ -75,16 +83,16 @@ final class Deal {
     return nothing.end();
   }
 
-  private Pick pickOf(PickQueue member, Sheet of) {
-    FilterIndex.Entry indexed = member.indexed();
-    Pick pick = picks.get(indexed);
-    if (pick == null) {
-      pick = pickOf(rowsOf(member, of), of);
-      if (pick.size() > 0) {
-        picks.put(indexed, pick);
+  private static Collection<List<Seat>> byFilter(List<Seat> seats) {
+    Map<FilterIndex.@Nullable Entry, List<Seat>> groups =
+        LinkedHashMap.newLinkedHashMap(seats.size());
+    for (Seat seat : seats) {
+      PickQueue member = seat.queue;
+      if (member != null) {
+        groups.computeIfAbsent(member.indexed(), _ -> new ArrayList<>(1)).add(seat);
       }
     }
-    return pick;
+    return groups.values();
   }
 
   private Pick pickOf(int[] passing, Sheet of) {

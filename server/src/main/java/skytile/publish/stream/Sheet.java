@@ -4,6 +4,7 @@ import java.lang.ref.WeakReference;
 import java.util.EnumSet;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import skytile.alert.AlertColumns;
@@ -33,16 +34,17 @@ final class Sheet {
 
   private final AlertKeys keys;
   private final @Nullable Heads heads;
+  private final Siftings siftings;
   private final Set<AlertField> decoded = EnumSet.noneOf(AlertField.class);
 
   /** They are as large as the heads, quick to decode, and seldom needed after the first moment. */
   private WeakReference<AlertColumns> columns = new WeakReference<>(null);
 
-  private volatile long heapBytes;
-  private volatile @Nullable Sifted sifted;
+  private volatile AtomicReference<@Nullable Sifted> sifted = new AtomicReference<>();
   private int runAlone;
 
-  Sheet(AlertKeys keys, @Nullable Heads heads) {
+  Sheet(AlertKeys keys, @Nullable Heads heads, Siftings siftings) {
+    this.siftings = siftings;
     this.keys = keys;
     this.heads = heads;
   }
@@ -59,28 +61,22 @@ final class Sheet {
     return Objects.requireNonNull(heads);
   }
 
-  /** As of the first call, since a cache needs a weight that stays. */
+  /** Without what the {@link Siftings} count. */
   long heapBytes() {
-    if (heapBytes == 0) {
-      Sifted known = sifted;
-      heapBytes =
-          1024
-              + (known == null ? 0 : known.heapBytes())
-              + (heads == null ? (long) KEY_BYTES * keys.size() : heads.heapBytes());
-    }
-    return heapBytes;
+    return 1024 + (heads == null ? (long) KEY_BYTES * keys.size() : heads.heapBytes());
   }
 
   /** Runs all of the node's filters. */
   synchronized void sift(FilterIndex filters) {
     Sieve sieve = filters.sieve();
-    sifted = sieve.sift(columns(sieve.fields()), NARROW_ROWS);
-    runAlone = 0;
+    Sifted found = sieve.sift(columns(sieve.fields()), NARROW_ROWS);
+    sifted = siftings.keep(found);
+    runAlone = -found.rows().size() / SIFT_COST; // Hits make a sifting dearer.
   }
 
   /** Whether a filter is known to be broad here. */
   boolean isBroad(FilterIndex.Entry filter) {
-    Sifted known = sifted;
+    Sifted known = sifted.get();
     return known != null && known.isBroad(filter);
   }
 
@@ -96,7 +92,7 @@ final class Sheet {
         }
       }
     }
-    Sifted known = sifted;
+    Sifted known = sifted.get();
     return known != null && known.holds(filter) && !known.isBroad(filter)
         ? known.rows(filter)
         : itself.passing(columns(itself.fields())).stream().toArray();
@@ -109,7 +105,7 @@ final class Sheet {
   }
 
   private boolean isSifted(FilterIndex.Entry filter) {
-    Sifted known = sifted;
+    Sifted known = sifted.get();
     return known != null && known.holds(filter);
   }
 

@@ -172,6 +172,7 @@ final class Sheets {
     final Executor executor;
     final SharedCache<Span.Key, Listing> listings;
     final SharedCache<Kind, Sheet> sheets;
+    final Siftings siftings;
 
     // Heads and screens can take long, and a listing should not wait for those of another stream.
     final Limiter listingCalls;
@@ -193,6 +194,7 @@ final class Sheets {
           new SharedCache<>(
               budget::sheetCacheBytes,
               it -> Math.min(it.heapBytes(), budget.sheetCacheBytes() / LEAST_SHEETS));
+      siftings = new Siftings(budget.sheetCacheBytes() / 2);
       int atOnce = Math.max(1, budget.fetches() / 2);
       listingCalls = new Limiter("listings", atOnce);
       sheetCalls = new Limiter("sheets", atOnce);
@@ -248,12 +250,12 @@ final class Sheets {
           ? owners
               .heads(keys, kind.sheet.span().recipe(), isLive)
               .thenApplyAsync(heads -> sheet(heads.measured()), executor)
-          : CompletableFuture.completedFuture(new Sheet(keys, null));
+          : CompletableFuture.completedFuture(new Sheet(keys, null, siftings));
     }
 
     /** Live sheets are sifted as they come, side by side, and not in their convoy's turn. */
     private Sheet sheet(Heads heads) {
-      Sheet sheet = new Sheet(heads.keys(), heads);
+      Sheet sheet = new Sheet(heads.keys(), heads, siftings);
       ChunkMaker.builtBytes(isLive).increment(heads.start(heads.size()));
       if (!isLive || scopes.hasLiveFilters()) {
         // A filter takes an object now and then, and its history must not have gaps by then.
