@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.LineDelimiter;
+import de.siegmar.fastcsv.writer.QuoteStrategies;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -21,6 +22,12 @@ public final class CsvTableWriter implements TableWriter {
     fields = new ArrowField(record.getName(), record).children();
   }
 
+  /** Readers pass over an empty line, so a lone null is quoted. */
+  public static CsvWriter.CsvWriterBuilder builder(int columns) {
+    return CsvWriter.builder()
+        .quoteStrategy(columns == 1 ? QuoteStrategies.EMPTY : QuoteStrategies.REQUIRED);
+  }
+
   @Override
   public byte[] header() {
     return (String.join(",", fields.stream().map(ArrowField::name).toList()) + "\n")
@@ -30,7 +37,7 @@ public final class CsvTableWriter implements TableWriter {
   @Override
   public Supplier<byte[]> batch(byte[] records, int length) {
     ByteArrayOutputStream text = new ByteArrayOutputStream(3 * length);
-    try (CsvWriter csv = CsvWriter.builder().lineDelimiter(LineDelimiter.LF).build(text)) {
+    try (CsvWriter csv = builder(fields.size()).lineDelimiter(LineDelimiter.LF).build(text)) {
       BinaryDecoder in = DecoderFactory.get().binaryDecoder(records, 0, length, null);
       String[] cells = new String[fields.size()];
       while (!in.isEnd()) {

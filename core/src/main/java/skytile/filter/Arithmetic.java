@@ -138,7 +138,8 @@ enum Arithmetic {
       case MULTIPLY -> x * y;
       case DIVIDE -> x / y;
       case REMAINDER -> x % y;
-      case POWER -> Double.isNaN(x) ? x : StrictMath.pow(x, y); // or null to the 0 would be 1
+      // IEEE has 1 for a null to the 0, and an infinity for 0 to a negative power.
+      case POWER -> Double.isNaN(x) || (x == 0 && y < 0) ? Double.NaN : StrictMath.pow(x, y);
       case LEAST -> Double.isNaN(x) || y < x ? y : x;
       case GREATEST -> Double.isNaN(x) || y > x ? y : x;
       case COALESCE -> Double.isNaN(x) ? y : x;

@@ -55,7 +55,7 @@ final class Derived {
 
   private static double[] mag(AlertColumns alerts) {
     double[] flux = alerts.doubles(AlertField.FLUX);
-    return column(alerts, "mag", row -> Magnitudes.of(flux[row]));
+    return column(alerts, "mag", row -> flux[row] == 0 ? Double.NaN : Magnitudes.of(flux[row]));
   }
 
   private static double[] brighteningMag(AlertColumns alerts) {

@@ -15,7 +15,8 @@ final class Functions {
   private Functions() {}
 
   static Real log10(Term term) {
-    return map("log10", LOG_STEPS, Typing.real(term), StrictMath::log10);
+    return map(
+        "log10", LOG_STEPS, Typing.real(term), x -> x > 0 ? StrictMath.log10(x) : Double.NaN);
   }
 
   static Real sqrt(Term term) {

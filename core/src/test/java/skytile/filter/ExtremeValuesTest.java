@@ -287,7 +287,7 @@ class ExtremeValuesTest {
                 case "-" -> PlainWhere.apply(x, "*", -1L);
                 case "abs" -> PlainWhere.abs(x);
                 case "sqrt" -> (Number) Math.sqrt(x.doubleValue());
-                case "log10" -> (Number) StrictMath.log10(x.doubleValue());
+                case "log10" -> (Number) PlainWhere.log10(x.doubleValue());
                 default -> x;
               };
         });
@@ -314,7 +314,7 @@ class ExtremeValuesTest {
             default ->
                 known.size() < 2
                     ? null
-                    : (Number) StrictMath.pow(a.at(row).doubleValue(), b.at(row).doubleValue());
+                    : (Number) PlainWhere.power(a.at(row).doubleValue(), b.at(row).doubleValue());
           };
         });
   }

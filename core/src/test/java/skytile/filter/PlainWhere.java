@@ -95,9 +95,9 @@ record PlainWhere(AlertColumns alerts, RandomGenerator random) {
             return Double.NaN;
           }
           return switch (name) {
-            case "log10" -> StrictMath.log10(x.getFirst());
+            case "log10" -> log10(x.getFirst());
             case "sqrt" -> Math.sqrt(x.getFirst());
-            case "power" -> StrictMath.pow(x.getFirst(), x.getLast());
+            case "power" -> power(x.getFirst(), x.getLast());
             case "least" -> x.getLast() < x.getFirst() ? x.getLast() : x.getFirst();
             case "greatest" -> x.getLast() > x.getFirst() ? x.getLast() : x.getFirst();
             default -> x.getFirst();
@@ -127,7 +127,7 @@ record PlainWhere(AlertColumns alerts, RandomGenerator random) {
     double[] error = alerts.doubles(AlertField.FLUX_ERR);
     return switch (random.nextInt(6)) {
       case 0 -> atom("snr", row -> error[row] > 0 ? Math.abs(flux[row]) / error[row] : Double.NaN);
-      case 1 -> atom("mag", row -> 31.4 - 2.5 * StrictMath.log10(Math.abs(flux[row])));
+      case 1 -> atom("mag", row -> 31.4 - 2.5 * log10(Math.abs(flux[row])));
       case 2, 3 -> atom(literal, _ -> Double.valueOf(literal));
       default ->
           atom(field.fieldName().toUpperCase(Locale.ROOT), row -> alerts.doubles(field)[row]);
@@ -256,6 +256,14 @@ record PlainWhere(AlertColumns alerts, RandomGenerator random) {
       return BigDecimal.valueOf(a.doubleValue() > 0 ? 1 : -1, -400);
     }
     return a instanceof Long whole ? BigDecimal.valueOf(whole) : new BigDecimal(a.doubleValue());
+  }
+
+  static double log10(double x) {
+    return x == 0 ? Double.NaN : StrictMath.log10(x);
+  }
+
+  static double power(double base, double exponent) {
+    return base == 0 && exponent < 0 ? Double.NaN : StrictMath.pow(base, exponent);
   }
 
   static Number abs(Number a) {

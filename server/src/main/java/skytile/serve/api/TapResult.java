@@ -3,7 +3,6 @@ package skytile.serve.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import de.siegmar.fastcsv.writer.CsvWriter;
-import de.siegmar.fastcsv.writer.QuoteStrategies;
 import java.io.BufferedOutputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.OutputStream;
@@ -19,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 import skytile.adql.AdqlQuery;
 import skytile.adql.TapColumn;
 import skytile.alert.ObjectRows;
+import skytile.arrow.CsvTableWriter;
 import skytile.serve.api.ObjectAnswers.Answer;
 import skytile.serve.api.VoTable.Rows;
 import skytile.serve.http.Call;
@@ -100,11 +100,7 @@ record TapResult(TapRequest request, AdqlQuery query, long asOf) {
   private void write(Rows rows, OutputStream out) {
     List<TapColumn> columns = query.columns();
     if (isCsv()) {
-      // Readers pass over an empty line, so a lone null is quoted.
-      CsvWriter csv =
-          CsvWriter.builder()
-              .quoteStrategy(columns.size() == 1 ? QuoteStrategies.EMPTY : QuoteStrategies.REQUIRED)
-              .build(out, UTF_8);
+      CsvWriter csv = CsvTableWriter.builder(columns.size()).build(out, UTF_8);
       csv.writeRecord(columns.stream().map(TapColumn::name).toList());
       var _ = rows.forEach(csv::writeRecord);
       Uncheck.run(csv::flush);
