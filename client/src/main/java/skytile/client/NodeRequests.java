@@ -42,7 +42,8 @@ public final class NodeRequests {
   public static HttpRequest.Builder to(HttpClient http, URI node, String target) {
     boolean asksForOwn =
         node.getScheme().equals("https") && http.sslParameters().getServerNames() != null;
-    return HttpRequest.newBuilder(Urls.below(asksForOwn ? byAddress(node) : node, target));
+    return HttpRequest.newBuilder(Urls.below(asksForOwn ? byAddress(node) : node, target))
+        .header("User-Agent", "skytile");
   }
 
   /** The JDK sends a chosen server name only where the URL has no name of its own. */

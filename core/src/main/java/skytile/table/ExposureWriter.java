@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
@@ -15,6 +16,7 @@ import org.apache.avro.file.DataFileConstants;
 import org.apache.avro.file.DataFileWriter;
 import org.apache.avro.io.DatumWriter;
 import org.apache.avro.io.Encoder;
+import skytile.exposure.Band;
 import skytile.exposure.Column;
 import skytile.exposure.Coverage;
 import skytile.exposure.Exposure;
@@ -51,6 +53,15 @@ public final class ExposureWriter {
       case CSV -> csv(exposure, declared, from, to);
       case AVRO -> avro(exposure, declared, from, to);
     };
+  }
+
+  /**
+   * Whether this class wrote a table, in Avro and with no declared column, as every release can.
+   */
+  public static boolean isOwnPlainAvro(ByteBuffer table) {
+    byte[] header = write(UploadFormat.AVRO, Exposure.blank(1, 0, Band.R, 0));
+    return table.remaining() >= header.length
+        && table.slice().limit(header.length).equals(ByteBuffer.wrap(header));
   }
 
   /** A row's values by their columns' numbers. */

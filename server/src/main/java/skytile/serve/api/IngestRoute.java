@@ -138,7 +138,7 @@ final class IngestRoute {
         tables.ifPresent(it -> held(mistakes, () -> parse(heading, it, List.of())));
         throw mistakes.getFirst();
       }
-      return save(parameters.orElseThrow(), tables.orElseThrow(), body);
+      return save(call, parameters.orElseThrow(), tables.orElseThrow(), body);
     }
   }
 
@@ -147,8 +147,10 @@ final class IngestRoute {
    * those of its time. So the body is read under a guess, and again if the ledger names others. A
    * fault under a guess may lie in a column that does not count, so it is not yet a refusal.
    */
-  private Response save(IngestParameters parameters, Tables tables, BodyReader.Body body) {
-    List<Column> columns = parameters.columns().orElse(usualColumns);
+  private Response save(
+      Call call, IngestParameters parameters, Tables tables, BodyReader.Body body) {
+    boolean knowsNoColumns = EarlierSender.sent(call, tables.detections());
+    List<Column> columns = parameters.columns().orElse(knowsNoColumns ? List.of() : usualColumns);
     boolean isGuess = parameters.columns().isEmpty();
     for (int reading = 0; reading < MAX_READINGS; reading++) {
       CheckedExposure checked;
@@ -173,6 +175,9 @@ final class IngestRoute {
       if (!(admission instanceof Admission.OtherColumns other)
           || parameters.columns().isPresent()) {
         return answer(admission, parameters, exposure, checked);
+      }
+      if (knowsNoColumns && Call.await(finder.from(exposure.id())).isEmpty()) {
+        throw EarlierSender.refusal(other.columns());
       }
       columns = other.columns();
       isGuess = false;
