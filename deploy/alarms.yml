@@ -94,7 +94,7 @@ groups:
         expr: skytile_watcher_chip_missing > 0
         labels: {severity: page}
         annotations:
-          summary: "Chip {{ $labels.chip }} missed its deadline or its exposure's seal, and exposures were saved without it."
+          summary: "Chip {{ $labels.chip }} missed its deadline, and exposures were saved without it."
 
       - alert: SkytileWatcherIsDown
         expr: up{job="skytile-watcher"} == 0

@@ -193,10 +193,18 @@ record Arrival(
 
   /** When the last of its paths, or else seals, came or changed, by the file system's clock. */
   Instant came() throws IOException {
+    return lastChange(paths.isEmpty() ? seals : paths);
+  }
+
+  /** The same at any depth. A folder's own time does not move when a file in it is written. */
+  Instant cameInFull() throws IOException {
+    return lastChange(Stream.concat(paths.stream(), tablesAndMissing().stream()).toList());
+  }
+
+  static Instant lastChange(List<Path> paths) throws IOException {
     Instant came = Instant.EPOCH;
-    for (Path path : paths.isEmpty() ? seals : paths) {
-      // A link may lead nowhere.
-      Instant changed = Files.exists(path) ? FileTimes.of(path).changed() : came;
+    for (Path path : paths) {
+      Instant changed = FileTimes.changeOf(path);
       came = changed.isAfter(came) ? changed : came;
     }
     return came;

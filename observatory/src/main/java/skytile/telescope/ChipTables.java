@@ -71,6 +71,11 @@ final class ChipTables {
     return Optional.of(chips);
   }
 
+  /** Whether no table of the exposure holds another one too. */
+  boolean areItsOwn(SpooledExposure spooled) {
+    return spooled.tables.stream().allMatch(table -> exposuresInTable.getOrDefault(table, 0L) == 1);
+  }
+
   /** Whether its tables hold several chips and differ by a word, as pos.csv and neg.csv do. */
   boolean mayBeByKind(SpooledExposure spooled) {
     List<Source> tables = spooled.tables.stream().map(reading.sources::get).toList();
@@ -80,26 +85,6 @@ final class ChipTables {
                 .distinct()
                 .count()
             > 1;
-  }
-
-  /**
-   * The chips of all tables but those that are wholly another exposure's. The number in the name of
-   * a raft's file is no chip, and counts as it is.
-   */
-  BitSet notOfOthers(SpooledExposure spooled) {
-    BitSet chips = new BitSet();
-    boolean isByRaft = spooled.tables.stream().anyMatch(table -> chipsOf(table).cardinality() > 1);
-    for (int table = 0; table < reading.sources.size(); table++) {
-      if (spooled.tables.contains(table) || exposuresInTable.getOrDefault(table, 0L) != 1) {
-        chips.or(chipsOf(table));
-        Path file = reading.sources.get(table).file();
-        String name = FileNames.nameOf(file);
-        if ((isByRaft || FileNames.isRaft(file)) && name.equals(FileNames.withoutChip(name))) {
-          FileNames.chip(file).ifPresent(chips::set);
-        }
-      }
-    }
-    return chips;
   }
 
   /**

@@ -101,6 +101,12 @@ final class CoverageFiles {
     Map<String, List<SpooledExposure>> byFolder =
         exposures.stream()
             .collect(groupingBy(each -> FileNames.folderOf(fileOf.apply(each)).toString()));
+    Map<String, List<SpooledExposure>> byFolderOfChipFolders =
+        exposures.stream()
+            .collect(
+                groupingBy(
+                    each -> String.valueOf(FileNames.folderOf(fileOf.apply(each)).getParent())));
+    byFolderOfChipFolders.forEach(byFolder::putIfAbsent);
     chains.forEach(
         (owner, chain) -> {
           Source table = tables.get(owner.table());
@@ -132,6 +138,7 @@ final class CoverageFiles {
                     .formatted(table.name(), found.isEmpty() ? "no" : found.size(), which));
           }
           found.getFirst().coverage.add(chain);
+          found.getFirst().coverageFiles.add(table.file());
         });
   }
 

@@ -3,15 +3,17 @@ package skytile.telescope;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -57,9 +59,20 @@ final class Deliveries {
   List<Parcel> earlierForms(Arrival arrival, List<Integer> missingChips) throws IOException {
     Parcel chosen = arrival.without(missingChips);
     List<Integer> marked = chipsOf(chosen.files().stream().filter(FileNames::isMissingChip));
+    Set<Path> byRows = new HashSet<>();
+    if (chosen.files().stream()
+        .anyMatch(it -> FileNames.isMissingChip(it) && !FileNames.isCoverage(it))) {
+      try (Staged staged = peek(arrival, chosen)) {
+        ChipCensus census = new ChipCensus(staged, chosen.files(), true);
+        staged.groups().forEach(each -> byRows.addAll(census.filesOfMarkedChips(each)));
+      } catch (BadInput aLateFileIsUnreadable) {
+        // Its name may still tell.
+      }
+    }
     return withAndWithoutCoverage(
         List.of(
             chosen,
+            chosen.except(byRows::contains),
             chosen.except(file -> FileNames.isTable(file) && FileNames.isOfChips(file, marked))));
   }
 
@@ -80,6 +93,43 @@ final class Deliveries {
           .ifPresent(forms::add);
     }
     return withAndWithoutCoverage(forms);
+  }
+
+  /** A job that deletes files by their age leaves part of an arrival, of which nothing is new. */
+  boolean isThinned(Arrival arrival) throws IOException, InterruptedException {
+    if (!sent.knows(arrival.name())) {
+      return false;
+    }
+    Parcel rest = arrival.without(sent.choiceFor(arrival).chips());
+    Set<Path> changed = new HashSet<>(rest.except(FileNames::isCoverage).files());
+    sent.unchangedSinceSent(arrival, rest.files()).forEach(changed::remove);
+    if (!changed.isEmpty() && !arrival.isChips()) {
+      return false;
+    }
+    try (Staged staged = peek(arrival, rest)) {
+      var saved = register.toNumber(staged.groups());
+      SavedRows rows = new SavedRows(staged, connection);
+      Numbering plan = Numbering.of(staged.groups(), saved, settings.withoutDoubts(), rows);
+      ChipCensus census = new ChipCensus(staged, rest.files(), true);
+      for (Numbering.Step step : plan.repeats()) {
+        census.filesOfMarkedChips(step.group()).forEach(changed::remove);
+        // A change of owner moves a file's time too. One that has gained rows is reported.
+        if (step.group().detections < Objects.requireNonNull(saved.get(step.id())).alerts()) {
+          staged.filesOf(step.group()).forEach(changed::remove);
+        }
+      }
+      return plan.fresh().isEmpty() && changed.isEmpty();
+    } catch (Staged.NoRows _) {
+      return changed.isEmpty();
+    } catch (BadInput reportedAtItsTurn) {
+      return false;
+    }
+  }
+
+  /** Reads the detections that are there, only to see whose they are. */
+  Staged peek(Arrival arrival, Parcel parcel) throws IOException {
+    Parcel tables = parcel.except(file -> FileNames.isCoverage(file) || !Files.isRegularFile(file));
+    return new Stager(tables, settings, arrival.isChips()).guess(List.of());
   }
 
   private static List<Parcel> withAndWithoutCoverage(List<Parcel> forms) {
@@ -189,7 +239,7 @@ final class Deliveries {
       try {
         // These come first, so that a change during the reading shows later.
         files = arrival.fingerprintWithout(parcel.missingChips());
-        came = arrival.came();
+        came = arrival.cameInFull();
         staged = staging.by(new Stager(parcel, settings, arrival.isChips()));
       } catch (Seal.Mismatch e) {
         throw Hold.waiting(arrival, String.valueOf(e.getMessage()));
@@ -230,36 +280,72 @@ final class Deliveries {
       return isNew() && sent.receipts.has(plan.fresh().getLast().id()) && contradicted().isEmpty();
     }
 
-    /** Its names were judged before it was read, and its tables may say otherwise. */
-    void checkChips(Readiness.Whole whole) throws Hold, InterruptedException {
+    /**
+     * Throws unless its new exposures are whole.
+     *
+     * @param next the arrival behind it, which may turn out to be more of the same exposure
+     */
+    void checkIsWhole(Readiness.Finished finished, Optional<Arrival> next)
+        throws Hold, IOException, InterruptedException {
+      if (finished.seal().isEmpty()) {
+        checkNothingIsLeftOver();
+      }
+      Wholeness judge = new Wholeness(staged, origin(finished.seal()));
       try {
-        if (arrival.isChips()) {
-          ChipSets.checkContent(staged, plan.fresh(), whole.chips(), parcel.missingChips());
-        } else {
-          new ChipSets(
-                  staged,
-                  List.of(),
-                  _ -> whole.seal().map(Seal::file).map(FileNames::absolute),
-                  true)
-              .check(plan.fresh(), settings.chips(), Optional.of(connection.get()));
-        }
+        judge.check(plan.fresh(), finished.chips(), Optional.of(connection.get()));
       } catch (BadInput e) {
         throw Hold.waiting(arrival, String.valueOf(e.getMessage()));
       }
+      boolean isUnlisted = finished.chips().filter(chips -> !chips.isEmpty()).isEmpty();
+      if (isUnlisted && next.isPresent() && judge.mayHaveOtherFiles(plan.fresh().getLast())) {
+        checkHasNoRestIn(next.get());
+      }
+      sent.note(judge.precedents());
     }
 
-    /** Those of {@code --chips} that have no file, if it has a file for each chip. */
-    List<Integer> chipsWithNoFile() {
-      List<Path> own = parcel.files().stream().filter(it -> !FileNames.isCoverage(it)).toList();
-      if (!arrival.isChips()
-          || own.stream().anyMatch(file -> FileNames.chip(file).isEmpty())
-          || staged.sources().stream().anyMatch(table -> table.chips().cardinality() > 1)) {
-        return List.of();
+    /** Where a name is used again, a file that names no exposure may be the earlier one's. */
+    private void checkNothingIsLeftOver() throws Hold, IOException {
+      List<Path> old = sent.unchangedSinceSent(arrival, parcel.files());
+      Set<Path> stamped = new HashSet<>();
+      staged.groups().forEach(each -> stamped.addAll(staged.filesOf(each)));
+      // A folder that was written early may have been renamed into this place.
+      if (old.stream().noneMatch(stamped::contains) && !old.isEmpty()) {
+        throw Hold.waiting(
+            arrival,
+            "%s has not changed since an earlier exposure of this name was sent. If it is of this one too, touch it"
+                .formatted(old.getFirst()));
       }
-      BitSet absent = (BitSet) settings.chips().orElseGet(BitSet::new).clone();
-      chipsOf(own.stream()).forEach(absent::clear);
-      staged.groups().forEach(each -> absent.andNot(each.chips));
-      return absent.stream().boxed().toList();
+    }
+
+    private Origin origin(Optional<Seal> seal) {
+      Map<Path, Seal> seals = new HashMap<>();
+      seal.ifPresent(own -> own.hashes().keySet().forEach(file -> seals.put(file, own)));
+      Origin.Kind ofSeveral =
+          seal.isPresent() ? Origin.Kind.WATCHED_AS_ONE : Origin.Kind.WATCHED_PARTS;
+      return new Origin(
+          arrival.isChips() ? ofSeveral : Origin.Kind.WATCHED_FILE,
+          parcel.files(),
+          seals,
+          Set.of(FileNames.folderOf(arrival.paths().getFirst())),
+          sent.precedents);
+    }
+
+    private void checkHasNoRestIn(Arrival next) throws Hold, IOException {
+      SpooledExposure own = plan.fresh().getLast().group();
+      try (Staged other = peek(next, Parcel.of(next.tablesAndMissing()))) {
+        for (SpooledExposure each : other.groups()) {
+          if (each.isOfTheSameVisit(own)
+              && each.detections > 0
+              && !each.chips.intersects(own.chips)) {
+            throw Hold.waiting(
+                arrival,
+                "%s holds other chips of %s; put all its files into one subfolder"
+                    .formatted(next.name(), own.stamp));
+          }
+        }
+      } catch (BadInput | NoSuchFileException reportedAtItsTurn) {
+        // It may be half written.
+      }
     }
 
     void send(Optional<Seal> seal) throws Hold, IOException, InterruptedException {
@@ -277,8 +363,7 @@ final class Deliveries {
         new Sender(connection, PATIENCE, sent.receipts, output)
             .deliver(staged, plan, settings.allowJumps() || wasAdmitted, _ -> arrival.name());
       } catch (Sender.Refusal refusal) {
-        // The file has passed every check but the comparison with what is saved. Any other refusal
-        // is about the token, a proxy or another sender.
+        // A refusal that is not told apart here is about the token or another sender.
         if (refusal.isOfColumns) {
           throw Hold.waiting(arrival, "the survey's columns have changed, so it is read again");
         } else if (refusal.status == 409 && !plan.repeats().isEmpty()) {
@@ -293,6 +378,9 @@ final class Deliveries {
               arrival,
               "it can go without chip %s only once every node has release 4. Until then, seal that, or mark it %s"
                   .formatted(Chips.format(parcel.missingChips()), FileNames.MISSING));
+        } else if (refusal.status == 400 || refusal.status == 413 || refusal.status == 415) {
+          // The cluster, or a proxy before it, will refuse the same body again.
+          throw Hold.faultIn(arrival, refusal);
         }
         throw refusal;
       }

@@ -116,6 +116,19 @@ final class FileNames {
     return RAFT.matcher(nameOf(file)).find();
   }
 
+  /** The same, unless a further number follows, as in {@code R22_S11.csv}. */
+  static boolean isOnlyARaft(Path file) {
+    return RAFT.matcher(nameOf(file))
+        .results()
+        .anyMatch(raft -> !NUMBER.matcher(nameOf(file)).find(raft.end()));
+  }
+
+  /** The same for all the chip files of one exposure. */
+  static String setOf(Path file) {
+    String stem = withoutChip(nameOf(file)).replace(MISSING, "");
+    return file.toAbsolutePath().getParent() + "/" + (stem.contains("*") ? stem : "");
+  }
+
   /** Such as {@code e7.csv}, {@code exp_007.csv} or {@code 20270105_0007.csv}. */
   static boolean countsExposures(Path file) {
     return EXPOSURE.matcher(bare(file)).matches();

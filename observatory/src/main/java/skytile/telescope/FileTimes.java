@@ -2,6 +2,8 @@ package skytile.telescope;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Instant;
@@ -17,6 +19,17 @@ record FileTimes(Instant born, Instant written, Instant changed) {
     Map<String, Object> all =
         Files.readAttributes(path, "unix:creationTime,lastModifiedTime,ctime");
     return new FileTimes(at(all, "creationTime"), at(all, "lastModifiedTime"), at(all, "ctime"));
+  }
+
+  /** Of a link that leads nowhere, the link's own; and the epoch for what is gone. */
+  static Instant changeOf(Path path) throws IOException {
+    try {
+      return Files.exists(path)
+          ? of(path).changed
+          : at(Files.readAttributes(path, "unix:ctime", LinkOption.NOFOLLOW_LINKS), "ctime");
+    } catch (NoSuchFileException _) {
+      return Instant.EPOCH;
+    }
   }
 
   private static Instant at(Map<String, Object> all, String name) {

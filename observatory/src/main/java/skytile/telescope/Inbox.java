@@ -28,6 +28,13 @@ record Inbox(List<Arrival> unsent, List<Arrival> temporary, List<Path> skips, Se
     return last.name();
   }
 
+  Optional<Arrival> after(Arrival arrival) {
+    return unsent.stream()
+        .dropWhile(each -> !each.name().equals(arrival.name()))
+        .skip(1)
+        .findFirst();
+  }
+
   /** Why an arrival with these exposures is not next by its id or, with none, by its name. */
   Optional<String> gap(Arrival arrival, Numbering plan) {
     Numbering.Step first = plan.fresh().getFirst();

@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -147,6 +148,17 @@ public final class Ingest {
                 all.filesOf(spooled).stream()
                     .filter(file -> FileNames.isOfChips(file, chips))
                     .forEach(late::add));
+    ChipCensus census = new ChipCensus(all, inputs.missingChips(), false);
+    if (all.groups().stream().anyMatch(each -> !census.filesOfMarkedChips(each).isEmpty())) {
+      var saved = register.toNumber(all.groups());
+      SavedRows rows = new SavedRows(all, client::orElseThrow);
+      for (Step step :
+          Numbering.of(all.groups(), saved, settings.withoutDoubts(), rows).repeats()) {
+        if (Objects.requireNonNull(saved.get(step.id())).alerts() < step.group().detections) {
+          late.addAll(census.filesOfMarkedChips(step.group()));
+        }
+      }
+    }
     late.forEach(file -> output.note(file + " was too late for its exposure, and is left out"));
     return late;
   }
@@ -243,12 +255,16 @@ public final class Ingest {
                 : Collections.emptyNavigableMap(),
             settings,
             new SavedRows(staged, client::orElseThrow));
-    ChipSets chipSets = new ChipSets(staged, inputs.missingChips(), inputs::sealOfAll, false);
-    Optional<String> gap = plan.gap(chipSets.ofExposures(inputs.skips()));
+    Optional<String> gap = plan.gap(new PartNames(staged, false).ofExposures(inputs.skips()));
     if (gap.isPresent() && !settings.allowGaps()) {
       throw new BadInput(gap.get());
     }
-    chipSets.check(plan.fresh(), settings.chips(), client);
+    // What was saved and lost can only go again as it was, and the log's hash sees to that.
+    List<Step> news = plan.fresh().stream().filter(step -> !receipts.has(step.id())).toList();
+    for (Step step : news) {
+      inputs.checkLeavesNoCoverageBehind(step.group(), staged.firstSource(step.group()).file());
+    }
+    new Wholeness(staged, inputs.origin()).check(news, settings.chips(), client);
     return plan;
   }
 

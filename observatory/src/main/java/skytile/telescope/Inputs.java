@@ -24,6 +24,7 @@ import skytile.world.BadInput;
  *
  * @param hashes what the seals demand, by {@link FileNames#absolute} path
  * @param seals for each sealed file, the longest seal that lists it
+ * @param sealedCoverage files of coverage beside the paths that have a seal, by their stems
  */
 record Inputs(
     List<Path> paths,
@@ -32,6 +33,7 @@ record Inputs(
     List<Path> missingChips,
     Map<Path, String> hashes,
     Map<Path, Seal> seals,
+    Map<String, Path> sealedCoverage,
     long fingerprint) {
   /** Time for a writer to show that it goes on. */
   private static final long QUIET_MILLIS = 1000;
@@ -74,6 +76,7 @@ record Inputs(
             missingChips,
             new HashMap<>(),
             new HashMap<>(),
+            sealedCoverageBeside(paths),
             Arrival.fingerprint(all));
     Set<Path> given = all.stream().map(FileNames::absolute).collect(Collectors.toSet());
     Set<String> givenUp =
@@ -85,6 +88,39 @@ record Inputs(
       }
     }
     return inputs;
+  }
+
+  private static Map<String, Path> sealedCoverageBeside(List<Path> paths) throws IOException {
+    List<Path> given =
+        paths.stream().map(FileNames::absolute).filter(it -> it.getParent() != null).toList();
+    Set<Path> folders = given.stream().map(FileNames::folderOf).collect(Collectors.toSet());
+    Set<String> stems = given.stream().map(FileNames::stem).collect(Collectors.toSet());
+    Map<String, Path> found = new HashMap<>();
+    for (Path folder : folders) {
+      for (Path seal : Files.isReadable(folder) ? Listing.children(folder) : List.<Path>of()) {
+        if (FileNames.isSeal(seal) && FileNames.isCoverage(FileNames.sealed(seal))) {
+          String stem = FileNames.stem(FileNames.sealed(seal));
+          if (stems.contains(stem) || stem.equals(folder.toString())) {
+            found.put(stem, FileNames.sealed(seal));
+          }
+        }
+      }
+    }
+    return found;
+  }
+
+  void checkLeavesNoCoverageBehind(SpooledExposure spooled, Path file) {
+    Path path = FileNames.absolute(file);
+    for (;
+        spooled.coverage.isEmpty() && path.getParent() != null;
+        path = FileNames.folderOf(path)) {
+      Path coverage = sealedCoverage.get(FileNames.stem(path));
+      if (coverage != null && !hashes.containsKey(coverage)) {
+        throw new BadInput(
+            "%s has the coverage %s; give that too, since it cannot be added later"
+                .formatted(spooled.stamp, coverage));
+      }
+    }
   }
 
   /** Its own, its folder's, and that of the loose chips that it is one of. */
@@ -152,12 +188,12 @@ record Inputs(
         Stream.concat(tables.stream(), missingChips.stream()).toList(), hashes, List.of());
   }
 
-  /** The seal that lists all of these files. */
-  Optional<Path> sealOfAll(List<Path> files) {
-    List<Path> all = files.stream().map(FileNames::absolute).toList();
-    return Optional.ofNullable(seals.get(all.getFirst()))
-        .filter(seal -> seal.hashes().keySet().containsAll(all))
-        .map(Seal::file);
+  Origin origin() {
+    Set<Path> roots =
+        paths.stream()
+            .map(it -> Listing.isFolder(it) ? FileNames.absolute(it) : FileNames.folderOf(it))
+            .collect(Collectors.toSet());
+    return new Origin(Origin.Kind.GIVEN, parcel().files(), seals, roots, new Precedents());
   }
 
   static String unfinished(Path temporary) {

@@ -8,9 +8,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 import skytile.client.Client.SavedExposure;
@@ -80,7 +82,7 @@ record Numbering(List<Step> repeats, List<Step> fresh) {
     if (keepsIds(spooled)) {
       plan.keepIds(spooled, saved, lastSaved);
     } else {
-      plan.numberOn(spooled, saved, lastSaved);
+      plan.numberOn(spooled, saved, lastSaved, hasSameRows);
       plan.checkApartInTime(saved);
     }
     plan.checkNoneIsSavedOtherwise(saved, hasSameRows);
@@ -121,28 +123,56 @@ record Numbering(List<Step> repeats, List<Step> fresh) {
   }
 
   private void numberOn(
-      List<SpooledExposure> spooled, Map<Long, SavedExposure> saved, long lastSaved) {
-    Map<List<Object>, List<Long>> savedAt = new HashMap<>();
-    saved.forEach(
-        (id, each) ->
-            savedAt
-                .computeIfAbsent(List.of(each.mjd(), each.band()), _ -> new ArrayList<>())
-                .add(id));
+      List<SpooledExposure> spooled,
+      Map<Long, SavedExposure> saved,
+      long lastSaved,
+      BiPredicate<Step, SavedExposure> hasSameRows) {
+    NavigableMap<Double, List<SavedExposure>> unclaimed = new TreeMap<>();
+    saved
+        .values()
+        .forEach(it -> unclaimed.computeIfAbsent(it.mjd(), _ -> new ArrayList<>()).add(it));
     Comparator<ExposureStamp> byTime =
         Comparator.comparingDouble(ExposureStamp::mjd)
             .thenComparing(ExposureStamp::band)
             .thenComparingLong(ExposureStamp::id);
-    for (SpooledExposure group :
-        spooled.stream().sorted(Comparator.comparing(g -> g.stamp, byTime)).toList()) {
-      List<Long> ids = savedAt.get(List.of(group.stamp.mjd(), group.stamp.band().letter()));
-      if (ids == null || ids.isEmpty()) {
-        long previous = lastSaved + fresh.size();
-        fresh.add(new Step(group, previous + 1, previous));
-      } else {
-        long id = ids.removeFirst();
-        repeats.add(new Step(group, id, id - 1));
+    List<SpooledExposure> inOrder =
+        spooled.stream().sorted(Comparator.comparing(g -> g.stamp, byTime)).toList();
+    Map<SpooledExposure, Step> exact = new HashMap<>();
+    for (SpooledExposure group : inOrder) {
+      claim(group, unclaimed, 0, (_, _) -> true).ifPresent(step -> exact.put(group, step));
+    }
+    // An exposure has its earliest chip's time, which moves if that chip came late or is gone.
+    BiPredicate<Step, SavedExposure> hasMoved =
+        (step, one) ->
+            step.group().stamp.id() != ExposureStamp.NO_ID
+                && (one.mjd() > step.group().stamp.mjd()
+                    || (step.group().detections < one.alerts() && hasSameRows.test(step, one)));
+    for (SpooledExposure group : inOrder) {
+      long previous = lastSaved + fresh.size();
+      Optional.ofNullable(exact.get(group))
+          .or(() -> claim(group, unclaimed, SpooledExposure.SAME_TIME_DAYS, hasMoved))
+          .ifPresentOrElse(repeats::add, () -> fresh.add(new Step(group, previous + 1, previous)));
+    }
+  }
+
+  /** Takes out the first saved exposure of its band, within so many days, that it is. */
+  private static Optional<Step> claim(
+      SpooledExposure group,
+      NavigableMap<Double, List<SavedExposure>> unclaimed,
+      double days,
+      BiPredicate<Step, SavedExposure> isIt) {
+    double mjd = group.stamp.mjd();
+    for (List<SavedExposure> near : unclaimed.subMap(mjd - days, true, mjd + days, true).values()) {
+      for (int at = 0; at < near.size(); at++) {
+        SavedExposure one = near.get(at);
+        Step step = new Step(group, one.exposureId(), one.exposureId() - 1);
+        if (one.band().equals(group.stamp.band().letter()) && isIt.test(step, one)) {
+          near.remove(at);
+          return Optional.of(step);
+        }
       }
     }
+    return Optional.empty();
   }
 
   /**
@@ -173,16 +203,21 @@ record Numbering(List<Step> repeats, List<Step> fresh) {
 
   /** Without an id, nothing tells one exposure's chips from exposures in quick succession. */
   private void checkApartInTime(NavigableMap<Long, SavedExposure> saved) {
-    double previousMjd = saved.isEmpty() ? 0 : saved.lastEntry().getValue().mjd();
+    NavigableSet<Double> times = new TreeSet<>();
+    saved.values().forEach(each -> times.add(each.mjd()));
     for (Step step : fresh) {
       ExposureStamp stamp = step.group().stamp;
-      double days = Math.abs(stamp.mjd() - previousMjd);
-      if (stamp.id() == ExposureStamp.NO_ID && days > 0 && days < SpooledExposure.SAME_TIME_DAYS) {
+      double second = SpooledExposure.SAME_TIME_DAYS;
+      Optional<Double> near =
+          times.subSet(stamp.mjd() - second, false, stamp.mjd() + second, false).stream()
+              .filter(mjd -> mjd != stamp.mjd())
+              .findFirst();
+      if (stamp.id() == ExposureStamp.NO_ID && near.isPresent()) {
         throw new BadInput(
             "%s is under a second from the one at mjd %s, so they may be chips of one exposure; say which rows belong together with an exposureId column, exposureId=N in the path, or --id"
-                .formatted(stamp, previousMjd));
+                .formatted(stamp, near.get()));
       }
-      previousMjd = stamp.mjd();
+      times.add(stamp.mjd());
     }
   }
 

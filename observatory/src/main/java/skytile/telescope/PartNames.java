@@ -3,6 +3,7 @@ package skytile.telescope;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
@@ -12,7 +13,10 @@ import skytile.table.ExposureStamp;
 import skytile.telescope.FileReading.Source;
 import skytile.telescope.Numbering.Step;
 
-/** Whether the name of an exposure's only file leaves room for other files of that exposure. */
+/**
+ * The signs, in the name of an exposure's only file, that it has others. They matter only where the
+ * operator has listed no chips.
+ */
 final class PartNames {
   /** Its last number is no id, even where the two happen to be equal. */
   private static final Pattern PART =
@@ -44,44 +48,42 @@ final class PartNames {
         .forEach(source -> countedNames.add(FileNames.apartFromChip(source.file())));
   }
 
-  /** Whether it plainly is one chip's or one raft's, so that its seal says nothing of the rest. */
-  boolean isAPart(SpooledExposure spooled, boolean isAsked) {
+  /** Whether it seems one chip's or one raft's, so that its seal says nothing of the rest. */
+  boolean isAPart(SpooledExposure spooled) {
+    return isPlainlyAPart(spooled)
+        || (isNamedAsAChip(spooled) && !staged.firstSource(spooled).chips().isEmpty());
+  }
+
+  /** The same, but for a number that may count exposures and only happen to be its rows' chip. */
+  boolean isPlainlyAPart(SpooledExposure spooled) {
     Path file = staged.firstSource(spooled).file();
     return FileNames.isRaft(file)
         || FileNames.namesAChip(file)
-        || (isNamedAsAChip(spooled, isAsked) && (hasItsFolder(spooled) || countsParts(spooled)));
+        || (isAlone(spooled) && FileNames.namesAChip(folderOf(spooled)))
+        || (isNamedAsAChip(spooled) && (hasItsFolder(spooled) || countsParts(spooled)));
   }
 
-  /**
-   * Whether it is not plainly named for the whole exposure.
-   *
-   * @param isAsked whether the user has listed chips, and so said that exposures come in parts
-   */
-  boolean mayBeAPart(Step step, boolean isAsked) {
+  /** Whether it is not plainly named for the whole exposure. */
+  boolean mayBeAPart(Step step) {
     SpooledExposure spooled = step.group();
     Source source = staged.firstSource(spooled);
     String name = nameOf(spooled);
     String id = "0*(%s|%s)".formatted(step.id(), spooled.stamp.id());
-    boolean comeInParts = isAsked || othersSpanFiles;
     if (spooled.spansFiles || ParquetExport.isShardFile(source.file())) {
       return false;
     } else if (countsParts(spooled)
         || (isAlone(spooled) && FileNames.namesAChip(folderOf(spooled)))) {
       return true;
     } else if (name.matches("[0-9]+")) {
-      return hasItsFolder(spooled)
-          || (isAlone(spooled) && (name.matches(id) ? othersSpanFiles : comeInParts));
+      return hasItsFolder(spooled) || (isAlone(spooled) && othersSpanFiles);
     } else if (name.matches("(.*[^0-9])?" + id) && !othersSpanFiles) {
       return hasItsFolder(spooled) && isOnlyOn(source, FileNames.chip(source.file()).orElse(-1));
     } else if (hasItsFolder(spooled)) {
       return true;
     }
     // Without a chip column, only a number could tell one part from another.
-    boolean couldBeOne =
-        source.namesItsChip()
-            ? othersSpanFiles || !name.matches(".*[0-9]")
-            : name.matches(".*[-_.][0-9]{1,3}");
-    return comeInParts && couldBeOne && !FileNames.countsExposures(source.file());
+    boolean couldBeOne = source.namesItsChip() || name.matches(".*[-_.][0-9]{1,3}");
+    return othersSpanFiles && couldBeOne && !FileNames.countsExposures(source.file());
   }
 
   /** As in {@code R0}, {@code half2}, or {@code e7_01}, where a number follows the exposure's. */
@@ -113,7 +115,30 @@ final class PartNames {
   }
 
   /** Whether its file is called {@code ccd3.csv} or {@code 3.csv}, or {@code e7_003.csv}. */
-  boolean isNamedAsAChip(SpooledExposure spooled, boolean isAsked) {
+  boolean isNamedAsAChip(SpooledExposure spooled) {
+    return isNamedAsAChip(spooled, false);
+  }
+
+  /** Those that can give up an exposure. The others only set one chip's file aside. */
+  List<Path> ofExposures(List<Path> skips) {
+    Set<String> chipNames = new HashSet<>();
+    for (SpooledExposure spooled : skips.isEmpty() ? List.<SpooledExposure>of() : staged.groups()) {
+      Path file = staged.firstSource(spooled).file();
+      if (spooled.spansFiles
+          || (isNamedAsAChip(spooled, true)
+              && FileNames.chip(file).orElse(-1) != spooled.stamp.id())) {
+        chipNames.add(FileNames.apartFromChip(file));
+      }
+    }
+    return skips.stream()
+        .filter(
+            skip ->
+                (FileNames.nameOf(skip).matches("[0-9]+\\.skip") && !Listing.isFolder(skip))
+                    || !chipNames.contains(FileNames.apartFromChip(FileNames.unskipped(skip))))
+        .toList();
+  }
+
+  private boolean isNamedAsAChip(SpooledExposure spooled, boolean isWary) {
     Source first = staged.firstSource(spooled);
     String name = FileNames.nameOf(first.file());
     OptionalInt chip = FileNames.chip(first.file());
@@ -123,7 +148,7 @@ final class PartNames {
     } else if (chip.isEmpty()) {
       return false;
     } else if (!first.namesItsChip()) {
-      return isOnlyANumber || (isAsked && Counters.in(name).size() > 1);
+      return isOnlyANumber || (isWary && Counters.in(name).size() > 1);
     }
     // In n1_0003.csv the 3 can only be exposure 3's id, but in e3_003.csv the id is given before.
     boolean isItsId =

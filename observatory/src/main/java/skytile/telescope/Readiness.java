@@ -9,7 +9,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,12 +20,14 @@ import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import skytile.exposure.Chips;
 import skytile.world.BadInput;
 
 /**
- * Judges, from one look at an arrival, whether it is whole. Only its writer knows, and says so by a
- * {@link Seal} or by keeping one of the {@link Promises}. The hashes are checked later, on the very
- * bytes that are parsed.
+ * Judges, from one look at an arrival, whether its files are finished, and which chips are past
+ * their deadline. Only its writer knows, and says so by a {@link Seal} or by keeping one of the
+ * {@link Promises}. The hashes are checked later, on the very bytes that are parsed, and then
+ * {@link Wholeness} judges whether those files are all of the exposure.
  */
 final class Readiness {
   /** A seal is empty for a moment as it is written, and a copy gets its time last. */
@@ -32,23 +36,19 @@ final class Readiness {
   /** Time for a seal or a coverage to follow a file that was renamed in. */
   private static final Duration RENAME_AGE = Duration.ofSeconds(1);
 
-  /** On whose word an arrival goes. */
-  enum Basis {
-    OWN_SEAL,
-    CHIP_SEALS,
-    PROMISE,
-    DEADLINE
-  }
+  /** Where nothing else says that the last chip has come. */
+  private static final String DEFAULT_CHIPS = "0-199";
 
   /**
-   * What may be sent.
+   * What may be read.
    *
-   * @param chips those whose files are there by name, and must turn out to hold them
+   * @param chips those that it is held to, if any are stated
    */
-  record Whole(Parcel parcel, Basis basis, Optional<Seal> seal, BitSet chips) {}
+  record Finished(Parcel parcel, Optional<Seal> seal, Optional<BitSet> chips) {}
 
   private final Arrival arrival;
   private final Promises promises;
+  private final Stillness stillness;
   private final Duration still;
   private final Listing inside;
   private final List<Path> files;
@@ -61,10 +61,11 @@ final class Readiness {
   /** The files that cannot go, or have yet to come, each with the reason. */
   private final Map<Path, String> doubts = new LinkedHashMap<>();
 
-  private Readiness(Arrival arrival, Promises promises, Duration still) throws IOException {
+  private Readiness(Arrival arrival, Promises promises, Stillness stillness) throws IOException {
     this.arrival = arrival;
     this.promises = promises;
-    this.still = still;
+    this.stillness = stillness;
+    still = stillness.of(arrival);
     inside = arrival.listing();
     files = inside.named().stream().filter(FileNames::standsForAChip).toList();
     listedSeals =
@@ -72,27 +73,33 @@ final class Readiness {
   }
 
   /**
-   * Throws unless the arrival is whole.
+   * Throws unless the arrival's files are finished.
    *
-   * @param chips those that chip files without a common seal must have, or none for any
+   * @param chips those that the operator has stated; an empty set is {@code any}
    * @param givenUp the chips that it was decided to go without
-   * @param still how long nothing has come for it
    */
-  static Whole of(
-      Arrival arrival, Promises promises, BitSet chips, List<Integer> givenUp, Duration still)
+  static Finished of(
+      Arrival arrival,
+      Promises promises,
+      Optional<BitSet> chips,
+      List<Integer> givenUp,
+      Stillness stillness)
       throws Hold, IOException {
     try {
-      Readiness look = new Readiness(arrival, promises, still);
+      Readiness look = new Readiness(arrival, promises, stillness);
       Optional<Seal> own = arrival.ownSeal();
       return own.isPresent()
-          ? look.bySeal(own.get(), givenUp)
-          : look.byParts(arrival.isChips() ? chips : new BitSet(), givenUp);
+          ? look.bySeal(own.get(), chips, givenUp)
+          : look.byParts(
+              arrival.isChips() ? chips.or(() -> Optional.of(Chips.parse(DEFAULT_CHIPS))) : chips,
+              givenUp);
     } catch (BadInput e) {
       throw Hold.faultIn(arrival, e);
     }
   }
 
-  private Whole bySeal(Seal seal, List<Integer> givenUp) throws Hold, IOException {
+  private Finished bySeal(Seal seal, Optional<BitSet> chips, List<Integer> givenUp)
+      throws Hold, IOException {
     take(seal);
     for (Path file : tables()) {
       boolean isListed = hashes.containsKey(FileNames.absolute(file));
@@ -118,8 +125,15 @@ final class Readiness {
                     FileNames.isMissingChip(file)
                         && !hashes.containsKey(FileNames.absolute(file))
                         && listed.contains(placeOf(file)));
-    waitForDoubts(givenUp);
-    return new Whole(parcel.without(givenUp), Basis.OWN_SEAL, Optional.of(seal), new BitSet());
+    // The deadline is only for the chips that the seal lacks.
+    Set<Path> expected = new HashSet<>(hashes.keySet());
+    parcel.files().stream()
+        .filter(FileNames::isMissingChip)
+        .map(FileNames::absolute)
+        .forEach(expected::add);
+    List<Integer> late = late(chips, expected, givenUp);
+    waitForDoubts(late);
+    return new Finished(parcel.without(late), Optional.of(seal), chips);
   }
 
   private void awaitCoverageOf(Path seal) throws IOException {
@@ -129,7 +143,7 @@ final class Readiness {
     }
   }
 
-  private Whole byParts(BitSet chips, List<Integer> givenUp) throws Hold, IOException {
+  private Finished byParts(Optional<BitSet> chips, List<Integer> givenUp) throws Hold, IOException {
     Path first = arrival.paths().getFirst();
     boolean isFolder = Listing.isFolder(first);
     boolean isMarked = isFolder && isMarked(first);
@@ -153,48 +167,79 @@ final class Readiness {
         new Parcel(files, hashes, List.of())
             .except(file -> setAside.contains(FileNames.absolute(file)));
 
-    BitSet absent = (BitSet) chips.clone();
-    parcel.files().forEach(file -> FileNames.chip(file).ifPresent(absent::clear));
-    givenUp.forEach(absent::clear);
-    List<Integer> late = late(chips, absent, givenUp);
-    late.forEach(absent::clear);
-    if (!absent.isEmpty()) {
-      throw Hold.waiting(arrival, ChipSets.describe(absent, "--chips") + orSealAll());
+    if (isPastTheDeadline() && lateBy(chips, parcel.files(), givenUp).isPresent()) {
+      doubtMismatches(_ -> true);
+    }
+    Set<Path> doubted =
+        doubts.keySet().stream().map(FileNames::absolute).collect(Collectors.toSet());
+    List<Path> sound =
+        parcel.files().stream().filter(it -> !doubted.contains(FileNames.absolute(it))).toList();
+    List<Integer> late = late(chips, sound, givenUp);
+    parcel = parcel.without(late);
+    BitSet listed = chips.filter(_ -> arrival.isChips()).orElseGet(BitSet::new);
+    // With fewer files than chips, it is not worth reading.
+    if (ofChips(parcel.files()).size() + late.size() < listed.cardinality()) {
+      BitSet absent = unnamed(listed, parcel.files(), late);
+      throw Hold.waiting(
+          arrival,
+          Wholeness.describe(absent, "--chips")
+              + ". If it is not divided by chip, its writer may run: skytile seal "
+              + arrival.sealName());
     }
     waitForDoubts(late);
     boolean isPromisedWhole = isMarked || hasSettled() || (isFolder && promises.renames());
-    if (arrival.isChips() && chips.isEmpty() && !isPromisedWhole) {
-      throw Hold.waiting(arrival, "nothing shows that all its chips have come" + orSealAll());
+    if (arrival.isChips() && listed.isEmpty() && !isPromisedWhole) {
+      throw Hold.waiting(
+          arrival,
+          "nothing shows that all its chips have come. If it is whole as it is, its writer may run:"
+              + " skytile seal "
+              + arrival.sealName());
     }
-    BitSet named = (BitSet) chips.clone();
-    late.forEach(named::clear);
-    files.stream()
-        .filter(FileNames::isMissingChip)
-        .forEach(file -> FileNames.chip(file).ifPresent(named::clear));
-    Basis basis = !late.isEmpty() ? Basis.DEADLINE : isSealed ? Basis.CHIP_SEALS : Basis.PROMISE;
-    return new Whole(parcel.without(late), basis, Optional.empty(), named);
+    return new Finished(parcel, Optional.empty(), chips);
   }
 
-  private String orSealAll() {
-    return ". If it is whole as it is, its writer may run: skytile seal " + arrival.sealName();
-  }
-
-  /** Those that were given up, and the unsealed ones if they are few and past the deadline. */
-  private List<Integer> late(BitSet chips, BitSet absent, List<Integer> givenUp)
-      throws IOException {
-    int most = Math.min(Math.max(1, chips.cardinality() / 10), chips.cardinality() - 1);
-    if (promises.chipDeadline().filter(this::isStillFor).isEmpty() || absent.cardinality() > most) {
-      return givenUp;
-    }
-    doubtMismatches(_ -> true);
-    BitSet late = (BitSet) absent.clone();
-    doubts.keySet().forEach(file -> chipOf(file).ifPresent(late::set));
-    givenUp.forEach(late::clear);
-    if (late.cardinality() > most) {
-      return givenUp;
-    }
+  /**
+   * Those that were given up, and those with no sound file if they are few and past the deadline.
+   */
+  private List<Integer> late(
+      Optional<BitSet> chips, Collection<Path> sound, List<Integer> givenUp) {
+    BitSet late =
+        lateBy(chips, sound, givenUp).filter(_ -> isPastTheDeadline()).orElseGet(BitSet::new);
     givenUp.forEach(late::set);
     return late.stream().boxed().toList();
+  }
+
+  /** The chips that none of these files is named for, unless they are too many to go without. */
+  private Optional<BitSet> lateBy(
+      Optional<BitSet> chips, Collection<Path> some, List<Integer> givenUp) {
+    BitSet listed = chips.filter(_ -> arrival.isChips()).orElseGet(BitSet::new);
+    BitSet late = unnamed(listed, some, givenUp);
+    BitSet named = new BitSet();
+    ofChips(some).forEach(file -> FileNames.chip(file).ifPresent(named::set));
+    if (named.cardinality() == listed.cardinality()
+        && named.cardinality() == ofChips(some).size()
+        && named.nextSetBit(0) == listed.nextSetBit(0) + 1) {
+      late.clear(); // The names may count from 1, which only the rows can tell.
+    }
+    int most = Math.min(Math.max(1, listed.cardinality() / 10), listed.cardinality() - 1);
+    return Optional.of(late).filter(_ -> late.cardinality() <= most);
+  }
+
+  private static BitSet unnamed(BitSet listed, Collection<Path> some, List<Integer> givenUp) {
+    BitSet unnamed = (BitSet) listed.clone();
+    ofChips(some).forEach(file -> FileNames.chip(file).ifPresent(unnamed::clear));
+    givenUp.forEach(unnamed::clear);
+    return unnamed;
+  }
+
+  private static List<Path> ofChips(Collection<Path> some) {
+    return some.stream()
+        .filter(it -> FileNames.standsForAChip(it) && !FileNames.isCoverage(it))
+        .toList();
+  }
+
+  private boolean isPastTheDeadline() {
+    return promises.chipDeadline().filter(this::isStillFor).isPresent();
   }
 
   /** A writer that began again, and died, has left a seal that is no longer of its file. */
@@ -276,6 +321,10 @@ final class Readiness {
       doubt = Writers.signOfWork(file);
       if (doubt.isEmpty() && Writers.endsWithinALine(file) && !Seal.isBlank(seal)) {
         doubt = Optional.of(file + " is empty or ends within a line; if it is whole, seal it");
+      } else if (doubt.isEmpty() && !hasSettled() && breaksThePromiseOfRenames(file)) {
+        doubt =
+            Optional.of(
+                file + " was written in place, despite --trust-renames; if it is whole, seal it");
       }
     } else if (promises.renames() || promises.settle().isPresent()) {
       doubt = Optional.of("it goes once it has stopped changing");
@@ -283,6 +332,12 @@ final class Readiness {
       doubt = Optional.of(lacksSeal(file));
     }
     doubt.ifPresent(reason -> doubts.put(file, reason));
+  }
+
+  private boolean breaksThePromiseOfRenames(Path file) throws IOException {
+    return stillness.wasWrittenInPlace(arrival, file)
+        && !Seal.isBlank(FileNames.sealOf(file))
+        && !Seal.isBlank(FileNames.sealOf(arrival.paths().getFirst()));
   }
 
   /** rsync -a brings a marker before the files, and may leave those stale or out. */
@@ -344,7 +399,9 @@ final class Readiness {
     if (FileNames.isCoverage(named)) {
       return "coverage";
     }
-    return chip.isPresent() ? "chip " + chip.getAsInt() : nameOf(named).replace(MISSING, "");
+    String place =
+        chip.isPresent() ? "chip " + chip.getAsInt() : nameOf(named).replace(MISSING, "");
+    return FileNames.folderOf(named) + "/" + place;
   }
 
   private static Set<String> places(List<Path> files) {

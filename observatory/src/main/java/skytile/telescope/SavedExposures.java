@@ -5,7 +5,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -52,14 +51,15 @@ final class SavedExposures {
     return saved.isEmpty() ? 0 : saved.lastKey();
   }
 
-  Optional<Boolean> lastHasCoverage() throws InterruptedException {
+  /** For those of the last ten ids, in order. */
+  List<Boolean> recentHaveCoverage() throws InterruptedException {
     return client
         .get()
-        .json("/v1/exposures?from=" + Math.max(1, lastId()), "exposures")
+        .json("/v1/exposures?from=" + Math.max(1, lastId() - 9), "exposures")
         .required("exposures")
         .valueStream()
         .map(each -> each.path("hasCoverage").asBoolean())
-        .reduce((_, last) -> last);
+        .toList();
   }
 
   /**

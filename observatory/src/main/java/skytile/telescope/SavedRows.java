@@ -13,8 +13,9 @@ import skytile.telescope.Numbering.Step;
 import skytile.world.Unavailable;
 
 /**
- * Whether a staged exposure has the positions and fluxes of a saved one, in any order. Its content
- * hash cannot tell, since that covers the time and the chips too, which a release may read anew.
+ * Whether a staged exposure has only positions and fluxes that a saved one has, in any order. Its
+ * content hash cannot tell, since that covers the time and the chips too, which a release may read
+ * anew.
  */
 record SavedRows(Staged staged, Supplier<Client> client)
     implements BiPredicate<Step, SavedExposure> {
@@ -27,7 +28,9 @@ record SavedRows(Staged staged, Supplier<Client> client)
             .sorted()
             .toArray();
     try {
-      return Arrays.equals(rows, published(saved.exposureId()).sorted().toArray());
+      int[] theirs = published(saved.exposureId()).sorted().toArray();
+      return (rows.length > 0 || theirs.length == 0)
+          && Arrays.stream(rows).allMatch(row -> Arrays.binarySearch(theirs, row) >= 0);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new Unavailable("interrupted while reading exposure " + saved.exposureId());

@@ -1,6 +1,8 @@
 package skytile.telescope;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_16;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.io.InputStream;
@@ -111,6 +113,10 @@ record Seal(Path file, Map<Path, String> hashes) {
       byte[] bytes = in.readNBytes(MAX_BYTES + 1);
       BadInput.require(bytes.length <= MAX_BYTES, file + " is over 16 MiB, so it is no seal");
       String text = new String(bytes, ISO_8859_1).replaceFirst("^\u00EF\u00BB\u00BF", "");
+      if (text.startsWith("\u00FF\u00FE") || text.startsWith("\u00FE\u00FF")) {
+        // As Windows PowerShell's > writes it.
+        text = new String(new String(bytes, UTF_16).getBytes(UTF_8), ISO_8859_1);
+      }
       return Optional.of(Arrays.stream(text.split("\r?\n")).filter(it -> !it.isBlank()).toList());
     } catch (NoSuchFileException _) {
       return Optional.empty();

@@ -4,9 +4,10 @@ import static skytile.telescope.LogFile.ID;
 import static skytile.telescope.LogFile.MJD;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -32,6 +33,8 @@ import skytile.table.ExposureStamp;
  *   <li>{@code NAME FINGERPRINT ID MJD FILES OWN-ID CAME saved}, which up to release 3.0 ended
  *       after the MJD.
  * </ul>
+ *
+ * <p>A line {@code FORM CHIPS held} is one of the {@link Precedents}.
  */
 final class SentLog {
   /**
@@ -56,8 +59,6 @@ final class SentLog {
     static final Choice NONE = new Choice(0, List.of());
   }
 
-  private record Sealed(String digest, boolean listsCoverage) {}
-
   private record NameAndTime(String name, double mjd) {}
 
   private record Key(String name, long fingerprint) {
@@ -67,12 +68,13 @@ final class SentLog {
   }
 
   final Receipts receipts;
+  final Precedents precedents = new Precedents();
   private final LogFile log;
   private final Map<Key, Proof> sent = new HashMap<>();
   private final Map<String, Proof> newestByName = new HashMap<>();
   private final Map<String, Choice> choices = new HashMap<>();
   private final Map<NameAndTime, List<Integer>> missingChips = new HashMap<>();
-  private final Map<String, Sealed> seals = new HashMap<>();
+  private final Map<String, String> seals = new HashMap<>();
   private final Map<Integer, Instant> lastLacked = new HashMap<>();
 
   /** Known once the log has been compared with the cluster. */
@@ -95,12 +97,10 @@ final class SentLog {
               Instant time = Instant.parse(line.group("time"));
               Chips.parse(line.group("chips")).stream().forEach(chip -> lastLacked.put(chip, time));
             });
+    LogFile.matching(lines, "held", " (?<chips>[-,0-9]+)")
+        .forEach(line -> precedents.add(LogFile.nameIn(line), Chips.parse(line.group("chips"))));
     LogFile.matching(lines, "sealed", " (?<digest>\\S+) (?<coverage>true|false)")
-        .forEach(
-            line ->
-                seals.put(
-                    LogFile.nameIn(line),
-                    new Sealed(line.group("digest"), line.group("coverage").equals("true"))));
+        .forEach(line -> seals.put(LogFile.nameIn(line), line.group("digest")));
   }
 
   private static Proof proofIn(Matcher line) {
@@ -181,36 +181,27 @@ final class SentLog {
     return newestByName.containsKey(name);
   }
 
-  /**
-   * Whether an arrival of this name is saved, and none of these tables has come or changed since.
-   */
-  boolean isNewerThanItsTables(Arrival arrival) throws IOException {
+  /** Those of its files that were there, as they are, when an arrival of its name was sent. */
+  List<Path> unchangedSinceSent(Arrival arrival, List<Path> files) throws IOException {
     Proof proof = newestByName.get(arrival.name());
-    if (proof == null || proof.files.isEmpty()) {
-      return false;
-    }
-    for (Path file : arrival.without(choiceFor(arrival).chips).files()) {
-      if (!Files.exists(file) || FileTimes.of(file).changed().isAfter(proof.came)) {
-        return false;
+    List<Path> unchanged = new ArrayList<>();
+    for (Path file : files) {
+      if (proof != null
+          && proof.files.isPresent()
+          && !Arrival.lastChange(List.of(file)).isAfter(proof.came)) {
+        unchanged.add(file);
       }
     }
-    return true;
+    return unchanged;
   }
 
   /** Whether the exposure of just this seal is saved. */
   boolean hasSealed(Arrival arrival, Seal seal) {
-    Sealed sealed = seals.get(arrival.name());
-    return knows(arrival.name()) && sealed != null && sealed.digest.equals(seal.digest());
+    return knows(arrival.name()) && seal.digest().equals(seals.get(arrival.name()));
   }
 
   boolean hasASealOf(String name) {
     return seals.containsKey(name);
-  }
-
-  /** Whether the last arrival's writer put its coverage into its seal. */
-  boolean lastSealListedCoverage() {
-    Sealed sealed = seals.get(last().name);
-    return sealed != null && sealed.listsCoverage;
   }
 
   /** The arrival that was saved last. With none, its name is "". */
@@ -240,6 +231,15 @@ final class SentLog {
     }
   }
 
+  void note(Precedents seen) throws IOException {
+    for (Map.Entry<String, BitSet> each : seen.widestByForm().entrySet()) {
+      if (precedents.add(each.getKey(), each.getValue())) {
+        String chips = Chips.format(each.getValue().stream().boxed().toList());
+        log.append(LogFile.line(each.getKey(), chips, "held"));
+      }
+    }
+  }
+
   void noteLack(Arrival arrival, List<Integer> chips) throws IOException {
     log.append(LogFile.line(arrival.name(), Chips.format(chips), Instant.now(), "lacked"));
   }
@@ -253,7 +253,7 @@ final class SentLog {
     String lines = "";
     if (seal.isPresent()) {
       boolean listsCoverage = seal.get().hashes().keySet().stream().anyMatch(FileNames::isCoverage);
-      seals.put(arrival.name(), new Sealed(seal.get().digest(), listsCoverage));
+      seals.put(arrival.name(), seal.get().digest());
       lines = LogFile.line(arrival.name(), seal.get().digest(), listsCoverage, "sealed");
     }
     log.append(

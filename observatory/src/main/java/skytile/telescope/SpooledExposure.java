@@ -1,5 +1,6 @@
 package skytile.telescope;
 
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -24,6 +25,7 @@ final class SpooledExposure {
   final NavigableSet<Integer> tables = new TreeSet<>();
   final Spool.Chain rows = new Spool.Chain();
   final List<Spool.Chain> coverage = new ArrayList<>();
+  final List<Path> coverageFiles = new ArrayList<>();
 
   /** The chips that are marked as missing, or may have lost a row. */
   final BitSet uncovered = new BitSet();
@@ -39,6 +41,9 @@ final class SpooledExposure {
   int detections;
   final BitSet chips = new BitSet();
   Optional<String> misfit = Optional.empty();
+
+  /** The chips whose coverage is sent, and so gives limits. */
+  final BitSet limiting = new BitSet();
 
   /** The chips that have a table, if the rows come as a table for each chip. */
   Optional<BitSet> chipTables = Optional.empty();
@@ -72,6 +77,12 @@ final class SpooledExposure {
     stamp = earliest;
     latestMjd = latest;
     return true;
+  }
+
+  boolean isOfTheSameVisit(SpooledExposure other) {
+    return stamp.id() == other.stamp.id()
+        && stamp.band() == other.stamp.band()
+        && Math.abs(stamp.mjd() - other.stamp.mjd()) < SAME_TIME_DAYS;
   }
 
   void checkCoverageFits() {

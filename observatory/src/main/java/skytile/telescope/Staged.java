@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.regex.MatchResult;
@@ -33,6 +34,13 @@ import skytile.world.BadInput;
  * before anything is sent. The files are not needed again.
  */
 final class Staged implements Closeable {
+  /** The files are sound, and hold no exposure. */
+  static final class NoRows extends BadInput {
+    NoRows(String message) {
+      super(message);
+    }
+  }
+
   private final Spool spool;
   private final FileReading reading;
   private final Skipped skipped = new Skipped();
@@ -89,6 +97,7 @@ final class Staged implements Closeable {
         Exposure exposure = settings.skipBadRows() ? checked.exposure() : checked.whole();
         spooled.detections = exposure.size();
         Arrays.stream(exposure.keys()).map(Ids::chipOf).forEach(spooled.chips::set);
+        exposure.coverage().chips().forEach(chip -> spooled.limiting.set(chip.chip()));
         staged.skipped.add(checked);
       }
       return staged;
@@ -138,6 +147,19 @@ final class Staged implements Closeable {
     return reading.sources.get(spooled.tables.first());
   }
 
+  List<Source> tablesOf(SpooledExposure spooled) {
+    return spooled.tables.stream().map(reading.sources::get).toList();
+  }
+
+  /** Those with no rows, by the exposure that they say they are of, if they do. */
+  Map<Optional<SpooledExposure>, List<Source>> emptyTables() {
+    return reading.emptyTables.entrySet().stream()
+        .collect(
+            Collectors.groupingBy(
+                Map.Entry::getValue,
+                Collectors.mapping(it -> reading.sources.get(it.getKey()), Collectors.toList())));
+  }
+
   List<Path> filesOf(SpooledExposure spooled) {
     return spooled.tables.stream()
         .map(table -> reading.sources.get(table).file())
@@ -159,12 +181,14 @@ final class Staged implements Closeable {
    * A chip with no detections says nothing of its exposure, but belongs to its folder's only one.
    */
   private void findChipFiles(boolean expectsChips) {
-    if (reading.sources.isEmpty()) {
-      throw new BadInput(
+    if (sources().isEmpty()) {
+      throw new NoRows("its tables are gone");
+    } else if (reading.sources.isEmpty()) {
+      throw new NoRows(
           reading.coverage.tables().getFirst().name()
               + " is coverage, and no table of its exposure's detections is with it");
     } else if (reading.groups.isEmpty()) {
-      throw new BadInput(
+      throw new NoRows(
           reading.sources.getFirst().name()
               + " has no valid rows; for an exposure with none, give --mjd and --band");
     }
@@ -222,12 +246,16 @@ final class Staged implements Closeable {
   /** A chip whose detections may not all be here gives no limits. */
   private void assignCoverage(List<Path> marks) {
     reading.coverage.assign(groups(), spooled -> firstSource(spooled).file());
-    Map<String, BitSet> missing = ChipSets.bySet(marks.stream());
+    Map<String, BitSet> missing = new HashMap<>();
+    for (Path mark : marks) {
+      FileNames.chip(mark)
+          .ifPresent(missing.computeIfAbsent(FileNames.setOf(mark), _ -> new BitSet())::set);
+    }
     ChipTables chipTables = chipTables();
     BitSet ownerless = (BitSet) reading.withStrayRows.clone();
     groups().forEach(spooled -> spooled.tables.forEach(ownerless::clear));
     for (SpooledExposure spooled : groups()) {
-      String set = ChipSets.setOf(firstSource(spooled).file());
+      String set = FileNames.setOf(firstSource(spooled).file());
       if (!spooled.coverage.isEmpty()) {
         spooled.chipTables = chipTables.of(spooled);
       }

@@ -1,6 +1,10 @@
 package skytile.telescope;
 
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -14,7 +18,10 @@ import java.util.stream.Collectors;
  */
 final class Stillness {
   /** How an arrival looked, and since when. */
-  private record Look(long fingerprint, long sinceNanos) {}
+  private record Look(long fingerprint, long sinceNanos, Map<Path, Sighting> tables) {}
+
+  /** The key tells a file from one that is renamed into its place. */
+  private record Sighting(String key, long size, boolean wasWrittenInPlace) {}
 
   private final LongSupplier nanoTime;
   private final Map<String, Look> looks = new HashMap<>();
@@ -38,9 +45,38 @@ final class Stillness {
     long fingerprint = Arrival.fingerprint(arrival.allThatMatters());
     long now = nanoTime.getAsLong();
     Look before = looks.get(arrival.name());
-    long since = before != null && before.fingerprint == fingerprint ? before.sinceNanos : now;
-    looks.put(arrival.name(), new Look(fingerprint, since));
+    if (before == null || before.fingerprint != fingerprint) {
+      Map<Path, Sighting> tables = sight(arrival, before == null ? Map.of() : before.tables);
+      looks.put(arrival.name(), new Look(fingerprint, now, tables));
+    }
     return fingerprint;
+  }
+
+  private static Map<Path, Sighting> sight(Arrival arrival, Map<Path, Sighting> before)
+      throws IOException {
+    Map<Path, Sighting> tables = new HashMap<>();
+    for (Path file : arrival.tablesAndMissing()) {
+      try {
+        BasicFileAttributes now = Files.readAttributes(file, BasicFileAttributes.class);
+        String key = now.fileKey() + " " + now.creationTime();
+        Sighting last = before.get(file);
+        boolean isInPlace =
+            last != null
+                && last.key.equals(key)
+                && (last.wasWrittenInPlace || last.size != now.size());
+        tables.put(file, new Sighting(key, now.size(), isInPlace));
+      } catch (NoSuchFileException _) {
+        // It was renamed since it was listed, or is a link that leads nowhere.
+      }
+    }
+    return tables;
+  }
+
+  /** Whether one of its tables was seen to change in size under its final name. */
+  boolean wasWrittenInPlace(Arrival arrival, Path file) {
+    Look look = looks.get(arrival.name());
+    Sighting last = look == null ? null : look.tables.get(file);
+    return last != null && last.wasWrittenInPlace;
   }
 
   /** As of the last listing, for an arrival that was looked at since. */

@@ -13,16 +13,15 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
-import skytile.exposure.Chips;
 import skytile.telescope.Deliveries.Delivery;
-import skytile.telescope.Readiness.Whole;
+import skytile.telescope.Readiness.Finished;
 import skytile.world.BadInput;
 import skytile.world.Unavailable;
 
 /**
- * The telescope's side: sends each arrival in a folder once it is whole ({@link Readiness}) and
- * next ({@link Inbox}). One that is not holds the queue, since an exposure that is saved short can
- * never be completed, and one that is overtaken can never be saved.
+ * The telescope's side: sends each arrival in a folder once it is whole ({@link Readiness}, {@link
+ * Wholeness}) and next ({@link Inbox}). One that is not holds the queue, since an exposure that is
+ * saved short can never be completed, and one that is overtaken can never be saved.
  */
 public final class Watcher {
   private static final Duration POLL = Duration.ofMillis(200);
@@ -40,7 +39,7 @@ public final class Watcher {
 
   private final Path folder;
   private final Promises promises;
-  private final BitSet chips;
+  private final Optional<BitSet> chips;
   private final LongSupplier nanoTime;
   private final Connection connection;
   private final IngestOutput output;
@@ -80,11 +79,11 @@ public final class Watcher {
     this.nanoTime = nanoTime;
     this.connection = connection;
     this.output = output;
-    chips = settings.chips().orElse(Chips.parse("0-199"));
+    chips = settings.chips();
     stillness = new Stillness(nanoTime);
     sent = new SentLog(log);
     register = new SavedExposures(connection);
-    coverageWait = new CoverageWait(promises.coverage(), register::lastHasCoverage);
+    coverageWait = new CoverageWait(promises.coverage(), register::recentHaveCoverage);
     lateChips = new LateChips(nanoTime, output);
     sent.lastLacked().forEach(lateChips::recall);
     entries =
@@ -181,7 +180,7 @@ public final class Watcher {
           "the cluster lacks exposures %s to %s, which it had acknowledged, and must get them again first"
               .formatted(lost.getFirst(), lost.getLast()));
     }
-    coverageWait.follow(false, sent.lastSealListedCoverage());
+    coverageWait.forget();
     List<Arrival> all = entries.reopenAll(lastSaved);
     List<Arrival> unsent = new ArrayList<>();
     for (Arrival each : entries.look().unsent()) {
@@ -203,7 +202,7 @@ public final class Watcher {
         .forEach(each -> entries.unconfirmed.add(each.name()));
     for (Arrival each : all) {
       if (each.name().equals(sent.last().name())) {
-        coverageWait.follow(each.hasCoverageFile(), sent.lastSealListedCoverage());
+        coverageWait.follow(each.hasCoverageFile());
       }
     }
     knowsItsPlace = true;
@@ -233,7 +232,7 @@ public final class Watcher {
       return true;
     }
     Optional<Receipts.Content> lost = lostExposures.firstOf(arrival, inbox.last().id());
-    Optional<Whole> whole = Optional.empty();
+    Optional<Finished> whole = Optional.empty();
     if (lost.isEmpty()) {
       entries.awaitWriters(inbox.namedBefore(arrival));
       whole = Optional.of(whole(arrival));
@@ -264,7 +263,7 @@ public final class Watcher {
     boolean isPassed = !last.name().isEmpty() && FileNames.isNoLater(arrival.name(), last.name());
     if (entries.hasDetections(arrival)) {
       if (!lastCompared.equals(List.of(arrival, look))
-          && !entries.remnants.contains(arrival.name())) {
+          && !(entries.remnants.contains(arrival.name()) && entries.isWhatWasSent(arrival))) {
         if (isPassed && confirm(arrival)) {
           return true;
         }
@@ -297,24 +296,16 @@ public final class Watcher {
     return true;
   }
 
-  /** A job that deletes files by their age leaves part of an arrival, of which nothing is new. */
   private void checkIsThinned(Arrival arrival) throws IOException, InterruptedException {
     long tables = arrival.fingerprintWithout(List.of());
-    if (sent.isNewerThanItsTables(arrival)) {
-      Parcel rest = arrival.without(sent.choiceFor(arrival).chips());
-      try (Delivery delivery = deliveries.read(arrival, rest)) {
-        if (!delivery.isNew()) {
-          entries.thinned.put(arrival.name(), tables);
-        }
-      } catch (Hold reportedAtItsTurn) {
-        // Its times alone do not prove which exposure it is.
-      }
+    if (deliveries.isThinned(arrival)) {
+      entries.thinned.put(arrival.name(), tables);
     }
   }
 
   private void noteLateCoverage(Arrival arrival, String fate) {
     output.note(arrival.name() + ": the coverage " + fate);
-    coverageWait.follow(true, false);
+    coverageWait.follow(true);
   }
 
   /** Sends what the cluster has lost. Only what the log does not vouch for needs a seal. */
@@ -336,12 +327,11 @@ public final class Watcher {
     }
   }
 
-  private Whole whole(Arrival arrival) throws Hold, IOException {
-    return Readiness.of(
-        arrival, promises, chips, sent.choiceFor(arrival).chips(), stillness.of(arrival));
+  private Finished whole(Arrival arrival) throws Hold, IOException {
+    return Readiness.of(arrival, promises, chips, sent.choiceFor(arrival).chips(), stillness);
   }
 
-  private boolean sendWhole(Arrival arrival, Whole whole, Attempt attempt)
+  private boolean sendWhole(Arrival arrival, Finished whole, Attempt attempt)
       throws Hold, IOException, InterruptedException {
     try (Delivery delivery = deliveries.read(arrival, whole.parcel())) {
       SentLog.Choice choice = sent.choiceFor(arrival);
@@ -358,9 +348,11 @@ public final class Watcher {
       if (lost.isPresent()) {
         throw Hold.forAPerson(arrival, sent.receipts.describe(lost.get()));
       } else if (delivery.isNew() && !delivery.wasLost()) {
-        delivery.checkChips(whole);
+        delivery.checkIsWhole(whole, attempt.inbox.after(arrival));
         if (!delivery.staged.hasCoverage() && !arrival.hasCoverageFile()) {
-          waitIf(arrival, coverageWait.reason(whole.basis(), stillness.of(arrival)));
+          waitIf(
+              arrival,
+              coverageWait.reason(!whole.parcel().missingChips().isEmpty(), stillness.of(arrival)));
         }
       }
       if (stillness.lookAt(arrival) != attempt.look
@@ -374,22 +366,14 @@ public final class Watcher {
 
   private void send(Arrival arrival, Delivery delivery, Optional<Seal> seal)
       throws Hold, IOException, InterruptedException {
-    List<Integer> lacked =
-        seal.isPresent() && delivery.parcel.missingChips().isEmpty()
-            ? delivery.chipsWithNoFile()
-            : delivery.parcel.missingChips();
+    List<Integer> lacked = delivery.parcel.missingChips();
     if (delivery.isNew() && !lacked.isEmpty()) {
       sent.noteLack(arrival, lacked);
     }
     delivery.send(seal);
     if (delivery.isNew()) {
       lateChips.wentWithout(lacked);
-      if (!lacked.equals(delivery.parcel.missingChips())) {
-        output.note(
-            "%s: its seal lists no file for chip %s of --chips, so it went without"
-                .formatted(arrival.name(), Chips.format(lacked)));
-      }
-      coverageWait.follow(arrival.hasCoverageFile(), sent.lastSealListedCoverage());
+      coverageWait.follow(arrival.hasCoverageFile());
     }
     if (arrival.hasCoverageFile()
         && delivery.parcel.files().stream().noneMatch(FileNames::isCoverage)) {

@@ -254,6 +254,27 @@ class ChipDeadlineTest extends WatchedInbox {
     waitsFor("has lost exposure 1");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "rm e1/0.csv*",
+        "rm e1/0.csv*; chmod g+w e1/?.csv",
+        "rm e1/?.csv* e1/1[0-8].csv*",
+        "rm e1/0.csv* ../linked"
+      })
+  void whateverIsLeftOfASavedEntryHoldsNothingUp(String tidy) throws Exception {
+    writeAllBut(1, 19);
+    Path linked = Files.move(inbox.resolve("e1/12.csv"), dir.resolve("linked"));
+    Files.createSymbolicLink(inbox.resolve("e1/12.csv"), linked);
+    Path quiet = writeSealed(inbox, "e1/19.csv", TestFiles.HEADER);
+    Thread.sleep(20); // So that this file is newer than its folder.
+    Files.writeString(quiet, TestFiles.HEADER);
+    assertThat(rig.settle()).containsExactly(1);
+    assertThat(TestFiles.shell(inbox, tidy)).isZero();
+    writeAllBut(2);
+    assertThat(rig.settle()).as(rig.output()).containsExactly(1, 2);
+  }
+
   @Test
   void aNewEntryOfOldFilesIsNotTakenForWhatIsLeftOfASavedOne() throws Exception {
     writeAllBut(2);

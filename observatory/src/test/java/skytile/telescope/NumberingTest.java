@@ -108,6 +108,28 @@ class NumberingTest {
     assertThat(fresh(spooled, saved(10, 20))).containsExactly("21 after 20", "22 after 21");
   }
 
+  @ParameterizedTest
+  @CsvSource({"-0.5, false, 0", "0.5, true, 0", "0.5, false, 1", "-1.5, true, 1", "1.5, true, 1"})
+  void aVisitIsTheSameOneThoughItsEarliestChipCameOrWent(
+      double seconds, boolean hasItsRows, int fresh) {
+    var visit = new ExposureStamp(2027010500100L, 60_010 + seconds / 86_400, Band.R);
+    Numbering plan =
+        Numbering.of(
+            List.of(new SpooledExposure(visit, 0)),
+            saved(10, 20),
+            IngestSettings.DEFAULT.withoutDoubts(),
+            (_, _) -> hasItsRows);
+    assertThat(plan.fresh()).hasSize(fresh);
+  }
+
+  @Test
+  void noJumpLetsRowsWithoutAnIdInWithinASecondOfAnyExposure() {
+    List<SpooledExposure> late = List.of(at(60_010 - 0.5 / 86_400, Band.R));
+    IngestSettings jump = IngestSettings.DEFAULT.withoutDoubts();
+    assertThatThrownBy(() -> Numbering.of(late, saved(10, 20), jump, (_, _) -> false))
+        .hasMessageContaining("under a second");
+  }
+
   @Test
   void whatNeedsAJumpIsRefusedBeforeAnythingIsSent() {
     List<SpooledExposure> early = List.of(at(60_015, Band.R));

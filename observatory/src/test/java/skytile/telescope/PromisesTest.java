@@ -102,6 +102,19 @@ class PromisesTest extends WatchedInbox {
   }
 
   @Test
+  void aFileThatIsSeenToGrowInPlaceGetsNoTrustInRenames() throws Exception {
+    rig.trustsRenames = true;
+    rig.restart();
+    rig.settle();
+    Path file = write(inbox, "e1.csv", table(1, 1, 0));
+    rig.poll();
+    Files.writeString(file, row(1, 1, 1), APPEND);
+    waitsFor("was written in place");
+    Sealer.seal(file);
+    assertThat(rig.settle()).containsExactly(1);
+  }
+
+  @Test
   void settlingBeginsAnewWithEachChangeAndRunsSideBySide() throws Exception {
     rig.settle = Optional.of(Duration.ofSeconds(20));
     rig.restart();

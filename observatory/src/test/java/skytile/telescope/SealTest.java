@@ -16,6 +16,7 @@ import java.io.RandomAccessFile;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -38,6 +39,7 @@ class SealTest extends WatchedInbox {
   @ValueSource(
       strings = {
         "sha256sum e1/* && echo end",
+        "rm e1/*.log; (sha256sum e1/* && echo end) | iconv -t UTF-16",
         "sha256sum -b e1/* && printf end",
         "sha256sum --tag ./e1/* && echo end && echo",
         "find ./e1/ -type f -exec sha256sum {} + && echo end",
@@ -79,7 +81,7 @@ class SealTest extends WatchedInbox {
 
   @Test
   void anEntryGoesOnceJustItsFilesAreThereWithTheirBytes() throws Exception {
-    rig.chips = Chips.parse("0-199");
+    rig.chips = Chips.parse("0-1");
     rig.restart();
     writeChips(1, 2);
     write(inbox, "e1/notes.txt", "clear");
@@ -214,6 +216,8 @@ class SealTest extends WatchedInbox {
     write(inbox, "e2-coverage.csv", COVERAGE);
     Sealer.seal(inbox.resolve("e2.csv"));
     writeSealed(inbox, "e3.csv", table(3, 3, 0));
+    assertThat(rig.settle()).as("its coverage may have a seal of its own").containsExactly(1, 2);
+    write(inbox, "e3-coverage.csv.missing", "");
     assertThat(rig.settle()).containsExactly(1, 2, 3);
     assertThat(rig.saved.values()).map(each -> each.coverage().size()).containsExactly(1, 1, 0);
   }
@@ -386,17 +390,19 @@ class SealTest extends WatchedInbox {
   }
 
   @Test
-  void aSealThatOmitsOneOfTheListedChipsGoesAndRaisesTheAlarm() throws Exception {
+  void aSealThatOmitsOneOfTheListedChipsGoesOnlyByTheDeadline() throws Exception {
     rig.chips = Chips.parse("0-4");
     rig.restart();
     writeChips(1, 2);
     write(inbox, "e1/2.csv", TestFiles.HEADER);
     write(inbox, "e1/3.csv.missing", "");
     Sealer.seal(inbox.resolve("e1"));
+    waitsFor("1 of the --chips have no file yet, such as chip 4");
+    rig.chipDeadline = Optional.of(Duration.ofSeconds(5));
+    rig.restart();
     assertThat(rig.settle()).containsExactly(1);
-    assertThat(rig.saved.get(1L).missingChips()).isEmpty();
+    assertThat(rig.saved.get(1L).missingChips()).containsExactly(4);
     assertThat(rig.watcher().missingChips()).containsExactly(4);
-    assertThat(rig.output()).contains("e1: its seal lists no file for chip 4");
     rig.restart();
     assertThat(rig.watcher().missingChips()).containsExactly(4);
   }

@@ -42,6 +42,7 @@ final class WatchRig implements AutoCloseable {
   final NavigableMap<Long, Exposure> saved = new ConcurrentSkipListMap<>();
   final Path log;
   BitSet chips = new BitSet();
+  boolean statesChips = true;
   Optional<Boolean> coverage = Optional.of(false);
   boolean allowsGaps;
   boolean allowsJumps;
@@ -50,6 +51,7 @@ final class WatchRig implements AutoCloseable {
   Optional<Duration> settle = Optional.empty();
   Optional<Duration> chipDeadline = Optional.empty();
   volatile boolean refusesUploads;
+  volatile int refusal = 401;
   volatile boolean isOfRelease3;
 
   /** A shell command that runs in the folder during the next upload, which takes a minute. */
@@ -86,7 +88,12 @@ final class WatchRig implements AutoCloseable {
             inbox,
             log,
             new IngestSettings(
-                Mapping.NONE, false, allowsGaps, allowsJumps, false, Optional.of(chips)),
+                Mapping.NONE,
+                false,
+                allowsGaps,
+                allowsJumps,
+                false,
+                Optional.of(chips).filter(_ -> statesChips)),
             new Promises(markers, trustsRenames, settle, chipDeadline, coverage),
             nanos::get,
             connection,
@@ -140,7 +147,7 @@ final class WatchRig implements AutoCloseable {
     } else if (path.equals("/v1/columns")) {
       reply(exchange, isOfRelease3 ? 404 : 200, Map.of("columns", List.of()));
     } else if (refusesUploads) {
-      reply(exchange, 401, Map.of("error", "no token"));
+      reply(exchange, refusal, Map.of("error", "not taken"));
     } else if (isOfRelease3 && query.containsKey("missingChips")) {
       reply(
           exchange, 400, Map.of("error", "unknown parameter 'missingChips'; this route takes mjd"));

@@ -3,6 +3,7 @@ package skytile.telescope;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static skytile.telescope.TestFiles.write;
 import static skytile.telescope.WatchRig.COVERAGE;
 import static skytile.telescope.WatchRig.row;
@@ -13,6 +14,7 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -25,6 +27,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import skytile.exposure.Chips;
+import skytile.world.BadInput;
 
 @EnabledOnOs(OS.LINUX)
 class WatcherTest extends WatchedInbox {
@@ -195,6 +198,24 @@ class WatcherTest extends WatchedInbox {
     waitsFor("e1.csv");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {400, 413})
+  void aRefusalOfTheBodyCallsForAPerson(int status) throws Exception {
+    rig.refusesUploads = true;
+    rig.refusal = status;
+    deliver("e1.csv", table(1, 1, 0));
+    waitsFor("holding the queue at e1.csv");
+    rig.refusesUploads = false;
+    assertThat(rig.settle()).containsExactly(1);
+  }
+
+  @Test
+  void anEntryThatIsDeletedJustBeforeItIsReadIsOnlyBadInput() {
+    assertThatThrownBy(
+            () -> new Stager(Parcel.of(List.of()), IngestSettings.DEFAULT, true).guess(List.of()))
+        .isInstanceOf(BadInput.class);
+  }
+
   @Test
   void aChecksumFileHoldsNothingUp() throws Exception {
     write(inbox, ".e1.csv.crc", "crc");
@@ -264,7 +285,7 @@ class WatcherTest extends WatchedInbox {
   }
 
   @ParameterizedTest
-  @CsvSource({"e1.csv, 0 1", "20270105_0007.csv, 0 1", "dia_1.csv, 1", "e1_dia.csv, 0 1 2 3"})
+  @CsvSource({"e1.csv, 0 1", "20270105_0007.csv, 0 1", "e1.csv, 1", "e1_dia.csv, 0 1 2 3"})
   void aLooseFileWithQuietChipsIsAnExposure(String name, String chips) throws Exception {
     rig.chips.set(0, 4);
     rig.restart();
@@ -273,15 +294,24 @@ class WatcherTest extends WatchedInbox {
   }
 
   @ParameterizedTest
-  @CsvSource({"e1_half1, 0 1", "e1_north, 0 1", "e1_dia, 0 1", "e1_000, 0", "e1_01, 0 1"})
+  @CsvSource({
+    "e1_half1, 0 1",
+    "e1_north, 0 1",
+    "e1_dia, 0 1",
+    "e1_000, 0",
+    "dia_1, 1",
+    "e1_01, 0 1"
+  })
   void aLooseFileThatMayBeAPartWaitsForTheOtherChips(String name, String chips) throws Exception {
     rig.chips.set(0, 4);
     rig.restart();
     deliver(name + ".csv", onChips(chips));
     assertThat(rig.settle()).isEmpty();
     assertThat(rig.output()).contains("may be only a part", "subfolder");
-    for (int chip = chips.split(" ").length; chip < 4; chip++) {
-      write(inbox, name + "-chip" + chip + ".csv.missing", "");
+    for (int chip = 0; chip < 4; chip++) {
+      if (!chips.contains("" + chip)) {
+        write(inbox, name + "-chip" + chip + ".csv.missing", "");
+      }
     }
     assertThat(rig.settle()).containsExactly(1);
   }

@@ -83,8 +83,9 @@ final class IngestOptions {
       names = "--chips",
       paramLabel = "LIST",
       description =
-          "The chips that an exposure in chip files must have unless it is sealed, or 'any'."
-              + " Default: 0-199 with --watch, and otherwise all of the last exposures' chips.")
+          "The chips that an exposure in parts must have, sealed or not; or 'any' if each file or"
+              + " sealed folder is whole. Default, for chip files with no seal of them all: 0-199"
+              + " with --watch, and otherwise the last exposures' chips.")
   private @Nullable String chips;
 
   private Optional<BitSet> chips() {

@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import skytile.telescope.Readiness.Basis;
 
 /** Which exposure a table of coverage is of, and when the watcher waits for one. */
 class CoverageFilesTest {
@@ -149,32 +148,33 @@ class CoverageFilesTest {
     write(dir, "e2-chip0.csv", ROWS + row(2));
     assertThat(queue()).extracting(each -> each.paths().size()).containsExactly(2, 1);
 
-    CoverageWait first = new CoverageWait(Optional.empty(), Optional::empty);
-    assertThat(waits(first, Basis.PROMISE)).containsExactly(true, false);
-    assertThat(waits(first, Basis.OWN_SEAL)).containsExactly(false, false);
-    assertThat(waits(first, Basis.DEADLINE)).containsExactly(true, true);
-    for (Basis basis : Basis.values()) {
-      assertThat(waits(new CoverageWait(Optional.of(true), Optional::empty), basis))
+    assertThat(waits(after(), false)).containsExactly(true, false);
+    assertThat(waits(after(), true)).containsExactly(true, true);
+    assertThat(waits(after(true, false), false))
+        .as("just after a start")
+        .containsExactly(true, false);
+    for (boolean lacksChips : List.of(false, true)) {
+      assertThat(waits(new CoverageWait(Optional.of(true), List::of), lacksChips))
           .containsOnly(true);
-      assertThat(waits(after(true), basis)).containsOnly(true);
-      assertThat(waits(new CoverageWait(Optional.of(false), () -> Optional.of(true)), basis))
+      assertThat(waits(after(true), lacksChips)).containsOnly(true);
+      assertThat(waits(new CoverageWait(Optional.of(false), () -> List.of(true)), lacksChips))
           .containsOnly(false);
       CoverageWait without = after(false);
-      assertThat(waits(without, basis)).containsOnly(false);
-      without.follow(true, false);
-      assertThat(waits(without, basis)).containsOnly(true);
+      assertThat(waits(without, lacksChips)).containsOnly(false);
+      without.follow(true);
+      assertThat(waits(without, lacksChips)).containsOnly(true);
     }
   }
 
-  private static CoverageWait after(boolean lastHasCoverage) {
-    return new CoverageWait(Optional.empty(), () -> Optional.of(lastHasCoverage));
+  private static CoverageWait after(Boolean... haveCoverage) {
+    return new CoverageWait(Optional.empty(), () -> List.of(haveCoverage));
   }
 
   /** Whether an arrival waits as it comes, and whether it still does a cadence later. */
-  private static List<Boolean> waits(CoverageWait wait, Basis basis) throws Exception {
+  private static List<Boolean> waits(CoverageWait wait, boolean lacksChips) throws Exception {
     return List.of(
-        wait.reason(basis, Duration.ZERO).isPresent(),
-        wait.reason(basis, CoverageWait.CADENCE).isPresent());
+        wait.reason(lacksChips, Duration.ZERO).isPresent(),
+        wait.reason(lacksChips, CoverageWait.CADENCE).isPresent());
   }
 
   private List<Arrival> queue() throws IOException {

@@ -284,7 +284,7 @@ class FilesTest {
 
   @Test
   void chipFilesAreHeldToTheChipsThatAreGivenAndOneTableIsNot() throws IOException {
-    Path whole = write(dir, "whole1.csv", "chip," + HEADER + "5,1,60000,r,1,1,1,1\n");
+    Path whole = write(dir, "exp1.csv", onChips(1, "1 5"));
     assertThat(IngestRun.ingest("--dry-run", "--chips=0-3", whole).results()).hasSize(2);
 
     Path folder = write(dir, "e1/0.csv", HEADER + "1,60000,r,1,1,1,1\n").getParent();
@@ -387,13 +387,7 @@ class FilesTest {
     "e2_r.csv, 0 1",
     "20270105_0007.csv, 0 1",
     "2027-01-05T03-02-00.csv, 0 1",
-    "e2/cat_2.csv, 0 2",
     "e2/e2.csv, 0 1",
-    "2.csv, 0 1",
-    "night2/2.csv, 0 1",
-    "exp30_007.csv, 0 1",
-    "n2_0002.csv, 0 1",
-    "n1_0002.csv, 2"
   })
   void aWholeExposureMayHaveQuietChips(String name, String chips) throws IOException {
     write(dir, name, onChips(2, chips));
@@ -468,15 +462,9 @@ class FilesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"exp_20270105_0003", "e20270105-3", "exp_61409.005"})
+  @ValueSource(strings = {"exp_20270105_0003", "exp_61409.005"})
   void aNightIsNotTheExposuresOwnNumber(String name) throws IOException {
     writePart(dir, name, 2, 1, "exposureId");
-    assertThat(IngestRun.ingest("--dry-run", "--chips=0-3", dir).results()).hasSize(2);
-  }
-
-  @Test
-  void norIsAShortDate() throws IOException {
-    writePart(dir, "exp_270105_0003_r", 2, 1, "exposureId");
     assertThat(IngestRun.ingest("--dry-run", "--chips=0-3", dir).results()).hasSize(2);
   }
 
@@ -495,12 +483,52 @@ class FilesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"e2/cat.csv", "e2_dia.csv", "20270105/7.csv", "exp30_r_003.csv"})
-  void aFileThatMayBeAPartIsWholeIfItIsSealed(String name) throws IOException {
-    Path file = write(dir, name, onChips(2, "0 1").replace("exposureId", "note"));
-    assertThat(IngestRun.ingest("--dry-run", "--chips=0-3", dir).refusal()).contains("seal it");
+  @CsvSource({
+    "e2/cat.csv, 0 1, note",
+    "e2_dia.csv, 0 1, note",
+    "20270105/7.csv, 0 1, note",
+    "exp30_r_003.csv, 0 1, note",
+    "exp_270105_0003_r.csv, 0 1, note",
+    "e20270105-3.csv, 0 1, note",
+    "e2/cat_2.csv, 0 2, exposureId",
+    "2.csv, 0 1, exposureId",
+    "night2/2.csv, 0 1, exposureId",
+    "north/e2.csv, 0 1, exposureId",
+    "exp30_007.csv, 0 1, exposureId",
+    "n2_0002.csv, 0 1, exposureId",
+    "n1_0002.csv, 2, exposureId",
+    "whole2.csv, 5, exposureId",
+    "e2.csv, 3, exposureId"
+  })
+  void noSealMakesWhatMayBeAPartWholeWhereChipsAreListed(String name, String chips, String id)
+      throws IOException {
+    Path file = write(dir, name, onChips(2, chips).replace("exposureId", id));
+    assertThat(IngestRun.ingest("--dry-run", "--chips=0-3", dir).refusal()).contains("--chips any");
     Sealer.seal(file);
-    assertThat(IngestRun.ingest("--dry-run", "--chips=0-3", dir).results()).hasSize(2);
+    assertThat(IngestRun.ingest("--dry-run", "--chips=0-3", dir).refusal()).contains("--chips any");
+    assertThat(IngestRun.ingest("--dry-run", "--chips=any", dir).results()).hasSize(2);
+    assertThat(IngestRun.ingest("--dry-run", dir).results()).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "2027010500001/0.csv, 2027010500001/0.csv",
+    "20270105_0001_00.csv, 20270105_0001_00.csv",
+    "e1/detector=0/part-0.csv, e1/detector=0",
+    "e1/chip0/sources.csv, e1/chip0/sources.csv"
+  })
+  void unaskedTooOneChipsSealIsNotTheExposures(String name, String unit) throws IOException {
+    write(dir, name, onChips(1, "0"));
+    Sealer.seal(dir.resolve(unit));
+    assertThat(IngestRun.ingest("--dry-run", dir).refusal()).contains("no seal of them all");
+  }
+
+  @Test
+  void aSealedCoverageThatLiesBesideItsExposureMustBeGivenToo() throws IOException {
+    Path file = TestFiles.writeSealed(dir, "e1.csv", HEADER + "1,60000,r,1,1,1,1\n");
+    Path coverage = TestFiles.writeSealed(dir, "e1-coverage.csv", WatchRig.COVERAGE);
+    assertThat(IngestRun.ingest("--dry-run", file).refusal()).contains("give that too");
+    assertThat(IngestRun.ingest("--dry-run", file, coverage).results()).hasSize(2);
   }
 
   @ParameterizedTest
@@ -564,7 +592,7 @@ class FilesTest {
   @ValueSource(strings = {"e3.csv", "exp_003.csv", "20270105_0003.csv"})
   void aLoneFileThatIsNamedAsAnExposureIsNoChip(String name) throws IOException {
     write(dir, name, onChips(3, "3").replace("exposureId", "note"));
-    assertThat(IngestRun.ingest("--dry-run", "--chips=0-3", dir).results()).hasSize(2);
+    assertThat(IngestRun.ingest("--dry-run", dir).results()).hasSize(2);
   }
 
   @Test

@@ -127,5 +127,5 @@ tests:
         alertname: SkytileChipIsMissing
         exp_alerts:
           - exp_labels: {severity: page, chip: "17"}
-            exp_annotations: {summary: "Chip 17 missed its deadline or its exposure's seal, and exposures were saved without it."}
+            exp_annotations: {summary: "Chip 17 missed its deadline, and exposures were saved without it."}
       - {eval_time: 12m, alertname: SkytileChipIsMissing, exp_alerts: []}

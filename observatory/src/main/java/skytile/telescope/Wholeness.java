@@ -1,0 +1,326 @@
+package skytile.telescope;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import skytile.client.Client;
+import skytile.export.ParquetExport;
+import skytile.exposure.Ids;
+import skytile.telescope.ChipCensus.Count;
+import skytile.telescope.FileReading.Source;
+import skytile.telescope.Numbering.Step;
+import skytile.world.BadInput;
+import skytile.world.Unavailable;
+
+/**
+ * The one judge of whether new exposures have all their chips, for {@code ingest}, the watcher and
+ * {@code load}. None can be added later.
+ *
+ * <p>A seal shows that its files are finished, and not that there are no others. So each of {@code
+ * --chips} must be accounted for ({@link ChipCensus}), unless the files are shown to be of the
+ * whole camera ({@link WholeCamera}). What the rows leave open is refused. Without a list, an
+ * exposure that shows signs of coming in parts is held to the chips of those before it.
+ */
+final class Wholeness {
+  /** The usual chips are those with detections in so many of the last published ids. */
+  private static final int RECENT_IDS = 2;
+
+  private static final String OR_AS_IT_IS = "If it is whole as it is, say so with --chips any";
+
+  private final Staged staged;
+  private final Origin origin;
+  private final ChipCensus census;
+  private final ChipTables chipTables;
+  private final PartNames names;
+  private final WholeCamera wholeCamera;
+
+  Wholeness(Staged staged, Origin origin) {
+    this.staged = staged;
+    this.origin = origin;
+    census = new ChipCensus(staged, origin.files(), origin.isWatched());
+    chipTables = staged.chipTables();
+    names = new PartNames(staged, origin.kind() == Origin.Kind.WATCHED_FILE);
+    wholeCamera = new WholeCamera(staged, chipTables, origin);
+  }
+
+  /**
+   * Throws unless each of these is whole.
+   *
+   * @param listed the chips that the operator has stated; an empty set is {@code any}
+   */
+  void check(List<Step> fresh, Optional<BitSet> listed, Optional<Client> client)
+      throws InterruptedException {
+    if (listed.filter(BitSet::isEmpty).isPresent()) {
+      return;
+    }
+    for (Step step : fresh) {
+      checkAllOrNoneAreSealed(step.group());
+      checkOnlyAbsentChipsAreGivenUp(step.group());
+      listed.ifPresent(chips -> checkListed(step, chips));
+    }
+    if (listed.isEmpty()) {
+      checkUsual(fresh, client);
+    }
+    fresh.forEach(step -> checkLimits(step, listed.isPresent()));
+  }
+
+  /** What these files show of later ones that are named alike. */
+  Precedents precedents() {
+    return wholeCamera.precedents;
+  }
+
+  /** Whether nothing but its seal, or the operator's word, says that it has no other files. */
+  boolean mayHaveOtherFiles(Step step) {
+    return !wholeCamera.isNamedForItsExposure(step);
+  }
+
+  private void checkListed(Step step, BitSet listed) {
+    SpooledExposure spooled = step.group();
+    Count count = count(spooled, listed);
+    BitSet absent = count.absent(listed);
+    if (mayBeListedByRaft(spooled)) {
+      BitSet numbers = census.numbersOf(spooled);
+      BitSet absentRafts = new Count(numbers, count.marked(), true).absent(listed);
+      // One raft's chips may have the numbers of all the rafts.
+      boolean mustBe =
+          origin.kind() == Origin.Kind.WATCHED_PARTS
+              || (spooled.chips.length() > listed.length() && numbers.intersects(listed));
+      if (absentRafts.isEmpty()) {
+        return;
+      } else if (mustBe) {
+        throw lacking(spooled, describe(absentRafts, "--chips"));
+      }
+    }
+    if (!absent.isEmpty() && !wholeCamera.isShown(step, listed, absent, true)) {
+      throw lacking(spooled, count, absent, "--chips");
+    }
+  }
+
+  private boolean mayBeListedByRaft(SpooledExposure spooled) {
+    List<Source> tables = staged.tablesOf(spooled);
+    boolean isDivided =
+        origin.kind() == Origin.Kind.WATCHED_PARTS
+            || (spooled.spansFiles && chipTables.of(spooled).isPresent());
+    return tables.stream().noneMatch(table -> FileNames.namesAChip(table.file()))
+        && ((isDivided && tables.stream().anyMatch(table -> table.chips().cardinality() > 1))
+            || tables.stream().allMatch(table -> FileNames.isOnlyARaft(table.file())));
+  }
+
+  private void checkUsual(List<Step> fresh, Optional<Client> client) throws InterruptedException {
+    List<SpooledExposure> sets = new ArrayList<>();
+    List<SpooledExposure> unclear = new ArrayList<>();
+    for (Step step : fresh) {
+      SpooledExposure spooled = step.group();
+      if (isSealedAsOne(step)) {
+        continue;
+      } else if (comesByChip(spooled) || origin.sealOfAll(staged.filesOf(spooled)).isPresent()) {
+        sets.add(spooled);
+      } else if (chipTables.areItsOwn(spooled) && names.mayBeAPart(step)) {
+        unclear.add(spooled);
+      }
+    }
+    if (sets.isEmpty() && unclear.isEmpty()) {
+      return;
+    }
+    BitSet camera = usual(sets, unclear, client);
+    for (SpooledExposure spooled : sets) {
+      checkHas(spooled, camera, 0);
+    }
+    for (SpooledExposure spooled : unclear) {
+      checkHas(spooled, camera, WholeCamera.mostQuiet(camera));
+    }
+  }
+
+  private void checkHas(SpooledExposure spooled, BitSet camera, int mostAbsent) {
+    Count count = count(spooled, camera);
+    BitSet absent = count.absent(camera);
+    if (absent.cardinality() > mostAbsent) {
+      throw lacking(spooled, count, absent, "chips of the last exposures");
+    }
+  }
+
+  /** With no list to hold it to, the seal of what is not plainly a part is the writer's word. */
+  private boolean isSealedAsOne(Step step) {
+    SpooledExposure spooled = step.group();
+    List<Path> files = staged.filesOf(spooled);
+    return origin
+        .sealOfAll(files)
+        .map(FileNames::sealed)
+        .filter(name -> !FileNames.namesAChip(name) && !FileNames.isRaft(name))
+        .filter(
+            name ->
+                !name.equals(FileNames.absolute(files.getFirst()))
+                    || !names.isAPart(spooled)
+                    || (!names.isPlainlyAPart(spooled) && wholeCamera.hasAWitness(step)))
+        .isPresent();
+  }
+
+  /** This leaves alone tables of several chips or exposures, such as light curves. */
+  private boolean comesByChip(SpooledExposure spooled) {
+    boolean statesItsChips =
+        staged.firstSource(spooled).namesItsChip()
+            && chipTables.of(spooled).isPresent()
+            && !chipTables.mayBeByKind(spooled);
+    boolean isChipFiles =
+        origin.kind() != Origin.Kind.WATCHED_FILE
+            && (spooled.spansFiles || names.isNamedAsAChip(spooled))
+            && spooled.chips.cardinality() <= spooled.tables.size();
+    return chipTables.areItsOwn(spooled) && (statesItsChips || isChipFiles);
+  }
+
+  private BitSet usual(
+      List<SpooledExposure> sets, List<SpooledExposure> unclear, Optional<Client> client)
+      throws InterruptedException {
+    BitSet usual = client.isPresent() ? recent(client.get()) : new BitSet();
+    staged.groups().stream()
+        .filter(each -> each.spansFiles && isSealedAsOne(new Step(each, 0, 0)))
+        .forEach(each -> usual.or(each.chips));
+    List<SpooledExposure> parts = Stream.concat(sets.stream(), unclear.stream()).toList();
+    for (SpooledExposure spooled : usual.isEmpty() ? parts : List.<SpooledExposure>of()) {
+      Path file = staged.firstSource(spooled).file();
+      boolean isByChip = spooled.spansFiles && chipTables.of(spooled).isPresent();
+      if (isByChip || (!ParquetExport.isShardFile(file) && names.isAPart(spooled))) {
+        throw new BadInput(
+            "%s comes as chip files, such as %s, and nothing shows that all have come: there is no seal of them all, and no earlier exposure. Have the writer run 'skytile seal' on their folder, or list the camera's with --chips; or send it as it is, with --chips any"
+                .formatted(spooled.stamp, file));
+      }
+    }
+    sets.forEach(spooled -> usual.or(spooled.chips));
+    staged.groups().stream().filter(each -> each.spansFiles).forEach(each -> usual.or(each.chips));
+    return usual;
+  }
+
+  /** Where the chips' writers seal their files, one that has not done so has not finished. */
+  private void checkAllOrNoneAreSealed(SpooledExposure spooled) {
+    List<Path> files = staged.filesOf(spooled);
+    // The watcher takes a file without a seal only on a promise.
+    if (origin.isWatched() || !spooled.spansFiles || files.stream().noneMatch(this::isSealed)) {
+      return;
+    }
+    String set = FileNames.setOf(files.getFirst());
+    Stream<Path> empty = staged.emptyFiles().stream().filter(it -> FileNames.setOf(it).equals(set));
+    for (Path file : Stream.concat(files.stream(), empty).toList()) {
+      BadInput.require(
+          isSealed(file),
+          "%s: %s has no seal, though other chips have, so it may be cut. If its writer has failed, rename it with %s added. If it is whole, seal it"
+              .formatted(spooled.stamp, file, FileNames.MISSING));
+    }
+  }
+
+  private boolean isSealed(Path file) {
+    return origin.sealOfAll(List.of(file)).isPresent();
+  }
+
+  /** A deadline leaves files out by their names, now and later, so those must be true. */
+  private void checkOnlyAbsentChipsAreGivenUp(SpooledExposure spooled) {
+    for (Source table :
+        spooled.missingChips.isEmpty() ? List.<Source>of() : staged.tablesOf(spooled)) {
+      BadInput.require(
+          staged.groups().size() == 1 && table.chips().cardinality() <= 1,
+          "--chip-deadline needs a file for each chip, and these hold several chips or exposures");
+      BadInput.require(
+          table.chips().isEmpty()
+              || table.chips().equals(ChipCensus.setOf(FileNames.chip(table.file()))),
+          "--chip-deadline needs each file to be named for its chip, and %s holds chip %s"
+              .formatted(table.file(), table.chips().nextSetBit(0)));
+    }
+  }
+
+  /** A chip without rows gives limits, which are false unless it was searched. */
+  private void checkLimits(Step step, boolean isListed) {
+    SpooledExposure spooled = step.group();
+    if (spooled.limiting.isEmpty() || spooled.chipTables.isPresent()) {
+      return;
+    }
+    Count count = count(spooled, spooled.limiting);
+    BitSet rowless = new Count(count.held(), new BitSet(), false).absent(spooled.limiting);
+    boolean mayBeAPart =
+        wholeCamera.mayBeOneChip(spooled)
+            || (!spooled.spansFiles && FileNames.isRaft(staged.firstSource(spooled).file()));
+    if (rowless.intersects(count.marked())) {
+      rowless.and(count.marked());
+      throw new BadInput(
+          "%s: chip %s is marked %s, but its coverage would give upper limits; leave it out of the coverage"
+              .formatted(spooled.stamp, rowless.nextSetBit(0), FileNames.MISSING));
+    } else if (!rowless.isEmpty()
+        && mayBeAPart
+        && !wholeCamera.isShown(step, spooled.limiting, rowless, isListed)) {
+      throw new BadInput(
+          "%s: %s may be only a part of it, and then its coverage would give false upper limits, as on chip %s. Leave the chips that failed out of the coverage. %s"
+              .formatted(
+                  spooled.stamp,
+                  staged.firstSource(spooled).file(),
+                  rowless.nextSetBit(0),
+                  OR_AS_IT_IS));
+    }
+  }
+
+  private Count count(SpooledExposure spooled, BitSet camera) {
+    Count count = census.of(spooled);
+    spooled.missingChips.forEach(count.marked()::set);
+    if (!spooled.spansFiles) {
+      Source table = staged.firstSource(spooled);
+      if (!table.namesItsChip() && !count.held().intersects(camera)) {
+        count.held().set(0);
+      }
+      // Such a mark lies beside the file, so it need not be among those that were given.
+      count.absent(camera).stream()
+          .filter(chip -> Files.exists(FileNames.missingFrom(table.file(), chip)))
+          .forEach(count.marked()::set);
+    }
+    return count;
+  }
+
+  private BadInput lacking(SpooledExposure spooled, Count count, BitSet absent, String which) {
+    Path file = staged.firstSource(spooled).file();
+    boolean isPlain = spooled.spansFiles || FileNames.namesAChip(file);
+    String lack =
+        count.isNumbered() && (isPlain || origin.kind() != Origin.Kind.WATCHED_FILE)
+            ? describe(absent, which)
+            : describe(
+                absent, which, FileNames.nameOf(FileNames.missingFrom(file, absent.nextSetBit(0))));
+    return lacking(
+        spooled,
+        isPlain
+            ? lack
+            : "%s may be only a part of it, since %s. If it has other files, put them all into one subfolder"
+                .formatted(file, lack));
+  }
+
+  private static BadInput lacking(SpooledExposure spooled, String lack) {
+    return new BadInput("%s: %s. %s".formatted(spooled.stamp, lack, OR_AS_IT_IS));
+  }
+
+  static String describe(BitSet absent, String which) {
+    return describe(absent, which, "as its own, with " + FileNames.MISSING + " added");
+  }
+
+  private static String describe(BitSet absent, String which, String missingName) {
+    return "%s of the %s have no file yet, such as chip %s. For a chip that will not come, create an empty file named %s"
+        .formatted(absent.cardinality(), which, absent.nextSetBit(0), missingName);
+  }
+
+  private static BitSet recent(Client client) throws InterruptedException {
+    BitSet chips = new BitSet();
+    Client.Status status = client.status();
+    long last = status.lastPublished() == 0 ? status.lastSaved() : status.lastPublished();
+    if (last == 0) {
+      return chips;
+    }
+    try {
+      new PublishedAlerts(client)
+          .read(
+              Math.max(1, last - RECENT_IDS + 1),
+              last,
+              alert -> chips.set(Ids.chipOf(Ids.keyOf(alert.alertId()))));
+    } catch (Unavailable e) {
+      throw new Unavailable(
+          "cannot learn the last exposures' chips, so give --chips: " + e.getMessage());
+    }
+    return chips;
+  }
+}

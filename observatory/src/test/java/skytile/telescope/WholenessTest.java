@@ -1,0 +1,196 @@
+package skytile.telescope;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static skytile.telescope.TestFiles.shell;
+import static skytile.telescope.TestFiles.write;
+import static skytile.telescope.TestFiles.writeSealed;
+import static skytile.telescope.WatchRig.COVERAGE;
+import static skytile.telescope.WatchRig.row;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import skytile.exposure.Chips;
+import skytile.exposure.Exposure;
+
+/** A camera of four chips, and what tells one of them from a cloudy exposure. */
+class WholenessTest extends WatchedInbox {
+  private static final String ALL_COVERED =
+      COVERAGE + "1,900,0,0,9,0,9,9,0,9\n2,900,0,0,9,0,9,9,0,9\n3,900,0,0,9,0,9,9,0,9\n";
+
+  @ParameterizedTest
+  @CsvSource({
+    "0-3, e%s, false",
+    "0-3, 20270105_000%s, false",
+    "0-3, 20270105T03000%s_r, false",
+    "0-3, dia_%s_v2, true",
+    "any, dia_%s, false",
+    "'', dia_%s_v7, false",
+    "'', dia_%s, true",
+    "'', e%s, false"
+  })
+  void wholeFilesGoUnattendedThroughClouds(String chips, String name, boolean hasCoverage)
+      throws Exception {
+    watch(chips);
+    int[][] withRows = {{1}, {}, {0, 2}, {0}};
+    for (int id = 1; id <= withRows.length; id++) {
+      if (hasCoverage) {
+        write(inbox, name.formatted(id) + "-coverage.csv", ALL_COVERED);
+      }
+      writeSealed(inbox, name.formatted(id) + ".ecsv", stamped(id, withRows[id - 1]));
+    }
+    assertThat(rig.settle()).as(rig.output()).containsExactly(1, 2, 3, 4);
+    assertThat(rig.saved.values()).map(Exposure::size).containsExactly(1, 0, 2, 1);
+    assertThat(rig.saved.values())
+        .map(it -> it.coverage().size())
+        .containsOnly(hasCoverage ? 4 : 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"dia_%s.csv", "run%s/cat.csv"})
+  void oneClearExposureShowsForGoodThatFilesOfItsFormAreWhole(String name) throws Exception {
+    watch("0-3");
+    sealEntry(name.formatted(1), table(1, 0, 1, 2, 3));
+    assertThat(rig.settle()).containsExactly(1);
+    rig.restart();
+    sealEntry(name.formatted(2), table(2, 2));
+    assertThat(rig.settle()).as(rig.output()).containsExactly(1, 2);
+    sealEntry(name.formatted(3).replace(".csv", "_a.csv"), table(3, 0));
+    assertThat(rig.settle()).containsExactly(1, 2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"e1_north.csv", "north1.csv", "20270105_0001_01.csv", "e1_a/cat.csv"})
+  void aSealedHalfOfTheCameraWaits(String name) throws Exception {
+    watch("0-3");
+    sealEntry(name, table(1, 0, 1));
+    waitsFor("may be only a part");
+  }
+
+  @Test
+  void aSealedFolderOfRaftsMayHaveAQuietChipButMayNotLackARaft() throws Exception {
+    watch("0-8");
+    write(inbox, "e1/R0.csv", table(1, 0, 1, 2));
+    sealEntry("e1/R1.csv", table(1, 3, 4, 5));
+    waitsFor("such as chip 6");
+    sealEntry("e1/R2.csv", table(1, 6, 8));
+    assertThat(rig.settle()).as(rig.output()).containsExactly(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "any"})
+  void withNoListAFileStillWaitsIfTheNextHoldsMoreOfItsExposure(String chips) throws Exception {
+    watch(chips);
+    writeSealed(inbox, "e1_a.csv", table(1, 0));
+    writeSealed(inbox, "e1_b.csv", table(1, 1));
+    waitsFor("e1_b.csv holds other chips of exposure 1");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'', cat_0", "'', a", "0, cat_0"})
+  void theOnlyChipThatIsLeftGivesNoFalseLimits(String chips, String name) throws Exception {
+    watch(chips);
+    write(inbox, "e1/coverage.csv", ALL_COVERED);
+    sealEntry("e1/" + name + ".csv", table(1, 0));
+    waitsFor("false upper limits");
+    sealEntry("e1/coverage.csv", COVERAGE);
+    assertThat(rig.settle()).as(rig.output()).containsExactly(1);
+  }
+
+  @Test
+  void aChipThatIsMarkedBesideAFileOfSeveralGivesNoFalseLimits() throws Exception {
+    watch("0-3");
+    write(inbox, "e1-coverage.csv", ALL_COVERED);
+    write(inbox, "e1-chip3.csv.missing", "");
+    writeSealed(inbox, "e1.csv", table(1, 0, 1, 2));
+    waitsFor("chip 3 is marked .missing");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"tmpkqw2bzaf.csv", "e1-header.xml"})
+  void aDigitInAStrayNameGivesUpNoSealedChip(String name) throws Exception {
+    rig.chipDeadline = Optional.of(Duration.ofSeconds(1));
+    watch("0-3");
+    Path stray = write(inbox, "e1/" + name, "exposureId,mj");
+    for (int chip = 0; chip < 4; chip++) {
+      writeSealed(inbox, "e1/" + chip + ".csv", table(1, chip));
+    }
+    waitsFor(name + " has no seal");
+    Files.delete(stray);
+    assertThat(rig.settle()).containsExactly(1);
+    assertThat(rig.saved.get(1L).size()).isEqualTo(4);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1.csv", "1.csv.missing", "coverage.csv"})
+  void whatNamesNoExposureDoesNotCountForTheNextOneOfItsFolder(String left) throws Exception {
+    watch("0-1");
+    writeSealed(inbox, "e1/0.csv", table(1, 0));
+    if (left.equals("coverage.csv")) {
+      writeSealed(inbox, "e1/1.csv", table(1, 1));
+    }
+    writeSealed(inbox, "e1/" + left, left.equals("coverage.csv") ? COVERAGE : table(1));
+    assertThat(rig.settle()).containsExactly(1);
+    Thread.sleep(20); // So that the clock that stamps files has moved.
+    writeSealed(inbox, "e1/0.csv", table(2, 0));
+    if (left.equals("coverage.csv")) {
+      writeSealed(inbox, "e1/1.csv", table(2, 1));
+    }
+    assertThat(rig.settle()).containsExactly(1);
+    assertThat(rig.output()).contains(left + " has not changed since");
+    assertThat(shell(inbox, "touch e1/" + left)).isZero();
+    assertThat(rig.settle()).as(rig.output()).containsExactly(1, 2);
+  }
+
+  @Test
+  void aSurveysFirstSealedEntryWaitsForALateCoverage() throws Exception {
+    rig.coverage = Optional.empty();
+    watch("");
+    writeSealed(inbox, "e1.csv", table(1, 0, 1, 2, 3));
+    waitsFor("30 s to come");
+    writeSealed(inbox, "e1-coverage.csv", ALL_COVERED);
+    assertThat(rig.settle()).containsExactly(1);
+    assertThat(rig.saved.get(1L).coverage().size()).isEqualTo(4);
+  }
+
+  private void watch(String chips) throws IOException {
+    rig.statesChips = !chips.isEmpty();
+    if (rig.statesChips && !chips.equals("any")) {
+      rig.chips = Chips.parse(chips);
+    }
+    rig.restart();
+  }
+
+  private void sealEntry(String name, String text) throws IOException {
+    write(inbox, name, text);
+    Sealer.seal(inbox.resolve(Path.of(name).getName(0)));
+  }
+
+  private static String table(int id, int... chips) {
+    return IntStream.of(chips)
+        .mapToObj(chip -> chip + "," + row(id, id, chip))
+        .collect(Collectors.joining("", "chip," + TestFiles.HEADER, ""));
+  }
+
+  /** Its header says which exposure it is, so it needs no rows. */
+  private static String stamped(int id, int... chips) {
+    String header =
+        """
+        # %%ECSV 1.0
+        # datatype: [{name: chip}, {name: ra}, {name: dec}, {name: flux}, {name: fluxErr}]
+        # meta: {exposureId: %s, mjd: 6000%1$s, band: r}
+        chip ra dec flux fluxErr
+        """;
+    return IntStream.of(chips)
+        .mapToObj(chip -> "%s 1.%1$s 1 1 1\n".formatted(chip))
+        .collect(Collectors.joining("", header.formatted(id), ""));
+  }
+}
