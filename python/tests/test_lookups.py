@@ -48,6 +48,25 @@ def test_a_cone_at_ra_zero_is_read_across_its_pages(cluster, client):
     assert [each["exposureId"] for each in client.exposures()] == list(range(1, cluster.last + 1))
 
 
+@pytest.mark.filterwarnings("error:.*is behind the survey")
+def test_a_later_page_is_not_stale_for_lacking_what_a_stream_has_given_since(cluster, monkeypatch):
+    cluster.save([(x / 500, 3 + y / 500, 50, 5) for x in range(-52, 52) for y in range(-52, 52)])
+    cluster.await_published()
+    client = skytile.Client(cluster.urls[0])
+    get = client._nodes.get
+
+    def get_and_then_read_an_alert(node, target):
+        answer = get(node, target)
+        if "next=" not in target:
+            cluster.save([(0, 4, 50, 5)])
+            with client.alerts(from_exposure=cluster.last) as stream:
+                next(stream)
+        return answer
+
+    monkeypatch.setattr(client._nodes, "get", get_and_then_read_an_alert)
+    assert len(list(client.cone(0, 3, 600))) == 10_816
+
+
 def test_an_unknown_or_rounded_id_is_refused(client):
     with pytest.raises(skytile.NotFound, match="no object 5"):
         client.light_curve(5)

@@ -339,6 +339,8 @@ class Client:
             answer = self._nodes.get(node, target_of(path, query))
             return read(io.BytesIO(answer.data)), answer.headers
 
+        if isinstance(query.get("next"), str):  # It is as of the first page's exposure.
+            return self._get_any(target_of(path, query), read)
         return self._look_ups.ask(ask)
 
     def _get_any(self, target: str, read: Callable[[io.BytesIO], T]) -> T:

@@ -8,6 +8,9 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.apache.avro.Schema;
 import org.apache.avro.file.DataFileWriter;
 import org.apache.avro.generic.GenericDatumWriter;
@@ -29,6 +32,20 @@ public final class AlertFile implements Closeable {
 
   public static Path volume(Path file, int index) {
     return index == 0 ? file : file.resolveSibling(file.getFileName() + "." + index);
+  }
+
+  /** One that exists, and so would stop a new file of this name, now or at a new schema. */
+  public static Optional<Path> anyVolume(Path file) throws IOException {
+    if (Files.exists(file)) {
+      return Optional.of(file);
+    }
+    String later = Pattern.quote(file.getFileName() + ".") + "[1-9]\\d*";
+    try (Stream<Path> beside = Files.list(file.resolveSibling("."))) {
+      return beside
+          .filter(it -> it.getFileName().toString().matches(later))
+          .map(Path::normalize)
+          .findAny();
+    }
   }
 
   /** Makes sure that there is a container for this schema, even if no alert follows. */

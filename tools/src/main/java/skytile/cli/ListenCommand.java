@@ -2,7 +2,6 @@ package skytile.cli;
 
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Locale;
@@ -71,8 +70,9 @@ final class ListenCommand extends Subcommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    if (file.filter(Files::exists).isPresent()) {
-      throw new BadInput(file.get() + " exists already; name a new file");
+    Optional<Path> taken = file.isPresent() ? AlertFile.anyVolume(file.get()) : Optional.empty();
+    if (taken.isPresent()) {
+      throw new BadInput(taken.get() + " exists already; name a new file");
     }
     BadInput.require(
         record.isEmpty() || !which.hasMatches(), "--record keeps bare alerts; leave out --matches");

@@ -61,6 +61,9 @@ class ToolsEndToEndTest {
         assertThat((Iterable<?>) alerts).hasSameSizeAs(table);
       }
       CommandRun.of("listen --out " + file, home).failsSaying("exists already");
+      Files.move(file, dir.resolve("alerts.avro.2"));
+      CommandRun.of("listen --from 1 --until 1 --out " + file, home)
+          .failsSaying("alerts.avro.2 exists already");
       CommandRun.of("listen --where snrr>5", home).failsSaying("snr");
       String stopped = CommandRun.of("listen --from 2 --count 3", home).succeeds();
       assertThat(stopped).hasLineCount(5).contains("--after ");
