@@ -7,6 +7,6 @@
 **Fix.** A sender keeps [receipts](../editions-and-receipts.md), and a resend with one is saved only to give the same alerts. Without one, the exposure after an earlier release's last is refused if it may replace a lost one.
 Release 3 had turned that refusal down, since it stops the watcher's own recovery for files that nearly always read alike. With a new recipe the alerts always differ, and a watcher that has receipts passes it.
 
-**Limit.** Among this release's own exposures, a resend without its receipt looks like a new one. A reader who resumes within it is then asked for a digest.
+**Limit.** Among this release's own exposures, a resend without its receipt looks like a new one, [unless its id is known to be lost](resend-without-receipt-changes-bytes.md). A reader who resumes within it is then asked for a digest.
 
 **Tests.** `ReceiptsEndToEndTest`, `EditionSimulationTest`, and `WatcherTest.afterARestoreAFileWhoseRowsAreNowReadOtherwiseIsHeld`.

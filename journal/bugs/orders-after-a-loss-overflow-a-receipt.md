@@ -8,4 +8,4 @@
 
 **What lost.** A receipt could name the surplus by a hash, so that all take effect at once. But after a second loss nobody could give so many orders again, and that exposure would never get its bytes back.
 
-**Test.** `EditionsTest.ordersThatALossHasPiledUpTakeEffectInTurnAndEachReceiptFitsInARequest`.
+That choice [gave wrong alerts](withdrawals-lapse-after-loss.md), and was undone.

@@ -79,6 +79,11 @@ public record ExposureRecord(
     return premises.map(Premises::losses).orElse(0);
   }
 
+  /** As in {@link Premises#mayReplace}. */
+  public boolean mayReplace() {
+    return premises.filter(Premises::mayReplace).isPresent();
+  }
+
   public ExposureRecord under(int fixedRecipe, Premises fixed) {
     return with(fixedRecipe, Optional.of(fixed), decision, newObjects, waitSeconds);
   }

@@ -11,12 +11,32 @@ import java.util.Optional;
  *     exposures. Those determine every decision, so it needs none, and is known at the
  *     acknowledgment. For an exposure without premises, the digest before it takes this place
  * @param riders that take effect with this exposure, in order
- * @param losses how many the survey had had when this was saved as new, or 0 if it was saved by its
- *     receipt. No alert, digest or receipt depends on it
+ * @param losses how many the survey had had when this was saved as new. If it was saved by its
+ *     receipt, those after which another exposure may have had its id. No alert, digest or receipt
+ *     depends on it
  * @param columnsMark {@linkplain Edition#columnsMark names} all the columns that it has. It follows
  *     from the riders so far, and spares a reader of this row the search for them
+ * @param hasChecksum whether its receipt has, as from feature level 3 on
+ * @param mayReplace whether it was known, when it was first saved, that it may replace a lost
+ *     exposure. Its receipt says so, and thus a cluster that has lost the record of that loss
+ *     learns it
  */
-public record Premises(HistoryDigest past, List<Rider> riders, int losses, long columnsMark) {
+public record Premises(
+    HistoryDigest past,
+    List<Rider> riders,
+    int losses,
+    long columnsMark,
+    boolean hasChecksum,
+    boolean mayReplace) {
+  /** As release 4.0 fixed them. */
+  public Premises(HistoryDigest past, List<Rider> riders, int losses, long columnsMark) {
+    this(past, riders, losses, columnsMark, false, false);
+  }
+
+  public Premises withoutRiders() {
+    return new Premises(past, List.of(), losses, columnsMark, hasChecksum, mayReplace);
+  }
+
   /** The past of the exposure after this one. It is empty if that is the digest as of this one. */
   public static Optional<HistoryDigest> pastAfter(ExposureRecord exposure) {
     return exposure.premises().map(own -> own.past().thenUndecided(exposure));

@@ -26,6 +26,9 @@ public sealed interface Rider {
     if (words.getFirst().equals("column")) {
       return "the column " + String.join(":", words.subList(1, words.size()));
     }
+    if (RiderLabels.Bundle.in(label).isPresent()) {
+      return "one or more of the " + words.get(1) + " older withdrawals that it took";
+    }
     String chips = words.size() == 2 ? "" : ", chips " + words.getLast().replace('_', ',');
     return "the withdrawal of exposure " + words.get(1) + chips;
   }

@@ -1,25 +1,42 @@
 package skytile.exposure;
 
+import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import skytile.wire.Checksum;
 import skytile.world.BadInput;
 
 /**
- * Names a saved exposure and all that its alerts depend on. It is a function of the history alone,
+ * Names a saved exposure and all that its alerts depend on. It is a function of the exposure's row,
  * so every node, leader and restored cluster gives the same text, which senders keep for ever.
  *
  * @param past as in {@link Premises}
- * @param riders the labels of those that took effect with it. They are spelt out, so that a cluster
- *     that has lost one can say which
+ * @param riders the {@link RiderLabels} of those that took effect with it
+ * @param hasChecksum as in {@link Premises}, like the next
  */
 public record UploadReceipt(
-    long exposureId, int recipe, ContentHash content, HistoryDigest past, List<String> riders) {
+    long exposureId,
+    int recipe,
+    ContentHash content,
+    HistoryDigest past,
+    List<String> riders,
+    boolean hasChecksum,
+    boolean mayReplace) {
+  private static final String MAY_REPLACE = ".replacing";
   private static final Pattern TEXT =
-      Pattern.compile("r([1-9]\\d{0,3})\\.([1-9]\\d{0,10})\\.([0-9a-f]{32})\\.([0-9a-f]{32})(.*)");
+      Pattern.compile(
+          "r(?<recipe>[1-9]\\d{0,3})(?<checksum>-[0-9a-f]{8})?\\.(?<id>[1-9]\\d{0,10})"
+              + "\\.(?<content>[0-9a-f]{32})\\.(?<past>[0-9a-f]{32})(?<mark>\\.replacing)?(?<riders>.*)");
+
+  /** As release 4.0 gave it. */
+  public UploadReceipt(
+      long exposureId, int recipe, ContentHash content, HistoryDigest past, List<String> riders) {
+    this(exposureId, recipe, content, past, riders, false, false);
+  }
 
   public static UploadReceipt of(ExposureRecord saved, HistoryDigest past) {
     return new UploadReceipt(
@@ -27,7 +44,9 @@ public record UploadReceipt(
         saved.recipe(),
         saved.hash(),
         past,
-        saved.riders().stream().map(Rider::label).toList());
+        RiderLabels.of(saved.riders()),
+        saved.premises().filter(Premises::hasChecksum).isPresent(),
+        saved.mayReplace());
   }
 
   /** Empty for an exposure without premises, whose row does not tell its past. */
@@ -40,40 +59,63 @@ public record UploadReceipt(
     String refusal = name + " is not the whole text of a receipt that an upload's answer gave";
     Matcher parts = TEXT.matcher(text);
     BadInput.require(parts.matches(), refusal);
-    List<String> rest = List.of(parts.group(5).split("\\.", -1));
+    List<String> rest = List.of(parts.group("riders").split("\\.", -1));
     List<String> riders = rest.subList(1, rest.size());
     BadInput.require(
         rest.getFirst().isEmpty()
-            && riders.stream().filter(Rider.LABEL.asMatchPredicate()).distinct().count()
-                == riders.size(),
+            && riders.stream().filter(UploadReceipt::isLabel).distinct().count() == riders.size(),
         refusal);
-    String content = parts.group(3);
-    return new UploadReceipt(
-        Long.parseLong(parts.group(2)),
-        Integer.parseInt(parts.group(1)),
-        new ContentHash(
-            HexFormat.fromHexDigitsToLong(content, 0, 16),
-            HexFormat.fromHexDigitsToLong(content, 16, 32)),
-        HistoryDigest.parse(parts.group(4)),
-        riders);
+    String content = parts.group("content");
+    UploadReceipt receipt =
+        new UploadReceipt(
+            Long.parseLong(parts.group("id")),
+            Integer.parseInt(parts.group("recipe")),
+            new ContentHash(
+                HexFormat.fromHexDigitsToLong(content, 0, 16),
+                HexFormat.fromHexDigitsToLong(content, 16, 32)),
+            HistoryDigest.parse(parts.group("past")),
+            riders,
+            parts.group("checksum") != null,
+            parts.group("mark") != null);
+    BadInput.require(receipt.toString().equals(text), refusal);
+    return receipt;
+  }
+
+  private static boolean isLabel(String text) {
+    return Rider.LABEL.matcher(text).matches() || RiderLabels.Bundle.in(text).isPresent();
+  }
+
+  /** Whether both name the same alerts, though their texts may differ. */
+  public boolean agreesWith(UploadReceipt other) {
+    return bare().equals(other.bare());
+  }
+
+  private UploadReceipt bare() {
+    return new UploadReceipt(exposureId, recipe, content, past, riders);
   }
 
   /** Whether it is the receipt of this exposure, which has no premises. */
   public boolean names(DecidedExposure decided) {
-    return equals(of(decided.exposure(), past))
+    return agreesWith(of(decided.exposure(), past))
         && past.then(decided.exposure()).equals(decided.digest());
   }
 
   @Override
   public String toString() {
     HexFormat hex = HexFormat.of();
-    return "r%s.%s.%s%s.%s"
-            .formatted(
-                recipe,
-                exposureId,
-                hex.toHexDigits(content.high()),
-                hex.toHexDigits(content.low()),
-                past)
-        + riders.stream().map(label -> "." + label).collect(Collectors.joining());
+    String tail =
+        (mayReplace ? MAY_REPLACE : "")
+            + riders.stream().map(label -> "." + label).collect(Collectors.joining());
+    // It covers what would pass with another value. The rest is held against the upload's own.
+    byte[] chosen = (recipe + tail).getBytes(StandardCharsets.US_ASCII);
+    return "r%s%s.%s.%s%s.%s%s"
+        .formatted(
+            recipe,
+            hasChecksum ? "-" + hex.toHexDigits(Checksum.of(chosen, 0, chosen.length)) : "",
+            exposureId,
+            hex.toHexDigits(content.high()),
+            hex.toHexDigits(content.low()),
+            past,
+            tail);
   }
 }

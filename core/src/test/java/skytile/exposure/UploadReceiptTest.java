@@ -2,9 +2,12 @@ package skytile.exposure;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import skytile.world.BadInput;
 
@@ -33,6 +36,49 @@ class UploadReceiptTest {
           .hasToString("2dabc679a347705e29e75b7fe6204597");
     }
     assertThat(ORIGIN.then(decided)).hasToString("8393477ef2fa43426bf1449be3a1e700");
+  }
+
+  @Test
+  void noSlipInAReceiptWithAChecksumNamesOtherAlertsOfTheSameUpload() {
+    UploadReceipt whole =
+        UploadReceipt.of(SAVED.under(3, new Premises(ORIGIN, RIDERS, 4, 0, true, true)))
+            .orElseThrow();
+    String text = whole.toString();
+    assertThat(text)
+        .isEqualTo(TEXT.replace("r3", "r3-ab4b9c47").replace(".column", ".replacing.column"));
+    assertThat(UploadReceipt.parse("receipt", text)).isEqualTo(whole);
+    assertThat(whole.agreesWith(UploadReceipt.parse("receipt", TEXT))).isTrue();
+
+    List<String> slips = new ArrayList<>();
+    for (int at = 0; at < text.length(); at++) {
+      slips.add(text.substring(0, at));
+      for (String other : List.of("", "2", "4", "a", ".")) {
+        slips.add(text.substring(0, at) + other + text.substring(at + 1));
+      }
+    }
+    slips.removeIf(text::equals);
+    slips.removeIf(
+        slip -> catchThrowable(() -> UploadReceipt.parse("it", slip)) instanceof BadInput);
+    assertThat(slips)
+        .map(slip -> UploadReceipt.parse("it", slip))
+        .noneMatch(
+            it ->
+                it.exposureId() == 7
+                    && it.content().equals(whole.content())
+                    && it.past().equals(ORIGIN));
+  }
+
+  @Test
+  void theLabelOfABundleNeverChanges() {
+    List<Rider> many =
+        LongStream.range(1000, 2000)
+            .<Rider>mapToObj(
+                id ->
+                    new Rider.Withdrawal(id, SAVED.hash(), SAVED.footprint(), List.of(), "clouds"))
+            .toList();
+    assertThat(RiderLabels.of(many))
+        .hasSize(801)
+        .startsWith("withdrawals~200~65dec3b10d20ee725354cff3e7e21ed4c6", "withdrawal~1200");
   }
 
   @Test

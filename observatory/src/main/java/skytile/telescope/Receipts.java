@@ -153,7 +153,7 @@ public final class Receipts {
                     .toList());
   }
 
-  boolean hasReceipt(long id) {
+  public boolean hasReceipt(long id) {
     return receipts.containsKey(id);
   }
 

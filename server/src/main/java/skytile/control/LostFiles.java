@@ -102,6 +102,10 @@ final class LostFiles {
     Ledger ledger = stateMachine.ledger();
     ClusterMap map = ledger.map().orElseThrow();
     List<Long> damaged = damaged(ledger, lost);
+    if (damaged.isEmpty() && ledger.justCut().isPresent()) {
+      // The leader that carried out this order may have died before it answered.
+      return completedFuture(givenUpFrom(ledger.justCut().get()));
+    }
     BadInput.require(
         !damaged.isEmpty(),
         "the log has a leader and no exposure file is lost, so it waits for nobody");
@@ -137,12 +141,7 @@ final class LostFiles {
     }
     String outcome =
         firstLost
-            .map(
-                id ->
-                    "exposure "
-                        + id
-                        + " and all later ones are given up: send them again, from the telescope or"
-                        + " with `skytile resend`")
+            .map(LostFiles::givenUpFrom)
             .orElse(
                 "no exposure is lost. Replicas that lack those up to "
                     + deleteWatermark
@@ -150,6 +149,12 @@ final class LostFiles {
     return stateMachine
         .record(new Command.Cut(cuts, deleteWatermark, lastKept))
         .thenApply(_ -> outcome);
+  }
+
+  private static String givenUpFrom(long id) {
+    return ("exposure %s and all later ones are given up: send them again, from the telescope or"
+            + " with `skytile resend`")
+        .formatted(id);
   }
 
   /** Whether only a decision is lost, and no voter has yet failed for long to work it out. */

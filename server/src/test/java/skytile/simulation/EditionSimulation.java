@@ -10,15 +10,10 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import skytile.cluster.ClusterMap;
 import skytile.cluster.FeatureLevel;
-import skytile.cluster.GivenUp;
 import skytile.cluster.Member;
 import skytile.exposure.Band;
 import skytile.exposure.Column;
@@ -27,15 +22,8 @@ import skytile.exposure.Exposure;
 import skytile.exposure.ExposureRecord;
 import skytile.exposure.Footprint;
 import skytile.exposure.HistoryDigest;
-import skytile.exposure.Ids;
 import skytile.exposure.Rider;
 import skytile.exposure.UploadReceipt;
-import skytile.limit.Holder;
-import skytile.node.Services;
-import skytile.owner.StreamPart;
-import skytile.publish.stream.ResumeDigest;
-import skytile.publish.stream.Selection;
-import skytile.publish.stream.StreamRange;
 import skytile.save.ledger.Admission;
 import skytile.save.ledger.Outlook;
 import skytile.save.log.ReplicatedLog;
@@ -68,6 +56,7 @@ final class EditionSimulation {
   private final Timeline timeline;
   private final SplittableRandom random;
   private final Site site;
+  private final LossOperator operator;
   private final KeptReceipts sender;
   private final boolean isCut;
   private final List<Rider> logged = new ArrayList<>();
@@ -83,6 +72,7 @@ final class EditionSimulation {
     this.timeline = timeline;
     random = timeline.random;
     site = new Site(timeline, EditionSimulation::withOldNode);
+    operator = new LossOperator(site);
     sender = new KeptReceipts(site, ALL);
     isCut = site.files.inlineBytes() == 0 && site.maxBacklog > ALL && random.nextBoolean();
     witness = Optional.of(site).filter(_ -> readsAlerts).map(AlertWitness::new);
@@ -113,9 +103,9 @@ final class EditionSimulation {
     if (isCut) {
       before = observeAndCut();
     } else {
-      Runnable rollBack = checkpoint();
+      Runnable rollBack = operator.checkpoint();
       observe(KEPT, ALL, !risesEarly);
-      before = rows();
+      before = operator.rows();
       digest = lastDigest();
       requireEachRiderOnce(before);
       rollBack.run();
@@ -125,7 +115,7 @@ final class EditionSimulation {
 
     refuseOtherHistories(before.get(KEPT - 1));
     sendAgain(early);
-    assertThat(rows())
+    assertThat(operator.rows())
         .map(EditionSimulation::edition)
         .isEqualTo(before.stream().map(EditionSimulation::edition).toList());
     digest.ifPresent(it -> assertThat(lastDigest()).contains(it));
@@ -180,11 +170,11 @@ final class EditionSimulation {
   }
 
   private void settle(int count) {
-    demand("every exposure and rider is saved", () -> sender.isDone() && orders == 0);
+    operator.demand("every exposure and rider is saved", () -> sender.isDone() && orders == 0);
     stormNumber++;
     site.links.mishaps(0);
     timeline.rest(Duration.ofSeconds(12));
-    assertThat(answer(node -> node.ledger().status()).watermarks().lastPublished())
+    assertThat(operator.answer(node -> node.ledger().status()).watermarks().lastPublished())
         .isEqualTo(idOf(count - 1));
   }
 
@@ -233,23 +223,10 @@ final class EditionSimulation {
   private void requireEachRiderOnce(List<ExposureRecord> rows) {
     assertThat(
             Stream.concat(
-                rows.stream().flatMap(it -> it.riders().stream()), outlook().waiting().stream()))
+                rows.stream().flatMap(it -> it.riders().stream()),
+                operator.outlook().waiting().stream()))
         .as("each rider is carried by one exposure, or waits")
         .containsExactlyInAnyOrderElementsOf(logged);
-  }
-
-  /** Gives what takes every disk and the log back to now, as a go-on from old copies does. */
-  private Runnable checkpoint() {
-    List<SimulatedDisk> disks = new ArrayList<>();
-    site.machines.forEach(machine -> machine.eachFolder(disks::add));
-    List<SimulatedDisk> copies = disks.stream().map(SimulatedDisk::copy).toList();
-    int length = site.log.length();
-    return () ->
-        restartAll(
-            () -> {
-              IntStream.range(0, disks.size()).forEach(at -> disks.get(at).restore(copies.get(at)));
-              site.log.rollBack(length, ReplicatedLog.TERMS_A_GO_ON + site.log.terms());
-            });
   }
 
   /** Saves the second half without deciding it, and loses its first file on every disk. */
@@ -257,32 +234,15 @@ final class EditionSimulation {
     site.machines.forEach(it -> it.life.hangReads());
     orderRiders();
     sender.send(KEPT, ALL);
-    demand("the backlog is saved", () -> sender.isDone() && orders == 0);
-    List<ExposureRecord> rows = rows();
+    operator.demand("the backlog is saved", () -> sender.isDone() && orders == 0);
+    List<ExposureRecord> rows = operator.rows();
     requireEachRiderOnce(rows);
-    long undecided = answer(node -> node.ledger().freshDecided());
+    long undecided = operator.answer(node -> node.ledger().freshDecided());
     long first = rows.stream().filter(it -> it.id() > undecided).findFirst().orElseThrow().id();
-    restartAll(
-        () ->
-            site.machines.forEach(
-                it ->
-                    it.exposures.list().stream()
-                        .filter(name -> name.startsWith("rows-" + first + "-"))
-                        .forEach(it.exposures::delete)));
-    timeline.rest(Duration.ofMinutes(1));
-    String outcome = answer(node -> node.ledger().giveUpLostFiles(GivenUp.NOBODY));
-    assertThat(outcome).startsWith("exposure " + first + " and all later");
-    restartAll(() -> {});
-    requireEachRiderOnce(rows());
-    assertThat(outlook().losses().getLast().lastLostId()).isEqualTo(idOf(ALL - 1));
+    operator.cutFrom(first);
+    requireEachRiderOnce(operator.rows());
+    assertThat(operator.outlook().losses().getLast().lastLostId()).isEqualTo(idOf(ALL - 1));
     return rows;
-  }
-
-  private void restartAll(Runnable whileDown) {
-    site.machines.forEach(it -> it.life.kill());
-    whileDown.run();
-    site.machines.forEach(site::start);
-    timeline.rest(Duration.ofSeconds(5));
   }
 
   /** No upload may follow a past that is lost, or take a receipt's id with other rows. */
@@ -290,7 +250,7 @@ final class EditionSimulation {
     Exposure last = sender.exposures.getLast();
     Optional<UploadReceipt> own = Optional.of(sender.receipts.get(ALL - 1));
     Optional<UploadReceipt> before = Optional.of(sender.receipts.get(ALL - 2));
-    long lastSaved = rows().getLast().id();
+    long lastSaved = operator.rows().getLast().id();
     if (lastSaved == lastKept.id()) {
       assertThat(offer(last, idOf(ALL - 2), own, before))
           .isEqualTo(new Admission.TooEarly(lastSaved));
@@ -306,7 +266,7 @@ final class EditionSimulation {
   /** The operator gives the lost orders again, late and in any order, and one more. */
   private void sendAgain(List<Rider> kept) {
     storm(++stormNumber);
-    if (!answer(node -> node.ledger().freshMap()).has(FeatureLevel.EDITIONS)) {
+    if (!operator.answer(node -> node.ledger().freshMap()).has(FeatureLevel.EDITIONS)) {
       timeline.after(random.nextLong(10 * SECOND), this::dropOldNode);
     }
     List<Rider> again =
@@ -319,13 +279,13 @@ final class EditionSimulation {
     }
     sender.send(random.nextInt(KEPT + 1), ALL);
     settle(ALL);
-    requireEachRiderOnce(rows());
+    requireEachRiderOnce(operator.rows());
   }
 
   /** A new exposure takes all that waits. If its id may have been lost, a resume needs a digest. */
   private void goOnAfresh() {
     long last = idOf(ALL - 1);
-    List<Rider> waiting = outlook().waiting();
+    List<Rider> waiting = operator.outlook().waiting();
     SimulatedMirror mirror = SimulatedMirror.of(site, 2);
     timeline.rest(Duration.ofSeconds(10));
     assertThat(outlookOf(mirror).waiting()).isNotEmpty().isEqualTo(waiting);
@@ -336,58 +296,30 @@ final class EditionSimulation {
           .isInstanceOfAny(Admission.Saved.class, Admission.AlreadySaved.class);
       timeline.rest(Duration.ofSeconds(1));
     }
-    Outlook _ = answer(node -> node.ledger().stateLastLost(last + 1));
+    Outlook _ = operator.answer(node -> node.ledger().stateLastLost(last + 1));
     timeline.rest(Duration.ofSeconds(10));
     if (witness.isPresent()) {
-      marked = witness.get().verify(() -> Listener.Server.of(site.any()), sender.exposures, rows());
-      assertThat(witness.get().verify(mirror::asServer, sender.exposures, rows()))
+      marked =
+          witness
+              .get()
+              .verify(() -> Listener.Server.of(site.any()), sender.exposures, operator.rows());
+      assertThat(witness.get().verify(mirror::asServer, sender.exposures, operator.rows()))
           .isEqualTo(marked);
     }
     mirror.path.isCut = true; // so it must answer from its own disk
-    restartAll(mirror::restart);
-    assertThat(rows().get(ALL).riders()).isEqualTo(waiting);
-    assertThat(outlookOf(mirror)).isEqualTo(outlook());
-    assertThat(outlook().waiting()).isEmpty();
-    assertThat(outlook().losses()).hasSize(1);
+    operator.restartAll(mirror::restart);
+    assertThat(operator.rows().get(ALL).riders()).isEqualTo(waiting);
+    assertThat(outlookOf(mirror)).isEqualTo(operator.outlook());
+    assertThat(operator.outlook().waiting()).isEmpty();
+    assertThat(operator.outlook().losses()).hasSize(1);
 
     for (Listener.Server server :
         List.of(mirror.asServer(), Listener.Server.of(site.machines.getFirst()))) {
-      assertThat(refusesToResume(server, last + 1)).isTrue();
-      assertThat(refusesToResume(server, last + 2)).isFalse();
-      assertThat(refusesToResume(server, last)).as("it came with its receipt").isFalse();
+      assertThat(operator.refusesToResume(server, last + 1)).isTrue();
+      assertThat(operator.refusesToResume(server, last + 2)).isFalse();
+      assertThat(operator.refusesToResume(server, last)).as("it came with its receipt").isFalse();
     }
     mirror.close();
-  }
-
-  private boolean refusesToResume(Listener.Server server, long exposureId) {
-    Optional<Long> after = Optional.of(Ids.alertId(exposureId, 0));
-    Selection.Bounds bounds =
-        new Selection.Bounds(
-            Optional.empty(),
-            Optional.empty(),
-            after,
-            Optional.empty(),
-            exposureId,
-            Double.POSITIVE_INFINITY,
-            true);
-    Selection selection = new Selection(bounds, StreamPart.WHOLE, Optional.empty(), false);
-    return this.<Boolean>await(
-        done ->
-            site.ask(
-                server.machine(),
-                _ ->
-                    server
-                        .streams()
-                        .open(selection, Holder.NODE)
-                        .thenAccept(stream -> stream.close())
-                        .thenApply(_ -> false),
-                done::complete,
-                failure -> {
-                  assertThat(failure)
-                      .isInstanceOfAny(
-                          ResumeDigest.OtherHistory.class, StreamRange.NoSuchAlert.class);
-                  done.complete(failure instanceof ResumeDigest.OtherHistory);
-                }));
   }
 
   private Admission offer(
@@ -395,44 +327,21 @@ final class EditionSimulation {
       long previous,
       Optional<UploadReceipt> own,
       Optional<UploadReceipt> before) {
-    return await(done -> sender.offer(exposure, previous, own, before, done::complete));
+    return operator.await(done -> sender.offer(exposure, previous, own, before, done::complete));
   }
 
   private long idOf(int index) {
     return sender.exposures.get(index).id();
   }
 
-  private List<ExposureRecord> rows() {
-    return answer(node -> node.ledger().exposures(1, 0, 100));
-  }
-
   private Optional<HistoryDigest> lastDigest() {
-    return answer(node -> node.ledger().digestAsOf(idOf(ALL - 1)));
-  }
-
-  private Outlook outlook() {
-    return answer(node -> node.ledger().outlook());
-  }
-
-  private <T> T answer(Function<Services, CompletableFuture<T>> request) {
-    return await(done -> site.insist(request, done::complete));
+    return operator.answer(node -> node.ledger().digestAsOf(idOf(ALL - 1)));
   }
 
   private Outlook outlookOf(SimulatedMirror mirror) {
-    return await(
+    return operator.await(
         done ->
             Futures.listen(
                 mirror.mirror().ledger().outlook(), done::complete, done::completeExceptionally));
-  }
-
-  private <T> T await(Consumer<CompletableFuture<T>> start) {
-    CompletableFuture<T> done = new CompletableFuture<>();
-    start.accept(done);
-    demand("an answer", done::isDone);
-    return done.join();
-  }
-
-  private void demand(String what, BooleanSupplier condition) {
-    assertThat(timeline.runUntil(condition, Duration.ofMinutes(5))).as(what).isTrue();
   }
 }

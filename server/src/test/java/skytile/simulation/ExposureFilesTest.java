@@ -275,7 +275,8 @@ class ExposureFilesTest {
         .startsWith("exposure 2 and all later");
     restartAll(() -> {});
     assertThat(status().watermarks()).isEqualTo(new Watermarks(1, 1, 1, 0));
-    for (long id = 2; id <= 5; id++) {
+    replaceLost(Telescope.oneMebibyte(2));
+    for (long id = 3; id <= 5; id++) {
       assertThat(save(Telescope.oneMebibyte(id))).isInstanceOf(Admission.Saved.class);
     }
     rest(20);
@@ -323,7 +324,7 @@ class ExposureFilesTest {
         .startsWith("exposure 2 and");
     assertThatThrownBy(() -> rest(5)).hasMessageContaining("that the log has lost");
     restartAll(() -> {});
-    saveSmall(2);
+    replaceLost(small(2));
     rest(20);
 
     assertThat(status().watermarks()).isEqualTo(new Watermarks(2, 2, 2, 0));
@@ -552,6 +553,12 @@ class ExposureFilesTest {
     Exposure exposure = Exposure.blank(id, 61_000, Band.R, 1);
     exposure.ra()[0] = 10;
     return exposure;
+  }
+
+  private void replaceLost(Exposure other) {
+    assertThat(save(other)).asString().contains("known to be lost");
+    assertThat(ask(node -> node.ledger().save(other, other.id() - 1, true)))
+        .isInstanceOf(Admission.Saved.class);
   }
 
   private void saveSmall(long id) {

@@ -25,6 +25,8 @@ final class KeptReceipts {
   /** The refusals that named what was missing, after which it tried again. */
   final List<String> lacks = new ArrayList<>();
 
+  boolean jumps;
+
   private final Site site;
   private final int window;
   private List<Column> columns = List.of();
@@ -87,7 +89,7 @@ final class KeptReceipts {
         new Terms(columns, own.map(KeptReceipts::stored), before.map(KeptReceipts::stored));
     Exposure read = readUnder(columns, exposure);
     site.insist(
-        node -> node.ledger().save(read, previous, false, terms),
+        node -> node.ledger().save(read, previous, jumps, terms),
         answer -> {
           if (answer instanceof Admission.OtherColumns other) {
             columns = other.columns();

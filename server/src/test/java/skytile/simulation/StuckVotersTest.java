@@ -75,7 +75,9 @@ class StuckVotersTest {
 
     String outcome = ask(node -> node.ledger().giveUpLostFiles(GivenUp.NOBODY));
     assertThat(outcome).startsWith("exposure 1 and");
-    Admission resent = ask(node -> node.ledger().save(ROWS, 0, false));
+    Admission refused = ask(node -> node.ledger().save(ROWS, 0, false));
+    assertThat(refused).as("it would get another recipe").isInstanceOf(Admission.Conflict.class);
+    Admission resent = ask(node -> node.ledger().save(ROWS, 0, true));
     assertThat(resent).isInstanceOf(Admission.Saved.class);
 
     assertThat(ask(node -> node.ledger().status()).watermarks())

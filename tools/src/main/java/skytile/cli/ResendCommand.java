@@ -14,6 +14,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import skytile.alert.Recipe;
 import skytile.client.Client;
 import skytile.client.Outcome;
 import skytile.client.Upload;
@@ -53,7 +54,7 @@ final class ResendCommand extends Subcommand implements Callable<Integer> {
 
   @Option(
       names = "--jump",
-      description = "Send also what an earlier release may have published with other bytes.")
+      description = "Send also what may have been published with other alert bytes.")
   private boolean jump;
 
   @Option(
@@ -108,7 +109,7 @@ final class ResendCommand extends Subcommand implements Callable<Integer> {
     Outcome outcome = client.save(upload, PATIENCE);
     // Its time and id were admitted once, so only other bytes need the operator's word.
     if (outcome instanceof Outcome.Refused refused
-        && (jump || !refused.message().contains(EarlierRelease.OTHER_BYTES))) {
+        && (jump || receipts.hasReceipt(id) || !mayChangeBytes(client, previous, refused))) {
       outcome = client.save(upload.with("jump", true), PATIENCE);
     }
     return switch (outcome) {
@@ -123,6 +124,15 @@ final class ResendCommand extends Subcommand implements Callable<Integer> {
       case Outcome.Backlogged _, Outcome.Unknown _ ->
           throw new Unavailable("the cluster did not take exposure " + id + "; run this again");
     };
+  }
+
+  /** A leader of 4.0 names a leap in time first, so its refusal may hide the other reason. */
+  private static boolean mayChangeBytes(Client client, long previous, Outcome.Refused refused)
+      throws InterruptedException {
+    return refused.message().contains(EarlierRelease.OTHER_BYTES)
+        || (previous > 0
+            && refused.message().contains("jump")
+            && client.json("/v1/exposures/" + previous).path("recipe").asInt() < Recipe.NEWEST);
   }
 
   private static Exposure read(Path file) throws IOException {

@@ -55,6 +55,7 @@ class ReceiptsEndToEndTest {
     Path second = create("second");
     succeeds("restore", backup, "--last-lost", 4, "--dir", second);
     Path later = folder.resolve("later");
+    String replacement;
     try (LocalCluster _ = start(second);
         Client client = clientOf(second)) {
       assertThat(receipt(client, upload(1, 10))).isEqualTo(receipts.get(1));
@@ -66,7 +67,9 @@ class ReceiptsEndToEndTest {
           .isEqualTo(receipts.get(2));
       assertThat(stream(client, 2)).isEqualTo(alerts);
 
-      assertThat(receipt(client, upload(3, 11))).isNotEqualTo(receipts.get(3));
+      refuses(client, upload(3, 11), "up to 4 are known to be lost");
+      replacement = receipt(client, upload(3, 11).with("jump", true));
+      assertThat(replacement).isNotEqualTo(receipts.get(3));
       refuses(client, future(4).with("previousReceipt", receipts.get(3)), "previousReceipt");
       receipt(client, future(4));
       refuses(client, future(4).with("previousReceipt", receipts.get(3)), "previousReceipt");
@@ -80,6 +83,16 @@ class ReceiptsEndToEndTest {
     try (LocalCluster _ = start(third);
         Client client = clientOf(third)) {
       assertThat(resumes(client, 5)).containsExactly(200, 200, 409, 409, 200);
+    }
+
+    // This backup knows nothing of the first loss, but the replacement's receipt does.
+    Path fourth = create("fourth");
+    succeeds("restore", backup, "--dir", fourth);
+    try (LocalCluster _ = start(fourth);
+        Client client = clientOf(fourth)) {
+      receipt(client, upload(2, 10).with("receipt", receipts.get(2)));
+      receipt(client, upload(3, 11).with("receipt", replacement));
+      assertThat(resumes(client, 3)).containsExactly(200, 200, 409);
     }
   }
 

@@ -141,6 +141,9 @@ class RecipeRestoreEndToEndTest {
       Exposure rows = UploadReader.read(new Heading(4, 61_004, Band.R), List.of(table)).whole();
       Path file = Files.write(folder.resolve("rows-4"), ExposureFile.encode(rows));
       assertThat(fails("resend", file, "--dir", dir)).contains("other alert bytes", "--jump");
+      Exposure leap = UploadReader.read(new Heading(4, 60_000, Band.R), List.of(table)).whole();
+      Path early = Files.write(folder.resolve("rows-4-early"), ExposureFile.encode(leap));
+      assertThat(fails("resend", early, "--dir", dir)).contains("other alert bytes");
       assertThat(succeeds("resend", file, "--jump", "--dir", dir)).contains("exposure 4 is saved");
       Upload fifth = new Upload(5, 61_005, "r", Upload.CSV, FOURTH.body());
       assertThat(client.save(fifth, PATIENCE)).isInstanceOf(Outcome.Saved.class);

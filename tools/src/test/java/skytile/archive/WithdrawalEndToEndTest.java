@@ -254,6 +254,9 @@ class WithdrawalEndToEndTest {
             "--dir",
             cluster.local().dir());
       }
+      stream(client, 1);
+      // The tiles can now tell that the chip is empty, but a logged order is no typo.
+      succeeds("withdraw", 1, "--chips", 29, "--reason", "again", "--dir", cluster.local().dir());
       save(client, upload(2));
       assertThat(stream(mirror.client(), 2)).isEqualTo(stream(client, 2));
     }

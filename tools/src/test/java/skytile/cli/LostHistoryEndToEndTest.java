@@ -145,9 +145,13 @@ class LostHistoryEndToEndTest {
       cluster.restart(1);
       cluster.restart(2);
       CommandRun.of("go-on --accept-loss --without 0 --last-lost 3", dir).succeeds();
-      save(cluster, 2, 2, 30);
 
       try (Client client = new Client(cluster.endpoints().only(2))) {
+        Upload other = upload(2, 30);
+        assertThat(client.save(other, PATIENCE)).asString().contains("known to be lost");
+        assertThat(client.save(other.with("jump", true), PATIENCE))
+            .isInstanceOf(Outcome.Saved.class);
+        assertThat(positions(cluster, 2, 2)).containsExactly(30.0);
         String resumed = "/v1/alerts?until=2&after=" + Ids.alertId(2, 0);
         assertThat(client.get(resumed, "application/x-ndjson", PATIENCE).status()).isEqualTo(409);
 

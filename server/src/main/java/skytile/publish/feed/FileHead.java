@@ -1,7 +1,6 @@
 package skytile.publish.feed;
 
 import java.nio.ByteBuffer;
-import java.util.List;
 import skytile.exposure.ExposureRecord;
 import skytile.exposure.Premises;
 import skytile.wire.Envelope;
@@ -20,7 +19,7 @@ public record FileHead(ExposureRecord exposure, int bytes, int checksum) {
     ExposureRecord brief =
         exposure
             .premises()
-            .map(own -> new Premises(own.past(), List.of(), own.losses(), own.columnsMark()))
+            .map(Premises::withoutRiders)
             .map(bare -> exposure.under(exposure.recipe(), bare))
             .orElse(exposure);
     return new FileHead(brief, file.length, ByteBuffer.wrap(file).getInt());

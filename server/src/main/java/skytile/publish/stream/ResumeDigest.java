@@ -92,7 +92,8 @@ public record ResumeDigest(long asOf, HistoryDigest digest) {
         .thenCompose(
             found ->
                 found.stream()
-                    .filter(saved -> saved.id() == exposureId && saved.lossesBefore() > 0)
+                    .filter(saved -> saved.id() == exposureId)
+                    .filter(saved -> saved.mayReplace() || saved.lossesBefore() > 0)
                     .map(
                         saved ->
                             ledger
@@ -103,7 +104,7 @@ public record ResumeDigest(long asOf, HistoryDigest digest) {
   }
 
   private static void requireNotTaken(ExposureRecord saved, List<Loss> losses) {
-    if (losses.stream().anyMatch(loss -> loss.mayHaveTaken(saved))) {
+    if (saved.mayReplace() || losses.stream().anyMatch(loss -> loss.mayHaveTaken(saved))) {
       throw new OtherHistory(
           ("exposure %s was saved after a go-on or a restore, and may have replaced a lost one with"
                + " the same alert ids. Resuming there needs the digest that checkpoints=true gives"

@@ -99,7 +99,10 @@ final class UploadReceipts {
         (digest, last) ->
             terms
                 .objection(
-                    next, digest, it -> last.equals(Optional.of(it)), EarlierRelease.LAST_RECIPE)
+                    next,
+                    digest,
+                    it -> last.filter(it::agreesWith).isPresent(),
+                    EarlierRelease.LAST_RECIPE)
                 .or(() -> terms.otherContent(next)));
   }
 
@@ -139,7 +142,11 @@ final class UploadReceipts {
   private CompletableFuture<Optional<String>> otherPrevious(Terms terms) {
     Optional<UploadReceipt> given = terms.previousReceipt();
     return find(given.map(UploadReceipt::exposureId).orElse(0L))
-        .thenApply(saved -> given.filter(_ -> !given.equals(saved)).map(Terms::otherPrevious));
+        .thenApply(
+            saved ->
+                given
+                    .filter(it -> saved.filter(it::agreesWith).isEmpty())
+                    .map(Terms::otherPrevious));
   }
 
   /**

@@ -1,16 +1,19 @@
 package skytile.save.ledger;
 
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Function;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import skytile.exposure.Column;
 import skytile.exposure.Edition;
 import skytile.exposure.ExposureRecord;
 import skytile.exposure.HistoryDigest;
 import skytile.exposure.Premises;
 import skytile.exposure.Rider;
+import skytile.exposure.RiderLabels;
 import skytile.exposure.UploadReceipt;
 
 /**
@@ -22,11 +25,13 @@ final class Editions {
   private final Register register;
   private final WaitingRiders riders;
   private final Losses losses;
+  private final BooleanSupplier hasRecovery;
 
-  Editions(Register register, WaitingRiders riders, Losses losses) {
+  Editions(Register register, WaitingRiders riders, Losses losses, BooleanSupplier hasRecovery) {
     this.register = register;
     this.riders = riders;
     this.losses = losses;
+    this.hasRecovery = hasRecovery;
   }
 
   /** The answer to an upload whose id is taken, unless it was read under the same columns. */
@@ -64,11 +69,14 @@ final class Editions {
                     .otherContent(save.exposure())
                     .or(
                         () ->
-                            EarlierRelease.objection(save, register.last(), recipe, losses.known()))
+                            hasRecovery.getAsBoolean()
+                                ? otherBytes(save, past, recipe)
+                                : EarlierRelease.objection(
+                                    save, register.last(), recipe, losses.known()))
                     .map(Admission.Conflict::new));
   }
 
-  /** No history has a recipe that falls, and no hash in the receipt covers its own recipe. */
+  /** No history has a recipe that falls, and nothing in a receipt of 4.0 covers its recipe. */
   private Optional<String> fallingRecipe(UploadReceipt receipt) {
     return register
         .last()
@@ -80,12 +88,76 @@ final class Editions {
                     .formatted(receipt.exposureId(), receipt.recipe(), last.recipe()));
   }
 
+  /** Why an upload without a receipt may not be the next, though its sender could insist. */
+  Optional<String> otherBytes(Command.Save save, HistoryDigest past, int recipe) {
+    return EarlierRelease.objection(save, register.last(), recipe, losses.known())
+        .or(() -> lostId(save, past, recipe));
+  }
+
+  /** After the first exposure that is saved all the same, the history is another anyway. */
+  private Optional<String> lostId(Command.Save save, HistoryDigest past, int recipe) {
+    long id = save.exposure().id();
+    if (save.jump()
+        || save.given().receipt().isPresent()
+        || id > losses.lastLostId()
+        || !losses.mayBeRetraced(register.last())
+        || UploadReceipt.of(assign(save, past, recipe)).flatMap(losses::cutRow).isPresent()) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        ("the exposures up to %s are known to be lost, so exposure %s and those after it may get"
+                + " %s. To keep their bytes, send each with its receipt. If other bytes will do,"
+                + " send this one with jump=true (--jump).%s")
+            .formatted(
+                losses.lastLostId(),
+                id,
+                EarlierRelease.OTHER_BYTES,
+                losses
+                    .cutRow(id)
+                    .flatMap(UploadReceipt::of)
+                    .map(it -> " Its receipt was " + it)
+                    .orElse("")));
+  }
+
+  /** Why the log, below feature level 3, would leave withdrawals out of this upload's alerts. */
+  Optional<String> lapse(Command.Save save) {
+    if (hasRecovery.getAsBoolean() || save.given().receipt().isPresent()) {
+      return Optional.empty();
+    }
+    return Optional.of(riders.dueAfter(save.previous()))
+        .filter(due -> RiderLabels.surplus(due) > 0)
+        .map(
+            due ->
+                ("a loss has left %s columns and withdrawals waiting, which is more than release"
+                        + " 4.0 gives one exposure. Upgrade every node, and send it again")
+                    .formatted(due.size()));
+  }
+
+  /** The riders that each label of a receipt stands for, or none if this cluster lacks them. */
+  private Map<String, List<Rider>> named(UploadReceipt receipt) {
+    Map<String, Rider> due = new LinkedHashMap<>();
+    if (receipt.recipe() > EarlierRelease.LAST_RECIPE) {
+      riders.dueAfter(receipt.exposureId() - 1).forEach(it -> due.put(it.label(), it));
+    }
+    Map<String, List<Rider>> named = new LinkedHashMap<>();
+    receipt
+        .riders()
+        .forEach(label -> named.put(label, Stream.ofNullable(due.remove(label)).toList()));
+    if (hasRecovery.getAsBoolean() && !named.isEmpty()) {
+      String first = receipt.riders().getFirst();
+      due.values().removeIf(Rider.NewColumn.class::isInstance);
+      RiderLabels.Bundle.in(first)
+          .flatMap(bundle -> bundle.findAmong(List.copyOf(due.values())))
+          .ifPresent(found -> named.put(first, found));
+    }
+    return named;
+  }
+
   private Optional<String> missingRiders(UploadReceipt receipt) {
-    Map<String, Rider> due = dueByLabel(receipt);
     String missing =
-        receipt.riders().stream()
-            .filter(label -> !due.containsKey(label))
-            .map(Rider::describe)
+        named(receipt).entrySet().stream()
+            .filter(it -> it.getValue().isEmpty())
+            .map(it -> Rider.describe(it.getKey()))
             .collect(Collectors.joining(", and "));
     return Optional.of(
             ("the receipt of exposure %s names %s, which this cluster lacks. Give that order again,"
@@ -94,28 +166,53 @@ final class Editions {
         .filter(_ -> !missing.isEmpty());
   }
 
-  private Map<String, Rider> dueByLabel(UploadReceipt receipt) {
-    return riders.dueAfter(receipt.exposureId() - 1).stream()
-        .filter(_ -> receipt.recipe() > EarlierRelease.LAST_RECIPE)
-        .collect(Collectors.toMap(Rider::label, Function.identity()));
-  }
-
   private List<Rider> ridersOf(Command.Save save) {
     return save.given()
         .receipt()
-        .map(own -> own.riders().stream().map(dueByLabel(own)::get).toList())
-        .orElseGet(() -> riders.takenAfter(save.previous()));
+        .map(own -> named(own).values().stream().flatMap(List::stream).toList())
+        .orElseGet(
+            () ->
+                hasRecovery.getAsBoolean()
+                    ? RiderLabels.arranged(riders.dueAfter(save.previous()))
+                    : riders.takenByRelease40(save.previous()));
   }
 
   /** The row of an upload that has no {@link #refusal}. */
   ExposureRecord assign(Command.Save save, HistoryDigest past, int newestRecipe) {
     Optional<UploadReceipt> receipt = save.given().receipt();
     int recipe = receipt.map(UploadReceipt::recipe).orElse(newestRecipe);
-    int doubts = receipt.isPresent() ? 0 : losses.known().size();
+    ExposureRecord sent = save.exposure();
+    if (recipe == EarlierRelease.LAST_RECIPE) {
+      return sent;
+    }
     List<Rider> taken = ridersOf(save);
     long columnsMark = riders.edition(recipe, taken).columnsMark();
-    return recipe == EarlierRelease.LAST_RECIPE
-        ? save.exposure()
-        : save.exposure().under(recipe, new Premises(past, taken, doubts, columnsMark));
+    List<Loss> known = losses.known();
+    if (!hasRecovery.getAsBoolean()) {
+      return sent.under(
+          recipe, new Premises(past, taken, receipt.isPresent() ? 0 : known.size(), columnsMark));
+    }
+    return sent.under(
+        recipe,
+        new Premises(
+            past,
+            taken,
+            receipt.map(this::doubtsOfResend).orElse(known.size()),
+            columnsMark,
+            receipt.map(UploadReceipt::hasChecksum).orElse(true),
+            receipt
+                .map(UploadReceipt::mayReplace)
+                .orElseGet(() -> known.stream().anyMatch(it -> it.mayHaveTaken(sent)))));
+  }
+
+  /**
+   * A receipt undoes the last loss. After an earlier one, another exposure may have had the id,
+   * unless this is the very row that was cut off.
+   */
+  private int doubtsOfResend(UploadReceipt receipt) {
+    return losses
+        .cutRow(receipt)
+        .map(ExposureRecord::lossesBefore)
+        .orElse(Math.max(0, losses.known().size() - 1));
   }
 }

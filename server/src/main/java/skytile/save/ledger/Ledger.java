@@ -55,9 +55,10 @@ public final class Ledger {
 
   private final Custody custody = new Custody();
   private final Register register = new Register();
-  private final WaitingRiders riders = new WaitingRiders(register);
-  private final Losses losses = new Losses();
-  private final Editions editions = new Editions(register, riders, losses);
+  private final Losses losses = new Losses(this::hasRecovery);
+  private final WaitingRiders riders =
+      new WaitingRiders(register, () -> hasRecovery() && !losses.known().isEmpty());
+  private final Editions editions = new Editions(register, riders, losses, this::hasRecovery);
   private final RequestIds requests = new RequestIds();
   private final NavigableMap<Long, HeldExposure> held = new TreeMap<>();
 
@@ -119,6 +120,20 @@ public final class Ledger {
   /** Whether the cluster is founded, and every member has reached this {@link FeatureLevel}. */
   public boolean has(int level) {
     return map.filter(now -> now.has(level)).isPresent();
+  }
+
+  private boolean hasRecovery() {
+    return has(FeatureLevel.RECOVERY);
+  }
+
+  /** Whether there has been a loss, and no new exposure since. */
+  boolean isRecovering() {
+    return losses.mayBeRetraced(register.last());
+  }
+
+  /** The first exposure that a cut took, if nothing has been saved since. */
+  public Optional<Long> justCut() {
+    return losses.justCutAfter(lastSaved());
   }
 
   /** That of the next new exposure. */
@@ -284,6 +299,25 @@ public final class Ledger {
         .or(() -> refusal);
   }
 
+  /**
+   * Why a leader does not log an exposure that follows the last one, at any feature level.
+   *
+   * @param unlogged the losses that only the leader knows of
+   */
+  Optional<String> wrongBytes(Command.Save save, List<Loss> unlogged) {
+    return EarlierRelease.objection(save, register.last(), recipe(), unlogged)
+        .or(
+            () ->
+                register
+                    .nextPast()
+                    .filter(_ -> save.previous() == lastSaved())
+                    .flatMap(
+                        past ->
+                            editions
+                                .lapse(save)
+                                .or(() -> editions.otherBytes(save, past, recipe()))));
+  }
+
   private Admission repeat(ExposureRecord sent, ExposureRecord saved) {
     return saved.hash().equals(sent.hash())
         ? new Admission.AlreadySaved(UploadReceipt.of(saved), requests.of(saved.id()))
@@ -309,7 +343,14 @@ public final class Ledger {
       if (has(FeatureLevel.EDITIONS)) {
         Outlook restored = first.restored().orElse(Outlook.EARLIER);
         riders.putBack(restored.waiting());
-        losses.restore(new Losses.State(restored.losses(), OptionalInt.of(0), 0));
+        losses.restore(new Losses.State(restored.losses(), OptionalInt.of(0), 0, List.of(), false));
+      }
+      for (Rider rider : riders.all()) {
+        if (hasRecovery()
+            && rider instanceof Rider.Withdrawal of
+            && of.exposureId() > lastSaved()) {
+          losses.lostThrough(of.exposureId());
+        }
       }
     }
   }
@@ -337,6 +378,7 @@ public final class Ledger {
               : save.exposure();
       register.put(exposure);
       riders.saved(exposure, save.previous());
+      losses.saved(exposure.id());
       requests.put(new RequestIds.SavedBy(exposure.id(), save.requestId()));
       save.appendedAt().ifPresent(time -> appendedAt.put(exposure.id(), time));
       held.put(exposure.id(), new HeldExposure(exposure, rows.payload(), Optional.empty()));
@@ -429,7 +471,7 @@ public final class Ledger {
     if (cut.lastKept() < lastSaved() && cut.lastKept() >= custody.deleteWatermark()) {
       cuts++;
       if (has(FeatureLevel.EDITIONS)) {
-        losses.cut(lastSaved());
+        losses.cut(lastSaved(), register.between(cut.lastKept(), lastSaved(), Integer.MAX_VALUE));
       }
       List<Rider> stranded =
           register.riders().stream()

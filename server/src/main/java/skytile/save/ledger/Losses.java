@@ -2,7 +2,13 @@ package skytile.save.ledger;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import skytile.exposure.ExposureRecord;
+import skytile.exposure.UploadReceipt;
 import skytile.wire.Tag;
 
 /**
@@ -16,22 +22,39 @@ final class Losses {
    * @param goOns the count of them that is noted. It is empty from the rise of the feature level
    *     until the first note
    * @param cutOff the last exposure that a cut has forgotten since the last note, or 0
+   * @param cutRows what cuts have forgotten, from the last saved id on. This and the next are kept
+   *     from feature level 3 on
+   * @param isFresh whether nothing has been saved since the last loss
    */
   @Tag("Losses")
-  public record State(List<Loss> known, OptionalInt goOns, long cutOff) {}
+  public record State(
+      List<Loss> known,
+      OptionalInt goOns,
+      long cutOff,
+      List<ExposureRecord> cutRows,
+      boolean isFresh) {}
 
+  private final BooleanSupplier hasRecovery;
+  private final NavigableMap<Long, ExposureRecord> cutRows = new TreeMap<>();
   private final List<Loss> known = new ArrayList<>();
   private OptionalInt goOns = OptionalInt.empty();
   private long cutOff;
+  private boolean isFresh;
+
+  Losses(BooleanSupplier hasRecovery) {
+    this.hasRecovery = hasRecovery;
+  }
 
   State state() {
-    return new State(known(), goOns, cutOff);
+    return new State(known(), goOns, cutOff, List.copyOf(cutRows.values()), isFresh);
   }
 
   void restore(State state) {
     known.addAll(state.known());
     goOns = state.goOns();
     cutOff = state.cutOff();
+    state.cutRows().forEach(row -> cutRows.put(row.id(), row));
+    isFresh = state.isFresh();
   }
 
   List<Loss> known() {
@@ -43,14 +66,58 @@ final class Losses {
     return goOns.orElse(-1) >= goOnsOfLog && cutOff == 0;
   }
 
-  void cut(long lastSaved) {
+  /** The highest id that is known to be lost, or 0. */
+  long lastLostId() {
+    return known.stream().mapToLong(Loss::lastLostId).max().orElse(0);
+  }
+
+  /** The row that had this id until a cut. */
+  Optional<ExposureRecord> cutRow(long exposureId) {
+    return Optional.ofNullable(cutRows.get(exposureId));
+  }
+
+  /** The same, if it had this receipt's alerts. */
+  Optional<ExposureRecord> cutRow(UploadReceipt receipt) {
+    return cutRow(receipt.exposureId())
+        .filter(row -> UploadReceipt.of(row).filter(receipt::agreesWith).isPresent());
+  }
+
+  /** The first exposure past this id that a cut took, if nothing has been saved since. */
+  Optional<Long> justCutAfter(long lastSaved) {
+    return Optional.ofNullable(cutRows.higherKey(lastSaved)).filter(_ -> isFresh || cutOff > 0);
+  }
+
+  /**
+   * Whether a history that ends with this row may still be the one that the last loss cut short,
+   * since it has only been given back what it had.
+   */
+  boolean mayBeRetraced(Optional<ExposureRecord> last) {
+    return last.map(ExposureRecord::lossesBefore).orElse(0) < known.size()
+        || last.flatMap(UploadReceipt::of).flatMap(this::cutRow).isPresent();
+  }
+
+  void cut(long lastSaved, List<ExposureRecord> rows) {
     cutOff = Math.max(cutOff, lastSaved);
+    if (hasRecovery.getAsBoolean()) {
+      rows.forEach(row -> cutRows.put(row.id(), row));
+    }
+  }
+
+  void saved(long exposureId) {
+    cutRows.headMap(exposureId).clear();
+    isFresh = false;
   }
 
   void note(Command.NoteLoss note) {
     int before = goOns.orElse(note.goOnsAtStart());
-    if (note.goOns() > before || cutOff > 0) {
+    if (note.goOns() > before) {
+      cutRows.clear(); // others may have had their ids in the entries that are lost
+    }
+    if (note.goOns() > before || (cutOff > 0 && !isFresh)) {
       known.add(new Loss(note.mjd(), cutOff));
+      isFresh = hasRecovery.getAsBoolean();
+    } else {
+      lostThrough(cutOff); // no history lay between the two, so they are one loss
     }
     goOns = OptionalInt.of(Math.max(goOns.orElse(0), note.goOns()));
     cutOff = 0;

@@ -96,7 +96,7 @@ public final class Register {
         .filter(
             it ->
                 UploadReceipt.of(it)
-                    .map(receipt::equals)
+                    .map(receipt::agreesWith)
                     .orElseGet(() -> receipt.names(decided.getLast())))
         .isPresent();
   }

@@ -12,6 +12,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import skytile.cluster.ClusterClock;
+import skytile.cluster.FeatureLevel;
 import skytile.cluster.Peers;
 import skytile.cluster.Request;
 import skytile.cluster.Timeouts;
@@ -168,16 +169,19 @@ public final class SaveRequests {
         : completedFuture(refusalNow(save));
   }
 
-  /** The ledger's, and the one for a go-on that its feature level cannot log. */
+  /**
+   * The ledger's, and those that its feature level cannot apply. Wrong bytes come before any other
+   * conflict, since a sender that is told of a leap in time would add the jump that waives both.
+   */
   private Optional<Admission> refusalNow(Command.Save save) {
     Ledger ledger = stateMachine.ledger();
-    return ledger
-        .refusal(save)
-        .or(
-            () ->
-                EarlierRelease.objection(
-                        save, ledger.register().last(), ledger.recipe(), outlook.unloggable())
-                    .map(Admission.Conflict::new));
+    Optional<Admission> refusal = ledger.refusal(save);
+    return refusal.stream().allMatch(Admission.Conflict.class::isInstance)
+        ? ledger
+            .wrongBytes(save, outlook.unloggable())
+            .<Admission>map(Admission.Conflict::new)
+            .or(() -> refusal)
+        : refusal;
   }
 
   private Clearance clearance(Command.Save save) {
@@ -269,7 +273,12 @@ public final class SaveRequests {
   }
 
   private boolean lacksPremises() {
-    return outlook.isLossUnnoted() || stateMachine.ledger().lacksPremises();
+    Ledger ledger = stateMachine.ledger();
+    // Below that level only the leader checks for wrong bytes, which needs the last row applied.
+    boolean goesAlone = !ledger.has(FeatureLevel.RECOVERY) && ledger.isRecovering();
+    return outlook.isLossUnnoted()
+        || ledger.lacksPremises()
+        || (goesAlone && !uncommitted().isEmpty());
   }
 
   /** What will be the last saved exposure, if all that are on their way are admitted. */
@@ -292,7 +301,7 @@ public final class SaveRequests {
     long id = save.exposure().id();
     if (lacksPremises()) {
       return Futures.unavailable(
-          "exposure %s must wait until a loss is logged, or until the last one of recipe 2 is decided"
+          "exposure %s must wait until a loss is logged, or until the one before it is settled"
               .formatted(id));
     }
     if (inFlight.putIfAbsent(id, save.exposure()) != null) {

@@ -91,7 +91,7 @@ public record Terms(
   /** Why the same content, which is saved with this receipt, is not what the sender expects. */
   public Optional<String> otherThan(UploadReceipt saved) {
     return receipt
-        .filter(own -> !own.equals(saved))
+        .filter(own -> !own.agreesWith(saved))
         .map(
             _ ->
                 ("exposure %s is saved with this content, but with another past, recipe, column or"

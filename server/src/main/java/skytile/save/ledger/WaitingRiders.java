@@ -7,21 +7,28 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import skytile.exposure.Edition;
 import skytile.exposure.ExposureRecord;
 import skytile.exposure.Rider;
+import skytile.exposure.RiderLabels;
 import skytile.table.NewColumns;
 
 /** The riders that are logged, and that no saved exposure carries. */
 final class WaitingRiders {
-  /** One exposure may take them all, and two receipts must fit in the line of a request. */
-  static final int MAX_LABEL_CHARS = 12_000;
-
   private final Register register;
+  private final BooleanSupplier isUnbounded;
   private final List<Rider> waiting = new ArrayList<>();
 
-  WaitingRiders(Register register) {
+  /**
+   * Starts with none.
+   *
+   * @param isUnbounded whether more orders are taken than a receipt can spell out. After a loss,
+   *     the operator may have to give that many again
+   */
+  WaitingRiders(Register register, BooleanSupplier isUnbounded) {
+    this.isUnbounded = isUnbounded;
     this.register = register;
   }
 
@@ -56,7 +63,8 @@ final class WaitingRiders {
     return Optional.of(
             "%s columns and withdrawals await the next exposure, which can take no more; try again after it"
                 .formatted(waiting.size()))
-        .filter(_ -> !added.isEmpty() && chars > MAX_LABEL_CHARS);
+        .filter(
+            _ -> !added.isEmpty() && chars > RiderLabels.MAX_CHARS && !isUnbounded.getAsBoolean());
   }
 
   /** No loss reaches below the base, so there the look-up that gave its content still holds. */
@@ -90,12 +98,14 @@ final class WaitingRiders {
   }
 
   /**
-   * Those that a new exposure takes: all that are due, unless a loss has put back more than one
-   * receipt holds. It then takes the columns, which always fit, and the oldest withdrawals.
+   * Those that a new exposure takes below feature level 3: all that are due, unless a loss has put
+   * back more than one receipt holds. It then takes the columns, which always fit, and the oldest
+   * withdrawals.
    */
-  List<Rider> takenAfter(long lastSaved) {
+  List<Rider> takenByRelease40(long lastSaved) {
     List<Rider> due = dueAfter(lastSaved);
-    int room = MAX_LABEL_CHARS - labelChars(due.stream().filter(Rider.NewColumn.class::isInstance));
+    int room =
+        RiderLabels.MAX_CHARS - labelChars(due.stream().filter(Rider.NewColumn.class::isInstance));
     List<Rider> taken = new ArrayList<>();
     for (Rider rider : due) {
       room -= rider instanceof Rider.Withdrawal ? rider.label().length() : 0;
@@ -119,7 +129,7 @@ final class WaitingRiders {
 
   /** Hears of an exposure that is saved after {@code previous}. */
   void saved(ExposureRecord exposure, long previous) {
-    waiting.removeAll(exposure.riders());
+    waiting.removeAll(Set.copyOf(exposure.riders()));
     waiting.removeIf(
         it ->
             it instanceof Rider.Withdrawal of

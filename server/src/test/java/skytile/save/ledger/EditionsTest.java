@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import skytile.cluster.Charter;
 import skytile.cluster.ClusterMap;
@@ -135,7 +136,7 @@ class EditionsTest {
   }
 
   @Test
-  void ordersThatALossHasPiledUpTakeEffectInTurnAndEachReceiptFitsInARequest() {
+  void besideRelease40PiledUpOrdersApplyInTurnButThisLeaderLogsNoSuchExposure() {
     SplittableRandom random = new SplittableRandom(1);
     Terms wide = new Terms(List.of(WIDTH), Optional.empty(), Optional.empty());
     List<Rider> withdrawals = new ArrayList<>();
@@ -154,6 +155,8 @@ class EditionsTest {
     ledger.cut(new Command.Cut(0, 0, 1));
     ledger.losses().note(new Command.NoteLoss(0, 0, NOW_MJD));
 
+    assertThat(ledger.wrongBytes(command(sent(2), wide), List.of()).orElseThrow())
+        .contains("2001 columns and withdrawals", "Upgrade every node");
     List<Rider> taken = new ArrayList<>();
     for (int id = 2; id <= 6; id++) {
       assertThat(save(id, wide)).isEmpty();
@@ -239,6 +242,65 @@ class EditionsTest {
     FoundingBulk read =
         LogEntry.readPayload(FoundingBulk.class, payload, new byte[] {StoredFormat.CURRENT});
     assertThat(read.into(FoundingBulk.restOf(whole)).equals(whole)).isTrue();
+  }
+
+  @Test
+  void besideRelease40OnlyTheLeaderGuardsALostId() {
+    for (int level : new int[] {FeatureLevel.EDITIONS, FeatureLevel.RECOVERY}) {
+      ledger = founded(level);
+      save(1, Terms.NONE);
+      save(2, Terms.NONE);
+      String receipt = UploadReceipt.of(row(2)).orElseThrow().toString();
+      ledger.cut(new Command.Cut(0, 0, 1));
+      ledger.losses().note(new Command.NoteLoss(0, 0, NOW_MJD));
+      ledger = new Ledger(ledger.snapshot().orElseThrow());
+
+      Command.Save other = command(sent(2, 99), Terms.NONE);
+      String refusal = ledger.wrongBytes(other, List.of()).orElseThrow();
+      assertThat(refusal.endsWith(receipt)).isEqualTo(level == FeatureLevel.RECOVERY);
+      ledger.save(other, BYTES);
+      assertThat(ledger.lastSaved()).isEqualTo(level == FeatureLevel.RECOVERY ? 1 : 2);
+    }
+  }
+
+  @Test
+  void aReceiptUndoesOnlyTheLastLoss() {
+    for (boolean wasReplaced : new boolean[] {true, false}) {
+      ledger = founded(FeatureLevel.RECOVERY);
+      save(1, Terms.NONE);
+      Terms original = new Terms(List.of(), UploadReceipt.of(row(1)), Optional.empty());
+      Command.Save again = command(sent(1), original);
+      for (Command.Save next :
+          List.of(wasReplaced ? new Command.Save(sent(1, 99), 0, true, 10) : again, again)) {
+        ledger.cut(new Command.Cut(ledger.cuts(), 0, 0));
+        ledger.losses().note(new Command.NoteLoss(0, 0, NOW_MJD));
+        ledger.save(next, BYTES);
+      }
+      assertThat(row(1).lossesBefore()).isEqualTo(wasReplaced ? 1 : 0);
+    }
+  }
+
+  @Test
+  void aCutThatFollowsAGoOnAtOnceIsTheSameLoss() {
+    ledger = founded(FeatureLevel.RECOVERY);
+    save(1, Terms.NONE);
+    save(2, Terms.NONE);
+    ledger.losses().note(new Command.NoteLoss(1, 0, NOW_MJD));
+    ledger.cut(new Command.Cut(0, 0, 1));
+    ledger.losses().note(new Command.NoteLoss(1, 0, NOW_MJD + 1));
+    assertThat(ledger.outlook().losses()).containsExactly(new Loss(NOW_MJD, 2));
+  }
+
+  @Test
+  void aRestoredWithdrawalShowsThatItsExposureIsLost() {
+    Rider withdrawal = Rider.Withdrawal.of(sent(3), List.of(), "clouds");
+    Outlook restored =
+        ledger.outlook().cutAfter(0, Stream.of(withdrawal), _ -> true).after(new Loss(NOW_MJD, 0));
+    ledger = new Ledger();
+    ledger.found(new Command.Found(MAP, Optional.empty(), Optional.of(restored)), List.of());
+    assertThat(save(1, Terms.NONE).orElseThrow())
+        .asString()
+        .contains("up to 3 are known to be lost");
   }
 
   private static Ledger founded(int level) {
