@@ -73,7 +73,7 @@ final class AlertBuilder {
     if (!isByObject) {
       IntArrays.mergeSort(order, (a, b) -> Long.compare(objectIds[a], objectIds[b]));
     }
-    heads = new HeadWriter(recipe, withHistory, alertIds.length);
+    heads = new HeadWriter(recipe, alertIds.length);
     histories = new HistoryWriter(entries, curve, curves);
     headStarts = new int[alertIds.length];
     headEnds = new int[alertIds.length];
@@ -138,7 +138,8 @@ final class AlertBuilder {
 
     boolean isLong = withHistory && own > LongHistory.mostShort(recipe.schema().history());
     Optional<LongHistory> leftOut = isLong ? Optional.of(histories.measure(own)) : Optional.empty();
-    return write(first, end, own, assessor.of(curve, own, leftOut), leftOut);
+    Assessment shared = assessor.of(curve, own, leftOut);
+    return write(first, end, own, shared, shared.leftOut());
   }
 
   /** The same for a page of them, from a curve that is too long to hold. */

@@ -17,6 +17,7 @@ import java.util.stream.Stream;
 import org.apache.avro.io.BinaryDecoder;
 import org.apache.avro.io.DecoderFactory;
 import org.apache.commons.io.function.Uncheck;
+import org.jspecify.annotations.Nullable;
 import skytile.exposure.Band;
 import skytile.exposure.DetectionLayout;
 import skytile.world.Invariants;
@@ -89,17 +90,20 @@ public final class AlertJson {
     try (JsonGenerator json = FACTORY.createGenerator(out).setRootValueSeparator(null)) {
       BinaryDecoder in = DecoderFactory.get().binaryDecoder(alerts, from, to - from, null);
       while (!in.isEnd()) {
-        writeAlert(
+        writeOpen(
             json,
             in,
             schema,
             summary,
-            hasMatches,
             count -> {
               int start = to - in.inputStream().available();
               json.flush();
               in.skipFixed(history.write(start, count) - start);
             });
+        if (hasMatches) {
+          writeMatches(json, in);
+        }
+        json.writeEndObject();
         json.writeRaw('\n');
       }
     } catch (IOException e) {
@@ -110,13 +114,18 @@ public final class AlertJson {
   /** Writes one Avro alert as an object. */
   public static void writeAlert(JsonGenerator json, AlertSchema schema, byte[] alert)
       throws IOException {
+    writeOpen(json, schema, alert);
+    json.writeEndObject();
+  }
+
+  private static void writeOpen(JsonGenerator json, AlertSchema schema, byte[] alert)
+      throws IOException {
     BinaryDecoder in = DecoderFactory.get().binaryDecoder(alert, null);
-    writeAlert(
+    writeOpen(
         json,
         in,
         schema,
         summary(schema),
-        false,
         count -> {
           for (int at = 0; at < count; at++) {
             writeDetection(json, in, schema.history());
@@ -151,13 +160,8 @@ public final class AlertJson {
     }
   }
 
-  private static void writeAlert(
-      JsonGenerator json,
-      BinaryDecoder in,
-      AlertSchema schema,
-      Field[] summary,
-      boolean hasMatches,
-      Entries history)
+  private static void writeOpen(
+      JsonGenerator json, BinaryDecoder in, AlertSchema schema, Field[] summary, Entries history)
       throws IOException {
     json.writeStartObject();
     write(json, in, IDS);
@@ -179,10 +183,6 @@ public final class AlertJson {
       Invariants.check(in.readLong() == 0, "a history is one block");
     }
     json.writeEndArray();
-    if (hasMatches) {
-      writeMatches(json, in);
-    }
-    json.writeEndObject();
   }
 
   private static void writeWithdrawnIds(JsonGenerator json, BinaryDecoder in) throws IOException {
@@ -199,14 +199,48 @@ public final class AlertJson {
     json.writeArrayFieldStart("matches");
     for (long count = in.readLong(); count > 0; count = in.readLong()) {
       for (long i = 0; i < count; i++) {
-        json.writeStartObject();
-        json.writeNumberField("row", in.readInt());
-        json.writeStringField("name", in.readIndex() == 0 ? null : in.readString());
-        json.writeNumberField("separationArcsec", in.readDouble());
-        json.writeEndObject();
+        writeMatch(
+            json, in.readInt(), in.readIndex() == 0 ? null : in.readString(), in.readDouble());
       }
     }
     json.writeEndArray();
+  }
+
+  /** Writes matches as elements of an array, which follow those of the earlier pages. */
+  public static void writeMatches(MatchPages.Page page, OutputStream out) throws IOException {
+    if (page.first() > 0) {
+      out.write(',');
+    }
+    try (JsonGenerator json = unfinished(out).setRootValueSeparator(new SerializedString(","))) {
+      for (MatchedAlert.Match match : page.matches()) {
+        writeMatch(json, match.row(), match.name().orElse(null), match.separationArcsec());
+      }
+    }
+  }
+
+  /** Writes one Avro alert as an object that is left open for more fields. */
+  public static void writeOpen(AlertSchema schema, byte[] alert, OutputStream out)
+      throws IOException {
+    try (JsonGenerator json = unfinished(out)) {
+      writeOpen(json, schema, alert);
+    }
+  }
+
+  private static JsonGenerator unfinished(OutputStream out) throws IOException {
+    return FACTORY
+        .createGenerator(out)
+        .disable(JsonGenerator.Feature.AUTO_CLOSE_JSON_CONTENT)
+        .disable(JsonGenerator.Feature.AUTO_CLOSE_TARGET);
+  }
+
+  private static void writeMatch(
+      JsonGenerator json, int row, @Nullable String name, double separationArcsec)
+      throws IOException {
+    json.writeStartObject();
+    json.writeNumberField("row", row);
+    json.writeStringField("name", name);
+    json.writeNumberField("separationArcsec", separationArcsec);
+    json.writeEndObject();
   }
 
   private static void writeDetection(JsonGenerator json, BinaryDecoder in, DetectionLayout layout)

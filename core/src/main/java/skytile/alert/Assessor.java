@@ -23,7 +23,7 @@ final class Assessor {
    * What twins share.
    *
    * @param detections the length of the history, whichever of them the summary counts
-   * @param withdrawnIds none from a state, which makes only light alerts
+   * @param withdrawnIds only for an alert that has its history built in
    * @param primaryId that of the strongest twin
    * @param leftOut the size of a long history
    */
@@ -192,8 +192,8 @@ final class Assessor {
     var walked =
         new Assessment(
             detections,
-            withdrawnIds.length,
-            withdrawnIds,
+            withdrawnIds.length == 0 ? 0 : primaries.nWithdrawn(),
+            leftOut.isPresent() ? LongArrays.EMPTY_ARRAY : withdrawnIds,
             history.flaggedShare(),
             twins.id(primary),
             twins.flux[primary],
@@ -204,7 +204,7 @@ final class Assessor {
                 : RiseRate.of(history, mjd, band, recipe.countsPrimaries()),
             limits.before(
                 objectId, anchor, twins.exposureId[own], mjd, detectedIn, known, withdrawals),
-            leftOut);
+            withdrawnIds.length == 0 ? leftOut : leftOut.map(primaries::withWithdrawn));
     // Outside a stare, a star in outburst will most likely be walked for its next alert too.
     boolean isKept =
         keeper != null

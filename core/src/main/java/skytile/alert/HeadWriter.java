@@ -1,6 +1,7 @@
 package skytile.alert;
 
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import org.apache.avro.io.BinaryData;
 import org.jspecify.annotations.Nullable;
 import skytile.alert.Assessor.Assessment;
@@ -19,13 +20,12 @@ final class HeadWriter {
   private static final int MAX_LONG_BYTES = 10;
 
   private final Recipe recipe;
-  private final boolean withHistory;
+
   private byte[] heads;
   private int at;
 
-  HeadWriter(Recipe recipe, boolean withHistory, int expectedHeads) {
+  HeadWriter(Recipe recipe, int expectedHeads) {
     this.recipe = recipe;
-    this.withHistory = withHistory;
     heads = new byte[expectedHeads * recipe.schema().maxHeadBytes()];
   }
 
@@ -51,7 +51,8 @@ final class HeadWriter {
       int row,
       Assessment shared,
       int records) {
-    int idBytes = withHistory ? shared.withdrawnIds().length * 2 * MAX_LONG_BYTES : 0;
+    long[] ids = records > 0 ? shared.withdrawnIds() : LongArrays.EMPTY_ARRAY;
+    int idBytes = ids.length * 2 * MAX_LONG_BYTES;
     heads = ByteArrays.grow(heads, Math.addExact(at, recipe.schema().maxHeadBytes() + idBytes));
     float flux = recipe.countsPrimaries() ? shared.primaryFlux() : detection.flux();
     writeLong(detection.id());
@@ -67,7 +68,7 @@ final class HeadWriter {
       writeLimit(shared.lastLimit());
     }
     if (recipe.schema().listsWithdrawn()) {
-      writeWithdrawn(shared.nWithdrawn(), shared.withdrawnIds());
+      writeWithdrawn(shared.nWithdrawn(), ids);
     }
     writeLong(records);
   }
@@ -116,7 +117,7 @@ final class HeadWriter {
 
   private void writeWithdrawn(int count, long[] ids) {
     writeLong(count);
-    if (withHistory && ids.length > 0) {
+    if (ids.length > 0) {
 
       writeLong(ids.length);
       for (long id : ids) {

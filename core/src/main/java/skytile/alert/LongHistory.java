@@ -14,20 +14,25 @@ import skytile.wire.ByteSink;
  * @param bytes as Avro records
  * @param unmeasuredFluxes how many of its fluxes are NaN
  * @param unmeasuredColumns for each of its entries' declared columns, how many are null or NaN
+ * @param withdrawn how many ids are left out of {@code withdrawnIds}, to be read likewise. Release
+ *     4.0 leaves out none
+ * @param withdrawnBytes of those, in Avro
  */
 public record LongHistory(
     int detections,
     long bytes,
     int unmeasuredFluxes,
     int unmeasuredErrors,
-    List<Integer> unmeasuredColumns) {
+    List<Integer> unmeasuredColumns,
+    int withdrawn,
+    long withdrawnBytes) {
   /** The most detections in any history that is not long. */
   public static final int MOST_SHORT = 16_384;
 
   /** The detections in a full page of core records. */
   public static final int PAGE_DETECTIONS = 4096;
 
-  static final LongHistory NONE = new LongHistory(0, 0, 0, 0, List.of());
+  static final LongHistory NONE = new LongHistory(0, 0, 0, 0, List.of(), 0, 0);
 
   private static final int MOST_SHORT_WEIGHT = 2 << 20;
 
@@ -52,7 +57,18 @@ public record LongHistory(
       errors += Float.isNaN(curve.fluxErr[row]) ? 1 : 0;
     }
     return new LongHistory(
-        Math.addExact(detections, rows), bytes + recordBytes, fluxes, errors, unmeasuredColumns);
+        Math.addExact(detections, rows),
+        bytes + recordBytes,
+        fluxes,
+        errors,
+        unmeasuredColumns,
+        withdrawn,
+        withdrawnBytes);
+  }
+
+  public LongHistory withWithdrawn(int count, long idBytes) {
+    return new LongHistory(
+        detections, bytes, unmeasuredFluxes, unmeasuredErrors, unmeasuredColumns, count, idBytes);
   }
 
   /** The same history of core records as such entries, which takes a reading of its curve. */
@@ -95,7 +111,9 @@ public record LongHistory(
           bytes,
           core.unmeasuredFluxes,
           core.unmeasuredErrors,
-          Arrays.stream(unmeasured).boxed().toList());
+          Arrays.stream(unmeasured).boxed().toList(),
+          core.withdrawn,
+          core.withdrawnBytes);
     }
   }
 }

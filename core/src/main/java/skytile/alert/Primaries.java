@@ -1,6 +1,7 @@
 package skytile.alert;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import org.apache.avro.io.BinaryData;
 import skytile.exposure.Curve;
 import skytile.exposure.Exposure;
 import skytile.exposure.Withdrawals;
@@ -13,6 +14,9 @@ final class Primaries {
   private final Withdrawals withdrawals;
   private final History history = new History();
   private final LongArrayList withdrawnIds = new LongArrayList();
+  private int nWithdrawn;
+  private long withdrawnBytes;
+  private final byte[] varint = new byte[10];
   private long asOf;
 
   // Of the history's last row.
@@ -30,6 +34,8 @@ final class Primaries {
     history.size = 0;
     history.flagged = 0;
     withdrawnIds.clear();
+    nWithdrawn = 0;
+    withdrawnBytes = 0;
   }
 
   /** Takes a curve's first rows. Those of an exposure with a withdrawal must have their ids. */
@@ -37,7 +43,7 @@ final class Primaries {
     for (int row = 0, end; row < rows; row = end) {
       end = row + 1;
       if (isWithdrawn(curve, row)) {
-        withdrawnIds.add(curve.id(row));
+        addWithdrawn(curve.id(row));
         continue;
       }
       if (curve.exposureId[row] == exposureId) {
@@ -54,6 +60,13 @@ final class Primaries {
       history.flagged +=
           curve.flaggedBefore[end - 1] - curve.flaggedBefore[row] + (isFlagged ? 1 : 0);
       history.append(curve, row, end);
+    }
+  }
+
+  private void addWithdrawn(long id) {
+    withdrawnBytes += BinaryData.encodeLong(id, varint, 0);
+    if (nWithdrawn++ < LongHistory.MOST_SHORT) {
+      withdrawnIds.add(id);
     }
   }
 
@@ -78,7 +91,16 @@ final class Primaries {
     return history;
   }
 
-  /** Rising. */
+  int nWithdrawn() {
+    return nWithdrawn;
+  }
+
+  /** The same history, with the size of its list of withdrawn ids. */
+  LongHistory withWithdrawn(LongHistory size) {
+    return size.withWithdrawn(nWithdrawn, withdrawnBytes);
+  }
+
+  /** Rising. Of a long history, only the first. */
   long[] withdrawnIds() {
     return withdrawnIds.toLongArray();
   }

@@ -30,7 +30,7 @@ public final class RunningAlerts {
     this.limits = limits;
     this.withdrawals = recipe.heeded(withdrawals);
     this.sink = sink;
-    head = new HeadWriter(recipe, false, 1);
+    head = new HeadWriter(recipe, 1);
   }
 
   /**

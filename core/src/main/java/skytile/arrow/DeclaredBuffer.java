@@ -16,7 +16,7 @@ record DeclaredBuffer(DetectionLayout layout, boolean isValidity) implements His
   }
 
   @Override
-  public byte[] of(byte[] records, int firstRow) {
+  public byte[] render(byte[] records, int firstRow) {
     byte[] bytes = new byte[(int) length(layout.count(records))];
     int bits = bits();
     DetectionLayout.Reader record = layout.reader(records);

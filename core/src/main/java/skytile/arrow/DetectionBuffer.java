@@ -38,7 +38,7 @@ enum DetectionBuffer implements HistoryBuffer {
   }
 
   @Override
-  public byte[] of(byte[] records, int firstRow) {
+  public byte[] render(byte[] records, int firstRow) {
     byte[] bytes = new byte[(int) length(DetectionCodec.count(records, 0, records.length))];
     ByteBuffer out = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
     var record = new DetectionCodec.Reader(records, 0, records.length);

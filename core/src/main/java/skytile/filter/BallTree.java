@@ -1,8 +1,11 @@
 package skytile.filter;
 
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.AbstractList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.IntToDoubleFunction;
 import java.util.function.ObjDoubleConsumer;
@@ -80,26 +83,44 @@ record BallTree(double[] nodes) {
   }
 
   /** Takes a ball's row and its centre. */
-  interface Visitor {
-    void ball(int row, Vector centre);
+  interface Ball<T> {
+    T of(int row, Vector centre);
   }
 
-  /** Shows the visitor each ball that holds the point, by the same test as {@link #holding}. */
-  void around(Vector point, Visitor visitor) {
+  /**
+   * The balls that hold the point, by row, and by the same test as {@link #holding}. The list takes
+   * eight bytes for each, and makes an element when it is asked for.
+   */
+  <T> List<T> around(Vector point, Ball<T> element) {
+    // A row in the upper half, and its node in the lower.
+    LongArrayList leaves = new LongArrayList();
     if (nodes.length > 0) {
-      around(0, point, visitor);
+      around(0, point, leaves);
     }
+    leaves.unstableSort(null);
+    return new AbstractList<>() {
+      @Override
+      public T get(int index) {
+        int node = (int) leaves.getLong(index);
+        return element.of(~link(node), centre(node));
+      }
+
+      @Override
+      public int size() {
+        return leaves.size();
+      }
+    };
   }
 
-  private void around(int node, Vector point, Visitor visitor) {
+  private void around(int node, Vector point, LongArrayList leaves) {
     if (centre(node).chordSquared(point) > radius(node) * radius(node)) {
       return;
     }
     if (isLeaf(node)) {
-      visitor.ball(~link(node), centre(node));
+      leaves.add((long) ~link(node) << Integer.SIZE | node);
     } else {
-      around(node + STRIDE, point, visitor);
-      around(link(node), point, visitor);
+      around(node + STRIDE, point, leaves);
+      around(link(node), point, leaves);
     }
   }
 

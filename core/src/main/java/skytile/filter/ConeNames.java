@@ -13,6 +13,7 @@ final class ConeNames {
 
   private final IntArrayList offsets = IntArrayList.of(0);
   private byte[] text = {};
+  private int longestBytes;
 
   void add(String name) {
     byte[] utf8 = name.getBytes(UTF_8);
@@ -25,6 +26,7 @@ final class ConeNames {
     }
     System.arraycopy(utf8, 0, text, end - utf8.length, utf8.length);
     offsets.add(end);
+    longestBytes = Math.max(longestBytes, utf8.length);
   }
 
   /** Gives back the room that was kept for more. */
@@ -41,5 +43,9 @@ final class ConeNames {
 
   long memoryBytes() {
     return text.length + (long) Integer.BYTES * offsets.size();
+  }
+
+  int longestBytes() {
+    return longestBytes;
   }
 }

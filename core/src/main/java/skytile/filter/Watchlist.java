@@ -1,10 +1,8 @@
 package skytile.filter;
 
 import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalDouble;
@@ -194,19 +192,22 @@ public final class Watchlist extends Filter {
     return cones.size();
   }
 
-  /** The cones that hold a direction, by row. */
+  /**
+   * The cones that hold a direction, by row. Each is made when it is read, since they may be all.
+   */
   public List<Match> matches(Vector direction) {
-    List<Match> matches = new ArrayList<>();
-    cones.around(
+    return cones.around(
         direction,
-        (row, centre) ->
-            matches.add(new Match(row, nameOf(row), centre.separationArcsec(direction))));
-    matches.sort(Comparator.comparingInt(Match::row));
-    return matches;
+        (row, centre) -> new Match(row, nameOf(row), centre.separationArcsec(direction)));
   }
 
   public Optional<String> nameOf(int row) {
     return names.orElseThrow().of(row);
+  }
+
+  /** In UTF-8. */
+  public int longestNameBytes() {
+    return names.orElseThrow().longestBytes();
   }
 
   /** Ranges of ids that hold all the cones, and a good deal around them. */

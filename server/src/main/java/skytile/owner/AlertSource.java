@@ -64,6 +64,8 @@ public final class AlertSource {
    *
    * @param onlyIfCached shards that the reply leaves out if their curves are not in the page cache
    * @param columns those of their edition
+   * @param pagesIds whether the asker reads a long alert's {@code withdrawnIds} itself. Release 4.0
+   *     does not
    */
   public record BuildAlerts(
       List<Order> orders,
@@ -71,7 +73,8 @@ public final class AlertSource {
       boolean history,
       boolean live,
       List<Integer> onlyIfCached,
-      List<Column> columns)
+      List<Column> columns,
+      boolean pagesIds)
       implements Request<ByShard<Built>> {
     @Override
     public Lane lane() {
@@ -84,7 +87,8 @@ public final class AlertSource {
       implements Request.Query<ByShard<Long>> {}
 
   /** Builds one alert, for a look-up. */
-  public record BuildAlert(int shard, long objectId, long alertId, int recipe, List<Column> columns)
+  public record BuildAlert(
+      int shard, long objectId, long alertId, int recipe, List<Column> columns, boolean pagesIds)
       implements Request.Query<Alerts> {}
 
   /** A page of an object's Avro records: those past an id, and up to an exposure. */
@@ -349,6 +353,9 @@ public final class AlertSource {
               () ->
                   reading.walk(
                       order.rows(), request.history(), onlyIfCached.contains(order.shard())))
+          .map(
+              alerts ->
+                  request.pagesIds() ? alerts : WholeLists.into(alerts, order.rows(), reading))
           .map(alerts -> new Built(order.shard(), alerts));
     }
 
@@ -391,7 +398,14 @@ public final class AlertSource {
         .thenCompose(
             one ->
                 build(
-                    new BuildAlerts(one, asked.recipe(), true, false, List.of(), asked.columns()),
+                    new BuildAlerts(
+                        one,
+                        asked.recipe(),
+                        true,
+                        false,
+                        List.of(),
+                        asked.columns(),
+                        asked.pagesIds()),
                     asker))
         .thenApply(built -> built.answers().getFirst().alerts());
   }

@@ -281,7 +281,8 @@ public final class TileOwners {
           history,
           live,
           onlyIfCached,
-          recipe.schema().columns());
+          recipe.schema().columns(),
+          /* pagesIds= */ true);
     }
 
     private Order order(int shard) {
@@ -300,7 +301,13 @@ public final class TileOwners {
         objectId,
         LOOK_UP,
         shard ->
-            new BuildAlert(shard, objectId, alertId, recipe.version(), recipe.schema().columns()));
+            new BuildAlert(
+                shard,
+                objectId,
+                alertId,
+                recipe.version(),
+                recipe.schema().columns(),
+                /* pagesIds= */ true));
   }
 
   /** The next page of an object's Avro records. */

@@ -52,7 +52,7 @@ record HeldAlert(long offset, TopicSubscriber.Alert alert) {
   static boolean isRecordOf(Lookups.Alert alert, byte[] value) {
     byte[] bytes = alert.bytes();
     long length = alert.unread().map(LongAlert::length).orElse((long) bytes.length);
-    int shared = alert.unread().isPresent() ? bytes.length - 1 : bytes.length;
+    int shared = alert.unread().map(LongAlert::head).orElse(bytes).length;
     return value.length == FRAME_BYTES + length
         && Arrays.equals(value, FRAME_BYTES, FRAME_BYTES + shared, bytes, 0, shared);
   }

@@ -70,14 +70,12 @@ public final class Lookups {
   private final ReplicaCalls replicas;
   private final Streams streams;
   private final SharedPool threads;
-  private final KnownWithdrawals withdrawals;
 
   public Lookups(LedgerClient ledger, ReplicaCalls replicas, Streams streams, SharedPool threads) {
     this.ledger = ledger;
     this.replicas = replicas;
     this.streams = streams;
     this.threads = threads;
-    withdrawals = new KnownWithdrawals(ledger, replicas);
   }
 
   /** A saved exposure's record. */
@@ -174,7 +172,7 @@ public final class Lookups {
 
   /** Those that hold for a decided exposure. */
   public CompletableFuture<Withdrawals> withdrawals(long asOf) {
-    return withdrawals.asOf(asOf, PATIENCE);
+    return streams.withdrawals().asOf(asOf, PATIENCE);
   }
 
   /** The chips that have a detection or coverage in a decided exposure. */

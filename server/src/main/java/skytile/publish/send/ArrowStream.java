@@ -1,17 +1,18 @@
 package skytile.publish.send;
 
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.apache.avro.Schema;
 import skytile.alert.AlertSchema;
+import skytile.alert.MatchPages;
 import skytile.alert.MatchedAlert;
+import skytile.alert.Section;
 import skytile.arrow.ArrowEncoder;
-import skytile.arrow.HistoryBuffer;
-import skytile.arrow.LongAlertBatch;
+import skytile.arrow.BatchSections;
 import skytile.publish.stream.LongAlert;
 
 /**
@@ -54,25 +55,14 @@ public record ArrowStream(
 
   /** Arrow is columnar, so the history is read once for each of its buffers. */
   @Override
-  public List<LongAlert.Section> sections(LongAlert alert) {
-
-    LongAlertBatch batch =
-        new LongAlertBatch(schema(), alert.withoutHistory(), alerts.history(), alert.history());
-    List<LongAlert.Section> sections = new ArrayList<>();
-    sections.add(new LongAlert.Bytes(batch.metadata()));
-    for (LongAlertBatch.Part part : batch.parts()) {
-      sections.add(new LongAlert.Bytes(part.before()));
-      sections.add(new LongAlert.Pages(part.buffer().layout(), new BufferPages(part.buffer())));
-    }
-    sections.add(new LongAlert.Bytes(batch.end()));
-    return sections;
+  public List<Section> sections(LongAlert alert, Optional<MatchPages> matches) {
+    return BatchSections.ofLong(
+        alerts.avro(), alert.light(), alerts.history(), alert.history(), matches);
   }
 
-  private record BufferPages(HistoryBuffer buffer) implements LongAlert.PageFormat {
-    @Override
-    public byte[] render(byte[] records, int firstRow) {
-      return buffer.of(records, firstRow);
-    }
+  @Override
+  public List<Section> sections(AlertSchema schema, List<MatchedAlert.Apart> some) {
+    return BatchSections.ofMatched(schema.avro(), some);
   }
 
   @Override

@@ -7,10 +7,12 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.avro.Schema;
@@ -21,7 +23,9 @@ import org.apache.avro.generic.GenericDatumWriter;
 import org.apache.avro.io.BinaryData;
 import org.apache.commons.lang3.ArrayUtils;
 import skytile.alert.AlertSchema;
+import skytile.alert.MatchPages;
 import skytile.alert.MatchedAlert;
+import skytile.alert.Section;
 import skytile.publish.stream.LongAlert;
 
 /**
@@ -123,16 +127,45 @@ public record AvroContainer(String codec, boolean hasProgress, boolean hasMatche
   }
 
   @Override
-  public List<LongAlert.Section> sections(LongAlert alert) {
+  public List<Section> sections(LongAlert alert, Optional<MatchPages> matches) {
+    List<Section> body = new ArrayList<>(alert.asAvro());
+    body.addFirst(tagged(new byte[0]));
+    matches.ifPresent(it -> body.addAll(it.asAvro()));
+    long pagesBytes = alert.history().bytes() + alert.history().withdrawnBytes();
+    for (Section section : body) {
+      pagesBytes +=
+          section instanceof Section.Pages some
+              ? (long) alert.pages(some) * stored().bytesAPage()
+              : 0;
+    }
+    return framed(1, body, pagesBytes);
+  }
+
+  @Override
+  public List<Section> sections(AlertSchema schema, List<MatchedAlert.Apart> alerts) {
+    List<Section> body = new ArrayList<>();
+    for (MatchedAlert.Apart each : alerts) {
+      body.add(tagged(each.alert()));
+      body.addAll(each.matches().asAvro());
+    }
+    return framed(alerts.size(), body, 0);
+  }
+
+  private Section tagged(byte[] start) {
+    return new Section.Bytes(ArrayUtils.addAll(new byte[hasProgress ? 1 : 0], start));
+  }
+
+  /** The block of a body, whose pages of a history take so many bytes once they are stored. */
+  private List<Section> framed(int count, List<Section> body, long pagesBytes) {
     StoredCodec stored = stored();
-    byte[] tagged = ArrayUtils.addAll(new byte[hasProgress ? 1 : 0], alert.head());
-    byte[] head = ArrayUtils.addAll(stored.opening, stored.store(tagged));
-    byte[] tail = ArrayUtils.addAll(stored.store(alert.tail()), stored.closing);
-    long pages = alert.history().bytes() + (long) alert.pages() * stored.bytesAPage();
-    return List.of(
-        new LongAlert.Bytes(ArrayUtils.addAll(opening(1, head.length + pages + tail.length), head)),
-        new LongAlert.Pages(alert.schema().history(), stored),
-        new LongAlert.Bytes(ArrayUtils.addAll(tail, SYNC)));
+    List<Section> block = new ArrayList<>(body.stream().map(stored::store).toList());
+    long length = stored.opening.length + pagesBytes + stored.closing.length;
+    for (Section section : block) {
+      length += section instanceof Section.Ready ready ? ready.weight() : 0;
+    }
+    block.addFirst(new Section.Bytes(ArrayUtils.addAll(opening(count, length), stored.opening)));
+    block.add(new Section.Bytes(ArrayUtils.addAll(stored.closing, SYNC)));
+    return block;
   }
 
   /** It is stored, since it must keep its length, and a compressor is dear to start. */

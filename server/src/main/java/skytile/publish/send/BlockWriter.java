@@ -6,11 +6,14 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skytile.alert.AlertSchema;
+import skytile.alert.MatchPages;
 import skytile.alert.MatchedAlert;
+import skytile.alert.Section;
 import skytile.buffer.AlertBytes;
 import skytile.exposure.DecidedExposure;
 import skytile.exposure.Ids;
@@ -20,6 +23,7 @@ import skytile.publish.stream.ChunkBytes;
 import skytile.publish.stream.LongAlert;
 import skytile.publish.stream.OpenStream;
 import skytile.publish.stream.Subscriber;
+import skytile.sky.Vector;
 import skytile.world.Futures;
 import skytile.world.Unavailable;
 
@@ -60,6 +64,9 @@ final class BlockWriter implements Subscriber {
   /** Whether its last block was large and had to be rendered. */
   private volatile boolean rendersMuch;
 
+  /** That of all its alerts, once it has had one. */
+  private AlertSchema schema;
+
   private long blocks;
   private long lastAlertId;
   private boolean isAtOtherSchema;
@@ -78,7 +85,8 @@ final class BlockWriter implements Subscriber {
     this.socket = socket;
     this.framing = framing;
     toMatch = stream.selection().filter().flatMap(Filter::toMatch);
-    StreamFormat format = formats.apply(stream.start().schema());
+    schema = stream.start().schema();
+    StreamFormat format = formats.apply(schema);
     isTagged = format.isTagged();
     boolean rendersHistories = format.isRendered() && stream.selection().history();
     executor = stream.newExecutor(() -> rendersHistories || rendersMuch, this::cut);
@@ -218,12 +226,13 @@ final class BlockWriter implements Subscriber {
     progress.beforeBlock();
     lastAlertId = alert.alertId();
     if (framing.carries(blocks++)) {
-      LongAlert whole =
-          toMatch
-              .map(list -> alert.extendedTo(MatchedAlert.encode(alert.light(), list::matches)))
-              .orElse(alert);
-      outbox.add(
-          new Unsent.Paged(stream.longHistories().parts(whole, progress.format().sections(whole))));
+      StreamFormat format = progress.format();
+      Vector direction = MatchedAlert.directionOf(alert.light());
+      Supplier<List<Section>> sections =
+          () ->
+              format.sections(
+                  alert, toMatch.map(list -> new MatchPages(() -> list.matches(direction))));
+      outbox.add(new Unsent.Paged(stream.longHistories().parts(alert, sections)));
     }
     outbox.flush();
   }
@@ -241,6 +250,7 @@ final class BlockWriter implements Subscriber {
       isAtOtherSchema = true;
       throw new Unavailable("the alert schema changes here");
     }
+    this.schema = schema;
   }
 
   @Override
@@ -333,6 +343,14 @@ final class BlockWriter implements Subscriber {
   }
 
   private void fill(Unsent.Block block, OpenBlock source) {
+    if (source.lacksMatches()) {
+      rendersMuch = true;
+      outbox.fill(
+          block,
+          source,
+          new Pieces(block.format, schema, source.takeApart(), stream.costlyExecutor()));
+      return;
+    }
     if (!block.format.isRendered()) {
       outbox.fill(block, source, source.bytes());
       return;

@@ -1,28 +1,41 @@
 package skytile.publish.send;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import skytile.alert.MatchPages;
 import skytile.alert.MatchedAlert;
+import skytile.alert.Section;
 import skytile.buffer.AlertBytes;
 import skytile.buffer.Slab;
 import skytile.buffer.SlabRanges;
 import skytile.filter.Watchlist;
+import skytile.sky.Vector;
 
 /** The Avro alerts that are being gathered for one block. */
 final class OpenBlock {
   /** An alert's ids and position lie within so many bytes of its start. */
   private static final int POSITION_BYTES = 96;
 
+  /** Matches that would take a block so far past its usual size are left out of it. */
+  private static final int EXCESS_BYTES = 128 << 10;
+
+  private final int mostMatchBytes;
   private final int tagBytes;
   private final boolean isRendered;
   private final Optional<Watchlist> toMatch;
-  private final LongList alertIds = new LongArrayList();
-  private final IntList ends = new IntArrayList();
+  private final LongArrayList alertIds = new LongArrayList();
+  private final IntArrayList ends = new IntArrayList();
+
+  /** With matches, where each alert starts in the bytes, and where its matches do. */
+  private final IntArrayList alertBounds = new IntArrayList();
+
   private final SlabRanges bytes = new SlabRanges();
 
   /** Those since the last pause, uncopied. */
@@ -35,11 +48,14 @@ final class OpenBlock {
 
   private int count;
   private int droppedBytes;
+  private int matchBytes;
+  private int leftOutBytes;
 
   OpenBlock(StreamFormat format, Optional<Watchlist> toMatch) {
     tagBytes = format.isTagged() ? AlertBytes.TAG_BYTES : 0;
     isRendered = format.isRendered();
     this.toMatch = toMatch;
+    mostMatchBytes = format.blockBytes() + EXCESS_BYTES;
   }
 
   /** The alerts must stay alive until it is paused or finished. */
@@ -56,14 +72,48 @@ final class OpenBlock {
       endRun();
       byte[] start = new byte[Math.min(POSITION_BYTES, alerts.length(row))];
       alerts.view(row).get(start);
-      latest.copy(
-          ByteBuffer.wrap(MatchedAlert.encode(start, toMatch.get()::matches))
-              .position(start.length));
+      if (!isDropped()) {
+        alertBounds.add(length() - leftOutBytes - alerts.length(row));
+        alertBounds.add(length() - leftOutBytes);
+      }
+      addMatches(toMatch.get().matches(MatchedAlert.directionOf(start)));
     }
-    if (isRendered) {
+    if (isRendered && !isDropped()) {
       alertIds.add(alertId);
       ends.add(length());
     }
+  }
+
+  private void addMatches(List<MatchedAlert.Match> matches) {
+    Optional<byte[]> encoded = MatchedAlert.encode(matches, mostMatchBytes - matchBytes);
+    if (encoded.isPresent()) {
+      matchBytes += encoded.get().length;
+      latest.copy(ByteBuffer.wrap(encoded.get()));
+    } else {
+      leftOutBytes +=
+          new MatchPages(() -> matches).asAvro().stream().mapToInt(Section.Ready::weight).sum();
+    }
+  }
+
+  /**
+   * Whether it only counts some of its matches, and so must be {@linkplain #takeApart taken apart}.
+   */
+  boolean lacksMatches() {
+    return leftOutBytes > 0;
+  }
+
+  /** Releases a finished block, and gives its alerts. */
+  List<MatchedAlert.Apart> takeApart() {
+    Watchlist list = toMatch.orElseThrow();
+    byte[] all = bytes.toArray();
+    bytes.release();
+    List<MatchedAlert.Apart> alerts = new ArrayList<>();
+    for (int at = 0; at < alertBounds.size(); at += 2) {
+      byte[] alert = Arrays.copyOfRange(all, alertBounds.getInt(at), alertBounds.getInt(at + 1));
+      Vector direction = MatchedAlert.directionOf(alert);
+      alerts.add(new MatchedAlert.Apart(alert, new MatchPages(() -> list.matches(direction))));
+    }
+    return alerts;
   }
 
   private void endRun() {
@@ -97,6 +147,12 @@ final class OpenBlock {
     finish();
     droppedBytes += bytes.length();
     bytes.release();
+    alertIds.clear();
+    alertIds.trim();
+    for (IntArrayList offsets : List.of(ends, alertBounds)) {
+      offsets.clear();
+      offsets.trim();
+    }
   }
 
   boolean isDropped() {

@@ -144,6 +144,15 @@ final class Outbox {
     }
   }
 
+  /** The same for a block that is made in pieces. */
+  synchronized void fill(Unsent.Block block, OpenBlock source, Pieces pieces) {
+    if (source.equals(block.source) && !isClosed) {
+      block.source = null;
+      block.pieces = pieces;
+      memory.countOther(pieces.weight());
+    }
+  }
+
   /** Runs the task once the socket has taken everything. */
   void finish(Runnable task) {
     synchronized (this) {
@@ -338,6 +347,14 @@ final class Outbox {
       return () -> read(alert);
     }
     if (items.peek() instanceof Unsent.Block first
+        && first.pieces != null
+        && !first.isMakingPiece) {
+      first.isMakingPiece = true;
+      Pieces pieces = first.pieces;
+      int index = first.piece;
+      return () -> flushAfter(pieces.make(index).thenAccept(piece -> receive(first, piece)));
+    }
+    if (items.peek() instanceof Unsent.Block first
         && first.isDropped()
         && blocks == Blocks.DROPPED) {
       blocks = Blocks.ASKED_FOR;
@@ -361,7 +378,7 @@ final class Outbox {
         end += length;
       }
       ends.add(end);
-      if (end - sentOfFirst >= TURN_BYTES || item instanceof Unsent.Paged) {
+      if (end - sentOfFirst >= TURN_BYTES || item.goesOn()) {
         break;
       }
     }
@@ -375,19 +392,28 @@ final class Outbox {
     sentOfFirst = sent;
     for (int at = 0; at < ends.size() && ends.getInt(at) <= sent; at++) {
       sentOfFirst = sent - ends.getInt(at);
-      letGo(items.element());
-      if (items.element() instanceof Unsent.Paged alert) {
+      Unsent first = items.element();
+      if (first instanceof Unsent.Paged alert) {
+        release(alert);
         alert.isInPart = false;
+      } else if (first instanceof Unsent.Block block && block.goesOn()) {
+        release(block);
+        block.piece++;
       } else {
-        items.remove();
+        letGo(items.remove());
       }
     }
   }
 
   private void read(Unsent.Paged alert) {
-    Futures.listen(
+    flushAfter(
         (alert.isInPart ? alert.parts.again() : alert.parts.next())
-            .thenAccept(part -> receive(alert, part)),
+            .thenAccept(part -> receive(alert, part)));
+  }
+
+  private void flushAfter(CompletableFuture<?> received) {
+    Futures.listen(
+        received,
         _ -> flush(),
         why -> {
           LOG.info("a stream is cut inside a long alert: {}", why.getMessage());
@@ -406,18 +432,36 @@ final class Outbox {
     }
   }
 
+  /** Each making of a piece gives the same bytes, so it may be from before a refill. */
+  private synchronized void receive(Unsent.Block block, SlabRanges piece) {
+    block.isMakingPiece = false;
+    if (block.pieces == null) {
+      piece.release();
+    } else {
+      hold(block, piece);
+    }
+  }
+
   private void hold(Unsent item, SlabRanges bytes) {
     item.held = bytes;
     memory.count(bytes);
   }
 
-  private void letGo(Unsent item) {
+  private void release(Unsent item) {
     if (item.held != null) {
       memory.uncount(item.held);
       item.held.release();
       item.held = null;
     }
+  }
+
+  private void letGo(Unsent item) {
+    release(item);
     if (item instanceof Unsent.Block block) {
+      if (block.pieces != null) {
+        memory.countOther(-block.pieces.weight());
+        block.pieces = null;
+      }
       block.source = null;
       recount(block, 0);
     }

@@ -68,6 +68,11 @@ final class SendMemory {
     }
   }
 
+  /** Notes a change in what unsent blocks hold beside slabs. */
+  void countOther(long bytes) {
+    unsentBytes.addAndGet(bytes);
+  }
+
   /** Notes a change in what unfinished blocks hold, and says whether they leave the others room. */
   boolean countUnfinished(long bytes) {
     long all = bytes == 0 ? unfinishedBytes.get() : unfinishedBytes.addAndGet(bytes);

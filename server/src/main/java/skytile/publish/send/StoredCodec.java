@@ -3,8 +3,8 @@ package skytile.publish.send;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import skytile.alert.LongHistory;
+import skytile.alert.Section;
 import skytile.exposure.DetectionCodec;
-import skytile.publish.stream.LongAlert;
 
 /**
  * Avro's codecs, used without compressing. An Avro block starts with its length, so one that is too
@@ -12,7 +12,7 @@ import skytile.publish.stream.LongAlert;
  * 3.2.4) and Zstandard's raw blocks (RFC 8878, 3.1.1.2) give that.
  */
 @SuppressWarnings("ImmutableEnumChecker") // nobody changes the arrays
-enum StoredCodec implements LongAlert.PageFormat {
+enum StoredCodec {
   NULL(0, new byte[0], new byte[0]) {
     @Override
     void putHeader(int length, ByteBuffer out) {}
@@ -49,14 +49,32 @@ enum StoredCodec implements LongAlert.PageFormat {
 
   abstract void putHeader(int length, ByteBuffer out);
 
-  /** What {@link #render} adds to a page. */
+  /** What storing adds to a page. */
   int bytesAPage() {
     return BLOCKS_A_PAGE * headerBytes;
   }
 
-  @Override
-  public byte[] render(byte[] records, int firstRow) {
-    return store(records, BLOCKS_A_PAGE);
+  /** Stores a section of Avro. */
+  Section store(Section plain) {
+    return switch (plain) {
+      case Section.Ready ready -> {
+        int blocks = Math.ceilDiv(ready.weight(), BLOCK_BYTES);
+        yield new Section.Made(
+            ready.weight() + blocks * headerBytes,
+            out -> out.write(storeIn(ready.bytes(), blocks)));
+      }
+      case Section.Pages pages ->
+          new Section.Pages(
+              pages.layout(), new StoredPages(this, pages.format()), pages.onlyWithdrawn());
+    };
+  }
+
+  private record StoredPages(StoredCodec codec, Section.PageFormat plain)
+      implements Section.PageFormat {
+    @Override
+    public byte[] render(byte[] records, int firstRow) {
+      return codec.storeIn(plain.render(records, firstRow), BLOCKS_A_PAGE);
+    }
   }
 
   /** What comes before a body that is one block of this length. */
@@ -67,11 +85,7 @@ enum StoredCodec implements LongAlert.PageFormat {
     return out.array();
   }
 
-  byte[] store(byte[] bytes) {
-    return store(bytes, Math.ceilDiv(bytes.length, BLOCK_BYTES));
-  }
-
-  private byte[] store(byte[] bytes, int blocks) {
+  private byte[] storeIn(byte[] bytes, int blocks) {
     ByteBuffer out =
         ByteBuffer.allocate(bytes.length + blocks * headerBytes).order(ByteOrder.LITTLE_ENDIAN);
     for (int block = 0, at = 0; block < blocks; block++) {

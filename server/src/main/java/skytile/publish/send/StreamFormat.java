@@ -2,8 +2,12 @@ package skytile.publish.send;
 
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Optional;
 import org.apache.commons.lang3.ArrayUtils;
 import skytile.alert.AlertSchema;
+import skytile.alert.MatchPages;
+import skytile.alert.MatchedAlert;
+import skytile.alert.Section;
 import skytile.publish.stream.LongAlert;
 
 /** How a stream's alerts become bytes, a block at a time. Safe on any thread. */
@@ -51,7 +55,10 @@ public sealed interface StreamFormat permits ArrowStream, AvroContainer, JsonLin
   }
 
   /** The same for one alert that is too long to hold. It is not compressed. */
-  List<LongAlert.Section> sections(LongAlert alert);
+  List<Section> sections(LongAlert alert, Optional<MatchPages> matches);
+
+  /** The same for alerts whose matches are. Its sections are all {@link Section.Ready}. */
+  List<Section> sections(AlertSchema schema, List<MatchedAlert.Apart> alerts);
 
   /** It may go unpadded if a later mark is queued behind it. */
   List<ByteBuffer> progress(ProgressMark mark, boolean isPadded);

@@ -14,6 +14,11 @@ abstract sealed class Unsent {
   /** Adds its bytes, which are the same each time, or says that they are not at hand. */
   abstract boolean show(List<ByteBuffer> out);
 
+  /** Whether more of it may follow what it shows. */
+  boolean goesOn() {
+    return false;
+  }
+
   final boolean showHeld(List<ByteBuffer> out) {
     if (held != null) {
       held.ranges().forEach(range -> out.add(range.view()));
@@ -68,6 +73,14 @@ abstract sealed class Unsent {
     /** While its alerts are being gathered again, or rendered. */
     @Nullable OpenBlock source;
 
+    /** For one that is made in pieces. It then holds just one of those. */
+    @Nullable Pieces pieces;
+
+    /** The first that has not been sent whole. */
+    int piece;
+
+    boolean isMakingPiece;
+
     /** What it takes of its outbox's window. */
     int countedBytes;
 
@@ -78,14 +91,22 @@ abstract sealed class Unsent {
       this.count = count;
     }
 
+    @Override
+    boolean goesOn() {
+      return pieces != null && piece + 1 < pieces.count();
+    }
+
     boolean isDropped() {
-      return held == null && source == null;
+      return held == null && source == null && pieces == null;
     }
 
     @Override
     boolean show(List<ByteBuffer> out) {
       if (held == null || source != null) {
         return false;
+      }
+      if (pieces != null) {
+        return showHeld(out);
       }
       StreamFormat.Frame frame = format.frame(count, held.length());
       out.add(ByteBuffer.wrap(frame.opening()));
@@ -103,6 +124,11 @@ abstract sealed class Unsent {
 
     Paged(LongHistories.Parts parts) {
       this.parts = parts;
+    }
+
+    @Override
+    boolean goesOn() {
+      return true;
     }
 
     @Override

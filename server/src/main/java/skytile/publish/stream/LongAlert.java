@@ -1,81 +1,68 @@
 package skytile.publish.stream;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.apache.avro.io.BinaryData;
-import org.apache.commons.lang3.ArrayUtils;
 import skytile.alert.AlertSchema;
 import skytile.alert.LongHistory;
+import skytile.alert.Section;
 import skytile.exposure.DetectionLayout;
 
 /**
  * An alert whose history is too long to hold, and is read a page at a time as it is sent.
  *
- * @param light the alert with an empty history, which is its last byte
- * @param suffix Avro bytes that a stream adds after the alert
+ * @param light the alert with an empty history, which is its last byte. Its {@code withdrawnIds}
+ *     end just before that, and lack those that the history counts as left out
  */
 public record LongAlert(
-    AlertSchema schema,
-    long objectId,
-    long alertId,
-    byte[] light,
-    LongHistory history,
-    byte[] suffix) {
+    AlertSchema schema, long objectId, long alertId, byte[] light, LongHistory history) {
+  private static final Section.PageFormat IDS = (records, _) -> idsOf(records);
 
-  /** A way to write a page of detections. Equal ones give equal bytes. Safe on any thread. */
-  public interface PageFormat {
-    PageFormat AVRO = (records, _) -> records;
-
-    /** Renders Avro records, which are the history's from this row on. */
-    byte[] render(byte[] records, int firstRow);
-  }
-
-  /** Part of what is sent for an alert. */
-  public sealed interface Section {}
-
-  public record Bytes(byte[] bytes) implements Section {}
-
-  /** The whole history, as records that have the columns which the format reads. */
-  public record Pages(DetectionLayout layout, PageFormat format) implements Section {}
-
-  public LongAlert(
-      AlertSchema schema, long objectId, long alertId, byte[] light, LongHistory history) {
-    this(schema, objectId, alertId, light, history, new byte[0]);
-  }
-
-  /** The same, with what follows the light alert in these bytes as its suffix. */
-  public LongAlert extendedTo(byte[] longer) {
-    byte[] added = Arrays.copyOfRange(longer, light.length, longer.length);
-    return new LongAlert(schema, objectId, alertId, light, history, added);
-  }
-
-  public byte[] withoutHistory() {
-    return ArrayUtils.addAll(light, suffix);
-  }
-
-  /** The Avro bytes before the history's records. */
+  /** The Avro bytes before the first thing that is left out. */
   public byte[] head() {
-    byte[] head = Arrays.copyOf(light, light.length + Integer.BYTES);
-    int count = light.length - 1;
-    return Arrays.copyOf(head, count + BinaryData.encodeInt(history.detections(), head, count));
-  }
-
-  /** The Avro bytes after them. */
-  public byte[] tail() {
-    return ArrayUtils.addAll(new byte[1], suffix);
+    return Arrays.copyOf(light, light.length - (history.withdrawn() > 0 ? 2 : 1));
   }
 
   /** As Avro. */
   public long length() {
-    return head().length + history.bytes() + tail().length;
+    long listBytes =
+        history.withdrawn() == 0
+            ? 0
+            : Section.avroCount(history.withdrawn()).weight() + history.withdrawnBytes();
+    return light.length
+        + listBytes
+        + Section.avroCount(history.detections()).weight()
+        + history.bytes();
   }
 
-  public int pages() {
-    return Math.ceilDiv(history.detections(), LongHistory.pageDetections(schema.history()));
+  /** How many a section has. Those of the withdrawn are the whole history's, and may be empty. */
+  public int pages(Section.Pages section) {
+    return Math.ceilDiv(history.detections(), LongHistory.pageDetections(section.layout()));
   }
 
-  List<Section> asAvro() {
-    return List.of(
-        new Bytes(head()), new Pages(schema.history(), PageFormat.AVRO), new Bytes(tail()));
+  public List<Section> asAvro() {
+    List<Section> all = new ArrayList<>(List.of(new Section.Bytes(head())));
+    if (history.withdrawn() > 0) {
+      all.addAll(array(history.withdrawn(), Section.Pages.ofWithdrawn(IDS)));
+    }
+    all.addAll(
+        array(
+            history.detections(),
+            Section.Pages.ofHistory(schema.history(), Section.PageFormat.AVRO)));
+    return all;
+  }
+
+  private static List<Section> array(int count, Section.Pages items) {
+    return List.of(Section.avroCount(count), items, Section.avroCount(0));
+  }
+
+  private static byte[] idsOf(byte[] records) {
+    byte[] ids = new byte[records.length];
+    int length = 0;
+    for (var record = DetectionLayout.CORE.reader(records); record.next(); ) {
+      length += BinaryData.encodeLong(record.id(), ids, length);
+    }
+    return Arrays.copyOf(ids, length);
   }
 }

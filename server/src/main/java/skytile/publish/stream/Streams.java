@@ -49,6 +49,7 @@ public final class Streams implements AutoCloseable {
   private final StreamStarts starts;
   private final Scopes scopes;
   private final Recipes recipes;
+  private final KnownWithdrawals withdrawals;
   private final SharedReads<LedgerClient, Outlook> outlooks;
   private final Convoys convoys;
   private final Slipstream slipstream;
@@ -85,6 +86,7 @@ public final class Streams implements AutoCloseable {
     FilterIndex filters = new FilterIndex();
     scopes = new Scopes(ledger);
     recipes = new Recipes(ledger);
+    withdrawals = new KnownWithdrawals(ledger, replicas);
     outlooks = new SharedReads<>(world.loop(), LedgerClient::outlook);
     Sheets sheets = new Sheets(world, owners, filters, scopes, limits);
     starts = new StreamStarts(ledger, owners, sheets, world.loop());
@@ -104,7 +106,8 @@ public final class Streams implements AutoCloseable {
       boolean isLive, StreamLimits.Budget budget, Sheets sheets, LongSupplier bytes) {
     return new Lane(
         newStock(isLive, sheets, bytes, budget.fetches()),
-        new LongHistories(owners, isLive, world.senders(), Math.max(2, budget.renders() / 4)));
+        new LongHistories(
+            owners, withdrawals, isLive, world.senders(), Math.max(2, budget.renders() / 4)));
   }
 
   private Stock newStock(boolean isLive, Sheets sheets, LongSupplier bytes, int fetches) {
@@ -185,6 +188,10 @@ public final class Streams implements AutoCloseable {
   /** How long this node has been waiting for alerts that its live subscribers want. */
   public Duration longestLiveWait() {
     return waits.longest();
+  }
+
+  public KnownWithdrawals withdrawals() {
+    return withdrawals;
   }
 
   public Loan loan() {

@@ -91,7 +91,8 @@ final class LookupRoutes {
   private Response longAlert(Call call, String type, LongAlert alert) {
     StreamFormat format =
         type.equals(AVRO) ? AvroContainer.PLAIN : new JsonLines(alert.schema(), false, false);
-    LongHistories.Parts parts = lookups.longHistories().parts(alert, format.sections(alert));
+    LongHistories.Parts parts =
+        lookups.longHistories().parts(alert, () -> format.sections(alert, Optional.empty()));
     return streamed(
         call,
         type,

@@ -20,7 +20,7 @@ class TopicSubscriberTest {
             1,
             2,
             new byte[1],
-            new LongHistory(1_000_000, bytes, 0, 0, List.of()));
+            new LongHistory(1_000_000, bytes, 0, 0, List.of(), 0, 0));
     assertThatThrownBy(() -> new TopicSubscriber.Unread("alerts", alert, null).read(Long.MAX_VALUE))
         .cause()
         .isInstanceOf(RecordTooLargeException.class)

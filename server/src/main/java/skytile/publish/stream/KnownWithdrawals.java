@@ -1,4 +1,4 @@
-package skytile.publish.lookup;
+package skytile.publish.stream;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.List;
@@ -62,7 +62,7 @@ public final class KnownWithdrawals {
   }
 
   /** Those that hold for a decided exposure. */
-  CompletableFuture<Withdrawals> asOf(long exposureId, ReplicaCalls.Patience patience) {
+  public CompletableFuture<Withdrawals> asOf(long exposureId, ReplicaCalls.Patience patience) {
     Copy known = copy;
     return ledger
         .knowsEditions()
