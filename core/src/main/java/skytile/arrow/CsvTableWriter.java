@@ -53,11 +53,6 @@ public final class CsvTableWriter implements TableWriter {
     return () -> bytes;
   }
 
-  @Override
-  public byte[] end() {
-    return new byte[0];
-  }
-
   private static String cell(ArrowField field, BinaryDecoder in) throws IOException {
     if (field.nullBranch() >= 0 && in.readIndex() == field.nullBranch()) {
       return "";

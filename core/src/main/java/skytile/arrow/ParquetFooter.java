@@ -47,11 +47,16 @@ public final class ParquetFooter {
 
   /** Notes the group whose bytes come next in the file. */
   public void add(RowGroup about) {
+    place(about);
+    groups.add(about);
+  }
+
+  /** The same for a caller that keeps the groups itself. */
+  void place(RowGroup about) {
     for (ColumnChunk column : about.columns) {
       column.meta_data.data_page_offset += offset;
       column.meta_data.dictionary_page_offset += offset;
     }
-    groups.add(about);
     offset += about.total_compressed_size;
   }
 

@@ -2,15 +2,19 @@ package skytile.arrow;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.channels.FileChannel;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
 import org.apache.avro.Schema;
+import org.apache.commons.io.function.IOSupplier;
+import org.apache.commons.io.function.Uncheck;
 import org.apache.parquet.bytes.BytesUtils;
 import org.apache.parquet.format.ConvertedType;
 import org.apache.parquet.format.FieldRepetitionType;
@@ -24,7 +28,11 @@ public final class ParquetTableWriter implements TableWriter {
   private final ParquetFooter footer;
   private final Set<String> longsWithNulls = new TreeSet<>();
 
-  public ParquetTableWriter(Schema record) {
+  private final RowGroupLog groups;
+
+  /** A long table asks for an empty file, which it closes. */
+  public ParquetTableWriter(Schema record, IOSupplier<FileChannel> spillFile) {
+    groups = new RowGroupLog(spillFile);
     root = new ArrowField(record.getName(), record);
     footer =
         new ParquetFooter(
@@ -59,14 +67,20 @@ public final class ParquetTableWriter implements TableWriter {
             .toList();
     return () -> {
       longsWithNulls.addAll(withGaps);
-      footer.add(about);
+      footer.place(about);
+      Uncheck.accept(groups::add, about);
       return bytes;
     };
   }
 
   @Override
-  public byte[] end() {
-    return footer.bytes(longsWithNulls);
+  public void end(OutputStream out) throws IOException {
+    footer.write(groups.rows(), groups.read(), longsWithNulls, out);
+  }
+
+  @Override
+  public void close() {
+    Uncheck.run(groups::close);
   }
 
   /** Definition levels, which as one bit-packed run are Arrow's bitmap, and the values not null. */

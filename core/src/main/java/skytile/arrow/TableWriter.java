@@ -1,11 +1,13 @@
 package skytile.arrow;
 
+import java.io.IOException;
+import java.io.OutputStream;
 import java.util.Map;
 import java.util.function.Supplier;
 import org.apache.avro.Schema;
 
 /** Turns flat Avro records into one table: a header, any number of batches, and an end. */
-public interface TableWriter {
+public interface TableWriter extends AutoCloseable {
   static TableWriter arrow(Schema record) {
     ArrowEncoder encoder = new ArrowEncoder(record, false);
     return new TableWriter() {
@@ -21,8 +23,8 @@ public interface TableWriter {
       }
 
       @Override
-      public byte[] end() {
-        return ArrowEncoder.end();
+      public void end(OutputStream out) throws IOException {
+        out.write(ArrowEncoder.end());
       }
     };
   }
@@ -36,5 +38,8 @@ public interface TableWriter {
    */
   Supplier<byte[]> batch(byte[] records, int length);
 
-  byte[] end();
+  default void end(OutputStream out) throws IOException {}
+
+  @Override
+  default void close() {}
 }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import skytile.alert.MatchedAlert.Match;
 import skytile.filter.Term.Condition;
 import skytile.sky.CoarseCover;
@@ -196,9 +197,18 @@ public final class Watchlist extends Filter {
    * The cones that hold a direction, by row. Each is made when it is read, since they may be all.
    */
   public List<Match> matches(Vector direction) {
+    return matches(direction, this::nameOf);
+  }
+
+  /** The same without their names, which may be long. */
+  public List<Match> namelessMatches(Vector direction) {
+    return matches(direction, _ -> Optional.empty());
+  }
+
+  private List<Match> matches(Vector direction, IntFunction<Optional<String>> name) {
     return cones.around(
         direction,
-        (row, centre) -> new Match(row, nameOf(row), centre.separationArcsec(direction)));
+        (row, centre) -> new Match(row, name.apply(row), centre.separationArcsec(direction)));
   }
 
   public Optional<String> nameOf(int row) {

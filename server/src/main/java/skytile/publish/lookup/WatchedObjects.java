@@ -1,12 +1,12 @@
 package skytile.publish.lookup;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -96,14 +96,19 @@ public final class WatchedObjects {
   }
 
   private void test(long objectId) {
-    List<Match> matches = watchlist.matches(Healpix.centreVector(objectId));
+    IntList holding = new IntArrayList();
+    Match nearest = null;
+    for (Match match : watchlist.namelessMatches(Healpix.centreVector(objectId))) {
+      holding.add(match.row());
+      if (nearest == null || match.separationArcsec() < nearest.separationArcsec()) {
+        nearest = match;
+      }
+    }
     synchronized (this) {
-      tests += 1 + matches.size();
-      matches.forEach(match -> unmatched.clear(match.row()));
-      if (!matches.isEmpty()) {
-        rows.put(
-            objectId,
-            Collections.min(matches, Comparator.comparingDouble(Match::separationArcsec)).row());
+      tests += 1 + holding.size();
+      holding.intStream().forEach(unmatched::clear);
+      if (nearest != null) {
+        rows.put(objectId, nearest.row());
       }
       if (rows.size() > maxObjects) {
         throw new BadInput.TooLarge(

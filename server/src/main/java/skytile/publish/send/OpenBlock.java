@@ -171,7 +171,7 @@ final class OpenBlock {
   }
 
   int length() {
-    return droppedBytes + bytes.length() + latest.length() + runBytes;
+    return droppedBytes + leftOutBytes + bytes.length() + latest.length() + runBytes;
   }
 
   /** They and their starts are kept only for a format that is rendered. */

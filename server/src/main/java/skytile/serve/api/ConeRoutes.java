@@ -1,13 +1,17 @@
 package skytile.serve.api;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import org.apache.commons.io.function.IOConsumer;
+import skytile.limit.MemoryShare;
 import skytile.publish.lookup.ConePage;
 import skytile.publish.lookup.Lookups;
 import skytile.save.access.LedgerClient;
@@ -27,6 +31,11 @@ final class ConeRoutes {
   private static final int MAX_PAGE = 10_000;
   private static final int MAX_VO_ROWS = 100_000;
   private static final int MAX_VO_PAGES = 30;
+
+  /** A longer table is sent as it is made. */
+  private static final int WHOLE_ROWS =
+      MemoryShare.rowsAt(MemoryShare.PROCESS_MIB, MAX_VO_ROWS / 2);
+
   private static final String VO_TYPE = "text/xml;content=x-votable";
   private static final List<String> VO_PARAMETERS = List.of("RA", "DEC", "SR", "MAXREC");
 
@@ -54,6 +63,7 @@ final class ConeRoutes {
   private final LedgerClient ledger;
   private final Lookups lookups;
   private final HandlerLimiter limiter = new HandlerLimiter("cone searches", 8);
+  private final LongAnswers longAnswers = new LongAnswers("answers of large cones");
 
   ConeRoutes(LedgerClient ledger, Lookups lookups) {
     this.ledger = ledger;
@@ -85,7 +95,7 @@ final class ConeRoutes {
     long limit = Math.min(MAX_VO_ROWS, maxRows);
     Cone cone = new Cone(centre, radiusDeg * 3600);
     long asOf = Call.await(ledger.freshDecided());
-    List<Long> ids = new ArrayList<>();
+    LongList ids = new LongArrayList();
     Optional<Long> next = Optional.of(0L);
     for (int pages = 0; next.isPresent() && ids.size() < limit && pages < MAX_VO_PAGES; pages++) {
       Call.requireWanted();
@@ -101,12 +111,17 @@ final class ConeRoutes {
           "the cone is too large for one table of %s rows; narrow it, set a MAXREC within that, or page through /v1/objects"
               .formatted(MAX_VO_ROWS));
     }
-    Iterator<List<String>> rows = ids.stream().map(id -> Found.of(id, centre).cells()).iterator();
-    return Response.of(
-            VO_TYPE,
-            VoTable.of(
-                VoTable.Version.V1_1, "objects", COLUMNS, rows, next.isPresent(), warning(call)))
-        .withHeader(FixedExposure.HEADER, Long.toString(asOf));
+    boolean overflows = next.isPresent();
+    String warning = warning(call);
+    IOConsumer<OutputStream> table =
+        out -> {
+          var rows = ids.longStream().mapToObj(id -> Found.of(id, centre).cells()).iterator();
+          VoTable.write(out, VoTable.Version.V1_1, "objects", COLUMNS, rows, overflows, warning);
+        };
+    Map<String, String> headers = Map.of(FixedExposure.HEADER, Long.toString(asOf));
+    return ids.size() <= WHOLE_ROWS
+        ? new Response.Whole(200, VO_TYPE, headers, LongAnswer.whole(table))
+        : longAnswers.streamed(call, VO_TYPE, headers, table);
   }
 
   /** The protocol forbids refusing a parameter that is not supported, so the answer names it. */

@@ -3,11 +3,10 @@ package skytile.serve.api;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.apache.avro.Schema;
@@ -28,7 +27,9 @@ import skytile.exposure.Magnitudes;
  * a detection, an upper limit, or a watchlist's cone that holds no object. For one thread.
  */
 final class CurveRows {
-  /** A batch ends with the row that brings it to this. Only a very long curve gets there. */
+  /**
+   * A batch ends with the row that brings it to this, with a null as long as a value, as in Arrow.
+   */
   private static final int BATCH_BYTES = 4 << 20;
 
   /** What a row has at most beside a detection's record and its cone. */
@@ -40,17 +41,20 @@ final class CurveRows {
   private final DetectionLayout layout;
   private final boolean hasLimits;
   private final LongPredicate isWithdrawn;
-  private final List<Supplier<byte[]>> batches = new ArrayList<>();
+  private final Consumer<Supplier<byte[]>> batches;
   private byte[] rows;
   private int at;
+  private int count;
 
-  /** For about this many bytes of rows. */
+  /** For about this many bytes of rows. Each batch is handed on as soon as it is full. */
   CurveRows(
       TableWriter table,
       DetectionLayout layout,
       boolean hasLimits,
       LongPredicate isWithdrawn,
-      long length) {
+      long length,
+      Consumer<Supplier<byte[]>> batches) {
+    this.batches = batches;
     this.isWithdrawn = isWithdrawn;
     this.table = table;
     this.layout = layout;
@@ -107,7 +111,7 @@ final class CurveRows {
   static long length(DetectionLayout layout, int curveBytes, int limits, byte[] cone) {
     return layout.mostBytes(curveBytes)
         + (long) curveBytes / DetectionCodec.MIN_BYTES * (ADDED_BYTES + cone.length)
-        + (long) limits * (MAX_ROW_BYTES + layout.size() + cone.length);
+        + (long) limits * (MAX_ROW_BYTES + layout.maxAddedBytes() + cone.length);
   }
 
   /**
@@ -168,19 +172,11 @@ final class CurveRows {
     end(Float.NaN, cone);
   }
 
-  /** The batches that are full, and are then forgotten here. */
-  List<Supplier<byte[]>> takeFull() {
-    List<Supplier<byte[]>> full = List.copyOf(batches);
-    batches.clear();
-    return full;
-  }
-
-  /** The same, with the last one. */
-  List<Supplier<byte[]>> takeAll() {
+  /** Hands on the last batch. */
+  void finish() {
     if (at > 0) {
       cut();
     }
-    return takeFull();
   }
 
   private void begin(byte[] cone) {
@@ -197,13 +193,14 @@ final class CurveRows {
     }
     System.arraycopy(cone, 0, rows, at, cone.length);
     at += cone.length;
-    if (at >= BATCH_BYTES) {
+    if (Math.max(at, ++count * layout.maxAddedBytes()) >= BATCH_BYTES) {
       cut();
     }
   }
 
   private void cut() {
-    batches.add(table.batch(rows, at));
+    batches.accept(table.batch(rows, at));
+    count = 0;
     at = 0;
   }
 

@@ -94,12 +94,15 @@ final class CurveSender {
               ? Call.await(turns.run(1, 0, threads, () -> curves.mostLimits(some)))
               : new int[some.length];
       for (int object = 0; object < some.length; object++) {
-        boolean isLong = curves.layout().mostBytes(lengths[object]) > PAGE_BYTES;
+        byte[] cone = coneOf.apply(some[object]);
+        long rowsBytes = CurveRows.length(curves.layout(), lengths[object], limits[object], cone);
+        boolean isLong =
+            curves.layout().mostBytes(lengths[object]) > PAGE_BYTES
+                || (lengths[object] > 0 && rowsBytes > 2 * PAGE_BYTES);
         if (lengths[object] > 0 && !isLong) {
           page.add(some[object]);
-          cones.add(coneOf.apply(some[object]));
-          length +=
-              CurveRows.length(curves.layout(), lengths[object], limits[object], cones.getLast());
+          cones.add(cone);
+          length += rowsBytes;
         }
         if (length >= (isLong ? 1 : PAGE_BYTES)) {
           begin(page.toLongArray(), List.copyOf(cones), length);
@@ -108,7 +111,7 @@ final class CurveSender {
           length = 0;
         }
         if (isLong) {
-          sendLong(some[object], coneOf.apply(some[object]));
+          sendLong(some[object], cone);
         }
       }
     }
@@ -116,15 +119,15 @@ final class CurveSender {
       begin(page.toLongArray(), cones, length);
     }
     sendAllAhead();
-    CurveRows rest = new CurveRows(table, curves.layout(), hasLimits, isWithdrawn, 0);
-    unmatched.forEachOrdered(
-        cone -> {
-          rest.addUnmatched(cone);
-          sendAll(rest.takeFull());
-        });
-    sendAll(rest.takeAll());
-    out.send(table.end());
-    body.end();
+    CurveRows rest = rowsToSend(0);
+    unmatched.forEachOrdered(rest::addUnmatched);
+    rest.finish();
+    LongAnswer.sender(table::end).accept(body);
+  }
+
+  private CurveRows rowsToSend(long length) {
+    return new CurveRows(
+        table, curves.layout(), hasLimits, isWithdrawn, length, batch -> out.send(batch.get()));
   }
 
   private void sendAllAhead() {
@@ -133,22 +136,19 @@ final class CurveSender {
     }
   }
 
-  /** Sends a curve that is longer than a page, by itself. */
+  /** Sends a curve whose rows are longer than a page, by itself. */
   private void sendLong(long objectId, byte[] cone) {
     sendAllAhead();
     Queue<UpperLimit> covering =
         new ArrayDeque<>(Call.await(covering(new long[] {objectId})).getFirst());
-    CurveRows rows = new CurveRows(table, curves.layout(), hasLimits, isWithdrawn, PAGE_BYTES);
+    CurveRows rows = rowsToSend(PAGE_BYTES);
     LongHistories.Page first =
         Call.await(histories.records(curves.layout(), objectId, curves.asOf(), 0));
     LongAnswer.pages(histories, curves.layout(), objectId, curves.asOf(), first)
         .forEachOrdered(
-            page -> {
-              rows.addDetections(objectId, curves.layout().reader(page), covering, cone);
-              sendAll(rows.takeFull());
-            });
+            page -> rows.addDetections(objectId, curves.layout().reader(page), covering, cone));
     covering.forEach(limit -> rows.addLimit(objectId, limit, cone));
-    sendAll(rows.takeAll());
+    rows.finish();
   }
 
   private CompletableFuture<List<List<UpperLimit>>> covering(long[] objectIds) {
@@ -169,8 +169,10 @@ final class CurveSender {
                 .thenCombineAsync(
                     covering(objectIds),
                     (read, limits) -> {
+                      List<Supplier<byte[]>> batches = new ArrayList<>();
                       CurveRows rows =
-                          new CurveRows(table, curves.layout(), hasLimits, isWithdrawn, length);
+                          new CurveRows(
+                              table, curves.layout(), hasLimits, isWithdrawn, length, batches::add);
                       for (int object = 0; object < objectIds.length; object++) {
                         Queue<UpperLimit> covering = new ArrayDeque<>(limits.get(object));
                         rows.addDetections(
@@ -179,7 +181,8 @@ final class CurveSender {
                           rows.addLimit(objectIds[object], limit, cones.get(object));
                         }
                       }
-                      return rows.takeAll();
+                      rows.finish();
+                      return batches;
                     },
                     threads);
     ahead.add(new Page(length, turns.run(length / PAGE_BYTES, 0, threads, making)));
@@ -187,12 +190,8 @@ final class CurveSender {
 
   private void sendPage() {
     Page page = ahead.remove();
-    sendAll(Call.await(page.batches()));
+    Call.await(page.batches()).forEach(batch -> out.send(batch.get()));
     aheadBytes -= page.length();
-  }
-
-  private void sendAll(List<Supplier<byte[]>> batches) {
-    batches.forEach(batch -> out.send(batch.get()));
   }
 
   private void requireOpen() {

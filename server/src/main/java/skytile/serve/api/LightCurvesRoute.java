@@ -18,6 +18,7 @@ import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.avro.Schema;
+import skytile.arrow.TableWriter;
 import skytile.filter.Watchlist;
 import skytile.limit.BulkWork;
 import skytile.limit.Limiter;
@@ -148,17 +149,20 @@ final class LightCurvesRoute {
     Schema schema = CurveRows.schema(curves.layout(), hasLimits, wanted instanceof ByCone);
     LongPredicate isWithdrawn = Call.await(lookups.withdrawals(curves.asOf())).asOf(curves.asOf());
     Consumer<StreamConnection> send =
-        body ->
+        body -> {
+          try (TableWriter table = type.writer(schema)) {
             new CurveSender(
                     curves,
                     lookups.longHistories(),
-                    type.writer(schema),
+                    table,
                     hasLimits,
                     isWithdrawn,
                     turns,
                     threads,
                     body)
                 .send(found.objectIds(), found.coneOf(), found.unmatched().get());
+          }
+        };
     return type.respond(call, headers, send, wanted.memory()::close);
   }
 

@@ -1,11 +1,16 @@
 package skytile.serve.api;
 
+import com.fasterxml.jackson.core.util.ByteArrayBuilder;
 import io.netty.buffer.Unpooled;
+import java.io.BufferedOutputStream;
 import java.io.OutputStream;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.apache.commons.io.function.IOConsumer;
+import org.apache.commons.io.function.Uncheck;
 import skytile.exposure.DetectionLayout;
 import skytile.publish.stream.LongHistories;
 import skytile.publish.stream.LongHistories.Page;
@@ -15,10 +20,29 @@ import skytile.world.Unavailable;
 
 /** An answer that is too long to hold. Its handler's thread waits while the client takes it. */
 final class LongAnswer extends OutputStream {
+  private static final int CHUNK_BYTES = 64 << 10;
+
   private final StreamConnection body;
 
   LongAnswer(StreamConnection body) {
     this.body = body;
+  }
+
+  /** What sends all that the content writes, and then ends the answer. */
+  static Consumer<StreamConnection> sender(IOConsumer<OutputStream> content) {
+    return body -> {
+      OutputStream out = new BufferedOutputStream(new LongAnswer(body), CHUNK_BYTES);
+      Uncheck.accept(content, out);
+      Uncheck.run(out::flush);
+      body.end();
+    };
+  }
+
+  /** The same content, if it is short enough to hold. Making it takes twice its length. */
+  static byte[] whole(IOConsumer<OutputStream> content) {
+    ByteArrayBuilder out = new ByteArrayBuilder();
+    Uncheck.accept(content, out);
+    return out.toByteArray();
   }
 
   /** An object's Avro records, from this page on. Each further page is read when it is reached. */

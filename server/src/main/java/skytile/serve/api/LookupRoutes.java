@@ -1,23 +1,17 @@
 package skytile.serve.api;
 
-import java.io.BufferedOutputStream;
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
 import java.io.OutputStream;
-import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
-import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.apache.commons.io.function.IOConsumer;
 import skytile.alert.AlertJson;
+import skytile.alert.LightAlert;
 import skytile.alert.LongHistory;
 import skytile.coverage.UpperLimit;
-import skytile.limit.Limiter;
-import skytile.limit.MemoryShare;
 import skytile.publish.lookup.Lookups;
 import skytile.publish.send.AvroContainer;
 import skytile.publish.send.JsonLines;
@@ -29,19 +23,11 @@ import skytile.serve.http.HttpError;
 import skytile.serve.http.Json;
 import skytile.serve.http.Response;
 import skytile.serve.http.Route;
-import skytile.serve.http.StreamConnection;
 
 /** An alert and light curves, by id. */
 final class LookupRoutes {
-  private interface Content {
-    void write(OutputStream out) throws IOException;
-  }
 
   private static final int LARGE_BYTES = 128 << 10;
-  private static final int CHUNK_BYTES = 64 << 10;
-
-  /** A page as text, and its copy on the way out. */
-  private static final int LONG_ANSWER_BYTES = 1 << 20;
 
   private static final String AVRO = AvroContainer.MEDIA_TYPE;
   private static final String CSV = "text/csv";
@@ -53,9 +39,7 @@ final class LookupRoutes {
   private final HandlerLimiter limiter = new HandlerLimiter("look-ups", 32);
   private final HandlerLimiter largeTurns =
       new HandlerLimiter("look-ups of very long histories", 1);
-  private final Limiter longAnswers =
-      new Limiter(
-          "answers of long light curves", MemoryShare.UNSENT_ANSWERS.bytes() / LONG_ANSWER_BYTES);
+  private final LongAnswers longAnswers = new LongAnswers("answers of long light curves");
 
   LookupRoutes(Lookups lookups) {
     this.lookups = lookups;
@@ -83,9 +67,14 @@ final class LookupRoutes {
             type.equals(AVRO)
                 ? AvroContainer.single(alert.schema(), alert.bytes())
                 : Json.write(json -> AlertJson.writeAlert(json, alert.schema(), alert.bytes()));
-    // Text takes over ten times the memory of the records, while it is being made.
+    // Text takes over ten times the weight of the records, while it is being made.
+    long entries =
+        new LightAlert(alert.schema(), alert.bytes(), 0, alert.bytes().length).historyLength();
     return Response.of(
-        type, alert.bytes().length > LARGE_BYTES ? largeTurns.pass(body) : body.get());
+        type,
+        entries * alert.schema().history().weight() > LARGE_BYTES
+            ? largeTurns.pass(body)
+            : body.get());
   }
 
   private Response longAlert(Call call, String type, LongAlert alert) {
@@ -93,9 +82,10 @@ final class LookupRoutes {
         type.equals(AVRO) ? AvroContainer.PLAIN : new JsonLines(alert.schema(), false, false);
     LongHistories.Parts parts =
         lookups.longHistories().parts(alert, () -> format.sections(alert, Optional.empty()));
-    return streamed(
+    return longAnswers.streamed(
         call,
         type,
+        Map.of(),
         out -> {
           out.write(format.header(alert.schema()));
           for (var part = Call.await(parts.next());
@@ -117,7 +107,7 @@ final class LookupRoutes {
     Optional<List<UpperLimit>> limits =
         hasLimits ? Optional.of(Call.await(lookups.limits(curve))) : Optional.empty();
     LongPredicate isWithdrawn = Call.await(withdrawals).asOf(curve.asOf());
-    Content content =
+    IOConsumer<OutputStream> content =
         out -> {
           Stream<byte[]> pages =
               LongAnswer.pages(
@@ -130,42 +120,9 @@ final class LookupRoutes {
         };
     if (curve.first().isFull()
         || limits.map(List::size).orElse(0) > LongHistory.pageDetections(curve.layout())) {
-      return streamed(call, type, content);
+      return longAnswers.streamed(call, type, Map.of(), content);
     }
-    ByteArrayOutputStream whole = new ByteArrayOutputStream();
-    write(content, whole);
-    return Response.of(type, whole.toByteArray());
-  }
-
-  private Response streamed(Call call, String type, Content content) {
-    Consumer<StreamConnection> send =
-        body -> {
-          write(content, new BufferedOutputStream(new LongAnswer(body), CHUNK_BYTES));
-          body.end();
-        };
-    // It is counted within the turn of a look-up, before there is a slot to give back.
-    OptionalLong length =
-        type.equals(CSV) ? DeclaredLength.ofCsv(call, send) : OptionalLong.empty();
-    Limiter.Permit slot = longAnswers.take(Call.holder(), 1);
-    return new Response.Streamed(
-        type,
-        Map.of(),
-        false,
-        length,
-        body -> {
-          try (slot) {
-            send.accept(body);
-          }
-        });
-  }
-
-  private static void write(Content content, OutputStream out) {
-    try {
-      content.write(out);
-      out.flush();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    return Response.of(type, LongAnswer.whole(content));
   }
 
   /** The parameter is for links, and for tools that cannot set a header. */

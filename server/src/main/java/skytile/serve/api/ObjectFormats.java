@@ -3,15 +3,15 @@ package skytile.serve.api;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.io.SerializedString;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.UncheckedIOException;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -20,6 +20,7 @@ import org.apache.avro.SchemaBuilder;
 import org.apache.avro.file.DataFileWriter;
 import org.apache.avro.generic.GenericDatumWriter;
 import org.apache.avro.io.BinaryData;
+import org.apache.commons.io.function.Uncheck;
 import org.jspecify.annotations.Nullable;
 import skytile.alert.ObjectColumn;
 import skytile.alert.ObjectRecords;
@@ -27,7 +28,9 @@ import skytile.alert.ObjectRows;
 import skytile.alert.ObjectSchema;
 import skytile.arrow.TableWriter;
 import skytile.filter.ObjectNames;
+import skytile.filter.Watchlist;
 import skytile.filter.Where;
+import skytile.publish.objects.ObjectView;
 import skytile.serve.api.ObjectPlaces.Place;
 import skytile.serve.http.Json;
 import skytile.sky.Healpix;
@@ -41,6 +44,18 @@ final class ObjectFormats {
   private static final Schema TEXT =
       SchemaBuilder.unionOf().nullType().and().stringType().endUnion();
 
+  /** A batch of a table ends with the row that brings it to this. Only names take it so far. */
+  private static final int BATCH_BYTES = 2 << 20;
+
+  /** How many copies of a batch there are, in buffers that grow, while it becomes a table's. */
+  private static final int BATCH_COPIES = 6;
+
+  /** A value as JSON, with the marks around its name. */
+  private static final int MOST_VALUE_TEXT = 28;
+
+  private static final int ESCAPE_BYTES = 6;
+
+  private final int longestNameBytes;
   private final List<ObjectColumn> own;
   private final List<Added> added = new ArrayList<>();
 
@@ -50,6 +65,7 @@ final class ObjectFormats {
   /** Without a list of names, with commas between, it has every column. */
   ObjectFormats(ObjectSchema schema, Optional<Vector> centre, Place place, Optional<String> names) {
     own = schema.columns();
+    longestNameBytes = place.watchlist().map(Watchlist::longestNameBytes).orElse(0);
     centre.ifPresent(
         at ->
             added.add(
@@ -73,8 +89,18 @@ final class ObjectFormats {
             .toArray();
   }
 
-  int columns() {
-    return chosen.length;
+  /** At least the length of a page of so many rows, in either format. */
+  long pageBytes(long rows) {
+    List<String> names = names();
+    long cells =
+        Arrays.stream(chosen).mapToLong(it -> names.get(it).length() + MOST_VALUE_TEXT).sum();
+    return rows * (cells + (long) ESCAPE_BYTES * longestNameBytes);
+  }
+
+  /** The most memory that it takes to send a table of so many rows. */
+  long tableMemoryBytes(long rows, int batchRows) {
+    long names = Math.min(BATCH_BYTES, Math.min(rows, batchRows) * longestNameBytes);
+    return ObjectView.batchBytes(rows) + BATCH_COPIES * (names + longestNameBytes);
   }
 
   /** False if the ids alone give all its columns. */
@@ -94,57 +120,69 @@ final class ObjectFormats {
             .toList());
   }
 
-  byte[] batch(ObjectRows rows, TableWriter table) {
+  /** Gives the rows as one batch of a table, or as several. */
+  void batches(ObjectRows rows, TableWriter table, Consumer<byte[]> out) {
     ByteBuffer records = ByteBuffer.allocate(rows.size() * chosen.length * Float.BYTES);
     for (int row = 0; row < rows.size(); row++) {
       records = append(rows, row, records);
-    }
-    return table.batch(records.array(), records.position()).get();
-  }
-
-  byte[] avroPage(long asOf, List<ObjectRows> batches, Optional<String> next) {
-    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-    try (var out = new DataFileWriter<>(new GenericDatumWriter<>())) {
-      out.setMeta("skytile.asOf", asOf);
-      next.ifPresent(text -> out.setMeta("skytile.next", text));
-      out.create(avroSchema(), bytes);
-      ByteBuffer record = ByteBuffer.allocate(0);
-      for (ObjectRows rows : batches) {
-        for (int row = 0; row < rows.size(); row++) {
-          record = append(rows, row, record.clear());
-          out.appendEncoded(record.flip());
-        }
+      if (records.position() >= BATCH_BYTES || row == rows.size() - 1) {
+        out.accept(table.batch(records.array(), records.position()).get());
+        records.clear();
       }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
     }
-    return bytes.toByteArray();
   }
 
-  byte[] jsonPage(long asOf, List<ObjectRows> batches, Optional<String> next) {
+  /**
+   * What a page holds.
+   *
+   * @param rows gives them to a taker, a batch at a time
+   */
+  record Page(long asOf, Consumer<Consumer<ObjectRows>> rows, Optional<String> next) {}
+
+  /** If the rows fail, nothing is written that looks like the page's end. */
+  void writeAvro(Page page, OutputStream bytes) throws IOException {
+    var out = new DataFileWriter<>(new GenericDatumWriter<>());
+    out.setFlushOnEveryBlock(false);
+    out.setMeta("skytile.asOf", page.asOf);
+    page.next.ifPresent(text -> out.setMeta("skytile.next", text));
+    out.create(avroSchema(), bytes);
+    page.rows.accept(
+        rows ->
+            Uncheck.run(
+                () -> {
+                  ByteBuffer record = ByteBuffer.allocate(0);
+                  for (int row = 0; row < rows.size(); row++) {
+                    record = append(rows, row, record.clear());
+                    out.appendEncoded(record.flip());
+                  }
+                }));
+    out.close();
+  }
+
+  /** Likewise. */
+  void writeJson(Page page, OutputStream bytes) throws IOException {
     List<SerializedString> names = names().stream().map(SerializedString::new).toList();
-    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-    try (JsonGenerator json = Json.MAPPER.createGenerator(bytes)) {
+    JsonGenerator json = Json.MAPPER.createGenerator(bytes);
+    json.writeStartObject();
+    json.writeNumberField("asOf", page.asOf);
+    json.writeArrayFieldStart("objects");
+    page.rows.accept(rows -> Uncheck.run(() -> writeJson(rows, names, json)));
+    json.writeEndArray();
+    json.writeStringField("next", page.next.orElse(null));
+    json.writeEndObject();
+    json.close();
+  }
+
+  private void writeJson(ObjectRows rows, List<SerializedString> names, JsonGenerator json)
+      throws IOException {
+    for (int row = 0; row < rows.size(); row++) {
       json.writeStartObject();
-      json.writeNumberField("asOf", asOf);
-      json.writeArrayFieldStart("objects");
-      for (ObjectRows rows : batches) {
-        for (int row = 0; row < rows.size(); row++) {
-          json.writeStartObject();
-          for (int column : chosen) {
-            json.writeFieldName(names.get(column));
-            writeJson(rows, column, row, json);
-          }
-          json.writeEndObject();
-        }
+      for (int column : chosen) {
+        json.writeFieldName(names.get(column));
+        writeJson(rows, column, row, json);
       }
-      json.writeEndArray();
-      json.writeStringField("next", next.orElse(null));
       json.writeEndObject();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
     }
-    return bytes.toByteArray();
   }
 
   private void writeJson(ObjectRows rows, int column, int row, JsonGenerator json)

@@ -1,6 +1,6 @@
 package skytile.serve.api;
 
-import java.util.ArrayList;
+import java.io.OutputStream;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -8,8 +8,9 @@ import java.util.OptionalDouble;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
-import skytile.alert.ObjectRows;
+import org.apache.commons.io.function.IOConsumer;
 import skytile.arrow.TableWriter;
+import skytile.limit.MemoryShare;
 import skytile.publish.objects.ObjectSearch;
 import skytile.publish.objects.ObjectView;
 import skytile.publish.objects.Question;
@@ -48,8 +49,8 @@ final class ObjectRoutes {
   private static final int MAX_PAGE = 10_000;
   private static final int MAX_TABLE_ROWS = 10_000_000;
 
-  /** A value of a page: as a cell, and as text in a buffer that grows. */
-  private static final int PAGE_CELL_BYTES = 64;
+  /** A page that may be longer is sent as it is made. A failure then cuts it, and has no status. */
+  private static final long WHOLE_PAGE_BYTES = MemoryShare.OBJECT_ANSWERS.statedBytes() / 6;
 
   private static final String RELEASE_3_COLUMNS = "objectId,ra,dec,separationArcsec";
 
@@ -179,27 +180,50 @@ final class ObjectRoutes {
   }
 
   private Response page(Asked asked, int limit, boolean isAvro) {
-    try (Answer answer =
-        open(asked, limit, rows -> rows * PAGE_CELL_BYTES * asked.columns.columns())) {
+    Answer answer = open(asked, limit, rows -> pageMemoryBytes(asked.columns, rows));
+    try {
       if (answer.startAfter(asked.after).last().length > 0 || asked.place.wider().isEmpty()) {
         return page(asked, answer, isAvro);
       }
+    } catch (RuntimeException refusal) {
+      answer.close();
+      throw refusal;
     }
+    answer.close();
     return page(asked.within(asked.place.wider().get().get()), limit, isAvro);
   }
 
+  private static long pageMemoryBytes(ObjectFormats columns, long rows) {
+    return 2 * Math.min(WHOLE_PAGE_BYTES, columns.pageBytes(rows)) + columns.pageBytes(1);
+  }
+
+  /** Closes the answer once the page is made. */
   private Response page(Asked asked, Answer answer, boolean isAvro) {
-    long asOf = asked.view.asOf();
-    List<ObjectRows> batches = new ArrayList<>();
-    Optional<String> next =
-        answer.forEach(asked.columns.hasValues(), batches::add)
-            ? Optional.of(next(asked, answer.first().last()))
-            : Optional.empty();
-    Response.Whole page =
+    long[] last = answer.first().last();
+    var page =
+        new ObjectFormats.Page(
+            asked.view.asOf(),
+            taker -> answer.forEach(asked.columns.hasValues(), taker),
+            last.length > 0 ? Optional.of(next(asked, last)) : Optional.empty());
+    IOConsumer<OutputStream> content =
         isAvro
-            ? Response.of(AvroContainer.MEDIA_TYPE, asked.columns.avroPage(asOf, batches, next))
-            : Response.of(Response.JSON, asked.columns.jsonPage(asOf, batches, next));
-    return page.withHeader(FixedExposure.HEADER, Long.toString(asOf));
+            ? out -> asked.columns.writeAvro(page, out)
+            : out -> asked.columns.writeJson(page, out);
+    String type = isAvro ? AvroContainer.MEDIA_TYPE : Response.JSON;
+    Map<String, String> headers = Map.of(FixedExposure.HEADER, Long.toString(page.asOf()));
+    if (asked.columns.pageBytes(answer.first().ids().length) <= WHOLE_PAGE_BYTES) {
+      try (answer) {
+        return new Response.Whole(200, type, headers, LongAnswer.whole(content));
+      }
+    }
+    return new Response.Streamed(
+        type,
+        headers,
+        body -> {
+          try (answer) {
+            LongAnswer.sender(content).accept(body);
+          }
+        });
   }
 
   private String next(Asked asked, long[] last) {
@@ -213,7 +237,8 @@ final class ObjectRoutes {
   /** A table has no pages. One that would be too long is refused before it starts. */
   private Response table(Call call, Asked asked, TableFormat format) {
     long limit = call.query().whole("limit", 1, Long.MAX_VALUE).orElse(Long.MAX_VALUE);
-    Answer answer = open(asked, limit, ObjectView::batchBytes);
+    Answer answer =
+        open(asked, limit, rows -> asked.columns.tableMemoryBytes(rows, asked.view.batchRows()));
     try {
       answer.startAfter(asked.after);
       if (limit > MAX_TABLE_ROWS
@@ -225,13 +250,13 @@ final class ObjectRoutes {
       }
       Consumer<StreamConnection> send =
           body -> {
-            TableWriter table = format.writer(asked.columns.avroSchema());
-            LongAnswer out = new LongAnswer(body);
-            out.send(table.header());
-            answer.forEach(
-                asked.columns.hasValues(), rows -> out.send(asked.columns.batch(rows, table)));
-            out.send(table.end());
-            body.end();
+            try (TableWriter table = format.writer(asked.columns.avroSchema())) {
+              LongAnswer out = new LongAnswer(body);
+              out.send(table.header());
+              answer.forEach(
+                  asked.columns.hasValues(), rows -> asked.columns.batches(rows, table, out::send));
+              LongAnswer.sender(table::end).accept(body);
+            }
           };
       return format.respond(
           call,

@@ -9,6 +9,7 @@ import org.apache.avro.Schema;
 import skytile.arrow.CsvTableWriter;
 import skytile.arrow.ParquetTableWriter;
 import skytile.arrow.TableWriter;
+import skytile.limit.SpillFiles;
 import skytile.publish.send.ArrowStream;
 import skytile.serve.http.Call;
 import skytile.serve.http.Response;
@@ -38,7 +39,7 @@ enum TableFormat {
 
   TableWriter writer(Schema schema) {
     return switch (this) {
-      case PARQUET -> new ParquetTableWriter(schema);
+      case PARQUET -> new ParquetTableWriter(schema, SpillFiles::open);
       case ARROW -> TableWriter.arrow(schema);
       case CSV -> new CsvTableWriter(schema);
     };

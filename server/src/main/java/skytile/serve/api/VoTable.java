@@ -1,6 +1,5 @@
 package skytile.serve.api;
 
-import java.io.ByteArrayOutputStream;
 import java.io.OutputStream;
 import java.util.Iterator;
 import java.util.List;
@@ -42,18 +41,6 @@ final class VoTable {
    * @param overflow whether rows were left out
    * @param warning empty if there is none
    */
-  static byte[] of(
-      Version version,
-      String name,
-      List<Column> columns,
-      Iterator<List<String>> rows,
-      boolean overflow,
-      String warning) {
-    ByteArrayOutputStream out = new ByteArrayOutputStream();
-    write(out, version, name, columns, rows, overflow, warning);
-    return out.toByteArray();
-  }
-
   static void write(
       OutputStream out,
       Version version,
