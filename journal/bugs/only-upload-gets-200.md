@@ -13,7 +13,7 @@ If the request went twice and the leader does not know the id, as one of 4.0 doe
 | Always answer 503 then | It withholds an acknowledgment that is certain, and the whole upload is sent again just after an election. It remains where the id is unknown |
 | Keep the id with the held exposure | With little slack, the next leader can release that before the second copy comes |
 
-**The same mistake elsewhere.** Declarations, withdrawals, `last-lost` and changes of members give a repeat the same answer as the first. But `withdraw` refused a repeat as a typo, with "nothing was withdrawn", if the first try had been logged before the tiles could tell that its chips were empty. That was found by reading. A logged order is now never refused.
+**The same mistake elsewhere.** Declarations, withdrawals, `last-lost` and changes of members give a repeat the same answer as the first. But `withdraw` refused a repeat as a typo, with "nothing was withdrawn", if the first try had been logged before the tiles could tell that its chips were empty. That was found by reading. A logged order is now never refused. And a `go-on` whose leader died after the cut was told that no file was lost. It now gets the first answer again, until an exposure is saved.
 
 **Cost.** About 20 bytes in each entry, and up to 20 kB in a snapshot.
 

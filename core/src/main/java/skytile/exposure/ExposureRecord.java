@@ -18,6 +18,9 @@ import java.util.OptionalInt;
  *     them. No alert or digest depends on it.
  * @param missingChips as in {@link Heading}
  * @param extraBytes what its extras take of memory. No alert or digest depends on it.
+ * @param mayReplace whether it was known, when it was first saved, that it may replace a lost
+ *     exposure. This serves where that loss could not be logged, or is forgotten. No alert or
+ *     digest depends on it.
  */
 public record ExposureRecord(
     long id,
@@ -33,7 +36,8 @@ public record ExposureRecord(
     OptionalInt newObjects,
     List<Integer> missingChips,
     int extraBytes,
-    Optional<Premises> premises) {
+    Optional<Premises> premises,
+    boolean mayReplace) {
   public ExposureRecord(
       long id,
       double mjd,
@@ -56,7 +60,8 @@ public record ExposureRecord(
         OptionalInt.empty(),
         List.of(),
         0,
-        Optional.empty());
+        Optional.empty(),
+        false);
   }
 
   /** How many detections without extras take as much memory. Batches are bounded by it. */
@@ -79,23 +84,22 @@ public record ExposureRecord(
     return premises.map(Premises::losses).orElse(0);
   }
 
-  /** As in {@link Premises#mayReplace}. */
-  public boolean mayReplace() {
-    return premises.filter(Premises::mayReplace).isPresent();
+  public ExposureRecord withMayReplace(boolean may) {
+    return with(recipe, premises, decision, newObjects, waitSeconds, may);
   }
 
   public ExposureRecord under(int fixedRecipe, Premises fixed) {
-    return with(fixedRecipe, Optional.of(fixed), decision, newObjects, waitSeconds);
+    return with(fixedRecipe, Optional.of(fixed), decision, newObjects, waitSeconds, mayReplace);
   }
 
   /** One that has premises keeps its own recipe. */
   public ExposureRecord decided(int fixedRecipe, DecisionHash decided, OptionalInt founded) {
     int kept = premises.isPresent() ? recipe : fixedRecipe;
-    return with(kept, premises, Optional.of(decided), founded, waitSeconds);
+    return with(kept, premises, Optional.of(decided), founded, waitSeconds, mayReplace);
   }
 
   public ExposureRecord withWait(OptionalDouble seconds) {
-    return with(recipe, premises, decision, newObjects, seconds);
+    return with(recipe, premises, decision, newObjects, seconds, mayReplace);
   }
 
   /** The same upload, with what the cluster has settled about it since. */
@@ -104,7 +108,8 @@ public record ExposureRecord(
       Optional<Premises> premises,
       Optional<DecisionHash> decision,
       OptionalInt newObjects,
-      OptionalDouble waitSeconds) {
+      OptionalDouble waitSeconds,
+      boolean mayReplace) {
     return new ExposureRecord(
         id,
         mjd,
@@ -119,7 +124,8 @@ public record ExposureRecord(
         newObjects,
         missingChips,
         extraBytes,
-        premises);
+        premises,
+        mayReplace);
   }
 
   public static ExposureRecord of(Exposure exposure, int recipe) {
@@ -137,6 +143,7 @@ public record ExposureRecord(
         OptionalInt.empty(),
         exposure.missingChips(),
         exposure.extras().size(),
-        Optional.empty());
+        Optional.empty(),
+        false);
   }
 }

@@ -17,24 +17,16 @@ import java.util.Optional;
  * @param columnsMark {@linkplain Edition#columnsMark names} all the columns that it has. It follows
  *     from the riders so far, and spares a reader of this row the search for them
  * @param hasChecksum whether its receipt has, as from feature level 3 on
- * @param mayReplace whether it was known, when it was first saved, that it may replace a lost
- *     exposure. Its receipt says so, and thus a cluster that has lost the record of that loss
- *     learns it
  */
 public record Premises(
-    HistoryDigest past,
-    List<Rider> riders,
-    int losses,
-    long columnsMark,
-    boolean hasChecksum,
-    boolean mayReplace) {
+    HistoryDigest past, List<Rider> riders, int losses, long columnsMark, boolean hasChecksum) {
   /** As release 4.0 fixed them. */
   public Premises(HistoryDigest past, List<Rider> riders, int losses, long columnsMark) {
-    this(past, riders, losses, columnsMark, false, false);
+    this(past, riders, losses, columnsMark, false);
   }
 
   public Premises withoutRiders() {
-    return new Premises(past, List.of(), losses, columnsMark, hasChecksum, mayReplace);
+    return new Premises(past, List.of(), losses, columnsMark, hasChecksum);
   }
 
   /** The past of the exposure after this one. It is empty if that is the digest as of this one. */

@@ -16,7 +16,8 @@ import skytile.world.BadInput;
  *
  * @param past as in {@link Premises}
  * @param riders the {@link RiderLabels} of those that took effect with it
- * @param hasChecksum as in {@link Premises}, like the next
+ * @param hasChecksum as in {@link Premises}
+ * @param mayReplace as in {@link ExposureRecord}. Only a receipt with a checksum tells it
  */
 public record UploadReceipt(
     long exposureId,
@@ -39,14 +40,15 @@ public record UploadReceipt(
   }
 
   public static UploadReceipt of(ExposureRecord saved, HistoryDigest past) {
+    boolean hasChecksum = saved.premises().filter(Premises::hasChecksum).isPresent();
     return new UploadReceipt(
         saved.id(),
         saved.recipe(),
         saved.hash(),
         past,
         RiderLabels.of(saved.riders()),
-        saved.premises().filter(Premises::hasChecksum).isPresent(),
-        saved.mayReplace());
+        hasChecksum,
+        hasChecksum && saved.mayReplace());
   }
 
   /** Empty for an exposure without premises, whose row does not tell its past. */

@@ -72,7 +72,8 @@ public final class LimitsBenchmark {
               OptionalInt.empty(),
               List.of(),
               0,
-              Optional.empty()));
+              Optional.empty(),
+              false));
     }
   }
 

@@ -41,7 +41,8 @@ class UploadReceiptTest {
   @Test
   void noSlipInAReceiptWithAChecksumNamesOtherAlertsOfTheSameUpload() {
     UploadReceipt whole =
-        UploadReceipt.of(SAVED.under(3, new Premises(ORIGIN, RIDERS, 4, 0, true, true)))
+        UploadReceipt.of(
+                SAVED.under(3, new Premises(ORIGIN, RIDERS, 4, 0, true)).withMayReplace(true))
             .orElseThrow();
     String text = whole.toString();
     assertThat(text)

@@ -133,7 +133,8 @@ class MirrorOrdersTest {
             row.newObjects(),
             List.of(),
             0,
-            Optional.of(new Premises(past, List.of(COLUMN), 0, edition.columnsMark())));
+            Optional.of(new Premises(past, List.of(COLUMN), 0, edition.columnsMark())),
+            false);
     register.appendSynced(
         List.of(RegisterRow.bare(new DecidedExposure(carrier, past.then(carrier)), true)));
     Store shards = new SegmentStore(mirror.shardsDisk());

@@ -9,11 +9,14 @@ import java.util.Optional;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import skytile.exposure.Band;
 import skytile.exposure.Exposure;
 import skytile.save.ledger.Admission;
 
-/** Uploads while a node of release 3 holds the feature level back. */
+/** Uploads and resumes while a node of release 3 holds the feature level back. */
 class MixedClusterTest {
+  private static final double LONG_AGO_MJD = 40_000;
+
   private final Site site =
       LongStream.iterate(1, seed -> seed + 1)
           .mapToObj(seed -> new Site(new Timeline(seed), EditionSimulation::withOldNode))
@@ -40,6 +43,35 @@ class MixedClusterTest {
     site.restartAll();
     site.timeline.rest(Duration.ofSeconds(20));
     assertThat(((Admission.AlreadySaved) send(5)).receipt()).isPresent();
+  }
+
+  /** The loss cannot be logged, and every node has restarted since. */
+  @Test
+  void aReaderIsToldOfAGoOnBeforeAndAfterTheLevelRises() {
+    LossOperator operator = new LossOperator(site);
+    save(operator, 1, LONG_AGO_MJD);
+    Runnable goOn = operator.checkpoint();
+    save(operator, 2, LONG_AGO_MJD);
+    goOn.run();
+    save(operator, 2, LONG_AGO_MJD + 1);
+    save(operator, 3, 99_000);
+
+    for (int turn = 0; turn < 2; turn++) {
+      Listener.Server server = Listener.Server.of(site.any());
+      assertThat(LongStream.rangeClosed(1, 3).filter(id -> operator.refusesToResume(server, id)))
+          .containsExactly(2L);
+      boolean _ =
+          operator.answer(node -> node.ledger().dropMember(EditionSimulation.OLD_NODE.id()));
+      operator.restartAll(() -> {});
+    }
+  }
+
+  private void save(LossOperator operator, long id, double mjd) {
+    Admission answer =
+        operator.answer(
+            node -> node.ledger().save(Exposure.blank(id, mjd, Band.R, 1), id - 1, true));
+    assertThat(answer).isInstanceOf(Admission.Saved.class);
+    site.timeline.rest(Duration.ofSeconds(12));
   }
 
   private Object send(int index) {

@@ -193,16 +193,17 @@ final class Editions {
           recipe, new Premises(past, taken, receipt.isPresent() ? 0 : known.size(), columnsMark));
     }
     return sent.under(
-        recipe,
-        new Premises(
-            past,
-            taken,
-            receipt.map(this::doubtsOfResend).orElse(known.size()),
-            columnsMark,
-            receipt.map(UploadReceipt::hasChecksum).orElse(true),
+            recipe,
+            new Premises(
+                past,
+                taken,
+                receipt.map(this::doubtsOfResend).orElse(known.size()),
+                columnsMark,
+                receipt.map(UploadReceipt::hasChecksum).orElse(true)))
+        .withMayReplace(
             receipt
                 .map(UploadReceipt::mayReplace)
-                .orElseGet(() -> known.stream().anyMatch(it -> it.mayHaveTaken(sent)))));
+                .orElseGet(() -> known.stream().anyMatch(it -> it.mayHaveTaken(sent))));
   }
 
   /**

@@ -10,6 +10,7 @@ import skytile.cluster.FeatureLevel;
 import skytile.cluster.Peers;
 import skytile.cluster.Request;
 import skytile.cluster.Timeouts;
+import skytile.exposure.ExposureRecord;
 import skytile.exposure.Rider;
 import skytile.save.log.ReplicatedLog;
 import skytile.world.BadInput;
@@ -45,12 +46,20 @@ public final class OutlookService {
 
   private Optional<Loss> early = Optional.empty();
 
+  /**
+   * The go-ons and cuts, however old, that it has met below that level, and a bound on them all.
+   */
+  private int unloggedLosses;
+
+  private Optional<Loss> anyUnlogged = Optional.empty();
+
   public OutlookService(
       Scheduler loop, LedgerStateMachine stateMachine, Peers peers, ReplicatedLog log) {
     this.loop = loop;
     this.stateMachine = stateMachine;
     this.log = log;
     stateMachine.onChange(this::noteEarlyLoss);
+    stateMachine.onChange(this::boundUnloggedLosses);
     stateMachine.onChange(this::noteLoss);
     peers.handleOnLoop(GetOutlook.class, _ -> whenNoted(() -> completedFuture(outlook())));
     peers.handleOnLoop(AddRiders.class, ask -> whenNoted(() -> add(ask.riders())));
@@ -69,6 +78,22 @@ public final class OutlookService {
   /** Below the level that logs losses, the go-on that this process has seen, if there is one. */
   List<Loss> unloggable() {
     return early.stream().toList();
+  }
+
+  /** Whether a loss that was too early to be logged may have taken another exposure of this id. */
+  boolean mayReplaceUnlogged(ExposureRecord next) {
+    return anyUnlogged.filter(loss -> loss.mayHaveTaken(next)).isPresent();
+  }
+
+  /** Nothing tells when those were, but it was before now. */
+  private void boundUnloggedLosses() {
+    int count = goOns() + stateMachine.ledger().cuts();
+    if (stateMachine.ledger().has(FeatureLevel.EDITIONS)) {
+      anyUnlogged = Optional.empty();
+    } else if (stateMachine.leads() && count > unloggedLosses) {
+      unloggedLosses = count;
+      anyUnlogged = Optional.of(now());
+    }
   }
 
   /** The level may rise weeks later, and what was taken meanwhile cannot have been lost. */

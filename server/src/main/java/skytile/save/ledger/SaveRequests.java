@@ -241,9 +241,16 @@ public final class SaveRequests {
   }
 
   private CompletableFuture<Optional<Admission>> save(SaveExposure request) {
+    boolean mayReplace =
+        request.terms().flatMap(Terms::receipt).isEmpty()
+            && outlook.mayReplaceUnlogged(request.exposure());
     Command.Save save =
         new Command.Save(
-            request.exposure(), request.previous(), request.jump(), reckonBound(), request.terms());
+            request.exposure().withMayReplace(mayReplace),
+            request.previous(),
+            request.jump(),
+            reckonBound(),
+            request.terms());
     if (request.rows().payload() instanceof Payload.Inline
         && stateMachine.leads()
         && (!writes.takesInline() || isResendOfFile(save))) {

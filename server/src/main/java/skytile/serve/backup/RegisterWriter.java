@@ -38,7 +38,7 @@ public final class RegisterWriter {
 
   /** Adds a loaded exposure, with the premises that an upload of it would have got. */
   public void add(ExposureRecord decided, int[] shifts, Coverage coverage) {
-    Premises premises = new Premises(contents.nextPast(), waiting, 0, columnsMark, true, false);
+    Premises premises = new Premises(contents.nextPast(), waiting, 0, columnsMark, true);
     waiting = List.of();
     add(
         new RegisterRow(
