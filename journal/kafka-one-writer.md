@@ -45,7 +45,7 @@ and its next batch would then look like a gap. Its stored ends mislead only if t
 A changed filter looks like a gap too, so a position names its filter and [the exposure since which it has chosen](bugs/kafka-whole-comparison-begins-wrongly.md). What lies before is only skipped.
 
 The leaders' epochs are gone. Any short partition ends the writer, and a take-over believes it once new clients have been told so for 10 s. A wrong belief repeats one batch, whose offset then shows the mistake.
-That costs a real loss 10 s, and a broker that is cut off one more take-over.
+That costs a real loss 10 s, and a broker that is cut off one more take-over. Release 4.1 [brought the epochs back](bugs/kafka-old-end-repeats-batch.md).
 
 ## What it costs
 

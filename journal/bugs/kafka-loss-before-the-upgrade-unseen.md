@@ -7,6 +7,6 @@
 **Fix.** A topic with such a position is [compared from its oldest record](../kafka-one-writer.md). What is missing at the end is sent, and a hole halts.
 
 **The limits.** Expired records are no evidence. A hole in a filtered topic cannot be told from a change of filter, which those releases did not store. And a position of 3.1 does not say whether an earlier release came before it.
-Comparing every topic of 3.1 would hold up new alerts for as long as it takes to read a week of old ones, in an upgrade under load. So the operator asks for that, with a tombstone.
+Comparing every topic of 3.1 would hold up new alerts for as long as it takes to read a week of old ones, in an upgrade under load. So the operator asks for that, with a tombstone. Release 4.1 [checks it in the background](kafka-old-loss-unseen.md).
 
 **Tests.** In `TopicWatchTest`, `aTopicIsFilledAgainIfItLostAlertsUnderAnEarlierRelease` and `aTombstoneHasTheWholeTopicComparedWhichFindsAnOldHole`.

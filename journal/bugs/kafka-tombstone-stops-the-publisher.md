@@ -11,7 +11,7 @@ The tombstone had thrown away the only evidence. But the position still lies bef
 If it has this topic's id and this survey's digest, the comparison now keeps its filter's first exposure, and how far each emptied partition had come. Both go into the new position, so a crash does not lose them.
 A comparison after a loss on the brokers treats emptied partitions in the same way.
 
-**The limit.** With no trace of a position, only the partitions and today's settings are left, and each of these pairs leaves the same ones.
+**The limit.** With no trace of a position, not even [a node's copy](kafka-lost-position-repeats.md), only the partitions and today's settings are left, and each of these pairs leaves the same ones.
 
 | what is left | one past | the other | so the publisher |
 | --- | --- | --- | --- |

@@ -11,6 +11,6 @@
 **Fix.** It now holds that exposure. A comparison begins no later while nothing has expired, and only an alert from there on can be a gap. For a position of an earlier release it is the oldest record's.
 Beginning at `kafka-from` lost: operators raise it to begin another topic again, and one that is lowered would give a false gap.
 
-**What stays.** The exposure in which a filter changes is not judged. For a topic without a position, see [the tombstone](kafka-tombstone-stops-the-publisher.md).
+**What stayed.** The exposure in which a filter changes was not judged [until 4.1](kafka-filter-change-gap.md). For a topic without a position, see [the tombstone](kafka-tombstone-stops-the-publisher.md).
 
 **Tests.** `ResumptionTest`.

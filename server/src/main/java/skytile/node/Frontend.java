@@ -27,6 +27,7 @@ import skytile.serve.api.Subscribers;
 import skytile.serve.backup.BackupRoutes;
 import skytile.serve.feed.FeedRoutes;
 import skytile.serve.http.Route;
+import skytile.world.FolderDisk;
 import skytile.world.World;
 
 /**
@@ -64,7 +65,14 @@ final class Frontend {
             : CompletableFuture.completedFuture(null);
     lookups = new Lookups(follower.ledger(), follower.replicas(), streams, world.queries());
     publisher =
-        kafka.map(chosen -> new Publisher(chosen, follower.peers(), follower.ledger(), lookups));
+        kafka.map(
+            chosen ->
+                new Publisher(
+                    chosen,
+                    follower.peers(),
+                    follower.ledger(),
+                    lookups,
+                    new FolderDisk(data.root())));
     metrics.gauge("streams.open", "This node's subscribers", streams::openStreams);
     metrics.gauge(
         "delivery.late.seconds",

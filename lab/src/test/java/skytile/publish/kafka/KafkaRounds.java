@@ -96,7 +96,7 @@ final class KafkaRounds implements AutoCloseable {
     consumer.seekToBeginning(consumer.assignment());
     int partitions = consumer.assignment().size();
     try (Topics topics = new Topics(TestWriter.settings(kafka.brokers(), BARE, partitions))) {
-      topics.provide();
+      topics.provide(List.of(BARE));
     }
     List<Double> shares = new ArrayList<>();
     for (int round = 0; round <= rounds; round++) {

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +21,7 @@ import skytile.client.Outcome;
 import skytile.client.Subscription;
 import skytile.client.Upload;
 import skytile.node.TestCluster;
+import skytile.world.FolderDisk;
 
 /**
  * A real cluster that publishes to Kafka: to an embedded broker, unless the settings name another.
@@ -45,6 +47,11 @@ record KafkaCluster(TestCluster cluster, Client client, Map<String, Object> acce
             .mapToObj(star -> star * 360.0 / stars + "," + id / 100.0 + ",50,5\n")
             .collect(joining("", "ra,dec,flux,fluxErr\n", ""));
     return new Upload(id, 61_000 + id, "r", Upload.CSV, rows.getBytes(UTF_8));
+  }
+
+  /** The positions that a node or a mirror has on its disk. */
+  static Collection<TopicPosition> copiesIn(Path folder) {
+    return new PositionCopies(new FolderDisk(folder)).byTopicId().values();
   }
 
   void save(Upload upload) throws InterruptedException {

@@ -52,7 +52,7 @@ final class OlderPublisher implements AutoCloseable {
   private static ObjectNode json(TopicPosition position) {
     ObjectNode json = new ObjectMapper().valueToTree(position);
     json.path("ends").forEach(end -> ((ObjectNode) end).put("epoch", 0).remove("lastAlert"));
-    return json.remove(List.of("writer", "filter", "filterFrom"));
+    return json.remove(List.of("writer", "filter", "filterFrom", "epochs", "filters", "unchecked"));
   }
 
   private void store(String topic, ObjectNode json) {

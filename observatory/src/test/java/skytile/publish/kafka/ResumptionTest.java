@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.BiPredicate;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -28,6 +29,8 @@ import skytile.exposure.Ids;
 @Timeout(120)
 class ResumptionTest {
   private static final UUID CLUSTER = UUID.randomUUID();
+  private static final BiPredicate<String, Long> NARROW_LEAVES_OUT_2 =
+      (condition, alertId) -> !condition.equals("snr > 5") || Ids.exposureOf(alertId) != 2;
 
   @TempDir private static Path dir;
   private static StaleBroker broker;
@@ -99,6 +102,7 @@ class ResumptionTest {
     broker.restartWith("widened", synced);
 
     try (TestWriter next = TestWriter.believing(wide).begin()) {
+      next.selects = NARROW_LEAVES_OUT_2;
       next.publishThrough(4);
     }
     assertHasOnce("widened", 1L, 3L, 4L);
@@ -114,6 +118,7 @@ class ResumptionTest {
 
     try (TestWriter next = new TestWriter(wide).begin()) {
       assertThat(next.position().completeThrough()).isZero();
+      next.selects = NARROW_LEAVES_OUT_2;
       next.publishThrough(5);
     }
     assertHasOnce("asked", 1L, 3L, 4L, 5L);
@@ -128,10 +133,11 @@ class ResumptionTest {
     sendAlert(wide, 0, 3);
 
     try (TestWriter next = new TestWriter(wide).begin()) {
-      next.send(objectIn(0), Ids.alertId(1, 0), TestWriter.SMALL);
-      assertThatThrownBy(() -> next.send(objectIn(0), Ids.alertId(2, 0), TestWriter.SMALL))
-          .isInstanceOf(Tail.Gap.class);
+      next.alertsOf = id -> List.of(Place.after(objectIn(0), Ids.alertId(id, 0)));
+      next.streamThrough(3);
+      assertThatThrownBy(next::awaitAudit).hasMessageContaining("of exposure 2");
     }
+    assertThat(TestWriter.refusal(new TestWriter(wide))).contains("lacks alert", "kafka-from");
   }
 
   /** The first writer after the tombstone dies before it has compared anything. */
@@ -225,7 +231,7 @@ class ResumptionTest {
 
   private static void provide(KafkaSettings settings) throws Exception {
     try (Topics topics = new Topics(settings)) {
-      topics.provide();
+      topics.provide(List.of(topicOf(settings)));
     }
   }
 

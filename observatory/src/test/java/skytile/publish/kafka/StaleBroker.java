@@ -24,12 +24,16 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 import org.apache.commons.io.function.IORunnable;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.DescribeTopicPartitionsResponseData;
+import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.ListOffsetsResponseData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.requests.RequestUtils;
@@ -44,7 +48,8 @@ import skytile.broker.Broker;
 final class StaleBroker implements AutoCloseable {
   private static final InetAddress HERE = InetAddress.getLoopbackAddress();
   private static final Set<ApiKeys> AGED =
-      Set.of(ApiKeys.LIST_OFFSETS, ApiKeys.METADATA, ApiKeys.DESCRIBE_TOPIC_PARTITIONS);
+      Set.of(
+          ApiKeys.LIST_OFFSETS, ApiKeys.FETCH, ApiKeys.METADATA, ApiKeys.DESCRIBE_TOPIC_PARTITIONS);
 
   private final ServerSocket relay = new ServerSocket(0, 0, HERE);
   private final int port;
@@ -55,6 +60,7 @@ final class StaleBroker implements AutoCloseable {
   private final AtomicInteger emptyListings = new AtomicInteger();
   private final AtomicInteger deniedDescriptions = new AtomicInteger();
   private volatile boolean isStale;
+  private volatile Uuid lackedTopic = Uuid.ONE_UUID;
   private volatile boolean holdsWrites;
   private Broker broker;
 
@@ -91,6 +97,14 @@ final class StaleBroker implements AutoCloseable {
 
   void setStale(boolean stale) {
     isStale = stale;
+  }
+
+  /** While it is stale, it also says that every offset of this topic lies past the end. */
+  void lackRecordsOf(String topic) throws Exception {
+    try (Admin admin = Admin.create(access())) {
+      var described = admin.describeTopics(List.of(topic)).allTopicNames().get().values();
+      lackedTopic = described.iterator().next().topicId();
+    }
   }
 
   /** Answers no write, as a broker does that waits for followers which have left it. */
@@ -249,7 +263,7 @@ final class StaleBroker implements AutoCloseable {
 
   private ByteBuffer aged(ByteBuffer answer, Map<Integer, RequestHeader> asked) {
     RequestHeader question = asked.remove(answer.getInt(0));
-    if (question == null) {
+    if (question == null || (question.apiKey() == ApiKeys.FETCH && !isStale)) {
       return answer;
     }
     ApiMessage told = AbstractResponse.parseResponse(answer, question).data();
@@ -258,6 +272,14 @@ final class StaleBroker implements AutoCloseable {
           ends.topics()
               .forEach(
                   topic -> topic.partitions().forEach(each -> each.setOffset(0).setLeaderEpoch(0)));
+      case FetchResponseData fetched ->
+          fetched.responses().stream()
+              .filter(topic -> topic.topicId().equals(lackedTopic))
+              .flatMap(topic -> topic.partitions().stream())
+              .forEach(
+                  each ->
+                      each.setErrorCode(Errors.OFFSET_OUT_OF_RANGE.code())
+                          .setRecords(MemoryRecords.EMPTY));
       case MetadataResponseData all when !all.topics().isEmpty() && takeOne(emptyListings) ->
           all.topics().clear();
       case DescribeTopicPartitionsResponseData some when takeOne(deniedDescriptions) ->

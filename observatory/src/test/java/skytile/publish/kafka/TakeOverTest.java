@@ -84,11 +84,22 @@ class TakeOverTest {
   }
 
   @Test
-  void aBrokerThatTellsAnOldEndIsNotBelievedAndNothingRepeats() throws Exception {
+  void itGoesOnFromTheLastCommitThoughABrokerTellsAnOldEnd() throws Exception {
     KafkaSettings settings = settings("stale");
     publishNext(settings, InstantSource.system());
     broker.setStale(true);
-    TestWriter misled = new TestWriter(settings);
+    publishNext(settings, InstantSource.system());
+    broker.setStale(false);
+    assertHasTwoExposuresOnce("stale");
+  }
+
+  @Test
+  void aBrokerThatAlsoLacksTheRecordsIsNeverBelievedAndNothingRepeats() throws Exception {
+    KafkaSettings settings = settings("believed");
+    publishNext(settings, InstantSource.system());
+    broker.setStale(true);
+    broker.lackRecordsOf("believed");
+    TestWriter misled = TestWriter.believing(settings);
     try (misled) {
       assertThatThrownBy(misled::begin).isInstanceOf(InDoubt.class);
     }
@@ -96,28 +107,7 @@ class TakeOverTest {
     try (TestWriter next = misled.next().begin()) {
       next.publishNext();
     }
-    assertHasTwoExposuresOnce("stale");
-  }
-
-  @Test
-  void anOldEndThatIsToldUntilItIsBelievedCostsOneBatchAndNoHalt() throws Exception {
-    KafkaSettings settings = settings("believed");
-    publishNext(settings, InstantSource.system());
-    publishNext(settings, InstantSource.system());
-
-    broker.setStale(true);
-    TestWriter misled = TestWriter.believing(settings).begin();
-    try (misled) {
-      assertThatThrownBy(misled::publishNext).isInstanceOf(InDoubt.class);
-    }
-    broker.setStale(false);
-    try (TestWriter next = misled.next().begin()) {
-      next.publishThrough(3);
-    }
-
-    assertThat(TopicReader.read(broker.access(), "believed").values())
-        .map(List::size)
-        .containsExactlyInAnyOrder(2, 1, 1);
+    assertHasTwoExposuresOnce("believed");
   }
 
   @ParameterizedTest
@@ -174,7 +164,8 @@ class TakeOverTest {
   void ofTwoClustersThatTakeOverAtOnceOnlyOneWrites(boolean areRestored) throws Exception {
     String topic = "contended-" + areRestored;
     try (Topics topics = new Topics(settings(topic))) {
-      topics.provide();
+      topics.providePositions();
+      topics.provide(List.of(topic));
     }
     if (areRestored) {
       new TestWriter(settings(topic)).begin().close();
@@ -219,7 +210,7 @@ class TakeOverTest {
     KafkaSettings settings = settings("older");
     String topicId;
     try (Topics topics = new Topics(settings)) {
-      topicId = topics.provide().values().iterator().next().topicId().toString();
+      topicId = topics.provide(List.of("older")).values().iterator().next().topicId().toString();
     }
     String position =
         """
@@ -422,6 +413,7 @@ class TakeOverTest {
         new TestWriter(
                 new KafkaSettings(narrow.cluster(), narrow.brokers(), Map.of(), topics, 1, 1))
             .begin()) {
+      wide.selects = (condition, alertId) -> !condition.isEmpty() || alertId != Ids.alertId(1, 0);
       sendRows(wide, 0, 3);
       wide.complete(1);
       assertThat(wide.position().filter()).isEqualTo(topics.getFirst().filterId());

@@ -16,14 +16,17 @@ final class TopicConfigs {
     return admin.describeConfigs(List.of(topic)).all().get().get(topic).get(key).value();
   }
 
-  /** Returns once the broker has heard of it. */
   static void setPolicy(Admin admin, String name, String policy) throws Exception {
+    set(admin, name, "cleanup.policy", policy);
+  }
+
+  /** Returns once the broker has heard of it. */
+  static void set(Admin admin, String name, String key, String value) throws Exception {
     ConfigResource topic = new ConfigResource(ConfigResource.Type.TOPIC, name);
-    AlterConfigOp set =
-        new AlterConfigOp(new ConfigEntry("cleanup.policy", policy), AlterConfigOp.OpType.SET);
+    AlterConfigOp set = new AlterConfigOp(new ConfigEntry(key, value), AlterConfigOp.OpType.SET);
     admin.incrementalAlterConfigs(Map.of(topic, List.of(set))).all().get();
     while (!admin.listTopics().names().get().contains(name)
-        || !get(admin, name, "cleanup.policy").equals(policy)) {
+        || !get(admin, name, key).equals(value)) {
       Thread.sleep(10);
     }
   }

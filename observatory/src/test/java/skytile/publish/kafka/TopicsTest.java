@@ -63,7 +63,7 @@ class TopicsTest {
     try (Topics topics =
         new Topics(
             new KafkaSettings(UUID.randomUUID(), broker.address(), Map.of(), wanted, 1, 1))) {
-      return topics.provide().values().stream().map(TopicDescription::name).toList();
+      return topics.provide(List.of(name)).values().stream().map(TopicDescription::name).toList();
     }
   }
 }

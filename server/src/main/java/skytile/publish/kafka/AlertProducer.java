@@ -73,7 +73,15 @@ final class AlertProducer implements AutoCloseable {
 
   /** Picks among the topic's first partitions as Kafka's Java client does. */
   static int partitionOf(TopicSubscriber.Alert alert, int partitions) {
-    return Utils.toPositive(Utils.murmur2(alert.key())) % partitions;
+    return partitionOf(alert.key(), partitions);
+  }
+
+  static int partitionOf(long objectId, int partitions) {
+    return partitionOf(TopicSubscriber.key(objectId), partitions);
+  }
+
+  private static int partitionOf(byte[] key, int partitions) {
+    return Utils.toPositive(Utils.murmur2(key)) % partitions;
   }
 
   /** It waits for room. */

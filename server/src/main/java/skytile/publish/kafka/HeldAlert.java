@@ -5,7 +5,6 @@ import static skytile.publish.kafka.TopicSubscriber.FRAME_BYTES;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.Optional;
 import org.apache.avro.io.Decoder;
 import org.apache.avro.io.DecoderFactory;
@@ -16,12 +15,6 @@ import skytile.publish.stream.LongAlert;
 
 /** An alert as a partition holds it. */
 record HeldAlert(long offset, TopicSubscriber.Alert alert) {
-  /** That of a stream, and so of each partition once its repeats are dropped. */
-  static final Comparator<TopicSubscriber.Alert> ORDER =
-      Comparator.<TopicSubscriber.Alert>comparingLong(alert -> Ids.exposureOf(alert.alertId()))
-          .thenComparingLong(alert -> ByteBuffer.wrap(alert.key()).getLong())
-          .thenComparingLong(TopicSubscriber.Alert::alertId);
-
   /** Empty for a record that is laid out as no alert is. */
   static Optional<HeldAlert> of(ConsumerRecord<byte[], byte[]> record) {
     byte[] value = record.value();

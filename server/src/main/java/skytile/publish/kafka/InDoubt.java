@@ -13,6 +13,13 @@ final class InDoubt extends Unavailable {
         "topic '%s' has lost its last alerts, or a broker tells an old end of it".formatted(topic));
   }
 
+  static InDoubt hasOldEnd(String topic, int partition) {
+    return new InDoubt(
+        ("a broker tells an old end of partition %s of topic '%s', as one does that is cut off from"
+                + " its controller. If that lasts, restart it")
+            .formatted(partition, topic));
+  }
+
   static InDoubt hasMoved(String topic) {
     return new InDoubt(
         "topic '%s' has lost alerts, or has another writer's, and is being read".formatted(topic));

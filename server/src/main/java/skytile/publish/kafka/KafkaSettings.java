@@ -118,6 +118,11 @@ public record KafkaSettings(
     return consumer("read_committed", 1);
   }
 
+  /** The same, but it sees a partition to its very end. */
+  Consumer<byte[], byte[]> probeConsumer() {
+    return consumer("read_uncommitted", 1);
+  }
+
   /** An offset that a partition no longer has is an error, and no reason to read elsewhere. */
   private Consumer<byte[], byte[]> consumer(String isolation, int waitMillis) {
     return new KafkaConsumer<>(

@@ -10,15 +10,20 @@ import java.util.stream.IntStream;
 
 /**
  * What a writer knows of each partition, from reading it and from acknowledgments. Any thread may
- * call {@link #next} and {@link #acknowledge}, and only the writer's the rest.
+ * call {@link #next}, {@link #acknowledge} and {@link #hear}, and only the writer's the rest.
  */
 final class KnownEnds {
   /**
    * @param passed the ends of the records that the writer has come to
    * @param unsent the offsets that the records which it sends next must get
    * @param next the offsets that the next acknowledgments must name
+   * @param epochs by partition, the last in which its leader was seen to have all that was sent
    */
-  private record Ends(List<PartitionEnd> passed, AtomicLongArray unsent, AtomicLongArray next) {}
+  private record Ends(
+      List<PartitionEnd> passed,
+      AtomicLongArray unsent,
+      AtomicLongArray next,
+      Map<Integer, Integer> epochs) {}
 
   private final Map<String, Ends> byTopic = new ConcurrentHashMap<>();
 
@@ -27,7 +32,10 @@ final class KnownEnds {
     byTopic.put(
         topic,
         new Ends(
-            new ArrayList<>(passed), new AtomicLongArray(offsets), new AtomicLongArray(offsets)));
+            new ArrayList<>(passed),
+            new AtomicLongArray(offsets),
+            new AtomicLongArray(offsets),
+            new ConcurrentHashMap<>()));
   }
 
   /** They count what is on its way, so they may be stored only once they {@link #areReached}. */
@@ -46,6 +54,23 @@ final class KnownEnds {
     return ends == null
         ? List.of()
         : IntStream.range(0, ends.next().length()).mapToObj(ends.next()::get).toList();
+  }
+
+  /** Takes in the epochs of the brokers that lack nothing, not even what is on its way. */
+  void hear(String topic, List<ToldEnd> told) {
+    Ends ends = byTopic.get(topic);
+    for (int i = 0; ends != null && i < ends.unsent().length(); i++) {
+      if (told.get(i).offset() >= ends.unsent().get(i)) {
+        ends.epochs().merge(i, told.get(i).epoch(), Math::max);
+      }
+    }
+  }
+
+  List<Integer> epochs(String topic) {
+    Ends ends = ends(topic);
+    return IntStream.range(0, ends.passed().size())
+        .mapToObj(i -> ends.epochs().getOrDefault(i, -1))
+        .toList();
   }
 
   /** The alert was there already. */

@@ -15,6 +15,9 @@ final class LogReader implements AutoCloseable {
   private static final Duration CALL = Duration.ofMillis(KafkaSettings.CALL_MILLIS);
   private static final Duration POLL = Duration.ofMillis(20);
 
+  /** For one fetch of alerts, which may be a single record of many megabytes. */
+  private static final Duration ALERT_LIMIT = Duration.ofSeconds(30);
+
   private final Duration stall;
   private final Runnable requireLead;
   private Consumer<byte[], byte[]> consumer;
@@ -29,6 +32,10 @@ final class LogReader implements AutoCloseable {
     this.stall = stall;
     this.consumer = consumer;
     this.requireLead = requireLead;
+  }
+
+  static LogReader ofAlerts(KafkaSettings settings, Runnable requireLead) {
+    return new LogReader(settings.alertConsumer(), ALERT_LIMIT, requireLead);
   }
 
   /** Goes on with another consumer, which is at no partition yet. */
@@ -50,6 +57,11 @@ final class LogReader implements AutoCloseable {
   /** The offset that is read next. */
   long position() {
     return consumer.position(partition(), CALL);
+  }
+
+  /** The partition's next offset, as the last fetch told it. */
+  long end() {
+    return position() + consumer.currentLag(partition()).orElse(0);
   }
 
   /** What has come already. */

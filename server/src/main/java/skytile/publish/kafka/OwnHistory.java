@@ -8,6 +8,13 @@ import skytile.world.BadInput;
 record OwnHistory(SurveyView survey) {
   static final String BEGIN_AGAIN = "delete the topic to begin it again";
 
+  /** The brokers serve another history, so this publisher is to write to none of their topics. */
+  static final class Foreign extends BadInput {
+    Foreign(String message) {
+      super(message);
+    }
+  }
+
   /** The survey's digest as of an exposure that the topic has reached. */
   HistoryDigest requireReached(String topic, long exposureId)
       throws ExecutionException, InterruptedException {
@@ -15,7 +22,7 @@ record OwnHistory(SurveyView survey) {
         .digestAsOf(exposureId)
         .orElseThrow(
             () ->
-                new BadInput(
+                new Foreign(
                     ("topic '%s' has reached exposure %s, which this survey has not. After a"
                          + " restore or go-on, send the lost exposures again and it goes on. If it"
                          + " is another survey's, %s")
@@ -25,11 +32,12 @@ record OwnHistory(SurveyView survey) {
   /** A position without a digest passes. */
   void requireSame(String topic, TopicPosition position)
       throws ExecutionException, InterruptedException {
-    BadInput.require(
-        position.digest() == null
-            || requireReached(topic, position.digestAsOf()).toString().equals(position.digest()),
-        ("topic '%s' is another survey's, or from history that was given up: its exposures up to"
-                + " %s are not this survey's. Warn its consumers, and %s")
-            .formatted(topic, position.digestAsOf(), BEGIN_AGAIN));
+    if (position.digest() != null
+        && !requireReached(topic, position.digestAsOf()).toString().equals(position.digest())) {
+      throw new Foreign(
+          ("topic '%s' is another survey's, or from history that was given up: its exposures up to"
+                  + " %s are not this survey's. Warn its consumers, and %s")
+              .formatted(topic, position.digestAsOf(), BEGIN_AGAIN));
+    }
   }
 }

@@ -10,7 +10,8 @@ import java.util.stream.IntStream;
  * @param lastAlert the record before that, which tells whether the offsets have been used again; or
  *     0 if it is not known
  * @param expiredThrough the partition had all its alerts up to this exposure before that offset,
- *     and they have expired, so a comparison that begins earlier must not send them; or 0
+ *     and they have expired, or their filter is not known. So a comparison that begins earlier must
+ *     not send them; or 0
  */
 record PartitionEnd(long offset, long lastAlert, long expiredThrough) {
   PartitionEnd(long offset, long lastAlert) {

@@ -52,7 +52,7 @@ final class Positions implements AutoCloseable {
 
   private static final String SEEN = "seen";
   private static final long LEAD_CHECK_MILLIS = 200;
-  private static final ObjectMapper JSON =
+  static final ObjectMapper JSON =
       new ObjectMapper().disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
 
   /** Another writer has stored a position of a topic that this one has, or has just claimed. */
@@ -168,6 +168,11 @@ final class Positions implements AutoCloseable {
     }
     readThrough(last);
     requireKept();
+  }
+
+  /** From now on, another writer may store this topic without displacing this one. */
+  void release(String topic) {
+    written.remove(topic);
   }
 
   @Override

@@ -2,32 +2,22 @@ package skytile.publish.kafka;
 
 import java.time.Duration;
 import java.time.InstantSource;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.Queue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
-import org.apache.commons.lang3.exception.ExceptionUtils;
+import java.util.function.Predicate;
 import skytile.cluster.Peers;
 import skytile.cluster.Timeouts;
-import skytile.exposure.Column;
 import skytile.exposure.HistoryDigest;
-import skytile.filter.Filter;
-import skytile.owner.StreamPart;
 import skytile.publish.lookup.Lookups;
-import skytile.publish.stream.OpenStream;
 import skytile.publish.stream.Selection;
 import skytile.publish.stream.Streams;
 import skytile.save.access.LedgerClient;
-import skytile.world.BadInput;
+import skytile.world.Disk;
 import skytile.world.Futures;
 import skytile.world.Unavailable;
 
@@ -38,7 +28,6 @@ import skytile.world.Unavailable;
  */
 public final class Publisher {
   private static final Duration TICK = Duration.ofMillis(200);
-  private static final Duration RETRY_FILTERS = Duration.ofSeconds(1);
   private static final Duration RETRY_WHEN_HALTED = Duration.ofSeconds(2);
   private static final Duration STATUS_LIMIT = Duration.ofSeconds(1);
   private static final Duration STOP_LIMIT = Duration.ofSeconds(3);
@@ -55,6 +44,8 @@ public final class Publisher {
   private final SurveyView view = new View();
   private final CompletableFuture<Void> stopped = new CompletableFuture<>();
   private final Tenure tenure;
+  private final PositionCopies copies;
+  private final CopyExchange exchange;
   private volatile boolean isStopping;
 
   /** The node that was last heard to lead, until this one has relieved it. */
@@ -63,13 +54,19 @@ public final class Publisher {
   /** Each subscription queues one step at a time, a check every second, and its heartbeats. */
   private final BlockingQueue<Runnable> steps = new LinkedBlockingQueue<>();
 
-  public Publisher(KafkaSettings settings, Peers peers, LedgerClient ledger, Lookups lookups) {
+  /**
+   * @param folder where it keeps a copy of the topics' positions
+   */
+  public Publisher(
+      KafkaSettings settings, Peers peers, LedgerClient ledger, Lookups lookups, Disk folder) {
     this.settings = settings;
     this.peers = peers;
     this.ledger = ledger;
     this.lookups = lookups;
     streams = lookups.streams();
     tenure = new Tenure(settings.cluster(), peers.self(), System::nanoTime);
+    copies = new PositionCopies(folder);
+    exchange = new CopyExchange(copies, peers, ledger);
     health = new PublisherHealth(settings.topics(), this::leads, System::nanoTime);
   }
 
@@ -77,6 +74,7 @@ public final class Publisher {
     peers.handle(
         KafkaStatus.GetKafkaStatus.class, _ -> CompletableFuture.completedFuture(health.status()));
     Thread.ofPlatform().name("kafka-publisher").daemon().start(this::run);
+    exchange.start();
     BrokerReach reach = new BrokerReach(settings, peers.duties());
     Thread.ofVirtual().name("kafka-reach").start(() -> reach.judge(this::leads, this::isStopped));
   }
@@ -85,6 +83,7 @@ public final class Publisher {
   public void stop() {
     isStopping = true;
     stopped.completeOnTimeout(null, STOP_LIMIT.toMillis(), TimeUnit.MILLISECONDS).join();
+    exchange.save();
   }
 
   /** Asks the node that publishes. It does not fail. */
@@ -150,10 +149,6 @@ public final class Publisher {
     predecessor = -1;
   }
 
-  private boolean isHalted() {
-    return health.status().state() == KafkaStatus.State.HALTED;
-  }
-
   private boolean leads() {
     return ledger.lastLeader() == peers.self();
   }
@@ -169,36 +164,32 @@ public final class Publisher {
    * @return the pause before the next attempt
    */
   private Duration attempt() {
-    Map<String, OpenStream> open = new HashMap<>();
+    boolean hasBegun = false;
     try (TopicWriter writer =
-        new TopicWriter(settings, view, health, tenure, InstantSource.system())) {
+            new TopicWriter(settings, view, health, tenure, InstantSource.system());
+        TopicStreams open =
+            new TopicStreams(settings.topics(), streams, writer, health, steps::add)) {
       writer.begin();
+      hasBegun = true;
       publish(writer, open);
       return TICK;
     } catch (ExecutionException | InterruptedException | RuntimeException failure) {
       health.failed(failure);
-      // The remedy for other refusals may be to delete the topic, which then begins again.
-      if (isHalted() && ExceptionUtils.indexOfType(failure, TopicWatch.Replaced.class) < 0) {
-        tenure.setTopicIds(Map.of());
+      if (failure instanceof OwnHistory.Foreign) {
+        settings.topics().forEach(topic -> tenure.noteRefused(topic.name(), failure));
+      } else if (failure instanceof TopicRefused refusal && hasBegun) {
+        tenure.noteRefused(refusal.topic, refusal);
+        return TICK; // the next writer sets it aside
       }
-      return isHalted() ? RETRY_WHEN_HALTED : TICK;
-    } finally {
-      open.values().forEach(OpenStream::close);
+      return PublisherHealth.halts(failure) ? RETRY_WHEN_HALTED : TICK;
     }
   }
 
-  /**
-   * Ends with a checkpoint: at a stop, with the lead, or so that a held topic is tried again, or a
-   * silent publisher's is taken.
-   */
-  private void publish(TopicWriter writer, Map<String, OpenStream> open)
+  /** Ends with a checkpoint: at a stop, with the lead, or to take a silent publisher's topic. */
+  private void publish(TopicWriter writer, TopicStreams open)
       throws ExecutionException, InterruptedException {
-    Queue<TopicSubscriber.Event> events = new ArrayDeque<>();
-    List<Topic> unopened = new ArrayList<>(settings.topics());
-    unopened.removeIf(topic -> !writer.writes(topic.name()));
-    subscribe(unopened, writer, open, events);
-    long subscribedNanos = System.nanoTime();
-    long retryNanos = System.nanoTime() + RETRY_WHEN_HALTED.toNanos();
+    open.subscribe();
+    long triedNanos = System.nanoTime();
     while (!isStopping) {
       health.setAwaitsAlerts(true);
       runStep();
@@ -207,70 +198,20 @@ public final class Publisher {
         break;
       }
       view.requireLead();
-      if (!unopened.isEmpty() && System.nanoTime() - subscribedNanos > RETRY_FILTERS.toNanos()) {
-        subscribe(unopened, writer, open, events);
-        subscribedNanos = System.nanoTime();
-      }
-      while (!events.isEmpty()) {
-        write(events.remove(), writer, open);
-      }
+      open.deliver();
       writer.checkpointIfDue(!steps.isEmpty() || writer.isOnItsWayTo(view.lastDecided()));
       if (writer.findsAnotherSilent()) {
         break;
       }
-      long lastPublished = ledger.lastWatermarks().lastPublished();
-      health.idle(lastPublished);
-      if (writer.owesOnlyHeldTopics(lastPublished) && System.nanoTime() - retryNanos > 0) {
-        break;
+      if (System.nanoTime() - triedNanos > RETRY_WHEN_HALTED.toNanos()) {
+        writer.retryRefused();
+        triedNanos = System.nanoTime();
       }
+      open.subscribe();
+      writer.audit();
+      health.idle(ledger.lastWatermarks().lastPublished());
     }
     writer.checkpoint();
-  }
-
-  /** Opens these topics' streams, and leaves in the list those whose columns are not declared. */
-  private void subscribe(
-      List<Topic> topics,
-      TopicWriter writer,
-      Map<String, OpenStream> open,
-      Queue<TopicSubscriber.Event> events)
-      throws ExecutionException, InterruptedException {
-    List<Column> declared = streams.columns().get();
-    for (Topic topic : List.copyOf(topics)) {
-      Optional<Filter> filter;
-      try {
-        filter = topic.filter(declared);
-      } catch (BadInput mistake) {
-        health.lacksFilter(topic.name(), mistake);
-        continue;
-      }
-      health.hasFilter(topic.name());
-      Selection.Bounds rest = writer.position(topic.name()).rest();
-      OpenStream stream =
-          streams.openToStay(new Selection(rest, StreamPart.WHOLE, filter, true)).get();
-      open.put(topic.name(), stream);
-      stream.deliverTo(new TopicSubscriber(topic.name(), stream, events), steps::add);
-      topics.remove(topic);
-    }
-  }
-
-  private static void write(
-      TopicSubscriber.Event event, TopicWriter writer, Map<String, OpenStream> open)
-      throws ExecutionException, InterruptedException {
-    if (writer.isHeld(event.topic())) {
-      return;
-    }
-    switch (event) {
-      case TopicSubscriber.Alert alert -> writer.add(alert);
-      case TopicSubscriber.Unread unread -> writer.add(unread);
-      case TopicSubscriber.Completed completed -> writer.add(completed);
-      case TopicSubscriber.Cut(String _, Throwable why) -> {
-        writer.checkpoint();
-        throw new ExecutionException(why);
-      }
-    }
-    if (writer.isHeld(event.topic())) {
-      Objects.requireNonNull(open.remove(event.topic())).close();
-    }
   }
 
   /** Runs the streams' next step, if one comes within a tick. */
@@ -309,6 +250,31 @@ public final class Publisher {
         throws ExecutionException, InterruptedException {
       Optional<Lookups.Alert> ours = lookups.alert(alertId).get();
       return ours.isPresent() && HeldAlert.isRecordOf(ours.get(), value);
+    }
+
+    @Override
+    public long objectOf(long alertId) throws ExecutionException, InterruptedException {
+      return streams
+          .objectOf(alertId)
+          .get()
+          .orElseThrow(() -> new Unavailable("alert " + alertId + " is not known here yet"));
+    }
+
+    @Override
+    public void replay(Topic topic, long from, long through, Predicate<Place> goesOn)
+        throws ExecutionException, InterruptedException {
+      PlaceReplay.run(streams, topic, Selection.Bounds.between(from, through), goesOn);
+    }
+
+    @Override
+    public void keepCopy(TopicPosition position) {
+      copies.keep(position);
+    }
+
+    @Override
+    public Map<String, TopicPosition> copies() {
+      exchange.askAll();
+      return copies.byTopicId();
     }
 
     @Override

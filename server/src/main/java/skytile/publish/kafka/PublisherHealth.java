@@ -4,8 +4,8 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Metrics;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -41,7 +41,7 @@ import skytile.world.Unavailable;
  *
  * <ul>
  *   <li>From the start or a failure, it is {@code waiting}, or {@code halted} for a refusal, until
- *       every topic has got past that: by a checkpoint, or by being up to date.
+ *       every topic that it befell has got past that: by a checkpoint, or by being up to date.
  *   <li>After that it is {@code publishing} while every topic has advanced, or was seen to be up to
  *       date, within {@link #STALL}; and otherwise {@code waiting}.
  * </ul>
@@ -73,8 +73,8 @@ final class PublisherHealth {
   private final Map<String, TopicPosition> positions = new TreeMap<>();
   private final Map<String, Long> advancedNanos = new HashMap<>();
 
-  /** The topics that have yet to get past the last setback. */
-  private final Set<String> unrecovered = new HashSet<>();
+  /** By topic, the last setback, until it has got past that. */
+  private final SortedMap<String, Condition> setbacks = new TreeMap<>();
 
   /** The topics that are left to other publishers. */
   private final Set<String> others = new TreeSet<>();
@@ -82,7 +82,6 @@ final class PublisherHealth {
   /** By topic, why its filter cannot be used yet. The other topics go on meanwhile. */
   private final SortedMap<String, String> filterMistakes = new TreeMap<>();
 
-  private Condition setback = STARTING;
   private Condition logged = STARTING;
   private final Map<String, FailedAlert> failedAlerts = new ConcurrentHashMap<>();
   private volatile boolean awaitsAlerts;
@@ -91,7 +90,7 @@ final class PublisherHealth {
     this.topics = topics.stream().map(Topic::name).toList();
     this.leads = leads;
     this.nanoTime = nanoTime;
-    unrecovered.addAll(this.topics);
+    this.topics.forEach(topic -> setbacks.put(topic, STARTING));
     for (State state : State.values()) {
       Gauge.builder("skytile.kafka.state", () -> isIn(state) ? 1 : 0)
           .description("1 for the publisher's present state, on the leader")
@@ -127,8 +126,7 @@ final class PublisherHealth {
   synchronized void offDuty() {
     positions.clear();
     others.clear();
-    unrecovered.addAll(topics);
-    setback = STARTING;
+    topics.forEach(topic -> setbacks.put(topic, STARTING));
     logged = STARTING;
     failedAlerts.clear();
     filterMistakes.clear();
@@ -159,6 +157,9 @@ final class PublisherHealth {
 
   synchronized void lacksFilter(String topic, BadInput mistake) {
     filterMistakes.put(topic, describe(mistake));
+    if (positions.containsKey(topic)) {
+      setbacks.put(topic, STARTING); // it can make no progress to show that an older cause is gone
+    }
     log(condition(), null);
   }
 
@@ -191,7 +192,17 @@ final class PublisherHealth {
     return last != null && last.alertId() == alert.alertId();
   }
 
-  synchronized void failed(Throwable failure) {
+  /** Whether only an operator can cure it. */
+  static boolean halts(Throwable failure) {
+    return ExceptionUtils.stream(failure).anyMatch(PublisherHealth::isRefusal);
+  }
+
+  /** The writer has ended. */
+  void failed(Throwable failure) {
+    failed(topics, failure);
+  }
+
+  synchronized void failed(List<String> stopped, Throwable failure) {
     List<Throwable> causes = ExceptionUtils.getThrowableList(failure);
     Optional<Throwable> refusal = causes.stream().filter(PublisherHealth::isRefusal).findFirst();
     String problem = describe(refusal.orElse(causes.getLast()));
@@ -202,13 +213,16 @@ final class PublisherHealth {
         problem = "topic '%s' refuses alert %s: %s".formatted(send.topic, send.alertId, problem);
       }
     }
-    if (failure instanceof InDoubt || refusal.filter(BadInput.class::isInstance).isPresent()) {
-      positions.clear(); // a topic may no longer hold what its position says
+    if (failure instanceof InDoubt
+        || (refusal.isPresent() && !(failure instanceof AlertProducer.SendFailed))) {
+      stopped.forEach(positions::remove); // a topic may no longer hold what its position says
     }
-    setback = new Condition(refusal.isPresent() ? State.HALTED : State.WAITING, problem);
-    unrecovered.addAll(topics);
-    others.clear();
-    log(setback, failure);
+    Condition setback = new Condition(refusal.isPresent() ? State.HALTED : State.WAITING, problem);
+    for (String topic : stopped) {
+      setbacks.put(topic, setback);
+      others.remove(topic);
+    }
+    log(condition(), failure);
   }
 
   private void progressed(String topic, TopicPosition position) {
@@ -220,18 +234,23 @@ final class PublisherHealth {
       }
       failedAlerts.remove(topic);
     }
-    unrecovered.remove(topic);
+    setbacks.remove(topic);
   }
 
   private Condition condition() {
-    if (!filterMistakes.isEmpty()) {
-      return new Condition(State.HALTED, filterMistakes.firstEntry().getValue());
-    }
-    if (!others.containsAll(unrecovered)) {
-      return setback;
+    List<Condition> own = new ArrayList<>();
+    filterMistakes.values().forEach(mistake -> own.add(new Condition(State.HALTED, mistake)));
+    setbacks.forEach(
+        (topic, setback) -> {
+          if (!others.contains(topic)) {
+            own.add(setback);
+          }
+        });
+    if (!own.isEmpty()) {
+      return together(own);
     }
     long now = nanoTime.getAsLong();
-    Set<String> behind = new TreeSet<>(unrecovered);
+    Set<String> behind = new TreeSet<>(setbacks.keySet());
     advancedNanos.forEach(
         (topic, then) -> {
           if (now - then > STALL.toNanos()) {
@@ -255,6 +274,17 @@ final class PublisherHealth {
                 awaitsAlerts
                     ? "the cluster is slow to give its alerts"
                     : "the brokers do not answer"));
+  }
+
+  /** Names every cause of a halt, so that one does not hide another. */
+  private static Condition together(List<Condition> all) {
+    List<String> halts =
+        all.stream()
+            .filter(each -> each.state() == State.HALTED)
+            .map(Condition::problem)
+            .distinct()
+            .toList();
+    return halts.isEmpty() ? all.getFirst() : new Condition(State.HALTED, String.join("; ", halts));
   }
 
   private static boolean isRefusal(Throwable failure) {

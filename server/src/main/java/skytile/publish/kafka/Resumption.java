@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.TopicPartition;
 import org.slf4j.Logger;
@@ -34,9 +35,6 @@ record Resumption(
     List<Long> ends) {
   private static final Logger LOG = LoggerFactory.getLogger(Resumption.class);
 
-  /** The id of no filter that a topic can be given. */
-  private static final String UNKNOWN_FILTER = "unknown";
-
   boolean isEmpty() {
     return ends.stream().allMatch(end -> end == 0);
   }
@@ -50,11 +48,17 @@ record Resumption(
    * Throws {@link BadInput} to refuse the topic.
    *
    * @param stored its positions, the newest first
-   * @param latest the last one under its name, though a tombstone may have removed that
+   * @param witnesses other positions that it has had: one that a tombstone removed, and a copy
    */
-  TopicPosition from(List<TopicPosition> stored, Optional<TopicPosition> latest)
+  TopicPosition from(List<TopicPosition> stored, List<TopicPosition> witnesses)
       throws ExecutionException, InterruptedException {
-    TopicPosition position = stored.isEmpty() ? withoutPosition(latest) : asHeld(stored);
+    List<TopicPosition> known = Stream.concat(stored.stream(), witnesses.stream()).toList();
+    TopicPast past = new TopicPast(settings, survey, topic);
+    Optional<TopicPosition> last =
+        (stored.isEmpty() ? firstWitness(witnesses) : Optional.of(stored.getFirst()))
+            .map(found -> past.recalled(found, known));
+    TopicPosition position =
+        stored.isEmpty() ? withoutPosition(last) : asHeld(last.orElseThrow(), stored);
     List<HeldAlert> lasts =
         position.digest() == null || hasTail(position) ? lastAlerts(position) : List.of();
     long reached =
@@ -63,40 +67,32 @@ record Resumption(
     if (position.digest() == null || reached > position.digestAsOf()) {
       position = provedOurs(position, lasts, reached, stored.isEmpty());
     }
-    if (position.filter() == null) {
-      long next = position.completeThrough() + 1;
-      long began = Math.min(oldestExposure(position).orElse(next), next);
-      return position.withFilter(topic.filterId(), began);
+    if (position.filters() != null) {
+      return past.continued(position, last.orElseThrow(), lasts);
     }
-    return topic.filterId().equals(position.filter())
-        ? position
-        : position.withFilter(topic.filterId(), reached + 1);
+    return past.inherited(position, last, oldestExposure(position), hasExpired(), reached);
   }
 
   /** One for each of the position's partitions. */
   List<Tail> tails(TopicPosition position) {
-    List<PartitionEnd> passed = Objects.requireNonNull(position.ends());
-    return partitions(position)
-        .mapToObj(
-            i ->
-                new Tail(
-                    from -> reader.alerts(partition(i), from, ends.get(i)),
-                    passed.get(i),
-                    starts.get(i),
-                    ends.get(i),
-                    position.filterFrom()))
-        .toList();
+    return Tail.ofEach(reader, topic.name(), Objects.requireNonNull(position.ends()), starts, ends);
   }
 
-  /** A removed position still tells what no record can: the filter's start, and what expired. */
-  private TopicPosition withoutPosition(Optional<TopicPosition> removed)
+  /** A removed position still tells what no record can: the filters, and what expired. */
+  private TopicPosition withoutPosition(Optional<TopicPosition> removed) {
+    return removed
+        .map(last -> pastExpired(fromOldestRecord(first(last.partitions()).withPastOf(last)), last))
+        .orElseGet(() -> fromOldestRecord(first(usedPartitions())));
+  }
+
+  private Optional<TopicPosition> firstWitness(List<TopicPosition> removed)
       throws ExecutionException, InterruptedException {
-    if (removed.isEmpty() || !isWitness(removed.get())) {
-      return fromOldestRecord(first(usedPartitions()));
+    for (TopicPosition each : removed) {
+      if (isWitness(each)) {
+        return Optional.of(each);
+      }
     }
-    TopicPosition last = removed.get();
-    TopicPosition first = first(last.partitions()).withFilter(last.filter(), last.filterFrom());
-    return pastExpired(fromOldestRecord(first), last);
+    return Optional.empty();
   }
 
   private TopicPosition first(int partitions) {
@@ -115,13 +111,24 @@ record Resumption(
             .isPresent();
   }
 
-  /** A partition that retention has emptied does not go back with the others. */
+  /**
+   * A partition that retention has emptied does not go back with the others. Nor does one that has
+   * lost nothing go back to a time whose filter is not known.
+   */
   private TopicPosition pastExpired(TopicPosition earlier, TopicPosition last) {
     List<PartitionEnd> passed = new ArrayList<>(Objects.requireNonNull(earlier.ends()));
+    boolean isForgotten =
+        last.filters() == null && last.filter() != null && !last.filter().equals(topic.filterId());
+    long unknownThrough =
+        Math.min(last.completeThrough(), isForgotten ? Long.MAX_VALUE : last.owedFrom() - 1);
     for (int i = 0; i < passed.size(); i++) {
       PartitionEnd known = Objects.requireNonNull(last.ends()).get(i);
       if (known.offset() <= starts.get(i) && isEmptied(i)) {
         passed.set(i, known.expired(last.completeThrough()));
+      } else if (earlier.completeThrough() < unknownThrough
+          && known.offset() <= ends.get(i)
+          && holds(i, known)) {
+        passed.set(i, passed.get(i).expired(unknownThrough));
       }
     }
     return earlier.withEnds(passed);
@@ -152,8 +159,7 @@ record Resumption(
                     .allMatch(held -> AlertProducer.partitionOf(held.alert(), used) == i));
   }
 
-  private TopicPosition asHeld(List<TopicPosition> stored) {
-    TopicPosition last = stored.getFirst();
+  private TopicPosition asHeld(TopicPosition last, List<TopicPosition> stored) {
     last.requireNoGap(topic.name());
     if (last.ends() == null) {
       return ofReleaseWithoutEnds(last);
@@ -175,16 +181,12 @@ record Resumption(
     return pastExpired(fromOldestRecord(last), last);
   }
 
-  /**
-   * Nothing but the position tells what a partition held whose records have all expired. And what a
-   * filtered topic lacks before its last alerts may have been left out by an earlier filter.
-   */
+  /** Nothing but the position tells what a partition held whose records have all expired. */
   private TopicPosition ofReleaseWithoutEnds(TopicPosition last) {
     if (partitions(last).anyMatch(this::isEmptied)) {
       return last.withEnds(PartitionEnd.at(ends.subList(0, last.partitions())));
     }
-    TopicPosition oldest = fromOldestRecord(last);
-    return topic.condition().isEmpty() ? oldest : oldest.withFilter(UNKNOWN_FILTER, 0);
+    return fromOldestRecord(last);
   }
 
   private boolean holds(TopicPosition position) {
@@ -201,20 +203,23 @@ record Resumption(
 
   private TopicPosition fromOldestRecord(TopicPosition last) {
     Optional<Long> oldest = oldestExposure(last);
-    boolean hasExpired = starts.stream().anyMatch(start -> start > 0);
-    if (oldest.isEmpty() && hasExpired) {
+    if (oldest.isEmpty() && hasExpired()) {
       throw withoutAlerts();
     }
     long from = oldest.orElse(Math.min(settings.fromExposure(), last.completeThrough() + 1));
-    if (!hasExpired && last.filterFrom() > 0) {
+    if (!hasExpired() && last.owedFrom() > 0) {
       // The topic's first alerts may be among those that were lost.
-      from = Math.min(oldest.orElse(Long.MAX_VALUE), last.filterFrom());
+      from = Math.min(oldest.orElse(Long.MAX_VALUE), last.owedFrom());
     }
     if (!isEmpty()) {
       LOG.warn("all of topic '{}' is compared with the alerts from {} on", topic.name(), from);
     }
     return last.completed(from - 1)
         .withEnds(PartitionEnd.at(Collections.nCopies(last.partitions(), 0L)));
+  }
+
+  private boolean hasExpired() {
+    return starts.stream().anyMatch(start -> start > 0);
   }
 
   private Optional<Long> oldestExposure(TopicPosition position) {
@@ -248,10 +253,11 @@ record Resumption(
     TopicPosition proved =
         position.withDigest(asOf, new OwnHistory(survey).requireReached(topic.name(), asOf));
     for (HeldAlert last : lasts) {
-      BadInput.require(
-          survey.hasAlert(last.alertId(), last.alert().value()),
-          "topic '%s' is another cluster's, and does not end with this survey's alerts: %s"
-              .formatted(topic.name(), BEGIN_AGAIN));
+      if (!survey.hasAlert(last.alertId(), last.alert().value())) {
+        throw new OwnHistory.Foreign(
+            "topic '%s' is another cluster's, and does not end with this survey's alerts: %s"
+                .formatted(topic.name(), BEGIN_AGAIN));
+      }
     }
     return proved;
   }

@@ -92,7 +92,7 @@ final class Rivals {
   }
 
   private static TopicPosition progressOf(TopicPosition position) {
-    return position.withEnds(null).withFilter(null, 0);
+    return position.withEnds(null).withEpochs(null).withFilter(null, 0).withUnchecked(null);
   }
 
   private Seen of(String topic) {

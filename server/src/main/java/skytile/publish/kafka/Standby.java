@@ -50,6 +50,11 @@ final class Standby {
         newestFirst.getFirst().cluster());
   }
 
+  void forget(String topic) {
+    compared.remove(topic);
+    ahead.remove(topic);
+  }
+
   /** How far each of its topics is known to have come with this survey's alerts. */
   Map<String, TopicPosition> positions() {
     return Map.copyOf(compared);
@@ -100,6 +105,7 @@ final class Standby {
     if (reached != null) {
       new OwnHistory(survey).requireSame(topic, reached);
       compared.put(topic, reached);
+      survey.keepCopy(reached);
     }
   }
 }

@@ -1,7 +1,9 @@
 package skytile.publish.kafka;
 
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Predicate;
 import skytile.exposure.HistoryDigest;
 
 /** What a {@link TopicWriter} needs to know of the cluster. */
@@ -14,6 +16,22 @@ interface SurveyView {
 
   /** Whether a record's value is that of the survey's alert with this id. Blocks. */
   boolean hasAlert(long alertId, byte[] value) throws ExecutionException, InterruptedException;
+
+  /** The object of one of the survey's alerts. Blocks. */
+  long objectOf(long alertId) throws ExecutionException, InterruptedException;
+
+  /**
+   * Passes the place after each alert that a topic's filter selects in these exposures, and after
+   * the exposures, in order, until one is answered with false. Blocks.
+   */
+  void replay(Topic topic, long from, long through, Predicate<Place> goesOn)
+      throws ExecutionException, InterruptedException;
+
+  /** Has the cluster keep a copy of a position that the brokers hold. It does not wait. */
+  void keepCopy(TopicPosition position);
+
+  /** The furthest of those copies, by Kafka's id of their topics. Blocks. */
+  Map<String, TopicPosition> copies();
 
   /** As last heard, so it may be behind. */
   long lastDecided();

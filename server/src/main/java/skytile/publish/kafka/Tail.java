@@ -7,9 +7,10 @@ import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 import skytile.exposure.Ids;
-import skytile.world.BadInput;
 
 /**
  * What a partition held past its position when the writer began. It is read in step with the
@@ -23,9 +24,10 @@ final class Tail {
   }
 
   /** Sending what is missing would put it behind later alerts, where consumers drop it. */
-  static final class Gap extends BadInput {
+  static final class Gap extends TopicRefused {
     Gap(String topic) {
       super(
+          topic,
           "the brokers lost alerts of topic '%s', and later ones lie after the gap. Warn its consumers, and %s"
               .formatted(topic, BEGIN_AGAIN));
     }
@@ -33,7 +35,6 @@ final class Tail {
 
   private final Source source;
   private final long end;
-  private final long filterFrom;
   private final long expiredThrough;
   private final Deque<HeldAlert> ahead = new ArrayDeque<>();
   private long next;
@@ -44,48 +45,86 @@ final class Tail {
   /**
    * @param passed the end in the position
    * @param start the partition's oldest offset
-   * @param filterFrom the exposure from which the tail was chosen as the stream is
    */
-  Tail(Source source, PartitionEnd passed, long start, long end, long filterFrom) {
+  Tail(Source source, PartitionEnd passed, long start, long end) {
     this.source = source;
     this.end = end;
-    this.filterFrom = filterFrom;
     expiredThrough = passed.expiredThrough();
     next = Math.max(passed.offset(), start);
     followsExpired = start > passed.offset();
   }
 
+  /** One for each of the ends in a position. */
+  static List<Tail> ofEach(
+      LogReader reader,
+      String topic,
+      List<PartitionEnd> passed,
+      List<Long> starts,
+      List<Long> ends) {
+    return IntStream.range(0, passed.size())
+        .mapToObj(
+            i ->
+                new Tail(
+                    from -> reader.alerts(new TopicPartition(topic, i), from, ends.get(i)),
+                    passed.get(i),
+                    starts.get(i),
+                    ends.get(i)))
+        .toList();
+  }
+
   /**
    * Moves on to the stream's next alert of this partition. Throws {@link Gap}.
    *
+   * @param isOwed false if another filter may have chosen this part of the tail
    * @param onFound is given its offset, if it is there
    * @return false if it is to be sent, since it comes after all that the partition holds
    */
-  boolean covers(TopicSubscriber.Alert alert, LongConsumer onFound) {
+  boolean covers(TopicSubscriber.Alert alert, boolean isOwed, LongConsumer onFound) {
     if (Ids.exposureOf(alert.alertId()) <= expiredThrough) {
       return true;
     }
+    HeldAlert held = peek() == null ? null : moveTo(Place.after(alert));
+    if (held == null) {
+      return false;
+    }
+    if (held.alertId() != alert.alertId()) {
+      if (isOwed && !followsExpired) {
+        throw new Gap(alert.topic());
+      }
+    } else if (Arrays.equals(held.alert().value(), alert.value())) {
+      onFound.accept(held.offset());
+    } else {
+      throw new OwnHistory.Foreign(
+          "topic '%s' has another survey's alert %s. Warn its consumers, and %s"
+              .formatted(alert.topic(), alert.alertId(), BEGIN_AGAIN));
+    }
+    return true;
+  }
+
+  /** The same for an alert that was sent long ago: true unless it is there or may have expired. */
+  boolean lacks(Place afterAlert, LongConsumer onFound) {
+    HeldAlert held = moveTo(afterAlert);
+    if (held == null || held.alertId() != afterAlert.alertId()) {
+      return !followsExpired;
+    }
+    onFound.accept(held.offset());
+    return false;
+  }
+
+  /** The alert before this place, which it passes, or else the first after it. */
+  private @Nullable HeldAlert moveTo(Place place) {
     for (HeldAlert held = peek(); held != null; held = peek()) {
-      int order = HeldAlert.ORDER.compare(held.alert(), alert);
+      int order = Place.ORDER.compare(Place.after(held.alert()), place);
       if (order > 0) {
-        if (Ids.exposureOf(alert.alertId()) >= filterFrom && !followsExpired) {
-          throw new Gap(alert.topic());
-        }
-        return true;
+        return held;
       }
       ahead.removeFirst();
       if (order == 0) {
-        if (!Arrays.equals(held.alert().value(), alert.value())) {
-          throw new BadInput(
-              "topic '%s' has another survey's alert %s. Warn its consumers, and %s"
-                  .formatted(alert.topic(), alert.alertId(), BEGIN_AGAIN));
-        }
         followsExpired = false;
-        onFound.accept(held.offset());
-        return true;
+        return held;
       }
     }
-    return false;
+    return null;
   }
 
   private @Nullable HeldAlert peek() {

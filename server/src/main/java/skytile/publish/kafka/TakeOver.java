@@ -2,6 +2,7 @@ package skytile.publish.kafka;
 
 import static skytile.publish.kafka.OwnHistory.BEGIN_AGAIN;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +12,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.TopicDescription;
 import skytile.world.BadInput;
 
@@ -31,21 +33,32 @@ record TakeOver(
   /**
    * Where the writer begins in a topic.
    *
+   * @param place of the position
    * @param ends of the partitions, where their tails end
    */
-  record Claim(TopicPosition position, List<Tail> tails, List<Long> ends) {}
+  record Claim(TopicPosition position, Place place, List<Tail> tails, List<ToldEnd> ends) {}
+
+  /** What the brokers hold of a topic. */
+  private record Held(Resumption resumption, List<ToldEnd> ends) {}
 
   /** Comes after {@link Positions#read}. Throws {@link BadInput} to refuse. */
   Map<String, Claim> claim(Map<String, TopicDescription> described)
       throws ExecutionException, InterruptedException {
     // After the reading, so that a claim of a leader that is deposed from here on does not count.
     survey.confirmLead();
-    Map<String, Resumption> held = resumptions(described);
+    Map<String, TopicPosition> copies =
+        described.values().stream().allMatch(this::isWellKnown) ? Map.of() : survey.copies();
+    Map<String, List<TopicPosition>> found = new HashMap<>();
+    for (TopicDescription topic : described.values()) {
+      found.put(topic.name(), positionsOf(topic, copies));
+    }
+    Map<String, Held> held = inspect(described, found);
     Map<String, List<TopicPosition>> taken = new HashMap<>();
-    for (Resumption topic : held.values()) {
-      List<TopicPosition> positions = positionsOf(topic);
-      if (positions.isEmpty() || !leaves(topic, positions)) {
-        taken.put(topic.topic().name(), positions);
+    for (var topic : found.entrySet()) {
+      List<TopicPosition> positions = topic.getValue();
+      if (positions.isEmpty()
+          || !leaves(Objects.requireNonNull(held.get(topic.getKey())), positions)) {
+        taken.put(topic.getKey(), positions);
       }
     }
     Set<UUID> unaware =
@@ -56,22 +69,20 @@ record TakeOver(
             .collect(Collectors.toSet());
     if (!unaware.isEmpty()) {
       topics.fenceEarlierReleases(unaware);
-      held = resumptions(described);
+      held = inspect(described, found);
     }
 
     Map<String, TopicPosition> positions = new HashMap<>();
     Map<String, Claim> claims = new HashMap<>();
     for (var topic : taken.entrySet()) {
-      Resumption resumption = Objects.requireNonNull(held.get(topic.getKey()));
-      TopicPosition position =
-          tenure.sign(resumption.from(topic.getValue(), stored.latest(topic.getKey())));
-      positions.put(topic.getKey(), position);
-      claims.put(
-          topic.getKey(), new Claim(position, resumption.tails(position), resumption.ends()));
+      String name = topic.getKey();
+      Claim claim = claim(Objects.requireNonNull(held.get(name)), topic.getValue(), copies);
+      positions.put(name, claim.position());
+      claims.put(name, claim);
     }
     stored.write(positions);
     tenure.noteStored(positions);
-    tenure.endDoubt();
+    positions.values().forEach(survey::keepCopy);
     for (String name : positions.keySet()) {
       topics.syncIfMadeEarlier(name);
     }
@@ -79,50 +90,102 @@ record TakeOver(
     return claims;
   }
 
-  private Map<String, Resumption> resumptions(Map<String, TopicDescription> described)
+  private Claim claim(Held held, List<TopicPosition> positions, Map<String, TopicPosition> copies)
+      throws ExecutionException, InterruptedException {
+    Resumption topic = held.resumption();
+    List<TopicPosition> witnesses =
+        Stream.concat(
+                stored.latest(topic.topic().name()).stream(),
+                Stream.ofNullable(copies.get(Topics.idOf(topic.described()))))
+            .toList();
+    TopicPosition position = tenure.sign(topic.from(positions, witnesses));
+    List<ToldEnd> ends = new ArrayList<>(held.ends());
+    List<Integer> whole = positions.isEmpty() ? null : positions.getFirst().epochs();
+    for (int i = 0; whole != null && i < whole.size(); i++) {
+      ends.set(i, new ToldEnd(ends.get(i).offset(), Math.max(ends.get(i).epoch(), whole.get(i))));
+    }
+    List<Integer> epochs = ends.stream().limit(position.partitions()).map(ToldEnd::epoch).toList();
+    return new Claim(
+        position.withEpochs(epochs), Place.of(position, survey), topic.tails(position), ends);
+  }
+
+  /** Whether the brokers have a position of this release's, so that no copy can add to it. */
+  private boolean isWellKnown(TopicDescription topic) {
+    return stored.newestFirst(topic.name()).stream().limit(1).anyMatch(it -> it.filters() != null);
+  }
+
+  private Map<String, Held> inspect(
+      Map<String, TopicDescription> described, Map<String, List<TopicPosition>> positions)
       throws ExecutionException, InterruptedException {
     Map<String, List<Long>> starts = topics.starts(described.values());
-    Map<String, List<Long>> ends = topics.ends(described.values());
-    Map<String, Resumption> byName = new HashMap<>();
+    Map<String, List<ToldEnd>> told = topics.ends(described.values());
+    Map<String, Held> byName = new HashMap<>();
     for (Topic topic : settings.topics()) {
       String name = topic.name();
-      byName.put(
-          name,
-          new Resumption(
-              settings,
-              survey,
-              reader,
-              topic,
-              Objects.requireNonNull(described.get(name)),
-              Objects.requireNonNull(starts.get(name)),
-              Objects.requireNonNull(ends.get(name))));
+      if (described.containsKey(name)) {
+        List<Long> known =
+            Objects.requireNonNull(positions.get(name)).stream()
+                .findFirst()
+                .map(TopicPosition::ends)
+                .map(PartitionEnd::offsets)
+                .orElse(List.of());
+        List<ToldEnd> ends =
+            topics.probe().corrected(name, known, Objects.requireNonNull(told.get(name)));
+        Resumption resumption =
+            new Resumption(
+                settings,
+                survey,
+                reader,
+                topic,
+                described.get(name),
+                Objects.requireNonNull(starts.get(name)),
+                ToldEnd.offsets(ends));
+        byName.put(name, new Held(resumption, ends));
+      }
     }
     return byName;
   }
 
   /** The newest first, and none of a deleted topic of the same name. */
-  private List<TopicPosition> positionsOf(Resumption topic)
+  private List<TopicPosition> positionsOf(TopicDescription topic, Map<String, TopicPosition> copies)
       throws ExecutionException, InterruptedException {
-    String name = topic.topic().name();
+    String name = topic.name();
+    String topicId = Topics.idOf(topic);
     List<TopicPosition> all =
         stored.hasRecordOf(name)
             ? stored.newestFirst(name)
-            : tenure.lastStored(name).stream().toList();
-    String topicId = Topics.idOf(topic.described());
+            : Optional.ofNullable(copies.get(topicId))
+                .or(() -> tenure.lastStored(name))
+                .map(copy -> copy.withEpochs(null)) // the brokers may have gone back in time
+                .stream()
+                .toList();
     List<TopicPosition> own = all.stream().takeWhile(it -> it.topicId().equals(topicId)).toList();
     BadInput.require(
-        all.isEmpty() || !own.isEmpty() || !topics.isBare(topic.described()),
+        all.isEmpty() || !own.isEmpty() || !topics.isBare(topic),
         "topic '%s' was deleted, and is back with one replica and no settings, as brokers make it by themselves: %s"
             .formatted(name, BEGIN_AGAIN));
     return own;
   }
 
+  /** However long an old end is told, believing it would repeat a batch. */
+  private static void requireNoOldEnd(String name, TopicPosition last, List<ToldEnd> told) {
+    List<Integer> whole = Objects.requireNonNullElse(last.epochs(), List.of());
+    for (int i = 0; i < whole.size(); i++) {
+      if (told.get(i)
+          .isOlderThan(Objects.requireNonNull(last.ends()).get(i).offset(), whole.get(i))) {
+        throw InDoubt.hasOldEnd(name, i);
+      }
+    }
+  }
+
   /** Gives the topic to the standby if it is another's to keep, and refuses another history's. */
-  private boolean leaves(Resumption topic, List<TopicPosition> positions)
+  private boolean leaves(Held held, List<TopicPosition> positions)
       throws ExecutionException, InterruptedException {
+    Resumption topic = held.resumption();
     String name = topic.topic().name();
     TopicPosition last = positions.getFirst();
     if (topic.isShortOf(last)) {
+      requireNoOldEnd(name, last, held.ends());
       tenure.requireLongShort(name); // and then whoever comes first mends it
     } else if (tenure.isRivals(name, last) && !last.isUnproved()) {
       Optional<TopicPosition> ours =

@@ -3,6 +3,7 @@ package skytile.publish.kafka;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -25,7 +26,10 @@ final class Tenure {
   private final LongSupplier nanoTime;
 
   /** The ids of the topics that it has published to or stood by for, by name. */
-  private Map<String, String> topicIds = Map.of();
+  private final Map<String, String> topicIds = new HashMap<>();
+
+  /** Those of them that it has found deleted. */
+  private final Set<String> deleted = new HashSet<>();
 
   private final Map<String, TopicPosition> stored = new HashMap<>();
 
@@ -56,7 +60,8 @@ final class Tenure {
   /** Another node has been heard to lead. */
   void end() {
     interrupt();
-    topicIds = Map.of();
+    topicIds.clear();
+    deleted.clear();
     stored.clear();
     shortSinceNanos = OptionalLong.empty();
   }
@@ -77,12 +82,27 @@ final class Tenure {
             && (theirs.node() == writer.node() || unbroken.contains(topic)));
   }
 
-  Map<String, String> topicIds() {
-    return topicIds;
+  Map<String, String> topicIds(List<String> names) {
+    Map<String, String> some = new HashMap<>(topicIds);
+    some.keySet().retainAll(names);
+    return some;
   }
 
-  void setTopicIds(Map<String, String> ids) {
-    topicIds = Map.copyOf(ids);
+  void noteTopicIds(Map<String, String> ids) {
+    topicIds.putAll(ids);
+    deleted.removeAll(ids.keySet());
+  }
+
+  /**
+   * The remedy for a refusal may be to delete the topic, which then begins again. One that was
+   * deleted while in use does not, whatever befalls it or the others later.
+   */
+  void noteRefused(String topic, Throwable why) {
+    if (why instanceof TopicWatch.Replaced) {
+      deleted.add(topic);
+    } else if (!deleted.contains(topic)) {
+      topicIds.remove(topic);
+    }
   }
 
   void noteStored(Map<String, TopicPosition> positions) {

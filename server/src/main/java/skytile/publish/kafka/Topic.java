@@ -12,22 +12,28 @@ import skytile.filter.Filter;
 import skytile.filter.Where;
 import skytile.world.BadInput;
 
-/**
- * A Kafka topic, and which alerts go to it.
- *
- * @param filterId tells its filter from one that it had earlier
- */
-public record Topic(String name, Optional<String> condition, String filterId) {
+/** A Kafka topic, and which alerts go to it. */
+public record Topic(String name, Optional<String> condition) {
   public static final Topic ALL_ALERTS = unfiltered("alerts");
 
   /** Kafka's own rule, less a leading underscore or dot, which marks its internal topics. */
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,199}");
 
-  /** A band in the wrong quotes is no column. */
-  private static final Pattern QUOTED = Pattern.compile("\"(?![ugrizy]\")(\\w+)\"");
+  private static final Pattern QUOTED = Pattern.compile("\"(\\w+)\"");
+
+  /** A band in the wrong quotes is no column, though a column may have a band's name. */
+  private static final Pattern QUOTED_BANDS =
+      Pattern.compile(
+          "(?i)\\bband\"?\\s*(?:[=<>!]+\\s*\"\\w\"|(?:not\\s+)?in\\s*\\([^)]*)"
+              + "|\"\\w\"\\s*[=<>!]+\\s*\"?band\\b");
 
   static Topic unfiltered(String name) {
-    return new Topic(name, Optional.empty(), "");
+    return of(name, "");
+  }
+
+  /** With an empty condition it has all alerts. */
+  static Topic of(String name, String condition) {
+    return new Topic(name, Optional.of(condition).filter(text -> !text.isEmpty()));
   }
 
   /** These, after the topic that is always there. */
@@ -46,8 +52,7 @@ public record Topic(String name, Optional<String> condition, String filterId) {
       throw new BadInput("the Kafka topic '" + name + "' is taken: give the filter another name");
     }
     String condition = halves[1].strip();
-    String id = UUID.nameUUIDFromBytes(condition.getBytes(UTF_8)).toString();
-    Topic topic = new Topic(name, Optional.of(condition), id);
+    Topic topic = new Topic(name, Optional.of(condition));
     try {
       var _ = Where.parse(condition);
     } catch (Where.UnknownName _) {
@@ -65,7 +70,7 @@ public record Topic(String name, Optional<String> condition, String filterId) {
   private void requireUnknownNamesQuoted(String text) {
     List<Column> assumed =
         QUOTED
-            .matcher(text)
+            .matcher(QUOTED_BANDS.matcher(text).replaceAll(" "))
             .results()
             .map(it -> it.group(1))
             .distinct()
@@ -80,6 +85,13 @@ public record Topic(String name, Optional<String> condition, String filterId) {
     } catch (BadInput _) {
       // It may come of the assumed type.
     }
+  }
+
+  /** What release 4.0 knows its filter by. */
+  String filterId() {
+    return condition
+        .map(text -> UUID.nameUUIDFromBytes(text.getBytes(UTF_8)).toString())
+        .orElse("");
   }
 
   /** Its filter, in a survey that has these columns. */

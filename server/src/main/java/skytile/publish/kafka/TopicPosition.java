@@ -26,6 +26,11 @@ import skytile.publish.stream.Selection;
  * @param filterFrom the topic is owed all that this filter chooses from this exposure on. Before it
  *     the topic had not begun, or had another filter
  * @param hasGap alerts were written after earlier ones of their partition had been lost
+ * @param epochs for each partition, one in which its leader had all those records: see {@link
+ *     ToldEnd}. Releases up to 4.0 leave out this field and those after it
+ * @param filters ends with the one that {@code filter} and {@code filterFrom} name
+ * @param unchecked null once there is nothing left to check
+ * @param isHeld the brokers have refused its next alert
  */
 record TopicPosition(
     UUID cluster,
@@ -39,7 +44,11 @@ record TopicPosition(
     @Nullable List<PartitionEnd> ends,
     @Nullable String filter,
     long filterFrom,
-    boolean hasGap) {
+    boolean hasGap,
+    @Nullable List<Integer> epochs,
+    @Nullable FilterHistory filters,
+    @Nullable Unchecked unchecked,
+    boolean isHeld) {
   TopicPosition {
     Objects.requireNonNull(cluster);
     Objects.requireNonNull(topicId);
@@ -48,7 +57,22 @@ record TopicPosition(
   /** Of a topic that has no alerts yet. */
   static TopicPosition first(UUID cluster, String topicId, int partitions, long fromExposure) {
     return new TopicPosition(
-        cluster, null, topicId, partitions, fromExposure - 1, 0, 0, null, null, null, 0, false);
+        cluster,
+        null,
+        topicId,
+        partitions,
+        fromExposure - 1,
+        0,
+        0,
+        null,
+        null,
+        null,
+        0,
+        false,
+        null,
+        null,
+        null,
+        false);
   }
 
   TopicPosition completed(long exposureId) {
@@ -69,10 +93,11 @@ record TopicPosition(
         || (completeThrough == other.completeThrough && lastAlert > other.lastAlert);
   }
 
-  private TopicPosition at(long through, long alertId) {
+  TopicPosition at(long through, long alertId) {
     Draft next = new Draft();
     next.completeThrough = through;
     next.lastAlert = alertId;
+    next.isHeld = false;
     return next.position();
   }
 
@@ -96,10 +121,51 @@ record TopicPosition(
     return next.position();
   }
 
+  /** With no history of its filters. */
   TopicPosition withFilter(@Nullable String id, long fromExposure) {
     Draft next = new Draft();
     next.filter = id;
     next.filterFrom = fromExposure;
+    next.filters = null;
+    return next.position();
+  }
+
+  TopicPosition withFilters(FilterHistory history) {
+    FilterHistory.Era last = history.eras().getLast();
+    Draft next = new Draft();
+    next.filters = history;
+    next.filter = Topic.of("", last.condition()).filterId();
+    next.filterFrom = last.start().nextWholeExposure();
+    return next.position();
+  }
+
+  TopicPosition withEpochs(@Nullable List<Integer> whole) {
+    Draft next = new Draft();
+    next.epochs = whole;
+    return next.position();
+  }
+
+  /** Only a filter can excuse an alert that the check has missed. */
+  TopicPosition withUnchecked(@Nullable Unchecked rest) {
+    Draft next = new Draft();
+    next.unchecked = rest == null || rest.hasEnded() ? null : rest;
+    next.hasGap = hasGap || (rest != null && rest.lacking() != 0 && rest.condition().isEmpty());
+    return next.position();
+  }
+
+  /** With all that another position knows of the topic's filters, and has left to check. */
+  TopicPosition withPastOf(TopicPosition other) {
+    Draft next = new Draft();
+    next.filter = other.filter;
+    next.filterFrom = other.filterFrom;
+    next.filters = other.filters;
+    next.unchecked = other.unchecked;
+    return next.position();
+  }
+
+  TopicPosition held() {
+    Draft next = new Draft();
+    next.isHeld = true;
     return next.position();
   }
 
@@ -121,6 +187,10 @@ record TopicPosition(
     @Nullable String filter = filter();
     long filterFrom = filterFrom();
     boolean hasGap = hasGap();
+    @Nullable List<Integer> epochs = epochs();
+    @Nullable FilterHistory filters = filters();
+    @Nullable Unchecked unchecked = unchecked();
+    boolean isHeld = isHeld();
 
     TopicPosition position() {
       return new TopicPosition(
@@ -135,7 +205,11 @@ record TopicPosition(
           ends,
           filter,
           filterFrom,
-          hasGap);
+          hasGap,
+          epochs,
+          filters,
+          unchecked,
+          isHeld);
     }
   }
 
@@ -148,6 +222,14 @@ record TopicPosition(
     if (hasGap) {
       throw new Tail.Gap(topic);
     }
+    if (unchecked != null) {
+      unchecked.requireNoneLacking(topic);
+    }
+  }
+
+  /** The first exposure of which it is known what the topic was owed; or 0. */
+  long owedFrom() {
+    return filters == null ? filterFrom : filters.eras().getFirst().start().nextWholeExposure();
   }
 
   /**

@@ -84,7 +84,7 @@ record TopicSubscriber(String topic, OpenStream stream, Queue<Event> events) imp
     events.add(new Unread(topic, alert, stream.longHistories()));
   }
 
-  private static byte[] key(long objectId) {
+  static byte[] key(long objectId) {
     return ByteBuffer.allocate(Long.BYTES).putLong(objectId).array();
   }
 

@@ -11,7 +11,6 @@ import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
-import skytile.world.BadInput;
 import skytile.world.Unavailable;
 
 /**
@@ -21,9 +20,10 @@ import skytile.world.Unavailable;
  */
 final class TopicWatch implements AutoCloseable {
   /** A topic is not the one that was being published to. */
-  static final class Replaced extends BadInput {
+  static final class Replaced extends TopicRefused {
     Replaced(String topic) {
       super(
+          topic,
           ("topic '%s' was deleted while it was being published to. Warn its consumers. To begin it"
                   + " again, stop the nodes, delete it if the brokers have made it anew, and set"
                   + " kafka-from")
@@ -44,17 +44,21 @@ final class TopicWatch implements AutoCloseable {
   private final KnownEnds ends;
   private final CompletableFuture<RuntimeException> verdict = new CompletableFuture<>();
   private final List<Thread> threads = new ArrayList<>();
-  private Map<String, String> ids = Map.of();
+  private volatile Map<String, String> ids = Map.of();
 
   TopicWatch(Topics topics, KnownEnds ends) {
     this.topics = topics;
     this.ends = ends;
   }
 
-  /** Begins to watch these topics and that of the positions, given each one's id by its name. */
+  /** Watches just these topics and that of the positions, given each one's id by its name. */
   void watch(Map<String, String> topicIds) {
-    ids = new HashMap<>(topicIds);
-    ids.put(Positions.TOPIC, topics.positionsId());
+    Map<String, String> all = new HashMap<>(topicIds);
+    all.put(Positions.TOPIC, topics.positionsId());
+    ids = all;
+    if (!threads.isEmpty()) {
+      return;
+    }
     // The ends of a topic that has just gone are asked for in vain, for seconds.
     for (Look look : List.<Look>of(() -> requireSame(ids), this::requireSound)) {
       threads.add(Thread.ofVirtual().name("kafka-watch").start(() -> repeat(look)));
@@ -136,10 +140,13 @@ final class TopicWatch implements AutoCloseable {
     Map<String, List<Long>> before = new HashMap<>();
     described.forEach(topic -> before.put(topic.name(), ends.next(topic.name())));
     for (var told : topics.ends(described).entrySet()) {
-      if (PartitionEnd.isAnyShort(
-          Objects.requireNonNull(before.get(told.getKey())), told.getValue())) {
-        throw InDoubt.isShort(told.getKey());
+      String name = told.getKey();
+      List<Long> known = Objects.requireNonNull(before.get(name));
+      List<ToldEnd> now = topics.probe().corrected(name, known, told.getValue());
+      if (PartitionEnd.isAnyShort(known, ToldEnd.offsets(now))) {
+        throw InDoubt.isShort(name);
       }
+      ends.hear(name, now);
     }
   }
 

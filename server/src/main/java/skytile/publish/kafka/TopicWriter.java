@@ -2,22 +2,24 @@ package skytile.publish.kafka;
 
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.Stream;
-import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.commons.lang3.exception.ExceptionUtils;
 import org.apache.kafka.common.KafkaException;
-import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skytile.exposure.HistoryDigest;
 import skytile.exposure.Ids;
+import skytile.publish.stream.Selection;
 import skytile.world.Unavailable;
 
 /**
@@ -34,13 +36,13 @@ import skytile.world.Unavailable;
  *
  * <p>Why a loss on the brokers shows: it makes a partition short, which the watch sees, or moves a
  * record's offset. Either ends the writer, and the next one reads what is there.
+ *
+ * <p>A topic that is refused is set aside, and taken over anew until that succeeds. The others go
+ * on meanwhile, and have no say in when it is tried.
  */
 final class TopicWriter implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(TopicWriter.class);
   static final Duration CHECKPOINT_INTERVAL = Duration.ofSeconds(1);
-
-  /** For one fetch of alerts, which may be a single record of many megabytes. */
-  private static final Duration READ_LIMIT = Duration.ofSeconds(30);
 
   /** In a backlog one stored digest covers this many ids, so that small exposures share a write. */
   private static final int DIGEST_SPAN = 64;
@@ -55,6 +57,7 @@ final class TopicWriter implements AutoCloseable {
   private final Tenure tenure;
   private final LogReader reader;
   private final Standby standby;
+  private final TopicAudits audits;
 
   /** Of the topics that it has taken. */
   private final Map<String, TopicPosition> positions = new HashMap<>();
@@ -62,20 +65,28 @@ final class TopicWriter implements AutoCloseable {
   /** Of their partitions. */
   private final Map<String, List<Tail>> tails = new HashMap<>();
 
+  /** Where each of them is in the history of its filters. */
+  private final Map<String, FilterHistory.Stretch> stretches = new HashMap<>();
+
+  /** Those that wait for a stream, with the filter of that stretch. */
+  private final Set<String> streamless = new HashSet<>();
+
   /** The topics that have moved since the last checkpoint began, and where to. */
   private final Map<String, TopicPosition> pending = new HashMap<>();
 
   /** The positions of a checkpoint that has begun. They wait for their acknowledgments. */
   private final Map<String, TopicPosition> begun = new HashMap<>();
 
-  /** The topics that stand before an alert that is too large. This writer adds no more to them. */
-  private final Set<String> held = new HashSet<>();
+  /** The topics that are set aside. */
+  private final Set<String> refused = new HashSet<>();
 
   /** Once it has begun, they name only a broker that has just taken a record. */
   private KafkaSettings settings;
 
   /** Made once the topics' partitions are known, which size its batches. */
-  private @Nullable AlertProducer producer;
+  private volatile @Nullable AlertProducer producer;
+
+  private int sizedPartitions;
 
   private long pendingSinceNanos;
   private int pendingAlerts;
@@ -102,41 +113,77 @@ final class TopicWriter implements AutoCloseable {
       stored.close();
       throw badProperty;
     }
-    reader = new LogReader(settings.alertConsumer(), READ_LIMIT, this::requireLeadAndTopics);
+    reader = LogReader.ofAlerts(settings, this::requireLeadAndTopics);
     watch = new TopicWatch(topics, ends);
+    audits = new TopicAudits(survey);
   }
 
   /** Takes over from whoever published before. */
   void begin() throws ExecutionException, InterruptedException {
     survey.confirmLead();
-    watch.requireSame(tenure.topicIds());
-    Map<String, TopicDescription> described = topics.provide();
+    topics.providePositions();
     topics.nowMillis().ifPresent(time::set);
     settings = stored.read();
     topics.reconnect(settings);
     reader.reconnect(settings.alertConsumer());
-    Map<String, String> ids = new HashMap<>();
-    new TakeOver(settings, survey, stored, topics, reader, tenure, standby)
-        .claim(described)
-        .forEach(
-            (name, claim) -> {
-              TopicPosition position = claim.position();
-              positions.put(name, position);
-              tails.put(name, claim.tails());
-              ids.put(name, position.topicId());
-              ends.begin(name, Objects.requireNonNull(position.ends()), claim.ends());
-            });
-    standby.positions().forEach((name, position) -> ids.put(name, position.topicId()));
-    tenure.setTopicIds(ids);
-    watch.watch(ids);
+    List<String> names = settings.topics().stream().map(Topic::name).toList();
+    List<Exception> refusals = takeEach(names);
+    tenure.endDoubt();
+    if (refusals.size() == names.size()) {
+      throw ExceptionUtils.asRuntimeException(refusals.getFirst());
+    }
     openProducer();
-    health.resumed(positions);
-    health.standsBy(standby.positions());
+    var _ = watch.verdict().thenAccept(why -> producer().fail(why));
+    watchTopics();
   }
 
-  /** False for a topic that it leaves to another publisher. */
+  /** Tries again to take the topics that are set aside. */
+  void retryRefused() throws ExecutionException, InterruptedException {
+    try {
+      for (String name : List.copyOf(refused)) {
+        var _ = takeEach(List.of(name));
+      }
+    } catch (ExecutionException | RuntimeException failure) {
+      producer().flush(); // so that the next writer finds all that is on its way
+      throw failure;
+    }
+    watchTopics();
+    if (partitions() > sizedPartitions) {
+      checkpoint();
+      producer().close();
+      openProducer();
+    }
+  }
+
+  /** False for a topic that it leaves to another publisher, or has set aside. */
   boolean writes(String topic) {
     return positions.containsKey(topic);
+  }
+
+  /** If so, it takes nothing more from the topic's last stream. */
+  boolean needsStream(String topic) {
+    return streamless.contains(topic);
+  }
+
+  /** The topic with the filter that chooses its next alerts. */
+  Topic asAtPosition(String topic) {
+    return Topic.of(topic, stretch(topic).condition());
+  }
+
+  /** Where the stream that it needs is to start. */
+  Selection.Bounds beginStream(String topic) {
+    streamless.remove(topic);
+    return position(topic).rest();
+  }
+
+  /** Lets the check of what earlier releases published go on, and stores what it finds. */
+  void audit() throws ExecutionException, InterruptedException {
+    for (var news : audits.news(settings, positions).entrySet()) {
+      String topic = news.getKey();
+      checkpoint();
+      store(Map.of(topic, position(topic).withUnchecked(news.getValue())));
+      position(topic).requireNoGap(topic);
+    }
   }
 
   /** Hears of the other publishers, and says whether the next writer should take a topic. */
@@ -162,22 +209,14 @@ final class TopicWriter implements AutoCloseable {
     return Objects.requireNonNull(positions.get(topic));
   }
 
-  boolean isHeld(String topic) {
-    return held.contains(topic);
-  }
-
-  /** Whether some topic is held, and all others have come this far. */
-  boolean owesOnlyHeldTopics(long lastPublished) {
-    return !held.isEmpty()
-        && positions.keySet().stream()
-            .allMatch(name -> isHeld(name) || position(name).completeThrough() >= lastPublished);
-  }
-
   /**
    * An alert that failed before goes alone. Then all before it reach the consumers, further
-   * attempts repeat none of them, and if it is too large it holds only its own topic.
+   * attempts repeat none of them, and if it is refused it holds only its own topic.
    */
   void add(TopicSubscriber.Alert alert) throws ExecutionException, InterruptedException {
+    if (endsStretch(alert.topic(), Place.after(alert))) {
+      return;
+    }
     if (health.hasFailed(alert)) {
       checkpoint();
       addAlone(alert);
@@ -187,6 +226,9 @@ final class TopicWriter implements AutoCloseable {
   }
 
   void add(TopicSubscriber.Unread unread) throws ExecutionException, InterruptedException {
+    if (endsStretch(unread.topic(), Place.after(unread))) {
+      return;
+    }
     checkpoint();
     TopicSubscriber.Alert alert;
     try {
@@ -199,9 +241,13 @@ final class TopicWriter implements AutoCloseable {
   }
 
   void add(TopicSubscriber.Completed completed) throws ExecutionException, InterruptedException {
-    storeDigest(completed.topic(), completed.exposureId());
-    move(completed.topic(), position(completed.topic()).completed(completed.exposureId()));
-    endsAnExposure = true;
+    String topic = completed.topic();
+    Place place = Place.afterExposure(completed.exposureId());
+    if (!endsStretch(topic, place)) {
+      storeDigest(topic, completed.exposureId());
+      move(topic, position(topic).completed(completed.exposureId()));
+      endsAnExposure = true;
+    }
   }
 
   /** Whether a topic that has moved since the last checkpoint has further to go. */
@@ -243,12 +289,98 @@ final class TopicWriter implements AutoCloseable {
   @Override
   public void close() {
     watch.close();
-    if (producer != null) {
-      producer.close();
-    }
+    audits.close();
+    Optional.ofNullable(producer).ifPresent(AlertProducer::close);
     reader.close();
     topics.close();
     stored.close();
+  }
+
+  /** Takes these topics, together if it can, and returns why any are set aside. */
+  private List<Exception> takeEach(List<String> names)
+      throws ExecutionException, InterruptedException {
+    try {
+      take(names);
+      return List.of();
+    } catch (ExecutionException | RuntimeException failure) {
+      watch.check(); // which may have thrown it, of another topic
+      if (failure instanceof OwnHistory.Foreign || !PublisherHealth.halts(failure)) {
+        throw failure;
+      }
+      names.forEach(this::setAside);
+      if (names.size() == 1) {
+        tenure.noteRefused(names.getFirst(), failure);
+        health.failed(names, failure);
+        return List.of(failure);
+      }
+    }
+    List<Exception> refusals = new ArrayList<>();
+    for (String name : names) {
+      refusals.addAll(takeEach(List.of(name)));
+    }
+    return refusals;
+  }
+
+  private void take(List<String> names) throws ExecutionException, InterruptedException {
+    watch.requireSame(tenure.topicIds(names));
+    Map<String, TopicPosition> taken = new HashMap<>();
+    new TakeOver(settings, survey, stored, topics, reader, tenure, standby)
+        .claim(topics.provide(names))
+        .forEach(
+            (name, claim) -> {
+              TopicPosition position = claim.position();
+              taken.put(name, position);
+              tails.put(name, claim.tails());
+              enterStretch(name, position, claim.place());
+              ends.begin(
+                  name, Objects.requireNonNull(position.ends()), ToldEnd.offsets(claim.ends()));
+              ends.hear(name, claim.ends());
+            });
+    positions.putAll(taken);
+    names.forEach(refused::remove);
+    health.resumed(taken);
+    health.standsBy(standby.positions());
+  }
+
+  /** Nothing of it may be on its way, or wait for a checkpoint. */
+  private void setAside(String topic) {
+    refused.add(topic);
+    positions.remove(topic);
+    tails.remove(topic);
+    streamless.remove(topic);
+    stored.release(topic);
+    standby.forget(topic);
+  }
+
+  private void watchTopics() {
+    Map<String, String> ids = new HashMap<>();
+    positions.forEach((name, position) -> ids.put(name, position.topicId()));
+    standby.positions().forEach((name, position) -> ids.put(name, position.topicId()));
+    tenure.noteTopicIds(ids);
+    watch.watch(ids);
+  }
+
+  private FilterHistory.Stretch stretch(String topic) {
+    return Objects.requireNonNull(stretches.get(topic));
+  }
+
+  private void enterStretch(String topic, TopicPosition position, Place place) {
+    stretches.put(topic, Objects.requireNonNull(position.filters()).at(place));
+    streamless.add(topic);
+  }
+
+  /** Whether the stream has run past its filter's time. If so, the topic moves to that end. */
+  private boolean endsStretch(String topic, Place reached)
+      throws ExecutionException, InterruptedException {
+    Optional<Place> end = stretch(topic).end().filter(reached::isPast);
+    if (end.isPresent()) {
+      TopicPosition there = position(topic).at(end.get().completeThrough(), end.get().alertId());
+      storeDigest(topic, there.exposureId());
+      move(topic, there);
+      checkpoint();
+      enterStretch(topic, there, end.get());
+    }
+    return end.isPresent();
   }
 
   private static boolean isAnIntervalAgo(long nanos) {
@@ -283,16 +415,19 @@ final class TopicWriter implements AutoCloseable {
   }
 
   /** Takes the failure of an alert that went alone, which no other topic has had a part in. */
-  private void hold(AlertProducer.SendFailed failure) {
-    if (!(failure.getCause() instanceof RecordTooLargeException)) {
+  private void hold(AlertProducer.SendFailed failure)
+      throws ExecutionException, InterruptedException {
+    if (!PublisherHealth.halts(failure)) {
       throw failure;
     }
-    held.add(failure.topic);
     pending.clear();
     pendingAlerts = 0;
-    health.failed(failure);
+    health.failed(List.of(failure.topic), failure);
     producer().close();
     openProducer();
+    store(Map.of(failure.topic, position(failure.topic).held()));
+    setAside(failure.topic);
+    watchTopics();
   }
 
   private void send(TopicSubscriber.Alert alert) throws ExecutionException, InterruptedException {
@@ -311,7 +446,10 @@ final class TopicWriter implements AutoCloseable {
     String topic = alert.topic();
     Tail tail = Objects.requireNonNull(tails.get(topic)).get(partition);
     try {
-      return tail.covers(alert, offset -> ends.found(topic, partition, offset, alert.alertId()));
+      return tail.covers(
+          alert,
+          stretch(topic).isKnown(),
+          offset -> ends.found(topic, partition, offset, alert.alertId()));
     } catch (Tail.Gap gap) {
       checkpoint();
       LOG.error("partition {} of topic '{}' lacks alert {}", partition, topic, alert.alertId());
@@ -320,15 +458,19 @@ final class TopicWriter implements AutoCloseable {
     }
   }
 
+  private int partitions() {
+    return Math.max(1, positions.values().stream().mapToInt(TopicPosition::partitions).sum());
+  }
+
   private void openProducer() {
-    int partitions = positions.values().stream().mapToInt(TopicPosition::partitions).sum();
+    sizedPartitions = Math.max(sizedPartitions, partitions());
     producer =
         new AlertProducer(
-            settings.alertProducer(Math.max(1, partitions)),
+            settings.alertProducer(sizedPartitions),
             ends,
             this::requireLeadAndTopics,
             health::advanced);
-    var _ = watch.verdict().thenAccept(producer::fail);
+    watch.check();
   }
 
   private AlertProducer producer() {
@@ -366,7 +508,6 @@ final class TopicWriter implements AutoCloseable {
       throw unanswered;
     }
     Map<String, TopicPosition> extended = new HashMap<>(positions);
-    extended.keySet().removeAll(held);
     extended.values().removeIf(position -> position.digestAsOf() >= asOf);
     extended.replaceAll((_, position) -> position.withDigest(asOf, digest));
     store(extended);
@@ -374,8 +515,10 @@ final class TopicWriter implements AutoCloseable {
     survey.requireLead();
   }
 
-  private void store(Map<String, TopicPosition> changed)
+  private void store(Map<String, TopicPosition> moved)
       throws ExecutionException, InterruptedException {
+    Map<String, TopicPosition> changed = new HashMap<>(moved);
+    changed.replaceAll((topic, position) -> position.withEpochs(ends.epochs(topic)));
     try {
       stored.follow(); // a record that cannot count is better not written
       stored.write(changed);
@@ -384,6 +527,7 @@ final class TopicWriter implements AutoCloseable {
       throw failure;
     }
     tenure.noteStored(changed);
+    changed.values().forEach(survey::keepCopy);
     positions.putAll(changed);
   }
 }

@@ -13,7 +13,6 @@ import java.util.UUID;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.apache.commons.lang3.Strings;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
@@ -56,7 +55,7 @@ final class Topics implements AutoCloseable {
   /** Only closed segments are compacted, and every new publisher reads what is left. */
   private static final int POSITION_SEGMENT_BYTES = 1 << 20;
 
-  private final KafkaSettings settings;
+  private KafkaSettings settings;
   private Admin admin;
   private String positionsId = "";
 
@@ -68,17 +67,28 @@ final class Topics implements AutoCloseable {
   /** Goes on with a new client. No other thread may be using this yet. */
   void reconnect(KafkaSettings other) {
     close();
+    settings = other;
     admin = other.admin();
   }
 
+  EndProbe probe() {
+    return new EndProbe(settings);
+  }
+
+  void providePositions() throws ExecutionException, InterruptedException {
+    String name = Positions.TOPIC;
+    positionsId = idOf(Objects.requireNonNull(provide(List.of(name)).get(name)));
+  }
+
   /**
-   * Makes the topics that are missing, and describes those for alerts. Any broker may answer, and
-   * some hear of a new topic a moment after others.
+   * Makes those of these topics that are missing, checks their settings, and describes them. Any
+   * broker may answer, and some hear of a new topic a moment after others.
    */
-  Map<String, TopicDescription> provide() throws ExecutionException, InterruptedException {
+  Map<String, TopicDescription> provide(List<String> names)
+      throws ExecutionException, InterruptedException {
     for (int waited = 0; ; waited += PAUSE_MILLIS) {
       try {
-        return provideOnce();
+        return provideOnce(names);
       } catch (ExecutionException failure) {
         boolean isStale =
             failure.getCause() instanceof UnknownTopicOrPartitionException
@@ -91,14 +101,13 @@ final class Topics implements AutoCloseable {
     }
   }
 
-  private Map<String, TopicDescription> provideOnce()
+  private Map<String, TopicDescription> provideOnce(List<String> names)
       throws ExecutionException, InterruptedException {
-    List<String> names = settings.topics().stream().map(Topic::name).toList();
     Set<String> existing = admin.listTopics().names().get();
     Collection<Node> brokers = brokers();
     int replicas = isEmbedded(brokers) ? 1 : Math.min(REPLICAS, brokers.size());
     List<NewTopic> missing =
-        Stream.concat(names.stream(), Stream.of(Positions.TOPIC))
+        names.stream()
             .filter(name -> !existing.contains(name))
             .map(name -> draft(name, replicas))
             .toList();
@@ -108,10 +117,11 @@ final class Topics implements AutoCloseable {
     for (var topic : describe(names).entrySet()) {
       described.put(topic.getKey(), topic.getValue().get());
     }
-    requireLossless(described.values());
-    positionsId =
-        idOf(Objects.requireNonNull(describe(List.of(Positions.TOPIC)).get(Positions.TOPIC)).get());
-    requireLastingPositions();
+    if (names.contains(Positions.TOPIC)) {
+      requireLastingPositions();
+    } else {
+      requireLossless(described.values());
+    }
     return described;
   }
 
@@ -214,28 +224,32 @@ final class Topics implements AutoCloseable {
       throws ExecutionException, InterruptedException {
     var configs = configs(topics.stream().map(TopicDescription::name).toList());
     for (TopicDescription topic : topics) {
-      BadInput.require(
+      TopicRefused.unless(
           topic.authorizedOperations() == null
               || topic.authorizedOperations().contains(AclOperation.READ),
+          topic.name(),
           "the publisher may not check what topic '%s' holds. Allow it Read"
               .formatted(topic.name()));
       Config config;
       try {
         config = Objects.requireNonNull(configs.get(resource(topic.name()))).get();
       } catch (ExecutionException failure) {
-        BadInput.require(
+        TopicRefused.unless(
             !(failure.getCause() instanceof TopicAuthorizationException),
+            topic.name(),
             "the publisher may not check that topic '%s' keeps every alert. Allow it DescribeConfigs"
                 .formatted(topic.name()));
         throw failure;
       }
-      BadInput.require(
+      TopicRefused.unless(
           !says(config, TopicConfig.CLEANUP_POLICY_CONFIG, TopicConfig.CLEANUP_POLICY_COMPACT),
+          topic.name(),
           "topic '%s' is compacted, which keeps only each object's last alert. Set its %s=delete"
               .formatted(topic.name(), TopicConfig.CLEANUP_POLICY_CONFIG));
-      BadInput.require(
+      TopicRefused.unless(
           !says(config, TopicConfig.UNCLEAN_LEADER_ELECTION_ENABLE_CONFIG, "true")
               || isUnreplicated(topic),
+          topic.name(),
           "topic '%s' may elect an out-of-sync leader, which loses alerts. Set its %s=false"
               .formatted(topic.name(), TopicConfig.UNCLEAN_LEADER_ELECTION_ENABLE_CONFIG));
     }
@@ -322,16 +336,17 @@ final class Topics implements AutoCloseable {
   /** The oldest offsets of each topic, in the order of its partitions. */
   Map<String, List<Long>> starts(Collection<TopicDescription> topics)
       throws ExecutionException, InterruptedException {
-    return offsets(topics, OffsetSpec.earliest());
+    return offsets(topics, OffsetSpec.earliest()).entrySet().stream()
+        .collect(Collectors.toMap(Map.Entry::getKey, each -> ToldEnd.offsets(each.getValue())));
   }
 
   /** Their next offsets. */
-  Map<String, List<Long>> ends(Collection<TopicDescription> topics)
+  Map<String, List<ToldEnd>> ends(Collection<TopicDescription> topics)
       throws ExecutionException, InterruptedException {
     return offsets(topics, OffsetSpec.latest());
   }
 
-  private Map<String, List<Long>> offsets(Collection<TopicDescription> topics, OffsetSpec which)
+  private Map<String, List<ToldEnd>> offsets(Collection<TopicDescription> topics, OffsetSpec which)
       throws ExecutionException, InterruptedException {
     List<TopicPartition> all =
         topics.stream()
@@ -344,10 +359,12 @@ final class Topics implements AutoCloseable {
         admin.listOffsets(
             all.stream().collect(Collectors.toMap(each -> each, _ -> which)),
             new ListOffsetsOptions().timeoutMs(KafkaSettings.CALL_MILLIS));
-    Map<String, List<Long>> offsets = new HashMap<>();
+    Map<String, List<ToldEnd>> offsets = new HashMap<>();
     for (TopicPartition partition : all) {
-      long offset = told.partitionResult(partition).get().offset();
-      offsets.computeIfAbsent(partition.topic(), _ -> new ArrayList<>()).add(offset);
+      var one = told.partitionResult(partition).get();
+      offsets
+          .computeIfAbsent(partition.topic(), _ -> new ArrayList<>())
+          .add(new ToldEnd(one.offset(), one.leaderEpoch().orElse(-1)));
     }
     return offsets;
   }

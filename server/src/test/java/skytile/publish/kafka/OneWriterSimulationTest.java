@@ -92,9 +92,10 @@ class OneWriterSimulationTest {
       }
       boolean hasGap = !consumed.equals(stream.subList(0, consumed.size()));
       Tail.Source inThrees = from -> partition.stream().skip(from).limit(3).toList();
-      Tail tail = new Tail(inThrees, new PartitionEnd(0, 0), 0, partition.size(), 0);
+      Tail tail = new Tail(inThrees, new PartitionEnd(0, 0), 0, partition.size());
       try {
-        List<Long> sent = stream.stream().filter(id -> !tail.covers(alert(id), _ -> {})).toList();
+        List<Long> sent =
+            stream.stream().filter(id -> !tail.covers(alert(id), true, _ -> {})).toList();
         assertThat(hasGap).as("seed %d", seed).isFalse();
         assertThat(sent)
             .as("seed %d", seed)

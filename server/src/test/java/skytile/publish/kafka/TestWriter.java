@@ -6,14 +6,18 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.nio.ByteBuffer;
 import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiPredicate;
 import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.apache.avro.io.BinaryData;
 import skytile.alert.Recipe;
 import skytile.exposure.HistoryDigest;
@@ -36,6 +40,15 @@ final class TestWriter implements SurveyView, AutoCloseable {
 
   /** Whether the brokers' last alerts are its own, as a look-up would tell. */
   boolean hasEveryAlert = true;
+
+  /** The survey's alerts of an exposure, in order. */
+  LongFunction<List<Place>> alertsOf = id -> List.of(Place.after(id, Ids.alertId(id, 0)));
+
+  /** Whether a condition selects the alert with this id. */
+  BiPredicate<String, Long> selects = (_, _) -> true;
+
+  /** Its cluster's, which a test may share among writers. */
+  Map<String, TopicPosition> copies = new HashMap<>();
 
   private final KafkaSettings settings;
   private final Tenure tenure;
@@ -117,6 +130,9 @@ final class TestWriter implements SurveyView, AutoCloseable {
   TestWriter next() {
     TestWriter next = new TestWriter(settings, tenure);
     next.history = history;
+    next.alertsOf = alertsOf;
+    next.selects = selects;
+    next.copies = copies;
     next.lastDecided = lastDecided;
     return next;
   }
@@ -137,13 +153,58 @@ final class TestWriter implements SurveyView, AutoCloseable {
   }
 
   void send(long objectId, long alertId, int bytes) throws Exception {
-    writer.add(
-        new TopicSubscriber.Alert(topic, alertId, key(objectId), value(objectId, alertId, bytes)));
+    do {
+      var _ = writer.beginStream(topic);
+      if (isSelected(writer.asAtPosition(topic), alertId)) {
+        writer.add(alert(objectId, alertId, bytes));
+      }
+    } while (writer.needsStream(topic));
   }
 
   void complete(long exposureId) throws Exception {
-    writer.add(new TopicSubscriber.Completed(topic, exposureId));
+    do {
+      var _ = writer.beginStream(topic);
+      writer.add(new TopicSubscriber.Completed(topic, exposureId));
+    } while (writer.needsStream(topic));
     writer.checkpointIfDue(false);
+  }
+
+  /** Gives the writer the survey's alerts as streams do, each from the position on. */
+  void streamThrough(long exposureId) throws Exception {
+    while (position().completeThrough() < exposureId) {
+      var _ = writer.beginStream(topic);
+      Place start = Place.of(position(), this);
+      List<Place> stream = new ArrayList<>();
+      replay(writer.asAtPosition(topic), start.completeThrough() + 1, exposureId, stream::add);
+      for (Place next : stream) {
+        if (!next.isPast(start) || writer.needsStream(topic)) {
+          continue;
+        }
+        if (next.alertId() == 0) {
+          writer.add(new TopicSubscriber.Completed(topic, next.completeThrough()));
+        } else {
+          writer.add(alert(next.objectId(), next.alertId(), SMALL));
+        }
+      }
+      checkpoint();
+    }
+  }
+
+  /** Returns once nothing is left to check. */
+  void awaitAudit() throws Exception {
+    while (position().unchecked() != null) {
+      writer.audit();
+      Thread.sleep(10);
+    }
+  }
+
+  private TopicSubscriber.Alert alert(long objectId, long alertId, int bytes) {
+    return new TopicSubscriber.Alert(
+        topic, alertId, key(objectId), value(objectId, alertId, bytes));
+  }
+
+  private boolean isSelected(Topic by, long alertId) {
+    return selects.test(by.condition().orElse(""), alertId);
   }
 
   /** As in a backlog, where it does not wait for the brokers. */
@@ -182,6 +243,37 @@ final class TestWriter implements SurveyView, AutoCloseable {
   @Override
   public boolean hasAlert(long alertId, byte[] value) {
     return hasEveryAlert;
+  }
+
+  @Override
+  public long objectOf(long alertId) {
+    return alertsOf.apply(Ids.exposureOf(alertId)).stream()
+        .filter(alert -> alert.alertId() == alertId)
+        .findAny()
+        .map(Place::objectId)
+        .orElse(0L);
+  }
+
+  @Override
+  public void replay(Topic by, long from, long through, Predicate<Place> goesOn) {
+    for (long id = from; id <= through; id++) {
+      for (Place alert : alertsOf.apply(id)) {
+        if (isSelected(by, alert.alertId()) && !goesOn.test(alert)) {
+          return;
+        }
+      }
+      var _ = goesOn.test(Place.afterExposure(id));
+    }
+  }
+
+  @Override
+  public void keepCopy(TopicPosition position) {
+    copies.put(position.topicId(), position);
+  }
+
+  @Override
+  public Map<String, TopicPosition> copies() {
+    return Map.copyOf(copies);
   }
 
   @Override

@@ -1,0 +1,323 @@
+package skytile.publish.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.function.LongFunction;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.RecordTooLargeException;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import skytile.exposure.Ids;
+
+/**
+ * Topics that have had other filters, or earlier releases. Exposure 2 has alerts of the objects 20
+ * to 23, and so on, and an alert's {@code snr} is that last digit.
+ */
+@Timeout(120)
+class PastTest {
+  private static final UUID CLUSTER = UUID.randomUUID();
+  private static final LongFunction<List<Place>> ALERTS =
+      id ->
+          IntStream.range(0, 4)
+              .mapToObj(i -> Place.after(10 * id + i, Ids.alertId(id, i)))
+              .toList();
+
+  private enum Release {
+    R3_0,
+    R3_1,
+    R4_0
+  }
+
+  @TempDir private static Path dir;
+  private static StaleBroker broker;
+
+  @BeforeAll
+  static void start() throws Exception {
+    broker = new StaleBroker(dir, Map.of());
+  }
+
+  @AfterAll
+  static void stop() throws Exception {
+    broker.close();
+  }
+
+  @Test
+  void alertsThatAreLostAcrossChangesOfFilterAreSentAgainAsTheyWereChosen() throws Exception {
+    long synced;
+    try (TestWriter writer = begin("across: snr >= 2")) {
+      writer.streamThrough(1);
+      synced = broker.size("across");
+      writer.streamThrough(2);
+    }
+    try (TestWriter writer = begin("across: snr >= 0")) {
+      send(writer, 30, 31);
+    }
+    try (TestWriter writer = begin("across: snr >= 3")) {
+      writer.streamThrough(4);
+    }
+    broker.restartWith("across", synced);
+
+    try (TestWriter next = ofSurvey(TestWriter.believing(settings("across: snr >= 1"))).begin()) {
+      next.streamThrough(5);
+    }
+    assertHolds("across", 12L, 13L, 22L, 23L, 30L, 31L, 33L, 43L, 51L, 52L, 53L);
+  }
+
+  @Test
+  void aGapInTheExposureInWhichTheFilterChangesIsSeen() throws Exception {
+    try (TestWriter writer = begin("within: snr >= 1")) {
+      send(writer, 11);
+    }
+    begin("within: snr >= 0").close();
+    append("within", 13);
+
+    try (TestWriter next = begin("within: snr >= 0")) {
+      assertThatThrownBy(() -> next.streamThrough(1)).isInstanceOf(Tail.Gap.class);
+    }
+  }
+
+  @Test
+  void aChangedFilterLeavesOutARefusedAlertThoughAnotherPartitionHasALaterOne() throws Exception {
+    long later =
+        LongStream.rangeClosed(11, 13)
+            .filter(id -> AlertProducer.partitionOf(id, 2) != AlertProducer.partitionOf(10, 2))
+            .findFirst()
+            .orElseThrow();
+    try (Admin admin = Admin.create(broker.access())) {
+      Map<String, String> small = Map.of("max.message.bytes", "1000");
+      admin.createTopics(List.of(new NewTopic("held", 2, (short) 1).configs(small))).all().get();
+    }
+    try (TestWriter writer = begin("held: snr >= 0")) {
+      writer.health.failed(
+          new AlertProducer.SendFailed("held", alertOf(10), new RecordTooLargeException()));
+      writer.send(10, alertOf(10), 2000);
+      assertThat(writer.writer.writes("held")).isFalse();
+    }
+    append("held", later);
+
+    try (TestWriter next = begin("held: snr >= 1")) {
+      next.streamThrough(1);
+    }
+    assertHolds("held", 11L, 12L, 13L);
+  }
+
+  @Test
+  void aTombstoneSendsNothingFromBeforeAFilterThatRelease4Widened() throws Exception {
+    try (TestWriter narrow = begin("quiet: snr >= 0")) {
+      send(narrow, 10);
+      narrow.complete(2);
+      store(Release.R4_0, "quiet", narrow.position().withFilter(narrow.position().filter(), 3));
+    }
+    storeJson("quiet", null);
+
+    try (TestWriter next = begin("quiet: snr >= 0")) {
+      next.streamThrough(3);
+    }
+    assertHolds("quiet", 10L, 30L, 31L, 32L, 33L);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"R3_1", "R4_0"})
+  void anOldHoleHoldsUpNoNewAlertUntilItIsFoundAndThenHaltsTheTopic(Release release)
+      throws Exception {
+    String topic = "holed-" + release;
+    leaveWithout22(release, topic, topic);
+    try (TestWriter next = begin(topic)) {
+      assertThat(next.position().completeThrough()).isEqualTo(3);
+      next.streamThrough(4);
+    }
+    try (TestWriter next = begin(topic)) {
+      assertThatThrownBy(next::awaitAudit).isInstanceOf(Tail.Gap.class);
+    }
+    assertThat(TestWriter.refusal(new TestWriter(settings(topic, 9)))).contains("after the gap");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void anOldHoleInAFilteredTopicHaltsItUntilKafkaFromExcusesIt(Release release) throws Exception {
+    String topic = "sifted-" + release;
+    String setting = topic + ": snr >= 2";
+    leaveWithout22(release, topic, setting);
+    try (TestWriter next = begin(setting)) {
+      next.streamThrough(3);
+      assertThatThrownBy(next::awaitAudit).hasMessageContaining("lacks alert " + Ids.alertId(2, 2));
+    }
+    assertThat(TestWriter.refusal(new TestWriter(settings(setting, 2)))).contains("kafka-from");
+
+    try (TestWriter excused = ofSurvey(new TestWriter(settings(setting, 3))).begin()) {
+      excused.awaitAudit();
+    }
+    storeJson(topic, null);
+    try (TestWriter compared = begin(setting)) {
+      compared.streamThrough(4);
+    }
+    assertHolds(topic, 12L, 13L, 23L, 32L, 33L, 42L, 43L);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void repeatsAndExpiredRecordsAreNoHoleAndTheCheckIsNotMadeTwice(Release release)
+      throws Exception {
+    String topic = "sound-" + release;
+    String setting = topic + ": snr >= 1";
+    try (TestWriter old = begin(setting)) {
+      old.streamThrough(2);
+    }
+    append(topic, 22);
+    try (TestWriter old = begin(setting)) {
+      old.streamThrough(3);
+      store(release, topic, old.position());
+    }
+    expire(topic, 2);
+
+    try (TestWriter next = begin(setting)) {
+      assertThat(next.position().unchecked()).isNotNull();
+      next.streamThrough(4);
+      next.awaitAudit();
+      storeAsRelease4(topic, next.position());
+    }
+    try (TestWriter next = begin(setting)) {
+      assertThat(next.position().unchecked()).isNull();
+    }
+  }
+
+  @Test
+  void theClustersCopyStandsInForPositionsThatAreLostWithoutATrace() throws Exception {
+    try (TestWriter narrow = begin("widened: snr >= 3")) {
+      narrow.streamThrough(1);
+    }
+    TestWriter wide = begin("widened: snr >= 2");
+    TestWriter emptied = begin("emptied: snr >= 3");
+    try (wide;
+        emptied) {
+      wide.streamThrough(2);
+      emptied.streamThrough(2);
+    }
+    expire("emptied", 2);
+    try (Admin admin = Admin.create(broker.access())) {
+      admin.deleteTopics(List.of(Positions.TOPIC)).all().get();
+      while (admin.listTopics().names().get().contains(Positions.TOPIC)) {
+        Thread.sleep(10);
+      }
+    }
+
+    for (String setting : List.of("widened: snr >= 2", "emptied: snr >= 3")) {
+      try (TestWriter otherNode = ofSurvey(new TestWriter(settings(setting)))) {
+        otherNode.copies.putAll(wide.copies);
+        otherNode.copies.putAll(emptied.copies);
+        otherNode.begin().streamThrough(3);
+      }
+    }
+    assertHolds("widened", 13L, 22L, 23L, 32L, 33L);
+    assertHolds("emptied", 33L);
+  }
+
+  private static void leaveWithout22(Release release, String topic, String setting)
+      throws Exception {
+    try (TestWriter old = begin(setting)) {
+      old.selects = old.selects.and((_, alertId) -> alertId != Ids.alertId(2, 2));
+      old.streamThrough(3);
+      store(release, topic, old.position());
+    }
+  }
+
+  /** As the only position that the topic has had. */
+  private static void store(Release release, String topic, TopicPosition position)
+      throws Exception {
+    storeJson(topic, null);
+    if (release == Release.R4_0) {
+      storeAsRelease4(topic, position);
+    } else {
+      try (OlderPublisher old = new OlderPublisher(settings(topic), "")) {
+        old.store(topic, release == Release.R3_0 ? position.withEnds(null) : position);
+      }
+    }
+  }
+
+  private static void storeAsRelease4(String topic, TopicPosition position) throws Exception {
+    ObjectNode json = Positions.JSON.valueToTree(position);
+    storeJson(topic, json.remove(List.of("epochs", "filters", "unchecked")).toString());
+  }
+
+  private static void storeJson(String topic, @Nullable String json) throws Exception {
+    byte[] value = json == null ? null : json.getBytes(UTF_8);
+    produce(new ProducerRecord<>(Positions.TOPIC, topic.getBytes(UTF_8), value));
+  }
+
+  private static void append(String topic, long objectId) throws Exception {
+    byte[] value = TestWriter.value(objectId, alertOf(objectId), TestWriter.SMALL);
+    produce(new ProducerRecord<>(topic, TestWriter.key(objectId), value));
+  }
+
+  private static void produce(ProducerRecord<byte[], byte[]> record) throws Exception {
+    try (var producer = settings(record.topic()).positionProducer()) {
+      producer.send(record).get();
+    }
+  }
+
+  private static void expire(String topic, long records) throws Exception {
+    try (Admin admin = Admin.create(broker.access())) {
+      var first = Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(records));
+      admin.deleteRecords(first).all().get();
+    }
+  }
+
+  private static void send(TestWriter writer, long... objects) throws Exception {
+    for (long objectId : objects) {
+      writer.send(objectId, alertOf(objectId), TestWriter.SMALL);
+    }
+    writer.checkpoint();
+  }
+
+  private static long alertOf(long objectId) {
+    return Ids.alertId(objectId / 10, (int) (objectId % 10));
+  }
+
+  private static void assertHolds(String topic, Long... objects) {
+    assertThat(TopicReader.read(broker.access(), topic))
+        .containsOnlyKeys(objects)
+        .allSatisfy((_, copies) -> assertThat(copies).hasSize(1));
+  }
+
+  private static TestWriter begin(String setting) throws Exception {
+    return ofSurvey(new TestWriter(settings(setting))).begin();
+  }
+
+  private static TestWriter ofSurvey(TestWriter writer) {
+    writer.alertsOf = ALERTS;
+    writer.selects =
+        (condition, alertId) ->
+            condition.isEmpty()
+                || alertId - Ids.alertId(Ids.exposureOf(alertId), 0)
+                    >= Long.parseLong(condition.substring("snr >= ".length()));
+    return writer;
+  }
+
+  private static KafkaSettings settings(String setting) {
+    return settings(setting, 1);
+  }
+
+  private static KafkaSettings settings(String setting, long from) {
+    Topic topic = setting.contains(":") ? Topic.parse(setting) : Topic.unfiltered(setting);
+    return new KafkaSettings(CLUSTER, broker.address(), Map.of(), List.of(topic), 1, from);
+  }
+}

@@ -1,0 +1,112 @@
+package skytile.publish.kafka;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.locks.LockSupport;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Looks in a topic for each alert of its {@link Unchecked} exposures. Releases up to 3.0 did not
+ * see the brokers lose alerts, and later ones took their word. A week of records takes long to
+ * read, so it has a thread of its own, and new alerts do not wait for it.
+ */
+final class TopicAudit implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(TopicAudit.class);
+  private static final Duration PAUSE = Duration.ofSeconds(5);
+
+  final String topic;
+
+  private final KafkaSettings settings;
+  private final SurveyView survey;
+  private final List<Long> ends;
+  private final Thread thread;
+  private volatile Unchecked rest;
+  private volatile boolean isClosed;
+
+  /** Starts it, given a position that has passed all those exposures. */
+  TopicAudit(KafkaSettings settings, SurveyView survey, String topic, TopicPosition position) {
+    Unchecked unchecked = Objects.requireNonNull(position.unchecked());
+    ends = PartitionEnd.offsets(Objects.requireNonNull(position.ends()));
+    this.settings = settings;
+    this.survey = survey;
+    this.topic = topic;
+    rest = unchecked;
+    LOG.info(
+        "topic '{}' is checked for the alerts of exposures {} to {}",
+        topic,
+        unchecked.from(),
+        unchecked.through());
+    thread = Thread.ofPlatform().name("kafka-audit").daemon().start(this::run);
+  }
+
+  /** How far it has come. */
+  Unchecked rest() {
+    return rest;
+  }
+
+  boolean isOver() {
+    Unchecked now = rest;
+    return now.hasEnded() || now.lacking() != 0;
+  }
+
+  @Override
+  public void close() {
+    isClosed = true;
+    thread.interrupt();
+  }
+
+  /** A read that fails, as when retention overtakes it, says nothing of the topic. */
+  private void run() {
+    while (!isClosed && !isOver()) {
+      try (Topics topics = new Topics(settings);
+          LogReader reader = LogReader.ofAlerts(settings, () -> {})) {
+        compare(tails(topics, reader));
+      } catch (ExecutionException | InterruptedException | RuntimeException failure) {
+        if (!isClosed) {
+          LOG.warn("the check of topic '{}' goes on after a pause: {}", topic, failure.toString());
+          LockSupport.parkNanos(PAUSE.toNanos());
+        }
+      }
+    }
+  }
+
+  private List<Tail> tails(Topics topics, LogReader reader)
+      throws ExecutionException, InterruptedException {
+    TopicDescription described =
+        Objects.requireNonNull(topics.describe(List.of(topic)).get(topic)).get();
+    List<Long> starts = Objects.requireNonNull(topics.starts(List.of(described)).get(topic));
+    return Tail.ofEach(reader, topic, PartitionEnd.at(rest.offsets()), starts, ends);
+  }
+
+  private void compare(List<Tail> tails) throws ExecutionException, InterruptedException {
+    Unchecked all = rest;
+    List<Long> offsets = new ArrayList<>(all.offsets());
+    survey.replay(
+        Topic.of(topic, all.condition()),
+        all.from(),
+        all.through(),
+        place -> {
+          if (place.alertId() == 0) {
+            rest = all.restFrom(place.nextWholeExposure(), offsets);
+            return true;
+          }
+          int partition = AlertProducer.partitionOf(place.objectId(), tails.size());
+          if (tails.get(partition).lacks(place, offset -> offsets.set(partition, offset + 1))) {
+            LOG.error(
+                "partition {} of topic '{}' lacks alert {}", partition, topic, place.alertId());
+            rest = all.without(place.alertId());
+            return false;
+          }
+          return true;
+        });
+    if (rest.lacking() == 0) {
+      rest = all.restFrom(all.through() + 1, offsets);
+      LOG.info("topic '{}' lacks no alert up to exposure {}", topic, all.through());
+    }
+  }
+}

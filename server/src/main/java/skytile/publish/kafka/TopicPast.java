@@ -1,0 +1,110 @@
+package skytile.publish.kafka;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.function.BinaryOperator;
+
+/** Works out, at a take-over, what a topic was owed when, and which of that is still to check. */
+record TopicPast(KafkaSettings settings, SurveyView survey, Topic topic) {
+  /**
+   * The last position, with what release 4.0 left out when it went on from one of this release's.
+   *
+   * @param known positions that the topic has had, the newest first
+   */
+  TopicPosition recalled(TopicPosition last, List<TopicPosition> known) {
+    return excused(
+        known.stream()
+            .filter(each -> each.filters() != null && each.topicId().equals(last.topicId()))
+            .filter(each -> Objects.equals(each.filter(), last.filter()))
+            .filter(each -> each.filterFrom() == last.filterFrom())
+            .findFirst()
+            .map(last::withPastOf)
+            .orElse(last));
+  }
+
+  /**
+   * A changed filter applies after the last alert that the topic has, or has had. But it may be
+   * meant to leave out an alert that the brokers refuse, so it applies to that one too.
+   *
+   * @param last the position that was found, which a loss may have left behind
+   * @param lasts of the partitions, if any lies past the position
+   */
+  TopicPosition continued(TopicPosition position, TopicPosition last, List<HeldAlert> lasts)
+      throws ExecutionException, InterruptedException {
+    TopicPosition next = position;
+    Unchecked rest = position.unchecked();
+    List<Long> passed = PartitionEnd.offsets(Objects.requireNonNull(position.ends()));
+    if (rest != null && PartitionEnd.isAnyShort(rest.offsets(), passed)) {
+      next = next.withUnchecked(rest.restFrom(rest.from(), zeros(position)));
+    }
+    if (topic.filterId().equals(position.filter())) {
+      return next;
+    }
+    Place start =
+        lasts.stream()
+            .map(held -> Place.after(held.alert()))
+            .reduce(Place.of(last, survey), BinaryOperator.maxBy(Place.ORDER));
+    FilterHistory filters = Objects.requireNonNull(next.filters());
+    if (position.isHeld()) {
+      filters = filters.then(Place.of(position, survey), condition(), true);
+    }
+    return next.withFilters(filters.then(start, condition(), false));
+  }
+
+  /**
+   * Begins the history of a topic that is new, or an earlier release's. Release 4.0 named only its
+   * last filter, and earlier ones none, so theirs is taken to have been today's.
+   *
+   * @param last the position that was found
+   * @param oldest the exposure of the topic's oldest record
+   * @param reached and that of its newest, or of the position if that is later
+   */
+  TopicPosition inherited(
+      TopicPosition position,
+      Optional<TopicPosition> last,
+      Optional<Long> oldest,
+      boolean hasExpired,
+      long reached) {
+    if (position.filter() != null && !position.filter().equals(topic.filterId())) {
+      long sent = Math.max(reached, last.map(TopicPosition::exposureId).orElse(0L));
+      return position.withFilters(FilterHistory.from(sent + 1, condition()));
+    }
+    long next = position.completeThrough() + 1;
+    long kept = Math.min(oldest.orElse(next), next);
+    long began = position.filter() == null ? kept : position.filterFrom();
+    long from = hasExpired ? Math.max(began, kept) : began;
+    // A gap that the writer finds halts for good, so a mere guess is left to the check.
+    boolean isGuess =
+        last.map(found -> found.ends() == null).orElse(oldest.isPresent())
+            && topic.condition().isPresent();
+    long through = isGuess ? reached : position.exposureId();
+    return excused(
+        position
+            .withFilters(FilterHistory.from(isGuess ? reached + 1 : began, condition()))
+            .withUnchecked(new Unchecked(from, through, condition(), zeros(position), 0)));
+  }
+
+  /** By {@code kafka-from}, the operator says since when a filtered topic is owed its alerts. */
+  private TopicPosition excused(TopicPosition position) {
+    Unchecked rest = position.unchecked();
+    if (rest == null || rest.condition().isEmpty() || settings.fromExposure() <= rest.from()) {
+      return position;
+    }
+    long from = Math.min(settings.fromExposure(), rest.through() + 1);
+    FilterHistory filters = Objects.requireNonNull(position.filters());
+    return position
+        .withFilters(filters.since(Place.afterExposure(from - 1)))
+        .withUnchecked(rest.restFrom(from, rest.offsets()));
+  }
+
+  private String condition() {
+    return topic.condition().orElse("");
+  }
+
+  private static List<Long> zeros(TopicPosition position) {
+    return Collections.nCopies(position.partitions(), 0L);
+  }
+}
