@@ -7,6 +7,7 @@ import java.net.http.HttpRequest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -136,8 +137,9 @@ public final class Client implements AutoCloseable {
 
   /**
    * A POST that must not be carried out twice at once. It goes to one node at a time, and to the
-   * next only if that node has answered that it cannot serve now. A reply with the status 0 is from
-   * a node that took the request, and may yet carry it out.
+   * next only if that node has answered that it cannot serve now, or is too old to know a
+   * parameter. A reply with the status 0 is from a node that took the request, and may yet carry it
+   * out.
    *
    * @param search how long to look for a node that serves
    */
@@ -146,6 +148,8 @@ public final class Client implements AutoCloseable {
     long deadlineNanos = System.nanoTime() + search.toNanos();
     List<URI> nodes = endpoints.nodes();
     String last = "";
+    Optional<Reply> tooOld = Optional.empty();
+    boolean mayServeLater = false;
     for (int turn = 0; turn < nodes.size() || System.nanoTime() - deadlineNanos < 0; turn++) {
       URI node = nodes.get(turn % nodes.size());
       Reply reply = failover.askOnce(node, request(node, "/healthz").timeout(SILENCE).build());
@@ -157,9 +161,16 @@ public final class Client implements AutoCloseable {
                     .timeout(patience)
                     .POST(HttpRequest.BodyPublishers.noBody())
                     .build());
-        if (reply.status() != 503) {
+        if (reply.isOfUnknownParameter()) {
+          tooOld = Optional.of(reply);
+        } else if (reply.status() == 503) {
+          mayServeLater = true;
+        } else {
           return reply;
         }
+      }
+      if (turn + 1 >= nodes.size() && tooOld.isPresent() && !mayServeLater) {
+        return tooOld.get();
       }
       last = reply.status() != 0 || last.isEmpty() ? reply.toString() : last;
       Thread.sleep(Failover.PAUSE_AFTER_A_ROUND);

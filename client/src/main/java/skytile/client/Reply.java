@@ -25,6 +25,11 @@ public record Reply(URI node, int status, HttpHeaders headers, byte[] body) {
     return status != 0 && status < 500 && status != 408;
   }
 
+  /** Whether the node did nothing, since it does not know a parameter of the request. */
+  public boolean isOfUnknownParameter() {
+    return status == 400 && message().startsWith("unknown parameter");
+  }
+
   /** This reply if it is a 200; otherwise throws what went wrong. */
   public Reply succeeded() {
     if ((status == 200 || status == 202) && !isAPage()) {

@@ -66,11 +66,26 @@ public final class GoOnProcedure {
     if (latest.isDone()) {
       latestOrder = Optional.of(order);
       latest = begin(order);
+      if (order.lastLostId() > 0) {
+        Futures.listen(latest, _ -> stateLastLost(order.lastLostId()), _ -> {});
+      }
     }
     return latestOrder.equals(Optional.of(order))
         ? latest
         : CompletableFuture.failedFuture(
             new BadInput("another go-on is under way, so this one was not taken"));
+  }
+
+  /** It needs a leader, which may come long after the operator's command has given up. */
+  private void stateLastLost(long id) {
+    Futures.listen(
+        ledger.stateLastLost(id),
+        _ -> {},
+        failure -> {
+          if (!(failure instanceof BadInput)) {
+            world.loop().schedule(Timeouts.LATE, () -> stateLastLost(id));
+          }
+        });
   }
 
   /** If the log has a leader, only lost exposure files can need the order. */

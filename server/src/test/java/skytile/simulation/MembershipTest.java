@@ -7,10 +7,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import skytile.cluster.ClusterMap;
 import skytile.cluster.Member;
 import skytile.save.access.ClusterLedger;
+import skytile.save.access.FileKeeper;
+import skytile.save.ledger.Admission;
 import skytile.world.BadInput;
 import skytile.world.Unavailable;
 
@@ -59,6 +62,28 @@ class MembershipTest {
     site.timeline.rest(Duration.ofSeconds(20));
     assertThat(ask(ledger -> ledger.dropMember(old.id()))).isEqualTo(true);
     site.close();
+  }
+
+  @Test
+  void aNodeThatIsDueToVoteIsShownAsWaitingBeforeTheMapNamesIt() {
+    Site grown =
+        LongStream.iterate(1, seed -> seed + 1)
+            .mapToObj(seed -> new Site(new Timeline(seed), 3, 0))
+            .filter(it -> it.first.members().size() == 1)
+            .findFirst()
+            .orElseThrow();
+    LossOperator operator = new LossOperator(grown);
+    Admission _ = operator.answer(node -> node.ledger().save(Telescope.oneMebibyte(1), 0, false));
+    for (Site.Machine newcomer : grown.machines.subList(1, 3)) {
+      newcomer.services.peers().handle(FileKeeper.KeepFiles.class, _ -> new CompletableFuture<>());
+      boolean _ = operator.answer(node -> node.ledger().putMember(newcomer.member));
+    }
+    grown.timeline.rest(Duration.ofMinutes(1));
+
+    assertThat(operator.answer(node -> node.ledger().freshMap()).voters()).containsExactly(0);
+    assertThat(operator.answer(node -> node.ledger().status()).nodes().subList(1, 3))
+        .allMatch(node -> node.waitingFor().contains("as a voter"));
+    grown.close();
   }
 
   /** The answer, or the failure. */

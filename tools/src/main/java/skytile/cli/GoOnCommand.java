@@ -66,13 +66,13 @@ final class GoOnCommand extends Subcommand implements Callable<Integer> {
     long lastLostId = lastLost.id();
     err().println(RESENT);
     try (Client admin = cluster.admin()) {
-      String query = without.isEmpty() ? "" : "?without=" + new GivenUp(without).asList();
-      Reply reply =
-          admin.postToOne(
-              "/v1/admin/go-on" + query, Duration.ofSeconds(waitSeconds), ORDER_PATIENCE);
+      Reply reply = order(admin);
       if (!reply.isFinal()) {
         throw new Unavailable(
-            "the order may or may not be carried out, so see `skytile status`: " + reply);
+            "the order may or may not be carried out, so see `skytile status`: "
+                + reply
+                + "."
+                + lastLostAdvice());
       }
       String outcome = reply.succeeded().json().path("outcome").asText();
       JsonNode status = awaitWorking(admin, outcome);
@@ -85,14 +85,41 @@ final class GoOnCommand extends Subcommand implements Callable<Integer> {
     }
   }
 
-  /** It also covers the exposures that have been saved since the order. */
-  private static void stateLastLost(Client admin, long id) throws InterruptedException {
-    String target = "/v1/admin/last-lost/" + id;
-    Reply reply = admin.post(target, STATUS_PATIENCE);
+  /**
+   * A node of release 3 would give up silent voters unnamed, so it never gets an order that it
+   * takes.
+   */
+  private Reply order(Client admin) throws InterruptedException {
+    String named = "without=" + new GivenUp(without).asList();
+    Reply reply = post(admin, "lastLost=" + lastLost.id() + (without.isEmpty() ? "" : "&" + named));
+    if (reply.isOfUnknownParameter() && !without.isEmpty()) {
+      reply = post(admin, named);
+    }
+    BadInput.require(
+        !reply.isOfUnknownParameter(),
+        "the nodes that answer run an earlier release, so nothing was done. Use that release's"
+            + " go-on");
+    return reply;
+  }
+
+  private Reply post(Client admin, String query) throws InterruptedException {
+    return admin.postToOne(
+        "/v1/admin/go-on?" + query, Duration.ofSeconds(waitSeconds), ORDER_PATIENCE);
+  }
+
+  private String lastLostAdvice() {
+    return lastLost.id() == 0
+        ? ""
+        : " To make sure that --last-lost is recorded, POST to /v1/admin/last-lost/%s once the cluster works."
+            .formatted(lastLost.id());
+  }
+
+  /** The node does this too, but may be stopped first, or be of release 4.0. */
+  private void stateLastLost(Client admin, long id) throws InterruptedException {
+    Reply reply = admin.post("/v1/admin/last-lost/" + id, STATUS_PATIENCE);
     if (reply.status() != 200) {
       throw new Unavailable(
-          "the order is carried out, but --last-lost is not recorded: %s. To state it later, POST to %s"
-              .formatted(reply, target));
+          "the order is carried out, but not its --last-lost: " + reply + "." + lastLostAdvice());
     }
   }
 
@@ -111,11 +138,14 @@ final class GoOnCommand extends Subcommand implements Callable<Integer> {
       if (good == 0 && System.nanoTime() - deadlineNanos > 0) {
         throw new Unavailable(
             ("the order was given (%s), but after %s s %s. See `skytile status`, and the log of any"
-                    + " node that has stopped.")
-                .formatted(
-                    outcome,
-                    waitSeconds,
-                    led ? "some tiles have no replica that serves" : "there is still no majority"));
+                        + " node that has stopped.")
+                    .formatted(
+                        outcome,
+                        waitSeconds,
+                        led
+                            ? "some tiles have no replica that serves"
+                            : "there is still no majority")
+                + lastLostAdvice());
       }
     }
   }

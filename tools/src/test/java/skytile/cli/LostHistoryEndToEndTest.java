@@ -167,6 +167,30 @@ class LostHistoryEndToEndTest {
     }
   }
 
+  /** The caller is gone once the order is given, as when the command's wait runs out. */
+  @Test
+  void theOrderAloneRecordsTheLastLostId() throws Exception {
+    try (TestCluster cluster = TestCluster.start(dir, 3, SETTINGS)) {
+      save(cluster, 2, 1, 10);
+      cluster.kill(0);
+      cluster.reboot(1);
+      cluster.restart(1);
+      try (Client admin =
+          new Client(cluster.endpoints().only(2).withToken(cluster.local().adminToken()))) {
+        assertThat(
+                admin
+                    .postToOne("/v1/admin/go-on?without=0&lastLost=9", PATIENCE, PATIENCE)
+                    .status())
+            .isEqualTo(200);
+        await(
+            "the record",
+            () ->
+                admin.post("/v1/admin/last-lost/1", PATIENCE).json().path("lastLost").asLong()
+                    == 9);
+      }
+    }
+  }
+
   @Test
   void anEmptyReplacementWaitsAndTilesThatAreAheadAreNamedBeforehand() throws Exception {
     try (TestCluster cluster = TestCluster.start(dir, 3, SETTINGS)) {
