@@ -14,6 +14,7 @@ import skytile.exposure.Band;
 import skytile.exposure.Exposure;
 import skytile.exposure.ExposureRecord;
 import skytile.node.Services;
+import skytile.world.KnownBug;
 
 /** The recorded wait is the true one, whoever publishes the exposure and whatever follows. */
 class WaitsTest {
@@ -122,6 +123,20 @@ class WaitsTest {
   /** The next leader cannot tell whether it was acknowledged, and must not hide a breach. */
   @Test
   void anOutageThatMayHaveFollowedTheAcknowledgmentCountsAsWait() {
+    assertThat(waitOfAnUploadThatAnOutageCaught())
+        .isBetween((double) HELD.toSeconds(), HELD.toSeconds() + 32.0);
+  }
+
+  /** A fix needs to ask every voter, and the test above then needs one that stays silent. */
+  @Test
+  @KnownBug(value = "unacknowledged-upload-counted-as-late", fails = "[the wait since the commit]")
+  void anOutageBeforeTheCommitIsNoWait() {
+    assertThat(waitOfAnUploadThatAnOutageCaught())
+        .as("the wait since the commit")
+        .isLessThan(HELD.toSeconds());
+  }
+
+  private static double waitOfAnUploadThatAnOutageCaught() {
     Site site = sites().findFirst().orElseThrow();
     site.timeline.rest(Duration.ofSeconds(20));
     site.log.stallsEntries = true;
@@ -140,8 +155,7 @@ class WaitsTest {
     site.insist(node -> node.ledger().exposures(1, 0, 1), register::addAll);
     site.timeline.rest(Duration.ofSeconds(5));
     site.close();
-    assertThat(register.getFirst().waitSeconds().orElseThrow())
-        .isBetween((double) HELD.toSeconds(), HELD.toSeconds() + 32.0);
+    return register.getFirst().waitSeconds().orElseThrow();
   }
 
   private static Stream<Story> stories() {
