@@ -10,6 +10,6 @@
 
 **Fix.** A machine that loads apart from the others also writes every Nth shard, by its place among the N nodes with tiles. That depends on neither `replicas` nor `zones`, so every shard is on some node, and the cluster moves it from there or deletes the spare.
 
-**Cost.** With three replicas, up to a third more disk and writing until the first start. There is none with three nodes, or with `--dir`. Machines that disagree on the list of nodes itself are not covered.
+**Cost.** With three replicas, up to a third more disk and writing until the first start. There is none with three nodes, or with `--dir`. Machines that disagree on the list of nodes itself [are stopped](loads-with-unlike-node-lists.md).
 
 **Test.** `FolderStatesTest.nodesThatAreLoadedWithUnlikeReplicasHaveEveryShardBetweenThem`.

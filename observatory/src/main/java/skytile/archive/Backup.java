@@ -108,9 +108,14 @@ public final class Backup implements AutoCloseable {
       throw new CorruptData(pages + " is missing");
     }
     RegisterStore first = RegisterStore.open(new ReadOnlyDisk(new FolderDisk(pages)));
+    if (CopyGoal.read(new FolderDisk(folder))
+        .filter(it -> !contents.fits(it.charter()))
+        .isPresent()) {
+      throw new CorruptData(folder + " mixes backups with other tile orders or numbers of shards");
+    }
     ends.add(first.end());
     NavigableMap<Long, Increment> later = new TreeMap<>();
-    for (Increment increment : Increment.chain(folder, first.end(), lineage)) {
+    for (Increment increment : Increment.chain(folder, first.end(), contents)) {
       later.put(increment.start().exposureId(), increment);
       stores.add(new SegmentStore(increment.disk()));
       ends.add(increment.end());

@@ -5,15 +5,12 @@ import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
-import skytile.exposure.Rider;
 import skytile.save.ledger.Lineage;
-import skytile.save.ledger.Outlook;
 import skytile.save.register.RegisterStore;
 import skytile.serve.backup.BackupContents;
 import skytile.serve.backup.SurveySnapshot;
@@ -133,22 +130,11 @@ public final class BackupWriter {
             .formatted(held.through(), source.through()));
     require(from.continues(held.lineage()), "holds a backup of another history");
     require(held.fits(source.charter()), "holds a backup with other shards or tiles");
-    Outlook outlook = source.outlook().orElse(Outlook.EARLIER);
-    List<Rider> known = new ArrayList<>(outlook.waiting());
-    source.base().ifPresent(base -> base.riders().forEach(it -> known.add(it.rider())));
-    Outlook earlier = held.outlook().orElse(Outlook.EARLIER);
-    for (Rider rider : earlier.waiting()) {
-      require(
-          known.stream().anyMatch(it -> it.label().equals(rider.label())),
-          "holds " + Rider.describe(rider.label()) + ", which its source lacks");
-    }
+    held.orderLackedBy(source)
+        .ifPresent(order -> require(false, "holds " + order + ", which its source lacks"));
     require(
-        earlier.losses().stream()
-            .allMatch(
-                loss ->
-                    outlook.losses().stream()
-                        .anyMatch(
-                            it -> it.mjd() == loss.mjd() && it.lastLostId() >= loss.lastLostId())),
+        held.losses().stream()
+            .allMatch(loss -> source.losses().stream().anyMatch(it -> it.keeps(loss))),
         "holds the record of a restore or a loss that its source lacks");
   }
 

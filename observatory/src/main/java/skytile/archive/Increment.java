@@ -10,6 +10,7 @@ import java.util.regex.Pattern;
 import skytile.exposure.RegisterRow;
 import skytile.save.ledger.Lineage;
 import skytile.save.register.RegisterStore;
+import skytile.serve.backup.BackupContents;
 import skytile.serve.backup.SurveySnapshot;
 import skytile.store.shard.CorruptData;
 import skytile.store.shard.SegmentStore;
@@ -33,8 +34,9 @@ record Increment(Disk disk, Lineage start, Lineage end) {
     return String.format(Locale.ROOT, "after-%011d", start.exposureId());
   }
 
-  /** The increments that lead from one position to another. */
-  static List<Increment> chain(Path backup, Lineage start, Lineage end) {
+  /** The increments that lead from a position to the end of these contents. */
+  static List<Increment> chain(Path backup, Lineage start, BackupContents contents) {
+    Lineage end = contents.lineage();
     List<Increment> chain = new ArrayList<>();
     for (Lineage at = start; !at.equals(end); at = chain.getLast().end()) {
       long after = at.exposureId();
@@ -45,6 +47,7 @@ record Increment(Disk disk, Lineage start, Lineage end) {
               .map(it -> new ReadOnlyDisk(new FolderDisk(it)));
       Lineage next =
           disk.flatMap(CopyGoal::read)
+              .filter(goal -> contents.fits(goal.charter()))
               .map(CopyGoal::end)
               .filter(it -> it.exposureId() > after)
               .orElseThrow(

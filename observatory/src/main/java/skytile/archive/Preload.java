@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Optional;
 import org.apache.commons.io.file.PathUtils;
 import skytile.cluster.ClusterMap;
-import skytile.cluster.Member;
 import skytile.node.DataFolder;
 import skytile.node.Wiring;
 import skytile.node.settings.Setting;
@@ -17,6 +16,7 @@ import skytile.node.settings.Settings;
 import skytile.save.raft.LogState;
 import skytile.save.register.RegisterStore;
 import skytile.serve.backup.BackupContents;
+import skytile.serve.backup.LoadCheck;
 import skytile.store.shard.SegmentStore;
 import skytile.store.shard.Store;
 import skytile.world.BadInput;
@@ -114,6 +114,17 @@ public final class Preload implements AutoCloseable {
                     + " one load all the files, or start the cluster and ingest the later ones. To"
                     + " replace them, first delete that folder on every node.")
                 .formatted(folder.shards(), held.through()));
+        Optional<String> dropped =
+            held.orderLackedBy(contents)
+                .or(
+                    () ->
+                        Optional.of("--last-lost " + held.lastLostId())
+                            .filter(_ -> held.lastLostId() > contents.lastLostId()));
+        if (dropped.isPresent()) {
+          throw new BadInput(
+              "%s has %s from an earlier load or restore, and this one lacks it. To do without it, first delete that folder on every node."
+                  .formatted(folder.shards(), dropped.get()));
+        }
       }
     }
   }
@@ -138,15 +149,18 @@ public final class Preload implements AutoCloseable {
    * moves it from there if no replica has it, and otherwise deletes that copy.
    */
   private List<Integer> shardsOf(int node) {
-    List<Integer> holders =
-        map.members().stream().filter(Member::holdsTiles).map(Member::id).sorted().toList();
-    boolean loadsApart = !nodes.stream().map(Settings::nodeId).toList().containsAll(holders);
+    List<Integer> holders = holdersIfApart();
     return map.allShards().stream()
         .filter(
             shard ->
                 map.replicas().get(shard).contains(node)
-                    || (loadsApart && holders.get(shard % holders.size()) == node))
+                    || (!holders.isEmpty() && holders.get(shard % holders.size()) == node))
         .toList();
+  }
+
+  private List<Integer> holdersIfApart() {
+    List<Integer> holders = LoadCheck.holdersAmong(map.members());
+    return nodes.stream().map(Settings::nodeId).toList().containsAll(holders) ? List.of() : holders;
   }
 
   /** The nodes' registers, which are empty. */
@@ -171,7 +185,7 @@ public final class Preload implements AutoCloseable {
     requireNoOther(contents);
     deleteAll(anchors());
     disks().forEach(CopyGoal::delete);
-    disks().forEach(contents::write);
+    disks().forEach(contents.dividedAmong(holdersIfApart())::write);
     for (DataFolder folder : folders) {
       if (FolderDisk.exists(folder.shards())) {
         Files.move(folder.shards(), replaced(folder), StandardCopyOption.ATOMIC_MOVE);

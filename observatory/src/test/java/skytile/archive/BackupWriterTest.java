@@ -37,6 +37,7 @@ import skytile.save.ledger.Outlook;
 import skytile.save.register.RegisterStore;
 import skytile.serve.backup.BackupContents;
 import skytile.serve.backup.SurveySnapshot;
+import skytile.store.shard.CorruptData;
 import skytile.store.shard.OldLayouts;
 import skytile.store.shard.SegmentStore;
 import skytile.store.shard.ShardStore;
@@ -134,6 +135,22 @@ class BackupWriterTest {
     assertRefused(stated, restored, "a restore or a loss");
     assertRefused(
         stated, with(plain, plain.contents().after(new Loss(61_001, 5))), "a restore or a loss");
+  }
+
+  @Test
+  void aPartOfABackupWithOtherTilesIsRefusedThoughItsHistoryIsTheSame() throws IOException {
+    Path folder = root.resolve("backup");
+    SurveySnapshot old = survey(1, 3);
+    write(old, folder);
+    write(survey(1, 5), folder);
+
+    for (String part : List.of("", Increment.name(old.contents().lineage()))) {
+      Disk disk = new FolderDisk(folder.resolve(part));
+      CopyGoal own = CopyGoal.read(disk).orElseThrow();
+      new CopyGoal(new Charter(9, 2, 3, 1), own.end()).write(disk);
+      assertThatThrownBy(() -> restored(folder)).isInstanceOf(CorruptData.class);
+      own.write(disk);
+    }
   }
 
   private void assertRefused(SurveySnapshot held, SurveySnapshot source, String reason)

@@ -79,15 +79,15 @@ public final class ReplicaCalls {
   /**
    * Asks a shard's replicas, and then any other member, on which a load may have put it.
    *
-   * @param last a node that comes after all the others
+   * @param last nodes that come after all the others
    */
   public <R> CompletableFuture<R> askWhoeverHas(
-      int shard, int last, Patience patience, Request<R> request) {
+      int shard, Set<Integer> last, Patience patience, Request<R> request) {
     BiFunction<ClusterMap, Integer, List<Integer>> all =
         (known, _) ->
             Stream.concat(holders(known, shard).stream(), known.members().stream().map(Member::id))
                 .distinct()
-                .sorted(Comparator.comparing(node -> node == last))
+                .sorted(Comparator.comparing(last::contains))
                 .toList();
     return new Inquiry<R>(all, true, patience, _ -> request)
         .start(List.of(shard))

@@ -10,6 +10,7 @@ import skytile.cluster.Charter;
 import skytile.exposure.DecidedExposure;
 import skytile.exposure.HistoryDigest;
 import skytile.save.ledger.RowQuery;
+import skytile.store.replica.Tiling;
 import skytile.store.shard.CorruptData;
 import skytile.store.shard.Region;
 import skytile.store.shard.ShardStore;
@@ -47,6 +48,7 @@ final class CharterEvidence {
           failures.getFirst().getCause());
     }
     readRadius(storage, tests);
+    tests.add(Tiling.of(store));
     return charter -> tests.stream().allMatch(test -> test.test(charter));
   }
 

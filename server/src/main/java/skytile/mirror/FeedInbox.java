@@ -70,9 +70,7 @@ record FeedInbox(
     if (hasAll) {
       whenTrue(
           register.hear(news.nextRecipe(), told.get()),
-          () ->
-              news.outlookAge()
-                  .ifPresent(age -> freshness.hasOrdersAsOf(sentNanos - age.toNanos())));
+          () -> news.outlookAge().ifPresent(age -> wasCompleteAt(sentNanos - age.toNanos())));
     } else if (!told.get().losses().isEmpty()) {
       news.position()
           .filter(at -> at.isStamped() && at.exposureId() < last())
@@ -82,6 +80,12 @@ record FeedInbox(
                       register.rows().continues(at),
                       () -> register.hearOfLosses(told.get().losses())));
     }
+  }
+
+  private void wasCompleteAt(long nanos) {
+    freshness.hasOrdersAsOf(nanos);
+    register.hadAllLossesAt(nanos, loop.nanoTime());
+    register.watch().signal();
   }
 
   /** After a failure, the next news tries again. */

@@ -88,6 +88,14 @@ final class Freshness {
     ordersNanos = Optional.of(ordersNanos.filter(before -> before - nanos > 0).orElse(nanos));
   }
 
+  /**
+   * Whether it hears of exposures again after an absence, and has yet to hear of the losses in it.
+   */
+  boolean awaitsOrders() {
+    return heard.filter(word -> isRecent(word.atNanos())).isPresent()
+        && ordersNanos.filter(this::isRecent).isEmpty();
+  }
+
   Optional<Long> ordersNanos() {
     return ordersNanos;
   }

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import skytile.alert.Recipe;
@@ -332,16 +333,22 @@ final class MirrorLedger implements LedgerClient {
         });
   }
 
-  /** The first exposure after a loss may overtake the news of that loss. */
+  /**
+   * The first exposure after a loss may overtake the news of that loss, whose place in the list may
+   * still be a forgotten one's.
+   */
   @Override
   public CompletableFuture<List<Loss>> losses(int count) {
-    return read(_ ->
-            register
-                .watch()
-                .until(
-                    () -> register.outlook().filter(it -> it.losses().size() >= count).isPresent(),
-                    WAIT_FOR_EXPOSURE))
-        .thenCompose(_ -> LedgerClient.super.losses(count));
+    BooleanSupplier areKnown =
+        () ->
+            !freshness.awaitsOrders()
+                && register.outlook().filter(it -> it.losses().size() >= count).isPresent();
+    return read(_ -> register.watch().until(areKnown, WAIT_FOR_EXPOSURE))
+        .thenCompose(
+            _ ->
+                freshness.awaitsOrders()
+                    ? Futures.unavailable(freshness.whyBehind())
+                    : LedgerClient.super.losses(count));
   }
 
   /** An upstream of a later release may name one that this mirror will stop at. */

@@ -28,11 +28,22 @@ import skytile.world.Disk;
  * an upstream gives one that is as new as its rows.
  */
 final class MirrorOutlook {
+  /** The mirror's last exposure at some time. */
+  private record Held(long exposureId, long atNanos) {}
+
   private final Disk disk;
   private final DiskWrites writes;
   private Optional<Outlook> latest;
   private volatile Optional<Outlook> stored;
   private boolean isKeptTwice;
+
+  /**
+   * The rows up to this one are from before any loss that it has yet to hear of. It is stored as
+   * the outlook's last exposure.
+   */
+  private long settledThrough;
+
+  private Optional<Held> unsettled = Optional.empty();
   private Optional<ExposureRecord> lastExpected = Optional.empty();
   private CompletableFuture<Void> written = CompletableFuture.completedFuture(null);
 
@@ -40,7 +51,19 @@ final class MirrorOutlook {
   MirrorOutlook(Disk disk, RegisterStore register, DiskWrites writes) {
     this.disk = disk;
     this.writes = writes;
-    latest = OutlookFiles.read(disk, register);
+    // After a rewind, other rows may come under the later ids.
+    long end = register.end().exposureId();
+    latest =
+        OutlookFiles.read(disk, register)
+            .map(
+                it ->
+                    new Outlook(
+                        Math.min(it.lastSaved(), end),
+                        it.edition(),
+                        it.declared(),
+                        it.waiting(),
+                        cutAfter(end, it.losses())));
+    settledThrough = latest.map(Outlook::lastSaved).orElse(0L);
     stored = latest;
     isKeptTwice = latest.filter(it -> OutlookFiles.bothHold(disk, it)).isPresent();
   }
@@ -80,7 +103,7 @@ final class MirrorOutlook {
         new Edition(Math.max(newest, own.edition().recipe()), current.edition().columns()),
         current.declared(),
         Stream.concat(own.waiting().stream(), current.waiting().stream()).distinct(),
-        sum(own.losses(), theirs.losses()));
+        sum(latest.map(Outlook::losses).orElse(List.of()), cutAfter(lastHeld, theirs.losses())));
     return true;
   }
 
@@ -93,10 +116,22 @@ final class MirrorOutlook {
             keep(own.edition(), own.declared(), own.waiting().stream(), sum(own.losses(), theirs)));
   }
 
-  private static List<Loss> sum(List<Loss> own, List<Loss> theirs) {
+  /** Hears that it has all the losses that the cluster had at some time. */
+  void wasCompleteAt(long asOfNanos, long nowNanos, long lastHeld) {
+    if (unsettled.filter(it -> it.atNanos() - asOfNanos > 0).isEmpty()) {
+      unsettled.ifPresent(it -> settledThrough = it.exposureId());
+      unsettled = Optional.of(new Held(lastHeld, nowNanos));
+    }
+  }
+
+  private static List<Loss> cutAfter(long exposureId, List<Loss> losses) {
+    return losses.stream().map(it -> it.cutAfter(exposureId)).toList();
+  }
+
+  private List<Loss> sum(List<Loss> own, List<Loss> theirs) {
     List<Loss> sum = new ArrayList<>(own.size() < theirs.size() ? theirs : own);
     for (int at = 0; at < Math.min(own.size(), theirs.size()); at++) {
-      sum.set(at, own.get(at).or(theirs.get(at)));
+      sum.set(at, own.get(at).orAfter(settledThrough, theirs.get(at)));
     }
     return List.copyOf(sum);
   }
@@ -159,7 +194,7 @@ final class MirrorOutlook {
                     !(it instanceof Rider.NewColumn(Column column))
                         || edition.columns().contains(column))
             .toList();
-    write(new Outlook(0, edition, declared, waiting, losses));
+    write(new Outlook(losses.isEmpty() ? 0 : settledThrough, edition, declared, waiting, losses));
   }
 
   private void write(Outlook next) {

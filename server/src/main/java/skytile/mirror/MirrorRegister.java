@@ -25,6 +25,7 @@ import skytile.save.ledger.RegisterView;
 import skytile.save.register.RegisterKeeper;
 import skytile.save.register.RegisterSource;
 import skytile.save.register.RegisterStore;
+import skytile.store.replica.Tiling;
 import skytile.world.BadInput;
 import skytile.world.Disk;
 import skytile.world.Watch;
@@ -59,6 +60,7 @@ final class MirrorRegister {
     keeper = new RegisterKeeper(world, storage.register(), upstream);
     Optional<Charter> stored = CharterFile.read(disk);
     fitsData = stored.isPresent() ? _ -> true : CharterEvidence.read(storage);
+    stored.ifPresent(it -> Tiling.require(storage.shards(), it));
     stored.ifPresent(this::found);
   }
 
@@ -94,6 +96,10 @@ final class MirrorRegister {
   CompletableFuture<Boolean> hear(int nextRecipe, Outlook theirs) {
     boolean isKnown = outlook.hear(nextRecipe, theirs, end().exposureId());
     return outlook.sync().thenRun(watch()::signal).thenApply(_ -> isKnown);
+  }
+
+  void hadAllLossesAt(long asOfNanos, long nowNanos) {
+    outlook.wasCompleteAt(asOfNanos, nowNanos, end().exposureId());
   }
 
   void hearOfLosses(List<Loss> theirs) {

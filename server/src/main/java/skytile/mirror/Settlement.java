@@ -28,6 +28,7 @@ import skytile.save.ledger.RowQuery;
 import skytile.save.ledger.StoredHistory;
 import skytile.save.register.RegisterStore;
 import skytile.save.register.RegisterSummary;
+import skytile.store.replica.Tiling;
 import skytile.store.shard.CorruptData;
 import skytile.store.shard.ShardStore;
 import skytile.wire.Wire;
@@ -75,6 +76,7 @@ public final class Settlement {
     charter =
         CharterFile.read(storage.notes())
             .orElseThrow(() -> new BadInput("this mirror has no charter of a survey." + REMEDY));
+    Tiling.require(storage.shards(), charter);
     stored = storage.shards().history();
     outlook = OutlookFiles.read(storage.notes(), register);
     vouched =

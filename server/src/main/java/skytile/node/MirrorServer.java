@@ -29,6 +29,7 @@ import skytile.serve.http.HttpLimits;
 import skytile.serve.http.HttpServer;
 import skytile.serve.http.Route;
 import skytile.store.replica.TileSettings;
+import skytile.store.replica.Tiling;
 import skytile.store.shard.SegmentStore;
 import skytile.world.BadInput;
 import skytile.world.Disk;
@@ -97,6 +98,8 @@ public final class MirrorServer {
                 Version.NUMBER,
                 options.address()));
     mirror.start();
+    Tiling.labelOnceProved(
+        world, mirror.ledger(), mirror.follower().tiles(), new FolderDisk(folder.shards()));
     Frontend frontend =
         new Frontend(
             world,

@@ -41,7 +41,9 @@ import skytile.serve.backup.LoadCheck;
 import skytile.serve.http.HttpLimits;
 import skytile.serve.http.HttpServer;
 import skytile.serve.http.Route;
+import skytile.store.replica.Tiling;
 import skytile.store.shard.SegmentStore;
+import skytile.store.shard.Store;
 import skytile.world.BadInput;
 import skytile.world.Disk;
 import skytile.world.FolderDisk;
@@ -72,6 +74,8 @@ final class Node {
     data.requireNoLoadUnderWay();
     SpillFiles.keepIn(data.root(), Wiring.reserveBytes(settings));
     Disk shards = new FolderDisk(data.shards());
+    Store store = new SegmentStore(shards, Wiring.reserveBytes(settings));
+    Tiling.require(store, settings.charter());
     boolean warmsUp = settings.get(Setting.WARM_UP) && !endsAnOutage(settings, shards);
     Member self = settings.self();
     ProcessMetrics metrics = new ProcessMetrics(data.root().toFile());
@@ -81,12 +85,14 @@ final class Node {
         new Services(
             world,
             network(self.peerPort()),
-            new SegmentStore(shards, Wiring.reserveBytes(settings)),
+            store,
             new RegisterStore(new FolderDisk(data.register()), RegisterStore.PAGE_ROWS),
             new FolderDisk(data.exposures()),
             _ -> log,
             Wiring.services(settings, shards));
-    services.start(LoadCheck.start(world, services.ledger(), shards));
+    services.start(
+        LoadCheck.start(world, services.peers(), services.ledger(), settings.founders(), shards));
+    Tiling.labelOnceProved(world, services.ledger(), services.follower().tiles(), shards);
     frontend =
         new Frontend(
             world,

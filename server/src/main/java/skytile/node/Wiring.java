@@ -18,6 +18,7 @@ import skytile.node.settings.SettingsFile;
 import skytile.publish.kafka.KafkaSettings;
 import skytile.publish.kafka.Topic;
 import skytile.publish.stream.StreamLimits;
+import skytile.save.access.HistoryCheck;
 import skytile.save.files.FileSettings;
 import skytile.save.ledger.BacklogBound;
 import skytile.save.ledger.Command;
@@ -26,6 +27,8 @@ import skytile.save.raft.LogState;
 import skytile.save.raft.RatisLog;
 import skytile.serve.backup.BackupContents;
 import skytile.store.replica.TileSettings;
+import skytile.store.shard.SegmentStore;
+import skytile.world.BadInput;
 import skytile.world.Disk;
 
 /** What a node's settings mean for each of its parts. */
@@ -81,7 +84,7 @@ public final class Wiring {
                         new Controller.Founding(
                             new Command.Found(firstMap(settings), it.base(), it.outlook()),
                             it.register()))
-                .orElseGet(() -> new Controller.Founding(firstMap(settings))),
+                .orElseGet(() -> emptyFounding(settings, shards)),
         settings.replication(),
         new BacklogBound(
             settings.get(Setting.MAX_BACKLOG_EXPOSURES),
@@ -100,6 +103,18 @@ public final class Wiring {
         StreamLimits.at(MemoryShare.PROCESS_MIB),
         MatchSizes.USUAL,
         MemoryShare.PROCESS_MIB);
+  }
+
+  /** Without {@code contents}, a load would otherwise found an empty survey for good. */
+  private static Controller.Founding emptyFounding(Settings settings, Disk shards) {
+    long held = new SegmentStore(shards).history().furthest();
+    if (held > 0) {
+      throw new BadInput(
+          HistoryCheck.lost(held).getMessage()
+              + " Nothing was founded. If a load, a restore or a promotion filled it, its file"
+              + " shards/contents is missing. A promoted mirror's folder has a copy.");
+    }
+    return new Controller.Founding(firstMap(settings));
   }
 
   static long reserveBytes(Settings settings) {

@@ -3,7 +3,10 @@ package skytile.mirror;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import skytile.exposure.Band;
@@ -17,6 +20,7 @@ import skytile.exposure.HistoryDigest;
 import skytile.exposure.Premises;
 import skytile.exposure.RegisterRow;
 import skytile.exposure.Rider;
+import skytile.save.ledger.Loss;
 import skytile.save.ledger.Outlook;
 import skytile.save.register.RegisterStore;
 import skytile.save.register.Registers;
@@ -82,6 +86,42 @@ class MirrorOutlookTest {
   void oneFromBeforeItsLastRowDoesNotStandInForALostOne() {
     assertThat(outlook.hear(3, waiting(4, REAL), 5)).isFalse();
     assertThat(outlook.hear(3, waiting(5, REAL), 5)).isTrue();
+  }
+
+  /** Each restore is from before all earlier losses, so the cluster lists only its own. */
+  @Test
+  void aRowIsHeldAgainstTheLossThatItWasSavedAfterThoughTheClusterHasForgottenThat() {
+    SplittableRandom random = new SplittableRandom(1);
+    Map<ExposureRecord, Boolean> doubts = new HashMap<>();
+    long last = 0;
+    long nanos = 0;
+    for (int restore = 1; restore <= 20; restore++) {
+      Loss loss = new Loss(61_000 + 10 * restore, last + random.nextInt(3));
+      Outlook theirs = Outlook.EARLIER.after(loss);
+      if (restore > 1) {
+        doubts.put(row(++last, loss.mjd() - 1), true); // it overtakes the news
+      }
+      for (int count = 0; count < 6; count++) {
+        outlook.hear(3, theirs, last);
+        outlook.wasCompleteAt(++nanos, nanos, last);
+        if (count < 4) {
+          ExposureRecord next = row(++last, loss.mjd() + random.nextInt(-1, 4));
+          doubts.put(next, loss.mayHaveTaken(next));
+        }
+      }
+
+      Loss kept = synced(last).losses().getFirst();
+      doubts.forEach((row, isInDoubt) -> assertThat(kept.mayHaveTaken(row)).isEqualTo(isInDoubt));
+      assertThat(kept.keeps(new Loss(61_010, 0))).isTrue();
+    }
+    MirrorOutlook rewound =
+        new MirrorOutlook(disk, register, new DiskWrites(Registers.worldOn(clock)));
+    assertThat(rewound.asOf(0).orElseThrow().losses().getFirst().mayHaveTaken(row(4, 61_100)))
+        .isTrue();
+  }
+
+  private static ExposureRecord row(long id, double mjd) {
+    return ExposureRecord.of(Exposure.blank(id, mjd, Band.R, 0), 3);
   }
 
   private Outlook synced(long lastHeld) {

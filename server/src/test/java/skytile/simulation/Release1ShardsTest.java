@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.AfterEach;
@@ -150,6 +151,31 @@ class Release1ShardsTest {
         .forEach(it -> assertThat(wrong.disk.read(it).get()).isEqualTo(before.read(it).get()));
     rest(120);
     assertServe(site.machines.stream().filter(it -> it != wrong).toList());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 1", "0, 2", "1, 3", "3, 4"})
+  void twoNodesWithAnotherHistoryStopAndTheOtherThreeServe(int first, int second) {
+    site.close();
+    site = founders(5);
+    Release1Survey other = Release1Survey.crowded(1, 6, 60);
+    Arrays.fill(other.exposures().get(3).flux(), 7);
+    List<Machine> wrong = List.of(site.machines.get(first), site.machines.get(second));
+    upgrade(
+        (machine, shards) ->
+            (wrong.contains(machine) ? other : survey).write(charter(), shards, machine.disk));
+
+    for (int stopped = 0; stopped < wrong.size(); stopped++) {
+      assertThatThrownBy(() -> rest(120))
+          .isInstanceOf(BadInput.class)
+          .hasMessageContaining("exposure 8 has other detections");
+    }
+    for (Machine machine : wrong) {
+      assertThat(machine.services.shards().reports()).allMatch(it -> it.applied() == 0);
+      machine.life.kill();
+    }
+    rest(120);
+    assertServe(site.machines.stream().filter(it -> !wrong.contains(it)).toList());
   }
 
   /** Starts every machine again, with the survey in its log and these shards on its disk. */

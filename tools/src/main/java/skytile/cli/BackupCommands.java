@@ -94,7 +94,7 @@ abstract class BackupCommands extends Subcommand implements Callable<Integer> {
         }
         try (Preload preload =
             contents.fits(charter) ? Preload.resume(nodes, contents) : Preload.begin(nodes)) {
-          preload.requireNoOther(contents);
+          preload.requireNoOther(contents.after(loss()));
           List<RegisterStore> registers = preload.registers();
           snapshot.copyRegister(registers);
           // That takes cores, while the shards take the disk.
@@ -118,11 +118,15 @@ abstract class BackupCommands extends Subcommand implements Callable<Integer> {
             Resharding.copy(snapshot, charter, preload.targets());
           }
           indexed.join();
-          Loss loss = Loss.at(System.currentTimeMillis(), lastLost.id());
-          preload.commit(contents.withCharter(charter).after(loss));
+
+          preload.commit(contents.withCharter(charter).after(loss()));
         }
         return "Restored " + contents.describe() + ". " + options.nextStep();
       }
+    }
+
+    private Loss loss() {
+      return Loss.at(System.currentTimeMillis(), lastLost.id());
     }
   }
 

@@ -53,7 +53,12 @@ public record Outlook(
                         || of.exposureId() > exposureId
                         || isHeld.test(of))
             .toList();
-    return new Outlook(exposureId, edition, declaredThrough(exposureId), again, losses);
+    return new Outlook(
+        exposureId,
+        edition,
+        declaredThrough(exposureId),
+        again,
+        losses.stream().map(it -> it.cutAfter(exposureId)).toList());
   }
 
   public Outlook after(Loss loss) {

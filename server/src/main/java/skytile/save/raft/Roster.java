@@ -1,5 +1,6 @@
 package skytile.save.raft;
 
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
@@ -101,7 +102,11 @@ final class Roster {
   private List<Member> stored() {
     try {
       return disk.read(FILE)
-          .flatMap(bytes -> Envelope.decode(Stored.class, bytes, "the log's folder"))
+          .map(
+              bytes ->
+                  Envelope.decode(Stored.class, bytes, "the log's folder")
+                      .orElseThrow(
+                          () -> new UncheckedIOException(new IOException("it fails its checksum"))))
           .map(Stored::members)
           .orElse(List.of());
     } catch (UncheckedIOException e) {

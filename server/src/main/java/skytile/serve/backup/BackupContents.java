@@ -1,8 +1,10 @@
 package skytile.serve.backup;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import skytile.alert.Recipe;
 import skytile.cluster.Charter;
@@ -32,6 +34,8 @@ import skytile.world.Disk;
  *     position: all in format 1, and otherwise the last on a node that was spared a star grid
  * @param fromId where those start, or 0 if none is left out
  * @param outlook of a backup from release 4 on, and after a restore with that loss
+ * @param holders the nodes among which a machine that loaded by itself divided the shards, from
+ *     release 4.1 on
  */
 public record BackupContents(
     Charter charter,
@@ -39,11 +43,13 @@ public record BackupContents(
     long exposures,
     long fromId,
     List<ExposureRecord> register,
-    Optional<Outlook> outlook) {
+    Optional<Outlook> outlook,
+    List<Integer> holders) {
   public static final String FILE = "contents";
 
   public static BackupContents empty(Charter charter) {
-    return new BackupContents(charter, Optional.empty(), 0, 0, List.of(), Optional.empty());
+    return new BackupContents(
+        charter, Optional.empty(), 0, 0, List.of(), Optional.empty(), List.of());
   }
 
   public static Optional<BackupContents> read(Disk folder) {
@@ -98,12 +104,12 @@ public record BackupContents(
     }
     Register.Base raised = new Register.Base(next, alerts().plus(next.exposure()), riders);
     return new BackupContents(
-        charter, Optional.of(raised), exposures + 1, fromId, register, outlook);
+        charter, Optional.of(raised), exposures + 1, fromId, register, outlook, holders);
   }
 
   /** With exposures that are in the shards alone. */
   public BackupContents sparing(long firstId, List<ExposureRecord> rest) {
-    return new BackupContents(charter, base, exposures, firstId, rest, outlook);
+    return new BackupContents(charter, base, exposures, firstId, rest, outlook, holders);
   }
 
   private AlertCounts alerts() {
@@ -118,11 +124,16 @@ public record BackupContents(
   }
 
   public BackupContents withCharter(Charter other) {
-    return new BackupContents(other, base, exposures, fromId, register, outlook);
+    return new BackupContents(other, base, exposures, fromId, register, outlook, holders);
+  }
+
+  public BackupContents dividedAmong(List<Integer> nodes) {
+    return new BackupContents(charter, base, exposures, fromId, register, outlook, nodes);
   }
 
   public BackupContents with(Outlook next) {
-    return new BackupContents(charter, base, exposures, fromId, register, Optional.of(next));
+    return new BackupContents(
+        charter, base, exposures, fromId, register, Optional.of(next), holders);
   }
 
   /** What a restore of this leaves. */
@@ -130,12 +141,29 @@ public record BackupContents(
     return with(outlook.orElse(Outlook.EARLIER).after(loss));
   }
 
+  /** An order, in words, that awaits an exposure here and is unknown there. */
+  public Optional<String> orderLackedBy(BackupContents other) {
+    Set<String> known = new HashSet<>();
+    other.waiting().forEach(it -> known.add(it.label()));
+    other.base.ifPresent(rows -> rows.riders().forEach(it -> known.add(it.rider().label())));
+    return waiting().stream()
+        .map(Rider::label)
+        .filter(it -> !known.contains(it))
+        .findFirst()
+        .map(Rider::describe);
+  }
+
+  List<Rider> waiting() {
+    return outlook.map(Outlook::waiting).orElse(List.of());
+  }
+
+  public List<Loss> losses() {
+    return outlook.map(Outlook::losses).orElse(List.of());
+  }
+
   /** That of its last loss, or 0. */
   public long lastLostId() {
-    return outlook.stream()
-        .flatMap(it -> it.losses().stream())
-        .mapToLong(Loss::lastLostId)
-        .reduce(0, (_, later) -> later);
+    return losses().stream().mapToLong(Loss::lastLostId).reduce(0, (_, later) -> later);
   }
 
   /** Whether the release that decided its last exposure would give later ones other alerts. */

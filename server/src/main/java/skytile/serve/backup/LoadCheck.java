@@ -6,9 +6,16 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import skytile.cluster.ClusterMap;
+import skytile.cluster.FeatureLevel;
+import skytile.cluster.Member;
+import skytile.cluster.Peers;
+import skytile.cluster.Request;
+import skytile.cluster.Timeouts;
 import skytile.exposure.ExposureRecord;
-import skytile.save.access.LedgerClient;
+import skytile.save.access.ClusterLedger;
 import skytile.save.ledger.Lineage;
+import skytile.save.ledger.Loss;
 import skytile.store.shard.CorruptData;
 import skytile.store.shard.SegmentStore;
 import skytile.store.shard.ShardStore;
@@ -23,9 +30,16 @@ import skytile.world.World;
  * Each machine loads by itself, so one may have been given other exposures than the one that
  * founded the cluster. Shards that hold the start of the register are right, and merely behind; any
  * others stop the node. A load cannot always know its digest, so shards that pass are stamped here,
- * unless release 1 loaded them.
+ * unless release 1 loaded them. Orders and a last lost id that only this machine was given are
+ * handed to the cluster.
  */
 public final class LoadCheck {
+  /**
+   * Asks which founders hold tiles, by that node's settings. It needs {@link
+   * FeatureLevel#RECOVERY}.
+   */
+  public record GetHolders() implements Request<List<Integer>> {}
+
   private static final Logger LOG = LoggerFactory.getLogger(LoadCheck.class);
   private static final int PAGE = 1000;
   private static final int MOST_FAILURES = 60;
@@ -33,25 +47,34 @@ public final class LoadCheck {
   private static final Duration PAUSE_AFTER_FAILURE = Duration.ofSeconds(1);
 
   private final World world;
-  private final LedgerClient ledger;
+  private final Peers peers;
+  private final ClusterLedger ledger;
   private final Disk folder;
   private final BackupContents loaded;
   private final CompletableFuture<Void> passed = new CompletableFuture<>();
   private int failures;
 
-  private LoadCheck(World world, LedgerClient ledger, Disk folder, BackupContents loaded) {
+  private LoadCheck(
+      World world, Peers peers, ClusterLedger ledger, Disk folder, BackupContents loaded) {
+    this.peers = peers;
     this.world = world;
     this.ledger = ledger;
     this.folder = folder;
     this.loaded = loaded;
   }
 
+  public static List<Integer> holdersAmong(List<Member> founders) {
+    return founders.stream().filter(Member::holdsTiles).map(Member::id).sorted().toList();
+  }
+
   /** Completes once the shards in the folder may be used: at once, if they were checked before. */
-  public static CompletableFuture<Void> start(World world, LedgerClient ledger, Disk folder) {
+  public static CompletableFuture<Void> start(
+      World world, Peers peers, ClusterLedger ledger, List<Member> founders, Disk folder) {
+    peers.handle(GetHolders.class, _ -> CompletableFuture.completedFuture(holdersAmong(founders)));
     return BackupContents.read(folder)
         .map(
             loaded -> {
-              LoadCheck check = new LoadCheck(world, ledger, folder, loaded);
+              LoadCheck check = new LoadCheck(world, peers, ledger, folder, loaded);
               world.loop().execute(() -> check.compareFrom(0));
               return check.passed;
             })
@@ -95,7 +118,59 @@ public final class LoadCheck {
       compareFrom(row);
       return;
     }
-    finish();
+    reconcile();
+  }
+
+  private void reconcile() {
+    Futures.listen(
+        world.loop(),
+        ledger.freshMap().thenCompose(map -> handOn(map).thenCompose(_ -> compareHolders(map))),
+        _ -> finish(),
+        failure -> {
+          if (failure instanceof BadInput refusal) {
+            throw new BadInput(
+                "this node was loaded unlike the one that founded the cluster: "
+                    + refusal.getMessage()
+                    + ". Move its data away, and load it again with the same input and settings as"
+                    + " that one.");
+          }
+          world.loop().schedule(PAUSE, this::reconcile);
+        });
+  }
+
+  /** Backups of the same exposures differ if an order came between them. */
+  private CompletableFuture<?> handOn(ClusterMap map) {
+    if (!map.has(FeatureLevel.EDITIONS) || loaded.outlook().isEmpty()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    long lastLostId = lastLostId(loaded.losses());
+    return ledger
+        .add(loaded.waiting())
+        .thenCompose(
+            theirs ->
+                lastLostId > lastLostId(theirs.losses())
+                    ? ledger.stateLastLost(lastLostId)
+                    : CompletableFuture.completedFuture(theirs));
+  }
+
+  private static long lastLostId(List<Loss> losses) {
+    return losses.stream().mapToLong(Loss::lastLostId).reduce(0, Math::max);
+  }
+
+  private CompletableFuture<Void> compareHolders(ClusterMap map) {
+    if (!map.has(FeatureLevel.RECOVERY) || loaded.holders().isEmpty()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return ledger
+        .ownStatus()
+        .thenComposeAsync(
+            status -> peers.call(status.leader(), new GetHolders(), Timeouts.ANSWER), world.loop())
+        .thenAccept(
+            theirs ->
+                BadInput.require(
+                    theirs.equals(loaded.holders()),
+                    "it divided the shards among the nodes %s, and the leader's settings have %s, so some may be on no node"
+                        .formatted(loaded.holders(), theirs)));
   }
 
   /** A later load may replace shards that lie beside the contents, so that file goes first. */

@@ -63,7 +63,8 @@ public final class PromotedContents {
             rows.totals().exposures(),
             0,
             List.of(),
-            Optional.of(outlook))
+            Optional.of(outlook),
+            List.of())
         .after(loss);
   }
 }

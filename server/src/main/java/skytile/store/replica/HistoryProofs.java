@@ -61,11 +61,7 @@ final class HistoryProofs {
   private final Map<Replica, Claim> toMigrate = new LinkedHashMap<>();
   private boolean isMigrating;
 
-  /**
-   * A mismatch does not say whose shard is wrong, so each further migration does without another of
-   * the peers that it may have come from. Once the sound nodes have passed, the wrong one knows.
-   */
-  private int shunned = -1;
+  private final Suspects search = new Suspects();
 
   HistoryProofs(
       Peers peers,
@@ -180,7 +176,7 @@ final class HistoryProofs {
         "{} shards of release 1 serve nothing until exposures up to {} have been decided again",
         claims.size(),
         through);
-    UnprovedSurvey survey = new UnprovedSurvey(self, shunned, loop, ledger, replicas);
+    UnprovedSurvey survey = new UnprovedSurvey(self, search.shunned(), loop, ledger, replicas);
     Charter charter = ledger.map().orElseThrow().charter();
     Futures.listen(
         loop,
@@ -189,8 +185,7 @@ final class HistoryProofs {
           if (mismatch.isPresent()) {
             SortedSet<Integer> suspects = survey.unprovedPeers();
             refuse(mismatch.get(), suspects);
-            shunned =
-                suspects.stream().filter(it -> it > shunned).findFirst().orElse(suspects.first());
+            search.mismatchAmong(suspects);
           } else {
             claims.keySet().removeIf(replica -> !survey.wasOwn(replica.shard));
             claims.forEach(this::pass);

@@ -38,7 +38,7 @@ public final class UnprovedSurvey implements Migration.Survey {
       new ReplicaCalls.Patience(Duration.ofSeconds(20), Duration.ofSeconds(30));
 
   private final int self;
-  private final int shunned;
+  private final Set<Integer> shunned;
   private final Scheduler loop;
   private final LedgerClient ledger;
   private final ReplicaCalls replicas;
@@ -47,9 +47,9 @@ public final class UnprovedSurvey implements Migration.Survey {
   private final Set<Integer> readElsewhere = new HashSet<>();
   private final SortedSet<Integer> unprovedPeers = new TreeSet<>();
 
-  /** The shunned peer is read only for what no other gives. */
+  /** A shunned peer is read only for what no other gives. */
   UnprovedSurvey(
-      int self, int shunned, Scheduler loop, LedgerClient ledger, ReplicaCalls replicas) {
+      int self, Set<Integer> shunned, Scheduler loop, LedgerClient ledger, ReplicaCalls replicas) {
     this.self = self;
     this.shunned = shunned;
     this.loop = loop;

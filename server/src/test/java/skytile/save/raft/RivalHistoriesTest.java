@@ -117,14 +117,19 @@ class RivalHistoriesTest {
     }
   }
 
-  @Test
-  void aLoneVoterWaitsWhileItCannotReadWhoElseMayVote() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLoneVoterWaitsWhileItCannotReadWhoElseMayVote(boolean isDamaged) throws IOException {
     try (Voters voters = new Voters(root, 1)) {
       voters.assertNothingLost(0);
       voters.stop(0);
       voters.reboot(0);
       Path roster = voters.folder(0).resolve("members");
-      Files.createDirectory(roster);
+      if (isDamaged) {
+        Files.write(roster, new byte[40]);
+      } else {
+        Files.createDirectory(roster);
+      }
 
       Node first = voters.start(0);
       voters.assertNoLeader();

@@ -1,0 +1,153 @@
+package skytile.archive;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static skytile.archive.ArchiveEndToEndTest.clientOf;
+import static skytile.archive.ArchiveEndToEndTest.fails;
+import static skytile.archive.ArchiveEndToEndTest.start;
+import static skytile.archive.ArchiveEndToEndTest.succeeds;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import skytile.client.Client;
+import skytile.cluster.Charter;
+import skytile.deployment.ClusterFolder;
+import skytile.deployment.LocalCluster;
+import skytile.deployment.LocalSetup;
+import skytile.exposure.Band;
+import skytile.exposure.Column;
+import skytile.exposure.Edition;
+import skytile.exposure.Exposure;
+import skytile.exposure.Rider;
+import skytile.node.DataFolder;
+import skytile.node.Ports;
+import skytile.node.settings.Settings;
+import skytile.save.ledger.Outlook;
+import skytile.serve.backup.BackupContents;
+import skytile.serve.backup.BackupRoutes;
+import skytile.world.Disk;
+import skytile.world.FolderDisk;
+import skytile.world.LongRun;
+
+/** Machines whose loads or restores differ in anything but their exposures. */
+@LongRun
+@Timeout(300)
+@Execution(ExecutionMode.CONCURRENT)
+class UnlikeLoadsEndToEndTest {
+  @TempDir Path root;
+  private Path dir;
+
+  @Test
+  void theClusterGetsTheOrdersAndTheLastLostIdThatItsFounderLacked() throws Exception {
+    Path backup = Files.createDirectory(root.resolve("backup"));
+    LoadedBackup.write(
+        new Charter(10, 2, 2, 1),
+        Stream.of(Exposure.blank(1, 61_001, Band.R, 0)),
+        List.of(),
+        backup,
+        FolderDisk::new);
+    create("restored", 4); // the last is no voter, and so not the founder
+    succeeds("restore", backup, "--dir", dir);
+    Disk later = new FolderDisk(backup);
+    Rider column = new Rider.NewColumn(Column.parse("rel:float"));
+    BackupContents.read(later)
+        .orElseThrow()
+        .with(
+            new Outlook(1, Edition.of(3, Stream.of(column)), List.of(), List.of(column), List.of()))
+        .write(later);
+    succeeds("restore", backup, "--settings", settings(3).file(), "--last-lost", 9);
+    assertThat(fails("restore", backup, "--settings", settings(3).file()))
+        .contains("--last-lost 9");
+    assertThat(fails("restore", shards(0), "--settings", settings(3).file(), "--last-lost", 9))
+        .contains("the column rel");
+
+    try (LocalCluster cluster = start(dir);
+        Client client = clientOf(dir);
+        Client admin = new Client(client.endpoints().withToken(cluster.adminToken()))) {
+      while (Files.exists(shards(3).resolve(BackupContents.FILE))) {
+        Thread.sleep(50);
+      }
+      BackupContents now = BackupRoutes.snapshot(new AdminPost(admin)).contents();
+      assertThat(now.outlook().orElseThrow().waiting()).containsExactly(column);
+      assertThat(now.lastLostId()).isEqualTo(9);
+    }
+  }
+
+  @Test
+  void aMachineThatDividedTheShardsAmongOtherNodesStops() throws Exception {
+    create("apart", 3);
+    Settings planned = settings(1);
+    planned.with(Map.of("founders", "2", "replicas", "2")).write();
+    for (int node = 0; node < 3; node++) {
+      succeeds("load", "files", table(), "--settings", settings(node).file());
+    }
+    planned.write();
+
+    assertThatThrownBy(() -> start(dir).close()).hasMessageContaining("among the nodes [0, 1]");
+  }
+
+  @Test
+  void aLoadThatHasLostItsContentsFoundsNothingUntilTheyAreBackAndIsThenLabelled()
+      throws Exception {
+    create("loaded", 1);
+    succeeds("load", "files", table(), "--dir", dir);
+    Path contents = shards(0).resolve(BackupContents.FILE);
+    Path kept = Files.move(contents, root.resolve("kept"));
+    assertThatThrownBy(() -> start(dir).close()).hasMessageContaining("shards/contents is missing");
+
+    Files.move(kept, contents);
+
+    try (var _ = start(dir);
+        Client client = clientOf(dir)) {
+      assertThat(client.status().lastSaved()).isOne();
+      while (Files.notExists(shards(0).resolve("tile-order-10-shards-2"))) {
+        Thread.sleep(50);
+      }
+    }
+    Files.move(
+        shards(0).resolve("tile-order-10-shards-2"), shards(0).resolve("tile-order-10-shards-4"));
+    assertThatThrownBy(() -> start(dir).close())
+        .hasMessageContaining("another tile order or number of shards");
+  }
+
+  private void create(String name, int nodes) throws IOException {
+    dir = root.resolve(name);
+    LocalSetup.create(
+        dir,
+        nodes,
+        Ports.freeBase(nodes),
+        Map.of(
+            "warm-up",
+            "false",
+            "shards",
+            "2",
+            "match-radius-arcsec",
+            "2",
+            "marks-dir",
+            "marks",
+            "memory-mib",
+            "1024"));
+  }
+
+  private Path table() throws IOException {
+    return Files.writeString(
+        root.resolve("e1.csv"), "exposureId,mjd,band,ra,dec,flux,fluxErr\n1,61001,r,10,10,100,1\n");
+  }
+
+  private Settings settings(int node) throws IOException {
+    return new ClusterFolder(dir).node(node);
+  }
+
+  private Path shards(int node) throws IOException {
+    return DataFolder.shardsOf(settings(node));
+  }
+}
