@@ -59,8 +59,18 @@ final class ColumnNames {
     }
     // A plain MJD is often an exposure's start, so a name that says "middle" goes before it.
     int middle =
-        field == Field.MJD ? byKey(columns, field.label(), field.aliasKeys(), part) : Row.ABSENT;
+        field == Field.MJD && !isExport(columns)
+            ? byKey(columns, field.label(), field.aliasKeys(), part)
+            : Row.ABSENT;
     return middle == Row.ABSENT ? find(columns, field.label(), field.aliasKeys(), part) : middle;
+  }
+
+  /** Its mjd is the saved time, and any other is one of the survey's own columns. */
+  private static boolean isExport(List<Column> columns) {
+    return columns.stream()
+        .map(Column::name)
+        .toList()
+        .containsAll(List.of("objectId", "detectionId", "exposureId", "mjd", "withdrawn"));
   }
 
   private static int findViziers(List<Column> columns, Field field, UnaryOperator<String> part) {
