@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.apache.commons.io.function.IOConsumer;
 import skytile.limit.MemoryShare;
 import skytile.publish.lookup.ConePage;
@@ -32,9 +33,8 @@ final class ConeRoutes {
   private static final int MAX_VO_ROWS = 100_000;
   private static final int MAX_VO_PAGES = 30;
 
-  /** A longer table is sent as it is made. */
-  private static final int WHOLE_ROWS =
-      MemoryShare.rowsAt(MemoryShare.PROCESS_MIB, MAX_VO_ROWS / 2);
+  /** A longer table takes up to 30 MB while it is made, and so waits for its turn. */
+  private static final int SMALL_ROWS = 5000;
 
   private static final String VO_TYPE = "text/xml;content=x-votable";
   private static final List<String> VO_PARAMETERS = List.of("RA", "DEC", "SR", "MAXREC");
@@ -63,7 +63,8 @@ final class ConeRoutes {
   private final LedgerClient ledger;
   private final Lookups lookups;
   private final HandlerLimiter limiter = new HandlerLimiter("cone searches", 8);
-  private final LongAnswers longAnswers = new LongAnswers("answers of large cones");
+  private final HandlerLimiter largeTurns =
+      new HandlerLimiter("large tables of cones", Math.ceilDiv(MemoryShare.PROCESS_MIB, 512));
 
   ConeRoutes(LedgerClient ledger, Lookups lookups) {
     this.ledger = ledger;
@@ -118,10 +119,9 @@ final class ConeRoutes {
           var rows = ids.longStream().mapToObj(id -> Found.of(id, centre).cells()).iterator();
           VoTable.write(out, VoTable.Version.V1_1, "objects", COLUMNS, rows, overflows, warning);
         };
-    Map<String, String> headers = Map.of(FixedExposure.HEADER, Long.toString(asOf));
-    return ids.size() <= WHOLE_ROWS
-        ? new Response.Whole(200, VO_TYPE, headers, LongAnswer.whole(table))
-        : longAnswers.streamed(call, VO_TYPE, headers, table);
+    Supplier<byte[]> body = () -> LongAnswer.whole(table);
+    return Response.of(VO_TYPE, ids.size() > SMALL_ROWS ? largeTurns.pass(body) : body.get())
+        .withHeader(FixedExposure.HEADER, Long.toString(asOf));
   }
 
   /** The protocol forbids refusing a parameter that is not supported, so the answer names it. */
