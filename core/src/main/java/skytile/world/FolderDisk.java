@@ -26,12 +26,19 @@ public final class FolderDisk implements Disk {
   private static final int MAX_WRITE_BYTES = 1 << 19;
 
   private final Path folder;
+  private final OpenFiles openFiles;
 
   /** Finding it reads the whole table of mounts. */
   private final FileStore store;
 
   /** Makes the folder, durably, if it is not there. */
   public FolderDisk(Path folder) {
+    this(folder, OpenFiles.OF_PROCESS);
+  }
+
+  /** The same, with a bound of its own on open files. */
+  public FolderDisk(Path folder, OpenFiles openFiles) {
+    this.openFiles = openFiles;
     this.folder = folder.toAbsolutePath();
     try {
       make(this.folder);
@@ -72,9 +79,14 @@ public final class FolderDisk implements Disk {
 
   /** Renames a file or a folder within its file system, atomically and durably. */
   public static void move(Path from, Path to) throws IOException {
-    Files.move(from, to, StandardCopyOption.ATOMIC_MOVE);
+    rename(from, to, OpenFiles.OF_PROCESS);
     sync(to.resolveSibling("."));
     sync(from.resolveSibling("."));
+  }
+
+  private static void rename(Path from, Path to, OpenFiles openFiles) throws IOException {
+    openFiles.changeNames(
+        List.of(from, to), () -> Files.move(from, to, StandardCopyOption.ATOMIC_MOVE));
   }
 
   /** Makes the names in a folder, or the bytes of a file, durable. */
@@ -111,7 +123,7 @@ public final class FolderDisk implements Disk {
   @Override
   public Optional<Input> open(String name) {
     try {
-      return Optional.of(new FileInput(folder.resolve(name)));
+      return Optional.of(openFiles.open(folder.resolve(name)));
     } catch (NoSuchFileException _) {
       return Optional.empty();
     } catch (IOException e) {
@@ -121,12 +133,13 @@ public final class FolderDisk implements Disk {
 
   @Override
   public void rename(String from, String to) {
-    run(() -> Files.move(folder.resolve(from), folder.resolve(to), StandardCopyOption.ATOMIC_MOVE));
+    run(() -> rename(folder.resolve(from), folder.resolve(to), openFiles));
   }
 
   @Override
   public void delete(String name) {
-    run(() -> Files.deleteIfExists(folder.resolve(name)));
+    Path file = folder.resolve(name);
+    run(() -> openFiles.changeNames(List.of(file), () -> Files.deleteIfExists(file)));
   }
 
   @Override

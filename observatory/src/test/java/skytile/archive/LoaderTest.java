@@ -2,6 +2,8 @@ package skytile.archive;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -9,6 +11,7 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import skytile.association.Association;
 import skytile.association.KnownObjects;
 import skytile.association.Scenes;
@@ -27,7 +30,10 @@ import skytile.sky.Healpix;
 import skytile.store.shard.SegmentStore;
 import skytile.store.shard.ShardStore;
 import skytile.store.shard.Store;
-import skytile.world.KnownBug;
+import skytile.world.Disk;
+import skytile.world.FolderDisk;
+import skytile.world.OpenFiles;
+import skytile.world.OpenFilesTest;
 import skytile.world.SimulatedDisk;
 
 class LoaderTest {
@@ -130,12 +136,11 @@ class LoaderTest {
   }
 
   @Test
-  @KnownBug(value = "open-files-have-no-cap", fails = "[open files]")
-  void aLoadHoldsFewerFilesOpenThanItHasShards() {
+  void aLoadHoldsFewerFilesOpenThanItHasShards(@TempDir Path shardsFolder) throws IOException {
     Charter many = new Charter(13, 3, 128, 1);
     StarGrid grid = new StarGrid(50_000, 0);
     Exposure stars = grid.exposure(1, many, _ -> true);
-    SimulatedDisk disk = new SimulatedDisk(1);
+    Disk disk = new FolderDisk(shardsFolder, new OpenFiles(() -> 32));
     Loader.Target node =
         new Loader.Target(
             new SegmentStore(disk), IntStream.range(0, many.shards()).boxed().toList());
@@ -144,7 +149,7 @@ class LoaderTest {
       shards.append(stars, grid.decision(stars));
       shards.flush();
 
-      assertThat(disk.openFiles()).as("open files").isLessThan(many.shards());
+      assertThat(OpenFilesTest.descriptorsUnder(shardsFolder)).as("open files").isBetween(1L, 32L);
     }
   }
 

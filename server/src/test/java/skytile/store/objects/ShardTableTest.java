@@ -2,6 +2,8 @@ package skytile.store.objects;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -10,13 +12,17 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import skytile.alert.ObjectRows;
 import skytile.sky.Healpix;
 import skytile.sky.Ranges;
 import skytile.store.objects.TableRoom.Sizes;
-import skytile.world.KnownBug;
+import skytile.world.Disk;
+import skytile.world.FolderDisk;
+import skytile.world.OpenFiles;
+import skytile.world.OpenFilesTest;
 import skytile.world.SimulatedDisk;
 import skytile.world.Unavailable;
 
@@ -174,14 +180,15 @@ class ShardTableTest {
   }
 
   @Test
-  @KnownBug(value = "open-files-have-no-cap", fails = "[open files]")
-  void notEveryFileStaysOpen() {
+  void notEveryFileStaysOpen(@TempDir Path folder) throws IOException {
+    Disk real = new FolderDisk(folder, new OpenFiles(() -> 20));
+    tables = new ObjectTables(new TableRoom(real, () -> spareBytes, SMALL));
     survey = new ModelObjects(random, 16_000);
     survey.observe(survey.stars, 2);
     tend();
 
-    assertThat(disk.list()).hasSizeGreaterThan(50);
-    assertThat(disk.openFiles()).as("open files").isLessThan(disk.list().size());
+    assertThat(real.list()).hasSizeGreaterThan(50);
+    assertThat(OpenFilesTest.descriptorsUnder(folder)).as("open files").isBetween(1L, 20L);
   }
 
   private ObjectTables open(Sizes sizes) {
