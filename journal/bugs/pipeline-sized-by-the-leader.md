@@ -6,6 +6,6 @@
 
 **Fix.** The bound follows the least `memory-mib` in the map, as the largest exposure does.
 
-**What remains.** With over three owners the bound assumes that no node has more than about a third of the rows. Tiles of the default order are scattered far more evenly.
+**What remained.** With over three owners the bound [assumed even shares](matching-memory-wait.md).
 
 **Test.** `OwnerMatchingTest.noMoreRowsAreUnderWayThanTheSmallestNodeHasMemoryFor`. It checks the bound. The simulated nodes share one process's memory, so the wait itself was not shown.

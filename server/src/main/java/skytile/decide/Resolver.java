@@ -69,9 +69,6 @@ public final class Resolver {
   /** At the owners a batch is one exposure, and more steps overlap. */
   private static final int MAX_MATCHING_AT_OWNERS = 12;
 
-  /** So many owners carry {@link #leastBulk} between them, with room for uneven shares. */
-  private static final int OWNERS_A_BULK = 3;
-
   /** Of all batches together, unless there is only one. A row takes 80 bytes until its commit. */
   private static final int MAX_BULK = MemoryShare.maxDetections(MemoryShare.PROCESS_MIB);
 
@@ -310,14 +307,14 @@ public final class Resolver {
     return switch (venue) {
       case Venues.NotYet _ -> false;
       case Venues.AtLeader _ -> after <= MAX_BULK;
-      case AtOwners(Chain chain) ->
-          after <= leastBulk() * Math.ceilDiv(chain.owners().nodes().size(), OWNERS_A_BULK);
+      case AtOwners _ -> after <= leastBulk();
     };
   }
 
   /**
    * What the smallest node can carry. A later exposure holds its memory there while it waits for an
-   * earlier one, so all that are under way must fit together.
+   * earlier one, so all that are under way must fit together. More owners allow no more, since all
+   * rows may lie in one's tiles.
    */
   private long leastBulk() {
     int leastMib = stateMachine.ledger().map().orElseThrow().leastMemoryMib();

@@ -183,14 +183,34 @@ class OwnerMatchingTest {
         });
   }
 
+  private static int mibForTwoExposures() {
+    return IntStream.iterate(1, it -> it + 1)
+        .filter(it -> MemoryShare.maxDetections(it) >= 2 * ROWS)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  /** One of them may have all the rows. */
+  @Test
+  void manyOwnersHaveNoMoreRowsUnderWayThanOneHasMemoryFor() {
+    Site site =
+        sites(FeatureLevel.OWN).filter(it -> it.machines.size() >= 7).findFirst().orElseThrow();
+    site.memoryMib.put(2, mibForTwoExposures());
+    Backlog.of(
+        site,
+        backlog -> {
+          site.machines.forEach(machine -> machine.life.hangReads());
+          backlog.send();
+          site.timeline.rest(Duration.ofMillis(1500));
+          return assertThat(backlog.callsOf("Coordinate").count() * ROWS)
+              .isBetween(2L * ROWS, (long) MemoryShare.maxDetections(mibForTwoExposures()));
+        });
+  }
+
   /** Or later exposures could hold all of that node's memory while they wait for the first. */
   @Test
   void noMoreRowsAreUnderWayThanTheSmallestNodeHasMemoryFor() {
-    int mib =
-        IntStream.iterate(1, it -> it + 1)
-            .filter(it -> MemoryShare.maxDetections(it) >= 2 * ROWS)
-            .findFirst()
-            .orElseThrow();
+    int mib = mibForTwoExposures();
     Site site = threeNodes();
     site.memoryMib.put(2, mib);
     Backlog.of(
