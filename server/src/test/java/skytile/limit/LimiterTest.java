@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
@@ -69,6 +72,38 @@ class LimiterTest {
     take("other", 1);
     assertThat(flood).filteredOn(client -> client.isEvicted).isEqualTo(flood.subList(722, 724));
     assertThat(proxied).noneMatch(client -> client.isEvicted);
+  }
+
+  /** Their watchlists do not all fit, and each comes back whenever it is cut or refused. */
+  @Test
+  void clientsThatKeepComingBackSoonStopEvictingEachOther() {
+    for (int seed = 0; seed < 1500; seed++) {
+      SplittableRandom random = new SplittableRandom(seed);
+      limiter = new Limiter("things", 1024);
+      int addresses = random.nextInt(1, 6);
+      int proxied = random.nextInt(1, 4);
+      Map<Client, Integer> wanted = new LinkedHashMap<>();
+      for (int left = random.nextInt(4, 30); left > 0; left--) {
+        Client client =
+            new Client(random.nextInt(addresses) + "/" + random.nextInt(proxied), State.ACTIVE);
+        client.isEvicted = true;
+        wanted.put(client, 1 + random.nextInt(1 << random.nextInt(4, 11)));
+      }
+      int admitted = 1;
+      for (int round = 0; round < 12 && admitted > 0; round++) {
+        admitted = 0;
+        for (Client client : wanted.keySet().stream().filter(it -> it.isEvicted).toList()) {
+          try {
+            client.permit = limiter.take(client, wanted.get(client));
+            client.isEvicted = false;
+            admitted++;
+          } catch (Unavailable _) {
+            // It asks again in the next round.
+          }
+        }
+      }
+      assertThat(admitted).as("seed %s", seed).isZero();
+    }
   }
 
   @Test

@@ -77,6 +77,22 @@ class StreamSendingTest {
         new SplittableRandom(1));
   }
 
+  @Test
+  void soDoesOneThatStopsAmongManyMatches() {
+    expose(700, Duration.ofSeconds(5));
+    String cones = "ra,dec,name\n" + ("10,0," + "n".repeat(500) + "\n").repeat(1500);
+    Optional<Filter> list =
+        Optional.of(Watchlist.read(cones.getBytes(US_ASCII), OptionalDouble.of(400), true));
+    readThroughDrops(
+        List.of(
+            new Asked(list, _ -> new AvroContainer("deflate", false, true), ALONE),
+            new Asked(list, _ -> new AvroContainer("null", false, true), new Framing(false, 0, 2)),
+            new Asked(list, schema -> new ArrowStream(schema, false, false, true), ALONE),
+            new Asked(list, schema -> new JsonLines(schema, false, true), ALONE)),
+        new SplittableRandom(1));
+    assertThat(sender.rewinds()).isPositive();
+  }
+
   private void readThroughDrops(List<Asked> asked, SplittableRandom random) {
     List<byte[]> expected = asked.stream().map(it -> finish(open(it, last, () -> 0))).toList();
     assertThat(expected).allMatch(bytes -> bytes.length > 10_000);
