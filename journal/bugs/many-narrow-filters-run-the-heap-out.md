@@ -6,10 +6,11 @@
 
 **Fix.** The seats are grouped by filter first, and one pick is alive at a time.
 
-Two more things grew with the streams. Both were only read:
+Three more things grew with the streams. They were only read:
 
 - The rows that all filters pass in one sheet take up to 25 MB. The sheet's weight in its cache was capped, and fixed before a late sifting. `Siftings` now bounds them at half of the lane's cache, and a sheet that loses them runs its filters again.
   Giving the sheet its true weight lost: fewer would then fit than a convoy loads ahead, and they would push each other out before they were dealt.
+- A screened listing of one exposure counted as one call, though it may hold every row. It now counts as a plain one does.
 - An unfinished block that was dropped kept the ids of its alerts, about 60 KB for each Arrow stream. It now lets go of them.
 
 **Cost.** A map of the seats for each deal. It was not timed.

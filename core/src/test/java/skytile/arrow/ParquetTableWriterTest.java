@@ -36,8 +36,9 @@ class ParquetTableWriterTest {
         starts.add(at);
         at += table.batch(new byte[] {2, 4}, 2).get().length;
       }
+      long spilled = spill.size();
       table.end(footer);
-      assertThat(spill.size()).isGreaterThan(footer.size() / 2);
+      assertThat(spilled).isGreaterThan(footer.size() / 2);
     }
 
     assertThat(spill.isOpen()).isFalse();

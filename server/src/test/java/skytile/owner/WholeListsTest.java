@@ -18,7 +18,10 @@ import skytile.exposure.Band;
 import skytile.exposure.Chips;
 import skytile.exposure.Exposure;
 import skytile.exposure.Ids;
+import skytile.exposure.Slice;
+import skytile.exposure.Withdrawals;
 import skytile.exposure.Withdrawals.Withdrawal;
+import skytile.save.ledger.Lineage;
 import skytile.sky.Healpix;
 import skytile.store.shard.SegmentStore;
 import skytile.store.shard.ShardStore;
@@ -34,7 +37,9 @@ class WholeListsTest {
       Exposure rows = Exposure.blank(id, 61_000 + id, Band.R, twins);
       Arrays.setAll(rows.keys(), row -> row);
       long[] objects = LongStream.generate(() -> object).limit(twins).toArray();
-      store.append(List.of(ModelShard.slice(rows, objects, new byte[twins])), ModelShard.at(id));
+      store.append(
+          List.of(Slice.of(rows, objects, rows.rows(), new byte[twins], new int[0])),
+          Lineage.unstamped(id));
     }
     Recipe recipe = Recipe.of(3);
     Reading reading =

@@ -227,13 +227,16 @@ final class Sheets {
                               nanoTime.getAsLong() - startNanos));
                     });
           };
+      // A screen bounds the listing of several exposures, but may pass all of a single one.
+      long calls = 1 + span.rows() / rowsOfCall;
       return listings.get(
           key,
           asker.requester,
           all ->
               span.screening().isPresent()
-                  ? inTurn(screeningCalls, key, 1, asker, all, job)
-                  : inTurn(listingCalls, key, 1 + span.rows() / rowsOfCall, asker, all, job));
+                  ? inTurn(
+                      screeningCalls, key, span.exposures().size() > 1 ? 1 : calls, asker, all, job)
+                  : inTurn(listingCalls, key, calls, asker, all, job));
     }
 
     CompletableFuture<Sheet> sheet(Span span, Outline outline, Kind kind, Asker asker) {
