@@ -79,6 +79,7 @@ class StreamSendingTest {
 
   @Test
   void soDoesOneThatStopsAmongManyMatches() {
+    makeRoomForThousands(); // and so for these watchlists
     expose(700, Duration.ofSeconds(5));
     String cones = "ra,dec,name\n" + ("10,0," + "n".repeat(500) + "\n").repeat(1500);
     Optional<Filter> list =
