@@ -7,7 +7,7 @@ import pandas
 import polars
 import pyarrow
 import pytest
-from astropy.table import Column, MaskedColumn, Table
+from astropy.table import Column, MaskedColumn, QTable, Table
 
 import skytile
 
@@ -38,6 +38,22 @@ TABLES = {
     "astropy columns beside lists": COLUMNS | {"ra": IN_RADIANS["ra"], "dec": IN_RADIANS["dec"]},
     "wide astropy": Table(
         COLUMNS | {f"g_fit{n}": Column([1, 2], description="a flux " * 20) for n in range(1200)}
+    ),
+    "astropy with a long history": Table(
+        COLUMNS,
+        meta={
+            "HISTORY": ["step"] * 5000,
+            "comments": [f"line {n}" for n in range(5000)],
+            "config": "x" * 200_000,
+            "keywords": {f"KEY{n}": {"value": n} for n in range(5000)},
+        }
+        | {f"KEY{n}": n for n in range(5000)},
+    ),
+    "astropy with long descriptions": Table(
+        {
+            name: Column(values, description="word " * 40_000, meta={"doc": "x" * 200_000})
+            for name, values in (COLUMNS | {"fit": [1, 2]}).items()
+        }
     ),
     "astropy rows": list(IN_RADIANS),
     "rows of two astropy tables": [IN_RADIANS[0], IN_RADIANS.copy()[1]],
@@ -83,6 +99,25 @@ def test_rows_with_unknown_names_are_not_read_by_position(matches, fields):
     star = namedtuple("Star", fields)
     with pytest.raises(skytile.Refused, match="no column ra"):
         matches([star(*[1.0] * len(star._fields))])
+
+
+@pytest.mark.parametrize(
+    "meta",
+    [
+        {"RADESYS": "FK4"},
+        {"keywords": {"equinox": {"value": "B1950"}}},
+        {"comments": ["a survey", "RA in hours"]},
+        {"ra_unit": "hours"},
+    ],
+)
+def test_metadata_that_bears_on_the_cones_is_still_heeded(matches, meta):
+    table = QTable(
+        COLUMNS | {"fit": Column([1.0, 2.0], unit="nJy", description="kept")},
+        meta={"HISTORY": ["step"] * 5000} | meta,
+    )
+    with pytest.raises(skytile.Refused, match=r"FK4|1950|hours"):
+        matches(table)
+    assert (table["fit"].info.description, len(table.meta)) == ("kept", 2)
 
 
 def test_rows_that_disagree_in_kind_or_unit_are_refused(matches):

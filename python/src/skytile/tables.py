@@ -60,6 +60,17 @@ _MAY_BE_READ = re.compile(
 )
 """Begins every name that the cluster takes for a cone's value, and others too."""
 
+_FRAME_KEY = re.compile(r"radec?sys|coordsys|frame|equinox")
+_REMARK_KEY = re.compile(r"comments?|description|notes?|(ra|radius)?units?")
+_OF_A_CONE = re.compile(
+    r"(?<![a-z])(ra|dec)(?![a-z])|ascens|declin|coord|position|angle|radi|equinox|frame|multipl",
+    re.IGNORECASE,
+)
+"""Is in every remark that could put a cone's unit in doubt."""
+
+_MAX_REMARK = 1024
+"""The cluster reads no longer one."""
+
 
 def table_bytes(source: Any) -> bytes:
     if isinstance(source, AstropyTable):
@@ -234,11 +245,38 @@ def _ecsv(table: Any) -> bytes:
     wanted = set(_wanted(table.colnames))
     others = [name for at, name in enumerate(table.colnames) if at not in wanted]
     numbered.remove_columns([name for name in others if not hasattr(table[name], "frame")])
+    numbered.meta = _what_is_read(table.meta)
+    numbered = numbered.copy()  # A view shares its descriptions with the caller's table.
+    for name in numbered.colnames:
+        info = numbered[name].info
+        if not (_MAY_BE_READ.search(name) and len(str(info.description)) <= _MAX_REMARK):
+            info.description = None
+        info.meta = {key: value for key, value in (info.meta or {}).items() if key == "ucd"}
     # Astropy does not quote a name such as #1, so no name may begin its line.
     numbered.add_column(range(len(table)), index=0, name=_ROW, rename_duplicate=True)
     text = io.StringIO()
     numbered.write(text, format="ascii.ecsv")
     return text.getvalue().encode()
+
+
+def _what_is_read(meta: Mapping[Any, Any]) -> dict[Any, Any]:
+    """The metadata that may bear on a cone. A pipeline's history would pass the header's limit."""
+
+    def is_of_a_cone(key: Any, text: Any) -> bool:
+        return len(str(text)) <= _MAX_REMARK and _OF_A_CONE.search(f"{key} {text}") is not None
+
+    kept: dict[Any, Any] = {}
+    for key, value in meta.items():
+        name = re.sub(r"[\W_]", "", str(key).lower())
+        if key == "keywords" and isinstance(value, Mapping):
+            kept[key] = _what_is_read(value)
+        elif name == "comments" and isinstance(value, list | tuple):
+            kept[key] = list(dict.fromkeys(str(it) for it in value if is_of_a_cone(key, it)))
+        elif _FRAME_KEY.fullmatch(name) or (
+            _REMARK_KEY.fullmatch(name) and (name.startswith("ra") or is_of_a_cone(key, value))
+        ):
+            kept[key] = value
+    return kept
 
 
 def _parquet(table: Any) -> bytes:

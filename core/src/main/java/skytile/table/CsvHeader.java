@@ -30,7 +30,7 @@ record CsvHeader(CsvShape shape, long namesLine, long line, List<Column> columns
 
   static CsvHeader find(MemorySegment bytes, Predicate<Column> isKnown) {
     MemorySegment start = bytes.asSlice(0, Math.min(bytes.byteSize(), MAX_OFFSET_BYTES));
-    CsvHeader names = new CsvHeaderSearch(start, isKnown).find();
+    CsvHeader names = new CsvHeaderSearch(start, isKnown).find(start.byteSize() < bytes.byteSize());
     CsvHeader ruled = names.withRule(start);
     return ruled.hasUnitLine() ? ruled : ruled.withUnitLine(start);
   }

@@ -62,11 +62,14 @@ final class CsvHeaderSearch {
   /**
    * The first line that names enough known columns, or the comment that does and fits the rows, as
    * NumPy writes it. Failing both, the likeliest line is returned for the caller to find wanting.
+   *
+   * @param goesOn whether the text is longer than what is searched
    */
-  CsvHeader find() {
+  CsvHeader find(boolean goesOn) {
     Optional<Line> found = search(CsvShape.ENOUGH);
     if (found.isEmpty() || found.get().isComment) {
       refuseSExtractor();
+      refuseLongComments(goesOn, found.isPresent());
     }
     Line header =
         found
@@ -88,6 +91,23 @@ final class CsvHeaderSearch {
       }
     }
     return new CsvHeader(header.shape, header.number, header.number, header.shape.columns());
+  }
+
+  /** ECSV's names are never in a comment, though its description of them may look so. */
+  private void refuseLongComments(boolean goesOn, boolean oneHasNames) {
+    List<String> lines =
+        FileFormat.startAsText(start, CsvHeader.MAX_OFFSET_BYTES)
+            .lines()
+            .limit(MAX_LINE + 1)
+            .toList();
+    BadInput.require(
+        !(goesOn || lines.size() > MAX_LINE)
+            || (oneHasNames && !lines.getFirst().contains("%ECSV"))
+            || !lines.stream()
+                .limit(MAX_LINE)
+                .allMatch(line -> line.isBlank() || line.startsWith("#") || line.startsWith("\\")),
+        "its comments or metadata are too long: the line that names the columns must lie within the first %s KiB and %s lines"
+            .formatted(CsvHeader.MAX_OFFSET_BYTES >> 10, MAX_LINE));
   }
 
   private Optional<Line> search(int enoughNames) {

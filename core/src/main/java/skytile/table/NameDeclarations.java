@@ -39,15 +39,19 @@ final class NameDeclarations {
   private static final Pattern OTHER_FLUX_UNIT =
       Pattern.compile(".*?(nmgy|(?:nano)?magg(?:y|ies)|adus?|counts|(?<![ae])cts|electrons)");
 
-  /** What stands before the unit must be known, or it could be a prefix such as milli. */
-  private static final Pattern JANSKY =
+  private static final Pattern JANSKY = Pattern.compile("jy|jansky");
+
+  /** What may stand before a unit of janskys, since its last letter cannot be that unit's first. */
+  private static final Pattern BEFORE_JANSKY =
       Pattern.compile(
-          "(?:d|e|err|sig|sigma|.*flux(?:err)?(?:in)?|psf)?([num]?|nano|micro|milli)(?:jy|jansky).*");
+          "(?:.*(?:flux|flx|[0-9]))?(?:d|e|in|err|error|sig|sigma|unc|std|rms|noise|psf|ap|aper|aperture"
+              + "|auto|iso|kron|petro|c?model|peak|int|tot|total|mean|median|avg|sum|forced|fit|diff"
+              + "|difference|dia|sci|science|ref|template|obs|cal|corr|lim|limit|depth|val|value){0,4}");
 
   private static final Map<String, String> JANSKYS =
       Map.of(
           "n", "nJy", "nano", "nJy", "u", "uJy", "micro", "uJy", "m", "mJy", "milli", "mJy", "",
-          "Jy");
+          "Jy", "mu", "uJy");
 
   private NameDeclarations() {}
 
@@ -102,13 +106,35 @@ final class NameDeclarations {
 
   private static Optional<String> janskys(String word) {
     String lower = word.toLowerCase(Locale.ROOT).replaceAll("[\u00b5\u03bc]", "u");
-    Matcher known = JANSKY.matcher(lower);
+    Matcher unit = JANSKY.matcher(lower);
     if (word.contains("MJy")) {
       return Optional.of("MJy");
-    } else if (known.matches()) {
-      return Optional.ofNullable(JANSKYS.get(known.group(1)));
+    } else if (!unit.find()) {
+      return Optional.empty();
     }
-    return lower.contains("jy") || lower.contains("jansky") ? Optional.of(lower) : Optional.empty();
+    String before = lower.substring(0, unit.start());
+    List<String> readings =
+        JANSKYS.entrySet().stream()
+            .filter(each -> endsWithThePrefix(word, before, each.getKey()))
+            .map(Map.Entry::getValue)
+            .distinct()
+            .toList();
+    // With no reading or several, the whole word is refused as an unknown unit.
+    return Optional.of(readings.size() == 1 ? readings.getFirst() : lower);
+  }
+
+  /** No word ends in a prefix that is spelt out, and only F-nu in a u. Many end in an n or an m. */
+  private static boolean endsWithThePrefix(String word, String before, String prefix) {
+    if (!before.endsWith(prefix)) {
+      return false;
+    }
+    String stem = before.substring(0, before.length() - prefix.length());
+    // Lower case can be longer than the word, as for a dotted I.
+    String lastHump = words(word.substring(0, Math.min(stem.length(), word.length()))).getLast();
+    return prefix.length() > 1
+        || (prefix.equals("u") && !stem.endsWith("n"))
+        || BEFORE_JANSKY.matcher(stem).matches()
+        || (lastHump.length() > 1 && BEFORE_JANSKY.matcher(lastHump).matches());
   }
 
   private static void add(List<Declaration> all, Aspect aspect, Matcher word) {

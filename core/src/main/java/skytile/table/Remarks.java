@@ -24,7 +24,8 @@ final class Remarks {
   private static final Pattern STEM =
       Pattern.compile(
           "jy|jansk|mgy|mag|adu|count|electron|erg|rad|hour|hr|arc|deg|mas|19[057]|fk4|ut|tt|tdb|gps"
-              + "|\\bh\\b|\\bdn|\\bcts|w/m|tcb|\\be-|photon|amin|minutes|pix");
+              + "|\\bh\\b|\\bdn|\\bcts|w/m|tcb|\\be-|photon|amin|minutes|pix|multipl|divide|scale|ra"
+              + " ?(?:[*x\u00d7]|times) ?15|[*x\u00d7] ?ra\\b");
 
   private static final String BETWEEN_WORDS = " \t,;|#[](){}<>\"'=:/\\";
   private static final Pattern PREFIX = Pattern.compile("(?i)(nano|micro|milli)[- ]");

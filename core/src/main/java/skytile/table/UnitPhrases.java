@@ -28,6 +28,17 @@ final class UnitPhrases {
   private static final String ENDING =
       "(?![a-z0-9])(?![\\]) :=]{0,9}[-+]?[0-9]|[ :-](?:mm?|band)\\b)";
 
+  /** As in "Hours: RA". But "UTC: MJD 61409.2" gives one value. */
+  private static final String AS_A_HEADING = "(?:[\\])]? {0,9}(?::|=>?|->| -)|[\\])]) {0,9}";
+
+  private static final String NO_VALUE = "(?![ :=<>~]{0,9}[-+]?[0-9])";
+
+  /** Hours become degrees in this way, whatever the remark calls the column. */
+  private static final Pattern BY_15 =
+      Pattern.compile(
+          "\\bmultiply [^.;]{0,40}by 15\\b|\\bra ?(?:[*x\u00d7]|times) ?15\\b|\\b15(?:\\.0?)?"
+              + " ?[*x\u00d7] ?ra\\b");
+
   private static final UnitPhrases FLUX =
       new UnitPhrases(
           "(?:psf)?flux(?:es|err)?",
@@ -45,14 +56,23 @@ final class UnitPhrases {
   private final Pattern subjectFirst;
   private final Pattern unitFirst;
 
+  /** Arithmetic that is left to the reader shows another unit, though it names none. */
+  private final Pattern conversion;
+
   private UnitPhrases(String subjects, String units) {
     subjectFirst =
         Pattern.compile(
             "\\b(?:%s)\\b%s%s(%s)%s".formatted(subjects, BETWEEN, OPENING, units, ENDING));
     unitFirst =
         Pattern.compile(
-            "(?<![0-9] )\\b(%s)(?: (?:is|are|used)){0,2} for (?:the |all )?(?:%s)\\b"
-                .formatted(units, subjects));
+            "(?<![0-9] )\\b(%s)(?:(?: (?:is|are|used)){0,2} for (?:the |all )?(?:%s)\\b|%s(?:the )?(?:%2$s)\\b%s)"
+                .formatted(units, subjects, AS_A_HEADING, NO_VALUE));
+    conversion =
+        Pattern.compile(
+            ("\\b(?:multiply|divide|(?:re)?scale) (?:the |all |each )?(?:%s)\\b[^.;0-9]{0,30} by [^"
+                    + " ]{1,20}|\\b(?:%1$s)\\b[^.;0-9]{0,30} (?:must|should|to) be"
+                    + " (?:multiplied|divided|(?:re)?scaled) by [^ ]{1,20}")
+                .formatted(subjects));
   }
 
   /**
@@ -64,7 +84,10 @@ final class UnitPhrases {
     String clauses = text.toLowerCase(Locale.ROOT).replace("_unit", " unit");
     return switch (field.quantity()) {
       case FLUX -> FLUX.find(clauses, otherNames);
-      case RA -> ANGLE.find(clauses, otherNames);
+      case RA -> {
+        Matcher inHours = BY_15.matcher(clauses);
+        yield inHours.find() ? "hours" : ANGLE.find(clauses, otherNames);
+      }
       case RADIUS -> RADIUS.find(clauses, otherNames);
       case MJD -> TIME.find(clauses, otherNames);
       default -> null;
@@ -79,6 +102,9 @@ final class UnitPhrases {
       }
     }
     Matcher found = unitFirst.matcher(text);
-    return found.find() && !otherNames.contains(found.group(1)) ? found.group(1) : null;
+    if (found.find() && !otherNames.contains(found.group(1))) {
+      return found.group(1);
+    }
+    return conversion.matcher(text).find() ? "another unit" : null;
   }
 }

@@ -273,6 +273,30 @@ class MeaningTest {
     for (String name : List.of("flux_micro_jansky", "fluxInMicroJy", "apfluxuJy")) {
       assertThat(named(Field.FLUX, name).flux()).as(name).isEqualTo(5000);
     }
+    Map<String, Float> units =
+        Map.of("nJy", 5f, "uJy", 5e3f, "microJy", 5e3f, "mJy", 5e6f, "Jy", 5e9f);
+    for (String word :
+        List.of(
+            "peak",
+            "mean",
+            "kron",
+            "sum",
+            "forcedFluxMean",
+            "ap3",
+            "myAperture",
+            "flxerror",
+            "fluxIn")) {
+      for (Map.Entry<String, Float> unit : units.entrySet()) {
+        String name = word + unit.getKey();
+        assertThat(named(Field.FLUX, name).flux()).as(name).isEqualTo(unit.getValue());
+      }
+    }
+    for (String name : List.of("brightnessuJy", "whatevermicrojansky", "fluxmuJy")) {
+      assertThat(named(Field.FLUX, name).flux()).as(name).isEqualTo(5000);
+    }
+    for (String name : List.of("gaussianJy", "beamJy", "fnuJy", "fluxkJy")) {
+      assertRefused(() -> named(Field.FLUX, name), "not a known unit");
+    }
     assertThat(named(Field.RA, "meanrahours").ra()).isEqualTo(15);
     assertRefused(() -> named(Field.FLUX, "apercounts"), "'counts'");
   }

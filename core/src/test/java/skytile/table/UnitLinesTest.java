@@ -211,10 +211,49 @@ class UnitLinesTest {
   }
 
   @Test
-  void whateverARemarkImpliesOnlyAStatedUnitIsApplied() {
-    String remark = "# multiply the first column by 15 to get degrees\n";
-    assertThat(cones(remark + "ra,dec\n1,2\n").getFirst()).isEqualTo(1.0);
-    assertThat(cones(remark + "ra[h],dec\n1,2\n").getFirst()).isEqualTo(15.0);
+  void aUnitBeforeItsColumnOrAConversionThatIsLeftToTheReaderRaisesADoubt() {
+    for (String remark :
+        List.of(
+            "Hours: RA",
+            "radians = ra, dec",
+            "[hours] RA",
+            "in hours - the coordinates",
+            "multiply RA by 15 to get degrees",
+            "multiply the first column by 15 to get degrees",
+            "RA*15 gives the angle",
+            "ra and dec must be multiplied by 180/pi")) {
+      assertThatThrownBy(() -> cones("# " + remark + "\nra,dec\n1,2\n"), "%s", remark)
+          .hasMessageContaining("state the true unit");
+      assertThat(cones("# " + remark + "\nra[h],dec\n1,2\n").getFirst()).as(remark).isEqualTo(15.0);
+    }
+    for (String remark : List.of("ADU: flux", "divide flux by 1000")) {
+      assertThatThrownBy(
+              () -> csv("# " + remark + "\nra,dec,flux,fluxErr,mjd\n1,2,3,4,61409.5\n").whole(),
+              "%s",
+              remark)
+          .hasMessageContaining("state the true unit");
+    }
+    for (String remark :
+        List.of(
+            "RA 150.1 Dec 2.2",
+            "after 3 hours: RA drifts",
+            "hour: RA = 150.1",
+            "RA was multiplied by 15")) {
+      assertThat(cones("# " + remark + "\nra,dec\n1,2\n").getFirst()).as(remark).isEqualTo(1.0);
+    }
+  }
+
+  @Test
+  void aHeaderBeyondItsLimitIsRefusedForThat() {
+    for (String above :
+        List.of(
+            "# note\n".repeat(5000),
+            "# " + "x".repeat(200_000) + "\n",
+            "\\ note\n".repeat(30_000),
+            "# %ECSV 1.0\n# datatype: [{name: ra}, {name: dec}]\n# meta:\n"
+                + "# - a: b\n".repeat(20_000))) {
+      assertThatThrownBy(() -> cones(above + "ra dec\n1 2\n")).hasMessageContaining("128 KiB");
+    }
   }
 
   @Test
