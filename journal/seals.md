@@ -22,7 +22,7 @@ Reading into memory would bound a file's size by the heap. So each file is copie
 
 ## Decisions within it
 
-- **An entry's own seal outranks `--chips`.** Holding a sealed entry to the list would catch a pipeline that seals after a chip has crashed, but would stop every sealed folder that is divided by something else. A chip with no file gives no limits, and [raises the alarm](bugs/missing-chip-raises-no-alarm.md) if `--chips` lists it.
+- **An entry's own seal outranked `--chips`,** so as not to stop sealed folders that are divided by something else. That lost chips, and [is reversed](wholeness.md).
 - **Links are followed,** also out of the watched folder. The hash shows that the bytes are the writer's, wherever they lie.
 - **A table that the seal lacks makes the entry wait.** It may be a stale file, or the seal may be stale, and to drop it could lose rows. Other files, such as logs, are never read and do not count.
 - **Markers, renames and quiet stay, as promises.** The watcher no longer tries to check them. It keeps the signs that cannot mislead: a file that is open for writing, and rsync's time of 1970.

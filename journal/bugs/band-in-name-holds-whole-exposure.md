@@ -6,4 +6,6 @@
 
 **Fix.** A file with a [seal](../seals.md) is whole, however many chips are quiet. The longer dates are no longer taken for an exposure's number either.
 
-**Test.** `FilesTest.aFileThatMayBeAPartIsWholeIfItIsSealed` and `norIsAShortDate`.
+That [saved parts as exposures](../wholeness.md), so under `--chips LIST` a seal no longer suffices.
+
+**Test.** `FilesTest.noSealMakesWhatMayBeAPartWholeWhereChipsAreListed`.

@@ -4,6 +4,6 @@
 Only an entry that still had a seal of its own was recognized.
 
 **Fix.** An entry is passed over if one of its name is saved, none of its tables has changed since, and reading them gives no exposure that is new. The times alone would not do: a folder that was written early can be renamed into the place of a saved one.
-What is left still holds the queue if it cannot be read, or if its tables were last written after their folder last changed.
+[A later fix](watcher-holds-the-queue.md) covers what cannot be read, or is newer than its folder.
 
 **Tests.** `ChipDeadlineTest.aSavedEntryThatIsHalfTidiedAwayHoldsNothingUp` and `aNewEntryOfOldFilesIsNotTakenForWhatIsLeftOfASavedOne`.
