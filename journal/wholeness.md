@@ -38,6 +38,7 @@ and an earlier table of the same form with rows on nearly all chips. The watcher
 
 - Without `--chips`, a sealed file whose name shows no part is taken at its word, unless the next entry already holds more of its exposure. Holding it would stop every pipeline of whole files that states nothing.
 - With `--chips`, three rare parts still pass for whole: `ingest north/e7.csv` with rows on several chips, a watched file with no `chip` column whose only counter is its chip in four digits, and one with no such column that is named like `north7.csv`.
+- A folder that is sealed as `e7` with one table of several chips is taken for whole, though it may be `north.csv` after the writer of `south.csv` crashed.
 - A chip of several files, each with its own seal, counts once the first is there.
 - A quiet chip in a folder of its own gives no limits, as in 4.0. Giving them would change the content of exposures that are saved.
 

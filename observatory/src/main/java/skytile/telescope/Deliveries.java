@@ -13,7 +13,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -93,37 +92,6 @@ final class Deliveries {
           .ifPresent(forms::add);
     }
     return withAndWithoutCoverage(forms);
-  }
-
-  /** A job that deletes files by their age leaves part of an arrival, of which nothing is new. */
-  boolean isThinned(Arrival arrival) throws IOException, InterruptedException {
-    if (!sent.knows(arrival.name())) {
-      return false;
-    }
-    Parcel rest = arrival.without(sent.choiceFor(arrival).chips());
-    Set<Path> changed = new HashSet<>(rest.except(FileNames::isCoverage).files());
-    sent.unchangedSinceSent(arrival, rest.files()).forEach(changed::remove);
-    if (!changed.isEmpty() && !arrival.isChips()) {
-      return false;
-    }
-    try (Staged staged = peek(arrival, rest)) {
-      var saved = register.toNumber(staged.groups());
-      SavedRows rows = new SavedRows(staged, connection);
-      Numbering plan = Numbering.of(staged.groups(), saved, settings.withoutDoubts(), rows);
-      ChipCensus census = new ChipCensus(staged, rest.files(), true);
-      for (Numbering.Step step : plan.repeats()) {
-        census.filesOfMarkedChips(step.group()).forEach(changed::remove);
-        // A change of owner moves a file's time too. One that has gained rows is reported.
-        if (step.group().detections < Objects.requireNonNull(saved.get(step.id())).alerts()) {
-          staged.filesOf(step.group()).forEach(changed::remove);
-        }
-      }
-      return plan.fresh().isEmpty() && changed.isEmpty();
-    } catch (Staged.NoRows _) {
-      return changed.isEmpty();
-    } catch (BadInput reportedAtItsTurn) {
-      return false;
-    }
   }
 
   /** Reads the detections that are there, only to see whose they are. */
@@ -288,9 +256,9 @@ final class Deliveries {
     void checkIsWhole(Readiness.Finished finished, Optional<Arrival> next)
         throws Hold, IOException, InterruptedException {
       if (finished.seal().isEmpty()) {
-        checkNothingIsLeftOver();
+        Leftovers.checkNoneIn(arrival, parcel, staged, sent);
       }
-      Wholeness judge = new Wholeness(staged, origin(finished.seal()));
+      Wholeness judge = new Wholeness(staged, provenance(finished.seal()));
       try {
         judge.check(plan.fresh(), finished.chips(), Optional.of(connection.get()));
       } catch (BadInput e) {
@@ -303,27 +271,13 @@ final class Deliveries {
       sent.note(judge.precedents());
     }
 
-    /** Where a name is used again, a file that names no exposure may be the earlier one's. */
-    private void checkNothingIsLeftOver() throws Hold, IOException {
-      List<Path> old = sent.unchangedSinceSent(arrival, parcel.files());
-      Set<Path> stamped = new HashSet<>();
-      staged.groups().forEach(each -> stamped.addAll(staged.filesOf(each)));
-      // A folder that was written early may have been renamed into this place.
-      if (old.stream().noneMatch(stamped::contains) && !old.isEmpty()) {
-        throw Hold.waiting(
-            arrival,
-            "%s has not changed since an earlier exposure of this name was sent. If it is of this one too, touch it"
-                .formatted(old.getFirst()));
-      }
-    }
-
-    private Origin origin(Optional<Seal> seal) {
+    private Provenance provenance(Optional<Seal> seal) {
       Map<Path, Seal> seals = new HashMap<>();
       seal.ifPresent(own -> own.hashes().keySet().forEach(file -> seals.put(file, own)));
-      Origin.Kind ofSeveral =
-          seal.isPresent() ? Origin.Kind.WATCHED_AS_ONE : Origin.Kind.WATCHED_PARTS;
-      return new Origin(
-          arrival.isChips() ? ofSeveral : Origin.Kind.WATCHED_FILE,
+      Provenance.Kind ofSeveral =
+          seal.isPresent() ? Provenance.Kind.WATCHED_AS_ONE : Provenance.Kind.WATCHED_PARTS;
+      return new Provenance(
+          arrival.isChips() ? ofSeveral : Provenance.Kind.WATCHED_FILE,
           parcel.files(),
           seals,
           Set.of(FileNames.folderOf(arrival.paths().getFirst())),

@@ -264,7 +264,7 @@ public final class Ingest {
     for (Step step : news) {
       inputs.checkLeavesNoCoverageBehind(step.group(), staged.firstSource(step.group()).file());
     }
-    new Wholeness(staged, inputs.origin()).check(news, settings.chips(), client);
+    new Wholeness(staged, inputs.provenance()).check(news, settings.chips(), client);
     return plan;
   }
 

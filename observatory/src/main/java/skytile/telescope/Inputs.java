@@ -115,7 +115,9 @@ record Inputs(
         spooled.coverage.isEmpty() && path.getParent() != null;
         path = FileNames.folderOf(path)) {
       Path coverage = sealedCoverage.get(FileNames.stem(path));
-      if (coverage != null && !hashes.containsKey(coverage)) {
+      if (coverage != null
+          && FileNames.isTable(coverage)
+          && tables.stream().map(FileNames::absolute).noneMatch(coverage::equals)) {
         throw new BadInput(
             "%s has the coverage %s; give that too, since it cannot be added later"
                 .formatted(spooled.stamp, coverage));
@@ -188,12 +190,13 @@ record Inputs(
         Stream.concat(tables.stream(), missingChips.stream()).toList(), hashes, List.of());
   }
 
-  Origin origin() {
+  Provenance provenance() {
     Set<Path> roots =
         paths.stream()
             .map(it -> Listing.isFolder(it) ? FileNames.absolute(it) : FileNames.folderOf(it))
             .collect(Collectors.toSet());
-    return new Origin(Origin.Kind.GIVEN, parcel().files(), seals, roots, new Precedents());
+    return new Provenance(
+        Provenance.Kind.GIVEN, parcel().files(), seals, roots, new WidestTables());
   }
 
   static String unfinished(Path temporary) {

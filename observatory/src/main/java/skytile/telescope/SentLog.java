@@ -34,7 +34,7 @@ import skytile.table.ExposureStamp;
  *       after the MJD.
  * </ul>
  *
- * <p>A line {@code FORM CHIPS held} is one of the {@link Precedents}.
+ * <p>A line {@code FORM CHIPS held} is one of the {@link WidestTables}.
  */
 final class SentLog {
   /**
@@ -68,7 +68,7 @@ final class SentLog {
   }
 
   final Receipts receipts;
-  final Precedents precedents = new Precedents();
+  final WidestTables precedents = new WidestTables();
   private final LogFile log;
   private final Map<Key, Proof> sent = new HashMap<>();
   private final Map<String, Proof> newestByName = new HashMap<>();
@@ -231,7 +231,7 @@ final class SentLog {
     }
   }
 
-  void note(Precedents seen) throws IOException {
+  void note(WidestTables seen) throws IOException {
     for (Map.Entry<String, BitSet> each : seen.widestByForm().entrySet()) {
       if (precedents.add(each.getKey(), each.getValue())) {
         String chips = Chips.format(each.getValue().stream().boxed().toList());

@@ -51,6 +51,7 @@ public final class Watcher {
   private final LateChips lateChips;
   private final Deliveries deliveries;
   private final LostExposures lostExposures;
+  private final Leftovers leftovers;
   private List<Object> lastCompared = List.of();
   private boolean knowsItsPlace;
   private long retryNanos;
@@ -90,6 +91,7 @@ public final class Watcher {
         new EntryQueue(
             folder, settings.allowGaps(), promises.settle(), sent, stillness, lateChips, output);
     deliveries = new Deliveries(settings, connection, register, sent, output);
+    leftovers = new Leftovers(sent, register, deliveries, settings, connection);
     lostExposures = new LostExposures(sent, register, deliveries);
     retryNanos = nanoTime.getAsLong();
   }
@@ -298,7 +300,7 @@ public final class Watcher {
 
   private void checkIsThinned(Arrival arrival) throws IOException, InterruptedException {
     long tables = arrival.fingerprintWithout(List.of());
-    if (deliveries.isThinned(arrival)) {
+    if (leftovers.isThinned(arrival)) {
       entries.thinned.put(arrival.name(), tables);
     }
   }

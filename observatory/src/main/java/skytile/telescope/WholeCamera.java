@@ -29,19 +29,19 @@ final class WholeCamera {
   private static final String WORD_AND_NUMBER = "[^0-9]*[^-_.0-9][0-9]+";
 
   /** Those of the staged files. */
-  final Precedents precedents = new Precedents();
+  final WidestTables precedents = new WidestTables();
 
   private final Staged staged;
   private final ChipTables chipTables;
-  private final Origin origin;
+  private final Provenance provenance;
   private final Map<Path, Integer> exposuresInSeal = new HashMap<>();
 
-  WholeCamera(Staged staged, ChipTables chipTables, Origin origin) {
+  WholeCamera(Staged staged, ChipTables chipTables, Provenance provenance) {
     this.staged = staged;
     this.chipTables = chipTables;
-    this.origin = origin;
+    this.provenance = provenance;
     for (SpooledExposure spooled : staged.groups()) {
-      origin
+      provenance
           .sealOfAll(staged.filesOf(spooled))
           .ifPresent(seal -> exposuresInSeal.merge(seal, 1, Integer::sum));
       if (chipTables.areItsOwn(spooled)) {
@@ -66,7 +66,7 @@ final class WholeCamera {
     SpooledExposure spooled = step.group();
     List<Source> tables = staged.tablesOf(spooled);
     Source first = tables.getFirst();
-    boolean isSealed = origin.sealOfAll(staged.filesOf(spooled)).isPresent();
+    boolean isSealed = provenance.sealOfAll(staged.filesOf(spooled)).isPresent();
     if (ParquetExport.isShardFile(first.file())) {
       return true;
     } else if (spooled.spansFiles && !isSealed) {
@@ -88,7 +88,7 @@ final class WholeCamera {
     }
     // Any folder that was given to ingest may be one chip's, with a file for each exposure.
     boolean mayBeInAChipsFolder =
-        comesInParts && !origin.isWatched() && first.namesItsChip() && mayBeOneChip(spooled);
+        comesInParts && !provenance.isWatched() && first.namesItsChip() && mayBeOneChip(spooled);
     return hasItsOwnCoverage(spooled, camera)
         || (!mayBeInAChipsFolder && isNamedForItsExposure(step));
   }
@@ -122,7 +122,7 @@ final class WholeCamera {
 
   private boolean hasAPrecedent(SpooledExposure spooled, BitSet camera) {
     String form = formOf(spooled, staged.firstSource(spooled));
-    return List.of(precedents.of(form), origin.precedents().of(form)).stream()
+    return List.of(precedents.of(form), provenance.precedents().of(form)).stream()
         .anyMatch(chips -> !chips.isEmpty() && lacked(chips, camera) <= mostQuiet(camera));
   }
 
@@ -133,7 +133,7 @@ final class WholeCamera {
     boolean isOfTheCamera =
         hasNoChips
             || (spooled.limiting.cardinality() > 1
-                && 2 * lacked(spooled.limiting, camera) < Math.max(1, camera.cardinality()));
+                && lacked(spooled.limiting, camera) <= mostQuiet(camera));
     return isOfTheCamera
         && !FileNames.namesAChip(unit)
         && spooled.coverageFiles.stream()
@@ -150,9 +150,10 @@ final class WholeCamera {
     for (; path.getParent() != null; path = FileNames.folderOf(path)) {
       if (!saysOnlyWhichExposure(path, step)) {
         return false;
-      } else if (origin.roots().contains(path) || origin.roots().contains(path.getParent())) {
+      } else if (provenance.roots().contains(path)
+          || provenance.roots().contains(path.getParent())) {
         Path root = FileNames.folderOf(path);
-        return origin.isWatched() || !(FileNames.namesAChip(root) || FileNames.isRaft(root));
+        return provenance.isWatched() || !(FileNames.namesAChip(root) || FileNames.isRaft(root));
       }
     }
     return false;
@@ -171,7 +172,7 @@ final class WholeCamera {
             && name.matches(WORD + "?[0-9][-_.:T0-9]*Z?")
             && Counters.in(name).isEmpty())) {
       return true;
-    } else if (!origin.isWatched() || !origin.roots().contains(FileNames.folderOf(path))) {
+    } else if (!provenance.isWatched() || !provenance.roots().contains(FileNames.folderOf(path))) {
       return false;
     }
     // An entry's name differs from every other exposure's, so its only number must count those.
@@ -186,7 +187,7 @@ final class WholeCamera {
   /** What its seal is named for. But a folder's seal may list the one chip that did not crash. */
   private Path unitOf(SpooledExposure spooled) {
     List<Path> files = staged.filesOf(spooled);
-    Optional<Path> sealed = origin.sealOfAll(files).map(FileNames::sealed);
+    Optional<Path> sealed = provenance.sealOfAll(files).map(FileNames::sealed);
     return sealed
         .filter(it -> !mayBeOneChip(spooled) && (spooled.spansFiles || isItsOnlyExposure(it)))
         .orElse(FileNames.absolute(files.getFirst()));
@@ -200,7 +201,7 @@ final class WholeCamera {
   private String formOf(SpooledExposure spooled, Source table) {
     Path file = FileNames.absolute(table.file());
     Path root = FileNames.folderOf(file);
-    while (root.getParent() != null && !origin.roots().contains(root)) {
+    while (root.getParent() != null && !provenance.roots().contains(root)) {
       root = FileNames.folderOf(root);
     }
     return withoutBand(spooled, root.relativize(file).toString()).replaceAll("[0-9]+", "0");

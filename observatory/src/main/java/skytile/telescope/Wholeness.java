@@ -32,19 +32,19 @@ final class Wholeness {
   private static final String OR_AS_IT_IS = "If it is whole as it is, say so with --chips any";
 
   private final Staged staged;
-  private final Origin origin;
+  private final Provenance provenance;
   private final ChipCensus census;
   private final ChipTables chipTables;
   private final PartNames names;
   private final WholeCamera wholeCamera;
 
-  Wholeness(Staged staged, Origin origin) {
+  Wholeness(Staged staged, Provenance provenance) {
     this.staged = staged;
-    this.origin = origin;
-    census = new ChipCensus(staged, origin.files(), origin.isWatched());
+    this.provenance = provenance;
+    census = new ChipCensus(staged, provenance.files(), provenance.isWatched());
     chipTables = staged.chipTables();
-    names = new PartNames(staged, origin.kind() == Origin.Kind.WATCHED_FILE);
-    wholeCamera = new WholeCamera(staged, chipTables, origin);
+    names = new PartNames(staged, provenance.kind() == Provenance.Kind.WATCHED_FILE);
+    wholeCamera = new WholeCamera(staged, chipTables, provenance);
   }
 
   /**
@@ -69,7 +69,7 @@ final class Wholeness {
   }
 
   /** What these files show of later ones that are named alike. */
-  Precedents precedents() {
+  WidestTables precedents() {
     return wholeCamera.precedents;
   }
 
@@ -87,7 +87,7 @@ final class Wholeness {
       BitSet absentRafts = new Count(numbers, count.marked(), true).absent(listed);
       // One raft's chips may have the numbers of all the rafts.
       boolean mustBe =
-          origin.kind() == Origin.Kind.WATCHED_PARTS
+          provenance.kind() == Provenance.Kind.WATCHED_PARTS
               || (spooled.chips.length() > listed.length() && numbers.intersects(listed));
       if (absentRafts.isEmpty()) {
         return;
@@ -103,7 +103,7 @@ final class Wholeness {
   private boolean mayBeListedByRaft(SpooledExposure spooled) {
     List<Source> tables = staged.tablesOf(spooled);
     boolean isDivided =
-        origin.kind() == Origin.Kind.WATCHED_PARTS
+        provenance.kind() == Provenance.Kind.WATCHED_PARTS
             || (spooled.spansFiles && chipTables.of(spooled).isPresent());
     return tables.stream().noneMatch(table -> FileNames.namesAChip(table.file()))
         && ((isDivided && tables.stream().anyMatch(table -> table.chips().cardinality() > 1))
@@ -117,7 +117,8 @@ final class Wholeness {
       SpooledExposure spooled = step.group();
       if (isSealedAsOne(step)) {
         continue;
-      } else if (comesByChip(spooled) || origin.sealOfAll(staged.filesOf(spooled)).isPresent()) {
+      }
+      if (comesByChip(spooled) || provenance.sealOfAll(staged.filesOf(spooled)).isPresent()) {
         sets.add(spooled);
       } else if (chipTables.areItsOwn(spooled) && names.mayBeAPart(step)) {
         unclear.add(spooled);
@@ -147,7 +148,7 @@ final class Wholeness {
   private boolean isSealedAsOne(Step step) {
     SpooledExposure spooled = step.group();
     List<Path> files = staged.filesOf(spooled);
-    return origin
+    return provenance
         .sealOfAll(files)
         .map(FileNames::sealed)
         .filter(name -> !FileNames.namesAChip(name) && !FileNames.isRaft(name))
@@ -166,7 +167,7 @@ final class Wholeness {
             && chipTables.of(spooled).isPresent()
             && !chipTables.mayBeByKind(spooled);
     boolean isChipFiles =
-        origin.kind() != Origin.Kind.WATCHED_FILE
+        provenance.kind() != Provenance.Kind.WATCHED_FILE
             && (spooled.spansFiles || names.isNamedAsAChip(spooled))
             && spooled.chips.cardinality() <= spooled.tables.size();
     return chipTables.areItsOwn(spooled) && (statesItsChips || isChipFiles);
@@ -198,7 +199,7 @@ final class Wholeness {
   private void checkAllOrNoneAreSealed(SpooledExposure spooled) {
     List<Path> files = staged.filesOf(spooled);
     // The watcher takes a file without a seal only on a promise.
-    if (origin.isWatched() || !spooled.spansFiles || files.stream().noneMatch(this::isSealed)) {
+    if (provenance.isWatched() || !spooled.spansFiles || files.stream().noneMatch(this::isSealed)) {
       return;
     }
     String set = FileNames.setOf(files.getFirst());
@@ -212,7 +213,7 @@ final class Wholeness {
   }
 
   private boolean isSealed(Path file) {
-    return origin.sealOfAll(List.of(file)).isPresent();
+    return provenance.sealOfAll(List.of(file)).isPresent();
   }
 
   /** A deadline leaves files out by their names, now and later, so those must be true. */
@@ -279,7 +280,7 @@ final class Wholeness {
     Path file = staged.firstSource(spooled).file();
     boolean isPlain = spooled.spansFiles || FileNames.namesAChip(file);
     String lack =
-        count.isNumbered() && (isPlain || origin.kind() != Origin.Kind.WATCHED_FILE)
+        count.isNumbered() && (isPlain || provenance.kind() != Provenance.Kind.WATCHED_FILE)
             ? describe(absent, which)
             : describe(
                 absent, which, FileNames.nameOf(FileNames.missingFrom(file, absent.nextSetBit(0))));

@@ -188,9 +188,10 @@ class WholenessTest extends WatchedInbox {
         # datatype: [{name: chip}, {name: ra}, {name: dec}, {name: flux}, {name: fluxErr}]
         # meta: {exposureId: %s, mjd: 6000%1$s, band: r}
         chip ra dec flux fluxErr
-        """;
+        """
+            .formatted(id);
     return IntStream.of(chips)
         .mapToObj(chip -> "%s 1.%1$s 1 1 1\n".formatted(chip))
-        .collect(Collectors.joining("", header.formatted(id), ""));
+        .collect(Collectors.joining("", header, ""));
   }
 }

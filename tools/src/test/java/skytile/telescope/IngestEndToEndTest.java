@@ -141,7 +141,23 @@ class IngestEndToEndTest {
       write(dir, "e6/199.csv.missing", "");
       assertThat(IngestRun.ingest("--dir", home, dir.resolve("e6")).results())
           .containsExactly("saved 1 exposure (id 6) with 199 detections");
+      aVisitIsSavedOnceThoughItsEarliestChipComesOrGoes(home);
+      assertThat(client.status().lastSaved()).isEqualTo(7);
     }
+  }
+
+  private void aVisitIsSavedOnceThoughItsEarliestChipComesOrGoes(Path home) throws IOException {
+    Path visit = write(dir, "visit/0.csv.missing", "").getParent();
+    for (int chip = 3; chip >= 0; chip--) {
+      String row = "2027010500100,61802.00000%s,r,%1$s,1,1,1\n".formatted(chip);
+      TestFiles.writeSealed(visit, chip + ".csv", HEADER + row);
+      if (chip <= 1) {
+        assertThat(IngestRun.ingest("--dir", home, "--chips=0-3", "--jump", visit).results())
+            .contains("renumbered 2027010500100 -> 7");
+      }
+    }
+    assertThat(IngestRun.ingest("--dir", home, "--chips=any", visit.resolve("3.csv")).refusal())
+        .contains("sent as 7", "409");
   }
 
   private Path chipFiles(int id, int chips) throws IOException {

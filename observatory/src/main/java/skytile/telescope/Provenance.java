@@ -14,8 +14,8 @@ import java.util.Set;
  * @param roots the folders that the operator chose. The names below them are the writer's
  * @param precedents of the exposures that were sent before
  */
-record Origin(
-    Kind kind, List<Path> files, Map<Path, Seal> seals, Set<Path> roots, Precedents precedents) {
+record Provenance(
+    Kind kind, List<Path> files, Map<Path, Seal> seals, Set<Path> roots, WidestTables precedents) {
   enum Kind {
     GIVEN,
     WATCHED_FILE,

@@ -8,8 +8,8 @@ import java.util.TreeMap;
  * For each form of name, the most chips that one table of that form has had rows on. A pipeline
  * that has put the whole camera into such a file does so under clouds too.
  */
-record Precedents(Map<String, BitSet> widestByForm) {
-  Precedents() {
+record WidestTables(Map<String, BitSet> widestByForm) {
+  WidestTables() {
     this(new TreeMap<>());
   }
 
