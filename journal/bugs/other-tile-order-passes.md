@@ -1,6 +1,6 @@
 # Shards of another tile order could pass their proof
 
-**Found by** the author of the check, and listed by an independent reading of the journal.
+**Found by** the author of the check, and listed by an independent reading of the journal. On 4.0.0 it gave a 404 for a saved object.
 
 **How it showed.** One backup is restored under two tile orders, and a node gets the other cluster's folder of shards. If those shards have no object that belongs elsewhere, it serves them, though they lack objects that belong there.
 

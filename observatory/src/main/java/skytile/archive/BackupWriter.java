@@ -8,7 +8,6 @@ import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.UUID;
 import java.util.function.Function;
 import skytile.save.ledger.Lineage;
 import skytile.save.register.RegisterStore;
@@ -82,16 +81,15 @@ public final class BackupWriter {
     return goal.end();
   }
 
-  /** One that was cut short in a history that the source has not is set aside, and not deleted. */
+  /** One that was cut short in a history that the source has not stays as it is. */
   private Increment incrementAfter(Lineage start) {
-    String name = Increment.name(start);
-    Disk disk = disks.apply(folder.resolve(name));
+    List<String> names = top.list();
+    Disk disk = disks.apply(folder.resolve(Increment.name(start, names, 0)));
     Optional<CopyGoal> begun =
         CopyGoal.read(disk)
             .filter(it -> it.end().exposureId() > start.exposureId() && isOfSource(it));
     if (begun.isEmpty() && !isBare(disk)) {
-      top.rename(name, name + ".unfinished-" + UUID.randomUUID());
-      disk = disks.apply(folder.resolve(name));
+      disk = disks.apply(folder.resolve(Increment.name(start, names, 1)));
     }
     CopyGoal goal = begun.orElse(CopyGoal.of(from.contents()));
     goal.write(disk);

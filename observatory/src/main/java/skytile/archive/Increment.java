@@ -23,6 +23,9 @@ import skytile.world.ReadOnlyDisk;
  * What a later backup added to a folder: a range of exposures, in a folder of its own within it.
  * That has a store whose shards hold just those exposures, their rows of the register, and its
  * {@link CopyGoal}. It is named for the exposure before its first, so each leads to the next.
+ *
+ * <p>One that is given up keeps its name, and the next try gets a higher number, which alone
+ * counts. A copy of the backup that never deletes a file would mix two that had had one name.
  */
 record Increment(Disk disk, Lineage start, Lineage end) {
   /** The rows that follow a position. Their file is named for that exposure. */
@@ -34,13 +37,28 @@ record Increment(Disk disk, Lineage start, Lineage end) {
     return String.format(Locale.ROOT, "after-%011d", start.exposureId());
   }
 
+  /** The name of the last try after a position, or with {@code more} of a later one. */
+  static String name(Lineage start, List<String> names, int more) {
+    String prefix = name(start) + ".try-";
+    int number =
+        more
+            + names.stream()
+                .filter(it -> it.startsWith(prefix))
+                .map(it -> it.substring(prefix.length()))
+                .filter(it -> it.matches("\\d{1,9}"))
+                .mapToInt(Integer::parseInt)
+                .reduce(1, Math::max);
+    return number == 1 ? name(start) : prefix + number;
+  }
+
   /** The increments that lead from a position to the end of these contents. */
   static List<Increment> chain(Path backup, Lineage start, BackupContents contents) {
     Lineage end = contents.lineage();
+    List<String> names = new FolderDisk(backup).list();
     List<Increment> chain = new ArrayList<>();
     for (Lineage at = start; !at.equals(end); at = chain.getLast().end()) {
       long after = at.exposureId();
-      Path folder = backup.resolve(name(at));
+      Path folder = backup.resolve(name(at, names, 0));
       Optional<Disk> disk =
           Optional.of(folder)
               .filter(Files::isDirectory)

@@ -211,16 +211,18 @@ public record ClusterFolder(Path dir) {
    * {@link #finishAdd}, {@link #draftNode} gives this node again.
    */
   public void add(Settings node) throws IOException {
-    PrivateFiles.write(addingNode(), addressOf(node) + "\n");
-    if (!ids().contains(node.nodeId())) {
-      equip(node, nodes());
+    try (var _ = new FolderLock(dir)) {
+      PrivateFiles.write(addingNode(), addressOf(node) + "\n");
+      if (!ids().contains(node.nodeId())) {
+        equip(node, nodes());
+      }
+      Map<String, String> members = node.values();
+      members.keySet().retainAll(OF_MEMBERS.stream().map(Setting::key).toList());
+      for (Settings other : nodes()) {
+        other.with(members).write();
+      }
+      describe();
     }
-    Map<String, String> members = node.values();
-    members.keySet().retainAll(OF_MEMBERS.stream().map(Setting::key).toList());
-    for (Settings other : nodes()) {
-      other.with(members).write();
-    }
-    describe();
   }
 
   public void finishAdd() throws IOException {
@@ -232,11 +234,13 @@ public record ClusterFolder(Path dir) {
    * last, since a removal that is run again needs them.
    */
   public void remove(Settings node) throws IOException {
-    if (unfinishedAdd().equals(Optional.of(addressOf(node)))) {
-      finishAdd();
+    try (var _ = new FolderLock(dir)) {
+      if (unfinishedAdd().equals(Optional.of(addressOf(node)))) {
+        finishAdd();
+      }
+      describe(nodes().stream().filter(other -> other.nodeId() != node.nodeId()).toList());
+      Files.move(node.file(), node.file().resolveSibling("removed.properties"), REPLACE_EXISTING);
     }
-    describe(nodes().stream().filter(other -> other.nodeId() != node.nodeId()).toList());
-    Files.move(node.file(), node.file().resolveSibling("removed.properties"), REPLACE_EXISTING);
   }
 
   public Settings node(int id) throws IOException {

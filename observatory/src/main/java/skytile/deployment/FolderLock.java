@@ -9,7 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import skytile.world.FolderDisk;
 
-/** Makes the commands that set up and start a cluster take turns in its folder. */
+/** Makes the commands that set up, start or change a cluster take turns in its folder. */
 public final class FolderLock implements AutoCloseable {
   private static final String FILE = "lock";
 

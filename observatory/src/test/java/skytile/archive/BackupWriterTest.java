@@ -2,6 +2,7 @@ package skytile.archive;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -11,6 +12,7 @@ import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -21,6 +23,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.LongStream;
+import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -165,14 +168,45 @@ class BackupWriterTest {
   }
 
   @Test
-  void anUnfinishedIncrementThatTheSourceLacksIsSetAside() throws IOException {
+  void anUnfinishedIncrementThatTheSourceLacksIsLeftAsItIs() throws IOException {
     Path folder = root.resolve("backup");
     write(survey(1, 3), folder);
     assertThatThrownBy(() -> BackupWriter.write(survey(1, 6), folder, dyingAfter(8))).isNotNull();
+    Path unfinished = folder.resolve(Increment.name(open(folder).contents().lineage()));
+    Map<Path, ByteBuffer> before = files(unfinished);
     SurveySnapshot shorter = survey(1, 4);
     write(shorter, folder);
     assertThat(restored(folder)).isEqualTo(restored(shorter));
-    assertThat(new FolderDisk(folder).list()).anyMatch(name -> name.contains(".unfinished-"));
+    assertThat(files(unfinished)).isNotEmpty().isEqualTo(before);
+  }
+
+  @Test
+  void aCopyThatNeverDeletesRestoresWhereverAnAdditionWasKilled() throws IOException {
+    SurveySnapshot old = survey(1, 3);
+    SurveySnapshot killed = survey(1, 6);
+    for (SurveySnapshot next : List.of(survey(1, 4), killed)) {
+      boolean wasKilled = true;
+      for (int step = 0; wasKilled; step += 3) {
+        Path folder = Files.createTempDirectory(root, "backup");
+        Path copy = Files.createTempDirectory(root, "copy");
+        write(old, folder);
+        Function<Path, Disk> dying = dyingAfter(step);
+        wasKilled = catchThrowable(() -> BackupWriter.write(killed, folder, dying)) != null;
+        if (wasKilled) {
+          // A larger addition would have come to a list with a higher number.
+          Disk unfinished =
+              new FolderDisk(folder.resolve(Increment.name(old.contents().lineage())));
+          if (!next.equals(killed) && unfinished.has(CopyGoal.FILE)) {
+            unfinished.write("flush-00000099-a.list", new byte[0]);
+          }
+          PathUtils.copyDirectory(folder, copy, StandardCopyOption.REPLACE_EXISTING);
+          write(next, folder);
+          PathUtils.copyDirectory(folder, copy, StandardCopyOption.REPLACE_EXISTING);
+
+          assertThat(restored(copy)).isEqualTo(restored(next));
+        }
+      }
+    }
   }
 
   @Test

@@ -9,6 +9,7 @@ import static skytile.archive.ArchiveEndToEndTest.stream;
 import static skytile.archive.ArchiveEndToEndTest.succeeds;
 
 import java.io.IOException;
+import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -32,6 +33,7 @@ import skytile.client.Endpoints;
 import skytile.cluster.Member;
 import skytile.cluster.security.Tokens;
 import skytile.deployment.ClusterFolder;
+import skytile.deployment.FolderLock;
 import skytile.deployment.LocalCluster;
 import skytile.deployment.LocalSetup;
 import skytile.deployment.Refounding;
@@ -229,6 +231,20 @@ class FolderStatesTest {
 
     assertThat(folder.node(1).get(Setting.FOUNDERS)).isEqualTo(2);
     assertThat(folder.nodes()).allMatch(node -> node.kafkaBrokers().equals(brokers));
+  }
+
+  /** Another process would wait for the lock, which its own holder cannot. */
+  @Test
+  void theMembersChangeOnlyUnderTheFoldersLock() throws IOException {
+    create(2);
+    ClusterFolder plan = new ClusterFolder(dir);
+    try (var _ = new FolderLock(dir)) {
+      assertThatThrownBy(() -> plan.add(plan.node(1)))
+          .isInstanceOf(OverlappingFileLockException.class);
+      assertThatThrownBy(() -> plan.remove(plan.node(1)))
+          .isInstanceOf(OverlappingFileLockException.class);
+    }
+    assertThat(plan.nodes()).hasSize(2);
   }
 
   @Test

@@ -1,6 +1,6 @@
 # The founder's backup won over one with later orders
 
-**Found by** an independent reading of the code, and then shown on 4.0.0.
+**Found by** an independent reading of the code, and then shown on 4.0.0 by an independent test of restores.
 
 **How it showed.** Two backups had the same exposures, and a withdrawal came between them. One machine restored the later. The cluster started without a word, and without the withdrawal. A `--last-lost` on some machines went the same way, and a second restore could replace a better first one.
 
