@@ -133,7 +133,7 @@ class WaitsTest {
   void anOutageBeforeTheCommitIsNoWait() {
     assertThat(waitOfAnUploadThatAnOutageCaught())
         .as("the wait since the commit")
-        .isLessThan(HELD.toSeconds());
+        .isLessThan((double) HELD.toSeconds());
   }
 
   private static double waitOfAnUploadThatAnOutageCaught() {
