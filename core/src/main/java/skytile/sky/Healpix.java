@@ -85,6 +85,14 @@ public final class Healpix {
     return centre(MAX_ORDER, id);
   }
 
+  /**
+   * The direction of that position, which rounding sets a little off {@link #centreVector}. Queries
+   * measure from it, since it is all that their users can know.
+   */
+  public static Vector shownCentre(long id) {
+    return centre(id).vector();
+  }
+
   public static Position centre(int order, long cell) {
     return centreVector(order, cell).position();
   }

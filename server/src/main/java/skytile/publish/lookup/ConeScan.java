@@ -59,7 +59,7 @@ public final class ConeScan {
         .thenCompose(
             ids -> {
               for (long id : ids) {
-                if (cone.contains(Healpix.centreVector(id))) {
+                if (cone.contains(Healpix.shownCentre(id))) {
                   if (found.size() == limit) {
                     return finish(Optional.of(id));
                   }

@@ -98,7 +98,7 @@ public final class WatchedObjects {
   private void test(long objectId) {
     IntList holding = new IntArrayList();
     Match nearest = null;
-    for (Match match : watchlist.namelessMatches(Healpix.centreVector(objectId))) {
+    for (Match match : watchlist.namelessMatches(Healpix.shownCentre(objectId))) {
       holding.add(match.row());
       if (nearest == null || match.separationArcsec() < nearest.separationArcsec()) {
         nearest = match;

@@ -49,7 +49,7 @@ final class ConeRoutes {
 
   record Found(String objectId, double ra, double dec, double separationArcsec) {
     static Found of(long id, Vector centre) {
-      Vector direction = Healpix.centreVector(id);
+      Vector direction = Healpix.shownCentre(id);
       Position anchor = direction.position();
       double separationArcsec = centre.separationArcsec(direction);
       return new Found(Long.toString(id), anchor.raDeg(), anchor.decDeg(), separationArcsec);

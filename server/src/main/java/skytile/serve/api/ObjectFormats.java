@@ -72,7 +72,7 @@ final class ObjectFormats {
                 new Added(
                     ObjectNames.SEPARATION,
                     Schema.create(Schema.Type.DOUBLE),
-                    id -> at.separationArcsec(Healpix.centreVector(id)))));
+                    id -> at.separationArcsec(Healpix.shownCentre(id)))));
     place
         .watchlist()
         .ifPresent(

@@ -13,11 +13,13 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.LongToIntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.commons.io.IOUtils;
 import org.apache.commons.lang3.StringUtils;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -142,6 +144,7 @@ class FixedAnswersEndToEndTest {
   @Test
   void aLargeConeHasWholeExposuresWhileMoreAreSaved() throws Exception {
     int stars = 4000;
+    URI cone = survey.local().urls().getFirst().resolve("/v1/scs?RA=200&DEC=1&SR=2");
     List<Integer> counts = new ArrayList<>();
     try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
       Future<?> night =
@@ -162,12 +165,36 @@ class FixedAnswersEndToEndTest {
               });
       for (boolean isOver = false; !isOver; ) {
         isOver = night.isDone();
-        counts.add(
-            StringUtils.countMatches(get(survey, "/v1/scs?RA=200&DEC=1&SR=2").text(), "<TR>"));
+        counts.add(StringUtils.countMatches(IOUtils.toString(cone, UTF_8), "<TR>"));
       }
       night.get();
     }
     assertThat(counts).allMatch(count -> count % stars == 0).endsWith(20 * stars);
+  }
+
+  @Test
+  void everyWayToAskAConeDrawsTheSameRim() throws IOException {
+    StringBuilder table = new StringBuilder("ra,dec,flux,fluxErr\n");
+    new Random(1).doubles(25).forEach(at -> table.append((100 + at) + "," + (30 + at) + ",9,1\n"));
+    save(survey, Map.of("0", table.toString()));
+    for (JsonNode star : objects("ra=100&dec=30&radius=7200", Map.of()).json().get("objects")) {
+      assertThat(countOfEveryWay(star.get("ra"), star.get("dec"), 0)).isOne();
+      countOfEveryWay(100, 30, star.get("separationArcsec"));
+    }
+  }
+
+  private static int countOfEveryWay(Object ra, Object dec, Object radius) throws IOException {
+    String cone = "ra=%s&dec=%s&radius=%s".formatted(ra, dec, radius);
+    JsonNode listed = objects(cone, Map.of()).json().get("objects");
+    assertThat(objects(cone + "&where=true", Map.of()).json().get("objects")).isEqualTo(listed);
+    String watchlist = "ra,dec,radius\n%s,%s,%s\n".formatted(ra, dec, radius);
+    for (Answer counted :
+        List.of(
+            objects(cone + "&count=true", Map.of()),
+            objects("count=true", Map.of("watchlist", watchlist)))) {
+      assertThat(counted.json().get("count").asInt()).as(cone).isEqualTo(listed.size());
+    }
+    return listed.size();
   }
 
   @Test

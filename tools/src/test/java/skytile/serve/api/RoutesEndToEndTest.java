@@ -232,7 +232,8 @@ class RoutesEndToEndTest {
     curl(url("/v1/alerts?where=snr%3C0&from=" + id + "&until=" + id));
 
     String cone = "/v1/scs?RA=200&DEC=0&SR=2";
-    assertThat(voTable(get(0, cone + "&MAXREC=100000")).getRowCount()).isEqualTo(100_000);
+    Answer whole = new Answer(200, Map.of(), curl(url(cone + "&MAXREC=100000")));
+    assertThat(voTable(whole).getRowCount()).isEqualTo(100_000);
     for (String limit : List.of("", "&MAXREC=100001")) {
       assertThat(get(0, cone + limit).text().lines().limit(4))
           .anyMatch(line -> line.contains("name=\"Error\"") && line.contains("too large"));
