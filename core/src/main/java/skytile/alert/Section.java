@@ -33,7 +33,7 @@ public sealed interface Section {
     }
   }
 
-  record Bytes(@Override byte[] bytes) implements Ready {
+  record Bytes(byte[] bytes) implements Ready {
     @Override
     public int weight() {
       return bytes.length;
@@ -46,7 +46,7 @@ public sealed interface Section {
   }
 
   /** Bytes that are made only when they can be sent. */
-  record Made(@Override int weight, IOConsumer<OutputStream> writer) implements Ready {
+  record Made(int weight, IOConsumer<OutputStream> writer) implements Ready {
     @Override
     public void writeTo(OutputStream out) throws IOException {
       writer.accept(out);

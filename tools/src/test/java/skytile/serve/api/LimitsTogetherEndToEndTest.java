@@ -120,7 +120,9 @@ class LimitsTogetherEndToEndTest {
             + "\n"
             + lines(
                 100_000,
-                row -> "%s,%s,500,50".formatted(150 + row % 320 * 0.003, row / 320 * 0.003)));
+                row ->
+                    "%s,%s,500,50"
+                        .formatted(150 + row % 320 * 0.003, Math.floorDiv(row, 320) * 0.003)));
     String names = columns.stream().map(it -> "," + it.name()).collect(Collectors.joining());
     stars =
         CORE
