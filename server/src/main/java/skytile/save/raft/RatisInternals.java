@@ -2,10 +2,12 @@ package skytile.save.raft;
 
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
+import java.util.concurrent.atomic.AtomicReference;
 import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.util.AwaitToRun;
+import org.apache.ratis.util.MemoizedSupplier;
 
 /** What this log needs of Ratis, and Ratis has no public call for. */
 final class RatisInternals {
@@ -23,16 +25,37 @@ final class RatisInternals {
   }
 
   /**
+   * Tells the thread that applies entries to end where it is, and must precede the server's close.
+   * That would wait until all committed entries are applied. But Ratis closes its log after a
+   * failed write, and a thread that finds it closed during that wait neither applies nor ends.
+   */
+  @SuppressWarnings("unchecked") // The field's declared type.
+  static void stopApplying(RaftServer.Division division) {
+    try {
+      var updater = (MemoizedSupplier<?>) field(field(division, "state"), "stateMachineUpdater");
+      if (updater.isInitialized()) {
+        ((AtomicReference<Long>) field(updater.get(), "stopIndex")).set(RaftLog.INVALID_LOG_INDEX);
+      }
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalStateException("Raft's applying cannot be stopped", e);
+    }
+  }
+
+  /**
    * Ends the thread that evicts segments from the cache, and must precede the log's close. That
    * waits for the thread while it holds the log's lock, which the thread may be waiting for.
    */
   static void stopEviction(RaftLog log) {
     try {
-      Field eviction = log.getClass().getDeclaredField("cacheEviction");
-      eviction.setAccessible(true);
-      ((AwaitToRun) eviction.get(log)).close();
+      ((AwaitToRun) field(log, "cacheEviction")).close();
     } catch (ReflectiveOperationException e) {
       throw new IllegalStateException("Raft's eviction cannot be stopped", e);
     }
+  }
+
+  private static Object field(Object owner, String name) throws ReflectiveOperationException {
+    Field field = owner.getClass().getDeclaredField(name);
+    field.setAccessible(true);
+    return field.get(owner);
   }
 }

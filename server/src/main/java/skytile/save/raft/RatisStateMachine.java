@@ -96,9 +96,11 @@ final class RatisStateMachine extends BaseStateMachine {
     }
   }
 
+  /** Ratis calls this before a leader closes its log for a failed write. */
   @Override
   public void notifyLogFailed(Throwable cause, LogEntryProto entry) {
     session.end("the log cannot be written: " + cause.getMessage());
+    RatisInternals.stopEviction(session.log());
   }
 
   /**

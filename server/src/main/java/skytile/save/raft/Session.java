@@ -405,6 +405,7 @@ final class Session {
   synchronized void close() throws IOException, InterruptedException {
     inbound.close();
     context.listenerCalls().following();
+    RatisInternals.stopApplying(division);
     server.close();
     while (division.getInfo().getLifeCycleState() != LifeCycle.State.CLOSED) {
       Thread.sleep(10); // Ratis was already closing itself, on another thread

@@ -9,8 +9,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.apache.ratis.server.raftlog.RaftLogBase;
-import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLog;
 import org.apache.ratis.util.AutoCloseableLock;
+import org.apache.ratis.util.IOUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import skytile.save.log.ReplicatedLog;
@@ -26,10 +26,7 @@ class ClosingTest {
   @Test
   void theLogClosesWhileItsCacheIsDueForEviction() throws IOException {
     try (Voters voters = new Voters(root, 1)) {
-      List<Long> indexes =
-          IntStream.range(0, ENTRIES)
-              .mapToObj(i -> voters.save("e" + i, ReplicatedLog.MAX_ENTRY_BYTES))
-              .toList();
+      List<Long> indexes = fill(voters);
       Node node = voters.leader();
       Session session = node.log().session().orElseThrow();
       RaftLogBase log = (RaftLogBase) session.log();
@@ -40,23 +37,86 @@ class ClosingTest {
         lock = log.writeLock();
       }
       try (lock) {
-        voters.await("the close to reach the lock", ClosingTest::aLogIsClosing);
-        for (long index : indexes) {
-          assertThat(log.get(index)).isNotNull();
-        }
-        Voters.rest(Duration.ofMillis(200));
+        queueAnEvictionBehindTheClose(voters, log, indexes);
       }
 
       voters.assertNothingLost(0);
     }
   }
 
-  private static boolean aLogIsClosing() {
+  /**
+   * The test does what Ratis's writer does after a failed sync, ahead of the session's own close.
+   */
+  @Test
+  void soItDoesAfterAFailedSync() throws IOException {
+    try (Voters voters = new Voters(root, 1)) {
+      List<Long> indexes = fill(voters);
+      Session session = voters.leader().log().session().orElseThrow();
+      RaftLogBase log = (RaftLogBase) session.log();
+      synchronized (session) {
+        session.division().getStateMachine().event().notifyLogFailed(new IOException("EIO"), null);
+        try (var _ = log.writeLock()) {
+          Thread.ofPlatform().daemon().start(() -> IOUtils.cleanup(null, log));
+          queueAnEvictionBehindTheClose(voters, log, indexes);
+        }
+      }
+
+      voters.assertNothingLost(0);
+    }
+  }
+
+  private static List<Long> fill(Voters voters) {
+    return IntStream.range(0, ENTRIES)
+        .mapToObj(i -> voters.save("e" + i, ReplicatedLog.MAX_ENTRY_BYTES))
+        .toList();
+  }
+
+  private static void queueAnEvictionBehindTheClose(
+      Voters voters, RaftLogBase log, List<Long> indexes) throws IOException {
+    voters.await("the close to reach the lock", () -> someThreadIsIn("SegmentedRaftLog.close"));
+    for (long index : indexes) {
+      assertThat(log.get(index)).isNotNull();
+    }
+    Voters.rest(Duration.ofMillis(200));
+  }
+
+  /**
+   * Ratis closes its log after a failed sync, as the test does here. The test's locks keep the
+   * applying thread from finding that out until the server waits for it, as a busy machine may.
+   */
+  @Test
+  void theServerClosesThoughItsLogClosedWithEntriesStillToApply() throws IOException {
+    try (Voters voters = new Voters(root, 1)) {
+      long saved = voters.save("applied", 100);
+      Node node = voters.leader();
+      Session session = node.log().session().orElseThrow();
+      RaftLogBase log = (RaftLogBase) session.log();
+      RatisInternals.stopEviction(log);
+      AutoCloseableLock lock;
+      synchronized (session.context().listenerCalls()) {
+        for (int i = 0; i < 5; i++) {
+          var _ = voters.append(node, "e" + i, 100);
+        }
+        voters.await("the commits", () -> log.getLastCommittedIndex() >= saved + 5);
+        session.end("the test says so");
+        voters.await("the close", () -> someThreadIsIn("ListenerCalls.following"));
+        lock = log.writeLock();
+      }
+      try (lock) {
+        voters.await(
+            "the next entry's read",
+            () -> someThreadIsIn("SegmentedRaftLog.get", "RaftLogBase.readLock"));
+        log.close();
+        voters.await("the close to wait", () -> someThreadIsIn("StateMachineUpdater.stopAndJoin"));
+      }
+
+      voters.assertNothingLost(0);
+    }
+  }
+
+  private static boolean someThreadIsIn(String... methods) {
     return Thread.getAllStackTraces().values().stream()
-        .flatMap(Arrays::stream)
-        .anyMatch(
-            frame ->
-                frame.getClassName().equals(SegmentedRaftLog.class.getName())
-                    && frame.getMethodName().equals("close"));
+        .map(Arrays::toString)
+        .anyMatch(stack -> Arrays.stream(methods).allMatch(it -> stack.contains("." + it + "(")));
   }
 }
