@@ -5,7 +5,5 @@ Reviews and one upgrade test had left three notes.
 - **A run that cannot be mapped did not open.** The mapping only carries advice to the kernel. Now a failure to map is logged once, and the file is
   read without advice. `ReadAheadTest.aFileThatCannotBeMappedGoesWithoutAdvice` shows it.
 - **A node once vanished during a backup.** It left no trace, and has not been seen again. Its cause is unknown, because nothing recorded its exit status. The launcher now adds
-  that to the node's log, so a kill by the kernel reads 137. `ExitStatusTest` shows it. Only a parent learns the status, so the nodes that `cluster up` leaves behind still have none.
-  Commit 391fb9b3 covered those too, with a small shell that stayed as each node's parent. It was removed, because a supervisor that adopts orphans, as a subreaper or a container's first
-  process does, could then no longer wait for the pid in a node's pid file.
+  that to the node's log, so a kill by the kernel reads 137. `ExitStatusTest` shows it. The nodes that `cluster up` leaves behind [have it too](node-vanished-in-backup.md).
 - **Closing Ratis could deadlock.** The node then stopped itself after a minute. That is [fixed](closing-raft-hangs.md).

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import skytile.broker.EmbeddedKafka;
+import skytile.deployment.LocalCluster.Lifetime;
 import skytile.node.Ports;
 import skytile.node.settings.Address;
 import skytile.node.settings.Settings;
@@ -42,7 +43,7 @@ public final class LocalBroker extends LocalProcess {
   }
 
   /** Whether it had to be started. */
-  boolean spawnUnlessRunning(List<String> javaOptions) throws IOException, InterruptedException {
+  boolean spawnUnlessRunning(Lifetime lifetime) throws IOException, InterruptedException {
     if (!endsWithin(TIME_TO_LET_GO)) {
       return false;
     }
@@ -52,8 +53,10 @@ public final class LocalBroker extends LocalProcess {
     }
     Files.createDirectories(folder);
     List<String> options = new ArrayList<>(JAVA_OPTIONS);
-    options.addAll(javaOptions);
-    spawn(NodeJvm.command(options, ClassPath.whole(), BrokerMain.class, folder, settings.file()));
+    options.add(lifetime.javaOption());
+    spawn(
+        NodeJvm.command(options, ClassPath.whole(), BrokerMain.class, folder, settings.file()),
+        lifetime);
     return true;
   }
 

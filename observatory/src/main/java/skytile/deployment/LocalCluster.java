@@ -25,14 +25,21 @@ public final class LocalCluster implements AutoCloseable {
   public enum Lifetime {
     /** They end a few seconds after this JVM does, however it ends. */
     THIS_PROCESS,
-    UNLIMITED
+    UNLIMITED;
+
+    String javaOption() {
+      return switch (this) {
+        case THIS_PROCESS -> "-D" + NodeMain.OWNER + "=" + ProcessHandle.current().pid();
+        case UNLIMITED -> "-D" + NodeMain.DETACH + "=true";
+      };
+    }
   }
 
   private final ClusterFolder folder;
   private final List<LocalNode> nodes;
   private final LocalBroker broker;
   private final Polling polling;
-  private final List<String> javaOptions;
+  private final Lifetime lifetime;
 
   private LocalCluster(ClusterFolder folder, Lifetime lifetime) throws IOException {
     this.folder = folder;
@@ -45,12 +52,7 @@ public final class LocalCluster implements AutoCloseable {
     }
     this.broker = new LocalBroker(folder.kafka(), nodes.getFirst().settings());
     this.polling = new Polling(broker);
-    this.javaOptions =
-        List.of(
-            switch (lifetime) {
-              case THIS_PROCESS -> "-D" + NodeMain.OWNER + "=" + ProcessHandle.current().pid();
-              case UNLIMITED -> "-D" + NodeMain.DETACH + "=true";
-            });
+    this.lifetime = lifetime;
   }
 
   /** Founds a cluster whose nodes end with this JVM, and returns once it accepts exposures. */
@@ -77,7 +79,7 @@ public final class LocalCluster implements AutoCloseable {
     folder.describe();
     List<LocalProcess> started = new ArrayList<>();
     try {
-      if (nodes.getFirst().settings().embedsKafka() && broker.spawnUnlessRunning(javaOptions)) {
+      if (nodes.getFirst().settings().embedsKafka() && broker.spawnUnlessRunning(lifetime)) {
         started.add(broker);
       }
       for (LocalNode node : nodes) {
@@ -209,7 +211,7 @@ public final class LocalCluster implements AutoCloseable {
       return false;
     }
     Ports.requireFree(node.settings());
-    node.spawn(NodeJvm.command(node.settings(), javaOptions));
+    node.spawn(NodeJvm.command(node.settings(), List.of(lifetime.javaOption())), lifetime);
     return true;
   }
 

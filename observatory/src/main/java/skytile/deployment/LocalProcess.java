@@ -8,13 +8,13 @@ import java.io.InputStream;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
+import skytile.deployment.LocalCluster.Lifetime;
 import skytile.node.LockedFile;
 import skytile.world.BadInput;
 import skytile.world.Unavailable;
@@ -91,7 +91,7 @@ public abstract sealed class LocalProcess permits LocalNode, LocalBroker {
     environment = variables;
   }
 
-  void spawn(List<String> command) throws IOException {
+  void spawn(List<String> command, Lifetime lifetime) throws IOException {
     logStart = logFile.toFile().length();
     ProcessBuilder builder =
         new ProcessBuilder(command)
@@ -101,21 +101,14 @@ public abstract sealed class LocalProcess permits LocalNode, LocalBroker {
             .redirectOutput(Redirect.appendTo(logFile.toFile()));
     builder.environment().putAll(environment);
     child = builder.start();
-    var _ = child.onExit().thenAccept(ended -> logExit(ended.exitValue()));
-  }
-
-  /** Only a parent learns the status, so it is logged only while this process lives. */
-  private void logExit(int status) {
-    String line =
-        """
-        {"timestamp":%s,"level":"INFO","threadName":"launcher","loggerName":"%s",\
-        "formattedMessage":"%s ended with status %s","throwable":null}
-        """
-            .formatted(System.currentTimeMillis(), LocalProcess.class.getName(), name, status);
-    try {
-      Files.writeString(logFile, line, StandardOpenOption.APPEND);
-    } catch (IOException logIsGone) {
-      // Its folder was deleted with it.
+    switch (lifetime) {
+      case THIS_PROCESS -> {
+        var _ =
+            child
+                .onExit()
+                .thenAccept(ended -> ExitWatch.log(logFile, name, Optional.of(ended.exitValue())));
+      }
+      case UNLIMITED -> ExitWatch.leaveBehind(child.pid(), name, logFile);
     }
   }
 

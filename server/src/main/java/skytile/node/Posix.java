@@ -22,7 +22,7 @@ public final class Posix {
   private Posix() {}
 
   /** Leaves the terminal's session, so that neither Ctrl-C nor a closed terminal reaches here. */
-  static void detach() {
+  public static void detach() {
     call("setsid", FunctionDescriptor.of(JAVA_INT));
   }
 
@@ -63,7 +63,8 @@ public final class Posix {
     }
   }
 
-  private static Object call(String name, FunctionDescriptor signature, Object... arguments) {
+  /** Calls any function of the C library. */
+  public static Object call(String name, FunctionDescriptor signature, Object... arguments) {
     try {
       return Libc.function(name, signature).invokeWithArguments(arguments);
     } catch (Throwable e) {

@@ -1,0 +1,19 @@
+# A node of `cluster up` ended and left no trace
+
+**Found by** an upgrade test, in which [a node vanished during a backup](unexplained-stops.md). It has not been seen again, and we did not reproduce it. **Why it ended is still unknown.**
+A node logs every end of its own, so a signal from outside is likeliest.
+
+**Cause of the missing trace.** The launcher logged a node's exit status, but `cluster up` ends long before its nodes.
+
+**Fix.** `cluster up` and `start-node` leave a small process, `ExitWatch`, beside each node and broker. It waits on a pidfd, and appends the status to the log.
+Since Linux 6.15 a pidfd gives the status to anybody. An older kernel has it only until the process is reaped, so there the line may have only the time.
+
+| option | verdict |
+| --- | --- |
+| A shell that stays as the node's parent | Tried earlier. A supervisor that adopts orphans could no longer wait for the node's pid |
+| The node logs its own status | It misses the very cases that leave no trace, such as a kill by the kernel |
+| Tracing the node with `ptrace` | Every signal, of which a JVM takes many, would wait for the tracer |
+
+**Cost.** One idle JVM with a heap of 8 MiB for each local node.
+
+**Test.** `ExitStatusTest.soHasOneThatOutlivesItsLauncher`.
