@@ -13,4 +13,4 @@ Neither test was changed.
 
 **A recorded fault run** at e33b129e shared its six cores with other tests, at a load average of over 150. Nothing was lost or wrong, but one reader waited 675 s, and after a reboot of all nodes the cluster took over three minutes to heal. With the same seed on eight cores of its own, at cedbaaee, the worst wait was 26 s, or 54 s through faulty mirrors.
 
-**Since then** the long runs are left to `scripts/test --all`, which wants four cores ([the suite's time](../test-time.md)), and a failed test keeps its nodes' logs. The minute that `RejoinEndToEndTest` lost is still unexplained.
+**Since then** the long runs are left to `scripts/test --all`, which wants four cores ([the suite's time](../test-time.md)), and a failed test keeps its nodes' logs. The minute that `RejoinEndToEndTest` lost was [its own telescope's](rejoin-minute-without-alerts.md). The recorded run's waits have not been tried again.

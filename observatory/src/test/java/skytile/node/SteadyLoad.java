@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -39,6 +40,8 @@ public final class SteadyLoad implements AutoCloseable {
   private volatile boolean ending;
   private volatile long sendingId = 1;
   private volatile long lastId = Long.MAX_VALUE;
+  private volatile boolean isInOutage;
+  private volatile long outageEndNanos = System.nanoTime();
 
   public SteadyLoad(Endpoints endpoints) {
     client = new Client(endpoints);
@@ -53,6 +56,26 @@ public final class SteadyLoad implements AutoCloseable {
   /** The exposure that the telescope sent last, or is still sending. */
   public long sendingId() {
     return sendingId;
+  }
+
+  /** The test takes the majority away, for as long as its own steps take. */
+  public void beginOutage() {
+    isInOutage = true;
+  }
+
+  /** The test has given the majority back, and the telescope's minute counts from now. */
+  public void endOutage() {
+    outageEndNanos = System.nanoTime();
+    isInOutage = false;
+  }
+
+  /** Throws what has ended the telescope or the subscriber, which would pass for a stall. */
+  public void requireRunning() throws Exception {
+    for (Future<?> part : List.of(telescope, subscriber)) {
+      if (part.isDone()) {
+        part.get();
+      }
+    }
   }
 
   /** Stops the telescope, waits for every alert, and returns the number of exposures. */
@@ -83,12 +106,24 @@ public final class SteadyLoad implements AutoCloseable {
         lastId = id;
       }
       sendingId = id;
-      assertThat(client.save(exposure(id), PATIENCE)).isInstanceOf(Outcome.Saved.class);
+      assertThat(save(exposure(id))).isInstanceOf(Outcome.Saved.class);
       if (id == lastId) {
         return id;
       }
       Thread.sleep(100);
     }
+  }
+
+  private Outcome save(Upload upload) throws InterruptedException {
+    Outcome outcome = client.save(upload, PATIENCE);
+    while (outcome instanceof Outcome.Unknown && patienceLeft().isPositive()) {
+      outcome = client.save(upload, patienceLeft());
+    }
+    return outcome;
+  }
+
+  private Duration patienceLeft() {
+    return isInOutage ? PATIENCE : PATIENCE.minusNanos(System.nanoTime() - outageEndNanos);
   }
 
   private long check(Client from, Subscription subscription) throws Exception {

@@ -68,6 +68,7 @@ class RejoinEndToEndTest {
     for (boolean empty : new boolean[] {true, false}) {
       cluster.kill(2);
       awaitProgress(0);
+      load.beginOutage();
       cluster.kill(0);
       cluster.wipe(1);
       if (!empty) {
@@ -78,6 +79,7 @@ class RejoinEndToEndTest {
       cluster.restart(1);
       assertWaitsFor(0, 1);
       cluster.restart(0);
+      load.endOutage();
       awaitProgress(1);
       cluster.local().awaitReady(1);
     }
@@ -100,6 +102,7 @@ class RejoinEndToEndTest {
     awaitProgress(1);
 
     CommandRun.of("go-on --accept-loss", dir).failsSaying("has a leader");
+    load.beginOutage();
     cluster.reboot(1);
     cluster.restart(1);
     assertWaitsFor(0, 1);
@@ -109,6 +112,7 @@ class RejoinEndToEndTest {
     CommandRun.of("go-on --accept-loss --without 2", dir).failsSaying("add --without 0");
     assertThat(CommandRun.of("go-on --accept-loss --without 0", dir).succeeds())
         .contains("goes on from entry", "gives up node 0");
+    load.endOutage();
     awaitProgress(1);
     cluster.restart(0);
     assertEveryAlertFrom(0);
@@ -234,7 +238,12 @@ class RejoinEndToEndTest {
   private void awaitProgress(int node) throws Exception {
     await("a majority", () -> status(node).status() == 200);
     long saved = status(node).json().path("lastSaved").asLong();
-    await("new alerts", () -> status(node).json().path("lastPublished").asLong() > saved + 1);
+    await(
+        "new alerts",
+        () -> {
+          load.requireRunning();
+          return status(node).json().path("lastPublished").asLong() > saved + 1;
+        });
   }
 
   private int leader() throws Exception {
