@@ -62,12 +62,15 @@ public final class OwnerMatching {
    */
   private static final double MARGIN_ARCSEC = 60;
 
-  private static final Duration PING_LIMIT = Timeouts.HEARTBEAT.multipliedBy(3);
-
   private final Scheduler loop;
   private final Peers peers;
   private final Supplier<ClusterMap> map;
   private final OwnerChoice choice;
+  private final OwnerPings pings;
+
+  /** The decision that all later ones wait for, or else the last. */
+  private CompletableFuture<Matched> foremost = new CompletableFuture<>();
+
   private int sharedOut;
 
   public OwnerMatching(
@@ -76,6 +79,7 @@ public final class OwnerMatching {
     this.loop = loop;
     this.peers = peers;
     choice = new OwnerChoice(loop, peers.health(), replicas);
+    pings = new OwnerPings(loop, peers, lapse -> end(foremost, lapse));
   }
 
   /** Those that could match now, if every shard has one. */
@@ -195,6 +199,7 @@ public final class OwnerMatching {
         _ -> {
           Duration patience =
               Timeouts.SLOW.plus(Barrier.graceFor(job.detections()).multipliedBy(2));
+          foremost = decision;
           pingWhileOpen(decision, mandate.owners());
           Futures.listen(
               loop,
@@ -244,13 +249,7 @@ public final class OwnerMatching {
         Timeouts.HEARTBEAT,
         decision,
         () -> {
-          for (int node : owners.nodes()) {
-            Futures.listen(
-                loop,
-                peers.call(node, new Peers.Ping(), PING_LIMIT),
-                _ -> {},
-                _ -> end(decision, new OwnerLapsed(node, "it is silent")));
-          }
+          pings.pingAll(owners.nodes(), lapse -> end(decision, lapse));
           pingWhileOpen(decision, owners);
         });
   }

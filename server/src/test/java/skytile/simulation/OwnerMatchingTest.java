@@ -17,6 +17,8 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import skytile.association.Association;
 import skytile.association.KnownObjects;
 import skytile.cluster.Charter;
@@ -41,7 +43,6 @@ import skytile.save.files.LocalFiles;
 import skytile.save.ledger.Admission;
 import skytile.save.ledger.Lineage;
 import skytile.simulation.Site.Machine;
-import skytile.world.KnownBug;
 import skytile.world.SimulatedDisk;
 
 /** A backlog of overlapping fields is matched at the owners, and gets the whole-sky decisions. */
@@ -225,13 +226,13 @@ class OwnerMatchingTest {
         });
   }
 
-  @Test
-  @KnownBug(value = "owner-within-its-grace-slows-a-backlog", fails = "[with a stuttering owner]")
-  void anOwnerThatStuttersCostsUnderTwiceAsMuchAsOneThatFreezes() {
+  @ParameterizedTest
+  @ValueSource(ints = {180, 250, 300})
+  void anOwnerThatStuttersCostsUnderTwiceAsMuchAsOneThatFreezes(int stopMillis) {
     long frozen = backlogMillis(Duration.ofMinutes(1));
 
     assertThat(frozen).as("a frozen owner is passed over").isBetween(400L, 1500L);
-    assertThat(backlogMillis(Duration.ofMillis(300)))
+    assertThat(backlogMillis(Duration.ofMillis(stopMillis)))
         .as("with a stuttering owner")
         .isLessThan(2 * frozen);
   }
