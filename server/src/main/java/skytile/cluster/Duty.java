@@ -64,6 +64,11 @@ public final class Duty {
     failed(why, clock.nanoTime());
   }
 
+  /** The same for a caller that has waited long enough itself, so that it is failing at once. */
+  public void overdue(String why) {
+    failed(why, clock.nanoTime() - Timeouts.ANSWER.toNanos());
+  }
+
   /** Notes how a try that starts now ends. If it fails, all the time that it took counts. */
   public <T> CompletableFuture<T> watch(CompletableFuture<T> attempt) {
     long startNanos = clock.nanoTime();

@@ -7,12 +7,14 @@ import static skytile.cluster.Timeouts.SLOW;
 
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import skytile.world.Futures;
+import skytile.world.Network.Lane;
 import skytile.world.Scheduler;
 
 /**
@@ -23,6 +25,8 @@ import skytile.world.Scheduler;
  *   <li>when it was last <em>heard</em>, by any reply or heartbeat;
  *   <li>whether it is <em>silent</em>: a late answer prompted a ping, and it missed that too;
  *   <li>whether it is <em>slow</em>: it answers pings, but lately kept a call too long;
+ *   <li>whether it is <em>unreached</em>: it has not been heard since it fell silent or a call
+ *       failed to get there, or a call for live alerts lately hung until its connection broke;
  *   <li>since when it is <em>absent</em>: no leader has had its heartbeat. The leader tells the
  *       voters, so this survives an election.
  * </ul>
@@ -43,6 +47,8 @@ public final class PeerHealth {
   private final Peers peers;
   private final Map<Integer, Long> heardNanos = new ConcurrentHashMap<>();
   private final Set<Integer> silent = ConcurrentHashMap.newKeySet();
+  private final Set<Integer> unanswered = ConcurrentHashMap.newKeySet();
+  private final Map<Integer, Long> deliveryBrokeNanos = new ConcurrentHashMap<>();
   private final Set<Integer> pinging = ConcurrentHashMap.newKeySet();
   private final Map<Integer, Long> slowSinceNanos = new ConcurrentHashMap<>();
   private final Map<Integer, Long> absentSinceNanos = new ConcurrentHashMap<>();
@@ -54,6 +60,31 @@ public final class PeerHealth {
 
   void heard(int node) {
     heardNanos.put(node, loop.nanoTime());
+  }
+
+  void answered(int node, Lane lane) {
+    heard(node);
+    unanswered.remove(node);
+    if (lane == Lane.DELIVERY) {
+      deliveryBrokeNanos.remove(node);
+    }
+  }
+
+  /** The network has failed a call. Where large packets are lost, pings still pass. */
+  void callFailed(int node, Lane lane, long startNanos) {
+    unanswered.add(node);
+    if (lane == Lane.DELIVERY
+        && loop.hasPassed(Timeouts.SILENT, startNanos)
+        && heardNanos.getOrDefault(node, startNanos) - startNanos > 0) {
+      deliveryBrokeNanos.put(node, loop.nanoTime());
+    }
+  }
+
+  Set<Integer> unreached() {
+    deliveryBrokeNanos.values().removeIf(nanos -> loop.hasPassed(Timeouts.LOST, nanos));
+    Set<Integer> all = new HashSet<>(unanswered);
+    all.addAll(deliveryBrokeNanos.keySet());
+    return all;
   }
 
   public boolean heardWithin(int node, Duration duration) {
@@ -130,6 +161,7 @@ public final class PeerHealth {
         () -> {
           if (pinged && !heardWithin(node, wait.multipliedBy(2))) {
             silent.add(node);
+            unanswered.add(node);
             onDoubt.run();
           } else if (left.isNegative()) {
             slowUntilDone(node, call);
@@ -146,7 +178,7 @@ public final class PeerHealth {
     Futures.unlessDone(loop, LATE, call, () -> slowUntilDone(node, call));
   }
 
-  private void ping(int node) {
+  void ping(int node) {
     if (pinging.add(node)) {
       Futures.listen(
           peers.call(node, new Peers.Ping(), ANSWER),

@@ -268,6 +268,7 @@ public final class Peers {
       return Futures.unavailable("the address of node " + node + " is not known yet");
     }
     Request<?> request = message.request;
+    long startNanos = loop.nanoTime();
     CompletableFuture<Reply> sent =
         network.call(node, member.host(), member.peerPort(), message.lane, message.bytes);
     Futures.whenDone(wanted, () -> sent.cancel(false));
@@ -275,10 +276,13 @@ public final class Peers {
     return sent.handle(
         (came, failure) -> {
           if (failure != null) {
+            if (!sent.isCancelled()) {
+              health.callFailed(node, message.lane, startNanos);
+            }
             throw new Unavailable(
                 "node " + node + " cannot be reached: " + Futures.cause(failure).getMessage());
           }
-          health.heard(node);
+          health.answered(node, message.lane);
           byte[] reply = came.bytes();
           return switch (reply[0]) {
             case ANSWERED -> Wire.decode(replyType, reply, 1, came.enclosures());

@@ -17,6 +17,7 @@ import skytile.cluster.Member;
 import skytile.cluster.PeerHealth;
 import skytile.cluster.Peers;
 import skytile.cluster.Replication;
+import skytile.cluster.ShardReach;
 import skytile.cluster.Timeouts;
 import skytile.save.access.ClusterStatus;
 import skytile.save.access.NodeReport;
@@ -60,6 +61,7 @@ final class LeaderDuties {
   private final LedgerStateMachine stateMachine;
   private final ReplicatedLog log;
   private final PublishTimer timer;
+  private final Headway headway;
   private final NodeReports reports;
   private final Rebalancer rebalancer;
   private final Set<Task> underWay = new HashSet<>();
@@ -67,6 +69,7 @@ final class LeaderDuties {
 
   // Each of these takes a pass over the members, so heartbeats get them as of the last tick.
   private List<PeerHealth.Absence> absences;
+  private List<PeerHealth.Absence> deadShardsAbsences = List.of();
   private List<Integer> yielding = List.of();
   private int leastMemoryMib;
   private double alertWaitSeconds;
@@ -95,6 +98,12 @@ final class LeaderDuties {
     this.stateMachine = stateMachine;
     this.log = log;
     this.timer = timer;
+    Ledger ledger = stateMachine.ledger();
+    this.headway =
+        new Headway(
+            world.loop(),
+            ledger.lastPublished(),
+            Duration.ofMillis((long) (1000 * timer.stalledSeconds(ledger))));
     this.reports = new NodeReports(world.loop(), peers, due);
     this.succession = new Succession(world.loop(), peers, files, log, reports, longDue, leadZone);
     this.rebalancer = new Rebalancer(world.background(), reports, deadAfter);
@@ -126,7 +135,7 @@ final class LeaderDuties {
   }
 
   List<PeerHealth.Absence> absencesFor(int node) {
-    return map().voters().contains(node) ? absences : List.of();
+    return map().voters().contains(node) ? absences : deadShardsAbsences;
   }
 
   List<Integer> yielding() {
@@ -205,10 +214,12 @@ final class LeaderDuties {
   void tick() {
     ClusterMap map = map();
     absences = reports.noteAbsences(map);
+    deadShardsAbsences = ShardReach.ofDeadShards(map, absences);
     leastMemoryMib = reports.leastMemoryMib(map);
     alertWaitSeconds = reports.alertWaitSeconds(map.members());
     yielding = succession.yielding(map);
     ownDuties.judge(reports.isInTouchWithMajority(map), succession.isOutdone(map));
+    judgeHeadway(map);
     raiseWatermark(map);
     // The map says who should vote, so a change that a deposed leader began is finished here.
     List<Member> voters = votersOfMap();
@@ -233,6 +244,17 @@ final class LeaderDuties {
           () ->
               succession.consider(
                   map, stateMachine.ledger(), timer.oldestSeconds(stateMachine.ledger())));
+    }
+  }
+
+  private void judgeHeadway(ClusterMap map) {
+    Ledger ledger = stateMachine.ledger();
+    if (headway.observe(ledger.lastPublished(), ledger.lastSaved())) {
+      ownDuties.published();
+    } else if (ledger.lastPublished() < ledger.lastSaved() && !reports.hasLiveReplicas(map)) {
+      headway.excuse();
+    } else if (headway.isOverdue()) {
+      ownDuties.stalled();
     }
   }
 

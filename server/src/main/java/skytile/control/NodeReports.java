@@ -367,6 +367,20 @@ final class NodeReports {
     return replica(node, shard).filter(NodeReport.Replica::current).isPresent();
   }
 
+  /** Whether each shard has a replica that serves it, or that answers calls and does not report. */
+  boolean hasLiveReplicas(ClusterMap map) {
+    return map.allShards().stream()
+        .allMatch(
+            shard ->
+                map.replicas().get(shard).stream()
+                    .anyMatch(node -> serves(node, shard) || isMute(node)));
+  }
+
+  /** {@link Succession} begins to ping a shard's replicas once none has reported for a while. */
+  private boolean isMute(int node) {
+    return fresh(node).isEmpty() && health.heardWithin(node, Timeouts.ANSWER.plus(Timeouts.SILENT));
+  }
+
   Fitness fitness(ClusterMap map, int node) {
     return fitness(map, node, due);
   }

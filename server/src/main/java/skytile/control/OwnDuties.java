@@ -15,12 +15,14 @@ import skytile.save.ledger.LedgerStateMachine;
 final class OwnDuties {
   private static final String DECIDE = "decide";
   private static final String KEEP_UP = "keep up";
+  private static final String PUBLISH = "publish";
 
   private final LedgerStateMachine stateMachine;
   private final Supplier<Optional<String>> tooDense;
   private final Duty inTouch;
   private final Duty fits;
   private final Duty keepsUp;
+  private final Duty publishes;
 
   OwnDuties(
       Duties duties,
@@ -33,11 +35,18 @@ final class OwnDuties {
     fits = duties.add(Duty.Kind.LEAD, DECIDE, () -> completedFuture(lackOfMemory().isEmpty()));
     // It has no trial, since a voter that is behind is a better heir than none.
     keepsUp = duties.add(Duty.Kind.LEAD, KEEP_UP);
+    // It comes last, since any other that fails says more of the cause.
+    publishes = duties.add(Duty.Kind.LEAD, PUBLISH);
   }
 
   /** Whether only a node that has caught up could do better. */
   static boolean isForLag(Duty.Failure failure) {
     return failure.job().equals(KEEP_UP);
+  }
+
+  /** Whether the cause is unknown, so that a node that is behind is not worth a try. */
+  static boolean isForStall(Duty.Failure failure) {
+    return failure.job().equals(PUBLISH);
   }
 
   /** Whether only a node with more memory could do better. */
@@ -58,6 +67,15 @@ final class OwnDuties {
       inTouch.failed("calls between it and most voters get through one way at most");
     }
     lackOfMemory().ifPresentOrElse(fits::failed, fits::succeeded);
+  }
+
+  void published() {
+    publishes.succeeded();
+  }
+
+  /** At each tick while {@link Headway} is overdue, and the shards are not to blame. */
+  void stalled() {
+    publishes.overdue("an exposure has waited too long, though every shard has a live replica");
   }
 
   private Optional<String> lackOfMemory() {

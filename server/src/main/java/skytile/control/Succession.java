@@ -151,10 +151,12 @@ final class Succession {
             !OwnDuties.isForMemory(failure)
                 || reports.memoryMib(node) > reports.memoryMib(peers.self());
     IntPredicate keepsUp = node -> !OwnDuties.isForLag(failure) || isCaughtUp(map, node);
+    IntPredicate isWorthATry =
+        node -> !OwnDuties.isForStall(failure) || reports.fitness(map, node) != Fitness.BEHIND;
     return heir(
             map,
             new Controller.HasAll(List.of(), List.of(), Optional.of(failure.kind()), despiteRests),
-            hasTheMemory.and(keepsUp))
+            hasTheMemory.and(keepsUp).and(isWorthATry))
         .thenApplyAsync(asked -> asked.or(() -> heirThatCannotBeAsked(map, despiteRests)), loop);
   }
 
@@ -194,8 +196,8 @@ final class Succession {
   }
 
   /**
-   * The leader first puts the question to itself, since a node that answers its ping is merely late
-   * with a heartbeat.
+   * The leader first puts the question to itself, since a node that answers its ping may be merely
+   * late with a heartbeat. {@link Headway} bounds how late.
    */
   private CompletableFuture<Boolean> offer(ClusterMap map, Controller.HasAll needs) {
     return peers

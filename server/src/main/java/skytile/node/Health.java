@@ -80,8 +80,8 @@ public final class Health {
 
   /** Subscribers ask this whenever their stream is quiet, so it waits for nothing. */
   private Response streams() {
-    ledger.requireFitToStream(Long.MAX_VALUE);
-    return answer(!ledger.isCutOff(), "this node hears neither a leader nor most voters");
+    ledger.requireAsFitAsAny();
+    return ok();
   }
 
   private Response kafka() {
@@ -103,6 +103,10 @@ public final class Health {
     if (!well) {
       throw new Unavailable(otherwise);
     }
+    return ok();
+  }
+
+  private static Response ok() {
     return Response.text("text/plain", "ok\n");
   }
 }

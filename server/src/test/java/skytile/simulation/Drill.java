@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -60,7 +62,11 @@ final class Drill implements AutoCloseable {
 
   /** It has detections in every shard. */
   static Exposure allSky(long id) {
-    Exposure exposure = Exposure.blank(id, 61_000, Band.R, 3000);
+    return allSky(id, 3000);
+  }
+
+  static Exposure allSky(long id, int rows) {
+    Exposure exposure = Exposure.blank(id, 61_000, Band.R, rows);
     for (int row = 0; row < exposure.size(); row++) {
       exposure.keys()[row] = row;
       exposure.ra()[row] = row * 137.5 % 360;
@@ -93,6 +99,16 @@ final class Drill implements AutoCloseable {
 
   ClusterMap map() {
     return (ClusterMap) ask(node -> node.ledger().freshMap());
+  }
+
+  /** Those of one shard, among the shards that none of these nodes holds. */
+  List<Integer> replicasWithFewestVotes(Set<Integer> without) {
+    return site.first.replicas().stream()
+        .filter(nodes -> nodes.stream().noneMatch(without::contains))
+        .min(
+            Comparator.comparing(
+                nodes -> nodes.stream().filter(site.first.voters()::contains).count()))
+        .orElseThrow();
   }
 
   /** The answer, or the failure. */

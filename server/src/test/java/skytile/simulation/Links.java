@@ -24,6 +24,11 @@ import skytile.world.Network.Reply;
 final class Links {
   private record Server(Life life, Function<byte[], CompletableFuture<Reply>> handler) {}
 
+  /** A time for a call, or 0 to leave it alone. */
+  interface Rule {
+    long nanos(int from, int to, byte[] request);
+  }
+
   private final Timeline timeline;
   private final Map<Integer, Server> servers = new HashMap<>();
   private final boolean[][] cut;
@@ -33,6 +38,12 @@ final class Links {
 
   /** Says whether a call from one node to another is dropped, as a firewall would. */
   BiPredicate<Integer, Integer> dropsCalls = (_, _) -> false;
+
+  /** How long a call takes to set out. */
+  Rule heldNanos = (_, _, _) -> 0;
+
+  /** When the connection of a call breaks, which then never arrives. */
+  Rule breaksAfterNanos = (_, _, _) -> 0;
 
   /** The files that this node sends never arrive. */
   int narrowOutwards = -1;
@@ -66,6 +77,19 @@ final class Links {
         if (dropsCalls.test(node, Integer.parseInt(host))
             || (dropsHeartbeats && isNamed(request, "NodeReport"))
             || (node == narrowOutwards && isNamed(request, "PutFile"))) {
+          return reply;
+        }
+        int to = Integer.parseInt(host);
+        long untilBreak = breaksAfterNanos.nanos(node, to, request);
+        if (untilBreak > 0) {
+          timeline.after(
+              untilBreak,
+              () -> life.execute(() -> reply.completeExceptionally(new IOException("it broke"))));
+          return reply;
+        }
+        long held = heldNanos.nanos(node, to, request);
+        if (held > 0) {
+          timeline.after(held, () -> send(node, life, to, request, reply));
           return reply;
         }
         lastSaveReply = isNamed(request, "SaveExposure") ? reply : lastSaveReply;

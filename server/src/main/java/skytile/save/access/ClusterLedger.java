@@ -2,6 +2,7 @@ package skytile.save.access;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -12,6 +13,7 @@ import skytile.cluster.GivenUp;
 import skytile.cluster.Member;
 import skytile.cluster.Peers;
 import skytile.cluster.Request;
+import skytile.cluster.ShardReach;
 import skytile.cluster.Timeouts;
 import skytile.exposure.Exposure;
 import skytile.exposure.ExposureRecord;
@@ -41,12 +43,15 @@ public final class ClusterLedger implements LedgerClient {
   private final LeaderCalls leader;
   private final DecidedExposures decided;
   private final Saves saves;
+  private final ShardReach reach;
 
   public ClusterLedger(
       World world, Peers peers, Heartbeat heartbeat, QuorumWrites writes, int inlineBytes) {
     this.loop = world.loop();
     this.peers = peers;
     this.heartbeat = heartbeat;
+    this.reach = new ShardReach(loop, peers.health(), heartbeat::map);
+    heartbeat.onAnswer(reach::check);
     this.leader = new LeaderCalls(world.loop(), peers, heartbeat);
     this.saves =
         new Saves(world, peers, leader, writes, new UploadReceipts(loop, this), inlineBytes);
@@ -235,6 +240,25 @@ public final class ClusterLedger implements LedgerClient {
     requireInTouch(until);
     if (heartbeat.isBehind()) {
       throw new Unavailable("this node has fallen behind the others; try another");
+    }
+    requireReach(Timeouts.SLOW);
+  }
+
+  @Override
+  public void requireAsFitAsAny() {
+    requireFitToStream(Long.MAX_VALUE);
+    if (isCutOff()) {
+      throw new Unavailable("this node hears neither a leader nor most voters");
+    }
+    requireReach(Timeouts.LATE);
+  }
+
+  private void requireReach(Duration grace) {
+    Optional<List<Integer>> lost = reach.lostFor(grace);
+    if (lost.isPresent()) {
+      throw new Unavailable(
+          "this node cannot reach any of the nodes %s, which hold a shard; try another"
+              .formatted(lost.get()));
     }
   }
 

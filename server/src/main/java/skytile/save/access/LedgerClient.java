@@ -65,6 +65,15 @@ public interface LedgerClient {
     requireFitToStream(until);
   }
 
+  /**
+   * Throws {@link Unavailable} also at the first signs that another node would serve live streams
+   * better. No stream is cut for those yet, but subscribers who ask are told, so that they can
+   * move.
+   */
+  default void requireAsFitAsAny() {
+    requireFitToStream(Long.MAX_VALUE);
+  }
+
   /** Whether the cluster may have long had more than a read gives. Only a mirror's can. */
   default boolean isBehind() {
     return false;
@@ -93,10 +102,7 @@ public interface LedgerClient {
     return CompletableFuture.completedFuture(false);
   }
 
-  /**
-   * Whether this node has just lost the rest of its cluster. It cuts no stream for that yet, but
-   * tells those who ask, so that they can move.
-   */
+  /** Whether this node has just lost the rest of its cluster. */
   default boolean isCutOff() {
     return false;
   }

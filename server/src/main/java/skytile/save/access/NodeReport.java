@@ -90,7 +90,8 @@ public record NodeReport(
    * @param syncThrough replicas should sync this exposure soon, because a move or the watermark
    *     waits for that
    * @param incarnation the reporter's
-   * @param absences for a voter, which may be the next leader
+   * @param absences all of them for a voter, which may be the next leader. Any other node gets
+   *     those of the shards that have no replica left
    * @param leastMemoryMib of the nodes that vote or hold tiles, as far as they have reported it; or
    *     0
    * @param yielding the voters that hold less than another, and so should leave the lead to it

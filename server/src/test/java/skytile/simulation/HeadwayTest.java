@@ -1,0 +1,126 @@
+package skytile.simulation;
+
+import static skytile.simulation.Timeline.MILLI;
+import java.time.Duration;
+import static org.assertj.core.api.Assertions.assertThat;
+import static skytile.simulation.Timeline.SECOND;
+
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import skytile.save.ledger.Admission;
+
+/** A leader under whom nothing is published gives way, and a slow cluster keeps its leader. */
+class HeadwayTest {
+  private static final long NEVER = 3600 * SECOND;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aLeaderWhoseCallsForMatchingAreLostHandsOver(boolean atOwners) {
+    try (Drill drill = sixNodes(atOwners)) {
+      long terms = drill.site.log.terms();
+      drill.site.links.heldNanos =
+          (from, _, request) -> from == drill.leader.member.id() && matches(request) ? NEVER : 0;
+
+      save(drill, 1);
+
+      assertThat(drill.publishesWithin(1, 15)).isTrue();
+      drill.rest(100);
+      assertThat(drill.site.log.terms()).isEqualTo(terms + 1);
+    }
+  }
+
+  @Test
+  void aLeaderThatAShardsReplicasCannotCallHandsOver() {
+    try (Drill drill = sixNodes(true)) {
+      int leader = drill.leader.member.id();
+      List<Integer> walled = drill.replicasWithFewestVotes(Set.of(leader));
+      drill.client = drill.leader;
+      drill.site.links.dropsCalls = (from, to) -> to == leader && walled.contains(from);
+
+      save(drill, 1);
+
+      assertThat(drill.publishesWithin(1, 15)).isTrue();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {8, 14, 28})
+  void theLeadSettlesWhereMatchingIsSlowForEverybody(int seconds) {
+    try (Drill drill = sixNodes(false)) {
+      long terms = drill.site.log.terms();
+      drill.site.links.heldNanos = (_, _, request) -> matches(request) ? seconds * SECOND : 0;
+
+      for (long id = 1; id <= 10; id++) {
+        save(drill, id);
+        assertThat(drill.publishesWithin(id, seconds + (id == 1 ? 15 : 2))).as("%s", id).isTrue();
+        drill.rest(30);
+      }
+
+      assertThat(drill.site.log.terms()).isEqualTo(terms + (seconds < 10 ? 0 : 1));
+    }
+  }
+
+  /** Under steady uploads, any voter may lack the newest file for a moment. */
+  @Test
+  void theLeadStaysInABacklogThoughItsNewestRowsAreStillOnTheirWay() {
+    try (Drill drill = sixNodes(false)) {
+      long terms = drill.site.log.terms();
+      drill.site.links.heldNanos =
+          (_, to, request) -> {
+            if (Links.isNamed(request, "PutFile") && to == drill.site.log.leader().orElse(-1)) {
+              return 150 * MILLI;
+            }
+            return matches(request) ? 7 * SECOND : 0;
+          };
+
+      for (long id = 1; id <= 60; id++) {
+        save(drill, id);
+        drill.site.timeline.rest(Duration.ofMillis(250));
+      }
+
+      assertThat(drill.publishesWithin(60, 15)).isTrue();
+      assertThat(drill.site.log.terms()).isEqualTo(terms);
+    }
+  }
+
+  @Test
+  void theLeadStaysWhileAnExposureWaitsForADeadShard() {
+    try (Drill drill = sixNodes(true)) {
+      long terms = drill.site.log.terms();
+      drill.client = drill.leader;
+      drill
+          .replicasWithFewestVotes(Set.of(drill.leader.member.id()))
+          .forEach(node -> drill.site.machines.get(node).life.kill());
+
+      save(drill, 1);
+
+      assertThat(drill.publishesWithin(1, 100)).isFalse();
+      assertThat(drill.site.log.terms()).isEqualTo(terms);
+    }
+  }
+
+  private static Drill sixNodes(boolean atOwners) {
+    int fromRows = atOwners ? 0 : Integer.MAX_VALUE;
+    return new Drill(
+        6,
+        0,
+        24,
+        it ->
+            it.deadAfter.toMinutes() > 1
+                && it.matching.ownersFromRows() == fromRows
+                && it.first.members().getFirst().zone().isEmpty());
+  }
+
+  private static boolean matches(byte[] request) {
+    return Stream.of("Propose", "Measure").anyMatch(name -> Links.isNamed(request, name));
+  }
+
+  private static void save(Drill drill, long id) {
+    assertThat(drill.ask(node -> node.ledger().save(Drill.allSky(id, 200), id - 1, false)))
+        .isInstanceOf(Admission.Saved.class);
+  }
+}
