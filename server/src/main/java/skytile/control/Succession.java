@@ -172,7 +172,8 @@ final class Succession {
 
   /**
    * What has kept this leader from deciding for a while, if anything: no replica of some shard
-   * reports to it, or rows have yet to reach it, as behind a narrow link.
+   * reports to it, or the next rows have yet to reach it, as behind a narrow link. Later rows do
+   * not count, since in a backlog any voter may lack the newest.
    */
   private Optional<Controller.HasAll> lacks(
       ClusterMap map, Ledger ledger, double oldestWaitSeconds) {
@@ -192,7 +193,7 @@ final class Succession {
                 .map(Payload.InFile::name)
                 .toList();
     return Optional.of(new Controller.HasAll(unheard, rows, Optional.empty(), false))
-        .filter(_ -> !unheard.isEmpty() || !rows.stream().allMatch(files::canRead));
+        .filter(_ -> !unheard.isEmpty() || !rows.stream().limit(1).allMatch(files::canRead));
   }
 
   /**

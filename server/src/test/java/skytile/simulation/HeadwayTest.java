@@ -1,10 +1,10 @@
 package skytile.simulation;
 
-import static skytile.simulation.Timeline.MILLI;
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
+import static skytile.simulation.Timeline.MILLI;
 import static skytile.simulation.Timeline.SECOND;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
