@@ -44,7 +44,7 @@ final class Headway {
     if (hasMoved || lastPublished == lastSaved) {
       long nanos = loop.nanoTime() - sinceNanos;
       double faded = slowestNanos * Math.pow(0.5, (double) nanos / HALF_LIFE.toNanos());
-      slowestNanos = Math.max(faded, hasMoved ? nanos : 0);
+      slowestNanos = hasMoved ? Math.max(faded, (double) nanos) : faded;
       patienceNanos = (long) (3 * slowestNanos);
       published = lastPublished;
       sinceNanos += nanos;
