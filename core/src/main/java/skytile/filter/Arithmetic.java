@@ -61,7 +61,7 @@ enum Arithmetic {
             long y = b.values()[row & rowOfB];
             boolean hasX = !a.isNull(row & rowOfA);
             boolean hasY = !b.isNull(row & rowOfB);
-            if (hasX && hasY ? isDefined(x, y) : choosesOperand() && (hasX || hasY)) {
+            if ((hasX && hasY) ? isDefined(x, y) : (choosesOperand() && (hasX || hasY))) {
               result[row] = !hasX ? y : !hasY ? x : apply(x, y);
               if (result[row] == Long.MIN_VALUE) {
                 least.set(row);

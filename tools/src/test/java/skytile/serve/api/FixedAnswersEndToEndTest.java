@@ -156,7 +156,7 @@ class FixedAnswersEndToEndTest {
                     table.append(
                         (200 + (star % 10 * 20 + nth) / 200.0)
                             + ","
-                            + star / 10 * 0.005
+                            + Math.floorDiv(star, 10) * 0.005
                             + ",9,1\n");
                   }
                   save(survey, Map.of("0", table.toString()));
