@@ -106,7 +106,7 @@ final class Drill implements AutoCloseable {
     return site.first.replicas().stream()
         .filter(nodes -> nodes.stream().noneMatch(without::contains))
         .min(
-            Comparator.comparing(
+            Comparator.comparingLong(
                 nodes -> nodes.stream().filter(site.first.voters()::contains).count()))
         .orElseThrow();
   }
