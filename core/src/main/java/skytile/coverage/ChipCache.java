@@ -35,13 +35,6 @@ final class ChipCache {
     }
   }
 
-  private record Search(Vector anchor, long list) {}
-
-  /** A range of a list's visits that are no limits of an object, and the id of the last. */
-  record NoLimits(int from, int to, long lastId) {}
-
-  private static final int SEARCH_BYTES = 200;
-
   private final Supplier<Coverages> coverages;
 
   /** Maps by their exposure's id, and the gaps of the smallest blocks. */
@@ -50,16 +43,16 @@ final class ChipCache {
   /** They have their own bound, so that the many details push out none of them. */
   private final BoundedCache<Block, Gaps> largeBlocks;
 
-  private final BoundedCache<Search, NoLimits> searches;
+  final NoLimitRanges searches;
   private final Poses poses;
 
   /** Threads that want the same small block wait for the first. */
   private final Object[] locks = Stream.generate(Object::new).limit(64).toArray();
 
-  ChipCache(Supplier<Coverages> coverages, long bytes) {
+  ChipCache(Supplier<Coverages> coverages, GapStore store, long bytes) {
     this.coverages = coverages;
     largeBlocks = new BoundedCache<>(bytes / 12);
-    searches = new BoundedCache<>(bytes / 12);
+    searches = new NoLimitRanges(store, bytes / 12);
     poses = new Poses(bytes / 4);
     details = new BoundedCache<>(bytes - bytes / 6 - bytes / 4);
   }
@@ -108,19 +101,6 @@ final class ChipCache {
     details.put(visits.ids[at], map, map.bytes());
     visits.maps[at] = new WeakReference<>(map);
     visits.costs[at] = 0;
-  }
-
-  /** What a search for this object found, unless a visit has since come between those. */
-  @Nullable NoLimits noLimits(Visits visits, Vector anchor) {
-    NoLimits kept = searches.get(new Search(anchor, visits.name));
-    return kept != null && kept.to() <= visits.size && visits.ids[kept.to() - 1] == kept.lastId()
-        ? kept
-        : null;
-  }
-
-  void keepNoLimits(Visits visits, Vector anchor, int from, int to) {
-    searches.put(
-        new Search(anchor, visits.name), new NoLimits(from, to, visits.ids[to - 1]), SEARCH_BYTES);
   }
 
   /** Those of a large block, if they are at hand. */

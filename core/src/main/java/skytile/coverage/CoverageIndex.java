@@ -34,10 +34,13 @@ public final class CoverageIndex {
    */
   private static final int SQUARES_OF_A_FIELD = 12;
 
+  private static final int STORED_EVERY_ADDS = 16;
+
   private final CoveredExposures exposures = new CoveredExposures();
   private final BoundedCache<Square, SquareVisits> lists;
   private final ChipCache chips;
   private final GapKeeper gaps;
+  private int addsSinceStored;
   private volatile long through;
   private volatile Withdrawals withdrawals = Withdrawals.NONE;
 
@@ -48,7 +51,7 @@ public final class CoverageIndex {
 
   public CoverageIndex(Supplier<Coverages> coverages, GapStore store, long cacheBytes) {
     lists = new BoundedCache<>(cacheBytes / 5, SQUARES_OF_A_FIELD);
-    chips = new ChipCache(coverages, cacheBytes - cacheBytes / 5);
+    chips = new ChipCache(coverages, store, cacheBytes - cacheBytes / 5);
     gaps = new GapKeeper(chips, store);
   }
 
@@ -67,6 +70,7 @@ public final class CoverageIndex {
     Invariants.check(lastId > through, "exposures are indexed in order");
     exposures.add(packed);
     through = lastId;
+    addsSinceStored = Math.min(STORED_EVERY_ADDS, addsSinceStored + 1);
   }
 
   /** Takes all the survey's withdrawals, before the exposures that carry them are added. */
@@ -87,6 +91,18 @@ public final class CoverageIndex {
   /** The few deepest fields that have gained many visits since they were last given. */
   public synchronized List<Cone> takeDeepFields() {
     return exposures.takeDeepFields();
+  }
+
+  /** Whether it is time to {@link #storeSearches}. It says so once each time. */
+  public synchronized boolean takeTurnToStore() {
+    boolean isDue = addsSinceStored == STORED_EVERY_ADDS && chips.searches.haveChanged();
+    addsSinceStored = isDue ? 0 : addsSinceStored;
+    return isDue;
+  }
+
+  /** Stores what long searches have found, for the next start. It blocks. */
+  public void storeSearches() {
+    chips.searches.store(this::through);
   }
 
   /** Does now the work that the alerts of a field might otherwise wait for. It blocks. */

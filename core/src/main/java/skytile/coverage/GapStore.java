@@ -4,8 +4,8 @@ import java.util.List;
 import skytile.wire.Tag;
 
 /**
- * Keeps the gaps of a square's large blocks across starts, since finding them reads every visit. It
- * may lose them at any time. Calls block.
+ * Keeps the gaps of a square's large blocks across starts, and its {@link NoLimitRanges}, since
+ * finding them reads every visit. It may lose them at any time. Calls block.
  */
 public interface GapStore {
   GapStore NONE =
@@ -17,6 +17,14 @@ public interface GapStore {
 
         @Override
         public void write(String square, long throughId, List<Kept> blocks) {}
+
+        @Override
+        public long[] readRanges(String square) {
+          return new long[0];
+        }
+
+        @Override
+        public void writeRanges(String square, long throughId, long[] packed) {}
       };
 
   /**
@@ -32,4 +40,10 @@ public interface GapStore {
 
   /** Replaces a square's blocks. They hold no exposure after this id. */
   void write(String square, long throughId, List<Kept> blocks);
+
+  /** As {@link #read}. */
+  long[] readRanges(String square);
+
+  /** As {@link #write}. */
+  void writeRanges(String square, long throughId, long[] packed);
 }

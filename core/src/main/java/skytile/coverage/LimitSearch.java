@@ -187,7 +187,7 @@ final class LimitSearch {
     private int misses;
 
     private int tests;
-    private ChipCache.@Nullable NoLimits recalled;
+    private NoLimitRanges.@Nullable NoLimits recalled;
 
     Walk(Visits visits) {
       this.visits = visits;
@@ -254,7 +254,7 @@ final class LimitSearch {
       end = at;
       misses += TESTED;
       if (++tests == TESTS_BEFORE_RECALL && detections >= LEAST_HISTORY) {
-        recalled = chips.noLimits(visits, anchor);
+        recalled = chips.searches.find(square, visits, anchor);
       }
       return null;
     }
@@ -317,7 +317,7 @@ final class LimitSearch {
       if (recalled == null
           ? tests >= TESTS_WORTH_KEEPING && detections >= LEAST_HISTORY && end < top
           : top > recalled.to() && end <= recalled.from()) {
-        chips.keepNoLimits(visits, anchor, end, top);
+        chips.searches.keep(square, visits, anchor, end, top);
       }
     }
   }

@@ -2,6 +2,8 @@ package skytile.world;
 
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +48,13 @@ public final class BoundedCache<K, V> {
       held.bytes -= oldest.next().bytes();
       oldest.remove();
     }
+  }
+
+  /** All that it holds now, the least recently used first. */
+  public synchronized List<Map.Entry<K, V>> entries() {
+    return contents.get().entries.entrySet().stream()
+        .map(it -> Map.entry(it.getKey(), it.getValue().value()))
+        .toList();
   }
 
   public synchronized void remove(K key) {

@@ -80,6 +80,9 @@ public final class SkyIndex {
         }
       }
       index.takeDeepFields().forEach(this::prepare);
+      if (index.takeTurnToStore()) {
+        inBackground(index::storeSearches);
+      }
     }
     return index;
   }
@@ -97,12 +100,16 @@ public final class SkyIndex {
   }
 
   /** Gets ready for the alerts of a field, in the background. It is a hint, and may be dropped. */
-  public synchronized void prepare(Cone field) {
+  public void prepare(Cone field) {
+    inBackground(() -> upTo(proved.getAsLong()).prepare(field));
+  }
+
+  private synchronized void inBackground(Runnable work) {
     if (unprepared.get() < MAX_UNPREPARED) {
       unprepared.incrementAndGet();
       preparing =
           preparing
-              .thenRunAsync(() -> upTo(proved.getAsLong()).prepare(field), background)
+              .thenRunAsync(work, background)
               .handle(
                   (_, failure) -> {
                     unprepared.decrementAndGet();

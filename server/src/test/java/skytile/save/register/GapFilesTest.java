@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import skytile.coverage.CoverageIndex;
 import skytile.coverage.UpperLimit;
@@ -33,11 +36,16 @@ class GapFilesTest {
 
   /** The middle chip works in just one visit. */
   private void fill(int whole) {
+    fill(id -> id == whole);
+  }
+
+  private void fill(IntPredicate isWhole) {
     rows.clear();
     HistoryDigest digest = HistoryDigest.origin(2);
     for (int id = 1; id <= VISITS; id++) {
       Coverage coverage =
-          Coverage.of(id == whole ? List.of(chip(0), chip(1), chip(2)) : List.of(chip(0), chip(2)));
+          Coverage.of(
+              isWhole.test(id) ? List.of(chip(0), chip(1), chip(2)) : List.of(chip(0), chip(2)));
       ExposureRecord visit =
           ExposureRecord.of(Exposure.blank(id, 61_000, Band.R, 0).with(coverage), 2);
       digest = digest.then(visit);
@@ -61,6 +69,16 @@ class GapFilesTest {
   }
 
   private UpperLimit limitAfterAStart() {
+    return limit(start(), new long[0]);
+  }
+
+  private static UpperLimit limit(CoverageIndex index, long[] detectedIn) {
+    return index
+        .lastLimits()
+        .before(0, STAR, VISITS + 1, 61_000, detectedIn, detectedIn.length, Withdrawals.NONE);
+  }
+
+  private CoverageIndex start() {
     reads = 0;
     CoverageIndex index =
         new CoverageIndex(
@@ -71,9 +89,10 @@ class GapFilesTest {
                 },
             new GapFiles(RegisterStore.open(disk)),
             1 << 24);
-    index.add(CoverageIndex.pack(rows.stream().map(it -> it.head().exposure())), VISITS);
+    rows.forEach(
+        it -> index.add(CoverageIndex.pack(Stream.of(it.head().exposure())), it.head().id()));
     index.prepare(new Cone(STAR, 1));
-    return index.lastLimits().before(0, STAR, VISITS + 1, 61_000, new long[0], 0, Withdrawals.NONE);
+    return index;
   }
 
   @Test
@@ -105,5 +124,26 @@ class GapFilesTest {
     fill(500);
     assertThat(limitAfterAStart()).extracting(UpperLimit::exposureId).isEqualTo(500L);
     assertThat(limitAfterAStart()).extracting(UpperLimit::exposureId).isEqualTo(500L);
+  }
+
+  @Test
+  void aSteadyStarIsNotSearchedAgainAfterAStartUnlessTheHistoryIsAnother() {
+    long[] detectedIn = LongStream.rangeClosed(1, VISITS / 2).map(it -> 2 * it).toArray();
+    fill(id -> id % 2 == 0);
+    CoverageIndex index = start();
+    reads = 0;
+    assertThat(limit(index, detectedIn)).isNull();
+    assertThat(reads).isGreaterThan(VISITS / 3);
+    assertThat(index.takeTurnToStore()).isTrue();
+    index.storeSearches();
+
+    index = start();
+    reads = 0;
+    assertThat(limit(index, detectedIn)).isNull();
+    assertThat(reads).isLessThan(10);
+
+    disk.list().stream().filter(it -> !it.endsWith(".gaps")).forEach(disk::delete);
+    fill(id -> id % 2 == 0 || id == 501);
+    assertThat(limit(start(), detectedIn)).extracting(UpperLimit::exposureId).isEqualTo(501L);
   }
 }
