@@ -26,7 +26,9 @@ record LargeRequest(String target, String accept, String watchlist) {
           "--cut\r\nContent-Disposition: form-data; name=\"watchlist\"\r\n\r\nra,dec,radius,name\n"
               + watchlist
               + "\r\n--cut--\r\n";
-      link.getOutputStream().write(body.getBytes(StandardCharsets.UTF_8));
+      byte[] bytes = body.getBytes(StandardCharsets.UTF_8);
+      link.setFixedLengthStreamingMode(bytes.length);
+      link.getOutputStream().write(bytes);
     }
     return link;
   }

@@ -362,7 +362,7 @@ class LimitsTogetherEndToEndTest {
     }
   }
 
-  /** The semaphore spares this process's own heap, which holds each body until it is answered. */
+  /** The semaphore spares this process's own heap, which holds each body while it is sent. */
   private static boolean isServed(
       LargeRequest request,
       URI server,
