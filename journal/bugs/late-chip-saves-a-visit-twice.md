@@ -4,9 +4,9 @@
 
 **Cause.** A renumbered visit is recognized by its time, which is its earliest chip's, and the two had to be equal.
 
-**Fix.** A visit is also the saved one of its band that lies up to a second after it. The time moves the other way if the earliest chip's file is deleted, which needed no `--jump`; there it is the same visit if all its rows are among the saved ones.
-Taking every visit within a second for the same lost, since a fast camera's are that close. `ingest` now leaves out the late file of a marked chip, as the watcher does. Rows without an id are refused within a second of any saved exposure, and not only the last.
+**Fix.** A visit is also the saved one of its band within a second of it. The time moves the other way if the earliest chip's file is deleted, which needed no `--jump`.
+`ingest` now leaves out the late file of a marked chip, as the watcher does. Rows without an id are refused within a second of any saved exposure, and not only the last.
 
-**Cost.** A renumbered visit that follows another within a second, and has fewer rows, reads that one's alerts first.
+**Cost.** Renumbered visits of one band that are under a second apart can only be sent in one run.
 
 **Tests.** `NumberingTest.aVisitIsTheSameOneThoughItsEarliestChipCameOrWent` and `noJumpLetsRowsWithoutAnIdInWithinASecondOfAnyExposure`, `WholenessModelTest`.

@@ -4,7 +4,7 @@
 
 **Cause.** The log kept the folder's time, which does not move when a file in it is written. And the rest had to read as an exposure, which tables with no rows and dead links do not.
 
-**Fix.** The log keeps the time of the entry's newest file. The rest is passed over if it holds no new exposure and is unchanged, or has fewer rows than were saved, which also covers a change of owner.
+**Fix.** The log keeps the time of the entry's newest file. The rest is passed over if it holds no new exposure and none of it has been written since. A change of owner is no write.
 A table that cannot be parsed still holds the queue, since it may be a new exposure's.
 
 A stale file that rsync never replaces, a copied marker and a gap without `.skip` still wait for a person. Each may hide rows or an exposure that could not be added later.

@@ -4,6 +4,6 @@
 
 **Cause.** A sealed file was whole unless its name matched a pattern for parts.
 
-**Fix.** [It waits unless something shows it to be of the whole camera](../wholeness.md), and the message says to put the files into a subfolder. With no list, it waits if the next entry holds other chips of its exposure.
+**Fix.** [It waits unless something shows it to be of the whole camera](../wholeness.md), and the message says to put the files into a subfolder. In any case it waits if the next entry holds other chips of its exposure.
 
 **Tests.** `WholenessModelTest.theWatcherSavesEachVisitOnceAndWholeOrSaysWhyNot`, `WholenessTest`. In `WatcherTest`, `dia_1.csv` with rows only on chip 1 moved from the files that go to those that wait.

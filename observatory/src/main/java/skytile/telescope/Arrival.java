@@ -201,7 +201,7 @@ record Arrival(
     return lastChange(Stream.concat(paths.stream(), tablesAndMissing().stream()).toList());
   }
 
-  static Instant lastChange(List<Path> paths) throws IOException {
+  private static Instant lastChange(List<Path> paths) throws IOException {
     Instant came = Instant.EPOCH;
     for (Path path : paths) {
       Instant changed = FileTimes.changeOf(path);

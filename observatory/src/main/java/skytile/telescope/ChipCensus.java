@@ -110,13 +110,23 @@ final class ChipCensus {
 
   /** The last numbers in the names of an exposure's files, by which its rafts may be listed. */
   BitSet numbersOf(SpooledExposure spooled) {
-    Map<Path, BitSet> numbers = new HashMap<>();
-    staged.filesOf(spooled).forEach(file -> numbers.put(file, setOf(FileNames.chip(file))));
+    Map<Path, BitSet> numbers = numbered(spooled);
     Set<String> slots = slotsOfChips(numbers);
     BitSet all = empties.of(slots, Set.of());
     all.or(marks.of(slots, Set.of()));
     numbers.values().forEach(all::or);
     return all;
+  }
+
+  /** Whether a file that is numbered like its own is marked as missing, as a raft's may be. */
+  boolean lacksAMarkedFile(SpooledExposure spooled) {
+    return !marks.of(slotsOfChips(numbered(spooled)), Set.of()).isEmpty();
+  }
+
+  private Map<Path, BitSet> numbered(SpooledExposure spooled) {
+    Map<Path, BitSet> numbers = new HashMap<>();
+    staged.filesOf(spooled).forEach(file -> numbers.put(file, setOf(FileNames.chip(file))));
+    return numbers;
   }
 
   Count of(SpooledExposure spooled) {

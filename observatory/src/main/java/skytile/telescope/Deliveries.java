@@ -264,11 +264,18 @@ final class Deliveries {
       } catch (BadInput e) {
         throw Hold.waiting(arrival, String.valueOf(e.getMessage()));
       }
-      boolean isUnlisted = finished.chips().filter(chips -> !chips.isEmpty()).isEmpty();
-      if (isUnlisted && next.isPresent() && judge.mayHaveOtherFiles(plan.fresh().getLast())) {
+      if (next.isPresent() && judge.mayHaveOtherFiles(plan.fresh().getLast(), finished.chips())) {
         checkHasNoRestIn(next.get());
       }
-      sent.note(judge.precedents());
+    }
+
+    /** Notes what a saved arrival shows of later ones that are laid out alike. */
+    void learn() throws IOException {
+      try {
+        sent.note(new Wholeness(staged, provenance(arrival.ownSeal())).precedents());
+      } catch (BadInput itsSealIsDamaged) {
+        // Then it shows nothing.
+      }
     }
 
     private Provenance provenance(Optional<Seal> seal) {
@@ -339,6 +346,7 @@ final class Deliveries {
         throw refusal;
       }
       sent.choose(arrival, mjd(), parcel.missingChips());
+      learn();
       Numbering.Step last = (isNew() ? plan.fresh() : plan.repeats()).getLast();
       ExposureStamp stamp = last.group().stamp;
       sent.add(

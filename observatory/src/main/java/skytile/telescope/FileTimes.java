@@ -32,6 +32,12 @@ record FileTimes(Instant born, Instant written, Instant changed) {
     }
   }
 
+  /** A change of owner or mode is no write. */
+  static boolean isWrittenSince(Path path, Instant then) throws IOException {
+    return changeOf(path).isAfter(then)
+        && (!Files.exists(path) || of(path).born.isAfter(then) || of(path).written.isAfter(then));
+  }
+
   private static Instant at(Map<String, Object> all, String name) {
     return ((FileTime) Objects.requireNonNull(all.get(name))).toInstant();
   }

@@ -9,10 +9,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutionException;
@@ -54,9 +52,12 @@ public final class Ingest {
       IngestSettings settings,
       Supplier<Client> opener,
       Duration patience,
-      Receipts receipts,
+      Optional<Path> sentLog,
       IngestOutput output)
       throws IOException, InterruptedException, ExecutionException {
+    Optional<SentLog> sent =
+        sentLog.isPresent() ? Optional.of(new SentLog(sentLog.get())) : Optional.empty();
+    Receipts receipts = sent.isPresent() ? sent.get().receipts : Receipts.in(Optional.empty());
     FutureTask<Inputs> listing = start("listing", () -> Inputs.of(paths, output::note));
     FutureTask<Staged> plain =
         start("reading", () -> stager(listing.get().parcel(), settings).guess(List.of()));
@@ -77,7 +78,7 @@ public final class Ingest {
       SurveyColumns columns = asked.await();
       while (true) {
         try (Staged guessed = early.isPresent() ? early.get() : ingest.guess(columns)) {
-          ingest.send(guessed, columns, sender);
+          ingest.send(guessed, columns, sender, new LateFiles(client, sent, inputs, settings));
           return;
         } catch (Sender.Refusal refusal) {
           SurveyColumns before = columns;
@@ -118,13 +119,13 @@ public final class Ingest {
     return stager(inputs.parcel(), settings).guess(columns.all());
   }
 
-  private void send(Staged all, SurveyColumns columns, Sender sender)
+  private void send(Staged all, SurveyColumns columns, Sender sender, LateFiles lateFiles)
       throws IOException, InterruptedException {
-    SavedExposures register = new SavedExposures(client::orElseThrow);
-    Set<Path> late = lateFiles(all, register);
+    Set<Path> late = lateFiles.among(all);
+    late.forEach(file -> output.note(file + " was too late for its exposure, and is left out"));
     Stager stager = stager(inputs.parcel().except(late::contains), settings);
     try (Staged guessed = late.isEmpty() ? all : stager.guess(columns.all())) {
-      markMissingChips(guessed, register);
+      lateFiles.markMissingChips(guessed);
       Numbering plan = plan(guessed);
       Map<SpooledExposure, List<Column>> counted = columns.ofEach(plan, receipts);
       if (Stager.wereReadUnder(counted)) {
@@ -132,42 +133,10 @@ public final class Ingest {
         return;
       }
       try (Staged staged = stager.readUnder(counted)) {
-        markMissingChips(staged, register);
+        lateFiles.markMissingChips(staged);
         deliver(staged, plan(staged), sender);
       }
     }
-  }
-
-  /** Those of the chips that saved exposures went without. */
-  private Set<Path> lateFiles(Staged all, SavedExposures register) throws InterruptedException {
-    Set<Path> late = new TreeSet<>();
-    register
-        .missingChips(all.groups())
-        .forEach(
-            (spooled, chips) ->
-                all.filesOf(spooled).stream()
-                    .filter(file -> FileNames.isOfChips(file, chips))
-                    .forEach(late::add));
-    ChipCensus census = new ChipCensus(all, inputs.missingChips(), false);
-    if (all.groups().stream().anyMatch(each -> !census.filesOfMarkedChips(each).isEmpty())) {
-      var saved = register.toNumber(all.groups());
-      SavedRows rows = new SavedRows(all, client::orElseThrow);
-      for (Step step :
-          Numbering.of(all.groups(), saved, settings.withoutDoubts(), rows).repeats()) {
-        if (Objects.requireNonNull(saved.get(step.id())).alerts() < step.group().detections) {
-          late.addAll(census.filesOfMarkedChips(step.group()));
-        }
-      }
-    }
-    late.forEach(file -> output.note(file + " was too late for its exposure, and is left out"));
-    return late;
-  }
-
-  private static void markMissingChips(Staged staged, SavedExposures register)
-      throws InterruptedException {
-    register
-        .missingChips(staged.groups())
-        .forEach((spooled, chips) -> spooled.missingChips = chips);
   }
 
   private void deliver(Staged staged, Numbering plan, Sender sender)

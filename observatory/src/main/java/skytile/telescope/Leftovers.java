@@ -33,9 +33,9 @@ record Leftovers(
       ChipCensus census = new ChipCensus(staged, rest.files(), true);
       for (Numbering.Step step : plan.repeats()) {
         census.filesOfMarkedChips(step.group()).forEach(changed::remove);
-        // A change of owner moves a file's time too. One that has gained rows is reported.
-        if (step.group().detections < Objects.requireNonNull(saved.get(step.id())).alerts()) {
-          staged.filesOf(step.group()).forEach(changed::remove);
+        double savedMjd = Objects.requireNonNull(saved.get(step.id())).mjd();
+        if (Math.abs(step.group().stamp.mjd() - savedMjd) > SpooledExposure.SAME_TIME_DAYS) {
+          return false;
         }
       }
       return plan.fresh().isEmpty() && changed.isEmpty();

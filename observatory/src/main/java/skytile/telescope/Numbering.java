@@ -82,7 +82,7 @@ record Numbering(List<Step> repeats, List<Step> fresh) {
     if (keepsIds(spooled)) {
       plan.keepIds(spooled, saved, lastSaved);
     } else {
-      plan.numberOn(spooled, saved, lastSaved, hasSameRows);
+      plan.numberOn(spooled, saved, lastSaved);
       plan.checkApartInTime(saved);
     }
     plan.checkNoneIsSavedOtherwise(saved, hasSameRows);
@@ -123,10 +123,7 @@ record Numbering(List<Step> repeats, List<Step> fresh) {
   }
 
   private void numberOn(
-      List<SpooledExposure> spooled,
-      Map<Long, SavedExposure> saved,
-      long lastSaved,
-      BiPredicate<Step, SavedExposure> hasSameRows) {
+      List<SpooledExposure> spooled, Map<Long, SavedExposure> saved, long lastSaved) {
     NavigableMap<Double, List<SavedExposure>> unclaimed = new TreeMap<>();
     saved
         .values()
@@ -139,34 +136,27 @@ record Numbering(List<Step> repeats, List<Step> fresh) {
         spooled.stream().sorted(Comparator.comparing(g -> g.stamp, byTime)).toList();
     Map<SpooledExposure, Step> exact = new HashMap<>();
     for (SpooledExposure group : inOrder) {
-      claim(group, unclaimed, 0, (_, _) -> true).ifPresent(step -> exact.put(group, step));
+      claim(group, unclaimed, 0).ifPresent(step -> exact.put(group, step));
     }
     // An exposure has its earliest chip's time, which moves if that chip came late or is gone.
-    BiPredicate<Step, SavedExposure> hasMoved =
-        (step, one) ->
-            step.group().stamp.id() != ExposureStamp.NO_ID
-                && (one.mjd() > step.group().stamp.mjd()
-                    || (step.group().detections < one.alerts() && hasSameRows.test(step, one)));
     for (SpooledExposure group : inOrder) {
       long previous = lastSaved + fresh.size();
+      boolean hasAnId = group.stamp.id() != ExposureStamp.NO_ID;
       Optional.ofNullable(exact.get(group))
-          .or(() -> claim(group, unclaimed, SpooledExposure.SAME_TIME_DAYS, hasMoved))
+          .or(() -> claim(group, unclaimed, hasAnId ? SpooledExposure.SAME_TIME_DAYS : 0))
           .ifPresentOrElse(repeats::add, () -> fresh.add(new Step(group, previous + 1, previous)));
     }
   }
 
-  /** Takes out the first saved exposure of its band, within so many days, that it is. */
+  /** Takes out the first saved exposure of its band, within so many days. */
   private static Optional<Step> claim(
-      SpooledExposure group,
-      NavigableMap<Double, List<SavedExposure>> unclaimed,
-      double days,
-      BiPredicate<Step, SavedExposure> isIt) {
+      SpooledExposure group, NavigableMap<Double, List<SavedExposure>> unclaimed, double days) {
     double mjd = group.stamp.mjd();
     for (List<SavedExposure> near : unclaimed.subMap(mjd - days, true, mjd + days, true).values()) {
       for (int at = 0; at < near.size(); at++) {
         SavedExposure one = near.get(at);
         Step step = new Step(group, one.exposureId(), one.exposureId() - 1);
-        if (one.band().equals(group.stamp.band().letter()) && isIt.test(step, one)) {
+        if (one.band().equals(group.stamp.band().letter())) {
           near.remove(at);
           return Optional.of(step);
         }

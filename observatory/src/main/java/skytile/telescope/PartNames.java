@@ -87,7 +87,7 @@ final class PartNames {
   }
 
   /** As in {@code R0}, {@code half2}, or {@code e7_01}, where a number follows the exposure's. */
-  private boolean countsParts(SpooledExposure spooled) {
+  boolean countsParts(SpooledExposure spooled) {
     long id = spooled.stamp.id();
     String own = id == ExposureStamp.NO_ID ? "[0-9]{1,4}" : "0*" + id;
     return FileNames.isRaft(staged.firstSource(spooled).file())

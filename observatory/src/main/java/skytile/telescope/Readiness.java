@@ -125,11 +125,15 @@ final class Readiness {
                     FileNames.isMissingChip(file)
                         && !hashes.containsKey(FileNames.absolute(file))
                         && listed.contains(placeOf(file)));
-    // The deadline is only for the chips that the seal lacks.
+    // The deadline is only for the chips that no seal lists.
     Set<Path> expected = new HashSet<>(hashes.keySet());
     parcel.files().stream()
         .filter(FileNames::isMissingChip)
         .map(FileNames::absolute)
+        .forEach(expected::add);
+    tables().stream()
+        .map(FileNames::absolute)
+        .filter(file -> listedSeals.contains(FileNames.sealOf(file)))
         .forEach(expected::add);
     List<Integer> late = late(chips, expected, givenUp);
     waitForDoubts(late);

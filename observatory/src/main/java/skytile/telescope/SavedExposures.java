@@ -10,7 +10,6 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import skytile.client.Client;
 import skytile.client.Client.SavedExposure;
-import skytile.exposure.Ids;
 import skytile.table.ExposureStamp;
 
 /** What a cluster has saved. Only a restore changes an entry, so only new ones are fetched. */
@@ -74,8 +73,7 @@ final class SavedExposures {
     Map<SpooledExposure, List<Integer>> found = new HashMap<>();
     for (SpooledExposure each : spooled) {
       ExposureStamp stamp = each.stamp;
-      boolean keepsItsId = stamp.id() != ExposureStamp.NO_ID && stamp.id() <= Ids.MAX_EXPOSURE;
-      (keepsItsId
+      (each.mayKeepItsId()
               ? Stream.ofNullable(saved.get(stamp.id()))
               : (each.missingChips.isEmpty() ? partial : saved.values()).stream())
           .filter(one -> one.band().equals(stamp.band().letter()))

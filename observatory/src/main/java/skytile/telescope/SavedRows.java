@@ -13,9 +13,8 @@ import skytile.telescope.Numbering.Step;
 import skytile.world.Unavailable;
 
 /**
- * Whether a staged exposure has only positions and fluxes that a saved one has, in any order. Its
- * content hash cannot tell, since that covers the time and the chips too, which a release may read
- * anew.
+ * Whether a staged exposure has the positions and fluxes of a saved one, in any order. Its content
+ * hash cannot tell, since that covers the time and the chips too, which a release may read anew.
  */
 record SavedRows(Staged staged, Supplier<Client> client)
     implements BiPredicate<Step, SavedExposure> {
@@ -28,9 +27,7 @@ record SavedRows(Staged staged, Supplier<Client> client)
             .sorted()
             .toArray();
     try {
-      int[] theirs = published(saved.exposureId()).sorted().toArray();
-      return (rows.length > 0 || theirs.length == 0)
-          && Arrays.stream(rows).allMatch(row -> Arrays.binarySearch(theirs, row) >= 0);
+      return Arrays.equals(rows, published(saved.exposureId()).sorted().toArray());
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new Unavailable("interrupted while reading exposure " + saved.exposureId());

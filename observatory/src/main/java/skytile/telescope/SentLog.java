@@ -34,7 +34,7 @@ import skytile.table.ExposureStamp;
  *       after the MJD.
  * </ul>
  *
- * <p>A line {@code FORM CHIPS held} is one of the {@link WidestTables}.
+ * <p>A line {@code LAYOUT CHIPS held} is one of the {@link WidestTables}.
  */
 final class SentLog {
   /**
@@ -186,9 +186,7 @@ final class SentLog {
     Proof proof = newestByName.get(arrival.name());
     List<Path> unchanged = new ArrayList<>();
     for (Path file : files) {
-      if (proof != null
-          && proof.files.isPresent()
-          && !Arrival.lastChange(List.of(file)).isAfter(proof.came)) {
+      if (proof != null && proof.files.isPresent() && !FileTimes.isWrittenSince(file, proof.came)) {
         unchanged.add(file);
       }
     }
@@ -232,7 +230,7 @@ final class SentLog {
   }
 
   void note(WidestTables seen) throws IOException {
-    for (Map.Entry<String, BitSet> each : seen.widestByForm().entrySet()) {
+    for (Map.Entry<String, BitSet> each : seen.widestByLayout().entrySet()) {
       if (precedents.add(each.getKey(), each.getValue())) {
         String chips = Chips.format(each.getValue().stream().boxed().toList());
         log.append(LogFile.line(each.getKey(), chips, "held"));

@@ -10,6 +10,7 @@ import java.util.TreeSet;
 import skytile.exposure.Assembly;
 import skytile.exposure.Column;
 import skytile.exposure.Exposure;
+import skytile.exposure.Ids;
 import skytile.table.ExposureStamp;
 import skytile.world.BadInput;
 
@@ -77,6 +78,10 @@ final class SpooledExposure {
     stamp = earliest;
     latestMjd = latest;
     return true;
+  }
+
+  boolean mayKeepItsId() {
+    return stamp.id() != ExposureStamp.NO_ID && stamp.id() <= Ids.MAX_EXPOSURE;
   }
 
   boolean isOfTheSameVisit(SpooledExposure other) {

@@ -205,9 +205,21 @@ public final class Watcher {
     for (Arrival each : all) {
       if (each.name().equals(sent.last().name())) {
         coverageWait.follow(each.hasCoverageFile());
+        if (sent.precedents.widestByLayout().isEmpty() && sent.has(each)) {
+          learnFrom(each);
+        }
       }
     }
     knowsItsPlace = true;
+  }
+
+  /** A log of 4.0 or earlier says nothing of layouts. */
+  private void learnFrom(Arrival saved) throws IOException, InterruptedException {
+    try (Delivery delivery = deliveries.read(saved, saved.without(sent.choiceFor(saved).chips()))) {
+      delivery.learn();
+    } catch (Hold itShowsNothing) {
+      // The next clear exposure will.
+    }
   }
 
   /** Logs an arrival if the cluster has it, but for what came too late. Nothing new is sent. */

@@ -1,12 +1,16 @@
 package skytile.telescope;
 
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import skytile.export.ParquetExport;
 import skytile.telescope.FileReading.Source;
 import skytile.telescope.Numbering.Step;
@@ -26,7 +30,16 @@ final class WholeCamera {
           "%s[0-9]+|%1$s?%s([-_.][0-9]{4,}|[T_][0-9]{2}([-:]?[0-9]{2}){1,2}Z?)?"
               .formatted(WORD, DATE));
 
+  private static final String EMPTY_OF_AN_EXPORT =
+      ".*/empty/exposureId=[0-9]+_mjd=[0-9.]+_band=.\\.csv";
+
   private static final String WORD_AND_NUMBER = "[^0-9]*[^-_.0-9][0-9]+";
+
+  /** A word for a part, or so few letters that they may be a chip's. */
+  private static final Pattern PART_WORD =
+      Pattern.compile(
+          "(?i)chip|ccd|det(?!ect(ion|ed))|sensor|amp|raft|part|half|quad|north|south|east|west|left|right"
+              + "|(?<![a-z])(?![tz](?![a-z])(?<=[0-9].))[a-z]{1,2}(?![a-z])");
 
   /** Those of the staged files. */
   final WidestTables precedents = new WidestTables();
@@ -34,9 +47,12 @@ final class WholeCamera {
   private final Staged staged;
   private final ChipTables chipTables;
   private final Provenance provenance;
+  private final PartNames names;
+  private final Map<Path, List<Path>> emptyInSeal = new HashMap<>();
   private final Map<Path, Integer> exposuresInSeal = new HashMap<>();
 
-  WholeCamera(Staged staged, ChipTables chipTables, Provenance provenance) {
+  WholeCamera(Staged staged, ChipTables chipTables, PartNames names, Provenance provenance) {
+    this.names = names;
     this.staged = staged;
     this.chipTables = chipTables;
     this.provenance = provenance;
@@ -44,10 +60,15 @@ final class WholeCamera {
       provenance
           .sealOfAll(staged.filesOf(spooled))
           .ifPresent(seal -> exposuresInSeal.merge(seal, 1, Integer::sum));
-      if (chipTables.areItsOwn(spooled)) {
-        staged.tablesOf(spooled).stream()
-            .filter(table -> table.chips().cardinality() > 1)
-            .forEach(table -> precedents.add(formOf(spooled, table), table.chips()));
+    }
+    for (Path empty : staged.emptyFiles()) {
+      provenance
+          .sealOfAll(List.of(empty))
+          .ifPresent(seal -> emptyInSeal.computeIfAbsent(seal, _ -> new ArrayList<>()).add(empty));
+    }
+    for (SpooledExposure spooled : staged.groups()) {
+      if (chipTables.areItsOwn(spooled) && !mayBeOneChip(spooled)) {
+        precedents.add(layoutOf(spooled), spooled.chips);
       }
     }
   }
@@ -64,33 +85,35 @@ final class WholeCamera {
    */
   boolean isShown(Step step, BitSet camera, BitSet absent, boolean comesInParts) {
     SpooledExposure spooled = step.group();
-    List<Source> tables = staged.tablesOf(spooled);
-    Source first = tables.getFirst();
-    boolean isSealed = provenance.sealOfAll(staged.filesOf(spooled)).isPresent();
-    if (ParquetExport.isShardFile(first.file())) {
+    Source first = staged.firstSource(spooled);
+    Path file = FileNames.absolute(first.file());
+    Optional<Path> seal = provenance.sealOfAll(staged.filesOf(spooled));
+    boolean isOneTable = !spooled.spansFiles && !isDividedByChip(spooled);
+    if (ParquetExport.isShardFile(file) || file.toString().matches(EMPTY_OF_AN_EXPORT)) {
       return true;
-    } else if (spooled.spansFiles && !isSealed) {
+    } else if (isOneTable && !mayBeOneChip(spooled) && absent.cardinality() <= mostQuiet(camera)) {
+      return true;
+    } else if (seal.isEmpty()
+        ? spooled.spansFiles || (chipTables.areItsOwn(spooled) && names.mayBeAPart(step))
+        : seal.get().equals(FileNames.sealOf(file)) && names.countsParts(spooled)) {
       return false;
     } else if (hasAPrecedent(spooled, camera)) {
       return true;
-    } else if (isDividedByChip(spooled)) {
-      // Fewer chips than a raft has cannot be a raft that failed.
-      return isSealed
-          && tables.stream().allMatch(it -> it.chips().cardinality() > absent.cardinality());
-    } else if (FileNames.isRaft(first.file())) {
+    } else if (isDividedByChip(spooled) || FileNames.isRaft(file)) {
       return false;
-    } else if (first.chips().cardinality() > 1 && absent.cardinality() <= mostQuiet(camera)) {
-      return true;
     } else if (!chipTables.areItsOwn(spooled)) {
       return !mayBeOneChip(spooled)
           || (!first.namesItsChip() && FileNames.bare(first.file()).matches(WORD_AND_NUMBER))
-          || hasItsOwnCoverage(spooled, camera);
+          || hasItsOwnCoverage(step, camera);
     }
     // Any folder that was given to ingest may be one chip's, with a file for each exposure.
     boolean mayBeInAChipsFolder =
-        comesInParts && !provenance.isWatched() && first.namesItsChip() && mayBeOneChip(spooled);
-    return hasItsOwnCoverage(spooled, camera)
-        || (!mayBeInAChipsFolder && isNamedForItsExposure(step));
+        comesInParts
+            && !provenance.isWatched()
+            && first.namesItsChip()
+            && mayBeOneChip(spooled)
+            && unitOf(step).equals(file);
+    return hasItsOwnCoverage(step, camera) || (!mayBeInAChipsFolder && isNamedForItsExposure(step));
   }
 
   /**
@@ -100,7 +123,7 @@ final class WholeCamera {
   boolean hasAWitness(Step step) {
     BitSet camera = new BitSet();
     return hasAPrecedent(step.group(), camera)
-        || hasItsOwnCoverage(step.group(), camera)
+        || hasItsOwnCoverage(step, camera)
         || isNamedForItsExposure(step);
   }
 
@@ -121,14 +144,17 @@ final class WholeCamera {
   }
 
   private boolean hasAPrecedent(SpooledExposure spooled, BitSet camera) {
-    String form = formOf(spooled, staged.firstSource(spooled));
-    return List.of(precedents.of(form), provenance.precedents().of(form)).stream()
-        .anyMatch(chips -> !chips.isEmpty() && lacked(chips, camera) <= mostQuiet(camera));
+    String layout = layoutOf(spooled);
+    // The few chips that several tables lack may be a small raft's.
+    int most = spooled.spansFiles || spooled.tables.size() > 1 ? 0 : mostQuiet(camera);
+    return Stream.of(precedents.of(layout), provenance.precedents().of(layout))
+        .anyMatch(chips -> !chips.isEmpty() && lacked(chips, camera) <= most);
   }
 
   /** An exposure has one coverage, so a file that it is named for, or lies in, is the exposure. */
-  private boolean hasItsOwnCoverage(SpooledExposure spooled, BitSet camera) {
-    Path unit = unitOf(spooled);
+  private boolean hasItsOwnCoverage(Step step, BitSet camera) {
+    SpooledExposure spooled = step.group();
+    Path unit = unitOf(step);
     boolean hasNoChips = !staged.firstSource(spooled).namesItsChip() && !mayBeOneChip(spooled);
     boolean isOfTheCamera =
         hasNoChips
@@ -146,7 +172,7 @@ final class WholeCamera {
    * and so leaves no room for a second file of it.
    */
   boolean isNamedForItsExposure(Step step) {
-    Path path = unitOf(step.group());
+    Path path = unitOf(step);
     for (; path.getParent() != null; path = FileNames.folderOf(path)) {
       if (!saysOnlyWhichExposure(path, step)) {
         return false;
@@ -166,13 +192,25 @@ final class WholeCamera {
             spooled, FileNames.isTable(path) ? FileNames.bare(path) : FileNames.nameOf(path));
     String id = "0*(%s|%s)".formatted(step.id(), spooled.stamp.id());
     boolean isOneChip = mayBeOneChip(spooled);
+    boolean isSealed =
+        provenance
+            .sealOfAll(staged.filesOf(spooled))
+            .filter(FileNames.sealOf(path)::equals)
+            .isPresent();
+    boolean isAnEntry =
+        provenance.roots().contains(FileNames.folderOf(path))
+            && (provenance.isWatched() || !Staged.isInItsOwnFolder(spooled, path));
     if (EXPOSURE.matcher(name).matches()
+        || (isSealed
+            && isAnEntry
+            && name.matches("(?i)[a-z]{3}.*[0-9]")
+            && !mayNameAPart(name, step))
         || (step.isRenumbered() && name.equals(Long.toString(spooled.stamp.id())))
         || (!isOneChip
             && name.matches(WORD + "?[0-9][-_.:T0-9]*Z?")
             && Counters.in(name).isEmpty())) {
       return true;
-    } else if (!provenance.isWatched() || !provenance.roots().contains(FileNames.folderOf(path))) {
+    } else if (!provenance.isWatched() || !isAnEntry) {
       return false;
     }
     // An entry's name differs from every other exposure's, so its only number must count those.
@@ -184,22 +222,53 @@ final class WholeCamera {
             && name.matches("[^0-9]*[^-_.0-9]" + id + "|.*[^0-9][0-9]{4,7}"));
   }
 
-  /** What its seal is named for. But a folder's seal may list the one chip that did not crash. */
-  private Path unitOf(SpooledExposure spooled) {
+  /** Whether it has anything but plain words, times and the exposure's own number. */
+  private boolean mayNameAPart(String name, Step step) {
+    String own = "0*(%s|%s)|[0-9]{4,}".formatted(step.id(), step.group().stamp.id());
+    List<MatchResult> counters = Counters.in(name);
+    return PART_WORD.matcher(name.replaceFirst("^" + WORD + "(?=[0-9])", "")).find()
+        || counters.size() > 1
+        || counters.stream().anyMatch(counter -> !counter.group().matches(own));
+  }
+
+  /** What its seal is named for. But a folder's seal may list the one part that did not crash. */
+  private Path unitOf(Step step) {
+    SpooledExposure spooled = step.group();
     List<Path> files = staged.filesOf(spooled);
-    Optional<Path> sealed = provenance.sealOfAll(files).map(FileNames::sealed);
-    return sealed
-        .filter(it -> !mayBeOneChip(spooled) && (spooled.spansFiles || isItsOnlyExposure(it)))
+    boolean mayBeAPart =
+        files.size() > 1
+            ? mayBeOneChip(spooled)
+            : mayNameAPart(withoutBand(spooled, FileNames.bare(files.getFirst())), step)
+                || FileNames.chip(files.getFirst()).isPresent();
+    return sealOfItsOwn(spooled)
+        .map(FileNames::sealed)
+        .filter(
+            it ->
+                !mayBeAPart
+                    && (files.size() > 1 || it.equals(FileNames.folderOf(files.getFirst()))))
         .orElse(FileNames.absolute(files.getFirst()));
   }
 
-  private boolean isItsOnlyExposure(Path sealed) {
-    return exposuresInSeal.getOrDefault(FileNames.sealOf(sealed), 0) == 1;
+  private Optional<Path> sealOfItsOwn(SpooledExposure spooled) {
+    return provenance
+        .sealOfAll(staged.filesOf(spooled))
+        .filter(seal -> exposuresInSeal.getOrDefault(seal, 0) == 1);
   }
 
-  /** The writer's part of its path, without the numbers and the band. */
-  private String formOf(SpooledExposure spooled, Source table) {
-    Path file = FileNames.absolute(table.file());
+  /** How many tables it has of each form of path, such as <code>{e0/R0.csv=25}</code>. */
+  private String layoutOf(SpooledExposure spooled) {
+    List<Path> files =
+        new ArrayList<>(staged.tablesOf(spooled).stream().map(Source::file).toList());
+    sealOfItsOwn(spooled).map(emptyInSeal::get).orElse(List.of()).stream()
+        .filter(empty -> !files.contains(empty))
+        .forEach(files::add);
+    Map<String, Integer> forms = new TreeMap<>();
+    files.forEach(file -> forms.merge(formOf(spooled, FileNames.absolute(file)), 1, Integer::sum));
+    return forms.toString();
+  }
+
+  /** The writer's part of a path, without the numbers and the band. */
+  private String formOf(SpooledExposure spooled, Path file) {
     Path root = FileNames.folderOf(file);
     while (root.getParent() != null && !provenance.roots().contains(root)) {
       root = FileNames.folderOf(root);

@@ -44,7 +44,7 @@ final class Wholeness {
     census = new ChipCensus(staged, provenance.files(), provenance.isWatched());
     chipTables = staged.chipTables();
     names = new PartNames(staged, provenance.kind() == Provenance.Kind.WATCHED_FILE);
-    wholeCamera = new WholeCamera(staged, chipTables, provenance);
+    wholeCamera = new WholeCamera(staged, chipTables, names, provenance);
   }
 
   /**
@@ -73,9 +73,12 @@ final class Wholeness {
     return wholeCamera.precedents;
   }
 
-  /** Whether nothing but its seal, or the operator's word, says that it has no other files. */
-  boolean mayHaveOtherFiles(Step step) {
-    return !wholeCamera.isNamedForItsExposure(step);
+  /** Whether it lacks chips, or may, and has a name that a further file could nearly share. */
+  boolean mayHaveOtherFiles(Step step, Optional<BitSet> listed) {
+    SpooledExposure spooled = step.group();
+    return !spooled.spansFiles
+        && !FileNames.countsExposures(staged.firstSource(spooled).file())
+        && listed.filter(it -> !it.isEmpty() && count(spooled, it).absent(it).isEmpty()).isEmpty();
   }
 
   private void checkListed(Step step, BitSet listed) {
@@ -241,8 +244,13 @@ final class Wholeness {
     BitSet rowless = new Count(count.held(), new BitSet(), false).absent(spooled.limiting);
     boolean mayBeAPart =
         wholeCamera.mayBeOneChip(spooled)
-            || (!spooled.spansFiles && FileNames.isRaft(staged.firstSource(spooled).file()));
-    if (rowless.intersects(count.marked())) {
+            || (!(spooled.spansFiles && isListed)
+                && FileNames.isRaft(staged.firstSource(spooled).file()));
+    if (!rowless.isEmpty() && census.lacksAMarkedFile(spooled)) {
+      throw new BadInput(
+          "%s: a file of several chips is marked %s, and nothing shows which they are, so its coverage may give false upper limits, as on chip %s. Leave the chips without rows out of the coverage"
+              .formatted(spooled.stamp, FileNames.MISSING, rowless.nextSetBit(0)));
+    } else if (rowless.intersects(count.marked())) {
       rowless.and(count.marked());
       throw new BadInput(
           "%s: chip %s is marked %s, but its coverage would give upper limits; leave it out of the coverage"
@@ -284,6 +292,12 @@ final class Wholeness {
             ? describe(absent, which)
             : describe(
                 absent, which, FileNames.nameOf(FileNames.missingFrom(file, absent.nextSetBit(0))));
+    if (spooled.spansFiles && mayBeListedByRaft(spooled)) {
+      return lacking(
+          spooled,
+          "%s of the %s have no rows, such as chip %s, so a raft's file may be missing. List the numbers of the rafts' files with --chips"
+              .formatted(absent.cardinality(), which, absent.nextSetBit(0)));
+    }
     return lacking(
         spooled,
         isPlain

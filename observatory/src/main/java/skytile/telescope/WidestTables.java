@@ -5,23 +5,23 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * For each form of name, the most chips that one table of that form has had rows on. A pipeline
- * that has put the whole camera into such a file does so under clouds too.
+ * For each layout of tables, the most chips that one exposure has had rows on. A pipeline that has
+ * put the whole camera into just such tables does so under clouds too.
  */
-record WidestTables(Map<String, BitSet> widestByForm) {
+record WidestTables(Map<String, BitSet> widestByLayout) {
   WidestTables() {
     this(new TreeMap<>());
   }
 
-  BitSet of(String form) {
-    return widestByForm.getOrDefault(form, new BitSet());
+  BitSet of(String layout) {
+    return widestByLayout.getOrDefault(layout, new BitSet());
   }
 
   /** Returns whether that is news. */
-  boolean add(String form, BitSet chips) {
-    boolean isWider = chips.cardinality() > Math.max(1, of(form).cardinality());
+  boolean add(String layout, BitSet chips) {
+    boolean isWider = chips.cardinality() > Math.max(1, of(layout).cardinality());
     if (isWider) {
-      widestByForm.put(form, chips);
+      widestByLayout.put(layout, chips);
     }
     return isWider;
   }

@@ -275,6 +275,37 @@ class ChipDeadlineTest extends WatchedInbox {
     assertThat(rig.settle()).as(rig.output()).containsExactly(1, 2);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void afterALossPlainIngestLeavesOutALateChipByTheLog(boolean isMarked) throws Exception {
+    writeAllBut(1, 7);
+    if (isMarked) {
+      write(inbox, "e1/7.csv.missing", "");
+    }
+    assertThat(rig.settle()).containsExactly(1);
+    ContentHash first = ContentHash.of(rig.saved.get(1L));
+    writeChip(1, 7);
+    rig.restoreTo(0);
+    rig.ingest();
+    assertThat(ContentHash.of(rig.saved.get(1L))).isEqualTo(first);
+  }
+
+  @Test
+  void aHalfTidiedVisitWithALateChipHoldsNothingUp() throws Exception {
+    write(inbox, "e1/19.csv.missing", "");
+    for (int chip = 0; chip < CHIPS; chip++) {
+      String row = "2027010500100,%s,r,1.%s1,1,1,1\n".formatted(60_001 + chip * 1e-7, chip);
+      writeSealed(inbox, layout.formatted(1, chip), TestFiles.HEADER + row);
+      if (chip >= 18) {
+        assertThat(rig.settle()).containsExactly(1);
+      }
+    }
+    assertThat(TestFiles.shell(inbox, "rm e1/0.csv*")).isZero();
+    hasIds = false;
+    writeAllBut(2);
+    assertThat(rig.settle()).as(rig.output()).containsExactly(1, 2);
+  }
+
   @Test
   void aNewEntryOfOldFilesIsNotTakenForWhatIsLeftOfASavedOne() throws Exception {
     writeAllBut(2);

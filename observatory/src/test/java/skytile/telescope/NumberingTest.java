@@ -109,16 +109,15 @@ class NumberingTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"-0.5, false, 0", "0.5, true, 0", "0.5, false, 1", "-1.5, true, 1", "1.5, true, 1"})
-  void aVisitIsTheSameOneThoughItsEarliestChipCameOrWent(
-      double seconds, boolean hasItsRows, int fresh) {
+  @CsvSource({"-0.5, 0", "0.5, 0", "-1.5, 1", "1.5, 1"})
+  void aVisitIsTheSameOneThoughItsEarliestChipCameOrWent(double seconds, int fresh) {
     var visit = new ExposureStamp(2027010500100L, 60_010 + seconds / 86_400, Band.R);
     Numbering plan =
         Numbering.of(
             List.of(new SpooledExposure(visit, 0)),
             saved(10, 20),
             IngestSettings.DEFAULT.withoutDoubts(),
-            (_, _) -> hasItsRows);
+            (_, _) -> false);
     assertThat(plan.fresh()).hasSize(fresh);
   }
 

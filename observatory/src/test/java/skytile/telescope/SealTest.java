@@ -408,7 +408,7 @@ class SealTest extends WatchedInbox {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"e1/cat.csv", "e1/part-0.csv", "e1.csv"})
+  @ValueSource(strings = {"e1/cat.csv", "e1.csv"})
   void aSealedEntryThatIsNotDividedByChipRaisesNoAlarm(String name) throws Exception {
     rig.chips = Chips.parse("0-4");
     rig.restart();

@@ -100,6 +100,17 @@ final class WatchRig implements AutoCloseable {
             new IngestOutput(new PrintWriter(output), new PrintWriter(output)));
   }
 
+  /** Runs plain ingest on the folder, with the watcher's log. */
+  void ingest() throws Exception {
+    Ingest.run(
+        List.of(inbox),
+        IngestSettings.DEFAULT,
+        () -> new Client(connection.get().endpoints()),
+        Duration.ofMinutes(1),
+        Optional.of(log),
+        new IngestOutput(new PrintWriter(output), new PrintWriter(output)));
+  }
+
   Watcher watcher() {
     return watcher;
   }

@@ -20,6 +20,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import skytile.exposure.Chips;
 import skytile.exposure.Exposure;
+import skytile.world.KnownBug;
 
 /** A camera of four chips, and what tells one of them from a cloudy exposure. */
 class WholenessTest extends WatchedInbox {
@@ -32,6 +33,8 @@ class WholenessTest extends WatchedInbox {
     "0-3, 20270105_000%s, false",
     "0-3, 20270105T03000%s_r, false",
     "0-3, dia_%s_v2, true",
+    "0-3, dia_%s, false",
+    "0-3, ztf_20270105_00000%s, false",
     "any, dia_%s, false",
     "'', dia_%s_v7, false",
     "'', dia_%s, true",
@@ -55,7 +58,7 @@ class WholenessTest extends WatchedInbox {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"dia_%s.csv", "run%s/cat.csv"})
+  @ValueSource(strings = {"x%s_v9.csv", "run%s/cat_9.csv"})
   void oneClearExposureShowsForGoodThatFilesOfItsFormAreWhole(String name) throws Exception {
     watch("0-3");
     sealEntry(name.formatted(1), table(1, 0, 1, 2, 3));
@@ -68,7 +71,17 @@ class WholenessTest extends WatchedInbox {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"e1_north.csv", "north1.csv", "20270105_0001_01.csv", "e1_a/cat.csv"})
+  @ValueSource(
+      strings = {
+        "e1_north.csv",
+        "north1.csv",
+        "20270105_0001_01.csv",
+        "e1_a/cat.csv",
+        "e1/half0.csv",
+        "e1/north.csv",
+        "e1/part-0.csv",
+        "e1/1.csv"
+      })
   void aSealedHalfOfTheCameraWaits(String name) throws Exception {
     watch("0-3");
     sealEntry(name, table(1, 0, 1));
@@ -76,13 +89,72 @@ class WholenessTest extends WatchedInbox {
   }
 
   @Test
-  void aSealedFolderOfRaftsMayHaveAQuietChipButMayNotLackARaft() throws Exception {
-    watch("0-8");
+  void aSealedFolderWithAsManyRaftsAsAClearOneMayHaveQuietChips() throws Exception {
+    watch("0-6");
     write(inbox, "e1/R0.csv", table(1, 0, 1, 2));
-    sealEntry("e1/R1.csv", table(1, 3, 4, 5));
-    waitsFor("such as chip 6");
-    sealEntry("e1/R2.csv", table(1, 6, 8));
+    write(inbox, "e1/R1.csv", table(1, 3, 4, 5));
+    sealEntry("e1/R2.csv", table(1, 6));
+    assertThat(rig.settle()).containsExactly(1);
+    for (int id = 2; id <= 4; id++) {
+      // With its own log, with one of 4.0, and with none, as a standby has.
+      String log = Files.readString(rig.log);
+      Files.writeString(rig.log, id == 2 ? log : id == 3 ? log.replaceAll(".* held", "") : "");
+      rig.restart();
+      write(inbox, "e%s/R0.csv".formatted(id), id < 4 ? table(id, 0, 1, 2) : table(id, 1));
+      write(inbox, "e%s/R1.csv".formatted(id), id == 2 ? table(id, 3, 4, 5) : table(id, 3, 5));
+      sealEntry("e%s/R2.csv".formatted(id), id == 2 ? table(id, 6) : table(id));
+      assertThat(rig.settle()).as(rig.output()).hasSize(id);
+    }
+    write(inbox, "e5/R0.csv", table(5, 0, 1, 2));
+    sealEntry("e5/R1.csv", table(5, 3, 4, 5));
+    assertThat(rig.settle()).hasSize(4);
+    assertThat(rig.output()).contains("a raft's file may be missing");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "0-3"})
+  void aSealedFolderWithOnePlainTableGoesThroughClouds(String chips) throws Exception {
+    watch(chips);
+    write(inbox, "e1/coverage.csv", ALL_COVERED);
+    sealEntry("e1/sources.csv", table(1, 2));
     assertThat(rig.settle()).as(rig.output()).containsExactly(1);
+  }
+
+  @Test
+  @KnownBug(value = "part-with-a-plain-name-passes", fails = "the half was saved")
+  void aSealedHalfThatIsNamedLikeAWholeExposureWaits() throws Exception {
+    watch("0-3");
+    sealEntry("alpha_1.csv", table(1, 0, 1));
+    assertThat(rig.settle()).as("the half was saved").isEmpty();
+  }
+
+  @Test
+  void aMissingRaftGivesNoFalseLimitsWhereOnlyOneHasRows() throws Exception {
+    watch("0-1");
+    writeSealed(inbox, "e1/R0.csv", table(1, 0, 1));
+    writeSealed(inbox, "e1/coverage.csv", ALL_COVERED);
+    write(inbox, "e1/R1.csv.missing", "");
+    waitsFor("false upper limits");
+  }
+
+  @Test
+  void aSealedChipThatItsFoldersSealOmitsIsNotGivenUp() throws Exception {
+    rig.chipDeadline = Optional.of(Duration.ofSeconds(1));
+    watch("0-1");
+    sealEntry("e1/0.csv", table(1, 0));
+    writeSealed(inbox, "e1/1.csv", table(1, 1));
+    waitsFor("1.csv is not in");
+  }
+
+  @Test
+  void anotherTakeWithFewerRowsIsNoRemnant() throws Exception {
+    watch("any");
+    sealEntry("e1/cat.csv", table(1, 0, 1, 2));
+    assertThat(rig.settle()).containsExactly(1);
+    Thread.sleep(20); // So that the clock that stamps files has moved.
+    sealEntry("e1/cat.csv", table(1, 0, 3));
+    rig.settle();
+    assertThat(rig.output()).contains("holding the queue at e1");
   }
 
   @ParameterizedTest

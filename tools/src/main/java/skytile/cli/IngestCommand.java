@@ -23,7 +23,6 @@ import skytile.telescope.Ingest;
 import skytile.telescope.IngestOutput;
 import skytile.telescope.IngestSettings;
 import skytile.telescope.Promises;
-import skytile.telescope.Receipts;
 import skytile.telescope.Watcher;
 import skytile.telescope.WatcherMetrics;
 import skytile.world.BadInput;
@@ -128,8 +127,8 @@ final class IngestCommand extends Subcommand implements Callable<Integer> {
       watch(paths.getFirst(), output);
     } else if (!dryRun) {
       Duration patience = Duration.ofSeconds(patienceSeconds);
-      Receipts receipts = Receipts.in(Optional.ofNullable(sentLog));
-      Ingest.run(paths, options.intake(), cluster::client, patience, receipts, output);
+      Ingest.run(
+          paths, options.intake(), cluster::client, patience, Optional.ofNullable(sentLog), output);
     } else {
       try (Client client = cluster.isGiven() ? cluster.client() : null) {
         Ingest.dryRun(paths, options.intake(), Optional.ofNullable(client), output);

@@ -524,6 +524,13 @@ class FilesTest {
   }
 
   @Test
+  void noEarlierExposureVouchesForAnUnsealedPart() throws IOException {
+    Sealer.seal(write(dir, "e1/part-0.csv", onChips(1, "0 1 2 3")).getParent());
+    write(dir, "e2/part-0.csv", onChips(2, "0 1"));
+    assertThat(IngestRun.ingest("--dry-run", "--chips=0-3", dir).refusal()).contains("exposure 2");
+  }
+
+  @Test
   void aSealedCoverageThatLiesBesideItsExposureMustBeGivenToo() throws IOException {
     Path file = TestFiles.writeSealed(dir, "e1.csv", HEADER + "1,60000,r,1,1,1,1\n");
     Path coverage = TestFiles.writeSealed(dir, "e1-coverage.csv", WatchRig.COVERAGE);
