@@ -44,6 +44,7 @@ record TakeOver(
   /** Comes after {@link Positions#read}. Throws {@link BadInput} to refuse. */
   Map<String, Claim> claim(Map<String, TopicDescription> described)
       throws ExecutionException, InterruptedException {
+    stored.follow();
     // After the reading, so that a claim of a leader that is deposed from here on does not count.
     survey.confirmLead();
     Map<String, TopicPosition> copies =
