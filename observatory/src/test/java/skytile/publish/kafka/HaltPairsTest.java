@@ -30,7 +30,7 @@ import skytile.publish.kafka.KafkaStatus.State;
 class HaltPairsTest {
   private static final int BYTES = 2000;
 
-  private enum Reason {
+  enum Reason {
     TOO_LARGE("topic '%s' refuses alert"),
     COMPACTED("topic '%s' is compacted"),
     GAP("alerts of topic '%s', and later ones"),

@@ -9,7 +9,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
-import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.admin.Admin;
@@ -35,13 +34,8 @@ import skytile.exposure.Ids;
 @Timeout(120)
 class PastTest {
   private static final UUID CLUSTER = UUID.randomUUID();
-  private static final LongFunction<List<Place>> ALERTS =
-      id ->
-          IntStream.range(0, 4)
-              .mapToObj(i -> Place.after(10 * id + i, Ids.alertId(id, i)))
-              .toList();
 
-  private enum Release {
+  enum Release {
     R3_0,
     R3_1,
     R4_0
@@ -303,7 +297,11 @@ class PastTest {
   }
 
   private static TestWriter ofSurvey(TestWriter writer) {
-    writer.alertsOf = ALERTS;
+    writer.alertsOf =
+        id ->
+            IntStream.range(0, 4)
+                .mapToObj(i -> Place.after(10 * id + i, Ids.alertId(id, i)))
+                .toList();
     writer.selects =
         (condition, alertId) ->
             condition.isEmpty()

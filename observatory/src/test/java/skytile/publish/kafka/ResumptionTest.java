@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
-import java.util.function.BiPredicate;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -29,8 +28,6 @@ import skytile.exposure.Ids;
 @Timeout(120)
 class ResumptionTest {
   private static final UUID CLUSTER = UUID.randomUUID();
-  private static final BiPredicate<String, Long> NARROW_LEAVES_OUT_2 =
-      (condition, alertId) -> !condition.equals("snr > 5") || Ids.exposureOf(alertId) != 2;
 
   @TempDir private static Path dir;
   private static StaleBroker broker;
@@ -102,7 +99,7 @@ class ResumptionTest {
     broker.restartWith("widened", synced);
 
     try (TestWriter next = TestWriter.believing(wide).begin()) {
-      next.selects = NARROW_LEAVES_OUT_2;
+      next.selects = ResumptionTest::selects;
       next.publishThrough(4);
     }
     assertHasOnce("widened", 1L, 3L, 4L);
@@ -118,7 +115,7 @@ class ResumptionTest {
 
     try (TestWriter next = new TestWriter(wide).begin()) {
       assertThat(next.position().completeThrough()).isZero();
-      next.selects = NARROW_LEAVES_OUT_2;
+      next.selects = ResumptionTest::selects;
       next.publishThrough(5);
     }
     assertHasOnce("asked", 1L, 3L, 4L, 5L);
@@ -227,6 +224,10 @@ class ResumptionTest {
       narrow.publishNext();
     }
     return settings(topic + ": snr > 1");
+  }
+
+  private static boolean selects(String condition, long alertId) {
+    return !condition.equals("snr > 5") || Ids.exposureOf(alertId) != 2;
   }
 
   private static void provide(KafkaSettings settings) throws Exception {
