@@ -79,15 +79,22 @@ public interface Disk {
     }
 
     default byte[] read(long position, int length) {
-      Extents whole = new Extents(1);
-      whole.add(position, length, 0);
       byte[] bytes = new byte[length];
-      read(whole, bytes);
+      read(Extents.of(position, length), bytes);
       return bytes;
     }
 
     /** The same, but it leaves the page cache as it was, so that a copy displaces nothing. */
     default byte[] readOnce(long position, int length) {
+      return read(position, length);
+    }
+
+    /**
+     * Reads without telling the kernel beforehand, for a file that is open only briefly. Closing
+     * one that was read otherwise stops each of the JVM's threads in turn, and one such closing
+     * waits for another. See journal/catching-up.md.
+     */
+    default byte[] readUnadvised(long position, int length) {
       return read(position, length);
     }
 

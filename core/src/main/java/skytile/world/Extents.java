@@ -13,6 +13,13 @@ public final class Extents {
     targets = new int[capacity];
   }
 
+  /** Just one, which goes to the start of the array. */
+  static Extents of(long position, int length) {
+    Extents one = new Extents(1);
+    one.add(position, length, 0);
+    return one;
+  }
+
   public void add(long position, int length, int target) {
     positions[size] = position;
     lengths[size] = length;

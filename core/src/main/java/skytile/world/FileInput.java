@@ -51,6 +51,17 @@ final class FileInput implements Disk.Input {
     if (extents.size() != 1 || extents.position(0) > 0 || extents.end(0) < size) {
       readAhead().fetch(extents);
     }
+    copy(extents, into);
+  }
+
+  @Override
+  public byte[] readUnadvised(long position, int length) {
+    byte[] bytes = new byte[length];
+    copy(Extents.of(position, length), bytes);
+    return bytes;
+  }
+
+  private void copy(Extents extents, byte[] into) {
     ByteBuffer buffer = BUFFER.get();
     for (int first = 0; first < extents.size(); ) {
       int last = extents.lastNear(first, READ_GAP_BYTES, BUFFER_BYTES);

@@ -250,6 +250,11 @@ public final class OpenFiles {
     }
 
     @Override
+    public byte[] readUnadvised(long position, int length) {
+      return use(held -> held.readUnadvised(position, length));
+    }
+
+    @Override
     public void evict() {
       var _ =
           use(

@@ -50,11 +50,11 @@ final class PageFile implements AutoCloseable {
   private PageFile(Disk.Input file) {
     this.file = file;
     long room = file.size() - Integer.BYTES;
-    int length = room < 0 ? -1 : ByteBuffer.wrap(file.read(0, Integer.BYTES)).getInt();
+    int length = room < 0 ? -1 : ByteBuffer.wrap(file.readUnadvised(0, Integer.BYTES)).getInt();
     require(length >= 0 && length <= room, "is cut short");
     partsAt = Integer.BYTES + length;
     index =
-        Envelope.decode(Index.class, file.read(Integer.BYTES, length), "the register")
+        Envelope.decode(Index.class, file.readUnadvised(Integer.BYTES, length), "the register")
             .orElseThrow(() -> new Wire.Malformed("the file fails its checksum"));
     require(partsAt + index.ends()[index.ids().length] == file.size(), "has the wrong length");
     BadInput.require(
@@ -153,7 +153,7 @@ final class PageFile implements AutoCloseable {
   }
 
   private byte[] checked(int from, int to) {
-    byte[] bytes = file.read(partsAt + start(from), start(to) - start(from));
+    byte[] bytes = file.readUnadvised(partsAt + start(from), start(to) - start(from));
     for (int at = from; at < to; at++) {
       int checksum = Checksum.of(bytes, start(at) - start(from), start(at + 1) - start(at));
       require(checksum == index.checksums()[at], "fails its checksum");

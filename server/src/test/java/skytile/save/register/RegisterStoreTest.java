@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -90,6 +92,24 @@ class RegisterStoreTest {
     }
     assertThat(found).usingRecursiveComparison().isEqualTo(all.subList(0, found.size()));
     return found.size();
+  }
+
+  /** Each unmapping stops every thread of the JVM, and a search for a limit may open a page. */
+  @Test
+  void aPageThatIsOpenForItsCoverageIsNotMapped(@TempDir Path folder) throws IOException {
+    RegisterStore store = new RegisterStore(new FolderDisk(folder), PAGE_ROWS);
+    store.load();
+    store.append(all);
+    store.sync();
+    RegisterRow covered =
+        all.stream().filter(it -> !it.coverage().isEmpty()).findFirst().orElseThrow();
+
+    try (var pages = store.coverages()) {
+      assertThat(pages.of(covered.id())).isEqualTo(covered.coverage());
+      assertThat(Files.readAllLines(Path.of("/proc/self/maps")))
+          .filteredOn(line -> line.contains(folder.getFileName().toString()))
+          .isEmpty();
+    }
   }
 
   @Test
