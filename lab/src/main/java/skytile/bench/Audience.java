@@ -15,6 +15,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.ObjIntConsumer;
 import skytile.client.Client;
 import skytile.world.Unavailable;
 
@@ -37,6 +38,18 @@ final class Audience implements AutoCloseable {
       List<SubscriberChoice> choices,
       long from,
       long until) {
+    this(client, nodes, firstNode, choices, from, until, (_, _) -> {});
+  }
+
+  /** The same, but each subscriber is first shown to the caller, with its index. */
+  Audience(
+      Client client,
+      List<URI> nodes,
+      int firstNode,
+      List<SubscriberChoice> choices,
+      long from,
+      long until,
+      ObjIntConsumer<RawSubscriber> prepare) {
     for (SubscriberChoice choice : choices) {
       Map<String, String> query = new HashMap<>(choice.query());
       OptionalLong resumesAt =
@@ -50,6 +63,7 @@ final class Audience implements AutoCloseable {
       if (choice instanceof SubscriberChoice.Slow slow) {
         subscriber.limitTo(slow.bytesPerSecond());
       }
+      prepare.accept(subscriber, subscribers.size());
       CompletableFuture<Boolean> connected = new CompletableFuture<>();
       subscribers.add(subscriber);
       connections.add(connected);

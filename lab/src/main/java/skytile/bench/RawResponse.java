@@ -49,8 +49,15 @@ final class RawResponse implements Closeable {
     this.buffer = buffer.limit(0);
   }
 
-  void comeFrom(InetAddress own) throws IOException {
-    socket.bind(new InetSocketAddress(own, 0));
+  /**
+   * Takes a loopback address, if the node has one. A node shares its limits out by address, and
+   * real subscribers each have their own.
+   */
+  void comeFrom(int number, URI node) throws IOException {
+    if (node.getHost().startsWith("127.")) {
+      InetAddress own = InetAddress.ofLiteral("127.1." + number / 250 + "." + (1 + number % 250));
+      socket.bind(new InetSocketAddress(own, 0));
+    }
   }
 
   void get(Endpoints cluster, URI node, String target, String accept) throws IOException {

@@ -7,9 +7,12 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.TreeMap;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.apache.avro.io.BinaryData;
+import org.jspecify.annotations.Nullable;
 import skytile.client.Client;
 import skytile.client.Container;
 import skytile.client.QueryString;
@@ -31,6 +34,14 @@ final class RawSubscriber {
   private static final int SYNC_BYTES = 16;
   private static final int MAX_CUTS = 50;
 
+  /**
+   * A time for which it reads nothing.
+   *
+   * @param exposureId it begins after a block of this exposure, or of a later one
+   * @param disconnects whether it closes its connection meanwhile
+   */
+  record Absence(long exposureId, boolean disconnects, CountDownLatch over) {}
+
   private final Client client;
   private final List<URI> nodes;
   private final int firstNode;
@@ -48,6 +59,8 @@ final class RawSubscriber {
 
   private double bytesPerSecond = Double.POSITIVE_INFINITY;
   private long freeNanos = System.nanoTime();
+  private @Nullable Absence absence;
+  private OptionalInt addressNumber = OptionalInt.empty();
 
   RawSubscriber(Client client, List<URI> nodes, int firstNode, Map<String, String> query) {
     this.client = client;
@@ -69,6 +82,15 @@ final class RawSubscriber {
   /** From now on it reads no faster than a link of this rate would carry. */
   void limitTo(double rate) {
     bytesPerSecond = rate;
+  }
+
+  void plan(Absence coming) {
+    absence = coming;
+  }
+
+  /** From now on it connects from {@linkplain RawResponse#comeFrom an address of its own}. */
+  void comeFrom(int number) {
+    addressNumber = OptionalInt.of(number);
   }
 
   /** Reads JSON lines to their clean end. It tallies bytes as alerts, and a cut is a failure. */
@@ -101,6 +123,9 @@ final class RawSubscriber {
           returnToMark();
         }
         URI node = nodes.get((firstNode + cuts) % nodes.size());
+        if (addressNumber.isPresent()) {
+          body.comeFrom(addressNumber.getAsInt(), node);
+        }
         body.get(
             client.endpoints(),
             node,
@@ -112,6 +137,7 @@ final class RawSubscriber {
           long before = bytes;
           readBlock(body);
           pace(bytes - before);
+          stayAwayIfDue(body);
         }
         return tally;
       } catch (IOException e) {
@@ -120,6 +146,21 @@ final class RawSubscriber {
         }
         Thread.sleep(10L * cuts);
       }
+    }
+  }
+
+  private void stayAwayIfDue(RawResponse body) throws IOException, InterruptedException {
+    Absence due = absence;
+    if (due == null || exposureId() < due.exposureId) {
+      return;
+    }
+    absence = null;
+    if (due.disconnects) {
+      body.close();
+    }
+    due.over.await();
+    if (due.disconnects) {
+      throw new IOException("its own absence");
     }
   }
 

@@ -1,7 +1,6 @@
 package skytile.bench;
 
 import java.io.IOException;
-import java.net.InetAddress;
 import java.net.URI;
 import java.nio.ByteBuffer;
 import java.util.Map;
@@ -125,10 +124,7 @@ final class StreamFollower {
     URI url = cluster.nodes().get(node % cluster.nodes().size());
     RawResponse body = new RawResponse(buffer);
     try {
-      if (url.getHost().startsWith("127.")) {
-        // A node shares its limits out by address, and real subscribers each have their own.
-        body.comeFrom(InetAddress.ofLiteral("127.1." + number / 250 + "." + (1 + number % 250)));
-      }
+      body.comeFrom(number, url);
       String target = "/v1/alerts?" + QueryString.encode(query);
       body.request(cluster, url, target, taste.encoding().mediaType, taste.body());
       return body;

@@ -52,6 +52,8 @@ public final class FarNight {
   @Spec private CommandSpec spec;
   @Mixin private final BenchOptions options = new BenchOptions();
 
+  @Mixin private final NightAbsences absences = new NightAbsences();
+
   @Option(names = "--cadence", description = "Seconds before each crowded exposure.")
   private double cadenceSeconds = 30;
 
@@ -163,7 +165,13 @@ public final class FarNight {
     try (Client client = client();
         Audience audience =
             new Audience(
-                client, client.endpoints().nodes(), from, mine, first, first + count() - 1)) {
+                client,
+                client.endpoints().nodes(),
+                from,
+                mine,
+                first,
+                first + count() - 1,
+                (subscriber, index) -> absences.prepare(subscriber, from + index, first))) {
       audience.awaitConnected();
       out().println("connected");
       try (ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {
@@ -176,9 +184,9 @@ public final class FarNight {
                         System.currentTimeMillis(),
                         audience.positions());
         var _ = timer.scheduleAtFixedRate(report, 10, 10, TimeUnit.SECONDS);
-        while (client.status().lastSaved() < first + count() - 1) {
-          Thread.sleep(2000);
-        }
+        awaitSaved(client, first + Math.min(absences.backAt(), count() - 1));
+        absences.end();
+        awaitSaved(client, first + count() - 1);
         audience.awaitEnd();
       } finally {
         List<Held> held = new ArrayList<>();
@@ -189,6 +197,12 @@ public final class FarNight {
         }
         write("held-" + name, held);
       }
+    }
+  }
+
+  private static void awaitSaved(Client client, long exposureId) throws InterruptedException {
+    while (client.status().lastSaved() < exposureId) {
+      Thread.sleep(500);
     }
   }
 
