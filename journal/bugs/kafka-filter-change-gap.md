@@ -5,10 +5,10 @@ A reading of `Tail` had the opposite case, in which a tombstone sends alerts fro
 
 **Cause.** A position had only a hash of the last filter, and the first whole exposure that it chose. Every comparison used today's filter.
 
-**Fix.** The position [keeps the filters](../kafka-what-a-topic-is-owed.md), each with the alert after which it began. Where 4.0.0 left no text, a partition that has lost nothing is sent nothing from that time.
+**Fix.** The position [keeps the filters](../kafka-what-a-topic-is-owed.md), each with the alert after which it began. Where 4.0.0 left no text, a partition that has lost nothing is sent nothing from that time, and a loss that may reach into it halts the topic.
 
 **Cost.** New fields in the position, which 4.0.0 skips. If it leads in between, they are taken again from the earlier positions or the nodes' copies.
 
-**What stays.** A loss that reaches behind a change under 4.0.0 is filled by the oldest filter that is known. If a filter is changed while the brokers refuse an alert, what was on its way then is not judged.
+**What stays.** If a filter is changed while the brokers refuse an alert, what was on its way then is not judged.
 
-**Tests.** The first four of `PastTest`, and `FilterHistoryTest`. Two cases of `ResumptionTest` and one of `TakeOverTest` gave the writer the wide filter's alerts whatever it asked for. They now give it those of the filter that it asks for, and assert the same.
+**Tests.** The first five of `PastTest`, and `FilterHistoryTest`. Two cases of `ResumptionTest` and one of `TakeOverTest` gave the writer the wide filter's alerts whatever it asked for. They now give it those of the filter that it asks for, and assert the same.

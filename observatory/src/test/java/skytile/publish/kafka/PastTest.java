@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.admin.Admin;
@@ -127,6 +128,33 @@ class PastTest {
       next.streamThrough(3);
     }
     assertHolds("quiet", 10L, 30L, 31L, 32L, 33L);
+  }
+
+  @Test
+  void aLossBehindAChangeOfFilterUnderRelease4HaltsThatTopicAndNoOther() throws Exception {
+    long synced;
+    try (TestWriter old = begin("forgotten: snr >= 0")) {
+      old.streamThrough(1);
+      synced = broker.size("forgotten");
+      old.streamThrough(3);
+      store(Release.R4_0, "forgotten", old.position().withFilter(old.position().filter(), 3));
+    }
+    broker.restartWith("forgotten", synced);
+
+    List<Topic> topics = List.of(Topic.unfiltered("beside"), Topic.parse("forgotten: snr >= 0"));
+    var both = new KafkaSettings(CLUSTER, broker.address(), Map.of(), topics, 1, 1);
+    AtomicLong nanos = new AtomicLong();
+    TestWriter doubting = new TestWriter(both, TestWriter.tenure(both, nanos::get));
+    try (doubting) {
+      assertThatThrownBy(doubting::begin).isInstanceOf(InDoubt.class);
+    }
+    nanos.set(Tenure.DOUBT.toNanos());
+    try (TestWriter next = doubting.next().begin()) {
+      next.writer.retryRefused();
+      next.publishNext();
+      assertThat(next.health.status().problem()).contains("'forgotten'", "up to exposure 2");
+    }
+    assertHolds("beside", 1L);
   }
 
   @ParameterizedTest

@@ -112,8 +112,8 @@ record Resumption(
   }
 
   /**
-   * A partition that retention has emptied does not go back with the others. Nor does one that has
-   * lost nothing go back to a time whose filter is not known.
+   * A partition that retention has emptied does not go back with the others. Nor does any go back
+   * to a time whose filter is not known.
    */
   private TopicPosition pastExpired(TopicPosition earlier, TopicPosition last) {
     List<PartitionEnd> passed = new ArrayList<>(Objects.requireNonNull(earlier.ends()));
@@ -125,13 +125,23 @@ record Resumption(
       PartitionEnd known = Objects.requireNonNull(last.ends()).get(i);
       if (known.offset() <= starts.get(i) && isEmptied(i)) {
         passed.set(i, known.expired(last.completeThrough()));
-      } else if (earlier.completeThrough() < unknownThrough
-          && known.offset() <= ends.get(i)
-          && holds(i, known)) {
+      } else if (earlier.completeThrough() < unknownThrough && topic.condition().isPresent()) {
+        requireWholeThrough(unknownThrough, i, known);
         passed.set(i, passed.get(i).expired(unknownThrough));
       }
     }
     return earlier.withEnds(passed);
+  }
+
+  private void requireWholeThrough(long exposureId, int i, PartitionEnd known) {
+    TopicRefused.unless(
+        (known.offset() <= ends.get(i) && holds(i, known))
+            || reader.lastAlert(partition(i), starts.get(i), ends.get(i)).stream()
+                .anyMatch(held -> held.exposureId() > exposureId),
+        topic.name(),
+        ("the brokers lost alerts of topic '%s', and the filter that it had up to exposure %s is"
+             + " not known. Warn its consumers, and %s")
+            .formatted(topic.name(), exposureId, BEGIN_AGAIN));
   }
 
   private boolean isEmptied(int partition) {

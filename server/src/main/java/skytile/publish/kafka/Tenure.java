@@ -38,6 +38,9 @@ final class Tenure {
 
   private OptionalLong shortSinceNanos = OptionalLong.empty();
 
+  /** The topics that it has found short since then. */
+  private final Set<String> doubted = new HashSet<>();
+
   /**
    * A process that publishes. Its fields are a stored format.
    *
@@ -63,7 +66,7 @@ final class Tenure {
     topicIds.clear();
     deleted.clear();
     stored.clear();
-    shortSinceNanos = OptionalLong.empty();
+    endDoubt(Set.of());
   }
 
   TopicPosition sign(TopicPosition position) {
@@ -116,6 +119,7 @@ final class Tenure {
 
   /** Throws unless take-overs have found some partition short for {@link #DOUBT}. */
   void requireLongShort(String topic) {
+    doubted.add(topic);
     long now = nanoTime.getAsLong();
     shortSinceNanos = OptionalLong.of(shortSinceNanos.orElse(now));
     if (now - shortSinceNanos.getAsLong() < DOUBT.toNanos()) {
@@ -123,8 +127,14 @@ final class Tenure {
     }
   }
 
-  /** A take-over has come to its end. */
-  void endDoubt() {
-    shortSinceNanos = OptionalLong.empty();
+  /**
+   * A take-over has come to its end. A short topic that it has set aside is not doubted anew, which
+   * would hold up the others at every try.
+   */
+  void endDoubt(Set<String> refused) {
+    doubted.retainAll(refused);
+    if (doubted.isEmpty()) {
+      shortSinceNanos = OptionalLong.empty();
+    }
   }
 }

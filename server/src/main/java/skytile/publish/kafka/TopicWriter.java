@@ -128,7 +128,7 @@ final class TopicWriter implements AutoCloseable {
     reader.reconnect(settings.alertConsumer());
     List<String> names = settings.topics().stream().map(Topic::name).toList();
     List<Exception> refusals = takeEach(names);
-    tenure.endDoubt();
+    tenure.endDoubt(refused);
     if (refusals.size() == names.size()) {
       throw ExceptionUtils.asRuntimeException(refusals.getFirst());
     }
@@ -147,6 +147,7 @@ final class TopicWriter implements AutoCloseable {
       producer().flush(); // so that the next writer finds all that is on its way
       throw failure;
     }
+    tenure.endDoubt(refused);
     watchTopics();
     if (partitions() > sizedPartitions) {
       checkpoint();
