@@ -57,6 +57,9 @@ final class FeedPath {
   /** The shards of all requests for offers. */
   int shardsAsked;
 
+  /** Sees each request for an offer, and may narrow it, as a busy upstream does. */
+  UnaryOperator<ShardRuns.OfferRuns> offering = UnaryOperator.identity();
+
   /** Every offer comes too late, as on a very narrow link. */
   boolean losesOffers;
 

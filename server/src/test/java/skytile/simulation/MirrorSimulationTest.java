@@ -310,6 +310,35 @@ class MirrorSimulationTest {
     assertThat(mirror.mirror().ledger().lastWatermarks().lastPublished()).isGreaterThan(due);
   }
 
+  @Test
+  void noShardIsCopiedAgainWhileOthersAwaitTheirFirstCopy() {
+    Site site =
+        Site.where(
+            each ->
+                each.machines.size() == 1
+                    && each.first.charter().shards() > 6
+                    && each.maxBacklog > 100);
+    SimulatedMirror mirror = SimulatedMirror.of(site, 1);
+    new Telescope(site, 60).observeUpTo(60, SECOND);
+    site.timeline.rest(Duration.ofSeconds(10));
+    List<Integer> copied = new ArrayList<>();
+    mirror.path.isGone = _ -> true;
+    mirror.path.pageNanos = 500 * Timeline.MILLI;
+    mirror.path.offering =
+        wanted -> {
+          List<Integer> few = wanted.shards().stream().limit(2).toList();
+          copied.addAll(few);
+          return new ShardRuns.OfferRuns(few, wanted.after(), wanted.asOf());
+        };
+    int shards = site.first.charter().shards();
+
+    assertThat(site.timeline.runUntil(() -> copied.size() >= 2 * shards, Duration.ofMinutes(3)))
+        .isTrue();
+
+    assertThat(copied.subList(0, shards)).doesNotHaveDuplicates();
+    assertThat(copied.subList(shards, 2 * shards)).doesNotHaveDuplicates();
+  }
+
   /** A mirror that restarts again and again, or is far away, can have many gaps at once. */
   @Test
   void gapsThatHavePiledUpAreFilledTogether() {

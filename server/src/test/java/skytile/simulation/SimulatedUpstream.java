@@ -96,7 +96,8 @@ final class SimulatedUpstream implements Upstream {
           return new CompletableFuture<>();
         }
         path.shardsAsked += wanted.shards().size();
-        return counted(source -> source.offer(wanted));
+        ShardRuns.OfferRuns taken = path.offering.apply(wanted);
+        return counted(source -> source.offer(taken));
       }
 
       @Override

@@ -58,6 +58,12 @@ final class Repairs {
   private final Shards shards;
   private final Set<Replica> copying = new HashSet<>();
 
+  /**
+   * The shards that a mirror has tried in this round. It serves only what all of them hold, so none
+   * is copied again while another awaits its turn.
+   */
+  private final Set<Replica> hadTurn = new HashSet<>();
+
   private int copies;
   private int failures;
 
@@ -84,10 +90,14 @@ final class Repairs {
               .filter(replica -> replica.needsCopy() && !isCopying(replica) && replica.isAtRest())
               .sorted(Comparator.comparing(replica -> replica.shard <= lastShard))
               .toList();
-      if (waiting.isEmpty()) {
+      if (copies == 0 && hadTurn.containsAll(waiting)) {
+        hadTurn.clear();
+      }
+      List<Replica> due = waiting.stream().filter(it -> !hadTurn.contains(it)).toList();
+      if (due.isEmpty()) {
         return;
       }
-      repair(batchOf(waiting));
+      repair(batchOf(due));
     }
   }
 
@@ -342,6 +352,9 @@ final class Repairs {
 
   private void finish(List<Replica> batch) {
     batch.forEach(copying::remove);
+    if (ledger.mayTrail()) {
+      hadTurn.addAll(batch);
+    }
     copies--;
     shards.changed();
   }
