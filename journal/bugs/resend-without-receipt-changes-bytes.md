@@ -16,4 +16,4 @@ Below feature level 3 the leader makes the check, and sends one exposure at a ti
 
 **Cost.** A sender without receipts stops once after such a loss, until an operator agrees. If nothing tells the cluster that an id was lost, a resend still looks like a new exposure.
 
-**Tests.** `LossSimulationTest`, `EditionsTest.besideRelease40OnlyTheLeaderGuardsALostId` and `ReceiptsEndToEndTest`. The last used to replace a lost exposure in silence. It now demands the refusal, and then jumps.
+**Tests.** `LossSimulationTest`, `EditionsTest.besideRelease40OnlyTheLeaderGuardsALostId` and `ReceiptsEndToEndTest`. The last used to replace a lost exposure in silence. It now demands the refusal, and then jumps. So do four other tests. The scripts that showed `last-lost-ends-incremental-backups` and `go-on-drops-last-lost-after-its-wait` did the same, and were run again with `jump=true` on that upload.
