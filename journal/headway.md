@@ -15,7 +15,7 @@ The opposite mistake is as bad. A hand-over throws away the matching under way, 
 A leader that inherits a stall has four times its length, but at most 30 s more than that length. So the hand-overs for one slow step grow with the logarithm of its time, and the leader that completes it keeps the lead.
 It is a duty like the others, so the heir must reach a majority, and a node that gave way rests. A voter that is behind is not tried.
 
-We began with 10 s. That tied with the limit for storing a decision, and `status` then gave the stall in place of its cause.
+On real processes, each of the three faults now costs 13 or 14 s. We began with a patience of 10 s. That tied with the limit for storing a decision, and `status` then gave the stall in place of its cause.
 
 **Cost.** A step that suddenly takes over 12 s on every node, such as a very cold field, is begun twice, and its alerts come about 13 s later. In the simulation, ten exposures whose matching takes 14 or 28 s anywhere cost one hand-over in all.
 Two faulty leaders in a row cost about 55 s. A faulty leader that is elected after a long outage keeps the lead for as long again.

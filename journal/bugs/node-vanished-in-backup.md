@@ -14,6 +14,6 @@ Since Linux 6.15 a pidfd gives the status to anybody. An older kernel has it onl
 | The node logs its own status | It misses the very cases that leave no trace, such as a kill by the kernel |
 | Tracing the node with `ptrace` | Every signal, of which a JVM takes many, would wait for the tracer |
 
-**Cost.** One idle JVM with a heap of 8 MiB for each local node.
+**Cost.** One idle JVM for each local node, with 47 MiB resident.
 
 **Test.** `ExitStatusTest.soHasOneThatOutlivesItsLauncher`.

@@ -10,6 +10,9 @@ But under steady uploads, a busy leader nearly always lacks the newest of some h
 
 **Fix.** Only the rows that are next to be decided count. A leader that lacks later ones for 10 s still gives way to a voter that has caught up, and [so does one that publishes nothing](../headway.md).
 
+In one more run of the same load there was no hand-over, and alerts were at most 7.7 and 1.5 s late after the two returns. The worst wait was 18 s, just after the nodes' start, with no core idle. The leader lacked 67 files then, kept the lead, and worked the backlog off.
+The first reports' logs were not kept, so they may have had other causes too. We did not see a node's shards stand still, and did not try two sites away at peak load.
+
 **Cost.** A leader behind a narrow link that has a batch's first file, and lacks its others, gives way some 10 s later.
 
 **Test.** `HeadwayTest.theLeadStaysInABacklogThoughItsNewestRowsAreStillOnTheirWay`.
