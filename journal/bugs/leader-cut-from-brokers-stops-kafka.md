@@ -12,3 +12,6 @@ Reporting every failure of the publisher would have moved the lead for trouble t
 **Cost.** The lead may move once without need as an outage of the brokers ends. A broker that leads no partition of the alerts' topics is not tried.
 
 **Test.** `HandOverEndToEndTest.aLeaderThatCannotReachTheBrokersGivesWayToANodeThatCan`.
+
+**A false alarm on 4.0.0.** This case and [that of the deleted topic](deleted-topic-is-remade-and-written-to.md) were once reported to stop before their fault, since publishing did not go on. Each then passed five times of five.
+Both did stop beside the case of a leader that is cut off from its peers, whose endless load filled a disk of 8 GB in two minutes. The first report's logs are gone, so a full disk is its likely cause, and not a proved one.
