@@ -16,4 +16,4 @@ Readers rely on a file staying readable after it is deleted or replaced. So only
 **Cost.** Each read takes its file's lock twice, and each opening asks for its attributes. Neither was timed. Past the bound, a file that another program deletes gives an error at its next read, and not at the next start.
 
 **Tests.** A load of 256 shards onto three nodes now succeeds under `ulimit -n 400`. That of 4,096 was not run again. `OpenFilesTest`, `LoaderTest.aLoadHoldsFewerFilesOpenThanItHasShards` and `ShardTableTest.notEveryFileStaysOpen`. The last two counted the handles of a simulated disk, which has no descriptors.
-They now count the real ones of a real folder, against a lower bound than before.
+They now count the real ones of a real folder, against a lower bound than before. A second reader saw that all three bring their own bound, so `FewDescriptorsEndToEndTest` has a real `load` under a real limit.
