@@ -35,6 +35,10 @@ final class WholeCamera {
 
   private static final String WORD_AND_NUMBER = "[^0-9]*[^-_.0-9][0-9]+";
 
+  /** A time of day or a long id says which exposure it is, so a further counter may be a chip. */
+  private static final Pattern ONE_MOMENT =
+      Pattern.compile("[0-9]T[0-9]|[0-9]{9}|[0-9]{8}[-_][0-9]{6}");
+
   /** A word for a part, or so few letters that they may be a chip's. */
   private static final Pattern PART_WORD =
       Pattern.compile(
@@ -97,9 +101,9 @@ final class WholeCamera {
         ? spooled.spansFiles || (chipTables.areItsOwn(spooled) && names.mayBeAPart(step))
         : seal.get().equals(FileNames.sealOf(file)) && names.countsParts(spooled)) {
       return false;
-    } else if (hasAPrecedent(spooled, camera)) {
+    } else if (hasAPrecedent(spooled, camera) || hasATableForEachChip(spooled, camera)) {
       return true;
-    } else if (isDividedByChip(spooled) || FileNames.isRaft(file)) {
+    } else if (isDividedByChip(spooled) || FileNames.isRaft(file) || wasOneOfSeveral(spooled)) {
       return false;
     } else if (!chipTables.areItsOwn(spooled)) {
       return !mayBeOneChip(spooled)
@@ -149,6 +153,34 @@ final class WholeCamera {
     int most = spooled.spansFiles || spooled.tables.size() > 1 ? 0 : mostQuiet(camera);
     return Stream.of(precedents.of(layout), provenance.precedents().of(layout))
         .anyMatch(chips -> !chips.isEmpty() && lacked(chips, camera) <= most);
+  }
+
+  /** A table with no rows may not say which chip it is of, but a seal's tables can be counted. */
+  private boolean hasATableForEachChip(SpooledExposure spooled, BitSet camera) {
+    Optional<Path> seal = sealOfItsOwn(spooled);
+    long withRows =
+        staged.tablesOf(spooled).stream()
+            .filter(it -> it.chips().intersects(spooled.chips))
+            .count();
+    return seal.isPresent()
+        && mayBeOneChip(spooled)
+        && withRows == spooled.chips.cardinality()
+        && lacked(spooled.chips, camera)
+            == staged.emptyTables().values().stream()
+                .flatMap(List::stream)
+                .filter(it -> provenance.sealOfAll(List.of(it.file())).equals(seal))
+                .count();
+  }
+
+  /** Whether its only table is named like one that another exposure had beside others. */
+  private boolean wasOneOfSeveral(SpooledExposure spooled) {
+    String own = layoutOf(spooled);
+    String form = formOf(spooled, FileNames.absolute(staged.firstSource(spooled).file())) + "=";
+    return spooled.tables.size() == 1
+        && Stream.of(precedents, provenance.precedents())
+            .flatMap(all -> all.widestByLayout().keySet().stream())
+            .anyMatch(
+                it -> !it.equals(own) && (it.contains("{" + form) || it.contains(" " + form)));
   }
 
   /** An exposure has one coverage, so a file that it is named for, or lies in, is the exposure. */
@@ -227,7 +259,7 @@ final class WholeCamera {
     String own = "0*(%s|%s)|[0-9]{4,}".formatted(step.id(), step.group().stamp.id());
     List<MatchResult> counters = Counters.in(name);
     return PART_WORD.matcher(name.replaceFirst("^" + WORD + "(?=[0-9])", "")).find()
-        || counters.size() > 1
+        || counters.size() > (mayBeOneChip(step.group()) && ONE_MOMENT.matcher(name).find() ? 0 : 1)
         || counters.stream().anyMatch(counter -> !counter.group().matches(own));
   }
 

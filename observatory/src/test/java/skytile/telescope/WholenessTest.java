@@ -129,6 +129,34 @@ class WholenessTest extends WatchedInbox {
   }
 
   @Test
+  void aSealsTablesAreCountedWhereTheirNamesGiveNoChips() throws Exception {
+    watch("0-3");
+    write(inbox, "e1/a.csv", table(1, 0));
+    write(inbox, "e1/b.csv", table(1));
+    sealEntry("e1/c.csv", table(1, 2));
+    waitsFor("of the --chips");
+    sealEntry("e1/d.csv", table(1, 3));
+    assertThat(rig.settle()).as(rig.output()).containsExactly(1);
+  }
+
+  @Test
+  void aTableThatHadASiblingBeforeIsNoWholeExposure() throws Exception {
+    watch("0-3");
+    write(inbox, "e1/top.csv", table(1, 0, 1));
+    sealEntry("e1/bottom.csv", table(1, 2, 3));
+    sealEntry("e2/top.csv", table(2, 0, 1));
+    assertThat(rig.settle()).containsExactly(1);
+    assertThat(rig.output()).contains("top.csv may be only a part");
+  }
+
+  @Test
+  void aLongCounterAfterATimeOfDayMayBeAChip() throws Exception {
+    watch("0-3");
+    sealEntry("dia_20270105T031500_0000.csv", table(1, 0));
+    waitsFor("may be only a part");
+  }
+
+  @Test
   void aMissingRaftGivesNoFalseLimitsWhereOnlyOneHasRows() throws Exception {
     watch("0-1");
     writeSealed(inbox, "e1/R0.csv", table(1, 0, 1));

@@ -600,6 +600,8 @@ class FilesTest {
   void aLoneFileThatIsNamedAsAnExposureIsNoChip(String name) throws IOException {
     write(dir, name, onChips(3, "3").replace("exposureId", "note"));
     assertThat(IngestRun.ingest("--dry-run", dir).results()).hasSize(2);
+    assertThat(IngestRun.ingest("--dry-run", "--chips=any", dir).results()).hasSize(2);
+    assertThat(IngestRun.ingest("--dry-run", "--chips=0-3", dir).refusal()).contains("--chips any");
   }
 
   @Test
