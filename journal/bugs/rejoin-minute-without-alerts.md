@@ -15,6 +15,8 @@ We had guessed at a livelock of timeouts. The logs of the first failures were no
 
 **Fix.** The telescope's minute counts from when the test gives the majority back, and a telescope or subscriber that has ended fails the test at once, with its own error.
 The cluster's limits are unchanged: a minute for a majority, for an upload beside a majority, and for new alerts. The product did not change.
+The operator's case then passed beside the ten busy loops, with an outage of over 66 s. The other was rerun only without them.
+An independent reading found the change justified but slightly loose. So the minute now starts before the last `go-on`, and alerts must flow just before that outage.
 
 **Not tried again:** the recorded fault runs on starved cores, in which a reader waited 675 s and a cluster did not heal in two minutes.
 [One cause of such stalls](site-loss-unexplained-lag.md) has since been found under another load.

@@ -102,6 +102,7 @@ class RejoinEndToEndTest {
     awaitProgress(1);
 
     CommandRun.of("go-on --accept-loss", dir).failsSaying("has a leader");
+    awaitProgress(1);
     load.beginOutage();
     cluster.reboot(1);
     cluster.restart(1);
@@ -110,9 +111,9 @@ class RejoinEndToEndTest {
     CommandRun.of("go-on", dir).failsSaying("--accept-loss");
     CommandRun.of("go-on --accept-loss", dir).failsSaying("add --without 0");
     CommandRun.of("go-on --accept-loss --without 2", dir).failsSaying("add --without 0");
+    load.endOutage();
     assertThat(CommandRun.of("go-on --accept-loss --without 0", dir).succeeds())
         .contains("goes on from entry", "gives up node 0");
-    load.endOutage();
     awaitProgress(1);
     cluster.restart(0);
     assertEveryAlertFrom(0);
