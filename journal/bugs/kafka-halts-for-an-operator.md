@@ -4,7 +4,7 @@
 
 | halt | now |
 | --- | --- |
-| A widened filter with no position. On 4.0.0 it stopped every topic, until that one was deleted | The nodes' [copies](kafka-lost-position-repeats.md) have the filters, so nothing halts. With no copy either, that topic alone halts, and `kafka-from` ends it |
+| A widened filter with no position. On 4.0.0 it stopped every topic, until that one was deleted | The nodes' [copies](kafka-lost-position-repeats.md) have the filters, so nothing halts. With no copy either, that topic alone halts, until it is deleted. Leaving it to the check of old records lost, since new alerts then passed the gap first |
 | A batch that lands after a gap | It halts only its own topic, which begins again once it is deleted |
 | A quoted column that is not declared | It ends with the declaration, [on a standby too](kafka-standby-stays-halted-after-the-column-is-declared.md), and [holds up no other](kafka-held-topic-never-retried-beside-an-undeclared-column.md) |
 
@@ -15,4 +15,4 @@ Reading the reasons in pairs showed one more fault. Any halt made the publisher 
 **What stays.** A gap still needs an operator. Filling it would put alerts behind later ones of their objects, where consumers drop them. Two ways to prevent the batch were weighed, and not built.
 Without the producer's retries, a batch that was only queued still lands. Closing the producer whenever a broker is silent leaves its last batch in the kernel, which repeats it after any cut of the network.
 
-**Tests.** `HaltPairsTest`, and `PastEndToEndTest`. `ResumptionTest.withNoTraceOfAPositionWhatANarrowerFilterLeftOutHaltsTheTopic` now awaits its halt from the check of old records.
+**Tests.** `HaltPairsTest`, and `PastEndToEndTest`.

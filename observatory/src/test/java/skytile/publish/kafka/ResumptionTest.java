@@ -130,11 +130,10 @@ class ResumptionTest {
     sendAlert(wide, 0, 3);
 
     try (TestWriter next = new TestWriter(wide).begin()) {
-      next.alertsOf = id -> List.of(Place.after(objectIn(0), Ids.alertId(id, 0)));
-      next.streamThrough(3);
-      assertThatThrownBy(next::awaitAudit).hasMessageContaining("of exposure 2");
+      next.send(objectIn(0), Ids.alertId(1, 0), TestWriter.SMALL);
+      assertThatThrownBy(() -> next.send(objectIn(0), Ids.alertId(2, 0), TestWriter.SMALL))
+          .isInstanceOf(Tail.Gap.class);
     }
-    assertThat(TestWriter.refusal(new TestWriter(wide))).contains("lacks alert", "kafka-from");
   }
 
   /** The first writer after the tombstone dies before it has compared anything. */

@@ -78,8 +78,7 @@ record TopicPast(KafkaSettings settings, SurveyView survey, Topic topic) {
     long from = hasExpired ? Math.max(began, kept) : began;
     // A gap that the writer finds halts for good, so a mere guess is left to the check.
     boolean isGuess =
-        last.map(found -> found.ends() == null).orElse(oldest.isPresent())
-            && topic.condition().isPresent();
+        last.filter(found -> found.ends() == null).isPresent() && topic.condition().isPresent();
     long through = isGuess ? reached : position.exposureId();
     return excused(
         position
