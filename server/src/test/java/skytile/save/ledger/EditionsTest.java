@@ -26,6 +26,7 @@ import skytile.save.log.ReplicatedLog;
 import skytile.serve.backup.BackupContents;
 import skytile.wire.StoredFormat;
 import skytile.wire.Wire;
+import skytile.world.KnownBug;
 import skytile.world.SimulatedDisk;
 
 /** The ledger's rules for editions, riders and losses, one at a time. */
@@ -165,6 +166,32 @@ class EditionsTest {
     }
     assertThat(row(2).riders()).contains(new Rider.NewColumn(WIDTH));
     assertThat(taken).filteredOn(Rider.Withdrawal.class::isInstance).isEqualTo(withdrawals);
+  }
+
+  @Test
+  @KnownBug(
+      value = "regiven-withdrawals-split-a-receipts-bundle",
+      fails = "with a later order among them")
+  void aReceiptFindsItsOrdersAmongOthers() {
+    List<Rider> orders =
+        IntStream.range(0, 1200)
+            .<Rider>mapToObj(
+                it -> Rider.Withdrawal.of(sent(1), List.of(it / 100, 20 + it % 100), "clouds"))
+            .toList();
+    assertThat(saveAfterALoss(orders, Optional.empty())).isEmpty();
+    Optional<UploadReceipt> receipt = UploadReceipt.of(row(2));
+    assertThat(saveAfterALoss(orders, receipt)).isEmpty();
+    List<Rider> more = new ArrayList<>(orders);
+    more.add(7, Rider.Withdrawal.of(sent(1), List.of(200), "dew"));
+    assertThat(saveAfterALoss(more, receipt)).as("with a later order among them").isEmpty();
+  }
+
+  private Optional<Admission> saveAfterALoss(List<Rider> orders, Optional<UploadReceipt> receipt) {
+    ledger = founded(FeatureLevel.RECOVERY);
+    save(1, Terms.NONE);
+    ledger.losses().note(new Command.NoteLoss(1, 0, NOW_MJD));
+    ledger.riders().add(orders);
+    return save(2, new Terms(List.of(), receipt, Optional.empty()));
   }
 
   @Test
