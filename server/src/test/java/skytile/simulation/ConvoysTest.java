@@ -24,6 +24,8 @@ import skytile.exposure.Band;
 import skytile.exposure.Exposure;
 import skytile.exposure.Ids;
 import skytile.filter.Where;
+import skytile.limit.Holder;
+import skytile.limit.Origin;
 import skytile.owner.AlertSource;
 import skytile.owner.AlertSource.BuildAlerts;
 import skytile.owner.StreamPart;
@@ -33,6 +35,7 @@ import skytile.publish.stream.Selection;
 import skytile.publish.stream.Selection.Bounds;
 import skytile.publish.stream.StreamLimits;
 import skytile.publish.stream.Subscriber;
+import skytile.world.KnownBug;
 
 /** Many live streams on one node. A row's flux is its key. */
 class ConvoysTest {
@@ -202,6 +205,78 @@ class ConvoysTest {
   }
 
   @Test
+  @KnownBug(value = "lag-past-heads-is-a-trap", fails = "to be less than: 79200")
+  void liveStreamsThatTrailGatherToo() {
+    var small = new StreamLimits.Budget(1 << 19, 1 << 14, 1 << 14, 2, 1);
+    site.streams = new StreamLimits(64, 64, 1 << 20, 1 << 14, small, small);
+    machine.life.kill();
+    site.start(machine);
+    observe();
+    List<Reader> readers = IntStream.range(0, 8).mapToObj(_ -> open(ALL, "")).toList();
+    for (Reader reader : readers) {
+      reader.room = new CompletableFuture<>();
+      IntStream.range(0, 2).forEach(_ -> expose(1100, Duration.ofSeconds(1)));
+    }
+    IntStream.range(0, 8).forEach(_ -> expose(1100, Duration.ofSeconds(1)));
+    site.timeline.rest(Duration.ofSeconds(5));
+    assertThat(opened).allMatch(OpenStream::isLive);
+    histories.clear();
+    readers.forEach(reader -> reader.room.complete(null));
+    site.timeline.runUntil(
+        () -> readers.stream().allMatch(it -> it.completions.contains(last)),
+        Duration.ofMinutes(5));
+
+    assertThat(readers).allMatch(reader -> reader.alertIds.size() == 24 * 1100);
+    assertThat(histories.size()).isLessThan(3 * 24 * 1100);
+  }
+
+  @Test
+  void aCrowdThatReconnectsAtManyPlacesGathersAndSharesItsWork() {
+    IntStream.range(0, 24).forEach(_ -> expose(1100, Duration.ofSeconds(10)));
+    CompletableFuture<?> together = new CompletableFuture<>();
+    List<Reader> readers =
+        IntStream.range(0, 8)
+            .mapToObj(
+                each ->
+                    open(
+                        Bounds.between(1 + 2 * each, Long.MAX_VALUE),
+                        "",
+                        client("c" + each),
+                        together))
+            .toList();
+    histories.clear();
+    together.complete(null);
+    site.timeline.rest(Duration.ofMinutes(5));
+
+    assertThat(readers)
+        .map(reader -> reader.alertIds.size() / 1100.0)
+        .containsExactly(24., 22., 20., 18., 16., 14., 12., 10.);
+    assertThat(histories.size()).isLessThan(3 * 24 * 1100); // apart, it is nearly six times
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "flux < 600", "flux < 9"})
+  void oneClientsManyStreamsFurtherBackDoNotHoldUpAnothers(String where) {
+    CompletableFuture<?> together = new CompletableFuture<>();
+    List<Reader> many = new ArrayList<>();
+    for (int each = 0; each < 12; each++) {
+      many.add(open(Bounds.between(last + 1, Long.MAX_VALUE), where, client("many"), together));
+      IntStream.range(0, 3).forEach(_ -> expose(1100, Duration.ofSeconds(1)));
+    }
+    Reader other =
+        open(Bounds.between(last + 1, Long.MAX_VALUE), "flux = 700", client("other"), together);
+    site.timeline.rest(Duration.ofSeconds(5));
+    IntStream.range(0, 4).forEach(_ -> expose(1100, Duration.ofSeconds(40)));
+    together.complete(null);
+    site.timeline.runUntil(() -> other.alertIds.size() == 4, Duration.ofMinutes(5));
+
+    assertThat(other.alertIds).hasSize(4);
+    assertThat(many.getFirst().completions).hasSizeLessThan(20);
+    site.timeline.rest(Duration.ofMinutes(5));
+    assertThat(many).allMatch(reader -> reader.completions.contains(last));
+  }
+
+  @Test
   void whoeverResumesWhereALateNodeHasGotToIsLive() {
     Reader foremost = open(ALL, "flux = 0");
     expose(1, Duration.ofSeconds(1));
@@ -307,7 +382,15 @@ class ConvoysTest {
     site.timeline.rest(rest);
   }
 
+  private static Holder client(String address) {
+    return Holder.pinned(new Origin(address, ""));
+  }
+
   private Reader open(Bounds bounds, String where) {
+    return open(bounds, where, Holder.NODE, CompletableFuture.completedFuture(true));
+  }
+
+  private Reader open(Bounds bounds, String where, Holder client, CompletableFuture<?> room) {
     Selection selection =
         new Selection(
             bounds,
@@ -315,8 +398,12 @@ class ConvoysTest {
             Optional.of(where).filter(text -> !text.isEmpty()).map(Where::parse),
             true);
     Reader reader = new Reader();
+    reader.room = room;
     site.insist(
-        node -> node.streams().open(selection),
+        node ->
+            client.equals(Holder.NODE)
+                ? node.streams().open(selection)
+                : node.streams().open(selection, client),
         it -> {
           opened.add(it);
           it.deliverTo(reader, machine.life);

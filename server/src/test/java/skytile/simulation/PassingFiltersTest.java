@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -111,8 +112,6 @@ class PassingFiltersTest {
   void ofThoseWhoAreBehindTheEarliestGoFirstSoThatTheyCatchUpWithTheOthers() {
     long first = burst(20, Duration.ofSeconds(1));
     site.timeline.rest(Duration.ofSeconds(20));
-    long period = 5 * Timeline.SECOND; // priority holds among the work of one such period
-    pass(period - Math.floorMod(machine.life.nanoTime(), period));
     List<CompletableFuture<Boolean>> gates = new ArrayList<>();
     gate =
         () -> {
@@ -130,7 +129,14 @@ class PassingFiltersTest {
       gates.get(i).complete(true);
       site.timeline.rest(Duration.ofMillis(200));
     }
-    assertThat(built(false).subList(begun, 16)).hasSizeGreaterThan(10).isSorted();
+    List<Long> turns = built(false).subList(begun, 16);
+    StringBuilder whose = new StringBuilder();
+    for (int turn = 0; turn < turns.size(); turn++) {
+      long earliest = Collections.min(turns.subList(turn, turns.size()));
+      whose.append(turns.get(turn) == earliest ? 'E' : '-');
+    }
+    // Three turns of the earliest lie between any two of those that are shared.
+    assertThat(whose).hasSizeGreaterThan(10).doesNotContainPattern("-E{0,2}-");
   }
 
   private List<Long> built(boolean history) {

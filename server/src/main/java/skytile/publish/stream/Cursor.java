@@ -23,10 +23,7 @@ final class Cursor {
 
   private static final int MOST_PICKS = 8;
 
-  /**
-   * The bytes of a replay or a broad filter count so many times in the queue, to favour streams
-   * that can catch up, and the whole stream.
-   */
+  /** The bytes of a live broad filter count so many times, to favour the whole stream. */
   private static final int YIELDING_WEIGHT = 4;
 
   private final Streams streams;
@@ -196,12 +193,7 @@ final class Cursor {
         if (ordered == 0 && leads(pick)) {
           streams.slipstream().begin(pick.sheetKey());
         }
-        int weight = isBroad(pick) || stream.isReplay() ? YIELDING_WEIGHT : 1;
-        Stock stock = stream.stockFor(pick, subscriber.isRendered());
-        if (stock.equals(streams.stock(false)) && stream.hasBeenLive()) {
-          weight = Stock.BY_POSITION;
-        }
-        orders.add(stock.order(pick, ordered, stream.selection().history(), windowBytes, weight));
+        orders.add(order(pick));
         orderedBytes += orders.getLast().bytes();
         ordered = orders.getLast().to();
       }
@@ -212,10 +204,20 @@ final class Cursor {
     }
   }
 
+  private Stock.Order order(Pick pick) {
+    Stock stock = stream.stockFor(pick, subscriber.isRendered());
+    boolean history = stream.selection().history();
+    return stock.equals(streams.stock(false))
+        ? stock.order(pick, ordered, history, windowBytes, stream.placeAt(pick))
+        : stock.order(pick, ordered, history, windowBytes, isBroad(pick) ? YIELDING_WEIGHT : 1);
+  }
+
   /** While the cores are full, a stream's pace follows this more than its place in the queue. */
   private long aheadBytes() {
-    int weight = isBroad(picks.getFirst()) && stream.isLive() ? YIELDING_WEIGHT : 1;
-    return Math.min(windowBytes, orders.getLast().stock().aheadBytes() / weight);
+    Stock stock = orders.getLast().stock();
+    int weight = isBroad(picks.getFirst()) ? YIELDING_WEIGHT : 1;
+    return Math.min(
+        windowBytes, stream.isLive() ? stock.aheadBytes() / weight : stock.aheadBytesToCatchUp());
   }
 
   private boolean isBroad(Pick pick) {

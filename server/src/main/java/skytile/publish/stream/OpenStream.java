@@ -41,8 +41,6 @@ public final class OpenStream {
   /** Whether {@link Scopes} counts it. */
   private boolean countsAsLive;
 
-  private volatile boolean hasBeenLive;
-
   /**
    * Takes a slot, or throws {@link Unavailable}.
    *
@@ -243,7 +241,6 @@ public final class OpenStream {
   }
 
   private synchronized void countAsLive(boolean isLive) {
-    hasBeenLive = hasBeenLive || isLive;
     if (countsAsLive != (isLive && !isStopped())) {
       countsAsLive = !countsAsLive;
       streams.scopes().count(selection, countsAsLive ? 1 : -1);
@@ -268,9 +265,8 @@ public final class OpenStream {
     return isRendered && selection.history() ? streams.stockToRender() : streams.stock(true);
   }
 
-  /** If so, it is a straggler whenever it needs the lane of the streams that are behind. */
-  boolean hasBeenLive() {
-    return hasBeenLive;
+  Rota.Place placeAt(Pick pick) {
+    return new Rota.Place(origin(), isReplay(), pick.sheetKey().span().first(), pick.sheet());
   }
 
   public boolean isLive() {

@@ -21,7 +21,6 @@ import skytile.world.SharedPool;
  *
  * @param range that of the member who goes furthest
  * @param isLive whether any member is
- * @param hasBeenLive likewise
  * @param isReplay whether all are
  * @param patch the {@linkplain OpenStream#patch patch} of a member who travels alone
  */
@@ -34,7 +33,6 @@ record Party(
     boolean isFiltered,
     boolean isCostly,
     boolean isLive,
-    boolean hasBeenLive,
     boolean isReplay) {
   /**
    * A larger live party is taken to want every field, since asking would cost more than it saves.
@@ -45,14 +43,12 @@ record Party(
   static @Nullable Party of(List<Seat> seats, Scopes scopes) {
     PickQueue furthest = null;
     boolean isLive = false;
-    boolean hasBeenLive = false;
     boolean isReplay = true;
     for (Seat seat : seats) {
       PickQueue member = seat.queue;
       if (member != null) {
         OpenStream stream = member.stream();
         isLive = isLive || stream.isLive();
-        hasBeenLive = hasBeenLive || stream.hasBeenLive();
         isReplay = isReplay && stream.isReplay();
         if (furthest == null || stream.start().until() > furthest.stream().start().until()) {
           furthest = member;
@@ -73,7 +69,6 @@ record Party(
             furthest.filter() != null,
             furthest.filter() != null && furthest.indexed() == null,
             isLive,
-            hasBeenLive,
             isReplay);
   }
 
@@ -104,7 +99,7 @@ record Party(
   }
 
   Sheets.Asker asker(Requester convoy) {
-    return new Sheets.Asker(convoy, origin, isLive, hasBeenLive, isReplay);
+    return new Sheets.Asker(convoy, origin, isLive, isReplay);
   }
 
   /** That of its members now, which may have changed since they boarded. */

@@ -1,6 +1,5 @@
 package skytile.publish.stream;
 
-import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.Optional;
 import java.util.SequencedSet;
@@ -14,7 +13,6 @@ import skytile.cluster.Requester;
 import skytile.cluster.SharedCache;
 import skytile.exposure.Ids;
 import skytile.filter.FilterIndex;
-import skytile.limit.Holder;
 import skytile.limit.Limiter;
 import skytile.limit.Origin;
 import skytile.owner.AlertKeys;
@@ -35,11 +33,6 @@ import skytile.world.World;
  * push out or delay the sheets of those who keep up.
  */
 final class Sheets {
-  /** Priority orders only the work that came within one such period, so that nobody starves. */
-  private static final long AGEING_NANOS = Duration.ofSeconds(5).toNanos();
-
-  private static final int EXPOSURE_BITS = 21;
-
   /** More than are loaded in the minute for which a stream may lag and still be live. */
   private static final int REMEMBERED_SHEETS = 16_384;
 
@@ -56,8 +49,11 @@ final class Sheets {
   private static final int MOST_SCREENED = 1 << 18;
 
   /** For whom something is loaded. */
-  record Asker(
-      Requester requester, Origin origin, boolean isLive, boolean hasBeenLive, boolean isReplay) {}
+  record Asker(Requester requester, Origin origin, boolean isLive, boolean isReplay) {
+    Rota.Place at(Span.Key span, int sheet) {
+      return new Rota.Place(origin, isReplay, span.first(), sheet);
+    }
+  }
 
   private record Kind(Sheet.Key sheet, boolean hasHeads) {}
 
@@ -175,12 +171,9 @@ final class Sheets {
     final Siftings siftings;
 
     // Heads and screens can take long, and a listing should not wait for those of another stream.
-    final Limiter listingCalls;
-    final Limiter sheetCalls;
-    final Limiter screeningCalls;
-
-    /** Lets stragglers' calls at those from the rear, whoever asks, as the {@link Stock} does. */
-    final Limiter stragglers;
+    final LoadQueue listingCalls;
+    final LoadQueue sheetCalls;
+    final LoadQueue screeningCalls;
 
     /** A larger listing counts as several calls, which bounds the memory of those on their way. */
     final long rowsOfCall;
@@ -196,11 +189,16 @@ final class Sheets {
               it -> Math.min(it.heapBytes(), budget.sheetCacheBytes() / LEAST_SHEETS));
       siftings = new Siftings(budget.sheetCacheBytes() / 2);
       int atOnce = Math.max(1, budget.fetches() / 2);
-      listingCalls = new Limiter("listings", atOnce);
-      sheetCalls = new Limiter("sheets", atOnce);
-      screeningCalls = new Limiter("screenings", atOnce);
-      stragglers = new Limiter("stragglers", atOnce);
+      listingCalls = newQueue("listings", atOnce);
+      sheetCalls = newQueue("sheets", atOnce);
+      screeningCalls = newQueue("screenings", atOnce);
       rowsOfCall = budget.keyBytes() / Sheet.KEY_BYTES / atOnce;
+    }
+
+    private LoadQueue newQueue(String name, int atOnce) {
+      return isLive
+          ? new LoadQueue.InOrder(new Limiter(name, atOnce), executor)
+          : new RotaLoads(atOnce, executor);
     }
 
     CompletableFuture<Listing> listing(Span span, Asker asker) {
@@ -229,14 +227,15 @@ final class Sheets {
           };
       // A screen bounds the listing of several exposures, but may pass all of a single one.
       long calls = 1 + span.rows() / rowsOfCall;
-      return listings.get(
+      boolean isScreened = span.screening().isPresent();
+      return inTurn(
+          listings,
           key,
+          isScreened ? screeningCalls : listingCalls,
+          isScreened && span.exposures().size() > 1 ? 1 : calls,
           asker.requester,
-          all ->
-              span.screening().isPresent()
-                  ? inTurn(
-                      screeningCalls, key, span.exposures().size() > 1 ? 1 : calls, asker, all, job)
-                  : inTurn(listingCalls, key, calls, asker, all, job));
+          asker.at(key, 0),
+          job);
     }
 
     CompletableFuture<Sheet> sheet(Span span, Outline outline, Kind kind, Asker asker) {
@@ -244,8 +243,8 @@ final class Sheets {
           () ->
               keys(span, outline, kind.sheet.index(), kind.hasHeads)
                   .thenCompose(keys -> sheet(keys, kind));
-      return sheets.get(
-          kind, asker.requester, all -> inTurn(sheetCalls, outline.span(), 1, asker, all, job));
+      Rota.Place place = asker.at(outline.span(), kind.sheet.index());
+      return inTurn(sheets, kind, sheetCalls, 1, asker.requester, place, job);
     }
 
     private CompletableFuture<Sheet> sheet(AlertKeys keys, Kind kind) {
@@ -302,34 +301,29 @@ final class Sheets {
     }
 
     /** Drops a job that nobody wants by its turn, so the limit on streams bounds waiting work. */
-    private <T> CompletableFuture<T> inTurn(
-        Limiter calls,
-        Span.Key span,
+    private static <K, V> CompletableFuture<V> inTurn(
+        SharedCache<K, V> cache,
+        K key,
+        LoadQueue calls,
         long weight,
-        Asker first,
-        Requester all,
-        Supplier<CompletableFuture<T>> job) {
-      Supplier<CompletableFuture<T>> call =
-          () ->
-              calls.run(
-                  isLive ? Holder.NODE : Holder.pinned(first.origin),
-                  weight,
-                  isLive ? 0 : rank(span, first),
-                  executor,
-                  () ->
-                      all.hasLeft() ? Futures.unavailable("its subscribers have left") : job.get());
-      return !isLive && first.hasBeenLive
-          ? stragglers.run(1, span.first(), executor, call)
-          : call.get();
-    }
-
-    /**
-     * The furthest back go first, to catch up with others and share their work. Replays go last.
-     */
-    private long rank(Span.Key span, Asker asker) {
-      long last = (1 << EXPOSURE_BITS) - 1;
-      long period = Math.floorDiv(nanoTime.getAsLong(), AGEING_NANOS);
-      return period << EXPOSURE_BITS | (asker.isReplay ? last : span.first() % last);
+        Requester asker,
+        Rota.Place place,
+        Supplier<CompletableFuture<V>> job) {
+      CompletableFuture<V> value =
+          cache.get(
+              key,
+              asker,
+              all ->
+                  calls.run(
+                      key,
+                      weight,
+                      place,
+                      () ->
+                          all.hasLeft()
+                              ? Futures.unavailable("its subscribers have left")
+                              : job.get()));
+      calls.join(key, place);
+      return value;
     }
   }
 }

@@ -36,9 +36,7 @@ import skytile.world.Scheduler;
  * <p>Orders are granted fairly by their bytes, so a narrow stream goes before broad ones. The small
  * orders for one sheet are granted together, and their rows are cut into chunks by range.
  *
- * <p>That would drive {@linkplain OpenStream#hasBeenLive stragglers} apart, until each had every
- * alert built for itself and none could catch up. So among those the furthest back goes first,
- * which gathers them, and together they get most of the turns.
+ * <p>The orders of streams that are behind go by a {@link Rota} instead.
  *
  * <p>A granted order pins its chunks, and no order is granted while the budget is pinned. So under
  * any load, what is built is also sent. That cannot deadlock: an order needs nothing more once it
@@ -48,23 +46,17 @@ import skytile.world.Scheduler;
 final class Stock {
   private static final Duration UNREAD = Duration.ofMillis(250);
 
-  /** In place of a weight, for the order of a straggler. */
-  static final int BY_POSITION = 0;
-
-  private static final int TURNS_OF_STRAGGLERS = 4;
   private static final int MOST_ROWS = 4096;
   private static final int CHUNKS_A_BATCH = 16;
+
+  /** Asking for a chunk costs about as much as building so many bytes. */
+  private static final int CALL_BYTES = 16 << 10;
 
   /** A longer alert is sent from where it lies, whatever lies beside it. */
   private static final int LONG_BYTES = 16 << 10;
 
   private static final Comparator<Order> FAIRLY =
       comparingLong((Order it) -> it.rank).thenComparingLong(it -> it.number);
-
-  private static final Comparator<Order> FROM_THE_REAR =
-      comparingLong((Order it) -> it.shelf.kind.sheet.span().first())
-          .thenComparingInt(it -> it.pick.sheet())
-          .thenComparingLong(it -> it.number);
 
   /** What is built: a sheet's alerts, with their histories or without. */
   record Kind(Sheet.Key sheet, boolean history) {
@@ -89,7 +81,7 @@ final class Stock {
 
   private final Map<Kind, Shelf> shelves = new HashMap<>();
   private final NavigableSet<Order> queue = new TreeSet<>(FAIRLY);
-  private final NavigableSet<Order> stragglers = new TreeSet<>(FROM_THE_REAR);
+  private final Rota<Order> rota = new Rota<>();
 
   /** Chunks that no order pins, the longest unused first. */
   private final SequencedSet<Chunk> spare = new LinkedHashSet<>();
@@ -104,7 +96,6 @@ final class Stock {
   private volatile long pinnedBytes;
   private int fetches;
   private long orders;
-  private long turns;
 
   /** The bytes that a stream would have been granted, had it always been waiting. */
   private long fairBytes;
@@ -131,6 +122,9 @@ final class Stock {
     final Kind kind;
     final RowMap<Chunk> byRow = new RowMap<>();
     final NavigableSet<Order> small = new TreeSet<>(FAIRLY);
+
+    /** Its orders that wait in the rota. */
+    final SequencedSet<Order> behind = new LinkedHashSet<>();
 
     /** Chunks of a batch that are on their way. Meanwhile small orders gather for the next. */
     int batched;
@@ -174,7 +168,7 @@ final class Stock {
     private final Shelf shelf;
     private final long number = ++orders;
     private final long rank;
-    private final NavigableSet<Order> line;
+    private final Rota.@Nullable Place place;
     private final Chunk[] chunkOf;
     private final List<Chunk> pinned = new ArrayList<>();
     private final CompletableFuture<Void> ready = new CompletableFuture<>();
@@ -183,14 +177,21 @@ final class Stock {
     private int missing;
     private long unreadNanos;
 
-    private Order(Pick pick, int from, int to, long bytes, Shelf shelf, int weight) {
+    private Order(
+        Pick pick,
+        int from,
+        int to,
+        long bytes,
+        Shelf shelf,
+        int weight,
+        Rota.@Nullable Place place) {
       this.pick = pick;
       this.from = from;
       this.to = to;
       this.bytes = bytes;
       this.shelf = shelf;
       rank = fairBytes + bytes * weight;
-      line = weight == BY_POSITION ? stragglers : queue;
+      this.place = place;
       chunkOf = new Chunk[to - from];
     }
 
@@ -253,6 +254,24 @@ final class Stock {
       ready.complete(null);
     }
 
+    private void lineUp() {
+      if (place == null) {
+        queue.add(this);
+      } else {
+        rota.add(this, place, CALL_BYTES + bytes);
+        shelf.behind.add(this);
+      }
+    }
+
+    private void leaveLine() {
+      if (place == null) {
+        queue.remove(this);
+      } else {
+        rota.remove(this);
+        shelf.behind.remove(this);
+      }
+    }
+
     private boolean isSmall() {
       return !pick.isDense() && bytes < chunkBytes / 2;
     }
@@ -281,18 +300,41 @@ final class Stock {
     return heldBytes.get();
   }
 
-  /** How much one stream may order ahead: less as the budget fills, so that all get a share. */
+  /** How much a live stream may order ahead: less as the budget fills, so that all get a share. */
   long aheadBytes() {
     return Math.min((long) mostFetches * chunkBytes, (budget.getAsLong() - pinnedBytes) / 8);
+  }
+
+  /**
+   * The same for one that is behind, whose share the rota sets. The rear must be able to use all
+   * fetches and still have an order waiting, or its turns go to those that it is to catch.
+   */
+  long aheadBytesToCatchUp() {
+    return (mostFetches + 1L) * chunkBytes;
   }
 
   /**
    * Orders a pick's alerts from one on, up to about so many bytes, and at least one. A stream that
    * takes everything gets the rest of the first chunk too, which it pins anyway.
    *
-   * @param weight how many times its bytes count in the queue, or {@link #BY_POSITION}
+   * @param weight how many times its bytes count in the queue
    */
   Order order(Pick pick, int from, boolean history, long mostBytes, int weight) {
+    return order(pick, from, history, mostBytes, weight, null);
+  }
+
+  /** The same for the lane of streams that are behind. */
+  Order order(Pick pick, int from, boolean history, long mostBytes, Rota.Place place) {
+    return order(pick, from, history, mostBytes, 1, place);
+  }
+
+  private Order order(
+      Pick pick,
+      int from,
+      boolean history,
+      long mostBytes,
+      int weight,
+      Rota.@Nullable Place place) {
     Kind kind = new Kind(pick.sheetKey(), history);
     int to = from;
     long bytes = 0;
@@ -307,11 +349,11 @@ final class Stock {
     synchronized (this) {
       Shelf shelf = shelves.computeIfAbsent(kind, Shelf::new);
       shelf.uses++;
-      order = new Order(pick, from, to, bytes, shelf, weight);
+      order = new Order(pick, from, to, bytes, shelf, weight, place);
       if (order.isInStock()) {
         grant(order);
       } else if (!(order.isSmall() && shelf.small.add(order) && shelf.batched > 0)) {
-        order.line.add(order);
+        order.lineUp();
       }
       tasks = settle();
     }
@@ -346,9 +388,8 @@ final class Stock {
 
   /** Grants what can be granted, and gives what is to be done outside the lock. */
   private List<Runnable> settle() {
-    while (queue.size() + stragglers.size() > 0 && fetches < mostFetches && makeRoom()) {
-      boolean isOthersTurn = !queue.isEmpty() && ++turns % (TURNS_OF_STRAGGLERS + 1) == 0;
-      serve((isOthersTurn || stragglers.isEmpty() ? queue : stragglers).first());
+    while (!(queue.isEmpty() && rota.isEmpty()) && fetches < mostFetches && makeRoom()) {
+      serve(queue.isEmpty() ? rota.next() : queue.first());
     }
     while (heldBytes() > budget.getAsLong() && !spare.isEmpty()) {
       discard(spare.removeFirst());
@@ -384,11 +425,17 @@ final class Stock {
         batch.add(shelf.small.removeFirst());
       }
     }
-    batch.forEach(order -> order.line.remove(order));
+    batch.forEach(Order::leaveLine);
     long bytes = batch.stream().mapToLong(Order::bytes).sum();
     fairBytes += Math.ceilDiv(bytes, queue.size() + batch.size());
     build(batch, first.isSmall() && shelf.small.isEmpty());
     batch.forEach(this::grant);
+    // Those who wait for the same alerts need no turn, and the chunk might be gone by theirs.
+    for (Order fellow : shelf.behind.stream().filter(Order::isInStock).toList()) {
+      fellow.leaveLine();
+      shelf.small.remove(fellow);
+      grant(fellow);
+    }
   }
 
   /** Has the rows built that these orders lack, in chunks of neighbours. */
@@ -477,7 +524,7 @@ final class Stock {
     fetches--;
     unpin(chunk);
     if (isBatched && --chunk.shelf.batched == 0) {
-      chunk.shelf.small.forEach(order -> order.line.add(order));
+      chunk.shelf.small.forEach(Order::lineUp);
     }
   }
 
@@ -516,7 +563,7 @@ final class Stock {
 
   private void end(Order order) {
     if (!order.hasEnded && !order.isGranted) {
-      order.line.remove(order);
+      order.leaveLine();
       order.shelf.small.remove(order);
       leave(order.shelf);
     }

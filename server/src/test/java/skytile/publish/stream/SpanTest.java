@@ -35,7 +35,6 @@ class SpanTest {
             /* isFiltered= */ true,
             /* isCostly= */ false,
             /* isLive= */ true,
-            /* hasBeenLive= */ true,
             /* isReplay= */ false);
     ExposureRecord empty = blank(1, 61_000);
 

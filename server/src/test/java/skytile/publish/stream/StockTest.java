@@ -25,10 +25,10 @@ import skytile.exposure.Exposure;
 import skytile.exposure.ExposureRecord;
 import skytile.exposure.HistoryDigest;
 import skytile.exposure.Ids;
+import skytile.limit.Origin;
 import skytile.owner.AlertKeys;
 import skytile.owner.BuiltAlerts;
 import skytile.owner.ListScope;
-import skytile.world.KnownBug;
 import skytile.world.ManualClock;
 import skytile.world.Unavailable;
 
@@ -37,6 +37,7 @@ class StockTest {
   private static final int ROWS = 400;
   private static final int ALERT_BYTES = 20_000;
   private static final int CHUNK_BYTES = 10 * ALERT_BYTES;
+  private static final Origin CLIENT = new Origin("straggler", "");
   private static final Span SPAN =
       new Span(
           List.of(
@@ -94,21 +95,33 @@ class StockTest {
   }
 
   @Test
-  void stragglersGoFromTheRearWhateverTheirSizes() {
+  void threeQuartersOfTheBytesGoToTheRearAndTheRestAlsoToReplays() {
     Stock stock = stock(100, 1);
     order(stock, 0);
-    straggle(stock, 3, 30);
-    straggle(stock, 1, IntStream.range(10, 20).toArray());
-    straggle(stock, 2, 20, 21);
-    while (!pending.isEmpty()) {
-      deliver(0);
+    for (int sheet = 101; sheet < 120; sheet++) {
+      var replay = new Rota.Place(new Origin("replayer", ""), true, 1, sheet);
+      var _ = stock.order(pick(sheet, new int[] {sheet}), 0, true, CHUNK_BYTES, replay);
     }
+    IntStream.of(9, 8, 7, 6, 5, 4, 3, 2, 1).forEach(sheet -> straggle(stock, sheet, sheet));
+    IntStream.range(0, 8).forEach(_ -> deliver(0));
 
-    assertThat(built).containsExactly(List.of(0), range(10, 20), range(20, 22), List.of(30));
+    assertThat(built).map(List::getFirst).containsExactly(0, 1, 101, 2, 3, 4, 9, 5, 6);
   }
 
   @Test
-  @KnownBug(value = "streams-behind-wait-for-all-further-back", fails = "to contain: [[399]]")
+  void thoseWhoWaitForTheSameAlertsAreGrantedInOneTurn() {
+    Stock stock = stock(100, 1);
+    order(stock, 0);
+    List<Stock.Order> fellows =
+        IntStream.range(0, 9)
+            .mapToObj(_ -> straggle(stock, 1, IntStream.range(0, 10).toArray()))
+            .toList();
+    deliver(0);
+
+    assertThat(fellows).allMatch(Stock.Order::isGranted);
+  }
+
+  @Test
   void aStragglerDoesNotWaitForAllWhoAreFurtherBack() {
     Stock stock = stock(100, 1);
     order(stock, 0);
@@ -117,18 +130,6 @@ class StockTest {
     IntStream.range(0, 10).forEach(_ -> deliver(0));
 
     assertThat(built).contains(List.of(399));
-  }
-
-  @Test
-  void stragglersAndOthersDoNotStarveEachOther() {
-    Stock stock = stock(100, 1);
-    for (int from = 0; from < 200; from += 10) {
-      order(stock, IntStream.range(from, from + 10).toArray());
-      straggle(stock, 1 + from, 399);
-    }
-    IntStream.range(0, 10).forEach(_ -> deliver(0));
-
-    assertThat(built.subList(1, 11)).filteredOn(List.of(399)::equals).hasSize(8);
   }
 
   @Test
@@ -257,8 +258,9 @@ class StockTest {
     return stock.order(pick(rows), 0, true, CHUNK_BYTES, 1);
   }
 
-  private static void straggle(Stock stock, int sheet, int... rows) {
-    var _ = stock.order(pick(sheet, rows), 0, true, CHUNK_BYTES, Stock.BY_POSITION);
+  private static Stock.Order straggle(Stock stock, int sheet, int... rows) {
+    return stock.order(
+        pick(sheet, rows), 0, true, CHUNK_BYTES, new Rota.Place(CLIENT, false, 1, sheet));
   }
 
   private static Pick pick(int[] rows) {
