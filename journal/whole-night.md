@@ -69,3 +69,4 @@ It ran at 895cc917, with that fix, on a newer processor than the first. All 300 
 **Both aims are missed.** The last 43 exposures fell behind in a minute in which the host took 119 core-seconds. In the minute before it had taken 1, and the busier node used half of its cores.
 That coincidence is all that we have for a cause. A short shortage should not cost 26 s, and we suspect [the rate that falls under overload](bugs/overload-lowers-the-rate.md).
 The streams finished about 25 s after the last upload. None was a minute behind, so this run does not show that serving from the rear cures the collapse at full size.
+It [did not](catching-up.md), once exposures kept coming.

@@ -6,4 +6,6 @@
 The aim is nine tenths of the best rate. Twice the readers at the usual pace do not have this effect.
 
 The cause is not known. We suspect that once the stock's memory is all pinned, a narrow stream places only one order for each round of the senders' queue.
-It has no test that is expected to fail, since such a test must name the cause. [The uneven subscribers](../uneven-subscribers.md) has the runs.
+[The uneven subscribers](../uneven-subscribers.md) has the runs.
+
+Two more suspects have been seen since, under another load: [handshakes of the JVM](whole-night-collapse.md), which are fixed, and [live streams that drift apart](lag-past-heads-is-a-trap.md), which has an expected failure. This benchmark was not run again.

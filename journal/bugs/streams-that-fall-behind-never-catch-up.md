@@ -4,6 +4,6 @@
 
 **Cause.** Orders were granted fairly by their bytes, so streams that had drifted apart stayed apart. The cache for streams that are behind holds about one exposure, so each had its alerts built for itself alone.
 
-**Fix.** Among streams that have been live, the furthest back gets its sheets and chunks first. It catches up with the next, and they go on together.
+**Fix.** Among streams that have been live, the furthest back gets its sheets and chunks first. It catches up with the next, and they go on together. That was [only part of the cause](whole-night-collapse.md).
 
-**Tests.** `ConvoysTest.streamsThatHaveFallenBehindOneByOneGatherAndShareTheirWork`, and the two of stragglers in `StockTest`.
+**Test.** `ConvoysTest.streamsThatHaveFallenBehindOneByOneGatherAndShareTheirWork`.

@@ -1,0 +1,90 @@
+# Streams that are behind must catch up
+
+## The problem
+
+In [the first whole night](whole-night.md#the-first-run-collapsed), streams that had fallen behind ran at 5% for eleven minutes, beside idle cores. We blamed the order of work and served them from the rear.
+That did not explain the idle cores, and it did not cure the collapse: release 4.0.0 collapsed in both runs below.
+
+## The reproduction
+
+It takes six minutes and 2 GB of disk a node. Of 300 subscribers, each from its own address, 298 stop at scattered places in the first 50 exposures and come back after the 115th. Exposures keep coming each second, until the 240th.
+One whole stream and one filter read throughout. `judge` checks every stream's count and checksum against a replay.
+
+```sh
+./skytile cluster up --dir c --nodes 1 --set memory-mib=1400 --set log-slack-mib=128   # of any release
+night="scripts/run-class skytile.bench.FarNight --dir c --record record --seed 71 --scale 0.25 --past-visits 91
+  --interval 1 --full 20 --exposures 240 --crowded 0 --outage 0 --addresses 1000"
+$night past
+$night --absent frozen hold crowd 1 298 &    # or disconnected. Wait for each to say "connected"
+$night hold whole 0 0 &
+$night hold filter 299 299 &
+$night send                                  # with three nodes, --kill leader strikes just after they are back
+wait; $night due; $night judge whole filter; $night judge crowd
+```
+
+The crowd prints its positions every ten seconds. Found a new cluster for each run, since a node rightly refuses to go on from an older copy of its folder.
+
+Each row is one run, with nodes and readers on the same six cores of a busy machine. Builds ran beside parts of some. A node that keeps up sends 600 MB/s.
+
+| build | the crowd | sent at its worst, MB/s | idle cores | outcome |
+| --- | --- | --- | --- | --- |
+| 4.0.0 | frozen | 43 | 2.4 | the rear fell from 116 s behind to 199 |
+| 4.0.0 | disconnected | 40 | 2.3 | the rear gained 8 exposures in 120 s |
+| a first rota, and caches that give way | frozen | 84 | 2.8 | from 114 s to 190 in 100 s |
+| unmapped pages alone; a build took two cores for its first 45 s | disconnected | 168 after that | 0.9 | the filters caught up. The whole streams stayed apart, and the rear gained 33 exposures in 120 s |
+| **unmapped pages and the rota** | frozen | 177 | 1.2 | all caught up in 90 s, and were right. The two that stayed waited 1.8 s at worst |
+| the same, also gathering live streams | disconnected | 188 | 1.0 | all caught up in 100 s, and were right. The two waited 7.0 s at worst |
+| **unmapped pages and the rota**; three nodes, and the leader is killed | frozen | 97 | 0.3 | [not while exposures came](#what-is-left). The two waited 3.2 s at worst |
+
+## Why the cores were idle
+
+The JVM's own "VM Thread" used 0.4 to 0.5 cores. In six dumps of 4.0.0, 27 of the 30 stacks of query threads were in `ScopedMemoryAccess.closeScope0`.
+`jcmd PID VM.log output=FILE what=handshake` counted 1,700 handshakes a second there, and 3,300 in the third run, each with over 120 threads.
+
+An alert's last limit needs the chips of earlier visits. When `ChipCache` cannot answer, the search opens a page of the register, and closes it at its end. Reading part of a file mapped it, to advise the kernel.
+Closing that mapping is a handshake with every thread, and the JVM does one at a time. So all building for streams that were behind queued for one thread, however many cores there were.
+
+A live node pays too, but a fifth as much. We take the reason to be that it works on one field at a time, and a scattered crowd on all twenty. We did not count the misses.
+
+| option | verdict |
+| --- | --- |
+| **Read the register's pages without advice** | Chosen. A page has about 4 MiB at most, which bounds what the kernel may read in vain |
+| Keep pages open | Not built. It needs a bound, and care when a page is replaced |
+| Leave mappings to the collector | Not built. A deleted file would keep its space for an unknown time |
+| Map a file only after some reads | Not built. It changes the first reads of every cold field |
+
+All other files that are read in part belong to the store, which keeps them open. That holds only while they fit the [cap on open files](bugs/open-files-have-no-cap.md): past it, each that is closed costs a handshake.
+
+**Wrong guess: the collector.** Caches filled 80% of the heap, marking never stopped, and we took the VM Thread's time for full collections. The next run of 4.0.0 logged just one.
+By then we had built caches that shrink, by up to half, while over 60% of the heap stays live through a marking. That cut the collector's threads from about 1.2 cores to 0.45, and the node collapsed all the same.
+It touches every cache, and a smaller `ChipCache` opens more pages, so it was not kept.
+
+## The order of work
+
+Release 4.0.0 had three rules, in two places. Streams that had been live went strictly from the rear, which let one client hold up all others. Chunks for those that began behind went by bytes, which keeps them apart.
+A shared load had the rank of whoever asked first.
+
+Now one `Rota` orders listings, sheets and chunks. Three quarters of the work go to the rear, replays last. A quarter is shared by address, then by forwarded name, then by bytes, so a narrow stream gets many turns for little.
+We tried no other split. In `ConvoysTest`, eight whole streams reconnect two exposures apart:
+
+| | built, in whole streams |
+| --- | --- |
+| by bytes, as in 4.0.0 | 5.7 |
+| the rota | 3.5 |
+| and the rear may order ahead whatever is pinned | 3.6 |
+| **and all who wait for a chunk are granted with it** | 1.9 |
+
+Without the last step, each member of a group was charged for the same chunk, so the shared turns came too often and pushed it out. We did not measure that step without the one before, which stays because
+a stream that may order only an eighth of the free memory holds two of five fetches. The one that it should catch then runs just as fast, as the positions in 4.0.0 showed.
+
+The price is that a far replay takes up to three quarters from other clients' replays, where they had shared by streams. Live streams are ordered as before.
+
+## What is left
+
+- **A survivor with under three cores.** In the last row the cores were full. The node with 100 streams stayed 130 s behind while exposures came, and finished 55 s after the last.
+  The other had taken over the dead node's 100 too. Its rear gained only 0.3 exposures a second, and was at the 86th when we stopped, a minute after the last, so the crowd's content was not checked.
+  For its load that is two thirds of the cores that the first night had left. Try it with four cores a node. If it still fails, look first at the collector, which took a third of the first node.
+  Then look at the 16 filters that get a screen on reconnecting: each travels alone, and screenings, sheets and chunks have a rota each, but share the query threads in no order.
+- **[Live streams that trail](bugs/lag-past-heads-is-a-trap.md) drift apart again.**
+- **Not run:** the full size, a minute with half of the cores, a crowd that is over 120 exposures back when it reconnects, and [twice the load](bugs/overload-lowers-the-rate.md).
+- Streams that reconnected behind were still written by the `http-query` threads after they had caught up. We saw no harm from it.
