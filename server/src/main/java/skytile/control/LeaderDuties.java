@@ -67,6 +67,9 @@ final class LeaderDuties {
   private final Set<Task> underWay = new HashSet<>();
   private List<Member> votersOfLog = List.of();
 
+  /** The log counts a new voter before the others know of it, and could elect with it. */
+  private List<Integer> joining = List.of();
+
   // Each of these takes a pass over the members, so heartbeats get them as of the last tick.
   private List<PeerHealth.Absence> absences;
   private List<PeerHealth.Absence> deadShardsAbsences = List.of();
@@ -162,8 +165,8 @@ final class LeaderDuties {
 
   private ClusterStatus statusOf(List<Member> members, ClusterStatus.Tiles tiles) {
     Ledger ledger = stateMachine.ledger();
-    List<Integer> inLog = log.voters();
-    List<Integer> due = rebalancer.nextVoters(map()).orElse(List.of());
+    List<Integer> inLog = log.voters().stream().filter(it -> !joining.contains(it)).toList();
+    List<Integer> due = rebalancer.dueVoters(map());
     double forAlerts = reports.alertWaitSeconds(members);
     var statuses =
         new NodeStatuses(reports, map(), ledger.custody().deleteWatermark(), ledger.lastDecided());
@@ -224,9 +227,7 @@ final class LeaderDuties {
     // The map says who should vote, so a change that a deposed leader began is finished here.
     List<Member> voters = votersOfMap();
     if (!voters.equals(votersOfLog)) {
-      start(
-          Task.SET_VOTERS,
-          () -> log.setVoters(voters).thenRunAsync(() -> votersOfLog = voters, world.loop()));
+      start(Task.SET_VOTERS, () -> setVoters(voters));
     }
     if (!underWay.contains(Task.REMAP)) {
       nextMap(map).ifPresent(next -> start(Task.REMAP, () -> stateMachine.record(next)));
@@ -245,6 +246,22 @@ final class LeaderDuties {
               succession.consider(
                   map, stateMachine.ledger(), timer.oldestSeconds(stateMachine.ledger())));
     }
+  }
+
+  private CompletableFuture<Void> setVoters(List<Member> voters) {
+    List<Integer> before = log.voters();
+    joining =
+        voters.stream()
+            .map(Member::id)
+            .filter(it -> !before.contains(it) || joining.contains(it))
+            .toList();
+    return log.setVoters(voters)
+        .thenRunAsync(
+            () -> {
+              votersOfLog = voters;
+              joining = List.of();
+            },
+            world.loop());
   }
 
   private void judgeHeadway(ClusterMap map) {

@@ -111,6 +111,12 @@ final class Rebalancer {
         .filter(_ -> !lackingRoom.isEmpty());
   }
 
+  /** Those who are to vote in the end, whether or not they can yet. */
+  List<Integer> dueVoters(ClusterMap map) {
+    var _ = planFor(map);
+    return planned.orElseThrow().voters();
+  }
+
   /** The voters to change to, if they are others, and the newcomers and most of all are up. */
   Optional<List<Integer>> nextVoters(ClusterMap map) {
     return planFor(map)

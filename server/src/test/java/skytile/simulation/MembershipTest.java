@@ -11,6 +11,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import skytile.cluster.ClusterMap;
 import skytile.cluster.Member;
+import skytile.cluster.Peers;
 import skytile.save.access.ClusterLedger;
 import skytile.save.access.FileKeeper;
 import skytile.save.ledger.Admission;
@@ -64,14 +65,54 @@ class MembershipTest {
     site.close();
   }
 
+  private static Site ofOneFounder() {
+    return LongStream.iterate(1, seed -> seed + 1)
+        .mapToObj(seed -> new Site(new Timeline(seed), 3, 0))
+        .filter(it -> it.first.members().size() == 1)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  @Test
+  void aNodeThatIsDueToVoteIsShownAsWaitingBeforeTheLeaderHasCalledItBack() {
+    Site grown = ofOneFounder();
+    LossOperator operator = new LossOperator(grown);
+    grown.machines.get(2).services.peers().handle(Peers.Ping.class, _ -> new CompletableFuture<>());
+    for (Site.Machine newcomer : grown.machines.subList(1, 3)) {
+      boolean _ = operator.answer(node -> node.ledger().putMember(newcomer.member));
+    }
+    for (int look = 0; look < 100; look++) {
+      assertThat(operator.answer(node -> node.ledger().status()).nodes().get(2).reachable())
+          .isFalse();
+      grown.timeline.rest(Duration.ofMillis(100));
+    }
+    assertThat(operator.answer(node -> node.ledger().status()).nodes().get(2).connected()).isTrue();
+    grown.close();
+  }
+
+  @Test
+  void aNewVoterIsShownAsWaitingUntilItsChangeIsCommitted() {
+    Site grown = ofOneFounder();
+    LossOperator operator = new LossOperator(grown);
+    grown.timeline.rest(Duration.ofSeconds(10));
+    grown.log.endOfVoterChanges = new CompletableFuture<>();
+    for (Site.Machine newcomer : grown.machines.subList(1, 3)) {
+      boolean _ = operator.answer(node -> node.ledger().putMember(newcomer.member));
+    }
+    grown.timeline.rest(Duration.ofMinutes(1));
+    assertThat(operator.answer(node -> node.ledger().status()).nodes().subList(1, 3))
+        .allMatch(node -> node.voter() && node.waitingFor().contains("as a voter"));
+
+    grown.log.endOfVoterChanges.complete(null);
+    grown.timeline.rest(Duration.ofSeconds(10));
+    assertThat(operator.answer(node -> node.ledger().status()).nodes())
+        .allMatch(node -> node.reachable());
+    grown.close();
+  }
+
   @Test
   void aNodeThatIsDueToVoteIsShownAsWaitingBeforeTheMapNamesIt() {
-    Site grown =
-        LongStream.iterate(1, seed -> seed + 1)
-            .mapToObj(seed -> new Site(new Timeline(seed), 3, 0))
-            .filter(it -> it.first.members().size() == 1)
-            .findFirst()
-            .orElseThrow();
+    Site grown = ofOneFounder();
     LossOperator operator = new LossOperator(grown);
     Admission _ = operator.answer(node -> node.ledger().save(Telescope.oneMebibyte(1), 0, false));
     for (Site.Machine newcomer : grown.machines.subList(1, 3)) {

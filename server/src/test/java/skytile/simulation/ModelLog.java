@@ -57,6 +57,9 @@ final class ModelLog {
   /** As when a new voter is slow to catch up. */
   boolean refusesNewVoters;
 
+  /** A change of the voters, though it counts, is not known to be committed before this. */
+  CompletableFuture<Void> endOfVoterChanges = CompletableFuture.completedFuture(null);
+
   /** This voter says that its log waits, as on a full disk. */
   int keptOut = Integer.MAX_VALUE;
 
@@ -370,7 +373,8 @@ final class ModelLog {
                 if (!voters.contains(id)) {
                   depose();
                 }
-              });
+              })
+          .thenCompose(_ -> endOfVoterChanges);
     }
 
     @Override
