@@ -84,6 +84,7 @@ These are the newest, and overtake what other entries say of the resolver, of ch
 | [False limits](false-limits.md) | A chip whose rows may be incomplete gives no limits, and the watcher asks the cluster whether to wait for coverage |
 | [Short commands](short-commands.md) | `listen --json` renders on four threads, and `ingest` overlaps its start; neither gives up the optimizing compiler |
 | [The HTTP server](http-server.md) | Netty moves the bytes, handlers block on threads, and public requests cannot use up what ingest needs |
+| [Wholeness](wholeness.md) | One class judges whether an exposure has all its chips, by its rows, its seals and what the operator has stated |
 
 ### The log
 
@@ -99,6 +100,7 @@ These are the newest, and overtake what other entries say of the resolver, of ch
 | [Five voters, one slow](five-voters-one-slow.md) | A slow voter keeps no queue of files, and a shard's last replica catches up in memory |
 | [A shorter election](shorter-election.md) | Three voters have a timer of our own; what a slow voter still costs, and why its two rests stay |
 | [Health that is observed](observed-health.md) | A node tries its disk and times its alerts; a restore makes subscribers wait, and needs a new cluster id |
+| [Headway](headway.md) | A leader under whom nothing is published hands over, with a patience that grows in a slow cluster |
 
 ### Association and scores
 
@@ -160,6 +162,9 @@ These are the newest, and overtake what other entries say of the resolver, of ch
 | [The Python client](python-client.md) | Its position is one line, overwritten after each alert and synced once a second |
 | [Kafka without transactions](kafka-without-transactions.md) | Transactions went, since stock consumers lost alerts at their markers. An alert may repeat after a failure |
 | [One writer for a partition](kafka-one-writer.md) | The lock is a compare-and-set on the positions' own order, and a take-over reads the partitions |
+| [Catching up](catching-up.md) | Why cores stood idle beside streams that were behind, and the one rota that orders their work |
+| [A mirror's outlook](mirror-outlook.md) | Waiting orders are kept twice, and taken only from the mirror's own history |
+| [What a topic is owed](kafka-what-a-topic-is-owed.md) | Each Kafka topic has its own filters' history, checks and halts |
 
 ### Running a node
 
@@ -184,6 +189,8 @@ These are the newest, and overtake what other entries say of the resolver, of ch
 | [A whole night on release 4](whole-night.md) | One machine plays cold fields, a backlog, a crowded run and a lost leader to 300 checked subscribers |
 | [The verifier](verifier.md) | It shares no code with the server, compares histories as digests, and has its own version of the rule |
 | [The simulation](simulation.md) | Whole clusters run on one thread from one seed, with a model in place of Raft |
+| [Limits in combination](limits-in-combination.md) | How the stated limits are tried together, on nodes with the least memory |
+| [Sequences of losses](sequences-of-losses.md) | How losses, orders and resends are simulated, and which planted bugs that caught |
 
 ### Causes that bugs shared
 

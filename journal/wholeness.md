@@ -54,3 +54,6 @@ Under `--chips LIST`, a cloudy whole file with none of the evidence now waits; `
 
 `WholenessModelTest` draws from 20 layouts, three ways of sealing, ids or none, stray files, quiet, late and dead chips, late coverage and restarts. On 4.0, 72 of its first 120 runs failed, most for an exposure that was saved short.
 In 320 runs on the first version of the new code, none was saved short or twice. The suite runs 80; `-Dwholeness.seeds` gives more.
+
+A second reader found holes in that test, which are not mended yet. Its check of a wait's cause matches any earlier message. A load that omits visits passes, and loads have no coverage. A deadline that never fires passes.
+It also accepts "no valid rows" where a chip is missing, which is the wrong cause.

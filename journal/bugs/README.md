@@ -6,15 +6,23 @@ Each file says how a bug was found, its cause, its fix and its test. [Some cause
 
 These are [the known issues](../../README.md#known-issues).
 
+- [part-with-a-plain-name-passes](part-with-a-plain-name-passes.md)
+- [one-zone-gets-most-votes](one-zone-gets-most-votes.md)
+- [late-sealed-parts-dropped](late-sealed-parts-dropped.md)
+- [kafka-old-loss-unseen](kafka-old-loss-unseen.md)
+- [unit-in-free-prose-passed-over](unit-in-free-prose-passed-over.md)
+- [regiven-withdrawals-split-a-receipts-bundle](regiven-withdrawals-split-a-receipts-bundle.md)
+- [unacknowledged-upload-counted-as-late](unacknowledged-upload-counted-as-late.md)
+- [overload-lowers-the-rate](overload-lowers-the-rate.md)
+- [lag-past-heads-is-a-trap](lag-past-heads-is-a-trap.md)
 - [slow-outward-link-starves-stock-readers](slow-outward-link-starves-stock-readers.md)
-- [streams-behind-wait-for-all-further-back](streams-behind-wait-for-all-further-back.md)
+- [site-loss-far-stream-52-s](site-loss-far-stream-52-s.md)
+- [kafka-halts-for-an-operator](kafka-halts-for-an-operator.md)
+- [mirror-past-the-slack-does-not-catch-up](mirror-past-the-slack-does-not-catch-up.md)
 - [deep-field-costs-grow-with-visits](deep-field-costs-grow-with-visits.md)
 - [slow-reader-evicted-in-its-first-pause](slow-reader-evicted-in-its-first-pause.md)
-- [owner-within-its-grace-slows-a-backlog](owner-within-its-grace-slows-a-backlog.md)
-- [open-files-have-no-cap](open-files-have-no-cap.md)
-- [only-upload-gets-200](only-upload-gets-200.md)
-- [overload-lowers-the-rate](overload-lowers-the-rate.md)
 - [tests-failed-on-a-starved-machine](tests-failed-on-a-starved-machine.md)
+- [node-vanished-in-backup](node-vanished-in-backup.md)
 - [unexplained-stops](unexplained-stops.md)
 
 ## Closed, with a limit that stays
@@ -26,13 +34,10 @@ Each file says why no fix can go further.
 - [guard-cannot-see-an-old-log-after-reboots](guard-cannot-see-an-old-log-after-reboots.md)
 - [kafka-loss-before-the-upgrade-unseen](kafka-loss-before-the-upgrade-unseen.md)
 - [kafka-tombstone-stops-the-publisher](kafka-tombstone-stops-the-publisher.md)
-- [lone-chip-file-gives-false-limits](lone-chip-file-gives-false-limits.md)
 - [lost-exposures-still-streamed](lost-exposures-still-streamed.md)
 - [old-file-resent-with-other-alerts](old-file-resent-with-other-alerts.md)
 - [one-dead-and-one-rebooted-wait](one-dead-and-one-rebooted-wait.md)
-- [one-zone-gets-most-votes](one-zone-gets-most-votes.md)
-- [unacknowledged-upload-counted-as-late](unacknowledged-upload-counted-as-late.md)
-- [unit-in-free-prose-passed-over](unit-in-free-prose-passed-over.md)
+- [watcher-holds-the-queue](watcher-holds-the-queue.md)
 
 ## Closed
 
@@ -43,26 +48,36 @@ Each file says why no fix can go further.
 - [cut-at-a-new-recipe-drops-the-last-block](cut-at-a-new-recipe-drops-the-last-block.md)
 - [dense-field-kills-every-leader](dense-field-kills-every-leader.md)
 - [lone-owner-is-never-blamed](lone-owner-is-never-blamed.md)
+- [matching-memory-wait](matching-memory-wait.md)
 - [old-recipe-resent-with-other-bytes](old-recipe-resent-with-other-bytes.md)
 - [orders-after-a-loss-overflow-a-receipt](orders-after-a-loss-overflow-a-receipt.md)
 - [outbursts-count-only-primary-alerts](outbursts-count-only-primary-alerts.md)
+- [owner-within-its-grace-slows-a-backlog](owner-within-its-grace-slows-a-backlog.md)
 - [pipeline-sized-by-the-leader](pipeline-sized-by-the-leader.md)
 - [receipt-lowers-the-recipe](receipt-lowers-the-recipe.md)
+- [receipt-recipe-unchecked](receipt-recipe-unchecked.md)
 - [release-2-coverage-resent-with-other-alerts](release-2-coverage-resent-with-other-alerts.md)
+- [resend-jumps-past-the-earlier-release-check](resend-jumps-past-the-earlier-release-check.md)
+- [resend-without-receipt-changes-bytes](resend-without-receipt-changes-bytes.md)
 - [rise-rate-from-a-twin](rise-rate-from-a-twin.md)
 - [skipped-row-of-another-chip-leaves-limits](skipped-row-of-another-chip-leaves-limits.md)
 - [swapped-sky-file-changes-limits](swapped-sky-file-changes-limits.md)
 - [upload-of-coverage-alone-gives-false-limits](upload-of-coverage-alone-gives-false-limits.md)
 - [wide-chip-blocks-all-alerts](wide-chip-blocks-all-alerts.md)
+- [withdrawals-lapse-after-loss](withdrawals-lapse-after-loss.md)
 
 ### Backups, restores, loads and exports
 
 - [backup-of-release-1-gives-a-stack-trace](backup-of-release-1-gives-a-stack-trace.md)
+- [export-loaded-with-a-declared-time](export-loaded-with-a-declared-time.md)
 - [export-moves-old-columns](export-moves-old-columns.md)
 - [export-reloaded-loses-coverage](export-reloaded-loses-coverage.md)
 - [interrupted-restore-starts-empty](interrupted-restore-starts-empty.md)
+- [last-lost-ends-incremental-backups](last-lost-ends-incremental-backups.md)
 - [load-on-a-node-outside-the-map-never-moves](load-on-a-node-outside-the-map-never-moves.md)
+- [loads-with-unlike-node-lists](loads-with-unlike-node-lists.md)
 - [loads-with-unlike-replicas-pass-the-check](loads-with-unlike-replicas-pass-the-check.md)
+- [old-backup-drops-waiting-orders](old-backup-drops-waiting-orders.md)
 - [old-node-joins-restored-cluster](old-node-joins-restored-cluster.md)
 - [raised-replicas-delete-a-load](raised-replicas-delete-a-load.md)
 - [refused-restore-locks-out-the-old-release](refused-restore-locks-out-the-old-release.md)
@@ -75,6 +90,7 @@ Each file says why no fix can go further.
 - [restore-cannot-be-run-again](restore-cannot-be-run-again.md)
 - [restore-fills-a-plan](restore-fills-a-plan.md)
 - [restore-forgets-added-node](restore-forgets-added-node.md)
+- [restore-founder-drops-others-waiting-orders](restore-founder-drops-others-waiting-orders.md)
 - [restore-from-read-only-image-fails](restore-from-read-only-image-fails.md)
 - [restore-hides-one-replica-of-a-grown-cluster](restore-hides-one-replica-of-a-grown-cluster.md)
 - [restore-into-used-cluster](restore-into-used-cluster.md)
@@ -82,6 +98,7 @@ Each file says why no fix can go further.
 - [restore-silences-promise-alarm](restore-silences-promise-alarm.md)
 - [restore-without-replan-after-a-reboot](restore-without-replan-after-a-reboot.md)
 - [resumed-backup-seals-damage](resumed-backup-seals-damage.md)
+- [rsync-copy-of-a-backup-cannot-be-restored](rsync-copy-of-a-backup-cannot-be-restored.md)
 - [second-load-replaces-the-first](second-load-replaces-the-first.md)
 - [stuck-restore-advises-go-on](stuck-restore-advises-go-on.md)
 - [upgrade-deletes-a-load-of-3-0-0](upgrade-deletes-a-load-of-3-0-0.md)
@@ -92,11 +109,13 @@ Each file says why no fix can go further.
 - [java-next-alerts-drops-alerts-on-an-outage](java-next-alerts-drops-alerts-on-an-outage.md)
 - [light-curve-ids-in-pandas](light-curve-ids-in-pandas.md)
 - [listen-gives-no-position-before-its-first-alert](listen-gives-no-position-before-its-first-alert.md)
+- [listen-out-ends-at-a-declaration-without-a-position](listen-out-ends-at-a-declaration-without-a-position.md)
 - [listen-stopped-in-an-outage-gives-no-position](listen-stopped-in-an-outage-gives-no-position.md)
 - [position-file-stays-empty-and-skips](position-file-stays-empty-and-skips.md)
 - [position-not-synced-after-a-quick-exposure](position-not-synced-after-a-quick-exposure.md)
 - [python-batch-recipe-skips-alerts-when-read-again](python-batch-recipe-skips-alerts-when-read-again.md)
 - [python-batches-abort-at-exit](python-batches-abort-at-exit.md)
+- [python-cone-takes-its-own-pages-for-stale](python-cone-takes-its-own-pages-for-stale.md)
 - [python-local-trusts-the-old-folder](python-local-trusts-the-old-folder.md)
 - [python-look-ups-after-fork-swap-answers](python-look-ups-after-fork-swap-answers.md)
 - [python-look-ups-hide-a-stale-mirror](python-look-ups-hide-a-stale-mirror.md)
@@ -123,17 +142,23 @@ Each file says why no fix can go further.
 - [deleted-positions-topic-comes-back-unreplicated](deleted-positions-topic-comes-back-unreplicated.md)
 - [deleted-topic-is-remade-and-written-to](deleted-topic-is-remade-and-written-to.md)
 - [kafka-alerts-past-the-digest-unchecked](kafka-alerts-past-the-digest-unchecked.md)
+- [kafka-column-named-like-a-band](kafka-column-named-like-a-band.md)
 - [kafka-consumer-skips-alerts-while-registry-node-is-down](kafka-consumer-skips-alerts-while-registry-node-is-down.md)
 - [kafka-copied-mirror-folder-repeats-alerts](kafka-copied-mirror-folder-repeats-alerts.md)
 - [kafka-cure-kills-every-leader](kafka-cure-kills-every-leader.md)
 - [kafka-dead-standby-stops-a-sound-publisher](kafka-dead-standby-stops-a-sound-publisher.md)
+- [kafka-filter-change-gap](kafka-filter-change-gap.md)
 - [kafka-foreign-avro-taken-for-an-alert](kafka-foreign-avro-taken-for-an-alert.md)
 - [kafka-gap-unseen-on-an-unsynced-topic](kafka-gap-unseen-on-an-unsynced-topic.md)
 - [kafka-guide-consumer-skips-an-alert](kafka-guide-consumer-skips-an-alert.md)
+- [kafka-held-topic-never-retried-beside-an-undeclared-column](kafka-held-topic-never-retried-beside-an-undeclared-column.md)
 - [kafka-lagging-broker-taken-for-a-deletion](kafka-lagging-broker-taken-for-a-deletion.md)
+- [kafka-lost-position-repeats](kafka-lost-position-repeats.md)
+- [kafka-old-end-repeats-batch](kafka-old-end-repeats-batch.md)
 - [kafka-restored-brokers-loss-unseen](kafka-restored-brokers-loss-unseen.md)
 - [kafka-settings-checked-only-at-take-over](kafka-settings-checked-only-at-take-over.md)
 - [kafka-spare-id-escapes-the-fence](kafka-spare-id-escapes-the-fence.md)
+- [kafka-standby-stays-halted-after-the-column-is-declared](kafka-standby-stays-halted-after-the-column-is-declared.md)
 - [kafka-stuck-for-good-after-brokers-power-cut](kafka-stuck-for-good-after-brokers-power-cut.md)
 - [kafka-unclean-election-under-a-running-publisher](kafka-unclean-election-under-a-running-publisher.md)
 - [kafka-whole-comparison-begins-wrongly](kafka-whole-comparison-begins-wrongly.md)
@@ -159,7 +184,9 @@ Each file says why no fix can go further.
 - [elections-after-a-bad-spell](elections-after-a-bad-spell.md)
 - [first-node-never-rejoins](first-node-never-rejoins.md)
 - [go-on-counts-a-shortened-log-as-whole](go-on-counts-a-shortened-log-as-whole.md)
+- [go-on-drops-last-lost-after-its-wait](go-on-drops-last-lost-after-its-wait.md)
 - [go-on-given-twice](go-on-given-twice.md)
+- [go-on-in-a-mixed-cluster-refuses-without](go-on-in-a-mixed-cluster-refuses-without.md)
 - [go-on-is-rough](go-on-is-rough.md)
 - [go-on-lets-a-half-refilled-founder-lead-alone](go-on-lets-a-half-refilled-founder-lead-alone.md)
 - [go-on-passes-over-a-starting-voter](go-on-passes-over-a-starting-voter.md)
@@ -171,9 +198,12 @@ Each file says why no fix can go further.
 - [leader-exits-after-failed-sync](leader-exits-after-failed-sync.md)
 - [leader-nobody-can-call-stops-cluster](leader-nobody-can-call-stops-cluster.md)
 - [leader-that-cannot-call-out-never-publishes](leader-that-cannot-call-out-never-publishes.md)
+- [leader-that-cannot-match-keeps-the-lead](leader-that-cannot-match-keeps-the-lead.md)
+- [leader-that-hears-no-replica-keeps-the-lead](leader-that-hears-no-replica-keeps-the-lead.md)
 - [leader-too-small-for-a-field-keeps-the-lead](leader-too-small-for-a-field-keeps-the-lead.md)
 - [leader-with-hung-reads-fails-old-reads-everywhere](leader-with-hung-reads-fails-old-reads-everywhere.md)
 - [leader-with-hung-reads-stalls-a-backlog](leader-with-hung-reads-stalls-a-backlog.md)
+- [leader-with-slow-outward-link-keeps-the-lead](leader-with-slow-outward-link-keeps-the-lead.md)
 - [leader-with-slow-uplink-never-publishes](leader-with-slow-uplink-never-publishes.md)
 - [leaving-voter-with-the-longest-log-blocks-elections](leaving-voter-with-the-longest-log-blocks-elections.md)
 - [lent-vote-forgets-its-term](lent-vote-forgets-its-term.md)
@@ -189,6 +219,7 @@ Each file says why no fix can go further.
 - [old-copy-of-first-node-leads-alone](old-copy-of-first-node-leads-alone.md)
 - [old-go-on-taken-for-a-new-loss](old-go-on-taken-for-a-new-loss.md)
 - [one-node-answers-as-two-voters](one-node-answers-as-two-voters.md)
+- [only-upload-gets-200](only-upload-gets-200.md)
 - [own-copy-keeps-a-voter-out](own-copy-keeps-a-voter-out.md)
 - [passing-read-error-makes-a-rival](passing-read-error-makes-a-rival.md)
 - [ratis-truncates-a-set-aside-segment](ratis-truncates-a-set-aside-segment.md)
@@ -197,9 +228,11 @@ Each file says why no fix can go further.
 - [remove-node-gives-votes-to-dead-nodes](remove-node-gives-votes-to-dead-nodes.md)
 - [rested-voters-leave-a-sick-leader-in-place](rested-voters-leave-a-sick-leader-in-place.md)
 - [running-newcomer-stays-mute-after-its-promotion](running-newcomer-stays-mute-after-its-promotion.md)
+- [site-loss-unexplained-lag](site-loss-unexplained-lag.md)
 - [slow-needed-voter-misses-the-minute](slow-needed-voter-misses-the-minute.md)
 - [stale-mark-loses-exposure](stale-mark-loses-exposure.md)
 - [status-all-well-before-the-votes-have-moved](status-all-well-before-the-votes-have-moved.md)
+- [status-well-before-votes-move](status-well-before-votes-move.md)
 - [stopping-leader-picks-heir-outside-the-log](stopping-leader-picks-heir-outside-the-log.md)
 - [two-go-ons-share-a-term](two-go-ons-share-a-term.md)
 - [voter-that-missed-a-change-never-votes](voter-that-missed-a-change-never-votes.md)
@@ -216,15 +249,21 @@ Each file says why no fix can go further.
 - [killing-a-dead-mirror-hangs](killing-a-dead-mirror-hangs.md)
 - [mirror-denies-a-new-column](mirror-denies-a-new-column.md)
 - [mirror-ends-on-large-exposure](mirror-ends-on-large-exposure.md)
+- [mirror-false-409](mirror-false-409.md)
 - [mirror-light-curves-drop-objects-while-shards-differ](mirror-light-curves-drop-objects-while-shards-differ.md)
 - [mirror-long-csv-has-no-as-of](mirror-long-csv-has-no-as-of.md)
 - [mirror-pair-never-ready](mirror-pair-never-ready.md)
 - [mirror-stuck-on-swapped-file](mirror-stuck-on-swapped-file.md)
+- [mirror-takes-another-historys-orders](mirror-takes-another-historys-orders.md)
 - [mirror-trusts-what-it-cannot-read](mirror-trusts-what-it-cannot-read.md)
+- [mirror-without-outlook-drops-columns](mirror-without-outlook-drops-columns.md)
 - [mirror-without-tail-cannot-be-rewound](mirror-without-tail-cannot-be-rewound.md)
 - [mirror-without-tail-follows-another-history](mirror-without-tail-follows-another-history.md)
+- [promote-passes-a-damaged-outlook](promote-passes-a-damaged-outlook.md)
 - [promotion-accepts-a-damaged-page](promotion-accepts-a-damaged-page.md)
+- [ready-mirror-lacks-a-withdrawal](ready-mirror-lacks-a-withdrawal.md)
 - [refused-mirror-is-restarted-for-ever](refused-mirror-is-restarted-for-ever.md)
+- [refused-promotion-locks-out-the-mirror](refused-promotion-locks-out-the-mirror.md)
 - [relay-leaves-varnish-open](relay-leaves-varnish-open.md)
 - [relay-stall-at-frozen-node](relay-stall-at-frozen-node.md)
 - [relay-stays-with-cut-off-node](relay-stays-with-cut-off-node.md)
@@ -247,6 +286,7 @@ Each file says why no fix can go further.
 - [grown-cluster-without-room-looks-healthy](grown-cluster-without-room-looks-healthy.md)
 - [half-of-two-acknowledged-on-one-disk](half-of-two-acknowledged-on-one-disk.md)
 - [ledger-counted-any-majority-of-replicas](ledger-counted-any-majority-of-replicas.md)
+- [lost-small-files-counted-as-empty](lost-small-files-counted-as-empty.md)
 - [merges-fill-the-disk](merges-fill-the-disk.md)
 - [no-mending-at-the-reserve](no-mending-at-the-reserve.md)
 - [node-nobody-can-call-shows-reachable](node-nobody-can-call-shows-reachable.md)
@@ -254,6 +294,7 @@ Each file says why no fix can go further.
 - [node-with-dead-disk-is-never-replaced](node-with-dead-disk-is-never-replaced.md)
 - [oldest-wait-stays-0-without-a-majority](oldest-wait-stays-0-without-a-majority.md)
 - [one-writers-failed-sync-drops-anothers-rename](one-writers-failed-sync-drops-anothers-rename.md)
+- [open-files-have-no-cap](open-files-have-no-cap.md)
 - [probes-miss-a-sound-node](probes-miss-a-sound-node.md)
 - [promise-alarm-misses-a-failed-scrape](promise-alarm-misses-a-failed-scrape.md)
 - [raise-of-replicas-locks-out-an-absent-node](raise-of-replicas-locks-out-an-absent-node.md)
@@ -340,6 +381,7 @@ Each file says why no fix can go further.
 - [avro-watchlist-header-stops-node](avro-watchlist-header-stops-node.md)
 - [between-across-ra-zero](between-across-ra-zero.md)
 - [comment-lines-hold-the-filters-turn](comment-lines-hold-the-filters-turn.md)
+- [cone-list-and-count-differ-at-the-rim](cone-list-and-count-differ-at-the-rim.md)
 - [content-range-saves-a-fragment](content-range-saves-a-fragment.md)
 - [csv-cut-hidden-by-a-proxy](csv-cut-hidden-by-a-proxy.md)
 - [emptied-node-refuses-all-streams](emptied-node-refuses-all-streams.md)
@@ -351,21 +393,32 @@ Each file says why no fix can go further.
 - [index-keeps-closed-streams-lists](index-keeps-closed-streams-lists.md)
 - [interleaved-times-stall-long-histories](interleaved-times-stall-long-histories.md)
 - [large-avro-block-stops-node](large-avro-block-stops-node.md)
+- [large-matches-in-json-stop-node](large-matches-in-json-stop-node.md)
+- [least-long-is-null](least-long-is-null.md)
 - [light-curve-not-oldest-first](light-curve-not-oldest-first.md)
 - [light-curves-deny-known-object](light-curves-deny-known-object.md)
 - [listed-columns-slow-a-watchlist](listed-columns-slow-a-watchlist.md)
+- [log10-of-zero-is-not-null](log10-of-zero-is-not-null.md)
+- [many-narrow-filters-run-the-heap-out](many-narrow-filters-run-the-heap-out.md)
 - [multipart-preamble-drops-a-part](multipart-preamble-drops-a-part.md)
 - [old-owner-reads-a-whole-sheet](old-owner-reads-a-whole-sheet.md)
 - [old-stream-keeps-histories-cold](old-stream-keeps-histories-cold.md)
+- [one-column-csv-drops-null-rows](one-column-csv-drops-null-rows.md)
+- [one-long-name-in-a-watchlist-ends-the-node](one-long-name-in-a-watchlist-ends-the-node.md)
+- [pages-of-other-questions](pages-of-other-questions.md)
 - [pipelined-requests-stop-node](pipelined-requests-stop-node.md)
 - [pool-keeps-every-reply](pool-keeps-every-reply.md)
 - [position-jumps-to-the-end-after-an-empty-range-of-time](position-jumps-to-the-end-after-an-empty-range-of-time.md)
 - [position-passes-an-exposure-saved-out-of-order](position-passes-an-exposure-saved-out-of-order.md)
+- [quoted-least-long-dropped-from-in](quoted-least-long-dropped-from-in.md)
 - [readers-starve-beside-stalled-ones](readers-starve-beside-stalled-ones.md)
+- [reconnecting-crowd-still-collapses](reconnecting-crowd-still-collapses.md)
 - [reno-refused-resets-every-connection](reno-refused-resets-every-connection.md)
+- [resume-in-other-history](resume-in-other-history.md)
 - [resume-races-the-replacing-exposure](resume-races-the-replacing-exposure.md)
 - [returning-readers-stop-node](returning-readers-stop-node.md)
 - [rewound-stream-takes-news](rewound-stream-takes-news.md)
+- [schema-id-collision](schema-id-collision.md)
 - [schema-lookup-hangs-all-public-http](schema-lookup-hangs-all-public-http.md)
 - [slow-reader-evicted-as-stalled](slow-reader-evicted-as-stalled.md)
 - [snappy-watchlist-with-noexec-tmp](snappy-watchlist-with-noexec-tmp.md)
@@ -373,13 +426,20 @@ Each file says why no fix can go further.
 - [stalled-reader-of-a-range-is-reset](stalled-reader-of-a-range-is-reset.md)
 - [stalled-readers-get-a-fast-one-cut](stalled-readers-get-a-fast-one-cut.md)
 - [steady-reader-sets-the-filters-pace](steady-reader-sets-the-filters-pace.md)
+- [streams-behind-wait-for-all-further-back](streams-behind-wait-for-all-further-back.md)
 - [streams-spill-into-memory](streams-spill-into-memory.md)
+- [streams-stay-on-a-node-cut-from-a-shard](streams-stay-on-a-node-cut-from-a-shard.md)
 - [streams-that-fall-behind-never-catch-up](streams-that-fall-behind-never-catch-up.md)
+- [tap-job-result-moves](tap-job-result-moves.md)
 - [text-on-a-boundary-line-ignored](text-on-a-boundary-line-ignored.md)
 - [unfinished-blocks-fill-the-memory](unfinished-blocks-fill-the-memory.md)
 - [warm-up-cut-short-leaks-pages](warm-up-cut-short-leaks-pages.md)
 - [watchlist-table-not-as-of-one-exposure](watchlist-table-not-as-of-one-exposure.md)
+- [watchlists-evict-each-other](watchlists-evict-each-other.md)
 - [where-with-nested-in-stops-node](where-with-nested-in-stops-node.md)
+- [whole-night-collapse](whole-night-collapse.md)
+- [wide-page-of-objects-ends-the-node](wide-page-of-objects-ends-the-node.md)
+- [withdrawn-pile-up-ends-the-node](withdrawn-pile-up-ends-the-node.md)
 - [xml-answers-flood-the-collector](xml-answers-flood-the-collector.md)
 
 ### Secrets and commands
@@ -400,6 +460,7 @@ Each file says why no fix can go further.
 - [token-copy-stops-ingest-silently](token-copy-stops-ingest-silently.md)
 - [token-replaced-in-silence](token-replaced-in-silence.md)
 - [two-cluster-up-stop-each-other](two-cluster-up-stop-each-other.md)
+- [two-removals-leave-a-url](two-removals-leave-a-url.md)
 
 ### Tests and documents
 
@@ -409,6 +470,7 @@ Each file says why no fix can go further.
 - [manual-omits-where-the-rule-is-worse](manual-omits-where-the-rule-is-worse.md)
 - [mirror-faults-test-failed-once](mirror-faults-test-failed-once.md)
 - [purity-test-ran-out-of-time](purity-test-ran-out-of-time.md)
+- [rejoin-minute-without-alerts](rejoin-minute-without-alerts.md)
 - [rejoin-test-fails-now-and-then](rejoin-test-fails-now-and-then.md)
 - [slow-voter-test-chose-its-placement](slow-voter-test-chose-its-placement.md)
 - [straggler-test-failed-once](straggler-test-failed-once.md)
@@ -420,35 +482,51 @@ Each file says why no fix can go further.
 - [format-1-shard-proved-by-counts](format-1-shard-proved-by-counts.md)
 - [founding-of-release-1-unreadable](founding-of-release-1-unreadable.md)
 - [migration-lists-all-pairs](migration-lists-all-pairs.md)
+- [mixed-cluster-saves-but-503](mixed-cluster-saves-but-503.md)
+- [old-clients-stop](old-clients-stop.md)
 - [one-wrong-folder-of-release-1-stops-five-nodes](one-wrong-folder-of-release-1-stops-five-nodes.md)
+- [other-tile-order-passes](other-tile-order-passes.md)
 - [release-3.0.0-opens-a-later-folder](release-3.0.0-opens-a-later-folder.md)
 - [shards-never-move-to-a-node-of-3.0.0](shards-never-move-to-a-node-of-3.0.0.md)
+- [two-wrong-release-1-folders](two-wrong-release-1-folders.md)
 - [unstamped-shards-of-another-radius-are-served](unstamped-shards-of-another-radius-are-served.md)
 - [upgrade-from-release-1-audits-for-quadratic-time](upgrade-from-release-1-audits-for-quadratic-time.md)
 
 ### The watcher and `ingest`
 
 - [band-in-name-holds-whole-exposure](band-in-name-holds-whole-exposure.md)
+- [chip-deadline-drops-a-sealed-chip](chip-deadline-drops-a-sealed-chip.md)
 - [chips-any-sends-loose-chips-early](chips-any-sends-loose-chips-early.md)
 - [chips-unchecked-in-one-fits-file](chips-unchecked-in-one-fits-file.md)
+- [deadline-drops-sealed-chip-that-folder-seal-omits](deadline-drops-sealed-chip-that-folder-seal-omits.md)
 - [ecsv-chips-refused](ecsv-chips-refused.md)
 - [empty-file-turns-an-exposure-into-a-chip](empty-file-turns-an-exposure-into-a-chip.md)
 - [file-saved-twice-after-its-long-time-key-is-read](file-saved-twice-after-its-long-time-key-is-read.md)
 - [first-exposure-lacks-chips-unseen](first-exposure-lacks-chips-unseen.md)
+- [four-digit-chip-passes-as-exposure](four-digit-chip-passes-as-exposure.md)
+- [half-tidied-entry-with-a-late-chip-holds](half-tidied-entry-with-a-late-chip-holds.md)
+- [ingest-refuses-a-lost-exposure-with-a-late-chip](ingest-refuses-a-lost-exposure-with-a-late-chip.md)
 - [ingest-saves-a-lone-part-file](ingest-saves-a-lone-part-file.md)
 - [ingest-saves-one-chip-of-many-despite-chips](ingest-saves-one-chip-of-many-despite-chips.md)
 - [ingest-takes-a-proxys-200-for-saved](ingest-takes-a-proxys-200-for-saved.md)
+- [ingest-takes-one-chips-seal-for-the-exposures](ingest-takes-one-chips-seal-for-the-exposures.md)
 - [ingest-waits-for-a-shard-that-is-away](ingest-waits-for-a-shard-that-is-away.md)
 - [killed-watcher-leaves-a-copy](killed-watcher-leaves-a-copy.md)
+- [late-chip-saves-a-visit-twice](late-chip-saves-a-visit-twice.md)
+- [lone-chip-file-gives-false-limits](lone-chip-file-gives-false-limits.md)
 - [lone-chip-file-passes-chips](lone-chip-file-passes-chips.md)
 - [lone-part-without-ids-saved-short](lone-part-without-ids-saved-short.md)
 - [missing-chip-raises-no-alarm](missing-chip-raises-no-alarm.md)
 - [missing-chips-saved-by-default](missing-chips-saved-by-default.md)
+- [missing-raft-gives-false-limits](missing-raft-gives-false-limits.md)
 - [named-exposures-merge](named-exposures-merge.md)
 - [new-exposure-taken-for-a-resend](new-exposure-taken-for-a-resend.md)
 - [numbered-part-passes-chips](numbered-part-passes-chips.md)
 - [old-listing-saves-a-sealed-entry-short](old-listing-saves-a-sealed-entry-short.md)
+- [other-exposure-passed-as-thinned](other-exposure-passed-as-thinned.md)
+- [precedent-passes-one-unsealed-part](precedent-passes-one-unsealed-part.md)
 - [proxys-retry-after-date-stops-the-watcher](proxys-retry-after-date-stops-the-watcher.md)
+- [quiet-chip-table-holds-whole-sealed-exposure](quiet-chip-table-holds-whole-sealed-exposure.md)
 - [release-2-file-saved-twice](release-2-file-saved-twice.md)
 - [resend-says-200-and-writes-nothing](resend-says-200-and-writes-nothing.md)
 - [rsync-doubted-e9-waits-for-e90](rsync-doubted-e9-waits-for-e90.md)
@@ -459,12 +537,19 @@ Each file says why no fix can go further.
 - [rsync-same-second-keeps-a-stale-chip](rsync-same-second-keeps-a-stale-chip.md)
 - [rsync-skipped-file-saves-short](rsync-skipped-file-saves-short.md)
 - [rsync-stopped-once-saves-a-stale-chip](rsync-stopped-once-saves-a-stale-chip.md)
+- [seal-omits-crashed-chip](seal-omits-crashed-chip.md)
+- [seal-omits-crashed-half](seal-omits-crashed-half.md)
+- [seal-omits-small-raft](seal-omits-small-raft.md)
 - [seal-passes-a-table-unread-or-unchecked](seal-passes-a-table-unread-or-unchecked.md)
 - [sealed-link-holds-the-queue](sealed-link-holds-the-queue.md)
+- [sealed-top-half-passes-as-whole](sealed-top-half-passes-as-whole.md)
 - [second-rsync-vouches-for-the-first](second-rsync-vouches-for-the-first.md)
 - [skip-file-of-a-chip-gives-up-an-exposure](skip-file-of-a-chip-gives-up-an-exposure.md)
 - [spark-temporary-folder-is-read](spark-temporary-folder-is-read.md)
+- [standby-watcher-has-no-precedents](standby-watcher-has-no-precedents.md)
 - [thin-chips-stall-alerts](thin-chips-stall-alerts.md)
+- [upgraded-watcher-stops-under-clouds](upgraded-watcher-stops-under-clouds.md)
+- [visit-saved-twice-when-its-time-moves-later](visit-saved-twice-when-its-time-moves-later.md)
 - [watcher-appended-parquet](watcher-appended-parquet.md)
 - [watcher-blind-to-renames-after-folder-is-replaced](watcher-blind-to-renames-after-folder-is-replaced.md)
 - [watcher-checks-chips-by-name-only](watcher-checks-chips-by-name-only.md)
@@ -481,17 +566,22 @@ Each file says why no fix can go further.
 - [watcher-ignores-counter-after-a-time-in-the-name](watcher-ignores-counter-after-a-time-in-the-name.md)
 - [watcher-ignores-gaps-in-long-ids](watcher-ignores-gaps-in-long-ids.md)
 - [watcher-ignores-missing-chip-of-one-file](watcher-ignores-missing-chip-of-one-file.md)
+- [watcher-misreports-why-it-waits](watcher-misreports-why-it-waits.md)
 - [watcher-misses-change-inside-a-sent-subfolder](watcher-misses-change-inside-a-sent-subfolder.md)
 - [watcher-overtakes-part-file-when-names-start-again](watcher-overtakes-part-file-when-names-start-again.md)
 - [watcher-resends-other-content-after-a-restore](watcher-resends-other-content-after-a-restore.md)
 - [watcher-saves-a-loose-part-short](watcher-saves-a-loose-part-short.md)
+- [watcher-saves-one-sealed-chip-file-as-the-exposure](watcher-saves-one-sealed-chip-file-as-the-exposure.md)
 - [watcher-sends-part-of-what-is-vouched-for](watcher-sends-part-of-what-is-vouched-for.md)
 - [watcher-sorts-a-counter-after-a-dot-as-text](watcher-sorts-a-counter-after-a-dot-as-text.md)
 - [watcher-stops-at-what-is-no-file](watcher-stops-at-what-is-no-file.md)
+- [watcher-takes-a-leftover-for-a-chip](watcher-takes-a-leftover-for-a-chip.md)
 - [watcher-takes-a-times-fraction-for-a-counter](watcher-takes-a-times-fraction-for-a-counter.md)
+- [watcher-trusts-a-file-that-it-saw-grow](watcher-trusts-a-file-that-it-saw-grow.md)
 - [watcher-waits-for-coverage-after-a-restore](watcher-waits-for-coverage-after-a-restore.md)
 - [whole-exposure-held-as-numbered-part](whole-exposure-held-as-numbered-part.md)
 - [whole-exposure-taken-for-a-chip](whole-exposure-taken-for-a-chip.md)
+- [whole-sealed-rafts-held-by-quiet-chips](whole-sealed-rafts-held-by-quiet-chips.md)
 
 ### The web page
 

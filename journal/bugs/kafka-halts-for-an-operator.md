@@ -16,3 +16,5 @@ Reading the reasons in pairs showed one more fault. Any halt made the publisher 
 Without the producer's retries, a batch that was only queued still lands. Closing the producer whenever a broker is silent leaves its last batch in the kernel, which repeats it after any cut of the network.
 
 **Tests.** `HaltPairsTest`, and `PastEndToEndTest`.
+
+**A second reader** agreed that a topic must halt once it has such a gap, but holds it open: a producer that controls its own sequences could prevent most such gaps. It is not built.

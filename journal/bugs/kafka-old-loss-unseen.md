@@ -14,3 +14,5 @@ A mere warning lost, since the topic would still be called complete. Guessing fr
 **What stays.** Expired records are no evidence. Where 4.0.0 noted a change of filter, or met a filtered topic of 3.0.0, it left no text of the earlier filter, and that part is not judged.
 
 **Tests.** In `PastTest`, the two `anOldHole` cases and `repeatsAndExpiredRecordsAreNoHoleAndTheCheckIsNotMadeTwice`; `PastEndToEndTest`.
+
+**A second reader** found no fix for expired records. The spans whose filter was not stored stay open: `TopicPast.inherited` could audit them with today's filter, as it does for 3.1, and let `kafka-from` excuse a miss.

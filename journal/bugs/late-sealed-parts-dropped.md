@@ -12,3 +12,5 @@
 **What stays.** An earlier exposure of which no file has come is overtaken if no number shows the gap. A seal that names its predecessor would end that, but the seal's form is public and has no place for one.
 
 **Tests.** `WholenessTest.aSurveysFirstSealedEntryWaitsForALateCoverage`, `FilesTest.aSealedCoverageThatLiesBesideItsExposureMustBeGivenToo`. `SealTest.aCoverageBesideItsEntryNeedsASealOrALine` and `CoverageFilesTest` asserted that a sealed entry does not wait, and now assert that it does.
+
+**A second reader** found a refusal for the exposure with no counter, so that stays open: hold entries with neither an id nor a counter unless `--gaps` is given. Pipelines that name files by their times would need that option. It is not built.

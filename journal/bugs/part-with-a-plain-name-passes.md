@@ -9,3 +9,5 @@ So is a folder that is sealed with only `alpha.csv`, after every other writer ha
 The fix is to hold them again, in a release that has such pipelines give `--chips any`.
 
 **Test.** `WholenessTest.aSealedHalfThatIsNamedLikeAWholeExposureWaits`, an expected failure.
+
+**A second reader** proposed a fix without a list of words. Under `--chips LIST`, take no name as evidence, but only a precedent, the coverage or a `.missing` file. To spare upgrades and standbys, search back through the saved entries for a clear one of that layout. A survey with none would wait. It is not built.

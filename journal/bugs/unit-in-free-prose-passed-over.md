@@ -10,3 +10,5 @@
 Refusing every comment that names a column would hold back exposures for `# RA 150.1 Dec 2.2`.
 
 **Test.** `UnitLinesTest.aUnitBeforeItsColumnOrAConversionThatIsLeftToTheReaderRaisesADoubt`. It replaces `whateverARemarkImpliesOnlyAStatedUnitIsApplied`, which asserted the fault.
+
+**A second reader** found that more can be refused, so this stays open: let any remark that names a bare column raise a doubt, unless only a value or the default unit follows. It is not built. For remarks that name no column, the reader found no fix.

@@ -10,3 +10,5 @@ A table that cannot be parsed still holds the queue, since it may be a new expos
 A stale file that rsync never replaces, a copied marker and a gap without `.skip` still wait for a person. Each may hide rows or an exposure that could not be added later.
 
 **Test.** `ChipDeadlineTest.whateverIsLeftOfASavedEntryHoldsNothingUp`.
+
+**A second reader** found no fix for the waits that stay. A stale file's right bytes are not there, a copied marker looks the same over whole and short files, and a gap looks like a late exposure.

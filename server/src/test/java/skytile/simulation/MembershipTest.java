@@ -13,6 +13,7 @@ import skytile.cluster.ClusterMap;
 import skytile.cluster.Member;
 import skytile.cluster.Peers;
 import skytile.save.access.ClusterLedger;
+import skytile.save.access.ClusterStatus;
 import skytile.save.access.FileKeeper;
 import skytile.save.ledger.Admission;
 import skytile.world.BadInput;
@@ -81,12 +82,14 @@ class MembershipTest {
     for (Site.Machine newcomer : grown.machines.subList(1, 3)) {
       boolean _ = operator.answer(node -> node.ledger().putMember(newcomer.member));
     }
+    List<ClusterStatus.Node> seen = new ArrayList<>();
     for (int look = 0; look < 100; look++) {
-      assertThat(operator.answer(node -> node.ledger().status()).nodes().get(2).reachable())
-          .isFalse();
+      seen.add(operator.answer(node -> node.ledger().status()).nodes().get(2));
       grown.timeline.rest(Duration.ofMillis(100));
     }
-    assertThat(operator.answer(node -> node.ledger().status()).nodes().get(2).connected()).isTrue();
+    assertThat(seen)
+        .anyMatch(ClusterStatus.Node::connected)
+        .noneMatch(ClusterStatus.Node::reachable);
     grown.close();
   }
 

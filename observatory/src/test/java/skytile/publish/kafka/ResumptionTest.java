@@ -134,6 +134,7 @@ class ResumptionTest {
       assertThatThrownBy(() -> next.send(objectIn(0), Ids.alertId(2, 0), TestWriter.SMALL))
           .isInstanceOf(Tail.Gap.class);
     }
+    assertThat(TestWriter.refusal(new TestWriter(wide))).contains("after the gap");
   }
 
   /** The first writer after the tombstone dies before it has compared anything. */
