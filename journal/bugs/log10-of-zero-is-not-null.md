@@ -7,3 +7,6 @@
 **Fix.** Both are null, and so is the `mag` of no flux. `1 / 0` stays infinite, as the manual has always said.
 
 **Tests.** `ExtremeValuesTest` and `WhereTest`, whose evaluation now has the rule of the manual.
+
+**What it costs.** This and [least-long-is-null](least-long-is-null.md) let a few filters pass alerts that they did not. A Kafka topic with such a filter then lacks old alerts, and halts at its check until `kafka-from` is set.
+By an independent reading, the halt is for good if a leader of 4.0 was killed just past such an alert, before its checkpoint. Neither was tried.

@@ -13,5 +13,5 @@ Another client's filter was 20 exposures behind. Its 21 MiB took 14.2 s, until t
 
 **Tests.** `ConvoysTest.oneClientsManyStreamsFurtherBackDoNotHoldUpAnothers`, `RotaTest`, and `StockTest.aStragglerDoesNotWaitForAllWhoAreFurtherBack`, which was expected to fail.
 
-Three older tests demanded the strict order that was the bug. Two in `StockTest` became `threeQuartersOfTheBytesGoToTheRearAndTheRestAlsoToReplays`, which also gives an exact order.
+Two older tests demanded the strict order from the rear, and one gave it 80% of the turns, which is now 75%. Those of `StockTest` became `threeQuartersOfTheBytesGoToTheRearAndTheRestAlsoToReplays` and `aLargeTurnOfTheRearEarnsSeveralSmallOnesForOthers`, which give exact orders. A second reader had asked for the unequal sizes.
 `PassingFiltersTest.ofThoseWhoAreBehindTheEarliestGoFirstSoThatTheyCatchUpWithTheOthers` now demands three turns of the earliest between any two others.

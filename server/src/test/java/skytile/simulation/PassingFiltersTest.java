@@ -136,7 +136,7 @@ class PassingFiltersTest {
       whose.append(turns.get(turn) == earliest ? 'E' : '-');
     }
     // Three turns of the earliest lie between any two of those that are shared.
-    assertThat(whose).hasSizeGreaterThan(10).doesNotContainPattern("-E{0,2}-");
+    assertThat(whose).hasSizeGreaterThan(10).matches("E{0,3}(-EEE)+(-E{0,2})?");
   }
 
   private List<Long> built(boolean history) {

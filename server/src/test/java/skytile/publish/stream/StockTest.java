@@ -109,6 +109,22 @@ class StockTest {
   }
 
   @Test
+  void aLargeTurnOfTheRearEarnsSeveralSmallOnesForOthers() {
+    Stock stock = stock(100, 1);
+    order(stock, 0);
+    straggle(stock, 3, 30);
+    straggle(stock, 4, 40);
+    straggle(stock, 1, IntStream.range(10, 20).toArray());
+    straggle(stock, 2, 20, 21);
+    while (!pending.isEmpty()) {
+      deliver(0);
+    }
+
+    assertThat(built)
+        .containsExactly(List.of(0), range(10, 20), List.of(30), List.of(40), range(20, 22));
+  }
+
+  @Test
   void thoseWhoWaitForTheSameAlertsAreGrantedInOneTurn() {
     Stock stock = stock(100, 1);
     order(stock, 0);
