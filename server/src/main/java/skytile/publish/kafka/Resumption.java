@@ -140,7 +140,7 @@ record Resumption(
                 .anyMatch(held -> held.exposureId() > exposureId),
         topic.name(),
         ("the brokers lost alerts of topic '%s', and the filter that it had up to exposure %s is"
-             + " not known. Warn its consumers, and %s")
+                + " not known. Warn its consumers, and %s")
             .formatted(topic.name(), exposureId, BEGIN_AGAIN));
   }
 
