@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.apache.ratis.server.raftlog.RaftLogBase;
 import org.apache.ratis.util.AutoCloseableLock;
@@ -103,11 +104,20 @@ class ClosingTest {
         lock = log.writeLock();
       }
       try (lock) {
+        // Now and then the close stops that thread before it reads, and goes on to the log.
+        BooleanSupplier isReading =
+            () -> someThreadIsIn("SegmentedRaftLog.get", "RaftLogBase.readLock");
+        BooleanSupplier hasStopped =
+            () ->
+                someThreadIsIn("SegmentedRaftLog.close")
+                    || !someThreadIsIn("StateMachineUpdater.applyLog");
         voters.await(
-            "the next entry's read",
-            () -> someThreadIsIn("SegmentedRaftLog.get", "RaftLogBase.readLock"));
-        log.close();
-        voters.await("the close to wait", () -> someThreadIsIn("StateMachineUpdater.stopAndJoin"));
+            "the next entry's read", () -> isReading.getAsBoolean() || hasStopped.getAsBoolean());
+        if (!hasStopped.getAsBoolean()) {
+          log.close();
+          voters.await(
+              "the close to wait", () -> someThreadIsIn("StateMachineUpdater.stopAndJoin"));
+        }
       }
 
       voters.assertNothingLost(0);
