@@ -163,7 +163,7 @@ final class Convoy implements Requester {
     Sheet sheet = null;
     if (index < known.sheets() && party.reaches(known.field(index))) {
       boolean needsHeads = needsHeads(party, known, index);
-      sheet = sheets.find(new Sheet.Key(known.span(), index), needsHeads).orElse(null);
+      sheet = sheets.find(known.key(index), needsHeads).orElse(null);
       CompletableFuture<?> loaded =
           sheet == null ? sheets.load(at, known, index, needsHeads, party.asker(this)) : null;
       loadAhead(party, at, known, index + 1);
@@ -179,7 +179,7 @@ final class Convoy implements Requester {
     if (sheet != null && sheet.hasHeads() && party.isLive()) {
       streams.front().reach(known.span().first(), known.span().last());
     }
-    position = new Deal(convoys, party, at, index, sheet, position, known.endOf(index)).to(seats);
+    position = new Deal(convoys, party, at, known, index, sheet, position).to(seats);
     if (position.exposureId() > at.last().id()) {
       ahead = after(at, ahead);
       span = null;
@@ -220,9 +220,7 @@ final class Convoy implements Requester {
   private boolean needsHeads(Party party, Outline known, int index) {
     return party.isFiltered()
         || known.isDeep()
-        || (party.isLive()
-            && known.paysForHeads()
-            && !sheets.wasLoadedLive(new Sheet.Key(known.span(), index)));
+        || (party.isLive() && known.paysForHeads() && !sheets.wasLoadedLive(known.key(index)));
   }
 
   private static List<DecidedExposure> after(Span passed, List<DecidedExposure> exposures) {

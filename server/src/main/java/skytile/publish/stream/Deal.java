@@ -22,6 +22,7 @@ final class Deal {
   private final Convoys convoys;
   private final Party party;
   private final Span span;
+  private final Outline outline;
   private final int index;
   private final @Nullable Sheet sheet;
   private final int from;
@@ -29,7 +30,7 @@ final class Deal {
   private final Pick nothing;
 
   /**
-   * Prepares to deal the alerts between two positions, or the first of them.
+   * Prepares to deal a sheet's alerts from a position on, or the first of them.
    *
    * @param sheet null if nobody wants any
    */
@@ -37,19 +38,21 @@ final class Deal {
       Convoys convoys,
       Party party,
       Span span,
+      Outline outline,
       int index,
       @Nullable Sheet sheet,
-      StreamPoint start,
-      StreamPoint end) {
+      StreamPoint start) {
     this.convoys = convoys;
     this.party = party;
     this.span = span;
+    this.outline = outline;
     this.index = index;
     this.sheet = sheet;
     AlertKeys keys = sheet == null ? AlertKeys.NONE : sheet.keys();
     from = start.rowIn(keys);
     to = party.isCostly() ? Math.min(keys.size(), from + COSTLY_ROWS) : keys.size();
-    nothing = Pick.nothing(span, to < keys.size() ? StreamPoint.at(keys, to) : end);
+    nothing =
+        Pick.nothing(span, to < keys.size() ? StreamPoint.at(keys, to) : outline.endOf(index));
   }
 
   /** Deals, and gives the position that the convoy has then reached. */
@@ -113,7 +116,7 @@ final class Deal {
     boolean isDense = isInScope && !party.isFiltered();
     return new Pick(
         span,
-        index,
+        outline.key(index),
         kept == null ? some : kept.keys(),
         rows,
         isDense,

@@ -1,5 +1,6 @@
 package skytile.publish.stream;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import it.unimi.dsi.fastutil.objects.ObjectHeapPriorityQueue;
@@ -12,6 +13,7 @@ import skytile.owner.ListScope;
 import skytile.sky.Cone;
 import skytile.sky.Healpix;
 import skytile.sky.Vector;
+import skytile.world.Invariants;
 
 /**
  * Where a span's alerts are cut into {@link Sheet sheets}. It is small, so a stream can keep it
@@ -29,6 +31,7 @@ final class Outline {
   private final Span.Key span;
   private final AlertKeys firsts;
   private final AlertKeys lasts;
+  private final long[] digests;
   private final List<Cone> fields = new ArrayList<>();
   private final boolean paysForHeads;
   private final boolean isDeep;
@@ -48,10 +51,12 @@ final class Outline {
     int sheets = Math.ceilDiv(listing.size(), sheetRows);
     var firstKeys = new AlertKeys.Builder(sheets);
     var lastKeys = new AlertKeys.Builder(sheets);
+    digests = new long[sheets];
     for (int sheet = 1, from = 0, to; sheet <= sheets; sheet++, from = to) {
       to = (int) ((long) listing.size() * sheet / sheets);
       firstKeys.add(listing, from, from + 1);
       lastKeys.add(listing, to - 1, to);
+      digests[sheet - 1] = digest(listing, from, to);
       fields.add(fieldOf(listing.objectIds(), from, to));
     }
     firsts = firstKeys.take();
@@ -82,6 +87,10 @@ final class Outline {
 
   Span.Key span() {
     return span;
+  }
+
+  Sheet.Key key(int sheet) {
+    return new Sheet.Key(span, sheet, digests[sheet]);
   }
 
   int rows() {
@@ -140,12 +149,24 @@ final class Outline {
   AlertKeys cut(int sheet, AlertKeys listing) {
     int from = StreamPoint.at(firsts, sheet).rowIn(listing);
     int to = endOf(sheet).rowIn(listing);
+    Invariants.check(
+        digest(listing, from, to) == digests[sheet],
+        "a sheet has the same rows whenever it is listed");
     if (to - from == listing.size()) {
       return listing;
     }
     var keys = new AlertKeys.Builder(to - from);
     keys.add(listing, from, to);
     return keys.take();
+  }
+
+  private static long digest(AlertKeys listing, int from, int to) {
+    long digest = to - from;
+    for (int row = from; row < to; row++) {
+      digest = HashCommon.mix(digest + listing.alertIds()[row]) + listing.objectIds()[row];
+      digest = HashCommon.mix(digest);
+    }
+    return digest;
   }
 
   private static Cone fieldOf(long[] objects, int from, int to) {

@@ -18,7 +18,7 @@ import skytile.owner.Heads;
  */
 record Pick(
     Span span,
-    int sheet,
+    Sheet.Key sheetKey,
     AlertKeys keys,
     int[] rows,
     boolean isDense,
@@ -29,15 +29,16 @@ record Pick(
   private static final int FIXED_BYTES = 256;
 
   static Pick nothing(Span span, StreamPoint end) {
-    return new Pick(span, 0, AlertKeys.NONE, new int[0], false, false, null, end);
+    var noSheet = new Sheet.Key(span.key(), 0, 0);
+    return new Pick(span, noSheet, AlertKeys.NONE, new int[0], false, false, null, end);
   }
 
   int size() {
     return rows.length;
   }
 
-  Sheet.Key sheetKey() {
-    return new Sheet.Key(span.key(), sheet);
+  int sheet() {
+    return sheetKey.index();
   }
 
   boolean endsSpan() {
@@ -56,6 +57,6 @@ record Pick(
     Heads kept = heads == null ? null : heads.select(first);
     AlertKeys some = kept == null ? keys.select(first) : kept.keys();
     return new Pick(
-        span, sheet, some, Arrays.copyOf(rows, count), isDense, hasLongHistories, kept, newEnd);
+        span, sheetKey, some, Arrays.copyOf(rows, count), isDense, hasLongHistories, kept, newEnd);
   }
 }

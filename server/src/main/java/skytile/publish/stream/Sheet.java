@@ -21,8 +21,12 @@ import skytile.owner.Heads;
  * heads, with the rows that each of the node's filters passes. Any thread may use it.
  */
 final class Sheet {
-  /** Equal keys name the same alerts in the same rows, whichever replicas listed them. */
-  record Key(Span.Key span, int index) {}
+  /**
+   * Equal keys name the same alerts in the same rows, even if two listings should differ.
+   *
+   * @param digest of its rows' ids, in order
+   */
+  record Key(Span.Key span, int index, long digest) {}
 
   static final int KEY_BYTES = 20;
 

@@ -135,7 +135,7 @@ final class Sheets {
   /** Ends when the sheet has entered a cache. It may be gone by the time that the caller looks. */
   CompletableFuture<?> load(
       Span span, Outline outline, int index, boolean needsHeads, Asker asker) {
-    Kind kind = new Kind(new Sheet.Key(outline.span(), index), needsHeads);
+    Kind kind = new Kind(outline.key(index), needsHeads);
     if (find(kind.sheet, needsHeads).isPresent()) {
       return CompletableFuture.completedFuture(null);
     }

@@ -1,6 +1,7 @@
 package skytile.publish.stream;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -54,6 +55,31 @@ class OutlineTest {
         }
       }
       assertThat(next).isEqualTo(rows.size());
+    }
+  }
+
+  @Test
+  void aListingThatLacksOrChangesAnyRowHasAnotherKeyAndCannotStandIn() {
+    for (int seed = 0; seed < 300; seed++) {
+      Random random = new Random(seed);
+      List<Row> rows = randomRows(random);
+      if (rows.size() < 2) {
+        continue;
+      }
+      Outline outline = new Outline(SPAN, of(rows), random.nextInt(1, 100), false, false, 0);
+      int at = random.nextInt(rows.size());
+      Row gone = rows.remove(at);
+      if (seed % 3 > 0) {
+        rows.add(at, new Row(gone.objectId + seed % 3 - 1, gone.alertId + 2 - seed % 3, 0));
+      }
+      int sheet = outline.sheetAt(StreamPoint.at(gone.objectId, gone.alertId));
+      Outline other =
+          new Outline(SPAN, of(rows), Math.ceilDiv(rows.size(), outline.sheets()), false, false, 0);
+
+      assertThatThrownBy(() -> outline.cut(sheet, of(rows)), "seed %d", seed)
+          .hasMessageContaining("the same rows");
+      assertThat(IntStream.range(0, other.sheets()).mapToObj(other::key))
+          .doesNotContain(outline.key(sheet));
     }
   }
 

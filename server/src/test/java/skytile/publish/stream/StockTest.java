@@ -178,6 +178,20 @@ class StockTest {
     assertThat(again.ready()).isCompleted();
   }
 
+  @Test
+  void listingsThatDifferInTheMiddleOfARunShareNoChunk() {
+    Stock stock = stock(100, 4);
+    Stock.Order first = stock.order(listed(1, 2, 4), 0, true, CHUNK_BYTES, 1);
+    Stock.Order second = stock.order(listed(1, 3, 4), 0, true, CHUNK_BYTES, 1);
+    while (!pending.isEmpty()) {
+      deliver(0);
+    }
+
+    assertThat(first.open() && second.open()).isTrue();
+    assertThat(first.run(0, 3).chunk().alertId(1)).isEqualTo(Ids.alertId(1, 2));
+    assertThat(second.run(0, 3).chunk().alertId(1)).isEqualTo(Ids.alertId(1, 3));
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
   void readersThatPauseAndLetGoAtRandomAllGetTheirAlerts(int seed) {
@@ -288,8 +302,17 @@ class StockTest {
     Arrays.fill(curveBytes, ALERT_BYTES - Recipe.of(Recipe.NEWEST).schema().maxHeadBytes());
     long[] ids = IntStream.of(rows).mapToLong(row -> Ids.alertId(1, row)).toArray();
     AlertKeys keys = new AlertKeys(ids, ids, curveBytes);
-    return new Pick(
-        SPAN, sheet, keys, rows, rows.length == ROWS, true, null, StreamPoint.startOf(2));
+    var key = new Sheet.Key(SPAN.key(), sheet, 0);
+    return new Pick(SPAN, key, keys, rows, rows.length == ROWS, true, null, StreamPoint.startOf(2));
+  }
+
+  /** All of a span's only sheet, as a replica listed it. */
+  private static Pick listed(int... numbers) {
+    long[] ids = IntStream.of(numbers).mapToLong(it -> Ids.alertId(1, it)).toArray();
+    AlertKeys keys = new AlertKeys(ids, ids, new int[ids.length]);
+    Outline outline = new Outline(SPAN.key(), keys, ROWS, false, false, 0);
+    int[] rows = IntStream.range(0, ids.length).toArray();
+    return new Pick(SPAN, outline.key(0), keys, rows, true, false, null, outline.endOf(0));
   }
 
   private static List<Integer> range(int from, int to) {
