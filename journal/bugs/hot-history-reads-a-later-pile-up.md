@@ -7,4 +7,6 @@ A smaller pile-up only pushed the other hot histories out. No release had this.
 
 **The fix.** `Histories` reads ahead only if the whole tail is within 64 KiB. What the alert itself needs is bounded, since a very long history is sent in pages.
 
+A hot history now reads nothing, and learns only from heads, of which it keeps at most 64 waiting. A later pile-up enters it only as the history of an alert that is short enough to be held.
+
 **The test** is `HotHistoriesTest.aStreamThatLagsDoesNotReadALaterPileUpIntoMemory`.

@@ -126,6 +126,10 @@ public final class HotHistories {
         freeIfUnheld(history);
         continue;
       }
+      if (history.isSpoilt()) {
+        drop(byObject.remove(objectIds[at]));
+        continue;
+      }
       count(history, history.memoryBytes());
       if (wereUsed) {
         byObject.getAndMoveToLast(objectIds[at]).lastUse = ++uses;

@@ -1,9 +1,11 @@
 package skytile.owner;
 
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import skytile.alert.LightAlert;
@@ -19,6 +21,8 @@ import skytile.world.Invariants;
  * <p>It begins as the history of a whole alert, and then grows from heads alone, in whatever order
  * they come. Each head has its own detection, which waits until a later head's count shows that
  * none is missing: so many different detections of earlier exposures can only be all of them.
+ *
+ * <p>If a head contradicts it, or a step fails in any other way, it is spoilt and serves nobody.
  */
 final class HotHistory {
   /** What it takes of the heap, and what each page does. */
@@ -37,6 +41,11 @@ final class HotHistory {
 
   /** The id of the last record of each page but the last. */
   private final LongArrayList lastIds = new LongArrayList();
+
+  /** How many records lie before each page. */
+  private final IntArrayList countsBefore = new IntArrayList();
+
+  private volatile boolean isSpoilt;
 
   private long lastId;
   private int count;
@@ -75,6 +84,27 @@ final class HotHistory {
    *     history
    */
   synchronized byte @Nullable [] follow(LightAlert head, long alertId) {
+    boolean isWhole = unlessSpoilt(() -> learn(head, alertId)) && count >= head.historyLength();
+    return isWhole && head.hasList(withdrawnList) ? withdrawnList : null;
+  }
+
+  /** Says whether it took the step. One that fails spoils it. */
+  private boolean unlessSpoilt(Runnable step) {
+    boolean isDone = false;
+    try {
+      if (!isSpoilt) {
+        step.run();
+        isDone = true;
+      }
+    } finally {
+      if (!isDone) {
+        isSpoilt = true;
+      }
+    }
+    return isDone;
+  }
+
+  private void learn(LightAlert head, long alertId) {
     int wanted = head.historyLength();
     if (count < wanted) {
       takeWaiting(wanted - count, Ids.exposureOf(alertId));
@@ -82,7 +112,6 @@ final class HotHistory {
     if (alertId > lastId) {
       addWaiting(head, alertId);
     }
-    return count >= wanted && head.hasList(withdrawnList) ? withdrawnList : null;
   }
 
   private void takeWaiting(int lacking, long exposureId) {
@@ -127,17 +156,39 @@ final class HotHistory {
    * @param room at least as long as that
    */
   synchronized void take(LightAlert head, long alertId, ByteBuffer whole, byte[] room) {
+    boolean _ = unlessSpoilt(() -> learn(head, alertId, whole, room));
+  }
+
+  private void learn(LightAlert head, long alertId, ByteBuffer whole, byte[] room) {
     byte[] list = head.listIn(whole);
     withdrawnList = list.length > withdrawnList.length ? list : withdrawnList;
     if (count < head.historyLength()) {
       ByteBuffer records = head.recordsIn(whole, list);
+      Invariants.check(begins(records, room), "a history begins with the earlier ones");
       int added = records.remaining() - length;
       records.get(length, room, 0, added);
       append(room, added);
-      Invariants.check(count == head.historyLength(), "a history begins with the earlier ones");
+      Invariants.check(count == head.historyLength(), "a history is as long as its head says");
     }
-    var _ = follow(head, alertId);
+    learn(head, alertId);
     weigh();
+  }
+
+  private boolean begins(ByteBuffer records, byte[] room) {
+    if (length > records.remaining()) {
+      return false;
+    }
+    records.get(0, room, 0, length);
+    byte[] own = new byte[Pages.BYTES];
+    int at = 0;
+    for (Pages.Page page : pages) {
+      page.copy(ByteBuffer.wrap(own));
+      if (!Arrays.equals(own, 0, page.length(), room, at, at + page.length())) {
+        return false;
+      }
+      at += page.length();
+    }
+    return true;
   }
 
   /** The records follow those that it has. */
@@ -166,6 +217,7 @@ final class HotHistory {
 
   private void turnPage() {
     pages.add(memory.take());
+    countsBefore.add(count);
     if (pages.size() > 1) {
       lastIds.add(lastId);
     }
@@ -182,19 +234,36 @@ final class HotHistory {
     System.arraycopy(waiting, end, waiting, 0, waitingLength);
   }
 
-  /** Appends the history of an alert of this exposure. */
-  synchronized void write(long exposureId, ByteBuffer out) {
+  /** Appends the history of a head of this exposure. */
+  synchronized void write(LightAlert head, long exposureId, ByteBuffer out) {
+    Runnable step =
+        () ->
+            Invariants.check(
+                writeBefore(exposureId, out) == head.historyLength(),
+                "a history is as long as its head says");
+    Invariants.check(unlessSpoilt(step), "a history is sent only while it is sound and held");
+  }
+
+  /** Says how many records it wrote. */
+  private int writeBefore(long exposureId, ByteBuffer out) {
     long throughId = Ids.lastOf(exposureId - 1);
     for (int at = 0; at < pages.size(); at++) {
       Pages.Page page = pages.get(at);
       if (lastId > throughId && (at == lastIds.size() || lastIds.getLong(at) > throughId)) {
         byte[] records = new byte[page.length()];
         page.copy(ByteBuffer.wrap(records));
-        out.put(records, 0, layout.endOf(exposureId - 1, records, 0, records.length));
-        return;
+        int written = countsBefore.getInt(at);
+        int end = 0;
+        for (var record = layout.reader(records); record.next() && record.id() <= throughId; ) {
+          end = record.end();
+          written++;
+        }
+        out.put(records, 0, end);
+        return written;
       }
       page.copy(out);
     }
+    return count;
   }
 
   private void weigh() {
@@ -209,7 +278,13 @@ final class HotHistory {
     return memoryBytes;
   }
 
+  boolean isSpoilt() {
+    return isSpoilt;
+  }
+
   synchronized void free() {
+    isSpoilt = true;
     pages.forEach(Pages.Page::free);
+    pages.clear();
   }
 }

@@ -39,6 +39,15 @@ final class HotRows {
     keys = heads.keys();
     lists = new byte[heads.size()][];
     held = cache.hold(keys.objectIds(), heads.recipe().schema().history());
+    try {
+      follow();
+    } catch (RuntimeException | OutOfMemoryError failure) {
+      release(/* wereUsed= */ false);
+      throw failure;
+    }
+  }
+
+  private void follow() {
     for (int row = 0; row < held.length; row++) {
       HotHistory history = held[row];
       if (history != null && heads.alert(row).isJoinable()) {
@@ -62,7 +71,7 @@ final class HotRows {
     HotHistory history = Objects.requireNonNull(held[row]);
     LightAlert head = heads.alert(row);
     ByteBuffer alert = out.begin(head.mostWholeBytes());
-    head.writeWith(list, () -> history.write(keys.exposureId(row), alert), alert);
+    head.writeWith(list, () -> history.write(head, keys.exposureId(row), alert), alert);
     out.end();
   }
 

@@ -238,7 +238,7 @@ public final class TileOwners {
       CompletableFuture<BuiltAlerts> built =
           orders.shards().isEmpty()
               ? CompletableFuture.completedFuture(List.<Built>of()).thenApply(orders::alerts)
-              : fromNearest().thenApplyAsync(orders::alerts, finisher);
+              : Futures.attempt(this::fromNearest).thenApplyAsync(orders::alerts, finisher);
       if (hot != null) {
         Futures.whenDone(built, () -> hot.release(/* wereUsed= */ true));
       }

@@ -1,6 +1,7 @@
 package skytile.owner;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -24,6 +25,8 @@ import skytile.exposure.RandomColumns;
 import skytile.exposure.Withdrawals;
 import skytile.exposure.Withdrawals.Withdrawal;
 import skytile.owner.AlertSource.Built;
+import skytile.store.shard.CorruptData;
+import skytile.world.Invariants;
 import skytile.world.SimulatedDisk;
 
 class HotHistoriesTest {
@@ -37,14 +40,23 @@ class HotHistoriesTest {
 
     /** Checks its alerts against a walk, and says how many of them a replica had to build. */
     int build(HotHistories cache) {
-      HotRows hot = new HotRows(cache, heads());
-      ShardOrders orders = new ShardOrders(rows, hot, ONE_SHARD);
-      List<Built> answers =
-          orders.shards().stream()
-              .map(it -> new Built(it, walk(rows.select(orders.rowsOf(it)))))
-              .toList();
-      AlertBytes built = orders.alerts(answers).bytes();
-      hot.release(true);
+      return build(cache, heads());
+    }
+
+    int build(HotHistories cache, Heads heads) {
+      HotRows hot = new HotRows(cache, heads);
+      List<Built> answers;
+      AlertBytes built;
+      try {
+        ShardOrders orders = new ShardOrders(rows, hot, ONE_SHARD);
+        answers =
+            orders.shards().stream()
+                .map(it -> new Built(it, walk(rows.select(orders.rowsOf(it)))))
+                .toList();
+        built = orders.alerts(answers).bytes();
+      } finally {
+        hot.release(true);
+      }
       Alerts walked = walk(rows);
       for (int row = 0; row < rows.size(); row++) {
         assertThat(Arrays.mismatch(built.bytes(row), walked.bytes(row))).isEqualTo(-1);
@@ -119,6 +131,121 @@ class HotHistoriesTest {
         new HotRows(cache, chunk.heads()).release(false);
       }
     }
+  }
+
+  @Test
+  void aHotHistoryReadsNothingAndOutlivesRowsThatItsShardDropsAndAppliesAgain() {
+    HotHistories cache = new HotHistories(1 << 20);
+    StaredShard shard = stare(new SimulatedDisk(1), 1, 20);
+    shard.store.flush();
+    warm(shard, cache, 10);
+    assertThat(shard.store.dropUnflushed().applied()).isEqualTo(20);
+
+    StaredShard again = stare(new SimulatedDisk(2), 1, 31);
+    for (long id = 15; id <= 31; id++) {
+      assertThat(chunk(again, id).build(cache)).isZero();
+    }
+  }
+
+  /** A node restarts before it meets another history, so this stands for a bug. */
+  @Test
+  void oneThatAHeadContradictsFailsOnceAndIsThenGone() {
+    int contradicted = 0;
+    for (int seed = 2; seed < 30; seed++) {
+      HotHistories cache = new HotHistories(1 << 20);
+      StaredShard first = stare(new SimulatedDisk(1), 1, 20);
+      warm(first, cache, 10);
+      StaredShard other = stare(new SimulatedDisk(2), seed, 40);
+      long id = seed % 2 == 0 ? 25 : 40;
+      for (long object : other.alerts(id, id).objects()) {
+        if (id == 40 || earlier(first, object, id) != earlier(other, object, id)) {
+          AlertKeys all = other.alerts(id, id);
+          Chunk one = new Chunk(other.reading(), all.where(row -> all.objectIds()[row] == object));
+          assertThatThrownBy(() -> one.build(cache), "seed %d", seed)
+              .isInstanceOf(Invariants.Broken.class);
+          assertThat(one.build(cache)).isPositive();
+          contradicted++;
+        }
+      }
+      cache.clear();
+      assertThat(cache.borrowedBytes()).as("what holds keep alive").isZero();
+    }
+    assertThat(contradicted).isGreaterThan(100);
+  }
+
+  @Test
+  void damageInAHistoryIsNeitherServedNorKept() {
+    HotHistories cache = new HotHistories(1 << 20);
+    SimulatedDisk disk = new SimulatedDisk(1);
+    StaredShard shard = stare(disk, 1, 20);
+    warm(shard, cache, 10);
+    visit(shard, 10);
+    shard.flushAndMerge();
+    Chunk afterGap = chunk(shard, 40);
+    Heads heads = chunk(stare(new SimulatedDisk(2), 1, 40), 40).heads();
+    String run = disk.list().stream().filter(it -> it.endsWith(".run")).toList().getLast();
+
+    disk.flipBit(run, 8 * 100);
+    assertThatThrownBy(() -> afterGap.build(cache, heads)).isInstanceOf(CorruptData.class);
+    disk.flipBit(run, 8 * 100);
+    assertThat(afterGap.build(cache)).isEqualTo(heads.size());
+    assertThat(afterGap.build(cache)).isZero();
+  }
+
+  @Test
+  void aStreamThatLagsDoesNotReadALaterPileUpIntoMemory() {
+    HotHistories cache = new HotHistories(64 << 20);
+    StaredShard shard = stare(new SimulatedDisk(1), 1, 20);
+    warm(shard, cache, 10);
+    long before = cache.memoryBytes();
+    shard.pile = 300;
+    for (long id = 31; id <= 36; id++) {
+      visit(shard, 1);
+      new HotRows(cache, chunk(shard, id).heads()).release(false);
+    }
+
+    assertThat(chunk(shard, 30).build(cache)).isZero();
+    assertThat(cache.memoryBytes()).isLessThan(before + 2 * Pages.BYTES);
+  }
+
+  @Test
+  void oneThatWasFreedWritesNothingOfItsPagesNextOwner() {
+    HotHistories cache = new HotHistories(1 << 20);
+    StaredShard shard = stare(new SimulatedDisk(1), 1, 20);
+    warm(shard, cache, 10);
+    HotRows releasedTooSoon = new HotRows(cache, chunk(shard, 30).heads());
+    releasedTooSoon.release(true);
+    cache.clear();
+
+    assertThatThrownBy(() -> releasedTooSoon.write(0, new AlertBytes.Builder(1, 0)))
+        .isInstanceOf(Invariants.Broken.class);
+  }
+
+  private static long earlier(StaredShard shard, long object, long id) {
+    return LongStream.of(shard.alerts(1, id - 1).objectIds()).filter(it -> it == object).count();
+  }
+
+  private static StaredShard stare(SimulatedDisk disk, int seed, int visits) {
+    StaredShard shard = new StaredShard(disk, 8, seed);
+    visit(shard, visits);
+    return shard;
+  }
+
+  private static void visit(StaredShard shard, int visits) {
+    for (int visit = 0; visit < visits; visit++) {
+      shard.visit(60_000 + shard.store.applied() / 86_400.0, 15);
+    }
+  }
+
+  private static void warm(StaredShard shard, HotHistories cache, int visits) {
+    for (int visit = 0; visit < visits; visit++) {
+      visit(shard, 1);
+      chunk(shard, shard.store.applied()).build(cache);
+    }
+  }
+
+  private static Chunk chunk(StaredShard shard, long id) {
+    return new Chunk(shard.reading(), shard.alerts(id, id));
   }
 
   @Test

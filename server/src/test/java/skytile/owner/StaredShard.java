@@ -5,23 +5,31 @@ import java.util.List;
 import java.util.Random;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import skytile.alert.Alerts;
+import skytile.alert.Recipe;
+import skytile.coverage.LastLimits;
 import skytile.exposure.Band;
 import skytile.exposure.Exposure;
 import skytile.exposure.Ids;
 import skytile.exposure.Slice;
+import skytile.exposure.Withdrawals;
 import skytile.save.ledger.Lineage;
 import skytile.sky.Healpix;
 import skytile.store.shard.SegmentStore;
 import skytile.store.shard.ShardStore;
 import skytile.world.Disk;
+import skytile.world.SimulatedDisk;
 
 /** One shard of steady stars, which are visited again and again. */
-final class StaredShard {
+public final class StaredShard {
   final Random random;
   ShardStore store;
 
   /** May give each visit its extras. */
   UnaryOperator<Exposure> filling = UnaryOperator.identity();
+
+  /** How many more detections each visit has of the first star. */
+  int pile;
 
   private final int stars;
 
@@ -31,10 +39,21 @@ final class StaredShard {
     store = new SegmentStore(disk).open(0);
   }
 
+  /** All those of so many visits, by the newest recipe. */
+  public static Alerts wholeAlerts(int stars, int visits) {
+    StaredShard shard = new StaredShard(new SimulatedDisk(1), stars, 1);
+    IntStream.range(0, visits).forEach(visit -> shard.visit(60_000 + visit, 15));
+    return shard.reading().walk(shard.alerts(1, visits), true, false).orElseThrow();
+  }
+
+  Reading reading() {
+    return new Reading(store, Recipe.of(Recipe.NEWEST), LastLimits.NONE, Withdrawals.NONE);
+  }
+
   /** Appends a visit. One star in so many is missed, and as many have a twin or no flux. */
   long visit(double mjd, int oddEvery) {
     LongArrayList objects = new LongArrayList();
-    IntStream.range(0, stars)
+    IntStream.concat(IntStream.generate(() -> 0).limit(pile), IntStream.range(0, stars))
         .flatMap(it -> isOdd(oddEvery) ? IntStream.of(it, it) : IntStream.of(it))
         .filter(it -> it == 0 || !isOdd(oddEvery))
         .forEach(it -> objects.add(Healpix.index(Healpix.MAX_ORDER, 10, 5) + it * 100_000_000L));

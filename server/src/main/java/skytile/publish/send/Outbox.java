@@ -490,9 +490,13 @@ final class Outbox {
     }
   }
 
-  private synchronized void close() {
-    isClosed = true;
-    items.forEach(this::letGo);
-    memory.leave(this);
+  private void close() {
+    synchronized (writing) {
+      synchronized (this) {
+        isClosed = true;
+        items.forEach(this::letGo);
+        memory.leave(this);
+      }
+    }
   }
 }

@@ -100,7 +100,8 @@ final class Renderer {
       Cached cached = await(key, fresh);
       if (cached.equals(fresh)) {
         Futures.listen(
-            Futures.attempt(() -> start(format, history, helpers, block)),
+            // An error too must end the future, or all who come for this block would wait for ever.
+            completedFuture(block).thenCompose(it -> start(format, history, helpers, it)),
             made -> fresh.block.complete(count(made)),
             failure -> {
               forget(key);
@@ -167,11 +168,29 @@ final class Renderer {
 
   private Rendered asJson(JsonLines format, boolean history, OpenBlock block, byte[] avro) {
     Rendered made = new Rendered(block.count(), new SlabRanges(), new ArrayList<>());
-    if (format.hasMatches()) {
-      format.render(avro, 0, avro.length, histories, made.bytes);
-      return made;
-    }
     SlabRanges own = new SlabRanges();
+    try {
+      if (format.hasMatches()) {
+        format.render(avro, 0, avro.length, histories, made.bytes);
+      } else {
+        addLines(format, history, block, avro, own, made);
+      }
+      return made;
+    } catch (RuntimeException | OutOfMemoryError failure) {
+      free(made);
+      throw failure;
+    } finally {
+      own.release();
+    }
+  }
+
+  private void addLines(
+      JsonLines format,
+      boolean history,
+      OpenBlock block,
+      byte[] avro,
+      SlabRanges own,
+      Rendered made) {
     IntFunction<List<Range>> render =
         at -> {
           int start = own.length();
@@ -198,8 +217,6 @@ final class Renderer {
     }
     jsonBytes.increment(own.length());
     loan.raise(made.bytes.length() - own.length(), this::trim);
-    own.release();
-    return made;
   }
 
   /** Counts a block in, or with -1 out. A slab that holds lines of several counts once. */

@@ -90,19 +90,24 @@ public final class DecidedExposures {
     return Futures.on(loop, () -> await(Math.max(0, fromId - 1)));
   }
 
-  /** The next ones past an id, or none after a while. */
+  /**
+   * The next ones past an id, or none after a while. None is past the {@link #lineage}: what is
+   * built from them is cached by id, and {@link HistoryCheck} restarts a node only for the loss of
+   * what its lineage has.
+   */
   public CompletableFuture<List<DecidedExposure>> await(long after) {
-    if (after < keptAfter) {
-      return ask(after);
-    }
     return watch
         .until(() -> last() > after, Timeouts.LATE)
         .thenCompose(
             _ ->
-                after < keptAfter
-                    ? ask(after)
+                after < Math.min(keptAfter, last())
+                    ? ask(after).thenApply(this::known)
                     : CompletableFuture.completedFuture(
                         List.copyOf(recent.tailMap(after, false).values())));
+  }
+
+  private List<DecidedExposure> known(List<DecidedExposure> page) {
+    return page.stream().takeWhile(it -> it.id() <= last()).toList();
   }
 
   private CompletableFuture<List<DecidedExposure>> ask(long after) {

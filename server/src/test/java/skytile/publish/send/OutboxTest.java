@@ -6,11 +6,15 @@ import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import skytile.buffer.SlabRanges;
 
 class OutboxTest {
   private static final Duration PATIENCE = Duration.ofSeconds(20);
@@ -68,6 +72,38 @@ class OutboxTest {
     @Override
     public CompletableFuture<Void> closed() {
       return closed;
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBlockStaysAliveWhileTheKernelReadsItThoughItIsDroppedOrClosed(boolean closes)
+      throws InterruptedException {
+    try (ExecutorService thread = Executors.newSingleThreadExecutor()) {
+      HeldSocket socket = new HeldSocket(thread);
+      SendMemory memory = new SendMemory(1 << 20);
+      Turns turns = new Turns(() -> 0, 1000, Duration.ZERO);
+      Outbox outbox = new Outbox(socket, memory, turns, () -> 0, () -> {});
+      var format = new AvroContainer("null", false, false);
+      var block = new Unsent.Block(format, 1, 1, 1);
+      var source = new OpenBlock(format, Optional.empty());
+      Thread other = new Thread(closes ? socket::end : outbox::drop);
+      try {
+        outbox.add(block, source);
+        outbox.fill(block, source, SlabRanges.copyOf(new byte[] {7, 8, 9}));
+        outbox.flush();
+        assertThat(socket.isWriting).succeedsWithin(PATIENCE);
+        other.start();
+        while (other.isAlive() && other.getState() != Thread.State.BLOCKED) {
+          Thread.sleep(1);
+        }
+
+        assertThat(memory.unsentBytes()).isPositive();
+      } finally {
+        socket.letGo.complete(null);
+      }
+      other.join();
+      assertThat(memory.unsentBytes()).isZero();
     }
   }
 
