@@ -302,11 +302,9 @@ public final class AlertSource {
       if (longest > ShardStore.HELD_CURVE_BYTES) {
         return longCurves.read(longest, pool, () -> read(order, pool, work));
       }
-      if (request.history()) {
-        return read(order, crew, work);
-      }
-      return inTurn(
-              order, () -> read(order, crew, (_, reading) -> unlessLong(order, reading, work)))
+      Supplier<CompletableFuture<Supplier<CompletableFuture<Optional<Built>>>>> attempt =
+          () -> read(order, crew, (_, reading) -> unlessLong(order, reading, work));
+      return (request.history() ? attempt.get() : inTurn(order, attempt))
           .thenCompose(Supplier::get);
     }
 
@@ -314,7 +312,7 @@ public final class AlertSource {
     private Supplier<CompletableFuture<Optional<Built>>> unlessLong(
         Order order, Reading reading, BiFunction<Order, Reading, Optional<Built>> work) {
       try {
-        Optional<Built> built = work.apply(order, reading);
+        Optional<Built> built = work.apply(order, reading.withoutPages());
         return () -> CompletableFuture.completedFuture(built);
       } catch (Reading.TooLong found) {
         return () -> build(new Order(order.shard(), order.rows().withLengths(found.bytes)));

@@ -119,11 +119,15 @@ final class Owner {
         all.where(
             row ->
                 lengths[row] >= LEAST_PRIMED_BYTES && lengths[row] <= ShardStore.HELD_CURVE_BYTES);
-    boolean isCheap = rows.size() > 0 && reading.isCached(rows);
-    if (isCheap) {
-      var _ = heads(shard, reading, rows);
+    if (rows.size() == 0 || !reading.isCached(rows)) {
+      return false;
     }
-    return isCheap;
+    try {
+      var _ = heads(shard, reading.withoutPages(), rows);
+      return true;
+    } catch (Reading.TooLong wide) {
+      return false;
+    }
   }
 
   /**

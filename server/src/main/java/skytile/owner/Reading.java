@@ -16,8 +16,11 @@ import skytile.store.shard.ShardStore;
 /**
  * One thread's reading of a shard for alerts, with all that they are a function of. A call with
  * {@code onlyIfCached} does nothing if the light curves would have to come from the disk.
+ *
+ * @param mayPage if not, a walk throws {@link TooLong} at a curve that would be read in pages
  */
-record Reading(ShardStore store, Recipe recipe, LastLimits limits, Withdrawals withdrawals) {
+record Reading(
+    ShardStore store, Recipe recipe, LastLimits limits, Withdrawals withdrawals, boolean mayPage) {
   /** Making a state costs a few walks. */
   private static final int ALERTS_FOR_A_STATE = 4;
 
@@ -33,6 +36,18 @@ record Reading(ShardStore store, Recipe recipe, LastLimits limits, Withdrawals w
     }
   }
 
+  Reading(ShardStore store, Recipe recipe, LastLimits limits, Withdrawals withdrawals) {
+    this(store, recipe, limits, withdrawals, true);
+  }
+
+  /**
+   * For work that has no turn among the {@link LongCurves}. A listing cannot tell who needs one: it
+   * may have no lengths, and never counts the columns that are not in histories.
+   */
+  Reading withoutPages() {
+    return new Reading(store, recipe, limits, withdrawals, false);
+  }
+
   /** Builds alerts in one pass over their light curves. */
   Optional<Alerts> walk(AlertKeys rows, boolean history, boolean onlyIfCached) {
     return read(
@@ -43,21 +58,12 @@ record Reading(ShardStore store, Recipe recipe, LastLimits limits, Withdrawals w
             recipe.build(rows.objectIds(), rows.alertIds(), curves, limits, withdrawals, history));
   }
 
-  /**
-   * The same for light alerts, and their objects' states.
-   *
-   * @throws TooLong if the rows were not measured, and a curve would be read in pages
-   */
+  /** The same for light alerts, and their objects' states. */
   Alerts walk(AlertKeys rows, ObjectState.@Nullable Keeper keeper) {
     Function<OpenCurves, Alerts> build =
-        curves -> {
-          if (curves.longestBytes() > ShardStore.HELD_CURVE_BYTES
-              && rows.longestCurveBytes() == 0) {
-            throw new TooLong(curves.longestBytes());
-          }
-          return recipe.buildLight(
-              rows.objectIds(), rows.alertIds(), curves, limits, withdrawals, keeper);
-        };
+        curves ->
+            recipe.buildLight(
+                rows.objectIds(), rows.alertIds(), curves, limits, withdrawals, keeper);
     return read(rows, false, false, build).orElseThrow();
   }
 
@@ -103,6 +109,10 @@ record Reading(ShardStore store, Recipe recipe, LastLimits limits, Withdrawals w
         return Optional.empty();
       }
       try (OpenCurves curves = found.open(new ExtrasWanted(rows.exposureId(0), history))) {
+        long pagedBytes = mayPage ? 0 : curves.longestPagedBytes();
+        if (pagedBytes > 0) {
+          throw new TooLong(pagedBytes);
+        }
         return Optional.of(use.apply(curves));
       }
     }

@@ -135,18 +135,21 @@ public final class Screener {
     private CompletableFuture<Optional<AlertKeys>> step(int shard, ShardScan scan) {
       int longest = scan.nextCurveBytes();
       return longest > ShardStore.HELD_CURVE_BYTES
-          ? longCurves.read(longest, queries, () -> stepNow(shard, scan))
-          : stepNow(shard, scan);
+          ? longCurves.read(longest, queries, () -> stepNow(shard, scan, true))
+          : stepNow(shard, scan, false);
     }
 
-    private CompletableFuture<Optional<AlertKeys>> stepNow(int shard, ShardScan scan) {
+    private CompletableFuture<Optional<AlertKeys>> stepNow(
+        int shard, ShardScan scan, boolean hasTurn) {
       return shards.readWithCoverage(
           shard,
           request.lastExposure(),
           asker,
           pool,
           (store, coverage) ->
-              scan.step(new Reading(store, recipe, coverage.lastLimits(), coverage.withdrawals())));
+              scan.step(
+                  new Reading(
+                      store, recipe, coverage.lastLimits(), coverage.withdrawals(), hasTurn)));
     }
   }
 }

@@ -71,6 +71,9 @@ final class ShardScan {
   private final Rows passed = new Rows();
   private AlertKeys candidates = AlertKeys.NONE;
 
+  /** What the next candidates turned out to need, with their declared columns; or 0. */
+  private int pagedBytes;
+
   private static final class Rows {
     final LongArrayList objectIds = new LongArrayList();
     final LongArrayList alertIds = new LongArrayList();
@@ -108,7 +111,8 @@ final class ShardScan {
 
   /** The length of the longest light curve that the next step will walk. */
   int nextCurveBytes() {
-    return Arrays.stream(candidates.curveBytes(), 0, nextCandidates()).max().orElse(0);
+    return Arrays.stream(candidates.curveBytes(), 0, nextCandidates())
+        .reduce(pagedBytes, Math::max);
   }
 
   /** Does some of the work. The last step gives the alerts. */
@@ -202,9 +206,17 @@ final class ShardScan {
   }
 
   private void walkSome(Reading reading) {
+    AlertKeys all = candidates;
     AlertKeys some = takeCandidates().sorted();
-
-    byte[] heads = reading.walkWithoutLimits(some).heads();
+    byte[] heads;
+    try {
+      heads = reading.walkWithoutLimits(some).heads();
+      pagedBytes = 0;
+    } catch (Reading.TooLong found) {
+      candidates = all;
+      pagedBytes = found.bytes;
+      return;
+    }
     var columns = AlertColumns.decode(reading.recipe().schema(), heads, some.size(), fields);
     filter.mayPass(columns, WALKED).stream()
         .forEach(row -> passed.add(some.objectIds()[row], some.alertIds()[row]));

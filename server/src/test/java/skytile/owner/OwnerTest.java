@@ -255,7 +255,11 @@ class OwnerTest {
     StaredShard shard = aged(1, 100_020);
     Owner owner = owner(new HotObjects(1 << 20, () -> nowNanos), 0);
     assertThatThrownBy(
-            () -> owner.heads(0, reading(shard, 3), shard.alerts(100_001, 100_001).withLengths(0)))
+            () ->
+                owner.heads(
+                    0,
+                    reading(shard, 3).withoutPages(),
+                    shard.alerts(100_001, 100_001).withLengths(0)))
         .isInstanceOf(Reading.TooLong.class);
     for (long exposure = 100_001; exposure < 100_020; exposure++) {
       owner.heads(0, reading(shard, 3), shard.alerts(exposure, exposure));

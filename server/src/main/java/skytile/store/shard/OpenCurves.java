@@ -3,7 +3,6 @@ package skytile.store.shard;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import org.apache.commons.lang3.math.NumberUtils;
 import skytile.exposure.Curve;
 import skytile.exposure.CurveSource;
 import skytile.exposure.DetectionCodec;
@@ -39,6 +38,9 @@ public final class OpenCurves implements CurveSource, AutoCloseable {
   /** At least each part's length. */
   private final long[] partBytes;
 
+  /** Each is 0 until it has been worked out. */
+  private final long[] heldBytes;
+
   private List<Layer.Piece> window = List.of();
   private int windowStart;
 
@@ -48,6 +50,7 @@ public final class OpenCurves implements CurveSource, AutoCloseable {
     this.extras = extras;
     placesBefore = new int[parts.size() + 1];
     partBytes = new long[parts.size()];
+    heldBytes = new long[parts.size()];
     for (int at = 0; at < parts.size(); at++) {
       placesBefore[at + 1] = placesBefore[at] + parts.get(at).endPlace - parts.get(at).firstPlace;
       partBytes[at] = recordBytes(parts.get(at));
@@ -68,9 +71,13 @@ public final class OpenCurves implements CurveSource, AutoCloseable {
     return partBytes[index];
   }
 
-  /** At least the length of the longest. */
-  public long longestBytes() {
-    return partBytes.length == 0 ? 0 : NumberUtils.max(partBytes);
+  /** About the length of the longest that {@link #read} gives in pages, or 0 if there is none. */
+  public long longestPagedBytes() {
+    long longest = 0;
+    for (int index = 0; index < parts.size(); index++) {
+      longest = Math.max(longest, heldBytes(index));
+    }
+    return longest > ShardStore.HELD_CURVE_BYTES ? longest : 0;
   }
 
   int pieces(int index) {
@@ -89,7 +96,7 @@ public final class OpenCurves implements CurveSource, AutoCloseable {
   @Override
   public Optional<PagedCurve> read(int index, Curve into) {
     Part part = parts.get(index);
-    if (isTooLong(part, partBytes[index])) {
+    if (heldBytes(index) > ShardStore.HELD_CURVE_BYTES) {
       return Optional.of(found.inPages(part.object, extras));
     }
     for (int place = part.firstPlace; place < part.endPlace; place++) {
@@ -98,8 +105,13 @@ public final class OpenCurves implements CurveSource, AutoCloseable {
     return Optional.empty();
   }
 
-  private boolean isTooLong(Part part, long recordBytes) {
-    long bytes = recordBytes;
+  /** What reading a curve takes. Its extras count only where they could make it too long. */
+  private long heldBytes(int index) {
+    if (heldBytes[index] > 0) {
+      return heldBytes[index];
+    }
+    Part part = parts.get(index);
+    long bytes = partBytes[index];
     long mostExtras = bytes / DetectionCodec.MIN_BYTES * ExtraCells.MAX_ROW_BYTES;
     if (bytes <= ShardStore.HELD_CURVE_BYTES && bytes + mostExtras > ShardStore.HELD_CURVE_BYTES) {
       Fetch neverRead = new Fetch();
@@ -107,7 +119,8 @@ public final class OpenCurves implements CurveSource, AutoCloseable {
         bytes += found.place(place).ask(neverRead, extras).extraBytes();
       }
     }
-    return bytes > ShardStore.HELD_CURVE_BYTES;
+    heldBytes[index] = bytes;
+    return bytes;
   }
 
   /** Writes a curve up to an exposure, as Avro records of the core columns. */
