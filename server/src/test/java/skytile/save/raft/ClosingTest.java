@@ -7,7 +7,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.apache.ratis.server.raftlog.RaftLogBase;
 import org.apache.ratis.util.AutoCloseableLock;
@@ -94,30 +93,29 @@ class ClosingTest {
       RaftLogBase log = (RaftLogBase) session.log();
       RatisInternals.stopEviction(log);
       AutoCloseableLock lock;
-      synchronized (session.context().listenerCalls()) {
-        for (int i = 0; i < 5; i++) {
-          var _ = voters.append(node, "e" + i, 100);
+      synchronized (session) {
+        synchronized (session.context().listenerCalls()) {
+          for (int i = 0; i < 5; i++) {
+            var _ = voters.append(node, "e" + i, 100);
+          }
+          voters.await("the commits", () -> log.getLastCommittedIndex() >= saved + 5);
+          session.end("the test says so");
+          voters.await("the close", () -> someThreadIsIn("ListenerCalls.following"));
+          lock = log.writeLock();
         }
-        voters.await("the commits", () -> log.getLastCommittedIndex() >= saved + 5);
-        session.end("the test says so");
-        voters.await("the close", () -> someThreadIsIn("ListenerCalls.following"));
-        lock = log.writeLock();
+        voters.await(
+            "the next entry's read",
+            () ->
+                someThreadIsIn(
+                    "StateMachineUpdater.applyLog",
+                    "SegmentedRaftLog.get",
+                    "RaftLogBase.readLock"));
+        log.close();
       }
       try (lock) {
-        // Now and then the close stops that thread before it reads, and goes on to the log.
-        BooleanSupplier isReading =
-            () -> someThreadIsIn("SegmentedRaftLog.get", "RaftLogBase.readLock");
-        BooleanSupplier hasStopped =
-            () ->
-                someThreadIsIn("SegmentedRaftLog.close")
-                    || !someThreadIsIn("StateMachineUpdater.applyLog");
         voters.await(
-            "the next entry's read", () -> isReading.getAsBoolean() || hasStopped.getAsBoolean());
-        if (!hasStopped.getAsBoolean()) {
-          log.close();
-          voters.await(
-              "the close to wait", () -> someThreadIsIn("StateMachineUpdater.stopAndJoin"));
-        }
+            "the close to wait",
+            () -> someThreadIsIn("StateMachineUpdater.stopAndJoin", "Thread.join"));
       }
 
       voters.assertNothingLost(0);
