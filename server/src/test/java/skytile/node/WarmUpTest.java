@@ -7,12 +7,14 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -71,8 +73,9 @@ class WarmUpTest {
   }
 
   /**
-   * Processor time hardly depends on what else the machine does. It is that of a new JVM with the
-   * optimizing compiler, since compiling is most of a node's rehearsal.
+   * Its processor time, and the time in which all its threads sleep, hardly depend on what else the
+   * machine does. They are those of a new JVM with the optimizing compiler, since compiling is most
+   * of a node's rehearsal.
    */
   @Test
   void itsWorkFitsIntoANodesLimit(@TempDir Path dir) throws Exception {
@@ -91,18 +94,45 @@ class WarmUpTest {
     Process rehearsal = jvm.start();
     List<String> said = rehearsal.inputReader().readAllLines();
     assertThat(rehearsal.waitFor()).as("%s", said).isZero();
-    assertThat(Duration.parse(Files.readString(dir.resolve("used"))))
-        .isLessThan(WarmUp.LIMIT.multipliedBy(CORES));
+    assertThat(Duration.parse(Files.readString(dir.resolve("needed")))).isLessThan(WarmUp.LIMIT);
   }
 
   static final class Alone {
+    private static final Duration LOOK = Duration.ofMillis(100);
+
     private Alone() {}
 
     static void main(String[] arguments) throws Exception {
       Path dir = Path.of(arguments[0]);
-      WarmUp.play(dir, PATIENCE, _ -> {});
+      FutureTask<Boolean> rehearsal =
+          new FutureTask<>(
+              () -> {
+                WarmUp.play(dir, PATIENCE, _ -> {});
+                return true;
+              });
+      Thread player = Thread.ofPlatform().start(rehearsal);
+      Duration slept = Duration.ZERO;
+      while (!player.join(LOOK)) {
+        slept = awakeThreads() > 1 ? slept : slept.plus(LOOK);
+      }
+      rehearsal.get();
       Duration used = ProcessHandle.current().info().totalCpuDuration().orElseThrow();
-      Files.writeString(dir.resolve("used"), used.toString());
+      Files.writeString(dir.resolve("needed"), used.dividedBy(CORES).plus(slept).toString());
+    }
+
+    /** The kernel counts a thread that waits for a core or the disk, where Java may not. */
+    private static int awakeThreads() throws IOException {
+      int awake = 0;
+      try (var threads = Files.newDirectoryStream(Path.of("/proc/self/task"))) {
+        for (Path thread : threads) {
+          try {
+            awake += Files.readString(thread.resolve("stat")).contains(") S ") ? 0 : 1;
+          } catch (IOException _) {
+            awake++; // It has only just ended.
+          }
+        }
+      }
+      return awake;
     }
   }
 

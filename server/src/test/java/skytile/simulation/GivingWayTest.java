@@ -46,7 +46,11 @@ class GivingWayTest {
       drill.site.links.narrowOutwards = drill.leader.member.id();
       drill.save(1);
       assertThat(drill.publishesWithin(1, 15)).isTrue();
-      drill.rest(1); // the heir may publish before it has had a report from the old leader
+      // The heir may publish before it has had a report from the old leader.
+      for (int tenth = 0; tenth < 10; tenth++) {
+        assertThat(drill.statusOf(drill.leader).reachable()).isFalse();
+        drill.site.timeline.rest(Duration.ofMillis(100));
+      }
       assertThat(drill.statusOf(drill.leader).waitingFor()).contains("fails to store decisions");
       assertThat(drill.statusOf(drill.leader).ready()).isTrue();
     }
