@@ -59,4 +59,4 @@ Nothing here needs the writer to be one for a topic. Ends, tails and the check o
 
 ## What stays
 
-A batch can still land after a gap, since Kafka's producer sends it again by itself. That halts, and is never unseen. Expired records cannot be judged.
+A batch can still land after a gap, since Kafka's producer sends it again by itself. That halts, and is never unseen. Release 4.1 [holds the batch back](kafka-no-batch-after-a-gap.md). Expired records cannot be judged.

@@ -60,13 +60,19 @@ final class Compiler {
   private record Compiled(Term term, int steps) {}
 
   private final WhereText text;
+  private final Reading reading;
   private final IdentityHashMap<Expression, Compiled> compiled = new IdentityHashMap<>();
   private int steps;
   private boolean hasRealRemainder;
   private int character = 1;
 
   Compiler(WhereText text) {
+    this(text, Reading.PRESENT);
+  }
+
+  Compiler(WhereText text, Reading reading) {
     this.text = text;
+    this.reading = reading;
   }
 
   Condition compile() {
@@ -104,7 +110,7 @@ final class Compiler {
       return known.term();
     }
     int stepsBefore = steps;
-    Term term = newTerm(node);
+    Term term = reading.value(newTerm(node));
     compiled.put(node, new Compiled(term, steps - stepsBefore));
     return term;
   }
@@ -162,7 +168,7 @@ final class Compiler {
     BigDecimal sign = BigDecimal.valueOf(signed.getSign() == '-' ? -1 : 1);
     return value instanceof Literal literal
         ? new Literal(literal.value().multiply(sign), literal.writtenWhole())
-        : Typing.arithmetic(Arithmetic.MULTIPLY, value, new Literal(sign, true));
+        : reading.arithmetic(Arithmetic.MULTIPLY, value, new Literal(sign, true));
   }
 
   private Term binary(BinaryExpression binary) {
@@ -195,7 +201,7 @@ final class Compiler {
         throw new BadInput("databases differ on which bit operator comes first. Add parentheses");
       }
     }
-    Term result = Typing.arithmetic(operator, left, right);
+    Term result = reading.arithmetic(operator, left, right);
     hasRealRemainder |= operator == Arithmetic.REMAINDER && result instanceof Real;
     return result;
   }
@@ -295,16 +301,17 @@ final class Compiler {
       case "sqrt" -> Functions.sqrt(only(arguments, "sqrt(value)"));
       case "log10" -> {
         spend(Functions.LOG_STEPS);
-        yield Functions.log10(only(arguments, "log10(value)"));
+        yield reading.log10(only(arguments, "log10(value)"));
       }
       case "power" -> {
         requireUsage(count == 2, "power(base, exponent)");
         spend(Arithmetic.POWER_STEPS);
-        yield Typing.arithmetic(Arithmetic.POWER, term(arguments.get(0)), term(arguments.get(1)));
+        yield reading.arithmetic(Arithmetic.POWER, term(arguments.get(0)), term(arguments.get(1)));
       }
-      case "least" -> Functions.fold(Arithmetic.LEAST, several(arguments, "least"));
-      case "greatest" -> Functions.fold(Arithmetic.GREATEST, several(arguments, "greatest"));
-      case "coalesce" -> Functions.coalesce(several(arguments, "coalesce"));
+      case "least" -> Functions.fold(reading, Arithmetic.LEAST, several(arguments, "least"));
+      case "greatest" ->
+          Functions.fold(reading, Arithmetic.GREATEST, several(arguments, "greatest"));
+      case "coalesce" -> Functions.coalesce(reading, several(arguments, "coalesce"));
       case "cone" -> {
         double[] values = constants(arguments, 3, "cone(ra, dec, arcsec)");
         yield Watchlist.cone(values[0], values[1], values[2]).condition;

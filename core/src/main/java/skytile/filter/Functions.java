@@ -23,26 +23,29 @@ final class Functions {
     return map("sqrt", 1, Typing.real(term), StrictMath::sqrt);
   }
 
-  static Term fold(Arithmetic operator, List<Term> terms) {
-    return terms.stream().reduce((a, b) -> Typing.arithmetic(operator, a, b)).orElseThrow();
+  static Term fold(Reading reading, Arithmetic operator, List<Term> terms) {
+    return terms.stream().reduce((a, b) -> reading.arithmetic(operator, a, b)).orElseThrow();
   }
 
   /** Of numbers, of bands or of conditions. */
-  static Term coalesce(List<Term> terms) {
+  static Term coalesce(Reading reading, List<Term> terms) {
     Term first = terms.getFirst();
     return switch (first) {
       case BandOfAlert _ ->
-          new BandOfAlert(coalesce(terms.stream().map(it -> Typing.facing(it, first)).toList()));
+          new BandOfAlert(
+              coalesce(reading, terms.stream().map(it -> Typing.facing(it, first)).toList()));
       case Condition _ ->
           Comparison.EQUAL.of(
               (Whole)
-                  coalesce(terms.stream().<Term>map(it -> Typing.condition(it).toWhole()).toList()),
+                  coalesce(
+                      reading,
+                      terms.stream().<Term>map(it -> Typing.condition(it).toWhole()).toList()),
               Whole.of(1));
-      default -> fold(Arithmetic.COALESCE, terms);
+      default -> fold(reading, Arithmetic.COALESCE, terms);
     };
   }
 
-  private static Real map(String name, int steps, Real real, DoubleUnaryOperator function) {
+  static Real map(String name, int steps, Real real, DoubleUnaryOperator function) {
     return new Real(
         Form.costing(steps, name, real.form()),
         real.values().andThen(values -> Arrays.stream(values).map(function).toArray()));

@@ -25,6 +25,7 @@ import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -144,7 +145,8 @@ final class KafkaRounds implements AutoCloseable {
     long due = written(BARE) + records.size();
     List<ProcessHandle> self = List.of(ProcessHandle.current());
     System.gc(); // or moving the records that were just read would slow it
-    try (Producer<byte[], byte[]> producer = kafka.alertProducer(consumer.assignment().size())) {
+    try (Producer<byte[], byte[]> producer =
+        new KafkaProducer<>(kafka.alertProperties(consumer.assignment().size()))) {
       producer.partitionsFor(BARE);
       ThreadTimes before = ThreadTimes.of(self);
       long startMillis = System.currentTimeMillis();

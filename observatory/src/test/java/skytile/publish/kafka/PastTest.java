@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.admin.Admin;
@@ -25,7 +26,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import skytile.exposure.Ids;
 
 /**
@@ -35,6 +38,7 @@ import skytile.exposure.Ids;
 @Timeout(120)
 class PastTest {
   private static final UUID CLUSTER = UUID.randomUUID();
+  private static final BiPredicate<String, Long> NOT_22 = (_, alertId) -> alertId != alertOf(22);
 
   enum Release {
     R3_0,
@@ -162,7 +166,7 @@ class PastTest {
   void anOldHoleHoldsUpNoNewAlertUntilItIsFoundAndThenHaltsTheTopic(Release release)
       throws Exception {
     String topic = "holed-" + release;
-    leaveWithout22(release, topic, topic);
+    store(release, topic, writeWithout22(topic, 3));
     try (TestWriter next = begin(topic)) {
       assertThat(next.position().completeThrough()).isEqualTo(3);
       next.streamThrough(4);
@@ -178,7 +182,7 @@ class PastTest {
   void anOldHoleInAFilteredTopicHaltsItUntilKafkaFromExcusesIt(Release release) throws Exception {
     String topic = "sifted-" + release;
     String setting = topic + ": snr >= 2";
-    leaveWithout22(release, topic, setting);
+    store(release, topic, writeWithout22(setting, 3));
     try (TestWriter next = begin(setting)) {
       next.streamThrough(3);
       assertThatThrownBy(next::awaitAudit).hasMessageContaining("lacks alert " + Ids.alertId(2, 2));
@@ -222,6 +226,107 @@ class PastTest {
     }
   }
 
+  /** The filter is narrowed under release 4.0, or in the upgrade from it. */
+  @ParameterizedTest
+  @CsvSource({"true,0", "false,0", "true,3"})
+  void aHoleFromBeforeAChangeOfFilterHaltsTheTopicUntilKafkaFromExcusesIt(
+      boolean isUnderRelease4, int expired) throws Exception {
+    String topic = "before-" + isUnderRelease4 + expired;
+    String narrow = topic + ": snr >= 2";
+    try (TestWriter old = begin(topic + ": snr >= 1")) {
+      old.selects = old.selects.and(NOT_22);
+      old.streamThrough(3);
+      TopicPosition last = old.position();
+      String id = Topic.parse(narrow).filterId();
+      store(Release.R4_0, topic, isUnderRelease4 ? last.withFilter(id, 4) : last);
+    }
+    expire(topic, expired);
+
+    try (TestWriter next = begin(narrow)) {
+      assertThatThrownBy(next::awaitAudit).hasMessageContaining("lacks alert " + alertOf(22));
+    }
+    assertThat(TestWriter.refusal(new TestWriter(settings(narrow)))).contains("at most 4");
+    try (TestWriter excused = ofSurvey(new TestWriter(settings(narrow, 4))).begin()) {
+      excused.awaitAudit();
+      excused.streamThrough(4);
+    }
+  }
+
+  /** After a tombstone no end in the position has passed the earlier filter's records. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFilterThatRelease4NarrowedLeavesNoHole(boolean hasTombstone) throws Exception {
+    String topic = "narrowed-" + hasTombstone;
+    String narrow = topic + ": snr >= 3";
+    try (TestWriter old = begin(topic + ": snr >= 2")) {
+      old.streamThrough(2);
+      store(Release.R4_0, topic, old.position().withFilter(Topic.parse(narrow).filterId(), 3));
+    }
+    if (hasTombstone) {
+      storeJson(topic, null);
+    }
+
+    try (TestWriter next = begin(narrow)) {
+      next.streamThrough(2);
+      assertThat(next.position().unchecked()).isNotNull();
+      next.awaitAudit();
+      next.streamThrough(3);
+    }
+    assertHolds(topic, 12L, 13L, 22L, 23L, 33L);
+  }
+
+  /** It lies before the position, or in what a killed leader has left past it. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void anAlertThatOnlyThisReleaseSelectsIsNoGapInWhatRelease4Wrote(int storedThrough)
+      throws Exception {
+    String topic = "reread-" + storedThrough;
+    String setting = topic + ": snr >= 2";
+    store(Release.R4_0, topic, writeWithout22(setting, storedThrough));
+
+    for (long through = 4; through <= 5; through++) {
+      try (TestWriter next = begin(setting)) {
+        next.selectedEarlier = NOT_22;
+        next.streamThrough(through);
+        next.awaitAudit();
+      }
+      storeJson(topic, null);
+    }
+    assertHolds(topic, 12L, 13L, 23L, 32L, 33L, 42L, 43L, 52L, 53L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void inThisReleasesRecordsSuchAnAlertIsOwedUnlessANodeOfRelease4HadAPart(boolean isMixed)
+      throws Exception {
+    String topic = "mixed-" + isMixed;
+    try (TestWriter first = begin(topic + ": snr >= 2")) {
+      first.hasEarlierNodes = isMixed;
+      first.selects = first.selects.and(NOT_22);
+      first.streamThrough(3);
+    }
+    storeJson(topic, null);
+
+    try (TestWriter next = begin(topic + ": snr >= 2")) {
+      next.selectedEarlier = NOT_22;
+      assertFindsGap(next, !isMixed);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aGapThatRelease4NotedInAFilteredTopicIsJudgedAgain(boolean isTrue) throws Exception {
+    String topic = "noted-" + isTrue;
+    store(Release.R4_0, topic, writeWithout22(topic + ": snr >= 2", 1).withGap(true));
+
+    try (TestWriter next = begin(topic + ": snr >= 2")) {
+      if (!isTrue) {
+        next.selects = next.selects.and(NOT_22);
+      }
+      assertFindsGap(next, isTrue);
+    }
+  }
+
   @Test
   void theClustersCopyStandsInForPositionsThatAreLostWithoutATrace() throws Exception {
     try (TestWriter narrow = begin("widened: snr >= 3")) {
@@ -253,12 +358,23 @@ class PastTest {
     assertHolds("emptied", 33L);
   }
 
-  private static void leaveWithout22(Release release, String topic, String setting)
-      throws Exception {
+  private static void assertFindsGap(TestWriter writer, boolean isExpected) throws Exception {
+    if (isExpected) {
+      assertThatThrownBy(() -> writer.streamThrough(4)).isInstanceOf(Tail.Gap.class);
+    } else {
+      writer.streamThrough(4);
+      writer.awaitAudit();
+    }
+  }
+
+  /** Writes three exposures, and returns the position after one of them. */
+  private static TopicPosition writeWithout22(String setting, long exposureId) throws Exception {
     try (TestWriter old = begin(setting)) {
-      old.selects = old.selects.and((_, alertId) -> alertId != Ids.alertId(2, 2));
+      old.selects = old.selects.and(NOT_22);
+      old.streamThrough(exposureId);
+      TopicPosition position = old.position();
       old.streamThrough(3);
-      store(release, topic, old.position());
+      return position;
     }
   }
 
@@ -277,7 +393,10 @@ class PastTest {
 
   private static void storeAsRelease4(String topic, TopicPosition position) throws Exception {
     ObjectNode json = Positions.JSON.valueToTree(position);
-    storeJson(topic, json.remove(List.of("epochs", "filters", "unchecked")).toString());
+    storeJson(
+        topic,
+        json.remove(List.of("epochs", "filters", "unchecked", "isHeld", "earlierThrough"))
+            .toString());
   }
 
   private static void storeJson(String topic, @Nullable String json) throws Exception {

@@ -59,6 +59,8 @@ final class StaleBroker implements AutoCloseable {
   private final Properties properties = new Properties();
   private final AtomicInteger emptyListings = new AtomicInteger();
   private final AtomicInteger deniedDescriptions = new AtomicInteger();
+  private final AtomicInteger writes = new AtomicInteger();
+  private final AtomicInteger fetches = new AtomicInteger();
   private volatile boolean isStale;
   private volatile Uuid lackedTopic = Uuid.ONE_UUID;
   private volatile boolean holdsWrites;
@@ -110,6 +112,15 @@ final class StaleBroker implements AutoCloseable {
   /** Answers no write, as a broker does that waits for followers which have left it. */
   void holdWrites(boolean holds) {
     holdsWrites = holds;
+  }
+
+  /** How many requests to write have come, those that it holds included. */
+  int writes() {
+    return writes.get();
+  }
+
+  int fetches() {
+    return fetches.get();
   }
 
   /** Says that it has no topics, to so many of the next requests for them all. */
@@ -252,6 +263,8 @@ final class StaleBroker implements AutoCloseable {
 
   private ByteBuffer noted(ByteBuffer request, Map<Integer, RequestHeader> asked) {
     RequestHeader header = RequestHeader.parse(request.duplicate());
+    writes.addAndGet(header.apiKey() == ApiKeys.PRODUCE ? 1 : 0);
+    fetches.addAndGet(header.apiKey() == ApiKeys.FETCH ? 1 : 0);
     while (holdsWrites && header.apiKey() == ApiKeys.PRODUCE) {
       LockSupport.parkNanos(10_000_000);
     }

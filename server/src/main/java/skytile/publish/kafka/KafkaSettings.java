@@ -64,7 +64,7 @@ public record KafkaSettings(
    *
    * @param inUse how many partitions are written to, in all topics
    */
-  Producer<byte[], byte[]> alertProducer(int inUse) {
+  Map<String, Object> alertProperties(int inUse) {
     Map<String, Object> properties =
         properties(
             Map.of(
@@ -73,7 +73,11 @@ public record KafkaSettings(
                 ProducerConfig.BUFFER_MEMORY_CONFIG, MAX_RECORD_BYTES,
                 ProducerConfig.SEND_BUFFER_CONFIG, SIZED_BY_THE_KERNEL),
             Map.of(ProducerConfig.MAX_IN_FLIGHT_REQUESTS_PER_CONNECTION, 1));
-    return producer(properties);
+    return ofProducer(properties);
+  }
+
+  Producer<byte[], byte[]> alertProducer(int inUse, KnownEnds ends) {
+    return GuardedProducers.of(new ProducerConfig(alertProperties(inUse)), ends);
   }
 
   /** What the producer takes, unless the operator has changed that. */
@@ -95,14 +99,15 @@ public record KafkaSettings(
   }
 
   Producer<byte[], byte[]> positionProducer() {
-    return producer(
-        properties(
-            Map.of(),
-            Map.of(
-                ProducerConfig.LINGER_MS_CONFIG,
-                0,
-                ProducerConfig.CLIENT_ID_CONFIG,
-                "skytile-positions")));
+    return new KafkaProducer<>(
+        ofProducer(
+            properties(
+                Map.of(),
+                Map.of(
+                    ProducerConfig.LINGER_MS_CONFIG,
+                    0,
+                    ProducerConfig.CLIENT_ID_CONFIG,
+                    "skytile-positions"))));
   }
 
   /**
@@ -159,12 +164,14 @@ public record KafkaSettings(
     return brokers;
   }
 
-  private static Producer<byte[], byte[]> producer(Map<String, Object> properties) {
+  private static Map<String, Object> ofProducer(Map<String, Object> properties) {
     properties.remove(ProducerConfig.TRANSACTIONAL_ID_CONFIG);
     properties.putIfAbsent(ProducerConfig.MAX_BLOCK_MS_CONFIG, CALL_MILLIS);
     properties.put(ProducerConfig.ENABLE_IDEMPOTENCE_CONFIG, true);
     properties.put(ProducerConfig.ACKS_CONFIG, "all");
-    return new KafkaProducer<>(properties, new ByteArraySerializer(), new ByteArraySerializer());
+    properties.put(ProducerConfig.KEY_SERIALIZER_CLASS_CONFIG, ByteArraySerializer.class);
+    properties.put(ProducerConfig.VALUE_SERIALIZER_CLASS_CONFIG, ByteArraySerializer.class);
+    return properties;
   }
 
   /** A partition may hold two batches of the buffer, however empty: one in flight, one filling. */

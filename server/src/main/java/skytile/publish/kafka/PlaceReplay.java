@@ -27,7 +27,8 @@ final class PlaceReplay implements Subscriber {
   static void run(Streams streams, Topic topic, Selection.Bounds bounds, Predicate<Place> goesOn)
       throws ExecutionException, InterruptedException {
     Selection selection =
-        new Selection(bounds, StreamPart.WHOLE, topic.filter(streams.columns().get()), false);
+        new Selection(
+            bounds, StreamPart.WHOLE, topic.filterOfEveryRelease(streams.columns().get()), false);
     CompletableFuture<OpenStream> opened = streams.openToStay(selection);
     PlaceReplay replay = new PlaceReplay(goesOn);
     try {

@@ -10,6 +10,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import skytile.cluster.FeatureLevel;
 import skytile.cluster.Peers;
 import skytile.cluster.Timeouts;
 import skytile.exposure.HistoryDigest;
@@ -272,9 +273,18 @@ public final class Publisher {
     }
 
     @Override
+    public CompletableFuture<?> askForCopies() {
+      return CompletableFuture.runAsync(exchange::askAll, Thread::startVirtualThread);
+    }
+
+    @Override
     public Map<String, TopicPosition> copies() {
-      exchange.askAll();
       return copies.byTopicId();
+    }
+
+    @Override
+    public boolean hasEarlierNodes() {
+      return ledger.map().filter(map -> !map.has(FeatureLevel.RECOVERY)).isPresent();
     }
 
     @Override

@@ -56,7 +56,7 @@ record Resumption(
     TopicPast past = new TopicPast(settings, survey, topic);
     Optional<TopicPosition> last =
         (stored.isEmpty() ? firstWitness(witnesses) : Optional.of(stored.getFirst()))
-            .map(found -> past.recalled(found, known));
+            .map(found -> past.recalled(withoutDoubtfulGap(found), known));
     TopicPosition position =
         stored.isEmpty() ? withoutPosition(last) : asHeld(last.orElseThrow(), stored);
     List<HeldAlert> lasts =
@@ -76,6 +76,22 @@ record Resumption(
   /** One for each of the position's partitions. */
   List<Tail> tails(TopicPosition position) {
     return Tail.ofEach(reader, topic.name(), Objects.requireNonNull(position.ends()), starts, ends);
+  }
+
+  /**
+   * Release 4.0 takes for a gap what a later one's reading of the filter has left out. Its position
+   * stands just before that alert, so a true gap is found again unless records have gone since.
+   */
+  private TopicPosition withoutDoubtfulGap(TopicPosition last) {
+    boolean isDoubtful =
+        last.hasGap()
+            && last.filters() == null
+            && topic.condition().isPresent()
+            && topic.filterId().equals(last.filter())
+            && partitions(last)
+                .allMatch(
+                    i -> starts.get(i) <= Objects.requireNonNull(last.ends()).get(i).offset());
+    return isDoubtful ? last.withGap(false) : last;
   }
 
   /** A removed position still tells what no record can: the filters, and what expired. */

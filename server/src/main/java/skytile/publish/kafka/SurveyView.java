@@ -2,6 +2,7 @@ package skytile.publish.kafka;
 
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Predicate;
 import skytile.exposure.HistoryDigest;
@@ -21,8 +22,9 @@ interface SurveyView {
   long objectOf(long alertId) throws ExecutionException, InterruptedException;
 
   /**
-   * Passes the place after each alert that a topic's filter selects in these exposures, and after
-   * the exposures, in order, until one is answered with false. Blocks.
+   * Passes the place after each alert of these exposures that a topic's filter selects, and also
+   * did under releases up to 4.0, and the place after each exposure, in order, until one is
+   * answered with false. Blocks.
    */
   void replay(Topic topic, long from, long through, Predicate<Place> goesOn)
       throws ExecutionException, InterruptedException;
@@ -30,8 +32,14 @@ interface SurveyView {
   /** Has the cluster keep a copy of a position that the brokers hold. It does not wait. */
   void keepCopy(TopicPosition position);
 
-  /** The furthest of those copies, by Kafka's id of their topics. Blocks. */
+  /** Asks the other nodes for their copies. It completes once they have answered or are late. */
+  CompletableFuture<?> askForCopies();
+
+  /** The furthest copies that this node has heard of, by Kafka's id of their topics. */
   Map<String, TopicPosition> copies();
+
+  /** Whether a node of release 4.0 or earlier may still have a part in running filters. */
+  boolean hasEarlierNodes();
 
   /** As last heard, so it may be behind. */
   long lastDecided();

@@ -23,6 +23,15 @@ final class Tail {
     List<HeldAlert> from(long offset);
   }
 
+  enum Finding {
+    /** The alert is there, or may have expired. */
+    COVERED,
+    /** It is missing, and a later one is there. */
+    PASSED_OVER,
+    /** It comes after all that the partition holds. */
+    TO_SEND
+  }
+
   /** Sending what is missing would put it behind later alerts, where consumers drop it. */
   static final class Gap extends TopicRefused {
     Gap(String topic) {
@@ -73,36 +82,36 @@ final class Tail {
   }
 
   /**
-   * Moves on to the stream's next alert of this partition. Throws {@link Gap}.
+   * Moves on to the stream's next alert of this partition.
    *
-   * @param isOwed false if another filter may have chosen this part of the tail
    * @param onFound is given its offset, if it is there
-   * @return false if it is to be sent, since it comes after all that the partition holds
    */
-  boolean covers(TopicSubscriber.Alert alert, boolean isOwed, LongConsumer onFound) {
+  Finding find(TopicSubscriber.Alert alert, LongConsumer onFound) {
     if (Ids.exposureOf(alert.alertId()) <= expiredThrough) {
-      return true;
+      return Finding.COVERED;
     }
     HeldAlert held = peek() == null ? null : moveTo(Place.after(alert));
     if (held == null) {
-      return false;
+      return Finding.TO_SEND;
     }
     if (held.alertId() != alert.alertId()) {
-      if (isOwed && !followsExpired) {
-        throw new Gap(alert.topic());
-      }
-    } else if (Arrays.equals(held.alert().value(), alert.value())) {
-      onFound.accept(held.offset());
-    } else {
+      return followsExpired ? Finding.COVERED : Finding.PASSED_OVER;
+    }
+    if (!Arrays.equals(held.alert().value(), alert.value())) {
       throw new OwnHistory.Foreign(
           "topic '%s' has another survey's alert %s. Warn its consumers, and %s"
               .formatted(alert.topic(), alert.alertId(), BEGIN_AGAIN));
     }
-    return true;
+    onFound.accept(held.offset());
+    return Finding.COVERED;
   }
 
   /** The same for an alert that was sent long ago: true unless it is there or may have expired. */
   boolean lacks(Place afterAlert, LongConsumer onFound) {
+    HeldAlert first = peek();
+    if (first != null && afterAlert.isPast(Place.after(first.alert()))) {
+      followsExpired = false; // an earlier one is kept, which a wider filter may have chosen
+    }
     HeldAlert held = moveTo(afterAlert);
     if (held == null || held.alertId() != afterAlert.alertId()) {
       return !followsExpired;

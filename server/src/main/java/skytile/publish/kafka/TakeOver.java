@@ -48,7 +48,7 @@ record TakeOver(
     // After the reading, so that a claim of a leader that is deposed from here on does not count.
     survey.confirmLead();
     Map<String, TopicPosition> copies =
-        described.values().stream().allMatch(this::isWellKnown) ? Map.of() : survey.copies();
+        stored.knowsWell(described.keySet()) ? Map.of() : survey.copies();
     Map<String, List<TopicPosition>> found = new HashMap<>();
     for (TopicDescription topic : described.values()) {
       found.put(topic.name(), positionsOf(topic, copies));
@@ -108,11 +108,6 @@ record TakeOver(
     List<Integer> epochs = ends.stream().limit(position.partitions()).map(ToldEnd::epoch).toList();
     return new Claim(
         position.withEpochs(epochs), Place.of(position, survey), topic.tails(position), ends);
-  }
-
-  /** Whether the brokers have a position of this release's, so that no copy can add to it. */
-  private boolean isWellKnown(TopicDescription topic) {
-    return stored.newestFirst(topic.name()).stream().limit(1).anyMatch(it -> it.filters() != null);
   }
 
   private Map<String, Held> inspect(

@@ -103,6 +103,12 @@ public record Topic(String name, Optional<String> condition) {
     }
   }
 
+  /** The same, less any alerts that it did not select under releases up to 4.0. */
+  Optional<Filter> filterOfEveryRelease(List<Column> declared) {
+    return filter(declared)
+        .map(present -> present.and(Where.parseAsEarlier(condition.orElseThrow(), declared)));
+  }
+
   private BadInput naming(BadInput mistake) {
     return new BadInput("the filter of Kafka topic '" + name + "': " + mistake.getMessage());
   }

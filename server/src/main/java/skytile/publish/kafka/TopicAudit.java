@@ -28,10 +28,14 @@ final class TopicAudit implements AutoCloseable {
   private volatile Unchecked rest;
   private volatile boolean isClosed;
 
-  /** Starts it, given a position that has passed all those exposures. */
-  TopicAudit(KafkaSettings settings, SurveyView survey, String topic, TopicPosition position) {
-    Unchecked unchecked = Objects.requireNonNull(position.unchecked());
-    ends = PartitionEnd.offsets(Objects.requireNonNull(position.ends()));
+  /** Starts it, given ends of the partitions that lie past all those exposures. */
+  TopicAudit(
+      KafkaSettings settings,
+      SurveyView survey,
+      String topic,
+      Unchecked unchecked,
+      List<Long> ends) {
+    this.ends = ends;
     this.settings = settings;
     this.survey = survey;
     this.topic = topic;

@@ -2,6 +2,7 @@ package skytile.publish.kafka;
 
 import java.time.Duration;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Runs an {@link TopicAudit} for each of a writer's topics that needs one, one at a time. */
@@ -10,11 +11,13 @@ final class TopicAudits implements AutoCloseable {
   private static final Duration REPORT_INTERVAL = Duration.ofSeconds(10);
 
   private final SurveyView survey;
+  private final KnownEnds ends;
   private @Nullable TopicAudit running;
   private long reportedNanos;
 
-  TopicAudits(SurveyView survey) {
+  TopicAudits(SurveyView survey, KnownEnds ends) {
     this.survey = survey;
+    this.ends = ends;
   }
 
   /** What is left to check, by topic, if it is time to store that. It does not wait. */
@@ -27,7 +30,7 @@ final class TopicAudits implements AutoCloseable {
           positions.entrySet().stream()
               .filter(topic -> isReady(topic.getValue()))
               .findAny()
-              .map(topic -> new TopicAudit(settings, survey, topic.getKey(), topic.getValue()))
+              .map(topic -> start(settings, topic.getKey(), topic.getValue()))
               .orElse(null);
       return Map.of();
     }
@@ -46,6 +49,11 @@ final class TopicAudits implements AutoCloseable {
       running.close();
       running = null;
     }
+  }
+
+  private TopicAudit start(KafkaSettings settings, String topic, TopicPosition position) {
+    Unchecked rest = Objects.requireNonNull(position.unchecked());
+    return new TopicAudit(settings, survey, topic, rest, ends.next(topic));
   }
 
   private static boolean isReady(TopicPosition position) {

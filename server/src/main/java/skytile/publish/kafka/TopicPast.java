@@ -15,14 +15,15 @@ record TopicPast(KafkaSettings settings, SurveyView survey, Topic topic) {
    * @param known positions that the topic has had, the newest first
    */
   TopicPosition recalled(TopicPosition last, List<TopicPosition> known) {
-    return excused(
+    TopicPosition whole =
         known.stream()
             .filter(each -> each.filters() != null && each.topicId().equals(last.topicId()))
             .filter(each -> Objects.equals(each.filter(), last.filter()))
             .filter(each -> each.filterFrom() == last.filterFrom())
             .findFirst()
             .map(last::withPastOf)
-            .orElse(last));
+            .orElse(last);
+    return excused(last.filters() == null ? whole.withEarlierThrough(last.digestAsOf()) : whole);
   }
 
   /**
@@ -56,7 +57,8 @@ record TopicPast(KafkaSettings settings, SurveyView survey, Topic topic) {
 
   /**
    * Begins the history of a topic that is new, or an earlier release's. Release 4.0 named only its
-   * last filter, and earlier ones none, so theirs is taken to have been today's.
+   * last filter, and earlier ones none. Where the filter is not known, the topic is checked with
+   * today's.
    *
    * @param last the position that was found
    * @param oldest the exposure of the topic's oldest record
@@ -68,21 +70,22 @@ record TopicPast(KafkaSettings settings, SurveyView survey, Topic topic) {
       Optional<Long> oldest,
       boolean hasExpired,
       long reached) {
-    if (position.filter() != null && !position.filter().equals(topic.filterId())) {
-      long sent = Math.max(reached, last.map(TopicPosition::exposureId).orElse(0L));
-      return position.withFilters(FilterHistory.from(sent + 1, condition()));
-    }
     long next = position.completeThrough() + 1;
     long kept = Math.min(oldest.orElse(next), next);
     long began = position.filter() == null ? kept : position.filterFrom();
-    long from = hasExpired ? Math.max(began, kept) : began;
+    long from = hasExpired ? kept : Math.min(began, kept);
+    long sent = Math.max(reached, last.map(TopicPosition::exposureId).orElse(0L));
+    boolean hasChanged = position.filter() != null && !position.filter().equals(topic.filterId());
     // A gap that the writer finds halts for good, so a mere guess is left to the check.
     boolean isGuess =
         last.filter(found -> found.ends() == null).isPresent() && topic.condition().isPresent();
-    long through = isGuess ? reached : position.exposureId();
+    long through =
+        hasChanged ? sent : isGuess ? reached : Math.max(position.exposureId(), began - 1);
+    long knownFrom = hasChanged || isGuess ? through + 1 : began;
     return excused(
         position
-            .withFilters(FilterHistory.from(isGuess ? reached + 1 : began, condition()))
+            .withEarlierThrough(sent)
+            .withFilters(FilterHistory.from(knownFrom, condition()))
             .withUnchecked(new Unchecked(from, through, condition(), zeros(position), 0)));
   }
 

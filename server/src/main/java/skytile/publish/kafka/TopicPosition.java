@@ -31,6 +31,8 @@ import skytile.publish.stream.Selection;
  * @param filters ends with the one that {@code filter} and {@code filterFrom} name
  * @param unchecked null once there is nothing left to check
  * @param isHeld the brokers have refused its next alert
+ * @param earlierThrough up to this exposure, a node of release 4.0 or earlier may have run its
+ *     filter. Those select a few alerts less
  */
 record TopicPosition(
     UUID cluster,
@@ -48,7 +50,8 @@ record TopicPosition(
     @Nullable List<Integer> epochs,
     @Nullable FilterHistory filters,
     @Nullable Unchecked unchecked,
-    boolean isHeld) {
+    boolean isHeld,
+    long earlierThrough) {
   TopicPosition {
     Objects.requireNonNull(cluster);
     Objects.requireNonNull(topicId);
@@ -72,7 +75,8 @@ record TopicPosition(
         null,
         null,
         null,
-        false);
+        false,
+        0);
   }
 
   TopicPosition completed(long exposureId) {
@@ -160,6 +164,13 @@ record TopicPosition(
     next.filterFrom = other.filterFrom;
     next.filters = other.filters;
     next.unchecked = other.unchecked;
+    next.earlierThrough = other.earlierThrough;
+    return next.position();
+  }
+
+  TopicPosition withEarlierThrough(long exposureId) {
+    Draft next = new Draft();
+    next.earlierThrough = Math.max(earlierThrough, exposureId);
     return next.position();
   }
 
@@ -169,9 +180,9 @@ record TopicPosition(
     return next.position();
   }
 
-  TopicPosition withGap() {
+  TopicPosition withGap(boolean isFound) {
     Draft next = new Draft();
-    next.hasGap = true;
+    next.hasGap = isFound;
     return next.position();
   }
 
@@ -191,6 +202,7 @@ record TopicPosition(
     @Nullable FilterHistory filters = filters();
     @Nullable Unchecked unchecked = unchecked();
     boolean isHeld = isHeld();
+    long earlierThrough = earlierThrough();
 
     TopicPosition position() {
       return new TopicPosition(
@@ -209,7 +221,8 @@ record TopicPosition(
           epochs,
           filters,
           unchecked,
-          isHeld);
+          isHeld,
+          earlierThrough);
     }
   }
 
@@ -223,7 +236,7 @@ record TopicPosition(
       throw new Tail.Gap(topic);
     }
     if (unchecked != null) {
-      unchecked.requireNoneLacking(topic);
+      unchecked.requireNoneLacking(topic, owedFrom());
     }
   }
 

@@ -58,6 +58,7 @@ final class TopicWriter implements AutoCloseable {
   private final LogReader reader;
   private final Standby standby;
   private final TopicAudits audits;
+  private final EarlierChoices earlierChoices;
 
   /** Of the topics that it has taken. */
   private final Map<String, TopicPosition> positions = new HashMap<>();
@@ -115,7 +116,8 @@ final class TopicWriter implements AutoCloseable {
     }
     reader = LogReader.ofAlerts(settings, this::requireLeadAndTopics);
     watch = new TopicWatch(topics, ends);
-    audits = new TopicAudits(survey);
+    audits = new TopicAudits(survey, ends);
+    earlierChoices = new EarlierChoices(survey);
   }
 
   /** Takes over from whoever published before. */
@@ -127,6 +129,9 @@ final class TopicWriter implements AutoCloseable {
     topics.reconnect(settings);
     reader.reconnect(settings.alertConsumer());
     List<String> names = settings.topics().stream().map(Topic::name).toList();
+    if (!stored.knowsWell(names)) {
+      survey.askForCopies().get();
+    }
     List<Exception> refusals = takeEach(names);
     tenure.endDoubt(refused);
     if (refusals.size() == names.size()) {
@@ -139,6 +144,9 @@ final class TopicWriter implements AutoCloseable {
 
   /** Tries again to take the topics that are set aside. */
   void retryRefused() throws ExecutionException, InterruptedException {
+    if (!stored.knowsWell(refused)) {
+      var _ = survey.askForCopies(); // for the next try, since a silent node must hold up no topic
+    }
     try {
       for (String name : List.copyOf(refused)) {
         var _ = takeEach(List.of(name));
@@ -446,17 +454,24 @@ final class TopicWriter implements AutoCloseable {
       throws ExecutionException, InterruptedException {
     String topic = alert.topic();
     Tail tail = Objects.requireNonNull(tails.get(topic)).get(partition);
-    try {
-      return tail.covers(
-          alert,
-          stretch(topic).isKnown(),
-          offset -> ends.found(topic, partition, offset, alert.alertId()));
-    } catch (Tail.Gap gap) {
+    Tail.Finding finding =
+        tail.find(alert, offset -> ends.found(topic, partition, offset, alert.alertId()));
+    if (finding == Tail.Finding.PASSED_OVER && wasChosen(alert)) {
       checkpoint();
       LOG.error("partition {} of topic '{}' lacks alert {}", partition, topic, alert.alertId());
-      store(Map.of(topic, position(topic).withGap())); // or retention would end the halt
-      throw gap;
+      store(Map.of(topic, position(topic).withGap(true))); // or retention would end the halt
+      throw new Tail.Gap(topic);
     }
+    return finding != Tail.Finding.TO_SEND;
+  }
+
+  /** Whether the writer of that part of the topic is known to have selected this alert too. */
+  private boolean wasChosen(TopicSubscriber.Alert alert)
+      throws ExecutionException, InterruptedException {
+    String topic = alert.topic();
+    return stretch(topic).isKnown()
+        && (Ids.exposureOf(alert.alertId()) > position(topic).earlierThrough()
+            || earlierChoices.has(asAtPosition(topic), alert.alertId()));
   }
 
   private int partitions() {
@@ -467,7 +482,7 @@ final class TopicWriter implements AutoCloseable {
     sizedPartitions = Math.max(sizedPartitions, partitions());
     producer =
         new AlertProducer(
-            settings.alertProducer(sizedPartitions),
+            settings.alertProducer(sizedPartitions, ends),
             ends,
             this::requireLeadAndTopics,
             health::advanced);
@@ -511,6 +526,9 @@ final class TopicWriter implements AutoCloseable {
     Map<String, TopicPosition> extended = new HashMap<>(positions);
     extended.values().removeIf(position -> position.digestAsOf() >= asOf);
     extended.replaceAll((_, position) -> position.withDigest(asOf, digest));
+    if (survey.hasEarlierNodes()) {
+      extended.replaceAll((_, position) -> position.withEarlierThrough(asOf));
+    }
     store(extended);
     health.advanced(topic);
     survey.requireLead();

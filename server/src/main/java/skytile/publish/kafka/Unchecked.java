@@ -27,14 +27,19 @@ record Unchecked(long from, long through, String condition, List<Long> offsets, 
     return new Unchecked(from, through, condition, offsets, alertId);
   }
 
-  void requireNoneLacking(String topic) {
+  /**
+   * @param knownFrom the first exposure that the filter is known to have chosen
+   */
+  void requireNoneLacking(String topic, long knownFrom) {
     if (lacking != 0) {
+      long exposureId = Ids.exposureOf(lacking);
+      String hint = knownFrom > exposureId ? ", which is at most " + knownFrom : "";
       throw new TopicRefused(
           topic,
-          ("topic '%s' lacks alert %s, of exposure %s, which its filter selects. If the filter was"
-                  + " narrower then, set kafka-from to the first exposure that the present one"
-                  + " chose. Otherwise the brokers lost alerts: warn its consumers, and %s")
-              .formatted(topic, lacking, Ids.exposureOf(lacking), BEGIN_AGAIN));
+          ("topic '%s' lacks alert %s, of exposure %s, which its filter selects. If it had another"
+                  + " filter then, set kafka-from to the first exposure that this one chose%s."
+                  + " Otherwise the brokers lost alerts: warn its consumers, and %s")
+              .formatted(topic, lacking, exposureId, hint, BEGIN_AGAIN));
     }
   }
 }

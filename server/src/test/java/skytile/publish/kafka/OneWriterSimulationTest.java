@@ -4,14 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Random;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import skytile.exposure.Ids;
-import skytile.world.BadInput;
 
 /** The two rules that judge a writer, each under many seeded orders of events. */
 class OneWriterSimulationTest {
@@ -93,16 +94,15 @@ class OneWriterSimulationTest {
       boolean hasGap = !consumed.equals(stream.subList(0, consumed.size()));
       Tail.Source inThrees = from -> partition.stream().skip(from).limit(3).toList();
       Tail tail = new Tail(inThrees, new PartitionEnd(0, 0), 0, partition.size());
-      try {
-        List<Long> sent =
-            stream.stream().filter(id -> !tail.covers(alert(id), true, _ -> {})).toList();
-        assertThat(hasGap).as("seed %d", seed).isFalse();
-        assertThat(sent)
+      Map<Tail.Finding, List<Long>> found =
+          stream.stream().collect(Collectors.groupingBy(id -> tail.find(alert(id), _ -> {})));
+      assertThat(found.containsKey(Tail.Finding.PASSED_OVER)).as("seed %d", seed).isEqualTo(hasGap);
+      if (hasGap) {
+        gaps++;
+      } else {
+        assertThat(found.getOrDefault(Tail.Finding.TO_SEND, List.of()))
             .as("seed %d", seed)
             .isEqualTo(stream.subList(consumed.size(), stream.size()));
-      } catch (BadInput halt) {
-        assertThat(hasGap).as("seed %d", seed).isTrue();
-        gaps++;
       }
     }
     assertThat(gaps).isBetween(SEEDS / 10, SEEDS * 9 / 10);

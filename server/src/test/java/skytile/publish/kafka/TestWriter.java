@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiPredicate;
@@ -46,6 +47,14 @@ final class TestWriter implements SurveyView, AutoCloseable {
 
   /** Whether a condition selects the alert with this id. */
   BiPredicate<String, Long> selects = (_, _) -> true;
+
+  /** False for an alert that the condition did not select under release 4.0, and now does. */
+  BiPredicate<String, Long> selectedEarlier = (_, _) -> true;
+
+  boolean hasEarlierNodes;
+
+  /** Completes once the other nodes have told their copies. */
+  CompletableFuture<?> othersCopies = CompletableFuture.completedFuture(null);
 
   /** Its cluster's, which a test may share among writers. */
   Map<String, TopicPosition> copies = new HashMap<>();
@@ -175,7 +184,7 @@ final class TestWriter implements SurveyView, AutoCloseable {
       var _ = writer.beginStream(topic);
       Place start = Place.of(position(), this);
       List<Place> stream = new ArrayList<>();
-      replay(writer.asAtPosition(topic), start.completeThrough() + 1, exposureId, stream::add);
+      stream(writer.asAtPosition(topic), start.completeThrough() + 1, exposureId, stream::add);
       for (Place next : stream) {
         if (!next.isPast(start) || writer.needsStream(topic)) {
           continue;
@@ -256,6 +265,12 @@ final class TestWriter implements SurveyView, AutoCloseable {
 
   @Override
   public void replay(Topic by, long from, long through, Predicate<Place> goesOn) {
+    String condition = by.condition().orElse("");
+    stream(
+        by, from, through, at -> !selectedEarlier.test(condition, at.alertId()) || goesOn.test(at));
+  }
+
+  private void stream(Topic by, long from, long through, Predicate<Place> goesOn) {
     for (long id = from; id <= through; id++) {
       for (Place alert : alertsOf.apply(id)) {
         if (isSelected(by, alert.alertId()) && !goesOn.test(alert)) {
@@ -274,6 +289,16 @@ final class TestWriter implements SurveyView, AutoCloseable {
   @Override
   public Map<String, TopicPosition> copies() {
     return Map.copyOf(copies);
+  }
+
+  @Override
+  public CompletableFuture<?> askForCopies() {
+    return othersCopies;
+  }
+
+  @Override
+  public boolean hasEarlierNodes() {
+    return hasEarlierNodes;
   }
 
   @Override

@@ -1,0 +1,104 @@
+package skytile.publish.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import skytile.exposure.Ids;
+
+/** The producer alone, with no watch that might see the loss first. */
+@Timeout(120)
+class GapGuardTest {
+  /** What the batch after the lost one is. */
+  enum Batch {
+    ON_ITS_WAY,
+    SENT_LATER,
+    /** A broker takes any sequence from a producer that it does not know. */
+    A_PRODUCERS_FIRST
+  }
+
+  @TempDir private static Path dir;
+  private static StaleBroker broker;
+
+  @BeforeAll
+  static void start() throws Exception {
+    broker = new StaleBroker(dir, Map.of());
+  }
+
+  @AfterAll
+  static void stop() throws Exception {
+    broker.close();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aBatchLandsOnlyOnceThePartitionHasAllBeforeIt(Batch third) throws Exception {
+    String topic = third.name();
+    try (Topics topics = new Topics(settings(topic))) {
+      topics.provide(List.of(topic));
+    }
+    try (AlertProducer first = producer(topic, 0);
+        AlertProducer fresh = producer(topic, 2)) {
+      send(first, topic, 1).flush();
+      long synced = broker.size(topic);
+      send(first, topic, 2).flush();
+      AlertProducer late = third == Batch.A_PRODUCERS_FIRST ? fresh : first;
+      if (third == Batch.ON_ITS_WAY) {
+        int writes = broker.writes();
+        broker.holdWrites(true);
+        send(late, topic, 3);
+        while (broker.writes() == writes) {
+          Thread.sleep(10);
+        }
+      }
+      broker.restartWith(topic, synced);
+      broker.holdWrites(false);
+      if (third != Batch.ON_ITS_WAY) {
+        send(late, topic, 3);
+      }
+      int fetches = broker.fetches();
+      while (broker.fetches() < fetches + 2 && broker.size(topic) == synced) {
+        Thread.sleep(10);
+      }
+      assertThat(TopicReader.read(broker.access(), topic)).containsOnlyKeys(1L);
+
+      try (AlertProducer mender = producer(topic, 1)) {
+        send(mender, topic, 2).flush();
+      }
+      late.flush();
+    }
+    assertThat(TopicReader.read(broker.access(), topic))
+        .containsOnlyKeys(1L, 2L, 3L)
+        .allSatisfy((_, copies) -> assertThat(copies).hasSize(1));
+  }
+
+  private static AlertProducer producer(String topic, long knownEnd) {
+    KnownEnds ends = new KnownEnds();
+    ends.begin(topic, PartitionEnd.at(List.of(knownEnd)), List.of(knownEnd));
+    return new AlertProducer(settings(topic).alertProducer(1, ends), ends, () -> {}, _ -> {});
+  }
+
+  private static AlertProducer send(AlertProducer producer, String topic, long id)
+      throws InterruptedException {
+    long alertId = Ids.alertId(id, 0);
+    byte[] value = TestWriter.value(id, alertId, TestWriter.SMALL);
+    producer.send(
+        new TopicSubscriber.Alert(topic, alertId, TestWriter.key(id), value),
+        0,
+        System.currentTimeMillis());
+    return producer;
+  }
+
+  private static KafkaSettings settings(String topic) {
+    KafkaSettings usual = TestWriter.settings(broker.address(), topic, 1);
+    Map<String, String> patient = Map.of("max.block.ms", "100000");
+    return new KafkaSettings(usual.cluster(), usual.brokers(), patient, usual.topics(), 1, 1);
+  }
+}
