@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -82,6 +83,29 @@ class PastTest {
   }
 
   @Test
+  void filtersThatASnapshotOfTheBrokersLacksComeFromTheCopy(@TempDir Path snapshot)
+      throws Exception {
+    try (TestWriter writer = begin("restored: snr >= 2")) {
+      writer.streamThrough(1);
+    }
+    broker.snapshot(snapshot);
+    Map<String, TopicPosition> copies = new HashMap<>();
+    for (String least : List.of("2", "1", "2")) {
+      try (TestWriter writer = begin("restored: snr >= " + least)) {
+        writer.streamThrough(writer.position().completeThrough() + 1);
+        copies.putAll(writer.copies);
+      }
+    }
+    broker.restore(snapshot);
+
+    try (TestWriter next = ofSurvey(new TestWriter(settings("restored: snr >= 3")))) {
+      next.copies = copies;
+      next.begin().streamThrough(5);
+    }
+    assertHolds("restored", 12L, 13L, 22L, 23L, 31L, 32L, 33L, 42L, 43L, 53L);
+  }
+
+  @Test
   void aGapInTheExposureInWhichTheFilterChangesIsSeen() throws Exception {
     try (TestWriter writer = begin("within: snr >= 1")) {
       send(writer, 11);
@@ -94,8 +118,11 @@ class PastTest {
     }
   }
 
-  @Test
-  void aChangedFilterLeavesOutARefusedAlertThoughAnotherPartitionHasALaterOne() throws Exception {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void aChangedFilterLeavesOutARefusedAlertThoughAnotherPartitionHasALaterOne(int vainChanges)
+      throws Exception {
+    String topic = "held-" + vainChanges;
     long later =
         LongStream.rangeClosed(11, 13)
             .filter(id -> AlertProducer.partitionOf(id, 2) != AlertProducer.partitionOf(10, 2))
@@ -103,20 +130,23 @@ class PastTest {
             .orElseThrow();
     try (Admin admin = Admin.create(broker.access())) {
       Map<String, String> small = Map.of("max.message.bytes", "1000");
-      admin.createTopics(List.of(new NewTopic("held", 2, (short) 1).configs(small))).all().get();
+      admin.createTopics(List.of(new NewTopic(topic, 2, (short) 1).configs(small))).all().get();
     }
-    try (TestWriter writer = begin("held: snr >= 0")) {
+    try (TestWriter writer = begin(topic + ": snr >= 0")) {
       writer.health.failed(
-          new AlertProducer.SendFailed("held", alertOf(10), new RecordTooLargeException()));
+          new AlertProducer.SendFailed(topic, alertOf(10), new RecordTooLargeException()));
       writer.send(10, alertOf(10), 2000);
-      assertThat(writer.writer.writes("held")).isFalse();
+      assertThat(writer.writer.writes(topic)).isFalse();
     }
-    append("held", later);
+    append(topic, later);
+    for (int change = 1; change <= vainChanges; change++) {
+      begin(topic + ": snr >= -" + change).close();
+    }
 
-    try (TestWriter next = begin("held: snr >= 1")) {
+    try (TestWriter next = begin(topic + ": snr >= 1")) {
       next.streamThrough(1);
     }
-    assertHolds("held", 11L, 12L, 13L);
+    assertHolds(topic, 11L, 12L, 13L);
   }
 
   @Test
@@ -150,7 +180,8 @@ class PastTest {
     AtomicLong nanos = new AtomicLong();
     TestWriter doubting = new TestWriter(both, TestWriter.tenure(both, nanos::get));
     try (doubting) {
-      assertThatThrownBy(doubting::begin).isInstanceOf(InDoubt.class);
+      assertThat(doubting.begin().writer.writes("forgotten")).isFalse();
+      assertThat(doubting.health.status().state()).isEqualTo(KafkaStatus.State.WAITING);
     }
     nanos.set(Tenure.DOUBT.toNanos());
     try (TestWriter next = doubting.next().begin()) {

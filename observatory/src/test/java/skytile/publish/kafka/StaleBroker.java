@@ -61,6 +61,7 @@ final class StaleBroker implements AutoCloseable {
   private final AtomicInteger deniedDescriptions = new AtomicInteger();
   private final AtomicInteger writes = new AtomicInteger();
   private final AtomicInteger fetches = new AtomicInteger();
+  private final Map<String, Uuid> staleTopics = new ConcurrentHashMap<>();
   private volatile boolean isStale;
   private volatile Uuid lackedTopic = Uuid.ONE_UUID;
   private volatile boolean holdsWrites;
@@ -103,10 +104,27 @@ final class StaleBroker implements AutoCloseable {
 
   /** While it is stale, it also says that every offset of this topic lies past the end. */
   void lackRecordsOf(String topic) throws Exception {
+    lackedTopic = idOf(topic);
+  }
+
+  /** Does both for just this topic. */
+  void setStale(String topic, boolean stale) throws Exception {
+    if (stale) {
+      staleTopics.put(topic, idOf(topic));
+    } else {
+      staleTopics.remove(topic);
+    }
+  }
+
+  private Uuid idOf(String topic) throws Exception {
     try (Admin admin = Admin.create(access())) {
       var described = admin.describeTopics(List.of(topic)).allTopicNames().get().values();
-      lackedTopic = described.iterator().next().topicId();
+      return described.iterator().next().topicId();
     }
+  }
+
+  private boolean lacks(Uuid topic) {
+    return (isStale && topic.equals(lackedTopic)) || staleTopics.containsValue(topic);
   }
 
   /** Answers no write, as a broker does that waits for followers which have left it. */
@@ -276,18 +294,20 @@ final class StaleBroker implements AutoCloseable {
 
   private ByteBuffer aged(ByteBuffer answer, Map<Integer, RequestHeader> asked) {
     RequestHeader question = asked.remove(answer.getInt(0));
-    if (question == null || (question.apiKey() == ApiKeys.FETCH && !isStale)) {
+    if (question == null
+        || (question.apiKey() == ApiKeys.FETCH && !isStale && staleTopics.isEmpty())) {
       return answer;
     }
     ApiMessage told = AbstractResponse.parseResponse(answer, question).data();
     switch (told) {
-      case ListOffsetsResponseData ends when isStale ->
-          ends.topics()
+      case ListOffsetsResponseData ends ->
+          ends.topics().stream()
+              .filter(topic -> isStale || staleTopics.containsKey(topic.name()))
               .forEach(
                   topic -> topic.partitions().forEach(each -> each.setOffset(0).setLeaderEpoch(0)));
       case FetchResponseData fetched ->
           fetched.responses().stream()
-              .filter(topic -> topic.topicId().equals(lackedTopic))
+              .filter(topic -> lacks(topic.topicId()))
               .flatMap(topic -> topic.partitions().stream())
               .forEach(
                   each ->

@@ -38,10 +38,20 @@ record FilterHistory(List<Era> eras) {
   }
 
   /** With a filter that applies from this place on, or in place of a last one that begins there. */
-  FilterHistory then(Place start, String condition, boolean isMixed) {
+  FilterHistory then(Place start, String condition) {
+    Place begins = start.isPast(lastStart()) ? start : lastStart();
+    return endingWith(new Era(begins, condition, false));
+  }
+
+  Place lastStart() {
+    return eras.getLast().start();
+  }
+
+  /** With this era in place of all from its start on. */
+  FilterHistory endingWith(Era last) {
     List<Era> next = new ArrayList<>(eras);
-    Place begins = start.isPast(next.getLast().start()) ? start : next.removeLast().start();
-    next.add(new Era(begins, condition, isMixed));
+    next.removeIf(era -> !last.start().isPast(era.start()));
+    next.add(last);
     while (next.size() > MAX_ERAS || (next.size() > 1 && characters(next) > MAX_CHARACTERS)) {
       next.removeFirst();
     }

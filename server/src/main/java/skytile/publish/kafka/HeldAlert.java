@@ -12,9 +12,15 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import skytile.exposure.Ids;
 import skytile.publish.lookup.Lookups;
 import skytile.publish.stream.LongAlert;
+import skytile.wire.Checksum;
 
-/** An alert as a partition holds it. */
-record HeldAlert(long offset, TopicSubscriber.Alert alert) {
+/** An alert as a partition holds it. Its bytes are not kept, since each partition's may be huge. */
+record HeldAlert(long offset, long objectId, long alertId, int length, int checksum) {
+  static HeldAlert of(long offset, long objectId, long alertId, byte[] value) {
+    return new HeldAlert(
+        offset, objectId, alertId, value.length, Checksum.of(value, 0, value.length));
+  }
+
   /** Empty for a record that is laid out as no alert is. */
   static Optional<HeldAlert> of(ConsumerRecord<byte[], byte[]> record) {
     byte[] value = record.value();
@@ -32,10 +38,7 @@ record HeldAlert(long offset, TopicSubscriber.Alert alert) {
       if (objectId != ByteBuffer.wrap(record.key()).getLong()) {
         return Optional.empty();
       }
-      return Optional.of(
-          new HeldAlert(
-              record.offset(),
-              new TopicSubscriber.Alert(record.topic(), alertId, record.key(), value)));
+      return Optional.of(of(record.offset(), objectId, alertId, value));
     } catch (IOException _) {
       return Optional.empty();
     }
@@ -50,8 +53,12 @@ record HeldAlert(long offset, TopicSubscriber.Alert alert) {
         && Arrays.equals(value, FRAME_BYTES, FRAME_BYTES + shared, bytes, 0, shared);
   }
 
-  long alertId() {
-    return alert.alertId();
+  boolean hasValue(byte[] value) {
+    return equals(of(offset, objectId, alertId, value));
+  }
+
+  Place after() {
+    return Place.after(objectId, alertId);
   }
 
   long exposureId() {

@@ -3,18 +3,25 @@ package skytile.publish.kafka;
 import skytile.world.Unavailable;
 
 /** A topic may not hold what its position says, so nothing is claimed of it until it is read. */
-final class InDoubt extends Unavailable {
+sealed class InDoubt extends Unavailable {
+  /** It concerns just one topic of alerts. */
+  static final class SeemsShort extends InDoubt {
+    private SeemsShort(String message) {
+      super(message);
+    }
+  }
+
   private InDoubt(String message) {
     super(message);
   }
 
   static InDoubt isShort(String topic) {
-    return new InDoubt(
+    return new SeemsShort(
         "topic '%s' has lost its last alerts, or a broker tells an old end of it".formatted(topic));
   }
 
   static InDoubt hasOldEnd(String topic, int partition) {
-    return new InDoubt(
+    return new SeemsShort(
         ("a broker tells an old end of partition %s of topic '%s', as one does that is cut off from"
                 + " its controller. If that lasts, restart it")
             .formatted(partition, topic));

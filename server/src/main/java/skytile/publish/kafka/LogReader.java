@@ -97,6 +97,12 @@ final class LogReader implements AutoCloseable {
     return alerts;
   }
 
+  /** Of a record that has been read before. */
+  byte[] valueAt(TopicPartition partition, long offset) {
+    seek(partition, offset);
+    return nextBefore(offset + 1).getFirst().value();
+  }
+
   /** It looks back ever further, since aborted records and transactions' markers may come last. */
   Optional<HeldAlert> lastAlert(TopicPartition partition, long start, long end) {
     HeldAlert last = null;

@@ -8,7 +8,6 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -131,13 +130,6 @@ final class Positions implements AutoCloseable {
   /** The last that counted, though a tombstone may have removed it since. */
   Optional<TopicPosition> latest(String topic) {
     return of(topic).latest();
-  }
-
-  /** Whether each of these has a position of this release's, so that no copy can add to it. */
-  boolean knowsWell(Collection<String> topics) {
-    return topics.stream()
-        .allMatch(
-            topic -> newestFirst(topic).stream().limit(1).anyMatch(it -> it.filters() != null));
   }
 
   /** True also if a tombstone has removed its position. */

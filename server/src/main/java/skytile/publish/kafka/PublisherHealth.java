@@ -83,6 +83,7 @@ final class PublisherHealth {
   private final SortedMap<String, String> filterMistakes = new TreeMap<>();
 
   private Condition logged = STARTING;
+  private @Nullable Throwable lastFailure;
   private final Map<String, FailedAlert> failedAlerts = new ConcurrentHashMap<>();
   private volatile boolean awaitsAlerts;
 
@@ -197,12 +198,17 @@ final class PublisherHealth {
     return ExceptionUtils.stream(failure).anyMatch(PublisherHealth::isRefusal);
   }
 
-  /** The writer has ended. */
-  void failed(Throwable failure) {
-    failed(topics, failure);
+  /**
+   * The writer has ended. If that is because it has set every topic aside, each keeps its reason.
+   */
+  synchronized void failed(Throwable failure) {
+    if (!failure.equals(lastFailure)) {
+      failed(topics, failure);
+    }
   }
 
   synchronized void failed(List<String> stopped, Throwable failure) {
+    lastFailure = failure;
     List<Throwable> causes = ExceptionUtils.getThrowableList(failure);
     Optional<Throwable> refusal = causes.stream().filter(PublisherHealth::isRefusal).findFirst();
     String problem = describe(refusal.orElse(causes.getLast()));
@@ -246,9 +252,6 @@ final class PublisherHealth {
             own.add(setback);
           }
         });
-    if (!own.isEmpty()) {
-      return together(own);
-    }
     long now = nanoTime.getAsLong();
     Set<String> behind = new TreeSet<>(setbacks.keySet());
     advancedNanos.forEach(
@@ -257,15 +260,21 @@ final class PublisherHealth {
             behind.add(topic);
           }
         });
-    if (behind.isEmpty()) {
-      return new Condition(State.PUBLISHING, "");
+    if (own.isEmpty() && !others.containsAll(behind)) {
+      own.add(stalled());
     }
-    if (others.containsAll(behind)) {
-      return new Condition(
-          State.WAITING,
-          "another cluster or mirror publishes topic '%s', and is behind. This one takes over after %s s of silence"
-              .formatted(behind.iterator().next(), Rivals.SILENCE.toSeconds()));
-    }
+    behind.stream().filter(others::contains).map(PublisherHealth::rivalIsBehind).forEach(own::add);
+    return own.isEmpty() ? new Condition(State.PUBLISHING, "") : together(own);
+  }
+
+  private static Condition rivalIsBehind(String topic) {
+    return new Condition(
+        State.WAITING,
+        "another cluster or mirror publishes topic '%s', and is behind. This one takes over after %s s of silence"
+            .formatted(topic, Rivals.SILENCE.toSeconds()));
+  }
+
+  private Condition stalled() {
     return new Condition(
         State.WAITING,
         "a topic has not advanced for %s s: %s"
@@ -276,15 +285,18 @@ final class PublisherHealth {
                     : "the brokers do not answer"));
   }
 
-  /** Names every cause of a halt, so that one does not hide another. */
+  /** Names every cause, so that one does not hide another. */
   private static Condition together(List<Condition> all) {
-    List<String> halts =
+    boolean isHalted = all.stream().anyMatch(each -> each.state() == State.HALTED);
+    List<String> causes =
         all.stream()
-            .filter(each -> each.state() == State.HALTED)
+            .filter(each -> !each.equals(STARTING))
             .map(Condition::problem)
             .distinct()
             .toList();
-    return halts.isEmpty() ? all.getFirst() : new Condition(State.HALTED, String.join("; ", halts));
+    return causes.isEmpty()
+        ? STARTING
+        : new Condition(isHalted ? State.HALTED : State.WAITING, String.join("; ", causes));
   }
 
   private static boolean isRefusal(Throwable failure) {

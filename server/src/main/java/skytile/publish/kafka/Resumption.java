@@ -4,7 +4,9 @@ import static skytile.publish.kafka.OwnHistory.BEGIN_AGAIN;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
@@ -48,27 +50,37 @@ record Resumption(
    * Throws {@link BadInput} to refuse the topic.
    *
    * @param stored its positions, the newest first
-   * @param witnesses other positions that it has had: one that a tombstone removed, and a copy
+   * @param removed the last one under its name, though a tombstone may have removed that
+   * @param copy the furthest that the nodes have
    */
-  TopicPosition from(List<TopicPosition> stored, List<TopicPosition> witnesses)
+  TopicPosition from(
+      List<TopicPosition> stored, Optional<TopicPosition> removed, Optional<TopicPosition> copy)
       throws ExecutionException, InterruptedException {
+    List<TopicPosition> witnesses = Stream.concat(removed.stream(), copy.stream()).toList();
     List<TopicPosition> known = Stream.concat(stored.stream(), witnesses.stream()).toList();
+    Optional<TopicPosition> ourCopy =
+        copy.isPresent() && isOfThisHistory(copy.get()) ? copy : Optional.empty();
     TopicPast past = new TopicPast(settings, survey, topic);
     Optional<TopicPosition> last =
         (stored.isEmpty() ? firstWitness(witnesses) : Optional.of(stored.getFirst()))
-            .map(found -> past.recalled(withoutDoubtfulGap(found), known));
+            .map(this::withoutDoubtfulGap)
+            .map(found -> past.recalled(found, ourCopy, known));
     TopicPosition position =
         stored.isEmpty() ? withoutPosition(last) : asHeld(last.orElseThrow(), stored);
-    List<HeldAlert> lasts =
-        position.digest() == null || hasTail(position) ? lastAlerts(position) : List.of();
+    Map<Integer, HeldAlert> lasts =
+        position.digest() == null || hasTail(position) ? lastAlerts(position) : Map.of();
     long reached =
-        lasts.stream().mapToLong(HeldAlert::exposureId).reduce(position.exposureId(), Math::max);
+        lasts.values().stream()
+            .mapToLong(HeldAlert::exposureId)
+            .reduce(position.exposureId(), Math::max);
     // The brokers may have lost later positions, and another history may have stored those.
     if (position.digest() == null || reached > position.digestAsOf()) {
       position = provedOurs(position, lasts, reached, stored.isEmpty());
     }
     if (position.filters() != null) {
-      return past.continued(position, last.orElseThrow(), lasts);
+      TopicPosition found = last.orElseThrow();
+      return past.continued(
+          position, ourCopy.filter(it -> it.isPast(found)).orElse(found), lasts.values());
     }
     return past.inherited(position, last, oldestExposure(position), hasExpired(), reached);
   }
@@ -121,10 +133,15 @@ record Resumption(
     return removed.topicId().equals(Topics.idOf(described))
         && removed.ends() != null
         && !removed.hasGap()
-        && survey
-            .digestAsOf(removed.digestAsOf())
-            .filter(ours -> ours.toString().equals(removed.digest()))
-            .isPresent();
+        && isOfThisHistory(removed);
+  }
+
+  private boolean isOfThisHistory(TopicPosition position)
+      throws ExecutionException, InterruptedException {
+    return survey
+        .digestAsOf(position.digestAsOf())
+        .filter(ours -> ours.toString().equals(position.digest()))
+        .isPresent();
   }
 
   /**
@@ -182,7 +199,7 @@ record Resumption(
         .allMatch(
             i ->
                 firstAlerts(i).stream()
-                    .allMatch(held -> AlertProducer.partitionOf(held.alert(), used) == i));
+                    .allMatch(held -> AlertProducer.partitionOf(held.objectId(), used) == i));
   }
 
   private TopicPosition asHeld(TopicPosition last, List<TopicPosition> stored) {
@@ -256,11 +273,16 @@ record Resumption(
         .min(Long::compare);
   }
 
-  private List<HeldAlert> lastAlerts(TopicPosition position) {
-    return partitions(position)
-        .boxed()
-        .flatMap(i -> reader.lastAlert(partition(i), starts.get(i), ends.get(i)).stream())
-        .toList();
+  /** By partition. */
+  private Map<Integer, HeldAlert> lastAlerts(TopicPosition position) {
+    Map<Integer, HeldAlert> lasts = new HashMap<>();
+    partitions(position)
+        .forEach(
+            i ->
+                reader
+                    .lastAlert(partition(i), starts.get(i), ends.get(i))
+                    .ifPresent(last -> lasts.put(i, last)));
+    return lasts;
   }
 
   /**
@@ -268,7 +290,7 @@ record Resumption(
    * holds its object's whole history.
    */
   private TopicPosition provedOurs(
-      TopicPosition position, List<HeldAlert> lasts, long asOf, boolean isMadeUp)
+      TopicPosition position, Map<Integer, HeldAlert> lasts, long asOf, boolean isMadeUp)
       throws ExecutionException, InterruptedException {
     if (lasts.isEmpty()) {
       if (!isEmpty() && (isMadeUp || !position.cluster().equals(settings.cluster()))) {
@@ -278,8 +300,10 @@ record Resumption(
     }
     TopicPosition proved =
         position.withDigest(asOf, new OwnHistory(survey).requireReached(topic.name(), asOf));
-    for (HeldAlert last : lasts) {
-      if (!survey.hasAlert(last.alertId(), last.alert().value())) {
+    for (var each : lasts.entrySet()) {
+      HeldAlert last = each.getValue();
+      if (!survey.hasAlert(
+          last.alertId(), reader.valueAt(partition(each.getKey()), last.offset()))) {
         throw new OwnHistory.Foreign(
             "topic '%s' is another cluster's, and does not end with this survey's alerts: %s"
                 .formatted(topic.name(), BEGIN_AGAIN));

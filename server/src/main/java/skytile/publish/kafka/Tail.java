@@ -3,7 +3,6 @@ package skytile.publish.kafka;
 import static skytile.publish.kafka.OwnHistory.BEGIN_AGAIN;
 
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.LongConsumer;
@@ -97,7 +96,7 @@ final class Tail {
     if (held.alertId() != alert.alertId()) {
       return followsExpired ? Finding.COVERED : Finding.PASSED_OVER;
     }
-    if (!Arrays.equals(held.alert().value(), alert.value())) {
+    if (!held.hasValue(alert.value())) {
       throw new OwnHistory.Foreign(
           "topic '%s' has another survey's alert %s. Warn its consumers, and %s"
               .formatted(alert.topic(), alert.alertId(), BEGIN_AGAIN));
@@ -109,7 +108,7 @@ final class Tail {
   /** The same for an alert that was sent long ago: true unless it is there or may have expired. */
   boolean lacks(Place afterAlert, LongConsumer onFound) {
     HeldAlert first = peek();
-    if (first != null && afterAlert.isPast(Place.after(first.alert()))) {
+    if (first != null && afterAlert.isPast(first.after())) {
       followsExpired = false; // an earlier one is kept, which a wider filter may have chosen
     }
     HeldAlert held = moveTo(afterAlert);
@@ -123,7 +122,7 @@ final class Tail {
   /** The alert before this place, which it passes, or else the first after it. */
   private @Nullable HeldAlert moveTo(Place place) {
     for (HeldAlert held = peek(); held != null; held = peek()) {
-      int order = Place.ORDER.compare(Place.after(held.alert()), place);
+      int order = Place.ORDER.compare(held.after(), place);
       if (order > 0) {
         return held;
       }

@@ -12,7 +12,6 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.TopicDescription;
 import skytile.world.BadInput;
 
@@ -47,8 +46,7 @@ record TakeOver(
     stored.follow();
     // After the reading, so that a claim of a leader that is deposed from here on does not count.
     survey.confirmLead();
-    Map<String, TopicPosition> copies =
-        stored.knowsWell(described.keySet()) ? Map.of() : survey.copies();
+    Map<String, TopicPosition> copies = survey.copies();
     Map<String, List<TopicPosition>> found = new HashMap<>();
     for (TopicDescription topic : described.values()) {
       found.put(topic.name(), positionsOf(topic, copies));
@@ -94,12 +92,9 @@ record TakeOver(
   private Claim claim(Held held, List<TopicPosition> positions, Map<String, TopicPosition> copies)
       throws ExecutionException, InterruptedException {
     Resumption topic = held.resumption();
-    List<TopicPosition> witnesses =
-        Stream.concat(
-                stored.latest(topic.topic().name()).stream(),
-                Stream.ofNullable(copies.get(Topics.idOf(topic.described()))))
-            .toList();
-    TopicPosition position = tenure.sign(topic.from(positions, witnesses));
+    Optional<TopicPosition> copy = Optional.ofNullable(copies.get(Topics.idOf(topic.described())));
+    TopicPosition position =
+        tenure.sign(topic.from(positions, stored.latest(topic.topic().name()), copy));
     List<ToldEnd> ends = new ArrayList<>(held.ends());
     List<Integer> whole = positions.isEmpty() ? null : positions.getFirst().epochs();
     for (int i = 0; whole != null && i < whole.size(); i++) {

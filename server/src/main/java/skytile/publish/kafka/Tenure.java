@@ -6,7 +6,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.LongSupplier;
@@ -36,10 +35,8 @@ final class Tenure {
   /** The topics that it has written since its lead was last in any doubt. */
   private final Set<String> unbroken = new HashSet<>();
 
-  private OptionalLong shortSinceNanos = OptionalLong.empty();
-
-  /** The topics that it has found short since then. */
-  private final Set<String> doubted = new HashSet<>();
+  /** By topic, since when take-overs have found it short. */
+  private final Map<String, Long> shortSinceNanos = new HashMap<>();
 
   /**
    * A process that publishes. Its fields are a stored format.
@@ -117,24 +114,16 @@ final class Tenure {
     return Optional.ofNullable(stored.get(topic));
   }
 
-  /** Throws unless take-overs have found some partition short for {@link #DOUBT}. */
+  /** Throws unless take-overs have found this topic short for {@link #DOUBT}. */
   void requireLongShort(String topic) {
-    doubted.add(topic);
-    long now = nanoTime.getAsLong();
-    shortSinceNanos = OptionalLong.of(shortSinceNanos.orElse(now));
-    if (now - shortSinceNanos.getAsLong() < DOUBT.toNanos()) {
+    long since = shortSinceNanos.computeIfAbsent(topic, _ -> nanoTime.getAsLong());
+    if (nanoTime.getAsLong() - since < DOUBT.toNanos()) {
       throw InDoubt.isShort(topic);
     }
   }
 
-  /**
-   * A take-over has come to its end. A short topic that it has set aside is not doubted anew, which
-   * would hold up the others at every try.
-   */
-  void endDoubt(Set<String> refused) {
-    doubted.retainAll(refused);
-    if (doubted.isEmpty()) {
-      shortSinceNanos = OptionalLong.empty();
-    }
+  /** A take-over has come to its end. A short topic that it has set aside is not doubted anew. */
+  void endDoubt(Set<String> setAside) {
+    shortSinceNanos.keySet().retainAll(setAside);
   }
 }

@@ -1,5 +1,6 @@
 package skytile.publish.kafka;
 
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -12,9 +13,11 @@ record TopicPast(KafkaSettings settings, SurveyView survey, Topic topic) {
   /**
    * The last position, with what release 4.0 left out when it went on from one of this release's.
    *
+   * @param copy the nodes', if it is of this survey's history
    * @param known positions that the topic has had, the newest first
    */
-  TopicPosition recalled(TopicPosition last, List<TopicPosition> known) {
+  TopicPosition recalled(
+      TopicPosition last, Optional<TopicPosition> copy, List<TopicPosition> known) {
     TopicPosition whole =
         known.stream()
             .filter(each -> each.filters() != null && each.topicId().equals(last.topicId()))
@@ -23,17 +26,31 @@ record TopicPast(KafkaSettings settings, SurveyView survey, Topic topic) {
             .findFirst()
             .map(last::withPastOf)
             .orElse(last);
+    if (copy.isPresent()) {
+      whole = withFiltersOf(copy.get(), whole);
+    }
     return excused(last.filters() == null ? whole.withEarlierThrough(last.digestAsOf()) : whole);
+  }
+
+  /** The last position, with any later filters of a copy: a snapshot takes the positions back. */
+  private static TopicPosition withFiltersOf(TopicPosition copy, TopicPosition last) {
+    FilterHistory theirs = copy.filters();
+    FilterHistory own = last.filters();
+    if (theirs == null || theirs.equals(own)) {
+      return last;
+    }
+    int order = own == null ? 0 : Place.ORDER.compare(theirs.lastStart(), own.lastStart());
+    return order > 0 || (order == 0 && copy.isPast(last)) ? last.withPastOf(copy) : last;
   }
 
   /**
    * A changed filter applies after the last alert that the topic has, or has had. But it may be
    * meant to leave out an alert that the brokers refuse, so it applies to that one too.
    *
-   * @param last the position that was found, which a loss may have left behind
+   * @param last the furthest that the topic has come, which a loss may have left behind
    * @param lasts of the partitions, if any lies past the position
    */
-  TopicPosition continued(TopicPosition position, TopicPosition last, List<HeldAlert> lasts)
+  TopicPosition continued(TopicPosition position, TopicPosition last, Collection<HeldAlert> lasts)
       throws ExecutionException, InterruptedException {
     TopicPosition next = position;
     Unchecked rest = position.unchecked();
@@ -46,13 +63,14 @@ record TopicPast(KafkaSettings settings, SurveyView survey, Topic topic) {
     }
     Place start =
         lasts.stream()
-            .map(held -> Place.after(held.alert()))
+            .map(HeldAlert::after)
             .reduce(Place.of(last, survey), BinaryOperator.maxBy(Place.ORDER));
     FilterHistory filters = Objects.requireNonNull(next.filters());
     if (position.isHeld()) {
-      filters = filters.then(Place.of(position, survey), condition(), true);
+      filters =
+          filters.endingWith(new FilterHistory.Era(Place.of(position, survey), condition(), true));
     }
-    return next.withFilters(filters.then(start, condition(), false));
+    return next.withFilters(filters.then(start, condition()));
   }
 
   /**

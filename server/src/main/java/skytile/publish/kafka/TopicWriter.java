@@ -37,8 +37,8 @@ import skytile.world.Unavailable;
  * <p>Why a loss on the brokers shows: it makes a partition short, which the watch sees, or moves a
  * record's offset. Either ends the writer, and the next one reads what is there.
  *
- * <p>A topic that is refused is set aside, and taken over anew until that succeeds. The others go
- * on meanwhile, and have no say in when it is tried.
+ * <p>A topic that is refused, or seems short, is set aside, and taken over anew until that
+ * succeeds. The others go on meanwhile, and have no say in when it is tried.
  */
 final class TopicWriter implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(TopicWriter.class);
@@ -129,13 +129,11 @@ final class TopicWriter implements AutoCloseable {
     topics.reconnect(settings);
     reader.reconnect(settings.alertConsumer());
     List<String> names = settings.topics().stream().map(Topic::name).toList();
-    if (!stored.knowsWell(names)) {
-      survey.askForCopies().get();
-    }
+    survey.askForCopies().get();
     List<Exception> refusals = takeEach(names);
     tenure.endDoubt(refused);
     if (refusals.size() == names.size()) {
-      throw ExceptionUtils.asRuntimeException(refusals.getFirst());
+      throw ExceptionUtils.asRuntimeException(refusals.getLast());
     }
     openProducer();
     var _ = watch.verdict().thenAccept(why -> producer().fail(why));
@@ -144,7 +142,7 @@ final class TopicWriter implements AutoCloseable {
 
   /** Tries again to take the topics that are set aside. */
   void retryRefused() throws ExecutionException, InterruptedException {
-    if (!stored.knowsWell(refused)) {
+    if (!refused.isEmpty()) {
       var _ = survey.askForCopies(); // for the next try, since a silent node must hold up no topic
     }
     try {
@@ -313,12 +311,16 @@ final class TopicWriter implements AutoCloseable {
       return List.of();
     } catch (ExecutionException | RuntimeException failure) {
       watch.check(); // which may have thrown it, of another topic
-      if (failure instanceof OwnHistory.Foreign || !PublisherHealth.halts(failure)) {
+      boolean halts = PublisherHealth.halts(failure);
+      if (failure instanceof OwnHistory.Foreign
+          || !(halts || failure instanceof InDoubt.SeemsShort)) {
         throw failure;
       }
       names.forEach(this::setAside);
       if (names.size() == 1) {
-        tenure.noteRefused(names.getFirst(), failure);
+        if (halts) {
+          tenure.noteRefused(names.getFirst(), failure);
+        }
         health.failed(names, failure);
         return List.of(failure);
       }

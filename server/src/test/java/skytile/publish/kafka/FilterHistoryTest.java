@@ -22,7 +22,7 @@ class FilterHistoryTest {
       for (int step = random.nextInt(200); step >= 0; step--) {
         while (random.nextInt(3) == 0) {
           condition = padding + ++changes;
-          history = history.then(place, condition, false);
+          history = history.then(place, condition);
         }
         chosenAfter.put(place, condition);
         long exposureId = place.completeThrough() + 1;

@@ -85,7 +85,9 @@ class OneWriterSimulationTest {
       for (int batch = random.nextInt(4); batch > 0; batch--) {
         int from = Math.min(stream.size(), random.nextInt(consumed.size() + 2)); // may skip one
         for (long id : stream.subList(from, Math.min(stream.size(), from + random.nextInt(8)))) {
-          partition.add(new HeldAlert(partition.size(), alert(id)));
+          partition.add(
+              HeldAlert.of(
+                  partition.size(), Place.after(alert(id)).objectId(), id, alert(id).value()));
           if (consumed.isEmpty() || id > consumed.getLast()) {
             consumed.add(id);
           }

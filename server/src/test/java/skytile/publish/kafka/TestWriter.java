@@ -1,7 +1,6 @@
 package skytile.publish.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.nio.ByteBuffer;
@@ -93,7 +92,6 @@ final class TestWriter implements SurveyView, AutoCloseable {
   static TestWriter believing(KafkaSettings settings) {
     AtomicLong nanos = new AtomicLong();
     Tenure tenure = tenure(settings, () -> nanos.addAndGet(Tenure.DOUBT.toNanos()));
-    assertThatThrownBy(() -> tenure.requireLongShort("any")).isInstanceOf(InDoubt.class);
     return new TestWriter(settings, tenure);
   }
 
