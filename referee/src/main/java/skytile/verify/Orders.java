@@ -52,7 +52,7 @@ public record Orders(List<Declared> columns, List<Withdrawn> withdrawals) {
                             it.path("firstExposureId").asLong(WAITING)))
                 .toList();
     List<Withdrawn> withdrawals = new ArrayList<>();
-    for (long next = 1; next > 0; ) {
+    for (String next = "1"; !next.isEmpty(); ) {
       JsonNode page = client.json("/v1/exposures?next=" + next, "exposures");
       for (JsonNode exposure : page.required("exposures")) {
         for (JsonNode order : exposure.path("withdrawn").path("orders")) {
@@ -63,7 +63,7 @@ public record Orders(List<Declared> columns, List<Withdrawn> withdrawals) {
                   order.path("since").asLong(WAITING)));
         }
       }
-      next = page.path("next").asLong(0);
+      next = page.path("next").asText("");
     }
     return new Orders(columns, withdrawals);
   }

@@ -23,6 +23,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import skytile.client.Reply;
 import skytile.exposure.Ids;
 import skytile.node.TestMirror;
+import skytile.serve.api.NextPages;
 import skytile.world.Folders;
 
 /**
@@ -83,6 +84,12 @@ class MirrorAloneEndToEndTest {
     String ordered = "/v1/objects?ra=0&dec=0&radius=648000&orderBy=dec&limit=";
     assertThat(page(ordered + "1&next=" + page(ordered + 1).get("next").asText()).at("/objects/0"))
         .isEqualTo(page(ordered + 2).requiredAt("/objects/1"));
+  }
+
+  @Test
+  void aLaterPageOfWhatItLacksIsNoLoss() throws Exception {
+    String target = "/v1/exposures?next=" + NextPages.ofExposuresAsOf(1000);
+    assertThat(send(HttpRequest.newBuilder(at(target))).statusCode()).isEqualTo(503);
   }
 
   private static JsonNode page(String target) throws Exception {

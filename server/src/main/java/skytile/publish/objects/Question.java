@@ -2,6 +2,7 @@ package skytile.publish.objects;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import skytile.alert.ObjectSchema;
 import skytile.filter.ObjectFilter;
@@ -34,6 +35,12 @@ public record Question(Optional<String> where, Optional<String> orderBy, Optiona
   /** Whether release 3 could be asked the same. */
   public boolean isPlainCone() {
     return circle.isPresent() && where.isEmpty() && orderBy.isEmpty();
+  }
+
+  /** Whether release 4.0, which had an infinity for some of today's nulls, may answer otherwise. */
+  public boolean wasReadOtherwise() {
+    return Stream.concat(where.stream(), orderBy.stream())
+        .anyMatch(Pattern.compile("(?i)\\b(log10|power)\\b").asPredicate());
   }
 
   static void requireSameKeys(boolean areSame) {

@@ -21,13 +21,16 @@ record FixedExposure(long id, long history) {
 
   /** Gives the id, or refuses if the survey no longer has this very exposure. */
   long idIn(LedgerClient ledger) {
+    if (ledger.mayTrail() && Call.await(ledger.freshDecided()) < id) {
+      Call.await(ledger.catchUpPast(id - 1)); // a mirror that is behind knows of no loss
+    }
     if (!equals(of(id, ledger))) {
       throw lost(id);
     }
     return id;
   }
 
-  private static HttpError lost(long id) {
+  static HttpError lost(long id) {
     return new HttpError(
         OTHER_HISTORY,
         "the answer began as of an exposure %s that this survey does not have. Start again"

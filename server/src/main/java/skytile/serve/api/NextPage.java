@@ -16,7 +16,7 @@ record NextPage(FixedExposure asOf, long[] rank) {
   private static final int HEAD_BYTES = Integer.BYTES + 2 * Long.BYTES;
   private static final String MISTAKE =
       "next is not what a page of this query gave. Keep its other parameters, and any watchlist or"
-          + " region, as they were";
+          + " region, as they were. If it came from another release, start again";
 
   static NextPage parse(String text, String question) {
     byte[] bytes;
@@ -31,6 +31,13 @@ record NextPage(FixedExposure asOf, long[] rank) {
     var asOf = new FixedExposure(in.getLong(), in.getLong());
     NextPage next = new NextPage(asOf, new long[in.remaining() / Long.BYTES]);
     in.asLongBuffer().get(next.rank);
+    return next;
+  }
+
+  /** The same for an answer whose ranks all have so many numbers. */
+  static NextPage parse(String text, String question, int rankLength) {
+    NextPage next = parse(text, question);
+    BadInput.require(next.rank.length == rankLength, MISTAKE);
     return next;
   }
 

@@ -45,6 +45,7 @@ final class ObjectAnswers {
   private final HandlerLimiter compilings = new HandlerLimiter("readings of queries", 4);
   private final Limiter memory =
       new Limiter("bytes for queries on objects", MemoryShare.OBJECT_ANSWERS.bytes());
+  private final Shelter shelter = new Shelter(SCAN_BYTES, 12 * SCAN_BYTES);
 
   ObjectAnswers(LedgerClient ledger, Lookups lookups) {
     this.ledger = ledger;
@@ -96,6 +97,7 @@ final class ObjectAnswers {
 
     private final LongUnaryOperator ownBytes;
     private Limiter.@Nullable Permit permit;
+    private Shelter.@Nullable Claim claim;
     private @Nullable Hits first;
     private volatile long deadlineNanos;
 
@@ -176,6 +178,9 @@ final class ObjectAnswers {
       if (permit != null) {
         permit.close();
       }
+      if (claim != null) {
+        claim.close();
+      }
     }
 
     /** The owners pack one batch while the one before is sent. */
@@ -191,7 +196,13 @@ final class ObjectAnswers {
     }
 
     private void charge(long bytes) {
-      permit = memory.await(client, bytes, 0, PATIENCE);
+      claim = shelter.claim(client, bytes);
+      try {
+        permit = memory.await(claim, bytes, 0, PATIENCE);
+      } catch (Unavailable refusal) {
+        close();
+        throw refusal;
+      }
     }
 
     private ObjectSearch prepare(long[] place) {

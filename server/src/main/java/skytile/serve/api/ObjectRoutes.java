@@ -86,7 +86,7 @@ final class ObjectRoutes {
 
   private Response answer(Call call, Question question, Sent sent) {
     Query query = call.query();
-    String wording = question + sent.fingerprint();
+    String wording = question + sent.fingerprint() + (question.wasReadOtherwise() ? " 4.1" : "");
     // Release 3 goes on from an id, and its nodes may be serving the same client's pages.
     boolean isFromId =
         question.isPlainCone()

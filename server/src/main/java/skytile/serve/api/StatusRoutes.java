@@ -116,7 +116,7 @@ final class StatusRoutes {
     }
   }
 
-  record ExposurePage(List<ExposureView> exposures, Optional<Long> next) {}
+  record ExposurePage(List<ExposureView> exposures, Optional<Object> next) {}
 
   record WaitView(long exposureId, double seconds) {}
 
@@ -160,20 +160,24 @@ final class StatusRoutes {
 
   private Response exposures(Call call) {
     Query query = call.query();
-    long from =
-        Math.max(
-            query.whole("from", 0, Long.MAX_VALUE).orElse(0L),
-            query.whole("next", 0, Long.MAX_VALUE).orElse(0L));
     double fromMjd = query.decimal("fromMjd", 0, 100_000).orElse(0.0);
     double untilMjd = query.decimal("untilMjd", 0, 100_000).orElse(Double.POSITIVE_INFINITY);
     int limit = query.pageSize(DEFAULT_PAGE, MAX_PAGE);
+    ExposurePages pages = new ExposurePages(ledger, fromMjd, untilMjd);
+    ExposurePages.Ids ids = pages.asked(query);
+    long from = Math.max(query.whole("from", 0, Long.MAX_VALUE).orElse(0L), ids.first());
     List<ExposureRecord> records =
-        withWaits(() -> ledger.exposures(from, fromMjd, untilMjd, limit + 1));
+        withWaits(() -> ledger.exposures(from, fromMjd, untilMjd, limit + 1)).stream()
+            .filter(it -> it.id() <= ids.last())
+            .toList();
     return Response.json(
         200,
         new ExposurePage(
             views(records.stream().limit(limit).toList()),
-            records.stream().skip(limit).map(ExposureRecord::id).findFirst()));
+            records.stream()
+                .skip(limit)
+                .findFirst()
+                .map(it -> pages.next(new ExposurePages.Ids(it.id(), ids.last())))));
   }
 
   private Response exposure(Call call) {

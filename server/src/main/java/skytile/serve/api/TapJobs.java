@@ -18,6 +18,7 @@ import skytile.serve.http.PublicUrl;
 import skytile.serve.http.Query;
 import skytile.serve.http.Response;
 import skytile.serve.http.Route;
+import skytile.world.Unavailable;
 
 /**
  * {@code /tap/async}, which STILTS uses unless told otherwise. Nothing runs in the background: a
@@ -25,19 +26,20 @@ import skytile.serve.http.Route;
  */
 final class TapJobs {
   private static final String PATH = "/tap/async";
-  private static final int MEMORY_BYTES = 4 << 20;
+  private static final int MEMORY_BYTES = 8 << 20;
+
+  /** For one client's unfetched jobs. So a batch is refused before it can cost anyone a job. */
+  private static final int CLIENT_BYTES = MEMORY_BYTES / 2;
+
   private static final List<String> ORDERS = List.of("PHASE", "ACTION");
 
-  /**
-   * Clients need not delete their jobs, so the oldest give way once they have had a few seconds.
-   */
+  /** Clients need not delete their jobs, so those that have served give way, the oldest first. */
   private final class Kept implements Holder {
-    private static final long GRACE_NANOS = 10_000_000_000L;
-
     final TapJob job;
     final Origin origin = Call.holder().origin();
     final long bornNanos = System.nanoTime();
     final Limiter.Permit permit;
+    volatile boolean isFetched;
 
     Kept(TapJob job) {
       this.job = job;
@@ -54,7 +56,15 @@ final class TapJobs {
       if (!equals(jobs.get(job.id()))) {
         return State.PINNED; // It is still being made.
       }
-      return waitedNanos() > GRACE_NANOS ? State.STALLED : State.ACTIVE;
+      return hasServed() ? State.IDLE : State.ACTIVE;
+    }
+
+    boolean hasServed() {
+      return isFetched || job.phase() == Phase.ABORTED || hasExpired();
+    }
+
+    boolean hasExpired() {
+      return job.destruction().isBefore(Instant.now());
     }
 
     @Override
@@ -83,7 +93,7 @@ final class TapJobs {
         // No client is shown another's jobs.
         Route.get(PATH, _ -> xml(TapJob.list("jobs", _ -> {}))),
         Route.of("POST", PATH, this::create).withBody(),
-        Route.get(job, call -> xml(find(call).job.document(url(call)))),
+        Route.get(job, this::document),
         Route.of("POST", job, this::change).withBody(),
         Route.of("DELETE", job, this::delete),
         Route.get(job + "/results/result", this::result),
@@ -93,9 +103,32 @@ final class TapJobs {
 
   private Response create(Call call) {
     Map<String, List<String>> given = TapRequest.parameters(call);
+    requireRoom(Call.holder().origin());
     TapJob job = changed(new TapJob(UUID.randomUUID().toString(), Map.of()), given);
     jobs.put(job.id(), new Kept(job));
     return seeOther(PublicUrl.of(call) + PATH + "/" + job.id());
+  }
+
+  private void requireRoom(Origin client) {
+    long bytes =
+        jobs.values().stream()
+            .filter(kept -> kept.origin.equals(client) && !kept.hasServed())
+            .mapToLong(kept -> kept.job.memoryBytes())
+            .sum();
+    if (bytes >= CLIENT_BYTES) {
+      throw new Unavailable(
+          "your unfetched jobs have reached the limit of %s bytes; fetch or delete some"
+              .formatted(CLIENT_BYTES));
+    }
+  }
+
+  /** It holds all that there is to know of a job that has failed. */
+  private Response document(Call call) {
+    Kept kept = find(call);
+    if (kept.job.phase() == Phase.ERROR) {
+      kept.isFetched = true;
+    }
+    return xml(kept.job.document(url(call)));
   }
 
   /** The protocol lets a service pass over a wish for another duration or time of destruction. */
@@ -134,8 +167,18 @@ final class TapJobs {
   }
 
   private Response result(Call call) {
-    TapJob job = inPhase(Phase.COMPLETED, call);
-    return answers.answer(call, job.request(), job.outcome().table().orElseThrow());
+    Kept kept = inPhase(Phase.COMPLETED, call);
+    Response result =
+        answers.answer(call, kept.job.request(), kept.job.outcome().table().orElseThrow());
+    kept.isFetched = true;
+    return result;
+  }
+
+  private Response error(Call call) {
+    Kept kept = inPhase(Phase.ERROR, call);
+    kept.isFetched = true;
+    return Response.of(
+        TapRequest.VOTABLE, VoTable.error(VoTable.Version.V1_4, kept.job.outcome().mistake()));
   }
 
   private Response part(Call call) {
@@ -148,25 +191,22 @@ final class TapJobs {
       case "quote", "owner" -> text("");
       case "parameters" -> xml(TapJob.list(name, job.parameterList()));
       case "results" -> xml(TapJob.list(name, job.resultList(url(call))));
-      case "error" ->
-          Response.of(
-              TapRequest.VOTABLE,
-              VoTable.error(VoTable.Version.V1_4, inPhase(Phase.ERROR, call).outcome().mistake()));
+      case "error" -> error(call);
       default -> throw new HttpError(404, "a job has no " + name);
     };
   }
 
-  private TapJob inPhase(Phase phase, Call call) {
-    TapJob job = find(call).job;
-    if (job.phase() != phase) {
-      throw new HttpError(404, "the job's phase is %s, not %s".formatted(job.phase(), phase));
+  private Kept inPhase(Phase phase, Call call) {
+    Kept kept = find(call);
+    if (kept.job.phase() != phase) {
+      throw new HttpError(404, "the job's phase is %s, not %s".formatted(kept.job.phase(), phase));
     }
-    return job;
+    return kept;
   }
 
   private Kept find(Call call) {
     Kept kept = jobs.get(call.pathText("job"));
-    if (kept == null || kept.job.destruction().isBefore(Instant.now())) {
+    if (kept == null || kept.hasExpired()) {
       throw new HttpError(404, "this server has no such job; send the query again");
     }
     return kept;

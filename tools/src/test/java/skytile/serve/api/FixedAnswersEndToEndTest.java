@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -21,6 +22,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.commons.io.IOUtils;
 import org.apache.commons.lang3.StringUtils;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -107,6 +109,65 @@ class FixedAnswersEndToEndTest {
       visit(other, 7);
     }
     assertRefused(get(other, rest), 409, "Start again");
+  }
+
+  @Test
+  void pagesOfExposuresAreOfOneMomentHistoryAndRange() throws IOException {
+    long last = lastSaved(survey);
+    String next = get(survey, "/v1/exposures?limit=1").json().get("next").asText();
+    String rest = "/v1/exposures?next=" + next;
+    visit(survey, 50);
+    assertThat(get(survey, rest).json().get("exposures")).hasSize((int) last - 1);
+    assertThat(get(survey, "/v1/exposures?next=2").json().get("exposures")).hasSize((int) last);
+    assertRefused(get(survey, rest + "&untilMjd=70000"), 400, "next is not what a page");
+
+    assertRefused(get(other, rest), 409, "Start again");
+    while (lastSaved(other) < last) {
+      visit(other, 7);
+    }
+    assertRefused(get(other, rest), 409, "Start again");
+  }
+
+  @Test
+  void aPageOfRelease4IsRefusedWhereItCannotBeFollowed() throws IOException {
+    assertRefused(get(survey, VISITS + "&next=2"), 400, "another release, start again");
+    for (String order : List.of("sqrt(n_g)", "log10(n_g)")) {
+      var asOf =
+          NextPage.parse(objects("limit=1", Map.of()).json().get("next").asText(), wording(null))
+              .asOf();
+      String next = new NextPage(asOf, new long[2]).text(wording(order));
+      assertThat(objects("orderBy=" + order + "&next=" + next, Map.of()).status())
+          .isEqualTo(order.startsWith("sqrt") ? 200 : 400);
+    }
+  }
+
+  /** As release 4.0 sealed it. */
+  private static String wording(@Nullable String order) {
+    return "Question[where=Optional.empty, orderBy=%s, circle=Optional.empty]"
+        .formatted(Optional.ofNullable(order));
+  }
+
+  /** Small jobs used to evict large ones at once, and any job after 10 s. */
+  @Test
+  void aBatchOfJobsIsRefusedBeforeAnUnfetchedOneIsLost() throws IOException {
+    String small = "POST /tap/async?LANG=ADQL&PHASE=RUN&QUERY=SELECT+TOP+0+ra+FROM+objects";
+    String large = small + "&RUNID=" + "x".repeat(30_000);
+    String client = "X-Forwarded-For: 192.0.2.1";
+    for (int batch = 0; batch < 3; batch++) {
+      List<String> jobs = new ArrayList<>();
+      for (String request : List.of(large, small)) {
+        Answer made = send(request, client);
+        for (; made.status() == 303; made = send(request, client)) {
+          jobs.add(URI.create(made.headers().get("Location")).getPath());
+        }
+        assertThat(made.status()).as(made.text()).isEqualTo(503);
+      }
+      jobs.add(job("SELECT ra FROM objects", "&PHASE=RUN"));
+      assertThat(jobs).hasSizeGreaterThan(60);
+      for (String job : jobs) {
+        assertThat(get(survey, job + "/results/result").status()).isEqualTo(200);
+      }
+    }
   }
 
   @Test

@@ -166,7 +166,8 @@ class RoutesEndToEndTest {
   void exposuresArePaged() throws IOException {
     JsonNode page = get(0, "/v1/exposures?from=2&limit=3").json();
     assertThat(page.findValuesAsText("exposureId")).containsExactly("2", "3", "4");
-    assertThat(page.get("next").asInt()).isEqualTo(5);
+    JsonNode rest = get(1, "/v1/exposures?from=2&limit=3&next=" + page.get("next").asText()).json();
+    assertThat(rest.findValuesAsText("exposureId")).containsExactly("5", "6");
     JsonNode last = get(1, "/v1/exposures?fromMjd=61409.07&limit=999999").json();
     assertThat(last.findValuesAsText("exposureId")).containsExactly("5", "6");
     assertThat(last.get("next").isNull()).isTrue();

@@ -26,7 +26,7 @@ export async function lastExposures(count, lastId, pageOf = getPage) {
     const from = Math.max(tooFew - reach, Math.ceil((tooMany + tooFew) / 2));
     const { exposures, next } = await pageOf({ from, limit: LONGEST_PAGE });
     const wanted = exposures.filter((exposure) => exposure.exposureId <= lastId);
-    if (next !== null && next <= lastId) {
+    if (next !== null && exposures.at(-1).exposureId < lastId) {
       tooMany = from;
     } else if (wanted.length >= count || from <= tooMany + 1) {
       return wanted.slice(-count);
