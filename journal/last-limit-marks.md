@@ -50,4 +50,4 @@ A search used to ask for a large block only after missing many visits, so as not
 ## Lists that stay
 
 A square's list takes 32 bytes a visit, and that field touches nine squares. From about 90,000 visits they would no longer fit their cache, and each batch would sort them again. The twelve newest lists now stay whatever they weigh.
-That is about 300 bytes for each visit of the field in hand, beyond the budget. One list for a field, shared by its squares, would be a ninth of it, and is not built.
+That is about 300 bytes for each visit of the field in hand, beyond the budget. One list for a field, shared by its squares, would be a ninth of it. [A later change](bugs/deep-field-costs-grow-with-visits.md) shares equal lists, and keeps them within the budget.

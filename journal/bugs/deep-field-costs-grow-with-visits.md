@@ -10,7 +10,11 @@ An object whose state is kept looks only at the visits since its last alert.
 **Across starts.** What a long search found, a range of visits that are no limits of the object, is now stored beside the gaps with the digest of its history. That is done in the background, at most every 16 exposures.
 A search after a start then tests only the latest visits: in the test, under 10 reads for over 1,380. Storing the owners' marks lost, since only hot objects have one, and a withdrawal can void it. It was not timed on a real node.
 
-**What stays.** A node's cache holds 44,000 such ranges at the default memory. The twelve newest lists of visits are still beyond the budget, at 300 bytes a visit; the collector drops them before the heap runs out.
-The first search that a node ever makes for an object, as after a load or a change of owner, still costs a test for each visit that missed it. A camera that warps by over 5 arcsec gets no poses, and a node holds 130,000 at the default memory. Past either, the old cost returns. 
+**The lists of visits.** The twelve newest stayed whatever they weighed, at about 300 bytes for each visit of a field. Equal lists of its squares now share their arrays, and count once: in the test, over six lists take the memory of under three.
+The field in hand may borrow from the maps, up to half of the cache, and past that lists are dropped. Dropping them at their old share lost, since each batch of a stare would then have sorted its visits again from 90,000 on, or 12,000 at the least memory. That now starts past about 700,000, or 85,000.
 
-**Test.** `CoverageIndexTest.afterAStartSteadyStarsTogetherReadEachVisitAboutOnceAndWithMarksNoOldOne`. `GapFilesTest.aSteadyStarIsNotSearchedAgainAfterAStartUnlessTheHistoryIsAnother`. For a first search, `CoverageIndexTest.norForItsFirstAlertAfterAStart` is expected to fail.
+**What stays.** A node's cache holds 44,000 such ranges at the default memory.
+The first search that a node ever makes for an object, as after a load or a change of owner, still costs a test for each visit that missed it. A camera that warps by over 5 arcsec gets no poses, and a node holds 130,000 at the default memory. Past either, the old cost returns.
+We did not bound that search. It must look at each such visit, unless something was stored beforehand. Stored poses would spare the reading but not the tests, and a first alert walks a history as long as the visits anyway, so they were not built.
+
+**Test.** `VisitListsTest`. `CoverageIndexTest.afterAStartSteadyStarsTogetherReadEachVisitAboutOnceAndWithMarksNoOldOne`. `GapFilesTest.aSteadyStarIsNotSearchedAgainAfterAStartUnlessTheHistoryIsAnother`. For a first search, `CoverageIndexTest.norForItsFirstAlertAfterAStart` is expected to fail.

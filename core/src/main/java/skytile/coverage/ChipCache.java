@@ -40,6 +40,8 @@ final class ChipCache {
   /** Maps by their exposure's id, and the gaps of the smallest blocks. */
   private final BoundedCache<Object, Object> details;
 
+  private final long detailBytes;
+
   /** They have their own bound, so that the many details push out none of them. */
   private final BoundedCache<Block, Gaps> largeBlocks;
 
@@ -54,7 +56,13 @@ final class ChipCache {
     largeBlocks = new BoundedCache<>(bytes / 12);
     searches = new NoLimitRanges(store, bytes / 12);
     poses = new Poses(bytes / 4);
-    details = new BoundedCache<>(bytes - bytes / 6 - bytes / 4);
+    detailBytes = bytes - bytes / 6 - bytes / 4;
+    details = new BoundedCache<>(detailBytes);
+  }
+
+  /** Does without so much of its memory, until the next call. */
+  void lend(long bytes) {
+    details.resize(detailBytes - bytes);
   }
 
   static int blockVisits(int level) {

@@ -6,7 +6,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -17,7 +16,6 @@ import skytile.exposure.Withdrawals;
 import skytile.sky.Cone;
 import skytile.sky.Healpix;
 import skytile.sky.Vector;
-import skytile.world.BoundedCache;
 import skytile.world.Invariants;
 
 /**
@@ -29,15 +27,10 @@ public final class CoverageIndex {
   /** Searches on a grid of this side in each square make the maps that alerts will want. */
   private static final int REHEARSED_ACROSS = 64;
 
-  /**
-   * Their lists stay whatever they weigh, or each exposure of a stare would sort all its visits.
-   */
-  private static final int SQUARES_OF_A_FIELD = 12;
-
   private static final int STORED_EVERY_ADDS = 16;
 
   private final CoveredExposures exposures = new CoveredExposures();
-  private final BoundedCache<Square, SquareVisits> lists;
+  private final VisitLists lists;
   private final ChipCache chips;
   private final GapKeeper gaps;
   private int addsSinceStored;
@@ -50,7 +43,7 @@ public final class CoverageIndex {
   }
 
   public CoverageIndex(Supplier<Coverages> coverages, GapStore store, long cacheBytes) {
-    lists = new BoundedCache<>(cacheBytes / 5, SQUARES_OF_A_FIELD);
+    lists = new VisitLists(cacheBytes / 5, cacheBytes / 2);
     chips = new ChipCache(coverages, store, cacheBytes - cacheBytes / 5);
     gaps = new GapKeeper(chips, store);
   }
@@ -169,10 +162,8 @@ public final class CoverageIndex {
   }
 
   private synchronized List<Visits> visits(Square square) {
-    SquareVisits all =
-        Objects.requireNonNullElseGet(lists.get(square), () -> new SquareVisits(square));
-    List<Visits> visits = all.upTo(through, exposures);
-    lists.put(square, all, all.bytes());
+    List<Visits> visits = lists.of(square, through, exposures);
+    chips.lend(lists.borrowedBytes());
     return visits;
   }
 

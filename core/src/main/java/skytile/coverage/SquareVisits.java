@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import skytile.sky.Vector;
 
@@ -45,8 +46,12 @@ final class SquareVisits {
     this.square = square;
   }
 
-  /** Adds the exposures that have come since, up to an id, and gives the lists. */
-  List<Visits> upTo(long lastId, CoveredExposures exposures) {
+  /**
+   * Adds the exposures that have come since, up to an id.
+   *
+   * @param share may give a long list that has taken new memory the same in that of another
+   */
+  void addUpTo(long lastId, CoveredExposures exposures, UnaryOperator<Visits> share) {
     if (through < lastId) {
       long[] later = exposures.near(square, through, lastId);
       int before = ownLists;
@@ -58,9 +63,12 @@ final class SquareVisits {
       if (ownLists > before) {
         byName.clear();
       }
-      add(ownLists > before ? exposures.near(square, 0, lastId) : later);
+      add(ownLists > before ? exposures.near(square, 0, lastId) : later, share);
       through = lastId;
     }
+  }
+
+  List<Visits> lists() {
     return List.copyOf(byName.values());
   }
 
@@ -75,7 +83,7 @@ final class SquareVisits {
     return fields.getLast();
   }
 
-  private void add(long[] packed) {
+  private void add(long[] packed, UnaryOperator<Visits> share) {
     Map<Long, LongArrayList> groups = new HashMap<>();
     for (int at = 0; at < packed.length; at += CoveredExposures.LONGS) {
       Field field = fieldOf(packed, at);
@@ -85,11 +93,16 @@ final class SquareVisits {
       group.addElements(group.size(), packed, at, CoveredExposures.LONGS);
     }
     groups.forEach(
-        (name, group) ->
-            byName.put(name, byName.computeIfAbsent(name, Visits::new).with(group.toLongArray())));
+        (name, group) -> {
+          Visits before = byName.computeIfAbsent(name, Visits::new);
+          Visits all = before.with(group.toLongArray());
+          boolean hasMoved = all.size >= OWN_LIST_VISITS && !all.columns.equals(before.columns);
+          byName.put(name, hasMoved ? share.apply(all) : all);
+        });
   }
 
-  long bytes() {
-    return 256 + 80L * fields.size() + byName.values().stream().mapToLong(Visits::bytes).sum();
+  /** Without its lists' columns. */
+  long ownBytes() {
+    return 256 + 80L * fields.size() + 128L * byName.size();
   }
 }

@@ -3,17 +3,47 @@ package skytile.coverage;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.lang.ref.WeakReference;
 import java.util.Arrays;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import skytile.exposure.Band;
 import skytile.sky.Vector;
 import skytile.world.Bisection;
 
-/**
- * Exposures whose chips may touch a square, by rising time and then id. A longer list shares its
- * arrays with this one, and writes only past this one's size. Any thread may read it.
- */
+/** Exposures whose chips may touch a square, by rising time and then id. Any thread may read it. */
 final class Visits {
   private static final int STRETCH = 16;
+
+  /** The arrays of any lists that begin alike. What has been written to them never changes. */
+  static final class Columns {
+    private final long[] ids;
+    private final double[] mjds;
+    private final long[] balls;
+    private final byte[] bands;
+    private final long[] highestBefore;
+    private final @Nullable WeakReference<ChipSummary>[] maps;
+    private final byte[] costs;
+
+    /** The size of the longest of those lists. */
+    private int written;
+
+    @SuppressWarnings("unchecked") // An array of a generic type.
+    private Columns(int size) {
+      int room = size + size / 16;
+      ids = new long[room];
+      mjds = new double[room];
+      balls = new long[room];
+      bands = new byte[room];
+      highestBefore = new long[Math.ceilDiv(room, STRETCH)];
+      maps = (WeakReference<ChipSummary>[]) new WeakReference<?>[room];
+      costs = new byte[room];
+    }
+
+    long bytes() {
+      return 192 + 30L * ids.length;
+    }
+  }
+
+  final Columns columns;
 
   /** Of two lists of a square with one name, the longer has all visits of the other. */
   final long name;
@@ -44,25 +74,24 @@ final class Visits {
 
   /** None. */
   Visits(long name) {
-    this(name, 0, null);
+    this(name, 0, new Columns(0));
   }
 
-  @SuppressWarnings("unchecked") // An array of a generic type.
-  private Visits(long name, int size, @Nullable Visits shared) {
+  private Visits(long name, int size, Columns columns) {
     this.name = name;
     this.size = size;
-    int room = size + size / 16;
-    ids = shared == null ? new long[room] : shared.ids;
-    mjds = shared == null ? new double[room] : shared.mjds;
-    balls = shared == null ? new long[room] : shared.balls;
-    bands = shared == null ? new byte[room] : shared.bands;
-    highestBefore = shared == null ? new long[Math.ceilDiv(room, STRETCH)] : shared.highestBefore;
-    maps = shared == null ? (WeakReference<ChipSummary>[]) new WeakReference<?>[room] : shared.maps;
-    costs = shared == null ? new byte[room] : shared.costs;
+    this.columns = columns;
+    ids = columns.ids;
+    mjds = columns.mjds;
+    balls = columns.balls;
+    bands = columns.bands;
+    highestBefore = columns.highestBefore;
+    maps = columns.maps;
+    costs = columns.costs;
   }
 
   /**
-   * With the exposures that have come since. It may be called once on each list.
+   * With the exposures that have come since.
    *
    * @param later as {@link CoveredExposures} packs them, in any order
    */
@@ -79,7 +108,11 @@ final class Visits {
     boolean fits =
         size + order.length <= ids.length
             && (order.length == 0 || !isAfter(size - 1, CoveredExposures.mjd(later, order[0])));
-    Visits all = new Visits(name, size + order.length, fits ? this : null);
+    for (int next = 0; fits && next < Math.min(order.length, columns.written - size); next++) {
+      fits = ids[size + next] == CoveredExposures.id(later, order[next]);
+    }
+    int newSize = size + order.length;
+    Visits all = new Visits(name, newSize, fits ? columns : new Columns(newSize));
     all.centre = centre;
     all.reach = reach;
     all.highestId = fits ? highestId : 0;
@@ -103,13 +136,33 @@ final class Visits {
     return all;
   }
 
+  /** The same list in other columns, if those begin as it does and have room. */
+  Optional<Visits> within(Columns other) {
+    int common = Math.min(size, other.written);
+    if (size > other.ids.length || !Arrays.equals(ids, 0, common, other.ids, 0, common)) {
+      return Optional.empty();
+    }
+    Visits same = new Visits(name, size, other);
+    for (int at = 0; at < size; at++) {
+      same.set(at, ids[at], mjds[at], balls[at], bands[at]);
+    }
+    return Optional.of(same);
+  }
+
   private void set(int at, long id, double mjd, long ball, int band) {
     centre = reach == 0 ? CoveredExposures.centre(ball) : centre;
     reach = Math.max(reach, CoveredExposures.reach(ball, centre));
+    if (at == columns.written) {
+      write(at, id, mjd, ball, band);
+    }
+    highestId = Math.max(highestId, id);
+  }
+
+  private void write(int at, long id, double mjd, long ball, int band) {
+    columns.written++;
     if (at % STRETCH == 0) {
       highestBefore[at / STRETCH] = highestId;
     }
-    highestId = Math.max(highestId, id);
     ids[at] = id;
     mjds[at] = mjd;
     balls[at] = ball;
@@ -150,9 +203,5 @@ final class Visits {
 
   UpperLimit limit(int at, double flux) {
     return new UpperLimit(ids[at], mjds[at], Band.ofCode(bands[at]), (float) flux);
-  }
-
-  long bytes() {
-    return 256 + 30L * ids.length;
   }
 }

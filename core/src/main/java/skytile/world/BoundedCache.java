@@ -20,17 +20,15 @@ public final class BoundedCache<K, V> {
   }
 
   private final Disposable<Contents<K, V>> contents = new Disposable<>(Contents::new);
-  private final long maxBytes;
-  private final int leastValues;
+  private long maxBytes;
 
   public BoundedCache(long maxBytes) {
-    this(maxBytes, 1);
+    this.maxBytes = maxBytes;
   }
 
-  /** It keeps so many of the newest, whatever they weigh. */
-  public BoundedCache(long maxBytes, int leastValues) {
-    this.leastValues = leastValues;
-    this.maxBytes = maxBytes;
+  public synchronized void resize(long newMaxBytes) {
+    maxBytes = newMaxBytes;
+    trim(contents.get());
   }
 
   public synchronized @Nullable V get(K key) {
@@ -43,8 +41,12 @@ public final class BoundedCache<K, V> {
     Contents<K, V> held = contents.get();
     held.entries.put(key, new Weighed<>(value, valueBytes));
     held.bytes += valueBytes;
+    trim(held);
+  }
+
+  private void trim(Contents<K, V> held) {
     Iterator<Weighed<V>> oldest = held.entries.values().iterator();
-    while (held.bytes > maxBytes && held.entries.size() > leastValues) {
+    while (held.bytes > maxBytes && held.entries.size() > 1) {
       held.bytes -= oldest.next().bytes();
       oldest.remove();
     }
