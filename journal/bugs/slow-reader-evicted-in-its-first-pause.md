@@ -1,7 +1,5 @@
 # A reader of 10 kB/s was evicted for those that never read
 
-**Fixed but for the first pause, which is still open.**
-
 **Found by** the check of [an earlier fix](slow-reader-evicted-as-stalled.md), which left it.
 
 **How it showed.** Four readers at 10 kB/s had read for 30 s when 1,500 streams from 300 addresses came, which never read and returned when cut. In the next 80 s the four were cut over 60 times. After the fix they were never cut, and the flood about as often as before.
@@ -11,11 +9,17 @@
 **Fix.** A client that has come back from a pause may pause three times as long, up to a minute, before it is stalled. One that never reads has come back from none.
 The eviction for memory takes stalled streams. It takes slow readers after them, and only if those hold over half of what is queued, since otherwise readers of a few bytes a second could hold all of it.
 
-**What stays.** Until its first pause has ended, a slow reader sends exactly what a stopped one does. So one that connects while a node is at its limit can be evicted after 3 s, and again each time that it returns. It loses nothing.
-More patience for everyone would make a newcomer wait that much longer behind those that never read. Sparing the lighter client would not help against a flood with one stream for each address.
+## The first pause
 
-Since release 4 [nobody is evicted for memory](../unsent-blocks-are-a-cache.md), and the limit on streams is twelve times as high. At that limit the bug stays.
+Until it has ended, a slow reader sends exactly what a stopped one does. So one that connected to a full node was still evicted after 3 s, and again each time that it returned. The cause was the churn: those who were cut came straight back and evicted others, so nobody stayed long enough to be told apart.
 
-**Cost.** A reader that once paused, and then stops for good, keeps its place for up to a minute.
+**Fix.** A client that is evicted as stalled gets a *truce* of four times its stall, up to a minute. From then on it evicts no stranger who has stalled for less than that. Nor is it evicted that soon itself, except for a client that holds nothing. Truces end when under half of the limit is in use.
 
-**Tests.** `HttpLimitsTest.aClientThatHasReadAfterAPauseIsNotStalledInPausesLikeIt`. `HttpLimitsTest.aClientThatReadsSteadilyIsNotStalledBeforeItsMachineFirstSaysSo` is expected to fail.
+On a real node, 100 addresses that never read kept coming back for its 64 replays, and four readers of 10 kB/s joined them for 80 s. Under 4.0.0 the four were cut 61 times, and the flood 1,235 times in all. In two runs with the fix, the four got in at once and were never cut, and the flood was cut 136 times.
+
+**What lost.** More patience for everyone, or for all who return, would make a newcomer wait that much longer behind those that never read. Sparing the lighter client does not help against one stream for each address. Remembering a returning reader's progress needs it to have finished a block, which takes it 13 s.
+
+**Cost.** A reader that once paused, and then stops for good, keeps its place for up to a minute. A client that was evicted as stalled may be refused for as long on that node. Clients are still told apart only by address, so a reader has no shelter from others at its own.
+
+**Tests.** `HttpLimitsTest.aClientThatHasReadAfterAPauseIsNotStalledInPausesLikeIt`, and the seeded `LimiterTest.aSlowReaderGetsThroughItsFirstPauseAmongClientsThatKeepComingBack`.
+The second replaces the expected failure `aClientThatReadsSteadilyIsNotStalledBeforeItsMachineFirstSaysSo`. That asked the node to know of reads that no packet had shown, and the new one asserts what the reader sees: that it stays.

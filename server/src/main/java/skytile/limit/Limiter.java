@@ -22,6 +22,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 import skytile.limit.FairShare.Claim;
+import skytile.limit.Holder.State;
 import skytile.world.Futures;
 import skytile.world.Unavailable;
 
@@ -45,6 +46,7 @@ public final class Limiter {
   /** What is held or waited for, by address and by origin. */
   private final Map<Object, Long> demand = new HashMap<>();
 
+  private final PastStalls stalls = new PastStalls();
   private final Counter refusals;
   private final Counter evictions;
   private long capacity;
@@ -103,6 +105,9 @@ public final class Limiter {
           count(holder, -amount);
         } else if (dequeue(this)) {
           count(holder, -amount);
+        }
+        if (used < capacity / 2) {
+          stalls.forget();
         }
       }
       grant();
@@ -246,7 +251,7 @@ public final class Limiter {
       return List.of();
     }
     List<Claim<Permit>> claims = new ArrayList<>();
-    held.forEach(p -> claims.add(Claim.of(p, p.holder, p.amount)));
+    held.forEach(p -> claims.add(claimAgainst(newcomer, p)));
     waiting.values().stream()
         .flatMap(Set::stream)
         .filter(p -> !p.equals(newcomer))
@@ -255,7 +260,25 @@ public final class Limiter {
         new FairShare(newcomer.holder.origin(), newcomer.amount, capacity).victims(claims, needed);
     victims.forEach(held::remove);
     evicted.addAll(victims);
+    victims.stream()
+        .map(it -> it.holder)
+        .filter(it -> it.state() == State.STALLED)
+        .forEach(it -> stalls.noteEviction(it.origin(), it.waitedNanos()));
     return victims;
+  }
+
+  private Claim<Permit> claimAgainst(Permit newcomer, Permit permit) {
+    Claim<Permit> claim = Claim.of(permit, permit.holder, permit.amount);
+    return claim.state() == State.STALLED
+            && stalls.spares(claim, newcomer.holder.origin(), hasOthers(newcomer))
+        ? new Claim<>(permit, claim.origin(), State.ACTIVE, claim.waitedNanos(), claim.amount())
+        : claim;
+  }
+
+  /** Whether its client holds anything, or waits for more. */
+  private boolean hasOthers(Permit newcomer) {
+    Origin client = newcomer.holder.origin();
+    return demand.getOrDefault(client, 0L) > (waiting.containsKey(client) ? newcomer.amount : 0);
   }
 
   private void evict(List<Permit> victims) {

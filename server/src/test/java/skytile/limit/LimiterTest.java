@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -104,6 +105,74 @@ class LimiterTest {
       }
       assertThat(admitted).as("seed %s", seed).isZero();
     }
+  }
+
+  /** A client that asks again each second while it is out, and stalls until its pause is over. */
+  private final class Returner {
+    final Client client;
+    final int pauseSeconds;
+    int seconds;
+    int admissions;
+
+    Returner(String address, int pauseSeconds) {
+      client = new Client(address, State.ACTIVE);
+      client.isEvicted = true;
+      this.pauseSeconds = pauseSeconds;
+    }
+
+    void tick() {
+      seconds = client.isEvicted ? 0 : seconds + 1;
+      int waited = seconds < pauseSeconds ? seconds : 0;
+      client.waitedNanos = Duration.ofSeconds(waited).toNanos();
+      client.state = waited >= 3 ? State.STALLED : State.ACTIVE;
+      try {
+        if (client.isEvicted) {
+          client.permit = limiter.take(client, 1);
+          client.isEvicted = false;
+          admissions++;
+        }
+      } catch (Unavailable _) {
+        // It asks again.
+      }
+    }
+  }
+
+  /** The crowd never reads, from few addresses or many, or is one broker that reads promptly. */
+  @Test
+  void aSlowReaderGetsThroughItsFirstPauseAmongClientsThatKeepComingBack() {
+    for (int seed = 0; seed < 60; seed++) {
+      Random random = new Random(seed);
+      limiter = new Limiter("things", 20);
+      int addresses = List.of(1, 7, 30).get(seed % 3);
+      List<Returner> all = new ArrayList<>();
+      for (int each = random.nextInt(21, 31); each > 0; each--) {
+        all.add(new Returner("crowd" + each % addresses, seed % 6 == 0 ? 0 : Integer.MAX_VALUE));
+      }
+      Returner reader = new Returner("reader", random.nextInt(5, 45));
+      int arrival = random.nextInt(10, 200);
+      for (int second = 0; second < 500; second++) {
+        if (second == arrival) {
+          all.add(reader);
+        }
+        Collections.shuffle(all, random);
+        all.forEach(Returner::tick);
+      }
+      assertThat(reader.client.isEvicted).as("seed %s", seed).isFalse();
+      assertThat(reader.admissions).as("seed %s", seed).isBetween(1, 3);
+    }
+  }
+
+  @Test
+  void aTruceDelaysNoNewClientAndEndsWithTheCrowding() {
+    limiter = new Limiter("things", 4);
+    List<Returner> flood =
+        IntStream.range(0, 6).mapToObj(it -> new Returner("host" + it, Integer.MAX_VALUE)).toList();
+    IntStream.range(0, 100).forEach(_ -> flood.forEach(Returner::tick));
+    take("new", 1).permit.close();
+
+    flood.forEach(it -> it.client.permit.close());
+    IntStream.range(0, 4).forEach(it -> take("other" + it, 1).state = State.STALLED);
+    take("host0", 1);
   }
 
   @Test

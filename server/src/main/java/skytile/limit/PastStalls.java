@@ -1,0 +1,56 @@
+package skytile.limit;
+
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+
+/**
+ * The clients that a full {@link Limiter} has evicted as stalled, under its lock.
+ *
+ * <p>A slow reader looks stalled until its first pause has ended. If those that are cut came back
+ * and evicted others at once, nobody would stay that long. So each such eviction earns its client a
+ * longer <em>truce</em>, in which it evicts no stalled stranger, and in which only a client that
+ * holds nothing may evict it.
+ */
+final class PastStalls {
+  private static final int GROWTH = 4;
+  private static final long LONGEST_NANOS = Duration.ofMinutes(1).toNanos();
+
+  /** Two for each client, and more clients than a node has streams. */
+  private static final int MOST_KEPT = 4 * MemoryShare.maxStreams(MemoryShare.PROCESS_MIB);
+
+  /** By address and by origin, the longest unchanged first. */
+  private final SequencedMap<Object, Long> truceNanos = new LinkedHashMap<>();
+
+  void noteEviction(Origin client, long waitedNanos) {
+    long earned = GROWTH * Math.min(waitedNanos, LONGEST_NANOS / GROWTH);
+    for (Object key : List.of(client.address(), client)) {
+      truceNanos.putLast(key, Math.max(earned, truceNanos.getOrDefault(key, 0L)));
+    }
+    while (truceNanos.size() > MOST_KEPT) {
+      truceNanos.pollFirstEntry();
+    }
+  }
+
+  /** Whether a stalled claim counts as an active one for this newcomer. */
+  boolean spares(FairShare.Claim<?> stalled, Origin newcomer, boolean holdsSome) {
+    Origin holder = stalled.origin();
+    return !holder.equals(newcomer)
+        && !newcomer.equals(Holder.NODE.origin())
+        && (stalled.waitedNanos() < truce(newcomer, holder)
+            || (holdsSome && stalled.waitedNanos() < truce(holder, newcomer)));
+  }
+
+  /** A forwarded address can be forged, so it counts only among the clients of its proxy. */
+  private long truce(Origin client, Origin other) {
+    boolean shareAddress = client.address().equals(other.address());
+    return truceNanos.getOrDefault(shareAddress ? client : client.address(), 0L);
+  }
+
+  void forget() {
+    if (!truceNanos.isEmpty()) {
+      truceNanos.clear();
+    }
+  }
+}
