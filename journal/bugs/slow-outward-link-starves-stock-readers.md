@@ -1,17 +1,30 @@
 # slow-outward-link-starves-stock-readers
 
-**Open.** **Found by** [a fault run](../fault-tests.md) in which only what one node sent was slow. Its tiles kept up, so it stayed fit, and a subscriber had an exposure after 61.9 s. `listen` and the client packages leave such a node. A reader that only resumes after a cut stays.
+**Fixed where a node's peers share its slow link.** **Found by** [a fault run](../fault-tests.md) in which only what one node sent was slow. Its tiles kept up, so it stayed fit, and a subscriber had an exposure after 61.9 s. `listen` and the client packages leave such a node. A reader that only resumes after a cut stayed.
 
 **Cause.** A write that completes late looks the same whether the node's link, the reader's link or the reader itself is slow, and a slow reader is promised that it is never cut.
 
-**What was considered, and not built.**
+**Fix.** Once a full socket has made a stream 10 s late, the node offers twice that reader's rate to two peers in turn, for 4 s each. If neither takes it, it asks one of them to do the same to the other.
+Only if that succeeds does it cut the late readers that get at least a quarter of what its peers got, and refuse new streams for 15 s. The reader sets the threshold, so no link's speed is assumed, and a node cuts nobody unless another is shown to be better.
 
-- Cutting a live stream that lags breaks that promise for every slow reader.
-- The kernel can tell a reader that does not read from a path that is full, but not which end of the path. Cutting then would end a plain `fastavro.reader` on a narrow line at each crowded exposure.
-- Cutting when all of several addresses crawl misses the run above, which had one full subscriber, and lets two strangers cut a quiet node's readers.
-- A node that sees a full path could time a few megabytes to two peers, and call itself unfit if both crawl. That is sound where peers and subscribers share the link, and is the next thing to try. It needs a new message, and separate machines to set its threshold.
+Three real nodes took an exposure of 20,000 rows every 6 s, whose alerts had 15 MB or more. Each row is one run.
 
-**In general no fix exists.** Take a node whose link to subscribers is slow, and a sound node whose only reader is on a line just as slow. If calls to peers take another link, or there are no peers, both see the same writes and the same acknowledgments.
-The first must cut its reader, and the second has promised not to. Counting [acknowledged bytes](slow-reader-evicted-as-stalled.md) does not tell them apart. Timing peers would cover only a shared link, and with a wrong threshold it would cut the readers of a sound, busy node.
+| fault | the reader's waits, s |
+| --- | --- |
+| Its node's outward link is 8 Mbit/s, before | 17, 28, 40, 52, and rising |
+| The same, after | 20, 16, 10, 4, and then 0.5. It was cut once, after 22 s |
+| The link is sound, and the reader takes 1 MB/s | 15, 24, 34, 44, and rising. It was never cut |
 
-**Test.** `CrowdedStreamsTest.aNodeWhoseWritesAllCrawlSendsItsReadersAwayWithinTheMinute` is expected to fail.
+**What lost.**
+
+- Cutting any live stream that lags breaks the promise to slow readers.
+- The kernel can tell a reader that does not read from a path that is full, but not which end of the path.
+- Cutting when all of several addresses crawl misses a lone subscriber, and lets two strangers cut a quiet node's readers.
+- Timing peers against a fixed rate would call every node unfit where all links between sites are narrow.
+
+**Cost.** Two messages, behind feature level 3. While a reader is that late, its node sends a peer up to 32 MiB every 15 s, and three times that crosses the network if the link is slow. A link that a crowd has filled counts as slow too, so its late readers are moved.
+
+**What stays.** The fault may lie on a path that peers do not use, the node may have under two peers, as a mirror has, or the link may still give a peer 8 MB/s.
+In the first two the node sees just what a sound node with a reader on a narrow line sees, and must not cut. We looked again, and found no way to tell them apart.
+
+**Tests.** `OutwardLinkTest`. For a node with no peers, `CrowdedStreamsTest.aNodeWhoseWritesAllCrawlSendsItsReadersAwayWithinTheMinute` is still expected to fail.

@@ -16,6 +16,7 @@ import skytile.publish.feed.ExposureFiles;
 import skytile.publish.feed.Feed;
 import skytile.publish.lookup.TileLookups;
 import skytile.publish.objects.ObjectScans;
+import skytile.publish.send.OutwardLink;
 import skytile.publish.send.StreamSender;
 import skytile.publish.stream.KnownWithdrawals;
 import skytile.publish.stream.StreamLimits;
@@ -113,7 +114,9 @@ public final class SurveyFollower {
     ledger
         .decided()
         .onAdvance(new Primer(world.loop(), ledger, replicas, alerts, streams::recipeOf)::advance);
-    sender = new StreamSender(world, limits, streams.loan());
+    sender =
+        new StreamSender(
+            world, limits, streams.loan(), new OutwardLink(world.loop(), peers, ledger::map));
     feed = new Feed(world, ledger, source.files(), source.lastSaved());
     var _ = pointings.listen(feed::announce);
   }

@@ -117,7 +117,7 @@ final class BlockWriter implements Subscriber {
 
   void start() {
     stream.keepUntil(socket.closed());
-    sender.lateness.watch(stream, isRendered(), outbox::readerNanos);
+    sender.lateness.watch(stream, isRendered(), outbox, socket);
     Futures.whenDone(socket.closed(), () -> executor.execute(this::dropUnfinished));
     executor.execute(
         () -> {

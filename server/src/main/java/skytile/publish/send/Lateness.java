@@ -3,9 +3,9 @@ package skytile.publish.send;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executor;
-import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 import skytile.filter.Filter;
 import skytile.publish.stream.OpenStream;
@@ -14,15 +14,24 @@ import skytile.world.Scheduler;
 
 /**
  * Measures, each second, how late the node itself is. That is a live stream's lag, less the time
- * for which its own reader kept it waiting. Any thread may use it.
+ * for which its own reader kept it waiting. Streams that are late by that time alone go to the
+ * {@link OutwardLink}. Any thread may use it.
  */
 final class Lateness {
   private static final Duration PERIOD = Duration.ofSeconds(1);
 
+  private static final long STARVED_NANOS = Duration.ofSeconds(10).toNanos();
+
+  /** A slow socket takes bytes in bursts, so its rate is a mean over about so many periods. */
+  private static final int RATE_PERIODS = 5;
+
   private static final class Watched {
     final OpenStream stream;
     final boolean isRendered;
-    final LongSupplier readerNanos;
+    final Outbox outbox;
+    final StreamSocket socket;
+    long lastSentBytes;
+    long rate;
     long lastReaderNanos;
 
     /** The part of the lag that the reader may have caused. */
@@ -30,17 +39,21 @@ final class Lateness {
 
     boolean counts;
 
-    Watched(OpenStream stream, boolean isRendered, LongSupplier readerNanos) {
+    Watched(OpenStream stream, boolean isRendered, Outbox outbox, StreamSocket socket) {
       this.stream = stream;
       this.isRendered = isRendered;
-      this.readerNanos = readerNanos;
+      this.outbox = outbox;
+      this.socket = socket;
     }
 
     long measure() {
       long lagNanos = stream.lag().toNanos();
-      long waitedNanos = readerNanos.getAsLong();
+      long waitedNanos = outbox.readerNanos();
       excusedNanos = Math.min(lagNanos, excusedNanos + waitedNanos - lastReaderNanos);
       lastReaderNanos = waitedNanos;
+      long sentBytes = outbox.sentBytes();
+      rate += (sentBytes - lastSentBytes - rate) / RATE_PERIODS;
+      lastSentBytes = sentBytes;
       // One that is behind is served last, so it counts only if the node made it fall behind.
       counts = stream.isLive() || (counts && excusedNanos <= lagNanos / 2);
       return counts ? lagNanos - excusedNanos : 0;
@@ -49,11 +62,13 @@ final class Lateness {
 
   private final Scheduler loop;
   private final Executor executor;
+  private final Optional<OutwardLink> link;
   private final Set<Watched> watched = new LinkedHashSet<>();
   private boolean isMeasuring;
   private volatile long latestNanos;
 
-  Lateness(Scheduler loop, Executor executor) {
+  Lateness(Scheduler loop, Executor executor, Optional<OutwardLink> link) {
+    this.link = link;
     this.loop = loop;
     this.executor = executor;
   }
@@ -63,9 +78,10 @@ final class Lateness {
   }
 
   /** A costly filter delays only itself, so its stream says nothing of the node. */
-  synchronized void watch(OpenStream stream, boolean isRendered, LongSupplier readerNanos) {
+  synchronized void watch(
+      OpenStream stream, boolean isRendered, Outbox outbox, StreamSocket socket) {
     if (stream.selection().filter().filter(Filter::isCostly).isEmpty()) {
-      Watched one = new Watched(stream, isRendered, readerNanos);
+      Watched one = new Watched(stream, isRendered, outbox, socket);
       watched.add(one);
       Futures.whenDone(stream.closed(), () -> forget(one));
       if (!isMeasuring) {
@@ -101,6 +117,14 @@ final class Lateness {
         Math.max(
             measure(all, false).max().orElse(0),
             rendered.length == 0 ? 0 : rendered[(rendered.length - 1) / 2]));
+    link.ifPresent(it -> it.consider(starved(all)));
+  }
+
+  private static List<OutwardLink.Starved> starved(List<Watched> all) {
+    return all.stream()
+        .filter(it -> it.excusedNanos >= STARVED_NANOS && !it.stream.isReplay())
+        .map(it -> new OutwardLink.Starved(it.rate, it.socket))
+        .toList();
   }
 
   private static LongStream measure(List<Watched> all, boolean areRendered) {

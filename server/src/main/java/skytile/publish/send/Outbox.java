@@ -54,6 +54,7 @@ final class Outbox {
   private long windowBytes = LEAST_WINDOW_BYTES;
 
   private long blockBytes;
+  private long sentBytes;
   private int sentOfFirst;
   private int longAlerts;
   private Unsent.@Nullable Mark lastMark;
@@ -189,6 +190,10 @@ final class Outbox {
       small.come();
     }
     wake();
+  }
+
+  synchronized long sentBytes() {
+    return sentBytes;
   }
 
   /** For how long its reader has kept the node waiting, in all. */
@@ -388,6 +393,7 @@ final class Outbox {
   /** Lets go of the items that the socket has now taken whole. */
   private void pass(IntList ends, int taken) {
     windowBytes = Math.min(MOST_WINDOW_BYTES, windowBytes + taken / 4);
+    sentBytes += taken;
     int sent = sentOfFirst + taken;
     sentOfFirst = sent;
     for (int at = 0; at < ends.size() && ends.getInt(at) <= sent; at++) {

@@ -1,6 +1,7 @@
 package skytile.publish.send;
 
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -28,14 +29,16 @@ public final class StreamSender {
   final Turns alertTurns;
   private final Turns markTurns;
   private final Turns endTurns;
+  private final Optional<OutwardLink> link;
 
-  public StreamSender(World world, StreamLimits limits, Loan loan) {
+  public StreamSender(World world, StreamLimits limits, Loan loan, OutwardLink link) {
     this(
         world,
         Math.max(LEAST_BUDGET_BYTES, limits.live().alertCacheBytes() / 16 * 5),
         limits.live().renders(),
         SMALL_WRITES_A_SECOND,
-        loan);
+        loan,
+        Optional.of(link));
   }
 
   /**
@@ -45,10 +48,23 @@ public final class StreamSender {
    *     so may the text of histories
    */
   public StreamSender(World world, long budgetBytes, int renders, int writesPerSecond) {
-    this(world, budgetBytes, renders, writesPerSecond, new Loan(world.loop(), () -> 0));
+    this(
+        world,
+        budgetBytes,
+        renders,
+        writesPerSecond,
+        new Loan(world.loop(), () -> 0),
+        Optional.empty());
   }
 
-  private StreamSender(World world, long budgetBytes, int renders, int writesPerSecond, Loan loan) {
+  private StreamSender(
+      World world,
+      long budgetBytes,
+      int renders,
+      int writesPerSecond,
+      Loan loan,
+      Optional<OutwardLink> link) {
+    this.link = link;
     clock = world.loop()::nanoTime;
     memory = new SendMemory(budgetBytes);
     alertTurns = new Turns(clock, writesPerSecond, Duration.ofMillis(600));
@@ -56,7 +72,12 @@ public final class StreamSender {
     endTurns = new Turns(clock, writesPerSecond / 4, Duration.ofMillis(2400));
     HistoryTexts histories = new HistoryTexts(Math.max(0, budgetBytes - LEAST_BUDGET_BYTES) / 3);
     renderer = new Renderer(renders, budgetBytes / 3, loan, histories);
-    lateness = new Lateness(world.loop(), world.senders());
+    lateness = new Lateness(world.loop(), world.senders(), link);
+  }
+
+  /** Throws {@code Unavailable} while new streams should go to another node. */
+  public void requireRoom() {
+    link.ifPresent(OutwardLink::requireRoom);
   }
 
   /** Streams until the subscription ends or fails, or the connection closes. */

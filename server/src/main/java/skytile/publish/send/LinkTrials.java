@@ -1,0 +1,85 @@
+package skytile.publish.send;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import skytile.cluster.Peers;
+import skytile.cluster.Request;
+import skytile.cluster.Timeouts;
+import skytile.world.Futures;
+import skytile.world.Scheduler;
+
+/** Finds how many bytes one node gets to another in a set time. The control thread owns it. */
+public final class LinkTrials {
+  /** Long enough for a new connection between far sites to carry {@link #MOST_BYTES}. */
+  static final Duration TIME = Timeouts.ANSWER;
+
+  static final int MOST_BYTES = 32 << 20;
+
+  private static final int PIECES = 64;
+  private static final int PIECES_AT_ONCE = 16;
+
+  /** Bytes that are only timed. Their lane holds up no exposure's files. */
+  public record TrialBytes(byte[] bytes) implements Request.Query<Boolean> {}
+
+  /** Asks a node for its own {@link #to}. */
+  public record TryLink(int to, int bytes) implements Request<Integer> {}
+
+  private final Scheduler loop;
+  private final Peers peers;
+
+  LinkTrials(Scheduler loop, Peers peers) {
+    this.loop = loop;
+    this.peers = peers;
+    peers.handle(TrialBytes.class, _ -> CompletableFuture.completedFuture(true));
+    peers.handleOnLoop(TryLink.class, asked -> to(asked.to(), asked.bytes()));
+  }
+
+  /** How many of so many bytes a peer took in time. It ends as soon as all are there. */
+  CompletableFuture<Integer> to(int peer, int bytes) {
+    Trial trial = new Trial(peer, Math.min(bytes, MOST_BYTES));
+    for (int each = 0; each < PIECES_AT_ONCE; each++) {
+      trial.send();
+    }
+    Futures.unlessDone(loop, TIME, trial.outcome, trial::end);
+    return trial.outcome;
+  }
+
+  /** The same between two peers. */
+  CompletableFuture<Integer> between(int from, int to, int bytes) {
+    return Futures.handOver(loop, peers.call(from, new TryLink(to, bytes), Timeouts.LOST));
+  }
+
+  private final class Trial {
+    final CompletableFuture<Integer> outcome = new CompletableFuture<>();
+    private final int peer;
+    private final int pieceBytes;
+    private final Peers.Encoded<Boolean> piece;
+    private int sent;
+    private int taken;
+
+    Trial(int peer, int bytes) {
+      this.peer = peer;
+      pieceBytes = Math.ceilDiv(bytes, PIECES);
+      piece = peers.encode(new TrialBytes(new byte[pieceBytes]));
+    }
+
+    void send() {
+      if (sent++ < PIECES && !outcome.isDone()) {
+        CompletableFuture<Boolean> call = peers.call(peer, piece, Timeouts.LOST);
+        Futures.listen(loop, call, _ -> count(), outcome::completeExceptionally);
+        Futures.whenDone(outcome, () -> call.cancel(false));
+      }
+    }
+
+    private void count() {
+      if (++taken == PIECES) {
+        end();
+      }
+      send();
+    }
+
+    void end() {
+      outcome.complete(taken * pieceBytes);
+    }
+  }
+}

@@ -1,0 +1,135 @@
+package skytile.publish.send;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import skytile.cluster.ClusterMap;
+import skytile.cluster.FeatureLevel;
+import skytile.cluster.Member;
+import skytile.cluster.Peers;
+import skytile.cluster.Timeouts;
+import skytile.world.Futures;
+import skytile.world.Scheduler;
+import skytile.world.Unavailable;
+
+/**
+ * Sends away the readers that this node's own link makes late. Any thread may use it.
+ *
+ * <p>A full socket looks the same whoever is slow, and a slow reader must not be cut. So the node
+ * offers twice such a reader's rate to two peers in turn. Only if neither takes it, while one of
+ * them gets it to the other, is the fault here, and another node a cure.
+ */
+public final class OutwardLink {
+  private static final Logger LOG = LoggerFactory.getLogger(OutwardLink.class);
+
+  /** Between trials. It is also how long newcomers are refused, so those who are cut move on. */
+  private static final Duration REST = Timeouts.LOST;
+
+  /** A reader that takes less a second has stopped, or will find its node silent. */
+  private static final int LEAST_RATE = 1024;
+
+  private static final int MARGIN = 2;
+
+  /** A stream that is late because its socket is full, and the bytes that it gets a second. */
+  record Starved(long rate, StreamSocket socket) {}
+
+  private final Scheduler loop;
+  private final Peers peers;
+  private final Supplier<Optional<ClusterMap>> map;
+  private final LinkTrials trials;
+  private boolean isResting;
+  private volatile boolean isSlow;
+
+  public OutwardLink(Scheduler loop, Peers peers, Supplier<Optional<ClusterMap>> map) {
+    this.loop = loop;
+    this.peers = peers;
+    this.map = map;
+    trials = new LinkTrials(loop, peers);
+  }
+
+  /** Throws {@link Unavailable} for a while after it has sent readers away. */
+  void requireRoom() {
+    if (isSlow) {
+      throw new Unavailable("this node's outward link is slow or full; try another");
+    }
+  }
+
+  void consider(List<Starved> readers) {
+    if (readers.stream().anyMatch(it -> it.rate >= LEAST_RATE)) {
+      loop.execute(() -> beginTrial(readers));
+    }
+  }
+
+  private void beginTrial(List<Starved> readers) {
+    List<Integer> others = isResting ? List.of() : others();
+    if (others.size() < 2) {
+      return;
+    }
+    isResting = true;
+    long rate = readers.stream().mapToLong(Starved::rate).max().orElseThrow();
+    int bytes = (int) Math.min(MARGIN * inATrial(rate), LinkTrials.MOST_BYTES);
+    var verdict = shortfall(others.get(0), others.get(1), bytes);
+    Futures.listen(loop, verdict, got -> got.ifPresent(it -> sendAway(readers, it)), _ -> {});
+    Futures.whenDone(verdict, () -> loop.schedule(REST, this::wake));
+  }
+
+  private List<Integer> others() {
+    return peers
+        .distances()
+        .nearestFirst(
+            map.get().filter(it -> it.has(FeatureLevel.RECOVERY)).stream()
+                .flatMap(it -> it.members().stream())
+                .map(Member::id)
+                .filter(it -> it != peers.self() && !peers.health().isSilent(it))
+                .filter(it -> !peers.health().isAbsentFor(it, Duration.ZERO))
+                .toList());
+  }
+
+  /** The most that this node got to either peer, if it alone fell short. */
+  private CompletableFuture<Optional<Integer>> shortfall(int one, int other, int bytes) {
+    return trials
+        .to(one, bytes)
+        .thenCompose(
+            first ->
+                first >= bytes
+                    ? completedFuture(first)
+                    : trials.to(other, bytes).thenApply(second -> Math.max(first, second)))
+        .thenCompose(
+            own ->
+                own >= bytes
+                    ? completedFuture(Optional.empty())
+                    : trials
+                        .between(one, other, bytes)
+                        .thenApply(theirs -> Optional.of(own).filter(_ -> theirs >= bytes)));
+  }
+
+  /** A reader that takes far less than a peer did is slow by itself, and stays. */
+  private void sendAway(List<Starved> readers, int peersBytes) {
+    List<Starved> held =
+        readers.stream()
+            .filter(it -> it.rate >= LEAST_RATE)
+            .filter(it -> 2 * MARGIN * inATrial(it.rate) >= peersBytes)
+            .toList();
+    LOG.warn(
+        "this node sends its peers only {} kB/s, so {} late streams are cut, to resume elsewhere",
+        peersBytes / LinkTrials.TIME.toMillis(),
+        held.size());
+    isSlow = true;
+    held.forEach(it -> it.socket.abort());
+  }
+
+  private void wake() {
+    isResting = false;
+    isSlow = false;
+  }
+
+  private static long inATrial(long rate) {
+    return rate * LinkTrials.TIME.toSeconds();
+  }
+}
