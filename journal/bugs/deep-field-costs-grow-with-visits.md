@@ -11,7 +11,7 @@ An object whose state is kept looks only at the visits since its last alert.
 A search after a start then tests only the latest visits: in the test, under 10 reads for over 1,380. Storing the owners' marks lost, since only hot objects have one, and a withdrawal can void it. It was not timed on a real node.
 
 **The lists of visits.** The twelve newest stayed whatever they weighed, at about 300 bytes for each visit of a field. Equal lists of its squares now share their arrays, and count once: in the test, over six lists take the memory of under three.
-The field in hand may borrow from the maps, up to half of the cache, and past that lists are dropped. Dropping them at their old share lost, since each batch of a stare would then have sorted its visits again from 90,000 on, or 12,000 at the least memory. That now starts past about 700,000, or 85,000.
+The field in hand may borrow from the maps, up to half of the cache, and past that lists are dropped. Dropping them at their old share lost, since each batch of a stare would then have sorted its visits again from 90,000 on, or 12,000 at the least memory. By the test's ratio, that now starts past about 700,000, or 85,000.
 
 **What stays.** A node's cache holds 44,000 such ranges at the default memory.
 The first search that a node ever makes for an object, as after a load or a change of owner, still costs a test for each visit that missed it. A camera that warps by over 5 arcsec gets no poses, and a node holds 130,000 at the default memory. Past either, the old cost returns.
