@@ -161,7 +161,7 @@ final class Outline {
   }
 
   private static long digest(AlertKeys listing, int from, int to) {
-    long digest = to - from;
+    long digest = (long) to - from;
     for (int row = from; row < to; row++) {
       digest = HashCommon.mix(digest + listing.alertIds()[row]) + listing.objectIds()[row];
       digest = HashCommon.mix(digest);
