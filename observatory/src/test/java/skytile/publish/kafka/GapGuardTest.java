@@ -2,39 +2,22 @@ package skytile.publish.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import skytile.exposure.Ids;
 
 /** The producer alone, with no watch that might see the loss first. */
 @Timeout(120)
-class GapGuardTest {
+class GapGuardTest extends OneBroker {
   /** What the batch after the lost one is. */
   enum Batch {
     ON_ITS_WAY,
     SENT_LATER,
     /** A broker takes any sequence from a producer that it does not know. */
     A_PRODUCERS_FIRST
-  }
-
-  @TempDir private static Path dir;
-  private static StaleBroker broker;
-
-  @BeforeAll
-  static void start() throws Exception {
-    broker = new StaleBroker(dir, Map.of());
-  }
-
-  @AfterAll
-  static void stop() throws Exception {
-    broker.close();
   }
 
   @ParameterizedTest

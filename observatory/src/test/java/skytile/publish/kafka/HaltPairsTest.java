@@ -3,7 +3,6 @@ package skytile.publish.kafka;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -15,15 +14,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
-import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -32,7 +27,7 @@ import skytile.publish.kafka.KafkaStatus.State;
 
 /** Two topics halt or wait, each for a reason of its own, beside a sound one. */
 @Timeout(120)
-class HaltPairsTest {
+class HaltPairsTest extends OneBroker {
   private static final int BYTES = 2000;
 
   enum Reason {
@@ -52,22 +47,6 @@ class HaltPairsTest {
       this.state = state;
       this.problem = problem;
     }
-  }
-
-  @TempDir private static Path dir;
-  private static StaleBroker broker;
-  private static Admin admin;
-
-  @BeforeAll
-  static void start() throws Exception {
-    broker = new StaleBroker(dir, Map.of());
-    admin = Admin.create(broker.access());
-  }
-
-  @AfterAll
-  static void stop() throws Exception {
-    admin.close();
-    broker.close();
   }
 
   /** Time ends a doubt, so two of those have a test of their own. */

@@ -14,15 +14,12 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -37,7 +34,7 @@ import skytile.exposure.Ids;
  * to 23, and so on, and an alert's {@code snr} is that last digit.
  */
 @Timeout(120)
-class PastTest {
+class PastTest extends OneBroker {
   private static final UUID CLUSTER = UUID.randomUUID();
   private static final BiPredicate<String, Long> NOT_22 = (_, alertId) -> alertId != alertOf(22);
 
@@ -45,19 +42,6 @@ class PastTest {
     R3_0,
     R3_1,
     R4_0
-  }
-
-  @TempDir private static Path dir;
-  private static StaleBroker broker;
-
-  @BeforeAll
-  static void start() throws Exception {
-    broker = new StaleBroker(dir, Map.of());
-  }
-
-  @AfterAll
-  static void stop() throws Exception {
-    broker.close();
   }
 
   @Test
@@ -128,10 +112,8 @@ class PastTest {
             .filter(id -> AlertProducer.partitionOf(id, 2) != AlertProducer.partitionOf(10, 2))
             .findFirst()
             .orElseThrow();
-    try (Admin admin = Admin.create(broker.access())) {
-      Map<String, String> small = Map.of("max.message.bytes", "1000");
-      admin.createTopics(List.of(new NewTopic(topic, 2, (short) 1).configs(small))).all().get();
-    }
+    Map<String, String> small = Map.of("max.message.bytes", "1000");
+    admin.createTopics(List.of(new NewTopic(topic, 2, (short) 1).configs(small))).all().get();
     try (TestWriter writer = begin(topic + ": snr >= 0")) {
       writer.health.failed(
           new AlertProducer.SendFailed(topic, alertOf(10), new RecordTooLargeException()));
@@ -371,11 +353,9 @@ class PastTest {
       emptied.streamThrough(2);
     }
     expire("emptied", 2);
-    try (Admin admin = Admin.create(broker.access())) {
-      admin.deleteTopics(List.of(Positions.TOPIC)).all().get();
-      while (admin.listTopics().names().get().contains(Positions.TOPIC)) {
-        Thread.sleep(10);
-      }
+    admin.deleteTopics(List.of(Positions.TOPIC)).all().get();
+    while (admin.listTopics().names().get().contains(Positions.TOPIC)) {
+      Thread.sleep(10);
     }
 
     for (String setting : List.of("widened: snr >= 2", "emptied: snr >= 3")) {
@@ -447,10 +427,8 @@ class PastTest {
   }
 
   private static void expire(String topic, long records) throws Exception {
-    try (Admin admin = Admin.create(broker.access())) {
-      var first = Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(records));
-      admin.deleteRecords(first).all().get();
-    }
+    var first = Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(records));
+    admin.deleteRecords(first).all().get();
   }
 
   private static void send(TestWriter writer, long... objects) throws Exception {

@@ -4,21 +4,16 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
-import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import skytile.exposure.HistoryDigest;
@@ -26,21 +21,8 @@ import skytile.exposure.Ids;
 
 /** Take-overs at which the positions know less than the partitions, or only the last is left. */
 @Timeout(120)
-class ResumptionTest {
+class ResumptionTest extends OneBroker {
   private static final UUID CLUSTER = UUID.randomUUID();
-
-  @TempDir private static Path dir;
-  private static StaleBroker broker;
-
-  @BeforeAll
-  static void start() throws Exception {
-    broker = new StaleBroker(dir, Map.of());
-  }
-
-  @AfterAll
-  static void stop() throws Exception {
-    broker.close();
-  }
 
   @Test
   void alertsThatNoDigestCoversMustBeTheSurveysOwn() throws Exception {
@@ -237,10 +219,8 @@ class ResumptionTest {
   }
 
   private static void expireOneRecord(String topic, int partition) throws Exception {
-    try (Admin admin = Admin.create(broker.access())) {
-      var first = Map.of(new TopicPartition(topic, partition), RecordsToDelete.beforeOffset(1));
-      admin.deleteRecords(first).all().get();
-    }
+    var first = Map.of(new TopicPartition(topic, partition), RecordsToDelete.beforeOffset(1));
+    admin.deleteRecords(first).all().get();
   }
 
   private static void removePosition(KafkaSettings settings) throws Exception {

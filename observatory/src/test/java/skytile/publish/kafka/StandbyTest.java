@@ -3,7 +3,6 @@ package skytile.publish.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -14,11 +13,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import skytile.exposure.HistoryDigest;
@@ -27,22 +23,10 @@ import skytile.publish.kafka.KafkaStatus.State;
 
 /** Two publishers of one survey on the same broker. Each test's first topic is the shared one. */
 @Timeout(90)
-class StandbyTest {
-  @TempDir private static Path dir;
-  private static StaleBroker broker;
+class StandbyTest extends OneBroker {
 
   private final AtomicLong nanos = new AtomicLong();
   private final Map<UUID, Tenure> tenures = new HashMap<>();
-
-  @BeforeAll
-  static void start() throws Exception {
-    broker = new StaleBroker(dir, Map.of());
-  }
-
-  @AfterAll
-  static void stop() throws Exception {
-    broker.close();
-  }
 
   @Test
   void aStandbyTakesOverOnlyFromOneThatOwesAlertsAndIsSilent() throws Exception {

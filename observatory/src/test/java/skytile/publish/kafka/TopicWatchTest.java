@@ -19,9 +19,7 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -34,28 +32,13 @@ import skytile.world.Unavailable;
 
 /** What befalls a topic under a running publisher, or between two. */
 @Timeout(120)
-class TopicWatchTest {
-  @TempDir private static Path dir;
-  private static StaleBroker broker;
-  private static Admin admin;
-
-  @BeforeAll
-  static void start() throws Exception {
-    broker = new StaleBroker(dir, Map.of());
-    admin = Admin.create(broker.access());
-  }
+class TopicWatchTest extends OneBroker {
 
   @AfterEach
   void heal() {
     broker.setStale(false);
     broker.denyTopics(0);
     broker.holdWrites(false);
-  }
-
-  @AfterAll
-  static void stop() throws Exception {
-    admin.close();
-    broker.close();
   }
 
   @Test

@@ -1,0 +1,27 @@
+package skytile.publish.kafka;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import org.apache.kafka.clients.admin.Admin;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Gives a class of tests a new broker. No two such classes may run at once. */
+abstract class OneBroker {
+  static StaleBroker broker;
+  static Admin admin;
+
+  @BeforeAll
+  static void startBroker(@TempDir Path folder) throws IOException {
+    broker = new StaleBroker(folder, Map.of());
+    admin = Admin.create(broker.access());
+  }
+
+  @AfterAll
+  static void stopBroker() throws IOException {
+    admin.close();
+    broker.close();
+  }
+}
