@@ -6,8 +6,10 @@
 
 **Fix.** Every take-over asks for the copies. One of the same history gives its filters if they go further, and a new filter begins only where that copy ends.
 
+The script still failed after that. The snapshot's position named the node's earlier process, so the leader stood by for 20 s, and copied that position over its own. A standby now keeps the further one.
+
 Asking only when the filter differs from the stored one lost, since it may have been changed and changed back. Asking only the nodes that were heard lately lost, since a leader that has just started has heard none.
 
 **Cost.** A take-over waits up to 1 s for a node that is silent.
 
-**Test.** `PastTest.filtersThatASnapshotOfTheBrokersLacksComeFromTheCopy`.
+**Tests.** `PastTest.filtersThatASnapshotOfTheBrokersLacksComeFromTheCopy` and `aStandbyKeepsItsCopyThroughASnapshot`.

@@ -89,6 +89,35 @@ class PastTest extends OneBroker {
     assertHolds("restored", 12L, 13L, 22L, 23L, 31L, 32L, 33L, 42L, 43L, 53L);
   }
 
+  /** The snapshot's position names an earlier process, which the leader first stands by for. */
+  @Test
+  void aStandbyKeepsItsCopyThroughASnapshot(@TempDir Path snapshot) throws Exception {
+    try (TestWriter writer = begin("followed: snr >= 2")) {
+      writer.streamThrough(1);
+    }
+    broker.snapshot(snapshot);
+    try (TestWriter writer = begin("followed: snr >= 2")) {
+      writer.streamThrough(2);
+    }
+    KafkaSettings narrow = settings("followed: snr >= 3");
+    AtomicLong nanos = new AtomicLong();
+    TestWriter leader = ofSurvey(new TestWriter(narrow, TestWriter.tenure(narrow, nanos::get)));
+    leader.lastDecided = 3;
+    try (leader) {
+      leader.begin().streamThrough(3);
+    }
+    broker.restore(snapshot);
+
+    try (TestWriter standby = leader.next().begin()) {
+      assertThat(standby.writer.writes("followed")).isFalse();
+    }
+    nanos.set(Rivals.SILENCE.toNanos());
+    try (TestWriter next = leader.next().begin()) {
+      next.streamThrough(3);
+    }
+    assertHolds("followed", 12L, 13L, 22L, 23L, 33L);
+  }
+
   @Test
   void aGapInTheExposureInWhichTheFilterChangesIsSeen() throws Exception {
     try (TestWriter writer = begin("within: snr >= 1")) {

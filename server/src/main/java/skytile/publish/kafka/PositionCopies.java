@@ -44,7 +44,7 @@ public final class PositionCopies {
     this.folder = folder;
   }
 
-  /** Takes a position that has just been stored on the brokers, or read from them. */
+  /** Takes a position that this node has just stored on the brokers. */
   synchronized void keep(TopicPosition position) {
     byTopicId.putLast(position.topicId(), position);
     if (byTopicId.size() > MAX_TOPICS) {
@@ -54,12 +54,13 @@ public final class PositionCopies {
 
   /** Takes those that are not behind its own. */
   synchronized void hear(KafkaPositions others) {
-    for (String json : others.positions()) {
-      TopicPosition theirs = parse(json);
-      TopicPosition own = byTopicId.get(theirs.topicId());
-      if (own == null || PROGRESS.compare(theirs, own) >= 0) {
-        keep(theirs);
-      }
+    others.positions().forEach(json -> hear(parse(json)));
+  }
+
+  synchronized void hear(TopicPosition theirs) {
+    TopicPosition own = byTopicId.get(theirs.topicId());
+    if (own == null || PROGRESS.compare(theirs, own) >= 0) {
+      keep(theirs);
     }
   }
 

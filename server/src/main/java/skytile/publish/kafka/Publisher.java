@@ -273,6 +273,11 @@ public final class Publisher {
     }
 
     @Override
+    public void offerCopy(TopicPosition position) {
+      copies.hear(position);
+    }
+
+    @Override
     public CompletableFuture<?> askForCopies() {
       return CompletableFuture.runAsync(exchange::askAll, Thread::startVirtualThread);
     }

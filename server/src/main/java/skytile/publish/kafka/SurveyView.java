@@ -32,6 +32,9 @@ interface SurveyView {
   /** Has the cluster keep a copy of a position that the brokers hold. It does not wait. */
   void keepCopy(TopicPosition position);
 
+  /** The same for another writer's, unless the copy is further, as after the brokers' snapshot. */
+  void offerCopy(TopicPosition position);
+
   /** Asks the other nodes for their copies. It completes once they have answered or are late. */
   CompletableFuture<?> askForCopies();
 

@@ -2,6 +2,7 @@ package skytile.publish.kafka;
 
 import static skytile.publish.kafka.OwnHistory.BEGIN_AGAIN;
 
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -46,7 +47,7 @@ record TakeOver(
     stored.follow();
     // After the reading, so that a claim of a leader that is deposed from here on does not count.
     survey.confirmLead();
-    Map<String, TopicPosition> copies = survey.copies();
+    Map<String, TopicPosition> copies = copies(described.keySet());
     Map<String, List<TopicPosition>> found = new HashMap<>();
     for (TopicDescription topic : described.values()) {
       found.put(topic.name(), positionsOf(topic, copies));
@@ -103,6 +104,18 @@ record TakeOver(
     List<Integer> epochs = ends.stream().limit(position.partitions()).map(ToldEnd::epoch).toList();
     return new Claim(
         position.withEpochs(epochs), Place.of(position, survey), topic.tails(position), ends);
+  }
+
+  /** A file that cannot be read holds up only topics that have no other position. */
+  private Map<String, TopicPosition> copies(Set<String> names) {
+    try {
+      return survey.copies();
+    } catch (UncheckedIOException failure) {
+      if (names.stream().anyMatch(name -> stored.newestFirst(name).isEmpty())) {
+        throw failure;
+      }
+      return Map.of();
+    }
   }
 
   private Map<String, Held> inspect(

@@ -290,6 +290,11 @@ final class TestWriter implements SurveyView, AutoCloseable {
   }
 
   @Override
+  public void offerCopy(TopicPosition position) {
+    copies.merge(position.topicId(), position, (own, other) -> own.isPast(other) ? own : other);
+  }
+
+  @Override
   public CompletableFuture<?> askForCopies() {
     return othersCopies;
   }
