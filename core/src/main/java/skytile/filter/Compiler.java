@@ -60,17 +60,17 @@ final class Compiler {
   private record Compiled(Term term, int steps) {}
 
   private final WhereText text;
-  private final Reading reading;
+  private final FilterReading reading;
   private final IdentityHashMap<Expression, Compiled> compiled = new IdentityHashMap<>();
   private int steps;
   private boolean hasRealRemainder;
   private int character = 1;
 
   Compiler(WhereText text) {
-    this(text, Reading.PRESENT);
+    this(text, FilterReading.PRESENT);
   }
 
-  Compiler(WhereText text, Reading reading) {
+  Compiler(WhereText text, FilterReading reading) {
     this.text = text;
     this.reading = reading;
   }

@@ -13,7 +13,7 @@ import skytile.filter.Term.Whole;
  * now gives a null they had an infinity. The least long was a null in whole arithmetic, and a real
  * number where it was written out.
  */
-final class EarlierReading implements Reading {
+final class EarlierReading implements FilterReading {
   private static final BigDecimal LEAST_LONG = BigDecimal.valueOf(Long.MIN_VALUE);
   private static final Real MAG =
       Functions.map(

@@ -23,12 +23,12 @@ final class Functions {
     return map("sqrt", 1, Typing.real(term), StrictMath::sqrt);
   }
 
-  static Term fold(Reading reading, Arithmetic operator, List<Term> terms) {
+  static Term fold(FilterReading reading, Arithmetic operator, List<Term> terms) {
     return terms.stream().reduce((a, b) -> reading.arithmetic(operator, a, b)).orElseThrow();
   }
 
   /** Of numbers, of bands or of conditions. */
-  static Term coalesce(Reading reading, List<Term> terms) {
+  static Term coalesce(FilterReading reading, List<Term> terms) {
     Term first = terms.getFirst();
     return switch (first) {
       case BandOfAlert _ ->

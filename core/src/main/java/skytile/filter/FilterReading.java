@@ -3,8 +3,8 @@ package skytile.filter;
 import skytile.filter.Term.Real;
 
 /** The meaning of those parts of a filter that releases have read differently. */
-interface Reading {
-  Reading PRESENT = new Reading() {};
+interface FilterReading {
+  FilterReading PRESENT = new FilterReading() {};
 
   /** What a field, a literal or any other result stands for. */
   default Term value(Term term) {
