@@ -48,6 +48,14 @@ public interface Network {
   }
 
   /**
+   * What share of an ample rate a node's link has. It is 1 unless that link has lately held up
+   * replies for delivery or queries.
+   */
+  default double width(int node) {
+    return 1;
+  }
+
+  /**
    * Starts to answer requests. The handler does not block, and its future does not fail. That
    * future is cancelled if the network learns that the caller has left.
    */

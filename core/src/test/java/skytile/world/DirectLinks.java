@@ -10,11 +10,23 @@ import skytile.world.Network.Reply;
 public final class DirectLinks {
   private final Map<String, Function<byte[], CompletableFuture<Reply>>> servers = new HashMap<>();
 
+  private final Map<Integer, Double> widths = new HashMap<>();
+
+  /** Only what the network says of the node changes. */
+  public void narrow(int node, double width) {
+    widths.put(node, width);
+  }
+
   public Network of(int node) {
     return new Network() {
       @Override
       public CompletableFuture<Reply> call(String host, int port, Lane lane, byte[] request) {
         return servers.getOrDefault(host, _ -> Futures.unavailable("refused")).apply(request);
+      }
+
+      @Override
+      public double width(int other) {
+        return widths.getOrDefault(other, 1.0);
       }
 
       @Override

@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import skytile.world.Futures;
+import skytile.world.Network;
 import skytile.world.Network.Lane;
 import skytile.world.Scheduler;
 
@@ -25,6 +26,7 @@ import skytile.world.Scheduler;
  *   <li>when it was last <em>heard</em>, by any reply or heartbeat;
  *   <li>whether it is <em>silent</em>: a late answer prompted a ping, and it missed that too;
  *   <li>whether it is <em>slow</em>: it answers pings, but lately kept a call too long;
+ *   <li>whether it is <em>narrow</em>: its replies lately waited for its link;
  *   <li>whether it is <em>unreached</em>: it has not been heard since it fell silent or a call
  *       failed to get there, or a call for live alerts lately hung until its connection broke;
  *   <li>since when it is <em>absent</em>: no leader has had its heartbeat. The leader tells the
@@ -45,6 +47,7 @@ public final class PeerHealth {
 
   private final Scheduler loop;
   private final Peers peers;
+  private final Network network;
   private final Map<Integer, Long> heardNanos = new ConcurrentHashMap<>();
   private final Set<Integer> silent = ConcurrentHashMap.newKeySet();
   private final Set<Integer> unanswered = ConcurrentHashMap.newKeySet();
@@ -53,7 +56,8 @@ public final class PeerHealth {
   private final Map<Integer, Long> slowSinceNanos = new ConcurrentHashMap<>();
   private final Map<Integer, Long> absentSinceNanos = new ConcurrentHashMap<>();
 
-  PeerHealth(Scheduler loop, Peers peers) {
+  PeerHealth(Scheduler loop, Peers peers, Network network) {
+    this.network = network;
     this.loop = loop;
     this.peers = peers;
   }
@@ -138,21 +142,33 @@ public final class PeerHealth {
   }
 
   /** A rank for ordering replicas: the lower, the likelier the node is to answer soon. */
-  int doubt(int node) {
+  double doubt(int node) {
     if (silent.contains(node)) {
       ping(node);
       return 2;
     }
-    return isSlow(node) ? 1 : 0;
+    return isSlow(node) ? 1 : 1 - network.width(node);
   }
 
-  /** Runs {@code onDoubt} at most once, if the node turns silent or slow before the call ends. */
+  /**
+   * Runs {@code onDoubt} at most once, if the node turns silent, slow or narrow before the call
+   * ends.
+   */
   public void watch(int node, CompletableFuture<?> call, Duration patience, Runnable onDoubt) {
-    probe(node, call, patience, false, onDoubt);
+    probe(node, call, patience, false, isNarrow(node), onDoubt);
+  }
+
+  private boolean isNarrow(int node) {
+    return network.width(node) < 1;
   }
 
   private void probe(
-      int node, CompletableFuture<?> call, Duration left, boolean pinged, Runnable onDoubt) {
+      int node,
+      CompletableFuture<?> call,
+      Duration left,
+      boolean pinged,
+      boolean wasNarrow,
+      Runnable onDoubt) {
     Duration wait = PROBE.plus(peers.distances().to(node));
     Futures.unlessDone(
         loop,
@@ -166,9 +182,11 @@ public final class PeerHealth {
           } else if (left.isNegative()) {
             slowUntilDone(node, call);
             onDoubt.run();
+          } else if (!wasNarrow && isNarrow(node)) {
+            onDoubt.run();
           } else {
             ping(node);
-            probe(node, call, left.minus(wait), true, onDoubt);
+            probe(node, call, left.minus(wait), true, wasNarrow, onDoubt);
           }
         });
   }

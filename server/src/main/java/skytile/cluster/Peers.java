@@ -104,7 +104,7 @@ public final class Peers {
     this.self = self;
     this.loop = loop;
     this.network = network;
-    this.health = new PeerHealth(loop, this);
+    this.health = new PeerHealth(loop, this, network);
     this.distances = new Distances(loop, this);
     this.duties = new Duties(loop);
     this.protocol = new Protocol(self, loop);

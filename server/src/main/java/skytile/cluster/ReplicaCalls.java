@@ -301,7 +301,7 @@ public final class ReplicaCalls {
       return nodes.stream()
           .filter(node -> !asked.containsKey(node))
           .min(
-              Comparator.comparingInt(peers.health()::doubt)
+              Comparator.<Integer>comparingDouble(peers.health()::doubt)
                   .thenComparing(node -> prefersSelf && node != self)
                   .thenComparing(peers.distances()::to));
     }

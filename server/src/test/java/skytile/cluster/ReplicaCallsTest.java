@@ -69,6 +69,28 @@ class ReplicaCallsTest {
     assertThat(askedOfTheSlow).hasSize(isAsked ? 2 : 1);
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, 1, true", "0.9, 1, false", "0.04, 0.6, false", "0.6, 0.04, true"})
+  void theReplicaWithTheWiderLinkIsAsked(double first, double second, boolean isFirstAsked) {
+    ReplicaCalls replicas = replicas(0, 1);
+    network.narrow(0, first);
+    network.narrow(1, second);
+    var replies = replicas.ask(List.of(0), Read::new);
+    clock.advance(Duration.ofSeconds(1));
+
+    assertThat(askedOfTheSlow).hasSize(isFirstAsked ? 1 : 0);
+    assertThat(replies.isDone()).isNotEqualTo(isFirstAsked);
+  }
+
+  @Test
+  void aCallUnderWayIsHedgedOnceItsLinkProvesNarrow() {
+    var replies = replicas(0, 1).ask(List.of(0), Read::new);
+    network.narrow(0, 0.1);
+    clock.advance(Duration.ofMillis(200));
+
+    assertThat(replies).isCompletedWithValue(List.of(List.of(0)));
+  }
+
   @Test
   void aLastReplicaThatKeepsRefusingIsAskedEverMoreRarelyAndStillHeard() {
     ReplicaCalls replicas = replicas(0, 2);

@@ -68,6 +68,10 @@ final class MessageAssembler {
     }
   }
 
+  boolean isMidMessage() {
+    return frame != null || !unfinished.isEmpty() || !enclosures.isEmpty();
+  }
+
   /** Discards the frames received so far for this call. */
   void drop(long call) {
     unfinished.remove(call);

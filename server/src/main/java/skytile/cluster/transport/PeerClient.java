@@ -2,12 +2,15 @@ package skytile.cluster.transport;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoop;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.DoubleConsumer;
 import org.jspecify.annotations.Nullable;
 import skytile.world.Network.Reply;
 import skytile.world.Unavailable;
@@ -19,11 +22,18 @@ final class PeerClient extends PeerConnection {
   private final String peer;
   private final Consumer<PeerClient> onEnd;
   private final Map<Long, CompletableFuture<Reply>> open = new HashMap<>();
+  private final TrickleGauge gauge;
   private long lastCall;
   private @Nullable Unavailable failure;
 
-  PeerClient(EventLoop loop, String peer, byte[] greeting, Consumer<PeerClient> onEnd) {
+  PeerClient(
+      EventLoop loop,
+      String peer,
+      byte[] greeting,
+      DoubleConsumer onTrickle,
+      Consumer<PeerClient> onEnd) {
     super(loop);
+    gauge = new TrickleGauge(System.nanoTime(), onTrickle);
     this.peer = peer;
     this.onEnd = onEnd;
     outbox.add(Frame.Kind.HEARTBEAT, 0, greeting);
@@ -60,6 +70,12 @@ final class PeerClient extends PeerConnection {
       assembler.drop(call);
       send(Frame.Kind.CANCEL, call, NOTHING);
     }
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, ByteBuf bytes) {
+    gauge.read(System.nanoTime(), bytes.readableBytes(), assembler.isMidMessage());
+    super.channelRead0(context, bytes);
   }
 
   @Override

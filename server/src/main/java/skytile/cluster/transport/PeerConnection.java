@@ -112,7 +112,7 @@ abstract class PeerConnection extends SimpleChannelInboundHandler<ByteBuf>
   }
 
   @Override
-  protected final void channelRead0(ChannelHandlerContext context, ByteBuf bytes) {
+  protected void channelRead0(ChannelHandlerContext context, ByteBuf bytes) {
     assembler.read(bytes);
   }
 

@@ -28,6 +28,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
+import skytile.cluster.Timeouts;
 import skytile.cluster.security.NodeIdentity;
 import skytile.cluster.security.Tls;
 import skytile.world.Network;
@@ -51,11 +52,14 @@ public final class TlsNetwork implements Network, AutoCloseable {
 
   private record Peer(String host, int port, Lane lane, Optional<Addressee> meant) {}
 
+  private record Trickle(double width, long nanos) {}
+
   private final InetSocketAddress listen;
   private final Addressee self;
   private final SslContext serverTls;
   private final SslContext clientTls;
   private final Map<Peer, PeerClient> clients = new ConcurrentHashMap<>();
+  private final Map<Integer, Trickle> trickles = new ConcurrentHashMap<>();
   private final EventLoopGroup loops;
   private final IntConsumer onSent;
   private volatile int port;
@@ -106,6 +110,20 @@ public final class TlsNetwork implements Network, AutoCloseable {
   }
 
   @Override
+  public double width(int node) {
+    Trickle last = trickles.get(node);
+    return last != null && System.nanoTime() - last.nanos() < Timeouts.LASTING.toNanos()
+        ? last.width()
+        : 1;
+  }
+
+  private void trickled(Peer peer, double width) {
+    if (peer.lane() == Lane.DELIVERY || peer.lane() == Lane.QUERIES) {
+      peer.meant().ifPresent(it -> trickles.put(it.node(), new Trickle(width, System.nanoTime())));
+    }
+  }
+
+  @Override
   public void serve(Function<byte[], CompletableFuture<Reply>> handler) {
     UnknownConnections unknown = new UnknownConnections();
     ChannelFuture bound =
@@ -140,6 +158,7 @@ public final class TlsNetwork implements Network, AutoCloseable {
             loops.next(),
             peer.host() + ":" + peer.port(),
             peer.meant().map(it -> it.greeting(service)).orElseGet(() -> new byte[] {service}),
+            width -> trickled(peer, width),
             ended -> clients.remove(peer, ended));
     // Looking up a name blocks, so it has a thread of its own.
     Thread.ofPlatform().daemon().name("connect").start(() -> dial(peer, client));

@@ -25,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 import org.junit.jupiter.api.AfterEach;
@@ -235,6 +236,23 @@ class TlsNetworkTest {
     network(node).serve(request -> completedFuture(new Reply(request)));
     assertThat(bytes(network(node).call(HOST, port, Lane.CONTROL, HELLO)).get(60, SECONDS))
         .isEqualTo(HELLO);
+  }
+
+  @Test
+  void aNodeWhoseReplyTricklesIsKnownToBeNarrow() throws Exception {
+    serve(_ -> completedFuture(new byte[2 << 20]));
+    int relay =
+        relay(
+            _ -> {
+              LockSupport.parkNanos(Duration.ofMillis(15).toNanos());
+              return false;
+            });
+    assertThat(client.width(1)).isOne();
+
+    client.call(1, HOST, relay, Lane.DELIVERY, HELLO).get(60, SECONDS);
+
+    assertThat(client.width(1)).isLessThan(0.1);
+    assertThat(client.width(2)).isOne();
   }
 
   @Test
