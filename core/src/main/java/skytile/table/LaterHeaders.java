@@ -189,7 +189,7 @@ final class LaterHeaders {
   private void seeRemark(long line, String text, boolean isBelowARow) {
     if (found != null
         || harmless.contains(text)
-        || !Remarks.mayRaiseDoubt(text)
+        || !units.remarks(isBelowARow).mayRaiseDoubt(text)
         || !comments.mayJudge(text)) {
       return;
     }

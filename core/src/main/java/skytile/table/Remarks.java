@@ -1,7 +1,9 @@
 package skytile.table;
 
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -18,6 +20,7 @@ import skytile.world.BadInput;
 /**
  * Finds the titles, comments and keywords that put the unit of a column in doubt. Prose is never
  * taken for a declaration: it can only get a table refused, and a declaration settles the doubt.
+ * For one thread.
  */
 final class Remarks {
   /** Every word that can raise a doubt has one of these in it. */
@@ -76,12 +79,18 @@ final class Remarks {
     }
   }
 
+  private final Matcher stem = STEM.matcher("");
   private final List<Subject> subjects;
   private final Set<String> otherNames;
+  private final Map<Subject, Mentions> undeclared = new LinkedHashMap<>();
 
   Remarks(List<Column> columns, List<Subject> subjects) {
     this.subjects = subjects;
     otherNames = columns.stream().map(it -> lower(it.name())).collect(Collectors.toSet());
+    Set<String> names = Set.copyOf(otherNames);
+    subjects.stream()
+        .filter(it -> it.declared.isEmpty())
+        .forEach(it -> undeclared.put(it, new Mentions(it.field, it.name, names)));
     subjects.forEach(subject -> otherNames.remove(lower(subject.name)));
   }
 
@@ -90,8 +99,14 @@ final class Remarks {
   }
 
   /** A quick test, for a file with millions of comments. */
-  static boolean mayRaiseDoubt(String text) {
-    return STEM.matcher(lower(text)).find();
+  boolean mayRaiseDoubt(String text) {
+    String lower = lower(text);
+    for (Mentions each : undeclared.values()) {
+      if (each.mayBeIn(lower)) {
+        return true;
+      }
+    }
+    return stem.reset(lower).find();
   }
 
   /** Why a table with this text cannot be read. */
@@ -106,16 +121,27 @@ final class Remarks {
       }
       if (unit != null) {
         return Optional.of(
-            ("it gives units that the header does not, so %1$s may be in %2$s; remove it, or state"
-                    + " the true unit, as in the name %3$s[UNIT] or ingest's --unit %4$s=UNIT")
+            "it gives units that the header does not, so %s may be in %s; %s"
+                .formatted(Row.quote(subject.name), Row.quote(unit), remedy(subject)));
+      }
+    }
+    String lower = lower(text);
+    for (Map.Entry<Subject, Mentions> each : undeclared.entrySet()) {
+      Optional<String> word =
+          each.getValue().mayBeIn(lower) ? each.getValue().unknownWord(lower) : Optional.empty();
+      if (word.isPresent()) {
+        return Optional.of(
+            "it may give %s a unit, since %s is not understood there; %s"
                 .formatted(
-                    Row.quote(subject.name),
-                    Row.quote(unit),
-                    Row.shortened(subject.name),
-                    subject.field.label()));
+                    Row.quote(each.getKey().name), Row.quote(word.get()), remedy(each.getKey())));
       }
     }
     return Optional.empty();
+  }
+
+  private static String remedy(Subject subject) {
+    return "remove it, or state the true unit, as in the name %s[UNIT] or ingest's --unit %s=UNIT"
+        .formatted(Row.shortened(subject.name), subject.field.label());
   }
 
   /**
@@ -133,11 +159,11 @@ final class Remarks {
     List<String> texts =
         Stream.concat(
                 declared.all(Aspect.REMARK).stream().map(it -> field.label() + " " + it), keywords)
-            .filter(text -> isOneRemark(text) && mayRaiseDoubt(text))
+            .filter(Remarks::isOneRemark)
             .toList();
     if (!texts.isEmpty()) {
       Remarks remarks = new Remarks(table.columns(), List.of(subject));
-      for (String text : texts) {
+      for (String text : texts.stream().filter(remarks::mayRaiseDoubt).toList()) {
         Optional<String> doubt = remarks.doubt(text);
         if (doubt.isPresent()) {
           throw new BadInput("the remark " + Row.quote(text) + ": " + doubt.get());

@@ -2,6 +2,7 @@ package skytile.table;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static skytile.table.Samples.csv;
 
@@ -234,12 +235,104 @@ class UnitLinesTest {
           .hasMessageContaining("state the true unit");
     }
     for (String remark :
-        List.of(
-            "RA 150.1 Dec 2.2",
-            "after 3 hours: RA drifts",
-            "hour: RA = 150.1",
-            "RA was multiplied by 15")) {
+        List.of("RA 150.1 Dec 2.2", "hour: RA = 150.1", "RA was multiplied by 15")) {
       assertThat(cones("# " + remark + "\nra,dec\n1,2\n").getFirst()).as(remark).isEqualTo(1.0);
+    }
+  }
+
+  @Test
+  void aRemarkOnABareColumnIsRefusedUnlessItIsUnderstood(@TempDir Path dir) throws IOException {
+    List<String> remarks =
+        new ArrayList<>(
+            List.of(
+                "RA en heures",
+                "R.A. in Stunden",
+                "RA \u0432 \u0447\u0430\u0441\u0430\u0445",
+                "RA\u5355\u4f4d\u4e3a\u5c0f\u65f6",
+                "log flux",
+                "flux x 1000",
+                "flux/1000",
+                "flux (1e-3)",
+                "flux in units of 1000",
+                "flux in nJy/1000",
+                "flux per second",
+                "MJD-50000",
+                "MJD - 50000",
+                "heliocentric MJD",
+                "RA is not in degrees",
+                "after 3 hours: RA drifts",
+                "offsets: ra in arcsec, dec in arcsec"));
+    Random random = new Random(1);
+    for (String form :
+        List.of(
+            "C W",
+            "W: C",
+            "C in W",
+            "C [W]",
+            "C (W)",
+            "C = W",
+            "C, W",
+            "C_unit: W",
+            "C is given as W",
+            "C of each source, in W",
+            "all C values are W",
+            "C from the fit, in W",
+            "unit of C: W",
+            "night 3; C W")) {
+      for (String column : List.of("RA", "dec", "flux", "fluxErr")) {
+        String word =
+            random.ints(6, 'a', 'j').mapToObj(Character::toString).collect(Collectors.joining());
+        remarks.add(form.replace("C", column).replace("W", word));
+      }
+    }
+    for (String remark : remarks) {
+      for (String file : List.of("# R\nN\n1,2,3,4,61409\n", "N\n1,2,3,4,61409\n# R\n")) {
+        String bare = file.replace("N", "ra,dec,flux,fluxErr,mjd").replace("# R", "# " + remark);
+        assertThatThrownBy(() -> fluxesOfFile(dir, bare, Mapping.NONE), "%s", bare)
+            .hasMessageContaining("state the true unit");
+        String stated =
+            bare.replace("ra,dec,flux,fluxErr,mjd", "ra[deg],dec,flux[nJy],fluxErr,mjd[TAI]");
+        assertThat(fluxesOfFile(dir, stated, Mapping.NONE)).as(stated).containsExactly(3.0);
+      }
+    }
+  }
+
+  @Test
+  void ordinaryRemarksOnColumnsAreUnderstood(@TempDir Path dir) {
+    for (String remark :
+        List.of(
+            "Targets for tonight, sorted by RA",
+            "sorted by RA, brightest first",
+            "RA and Dec from Gaia DR3",
+            "Gaia DR3 RA/Dec (J2000)",
+            "ra, dec in decimal degrees (ICRS)",
+            "RA [deg], Dec [deg], flux [nJy]",
+            "flux: PSF flux in nJy",
+            "flux in nJy in the r band",
+            "Field centre: RA=150.1, Dec=-2.2",
+            "COSMOS RA 10:00:28.6 Dec +02:12:21",
+            "written Sat Dec 5 03:15:00 2026",
+            "night of 5 Dec",
+            "exported 05-Dec-2026",
+            "MJD 61409.25",
+            "MJD-OBS = 61409.25",
+            "MJD range 61400-61410",
+            "mjd is the middle of the exposure in TAI",
+            "flux > 500",
+            "SELECT ra, dec FROM gaiadr3.gaia_source WHERE dec > -30",
+            "python detect.py --ra 150.1 --dec 2.2",
+            "from /data/flux/night3/ra.csv",
+            "Difference flux catalogue, night 3",
+            "a flux-limited sample",
+            "Right ascension of the source",
+            "Description: ra and dec in degrees",
+            "fluxErr is the 1-sigma error of flux",
+            "flux may be negative",
+            "Note: RA and Dec are J2000")) {
+      String text = "# " + remark + "\nra,dec,flux,fluxErr,mjd\n1,2,3,4,61409\n";
+      assertThatCode(() -> assertThat(fluxesOfFile(dir, text, Mapping.NONE)).containsExactly(3.0))
+          .as(remark)
+          .doesNotThrowAnyException();
     }
   }
 
@@ -393,7 +486,6 @@ class UnitLinesTest {
             "positions are good to 0.1 arcsec for 2 hours",
             "flux of each source; depth in mag",
             "limit: flux=5uJy",
-            "offsets: ra in arcsec, dec in arcsec",
             "H mag",
             "offsets: arcsec arcsec",
             "Units: AB mag, zero point 31.4",
