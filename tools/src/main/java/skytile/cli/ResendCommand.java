@@ -22,6 +22,7 @@ import skytile.exposure.Column;
 import skytile.exposure.ContentHash;
 import skytile.exposure.Exposure;
 import skytile.exposure.ExposureFile;
+import skytile.save.files.UnsureNames;
 import skytile.save.ledger.EarlierRelease;
 import skytile.telescope.Receipts;
 import skytile.telescope.SurveyColumns;
@@ -69,7 +70,11 @@ final class ResendCommand extends Subcommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     Map<Long, Checked> byId = new TreeMap<>();
-    for (Path file : files) {
+    // rows-* also matches the empty marker beside a file whose name may not have been synced.
+    List<Path> ofRows =
+        files.stream().filter(it -> UnsureNames.in(List.of(it.toString())).isEmpty()).toList();
+    BadInput.require(!ofRows.isEmpty(), files.getFirst() + " is only a marker; name files of rows");
+    for (Path file : ofRows) {
       Exposure rows = read(file);
       Checked next = new Checked(file, ContentHash.of(rows));
       Checked first = byId.computeIfAbsent(rows.id(), _ -> next);

@@ -144,7 +144,9 @@ class RecipeRestoreEndToEndTest {
       Exposure leap = UploadReader.read(new Heading(4, 60_000, Band.R), List.of(table)).whole();
       Path early = Files.write(folder.resolve("rows-4-early"), ExposureFile.encode(leap));
       assertThat(fails("resend", early, "--dir", dir)).contains("other alert bytes");
-      assertThat(succeeds("resend", file, "--jump", "--dir", dir)).contains("exposure 4 is saved");
+      Path marker = Files.createFile(folder.resolve("rows-4.unsure"));
+      assertThat(succeeds("resend", file, marker, "--jump", "--dir", dir))
+          .contains("exposure 4 is saved");
       Upload fifth = new Upload(5, 61_005, "r", Upload.CSV, FOURTH.body());
       assertThat(client.save(fifth, PATIENCE)).isInstanceOf(Outcome.Saved.class);
     }
