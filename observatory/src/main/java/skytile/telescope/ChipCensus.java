@@ -42,7 +42,7 @@ final class ChipCensus {
   }
 
   /** A path with one of its small numbers, counted from its end, taken out. */
-  private record Slot(int place, String rest, int number) {}
+  private record Slot(int place, String rest, int number, boolean isCalledAChip) {}
 
   /** Files without rows, by each slot of theirs, and by the name that they give a chip of. */
   private static final class Blanks {
@@ -108,7 +108,10 @@ final class ChipCensus {
         .toList();
   }
 
-  /** The last numbers in the names of an exposure's files, by which its rafts may be listed. */
+  /**
+   * The last numbers in the names of an exposure's files or rafts' folders, by which its rafts may
+   * be listed.
+   */
   BitSet numbersOf(SpooledExposure spooled) {
     Map<Path, BitSet> numbers = numbered(spooled);
     Set<String> slots = slotsOfChips(numbers);
@@ -125,7 +128,9 @@ final class ChipCensus {
 
   private Map<Path, BitSet> numbered(SpooledExposure spooled) {
     Map<Path, BitSet> numbers = new HashMap<>();
-    staged.filesOf(spooled).forEach(file -> numbers.put(file, setOf(FileNames.chip(file))));
+    for (Path file : staged.filesOf(spooled)) {
+      numbers.put(file, setOf(FileNames.chip(FileNames.raftOrFile(file))));
+    }
     return numbers;
   }
 
@@ -198,7 +203,9 @@ final class ChipCensus {
         (shape, places) -> {
           for (Slot slot : byShape.getOrDefault(shape, List.of())) {
             // Among other exposures' files, the first 2 of e2/2.csv would lead to e3/2.csv.
-            if (isOneEntry ? places.get(slot.place) : places.nextSetBit(0) == slot.place) {
+            if ((isOneEntry || slot.isCalledAChip)
+                ? places.get(slot.place)
+                : places.nextSetBit(0) == slot.place) {
               slots.add(slot.rest);
             }
           }
@@ -231,7 +238,8 @@ final class ChipCensus {
       int number = Integer.parseInt(found.group(1));
       if (number <= Ids.MAX_CHIP) {
         String rest = path.substring(0, found.start()) + "\0" + path.substring(found.end());
-        slots.add(new Slot(place, rest, number));
+        boolean isCalledAChip = FileNames.withoutChip(path.substring(0, found.end())).endsWith("*");
+        slots.add(new Slot(place, rest, number, isCalledAChip));
       }
     }
     return slots;

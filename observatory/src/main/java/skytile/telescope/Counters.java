@@ -84,6 +84,16 @@ final class Counters {
                     Optional.of(before).filter(_ -> isTimed)));
   }
 
+  /**
+   * Whether a name has a counter. A number that stays as the time of day moves, as in v2, is none.
+   */
+  static boolean mayCount(String before, String name) {
+    List<Long> numbers = in(name).stream().map(Counters::valueOf).toList();
+    return !numbers.isEmpty()
+        && !(numbers.equals(in(before).stream().map(Counters::valueOf).toList())
+            && hasItsOwnTime(before, name, name.length()));
+  }
+
   /** Whether the first difference between two names lies in a time or a date. */
   private static boolean differInTime(String before, String name) {
     int at = Arrays.mismatch(before.toCharArray(), name.toCharArray());

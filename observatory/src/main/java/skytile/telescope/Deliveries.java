@@ -209,6 +209,11 @@ final class Deliveries {
         files = arrival.fingerprintWithout(parcel.missingChips());
         came = arrival.cameInFull();
         staged = staging.by(new Stager(parcel, settings, arrival.isChips()));
+      } catch (Staged.NoRows e) {
+        // Chips with rows may be yet to come.
+        throw arrival.isChips()
+            ? Hold.waiting(arrival, e.getMessage() + ", or add .skip to its name")
+            : Hold.faultIn(arrival, e);
       } catch (Seal.Mismatch e) {
         throw Hold.waiting(arrival, String.valueOf(e.getMessage()));
       } catch (BadInput e) {
@@ -258,7 +263,7 @@ final class Deliveries {
       if (finished.seal().isEmpty()) {
         Leftovers.checkNoneIn(arrival, parcel, staged, sent);
       }
-      Wholeness judge = new Wholeness(staged, provenance(finished.seal()));
+      Wholeness judge = new Wholeness(staged, provenance(finished.seal(), finished.seals()));
       try {
         judge.check(plan.fresh(), finished.chips(), Optional.of(connection.get()));
       } catch (BadInput e) {
@@ -272,15 +277,16 @@ final class Deliveries {
     /** Notes what a saved arrival shows of later ones that are laid out alike. */
     void learn() throws IOException {
       try {
-        sent.note(new Wholeness(staged, provenance(arrival.ownSeal())).precedents());
+        Optional<Seal> seal = arrival.ownSeal();
+        Map<Path, Seal> seals = new HashMap<>();
+        seal.ifPresent(own -> own.addTo(seals));
+        sent.note(new Wholeness(staged, provenance(seal, seals)).precedents());
       } catch (BadInput itsSealIsDamaged) {
         // Then it shows nothing.
       }
     }
 
-    private Provenance provenance(Optional<Seal> seal) {
-      Map<Path, Seal> seals = new HashMap<>();
-      seal.ifPresent(own -> own.hashes().keySet().forEach(file -> seals.put(file, own)));
+    private Provenance provenance(Optional<Seal> seal, Map<Path, Seal> seals) {
       Provenance.Kind ofSeveral =
           seal.isPresent() ? Provenance.Kind.WATCHED_AS_ONE : Provenance.Kind.WATCHED_PARTS;
       return new Provenance(

@@ -211,6 +211,7 @@ final class EntryQueue {
     if (gap.isEmpty() && inbox.isNumbered(arrival, plan)) {
       return true;
     }
+    waitIf(arrival, inbox.lackOfNumber(arrival, plan).filter(_ -> !allowsGaps));
     // One look may fall between two of a writer's files, and may be old by now.
     index.examineRetired(Integer.MAX_VALUE);
     Inbox now = look();

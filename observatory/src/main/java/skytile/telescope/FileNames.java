@@ -123,6 +123,11 @@ final class FileNames {
         .anyMatch(raft -> !NUMBER.matcher(nameOf(file)).find(raft.end()));
   }
 
+  /** The folder, for a file such as {@code raft5/sources.csv}; or else the file. */
+  static Path raftOrFile(Path file) {
+    return !isRaft(file) && isOnlyARaft(folderOf(file)) ? folderOf(file) : file;
+  }
+
   /** The same for all the chip files of one exposure. */
   static String setOf(Path file) {
     String stem = withoutChip(nameOf(file)).replace(MISSING, "");

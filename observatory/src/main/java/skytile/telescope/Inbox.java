@@ -9,6 +9,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import skytile.table.ExposureStamp;
 
 /**
  * One look at a watched folder, which judges whether an arrival is next. It is if its number is,
@@ -59,6 +60,16 @@ record Inbox(List<Arrival> unsent, List<Arrival> temporary, List<Path> skips, Se
     return first.keepsItsId()
         ? first.previous() != 0 || first.id() == 1
         : followsByLongId(plan) || Counters.rise(lastSent(), arrival.name()).isPresent();
+  }
+
+  /** Why no gap could ever show before an arrival that is named like this one. */
+  Optional<String> lackOfNumber(Arrival arrival, Numbering plan) {
+    boolean hasAnId = plan.fresh().getFirst().group().stamp.id() != ExposureStamp.NO_ID;
+    return Optional.of(
+            "it has no exposureId, and its name no counter, so it may overtake an earlier exposure,"
+                + " which could then never be saved. Give it either; or, if exposures always come"
+                + " in order, run with --gaps")
+        .filter(_ -> !hasAnId && !Counters.mayCount(lastSent(), arrival.name()));
   }
 
   private boolean followsByLongId(Numbering plan) {

@@ -5,14 +5,12 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -37,9 +35,6 @@ record Inputs(
     long fingerprint) {
   /** Time for a writer to show that it goes on. */
   private static final long QUIET_MILLIS = 1000;
-
-  private static final Comparator<Seal> BY_LENGTH =
-      Comparator.comparingInt(it -> it.hashes().size());
 
   static Inputs of(List<Path> paths, Consumer<String> notes) throws IOException {
     Set<Path> tables = new LinkedHashSet<>();
@@ -165,8 +160,8 @@ record Inputs(
           BadInput.require(
               hashes.computeIfAbsent(each, _ -> hash).equals(hash),
               "%s and another seal give %s different hashes".formatted(file, each));
-          seals.merge(each, seal.get(), BinaryOperator.maxBy(BY_LENGTH));
         });
+    seal.get().addTo(seals);
   }
 
   /** The files at any depth of a path, unless it or a table there has an unfinished name. */

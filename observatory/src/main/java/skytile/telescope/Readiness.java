@@ -43,8 +43,10 @@ final class Readiness {
    * What may be read.
    *
    * @param chips those that it is held to, if any are stated
+   * @param seals as in {@link Provenance}
    */
-  record Finished(Parcel parcel, Optional<Seal> seal, Optional<BitSet> chips) {}
+  record Finished(
+      Parcel parcel, Optional<Seal> seal, Optional<BitSet> chips, Map<Path, Seal> seals) {}
 
   private final Arrival arrival;
   private final Promises promises;
@@ -57,6 +59,7 @@ final class Readiness {
   private final Set<Path> listedSeals;
 
   private final Map<Path, String> hashes = new HashMap<>();
+  private final Map<Path, Seal> seals = new HashMap<>();
 
   /** The files that cannot go, or have yet to come, each with the reason. */
   private final Map<Path, String> doubts = new LinkedHashMap<>();
@@ -137,7 +140,7 @@ final class Readiness {
         .forEach(expected::add);
     List<Integer> late = late(chips, expected, givenUp);
     waitForDoubts(late);
-    return new Finished(parcel.without(late), Optional.of(seal), chips);
+    return new Finished(parcel.without(late), Optional.of(seal), chips, seals);
   }
 
   private void awaitCoverageOf(Path seal) throws IOException {
@@ -199,7 +202,7 @@ final class Readiness {
               + " skytile seal "
               + arrival.sealName());
     }
-    return new Finished(parcel, Optional.empty(), chips);
+    return new Finished(parcel, Optional.empty(), chips, seals);
   }
 
   /**
@@ -289,6 +292,7 @@ final class Readiness {
   }
 
   private void take(Seal seal) {
+    seal.addTo(seals);
     Path folder = FileNames.absolute(FileNames.sealed(seal.file()));
     List<Path> own = arrival.paths().stream().map(FileNames::absolute).toList();
     seal.hashes()

@@ -177,14 +177,19 @@ public final class Receipts {
                   next ->
                       next.id != step.id()
                           || next.mjd != mjd
-                          || !(next.hash.equals(Long.toString(fingerprint))
-                              || next.hash.equals(
-                                  Content.of("", staged.exposure(step.group(), step.id())).hash)));
+                          || !(canBeGiven(next.hash, staged, step)
+                              || next.hash.equals(Long.toString(fingerprint))));
       if (lost.isPresent()) {
         return lost;
       }
     }
     return Optional.empty();
+  }
+
+  /** Where its files do not have this hash, they are from now on read as release 4.0 read them. */
+  private static boolean canBeGiven(String hash, Staged staged, Numbering.Step step) {
+    return hash.equals(Content.of("", staged.exposure(step.group(), step.id())).hash)
+        || (step.group().revertToVersion4() && canBeGiven(hash, staged, step));
   }
 
   String describe(Content lost) {

@@ -151,6 +151,13 @@ record Seal(Path file, Map<Path, String> hashes) {
     return (escaped.equals(name) ? "" : "\\") + hashOf(file) + "  " + escaped + "\n";
   }
 
+  /** Makes it the seal of each of its files that no longer one lists. */
+  void addTo(Map<Path, Seal> byFile) {
+    for (Path listed : hashes.keySet()) {
+      byFile.merge(listed, this, (other, _) -> other.hashes.size() < hashes.size() ? this : other);
+    }
+  }
+
   /** Tells this seal from any other. */
   String digest() {
     String all = String.join("", hashes.values().stream().sorted().toList());

@@ -73,7 +73,7 @@ final class Sender {
 
   /**
    * Returns once all is saved. Nothing new is sent if a repeat differs from what was saved, unless
-   * it is just what version 2 made of the same files.
+   * it is just what an earlier release made of the same files.
    *
    * @param names gives the name under which an exposure is logged
    */
@@ -100,6 +100,9 @@ final class Sender {
         } catch (Refusal refusal) {
           if (refusal.status != 409 || refusal.step.group().coverage.isEmpty()) {
             throw refusal;
+          } else if (refusal.step.group().revertToVersion4()) {
+            repeats = repeats.subList(repeats.indexOf(refusal.step), repeats.size());
+            continue;
           }
           send(
               "compared",

@@ -49,6 +49,8 @@ final class SpooledExposure {
   /** The chips that have a table, if the rows come as a table for each chip. */
   Optional<BitSet> chipTables = Optional.empty();
 
+  Optional<BitSet> chipTablesInVersion4 = Optional.empty();
+
   /** Of its first table. */
   final EarlierReadings earlier;
 
@@ -78,6 +80,16 @@ final class SpooledExposure {
     stamp = earliest;
     latestMjd = latest;
     return true;
+  }
+
+  /**
+   * Gives it the limits that releases up to 4.0 saved, which knew of no folder for each chip.
+   * Returns whether that is a change.
+   */
+  boolean revertToVersion4() {
+    boolean differs = !chipTables.equals(chipTablesInVersion4);
+    chipTables = chipTablesInVersion4;
+    return differs;
   }
 
   boolean mayKeepItsId() {

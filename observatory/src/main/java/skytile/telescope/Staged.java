@@ -89,6 +89,7 @@ final class Staged implements Closeable {
       }
       spool.endAppending();
       staged.groups().forEach(spooled -> spooled.missingChips = parcel.missingChips());
+      staged.checkNoRowsOn(parcel.missingChips());
       staged.findChipFiles(expectsChips);
       staged.assignCoverage(files.stream().filter(FileNames::isMissingChip).toList());
       for (SpooledExposure spooled : staged.groups()) {
@@ -177,6 +178,18 @@ final class Staged implements Closeable {
     return checked.exposure().with(checked.version2Coverage());
   }
 
+  private void checkNoRowsOn(List<Integer> givenUp) {
+    for (Source table : reading.sources) {
+      for (int chip : givenUp) {
+        if (table.namesItsChip() && table.chips().get(chip)) {
+          throw new BadInput(
+              "--chip-deadline needs a file for each chip of one exposure, named for that chip, and %s holds chip %s"
+                  .formatted(table.file(), chip));
+        }
+      }
+    }
+  }
+
   /**
    * A chip with no detections says nothing of its exposure, but belongs to its folder's only one.
    */
@@ -190,7 +203,11 @@ final class Staged implements Closeable {
     } else if (reading.groups.isEmpty()) {
       throw new NoRows(
           reading.sources.getFirst().name()
-              + " has no valid rows; for an exposure with none, give --mjd and --band");
+              + (reading.withStrayRows.isEmpty()
+                  ? " has no rows to say which exposure it is of. A quiet chip's table needs the"
+                      + " other chips' with it, in one subfolder"
+                  : " has no valid rows")
+              + "; for an exposure with none, give --mjd and --band");
     }
     Map<Path, List<Path>> emptyIn =
         emptyFiles().stream().collect(Collectors.groupingBy(FileNames::folderOf));
@@ -257,7 +274,8 @@ final class Staged implements Closeable {
     for (SpooledExposure spooled : groups()) {
       String set = FileNames.setOf(firstSource(spooled).file());
       if (!spooled.coverage.isEmpty()) {
-        spooled.chipTables = chipTables.of(spooled);
+        spooled.chipTablesInVersion4 = chipTables.of(spooled);
+        spooled.chipTables = chipTables.withThoseInOwnFolders(spooled);
       }
       spooled.uncovered.or(missing.getOrDefault(set, new BitSet()));
       if (!ownerless.isEmpty() || spooled.tables.stream().anyMatch(reading.withStrayRows::get)) {

@@ -52,8 +52,10 @@ public final class Watcher {
   private final Deliveries deliveries;
   private final LostExposures lostExposures;
   private final Leftovers leftovers;
+  private final PrecedentSearch precedents;
   private List<Object> lastCompared = List.of();
   private boolean knowsItsPlace;
+  private boolean headMayLackChips;
   private long retryNanos;
   private Optional<Attempt> failed = Optional.empty();
   private String lastTrouble = "";
@@ -92,6 +94,7 @@ public final class Watcher {
             folder, settings.allowGaps(), promises.settle(), sent, stillness, lateChips, output);
     deliveries = new Deliveries(settings, connection, register, sent, output);
     leftovers = new Leftovers(sent, register, deliveries, settings, connection);
+    precedents = new PrecedentSearch(sent, deliveries);
     lostExposures = new LostExposures(sent, register, deliveries);
     retryNanos = nanoTime.getAsLong();
   }
@@ -153,6 +156,9 @@ public final class Watcher {
     } catch (Hold hold) {
       report(hold);
     }
+    if (headMayLackChips && precedents.goOnFor(POLL)) {
+      failed = Optional.empty();
+    }
     long endNanos = System.nanoTime() + POLL.toNanos();
     for (Arrival arrival : inbox.unsent()) {
       if (System.nanoTime() - endNanos < 0 && entries.unconfirmed.contains(arrival.name())) {
@@ -205,21 +211,10 @@ public final class Watcher {
     for (Arrival each : all) {
       if (each.name().equals(sent.last().name())) {
         coverageWait.follow(each.hasCoverageFile());
-        if (sent.precedents.widestByLayout().isEmpty() && sent.has(each)) {
-          learnFrom(each);
-        }
       }
     }
+    precedents.startFrom(all);
     knowsItsPlace = true;
-  }
-
-  /** A log of 4.0 or earlier says nothing of layouts. */
-  private void learnFrom(Arrival saved) throws IOException, InterruptedException {
-    try (Delivery delivery = deliveries.read(saved, saved.without(sent.choiceFor(saved).chips()))) {
-      delivery.learn();
-    } catch (Hold itShowsNothing) {
-      // The next clear exposure will.
-    }
   }
 
   /** Logs an arrival if the cluster has it, but for what came too late. Nothing new is sent. */
@@ -260,6 +255,7 @@ public final class Watcher {
     }
     // Unless it goes now, it is read again only once the folder changes, or at the next retry.
     failed = attempt;
+    headMayLackChips = false;
     if (!(whole.isPresent()
         ? sendWhole(arrival, whole.get(), attempt.get())
         : sendAgain(arrival, lost.orElseThrow(), attempt.get()))) {
@@ -362,7 +358,12 @@ public final class Watcher {
       if (lost.isPresent()) {
         throw Hold.forAPerson(arrival, sent.receipts.describe(lost.get()));
       } else if (delivery.isNew() && !delivery.wasLost()) {
-        delivery.checkIsWhole(whole, attempt.inbox.after(arrival));
+        try {
+          delivery.checkIsWhole(whole, attempt.inbox.after(arrival));
+        } catch (Hold lack) {
+          headMayLackChips = true;
+          throw lack;
+        }
         if (!delivery.staged.hasCoverage() && !arrival.hasCoverageFile()) {
           waitIf(
               arrival,

@@ -4,7 +4,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import skytile.client.Client;
@@ -83,6 +85,7 @@ final class Wholeness {
 
   private void checkListed(Step step, BitSet listed) {
     SpooledExposure spooled = step.group();
+    checkEachChipHasOneSeal(spooled);
     Count count = count(spooled, listed);
     BitSet absent = count.absent(listed);
     if (mayBeListedByRaft(spooled)) {
@@ -98,7 +101,7 @@ final class Wholeness {
         throw lacking(spooled, describe(absentRafts, "--chips"));
       }
     }
-    if (!absent.isEmpty() && !wholeCamera.isShown(step, listed, absent, true)) {
+    if (!absent.isEmpty() && !wholeCamera.isShown(step, listed)) {
       throw lacking(spooled, count, absent, "--chips");
     }
   }
@@ -110,7 +113,8 @@ final class Wholeness {
             || (spooled.spansFiles && chipTables.of(spooled).isPresent());
     return tables.stream().noneMatch(table -> FileNames.namesAChip(table.file()))
         && ((isDivided && tables.stream().anyMatch(table -> table.chips().cardinality() > 1))
-            || tables.stream().allMatch(table -> FileNames.isOnlyARaft(table.file())));
+            || tables.stream()
+                .allMatch(table -> FileNames.isOnlyARaft(FileNames.raftOrFile(table.file()))));
   }
 
   private void checkUsual(List<Step> fresh, Optional<Client> client) throws InterruptedException {
@@ -118,10 +122,10 @@ final class Wholeness {
     List<SpooledExposure> unclear = new ArrayList<>();
     for (Step step : fresh) {
       SpooledExposure spooled = step.group();
-      if (isSealedAsOne(step)) {
-        continue;
-      }
-      if (comesByChip(spooled) || provenance.sealOfAll(staged.filesOf(spooled)).isPresent()) {
+      if (isSealedAsOne(spooled)) {
+        checkHas(spooled, wholeCamera.chipsWithItsSiblings(spooled), 0);
+      } else if (comesByChip(spooled)
+          || provenance.sealOfAll(staged.filesOf(spooled)).isPresent()) {
         sets.add(spooled);
       } else if (chipTables.areItsOwn(spooled) && names.mayBeAPart(step)) {
         unclear.add(spooled);
@@ -135,7 +139,7 @@ final class Wholeness {
       checkHas(spooled, camera, 0);
     }
     for (SpooledExposure spooled : unclear) {
-      checkHas(spooled, camera, WholeCamera.mostQuiet(camera));
+      checkHas(spooled, camera, camera.cardinality() / 10);
     }
   }
 
@@ -148,8 +152,7 @@ final class Wholeness {
   }
 
   /** With no list to hold it to, the seal of what is not plainly a part is the writer's word. */
-  private boolean isSealedAsOne(Step step) {
-    SpooledExposure spooled = step.group();
+  private boolean isSealedAsOne(SpooledExposure spooled) {
     List<Path> files = staged.filesOf(spooled);
     return provenance
         .sealOfAll(files)
@@ -159,7 +162,7 @@ final class Wholeness {
             name ->
                 !name.equals(FileNames.absolute(files.getFirst()))
                     || !names.isAPart(spooled)
-                    || (!names.isPlainlyAPart(spooled) && wholeCamera.hasAWitness(step)))
+                    || (!names.isPlainlyAPart(spooled) && wholeCamera.isShownToBeNoChip(spooled)))
         .isPresent();
   }
 
@@ -181,7 +184,7 @@ final class Wholeness {
       throws InterruptedException {
     BitSet usual = client.isPresent() ? recent(client.get()) : new BitSet();
     staged.groups().stream()
-        .filter(each -> each.spansFiles && isSealedAsOne(new Step(each, 0, 0)))
+        .filter(each -> each.spansFiles && isSealedAsOne(each))
         .forEach(each -> usual.or(each.chips));
     List<SpooledExposure> parts = Stream.concat(sets.stream(), unclear.stream()).toList();
     for (SpooledExposure spooled : usual.isEmpty() ? parts : List.<SpooledExposure>of()) {
@@ -215,6 +218,23 @@ final class Wholeness {
     }
   }
 
+  /** Where a chip has several files, only a seal of them all shows that its last has come. */
+  private void checkEachChipHasOneSeal(SpooledExposure spooled) {
+    Map<Integer, Path> firstOfChip = new HashMap<>();
+    for (Source table : staged.tablesOf(spooled)) {
+      for (int chip : table.chips().stream().toArray()) {
+        Path first = firstOfChip.computeIfAbsent(chip, _ -> table.file());
+        if (!first.equals(table.file())
+            && isSealed(first)
+            && provenance.sealOfAll(List.of(first, table.file())).isEmpty()) {
+          throw new BadInput(
+              "%s: chip %s is in both %s and %s, which are sealed apart, so it may have further files. Have the writer run 'skytile seal' on their folder"
+                  .formatted(spooled.stamp, chip, first, table.file()));
+        }
+      }
+    }
+  }
+
   private boolean isSealed(Path file) {
     return provenance.sealOfAll(List.of(file)).isPresent();
   }
@@ -242,29 +262,28 @@ final class Wholeness {
     }
     Count count = count(spooled, spooled.limiting);
     BitSet rowless = new Count(count.held(), new BitSet(), false).absent(spooled.limiting);
+    Source first = staged.firstSource(spooled);
+    boolean isNumberedAsAnExposure =
+        !first.namesItsChip() && !spooled.spansFiles && FileNames.countsExposures(first.file());
     boolean mayBeAPart =
-        wholeCamera.mayBeOneChip(spooled)
+        (wholeCamera.mayBeOneChip(spooled)
+                && !isNumberedAsAnExposure
+                && !wholeCamera.isShownToBeNoChip(spooled))
             || (!(spooled.spansFiles && isListed)
-                && FileNames.isRaft(staged.firstSource(spooled).file()));
-    if (!rowless.isEmpty() && census.lacksAMarkedFile(spooled)) {
-      throw new BadInput(
-          "%s: a file of several chips is marked %s, and nothing shows which they are, so its coverage may give false upper limits, as on chip %s. Leave the chips without rows out of the coverage"
-              .formatted(spooled.stamp, FileNames.MISSING, rowless.nextSetBit(0)));
-    } else if (rowless.intersects(count.marked())) {
+                && FileNames.isRaft(FileNames.raftOrFile(first.file())));
+    if (rowless.intersects(count.marked())) {
       rowless.and(count.marked());
       throw new BadInput(
           "%s: chip %s is marked %s, but its coverage would give upper limits; leave it out of the coverage"
               .formatted(spooled.stamp, rowless.nextSetBit(0), FileNames.MISSING));
-    } else if (!rowless.isEmpty()
-        && mayBeAPart
-        && !wholeCamera.isShown(step, spooled.limiting, rowless, isListed)) {
+    } else if (!rowless.isEmpty() && census.lacksAMarkedFile(spooled)) {
+      throw new BadInput(
+          "%s: a file of several chips is marked %s, and nothing shows which they are, so its coverage may give false upper limits, as on chip %s. Leave the chips without rows out of the coverage"
+              .formatted(spooled.stamp, FileNames.MISSING, rowless.nextSetBit(0)));
+    } else if (!rowless.isEmpty() && mayBeAPart && !wholeCamera.isShown(step, spooled.limiting)) {
       throw new BadInput(
           "%s: %s may be only a part of it, and then its coverage would give false upper limits, as on chip %s. Leave the chips that failed out of the coverage. %s"
-              .formatted(
-                  spooled.stamp,
-                  staged.firstSource(spooled).file(),
-                  rowless.nextSetBit(0),
-                  OR_AS_IT_IS));
+              .formatted(spooled.stamp, first.file(), rowless.nextSetBit(0), OR_AS_IT_IS));
     }
   }
 
@@ -295,15 +314,18 @@ final class Wholeness {
     if (spooled.spansFiles && mayBeListedByRaft(spooled)) {
       return lacking(
           spooled,
-          "%s of the %s have no rows, such as chip %s, so a raft's file may be missing. List the numbers of the rafts' files with --chips"
+          "%s of the %s have no rows, such as chip %s, so a raft's file may be missing. List the rafts' numbers with --chips, so that a raft's .missing file counts, or create one for each of those chips, as chip%3$s.missing"
               .formatted(absent.cardinality(), which, absent.nextSetBit(0)));
     }
     return lacking(
         spooled,
         isPlain
             ? lack
-            : "%s may be only a part of it, since %s. If it has other files, put them all into one subfolder"
-                .formatted(file, lack));
+            : "%s may be only a part of it, since %s%s. If it has other files, put them all into one subfolder"
+                .formatted(
+                    file,
+                    staged.firstSource(spooled).namesItsChip() ? "" : "it states no chip, and ",
+                    lack));
   }
 
   private static BadInput lacking(SpooledExposure spooled, String lack) {

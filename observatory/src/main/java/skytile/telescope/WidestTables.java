@@ -1,6 +1,9 @@
 package skytile.telescope;
 
 import java.util.BitSet;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -8,21 +11,41 @@ import java.util.TreeMap;
  * For each layout of tables, the most chips that one exposure has had rows on. A pipeline that has
  * put the whole camera into just such tables does so under clouds too.
  */
-record WidestTables(Map<String, BitSet> widestByLayout) {
-  WidestTables() {
-    this(new TreeMap<>());
+final class WidestTables {
+  private final Map<String, BitSet> widestByLayout = new TreeMap<>();
+  private final Map<String, BitSet> amongSeveralByForm = new HashMap<>();
+
+  /** How many tables have each form of path, such as <code>{e0/R0.csv=25}</code>. */
+  static String layoutOf(List<String> forms) {
+    Map<String, Integer> counts = new TreeMap<>();
+    forms.forEach(form -> counts.merge(form, 1, Integer::sum));
+    return counts.toString();
+  }
+
+  Map<String, BitSet> widestByLayout() {
+    return Collections.unmodifiableMap(widestByLayout);
   }
 
   BitSet of(String layout) {
     return widestByLayout.getOrDefault(layout, new BitSet());
   }
 
+  /** The chips of the layouts in which a table of this form is not the only one. */
+  BitSet amongSeveral(String form) {
+    return amongSeveralByForm.getOrDefault(form, new BitSet());
+  }
+
   /** Returns whether that is news. */
   boolean add(String layout, BitSet chips) {
-    boolean isWider = chips.cardinality() > Math.max(1, of(layout).cardinality());
-    if (isWider) {
-      widestByLayout.put(layout, chips);
+    if (chips.cardinality() <= Math.max(1, of(layout).cardinality())) {
+      return false;
     }
-    return isWider;
+    widestByLayout.put(layout, chips);
+    for (String form : layout.replaceAll("^\\{|=[0-9]+}$", "").split("=[0-9]+, ", -1)) {
+      if (!layout.equals(layoutOf(List.of(form)))) {
+        amongSeveralByForm.computeIfAbsent(form, _ -> new BitSet()).or(chips);
+      }
+    }
+    return true;
   }
 }

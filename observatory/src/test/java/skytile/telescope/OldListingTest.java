@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static skytile.telescope.TestFiles.write;
 import static skytile.telescope.TestFiles.writeSealed;
 import static skytile.telescope.WatchRig.COVERAGE;
+import static skytile.telescope.WatchRig.row;
 import static skytile.telescope.WatchRig.table;
 
 import java.io.IOException;
@@ -21,7 +22,8 @@ class OldListingTest extends WatchedInbox {
   @BeforeEach
   void sendTheFirstSlowly() throws IOException {
     Files.createDirectory(dir.resolve("rest"));
-    writeSealed(inbox, "e1.csv", table(1, 1, 0));
+    writeSealed(
+        inbox, "e1.csv", "chip," + TestFiles.HEADER + "0," + row(1, 1, 0) + "1," + row(1, 1, 1));
     rig.duringAnUpload.set("mv ../rest/* .");
   }
 

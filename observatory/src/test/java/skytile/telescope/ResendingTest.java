@@ -40,6 +40,8 @@ class ResendingTest extends WatchedInbox {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void theyGoInTheOrderThatTheyWereSavedIn(boolean hasIds) throws Exception {
+    rig.allowsGaps = !hasIds;
+    rig.restart();
     int number = 0;
     for (String field : List.of("virgo", "orion", "vela", "carina")) {
       number++;
@@ -130,7 +132,8 @@ class ResendingTest extends WatchedInbox {
   void aKillAtAnyWordOfTheLogAndThenALossChangeNothing() throws Exception {
     giveADeadline();
     writeChips("e1", 1, 0, 1);
-    writeSealed(inbox, "e2.csv", table(2, 2, 0) + row(3, 3, 0));
+    String rows = "0," + row(2, 2, 0) + "1," + row(3, 3, 1) + "2," + row(3, 3, 2);
+    writeSealed(inbox, "e2.csv", "chip," + TestFiles.HEADER + rows);
     assertThat(rig.settle()).hasSize(3);
     writeChips("e1", 1, 2);
     List<ContentHash> before = hashes();

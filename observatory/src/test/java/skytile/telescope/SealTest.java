@@ -412,10 +412,16 @@ class SealTest extends WatchedInbox {
   void aSealedEntryThatIsNotDividedByChipRaisesNoAlarm(String name) throws Exception {
     rig.chips = Chips.parse("0-4");
     rig.restart();
-    String rows = "0," + row(1, 1, 0) + "1," + row(1, 1, 1);
-    write(inbox, name, "chip," + TestFiles.HEADER + rows);
-    Sealer.seal(inbox.resolve(Path.of(name).getName(0)));
-    assertThat(rig.settle()).as(rig.output()).containsExactly(1);
+    for (int id = 1; id <= 2; id++) {
+      StringBuilder text = new StringBuilder("chip," + TestFiles.HEADER);
+      for (int chip = 0; chip < (id == 1 ? 5 : 2); chip++) {
+        text.append(chip + "," + row(id, id, chip));
+      }
+      String own = name.replace("e1", "e" + id);
+      write(inbox, own, text.toString());
+      Sealer.seal(inbox.resolve(Path.of(own).getName(0)));
+    }
+    assertThat(rig.settle()).as(rig.output()).containsExactly(1, 2);
     assertThat(rig.watcher().missingChips()).isEmpty();
   }
 

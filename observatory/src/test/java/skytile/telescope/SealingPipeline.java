@@ -106,9 +106,9 @@ final class SealingPipeline {
       String name = entry + layout.formatted(chip);
       int first = 2 * chip;
       int rows = isOneFile ? 2 * CHIPS : 2;
-      steps.add(() -> write(folder, name, table(id, first, 1, FLUX)));
-      steps.add(() -> write(folder, name, table(id, first, rows, 0)));
-      steps.add(() -> write(folder, name, table(id, first, rows, FLUX)));
+      steps.add(() -> write(folder, name, table(id, first, 1, FLUX, isOneFile)));
+      steps.add(() -> write(folder, name, table(id, first, rows, 0, isOneFile)));
+      steps.add(() -> write(folder, name, table(id, first, rows, FLUX, isOneFile)));
       if (sealsChips) {
         steps.add(() -> Sealer.seal(folder.resolve(name)));
       }
@@ -126,9 +126,10 @@ final class SealingPipeline {
     return steps;
   }
 
-  private static String table(int id, int first, int rows, int flux) {
-    StringBuilder text = new StringBuilder(HEADER);
+  private static String table(int id, int first, int rows, int flux, boolean statesChips) {
+    StringBuilder text = new StringBuilder(statesChips ? "chip," : "").append(HEADER);
     for (int row = first; row < first + rows; row++) {
+      text.append(statesChips ? row / 2 + "," : "");
       text.append("%s,%s,r,1.%s,1,%s,1\n".formatted(id, 60_000 + id, row, flux));
     }
     return text.toString();

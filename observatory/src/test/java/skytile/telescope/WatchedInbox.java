@@ -25,9 +25,14 @@ abstract class WatchedInbox {
   /** Checks that nothing is saved, and that the watcher's last message has these words. */
   void waitsFor(String words) throws IOException, InterruptedException {
     assertThat(rig.settle()).isEmpty();
+    assertThat(lastHold()).contains(words);
+  }
+
+  /** The watcher's messages from the last one that says why it waits. */
+  String lastHold() {
     String output = rig.output();
     int last = Math.max(output.lastIndexOf("waiting at"), output.lastIndexOf("holding the queue"));
-    assertThat(output.substring(Math.max(0, last))).contains(words);
+    return output.substring(Math.max(0, last));
   }
 
   @AfterEach

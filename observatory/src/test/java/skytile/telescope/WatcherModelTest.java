@@ -146,10 +146,13 @@ class WatcherModelTest {
     for (int each = 0; each < ROWS; each++) {
       int place = each;
       Path file = isFolder ? at.resolve(place % 2 + ".csv") : at;
+      String chip = isFolder ? "" : place % 2 + ",";
+      String start =
+          (isFolder ? "" : "chip,") + table(id, number, place).replaceFirst("\n", "\n" + chip);
       steps.add(
           place < (isFolder ? 2 : 1)
-              ? () -> write(inbox, file.toString(), table(id, number, place))
-              : () -> Files.writeString(file, row(id, number, place), APPEND));
+              ? () -> write(inbox, file.toString(), start)
+              : () -> Files.writeString(file, chip + row(id, number, place), APPEND));
     }
     if (isRenamed) {
       steps.add(() -> Files.move(at, inbox.resolve(name)));

@@ -286,10 +286,14 @@ class WatcherTest extends WatchedInbox {
 
   @ParameterizedTest
   @CsvSource({"e1.csv, 0 1", "20270105_0007.csv, 0 1", "e1.csv, 1", "e1_dia.csv, 0 1 2 3"})
-  void aLooseFileWithQuietChipsIsAnExposure(String name, String chips) throws Exception {
+  void aLooseFileWithQuietChipsIsAnExposureUnlessTheyAreListed(String name, String chips)
+      throws Exception {
     rig.chips.set(0, 4);
     rig.restart();
     deliver(name, onChips(chips));
+    assertThat(rig.settle()).hasSize(chips.equals("0 1 2 3") ? 1 : 0);
+    rig.statesChips = false;
+    rig.restart();
     assertThat(rig.settle()).containsExactly(1);
   }
 
@@ -323,7 +327,7 @@ class WatcherTest extends WatchedInbox {
     inbox = Files.createDirectory(dir.resolve(name));
     rig = new WatchRig(inbox);
     rig.trustsRenames = true;
-    rig.chips.set(0, 4);
+    rig.statesChips = false;
     rig.restart();
     deliver("0001.csv", onChips("0 1"));
     assertThat(rig.settle()).containsExactly(1);

@@ -62,7 +62,8 @@ class WholenessModelTest extends WatchedInbox {
           "LV",
           "eV_L/cat",
           "L/eV",
-          "chipC/eV");
+          "chipC/eV",
+          "wordL_V");
 
   private static final List<String> STRAYS =
       List.of("tmpkqwCbzaf.csv", "eC-header.xml", "C.csv.tmp.12345", "C.log", ".C.csv.Xq3z9A");
@@ -84,6 +85,7 @@ class WholenessModelTest extends WatchedInbox {
   private long firstId;
   private boolean hasIds;
   private boolean hasCoverage;
+  private List<Exposure> loaded = List.of();
   private final List<Visit> visits = new ArrayList<>();
 
   static IntStream seeds() {
@@ -125,10 +127,13 @@ class WholenessModelTest extends WatchedInbox {
       }
       lookUntilSaved(number);
       if (rig.saved.size() < number) {
-        assertThat(rig.output())
+        assertThat(visit.causesToWait())
+            .as(() -> "it has no cause to wait; " + describe())
+            .isNotEmpty();
+        assertThat(lastHold())
             .as(this::describe)
-            .containsPattern(
-                "(waiting|holding the queue) at .*(chip|seal|unfinished|no valid rows)");
+            .doesNotContain(": saved 1")
+            .containsPattern("^(waiting|holding the queue) at .*(" + visit.causesToWait() + ")");
         visit.callTheOperator();
         lookUntilSaved(number);
       }
@@ -145,7 +150,6 @@ class WholenessModelTest extends WatchedInbox {
   @MethodSource("seeds")
   void ingestAndLoadTakeWholeVisitsOrNothing(int seed) throws Exception {
     choose(seed);
-    hasCoverage = false;
     for (int number = 1; number <= VISITS; number++) {
       Visit visit = new Visit(number);
       while (visit.step()) {
@@ -157,6 +161,7 @@ class WholenessModelTest extends WatchedInbox {
         assertThat(layout).as(describe() + refusal.get()).isIn(OTHERS);
         return;
       }
+      assertThat(loaded).as(this::describe).hasSize(number);
     }
   }
 
@@ -170,7 +175,7 @@ class WholenessModelTest extends WatchedInbox {
   private void look(int times) throws IOException, InterruptedException {
     for (int at = 0; at < times; at++) {
       rig.poll();
-      check(rig.saved.values());
+      check(rig.saved.values(), hasCoverage);
     }
   }
 
@@ -180,14 +185,18 @@ class WholenessModelTest extends WatchedInbox {
     PrintWriter nowhere = new PrintWriter(Writer.nullWriter());
     try {
       Ingest.offline(
-          List.of(inbox), settings, new IngestOutput(nowhere, nowhere), all -> check(all.toList()));
+          List.of(inbox),
+          settings,
+          new IngestOutput(nowhere, nowhere),
+          all -> loaded = all.toList());
+      check(loaded, false);
       return Optional.empty();
     } catch (BadInput refusal) {
       return Optional.of(refusal.getMessage());
     }
   }
 
-  private void check(Collection<Exposure> saved) {
+  private void check(Collection<Exposure> saved, boolean awaitsCoverage) {
     assertThat(saved).as(this::describe).hasSizeLessThanOrEqualTo(visits.size());
     int at = 0;
     for (Exposure each : saved) {
@@ -201,14 +210,14 @@ class WholenessModelTest extends WatchedInbox {
       assertThat(visit.failed < 0 || visit.isMarked || !each.missingChips().isEmpty())
           .as(() -> "nobody gave up the failed chip; " + describe())
           .isTrue();
-      // A table with no rows gives limits only from beside one that has some.
-      boolean hasChipFolders = layout.matches(".*C.*/.*");
-      assertThat(each.coverage().chips().stream().map(Coverage.Chip::chip))
+      List<Integer> searched = awaitsCoverage || visit.isCovered ? onTime : List.of();
+      int untold = OTHERS.contains(layout) ? visit.quiet : -1;
+      assertThat(
+              each.coverage().chips().stream()
+                  .map(Coverage.Chip::chip)
+                  .filter(it -> it != untold || it == visit.failed))
           .as(this::describe)
-          .containsExactlyElementsOf(
-              onTime.stream()
-                  .filter(it -> hasCoverage && !(hasChipFolders && it == visit.quiet))
-                  .toList());
+          .containsExactlyElementsOf(searched.stream().filter(it -> it != untold).toList());
     }
   }
 
@@ -225,6 +234,7 @@ class WholenessModelTest extends WatchedInbox {
     final int failed = random.nextBoolean() ? random.nextInt(chips) : -1;
     final int quiet = chips > 2 && random.nextInt(3) == 0 ? random.nextInt(chips) : -1;
     boolean isMarked;
+    boolean isCovered;
     private final List<Deque<Step>> writers = new ArrayList<>();
     private final List<Path> strays = new ArrayList<>();
     private boolean needsItsSeal = seals == Seals.OF_THE_ENTRY;
@@ -235,7 +245,11 @@ class WholenessModelTest extends WatchedInbox {
       onTime().forEach(chip -> add(() -> writeChip(chip), () -> sealChip(chip)));
       if (hasCoverage) {
         String name = layout.contains("/") ? entry() + "/coverage.csv" : "eV-coverage.csv";
-        add(() -> Sealer.seal(write(inbox, name.replace("V", "" + number), coverage())));
+        add(
+            () -> {
+              Sealer.seal(write(inbox, name.replace("V", "" + number), coverage()));
+              isCovered = true;
+            });
       }
       if (seals == Seals.OF_FILES && layout.matches("[^CL]*/.*") && random.nextBoolean()) {
         String stray = STRAYS.get(random.nextInt(STRAYS.size()));
@@ -263,6 +277,27 @@ class WholenessModelTest extends WatchedInbox {
         return false;
       }
       return true;
+    }
+
+    /** As a pattern for the watcher's message; empty if it must go by itself. */
+    String causesToWait() {
+      List<String> causes = new ArrayList<>();
+      // The deadline needs each file's name, or a partition's folder, to give its chip.
+      boolean goesByDeadline = rig.chipDeadline.isPresent() && !layout.matches(".*/(chip)?C/.*");
+      if (OTHERS.contains(layout) || (failed >= 0 && !goesByDeadline)) {
+        causes.add("of the --chips have no file|A quiet chip's table needs");
+      }
+      if (OTHERS.contains(layout) && rig.chipDeadline.isPresent()) {
+        causes.add("--chip-deadline needs");
+      }
+      if (layout.equals("chipC/eV")) {
+        // All its visits form one entry, whose name has no counter and which a late chip changes.
+        causes.add("no counter|other content");
+      }
+      strays.stream()
+          .filter(FileNames::isTable)
+          .forEach(it -> causes.add(it.getFileName() + " has no seal"));
+      return String.join("|", causes);
     }
 
     void callTheOperator() throws IOException {

@@ -29,12 +29,13 @@ class WholenessTest extends WatchedInbox {
 
   @ParameterizedTest
   @CsvSource({
-    "0-3, e%s, false",
-    "0-3, 20270105_000%s, false",
-    "0-3, 20270105T03000%s_r, false",
+    "any, e%s, false",
+    "any, 20270105_000%s, false",
+    "any, 20270105T03000%s_r, false",
     "0-3, dia_%s_v2, true",
-    "0-3, dia_%s, false",
-    "0-3, ztf_20270105_00000%s, false",
+    "0-3, e%s, true",
+    "0-3, 20270105_000%s, true",
+    "'', ztf_20270105_00000%s, false",
     "any, dia_%s, false",
     "'', dia_%s_v7, false",
     "'', dia_%s, true",
@@ -75,6 +76,9 @@ class WholenessTest extends WatchedInbox {
       strings = {
         "e1_north.csv",
         "north1.csv",
+        "alpha_1.csv",
+        "e1.csv",
+        "e1/alpha.csv",
         "20270105_0001_01.csv",
         "e1_a/cat.csv",
         "e1/half0.csv",
@@ -112,20 +116,131 @@ class WholenessTest extends WatchedInbox {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"", "0-3"})
-  void aSealedFolderWithOnePlainTableGoesThroughClouds(String chips) throws Exception {
+  @CsvSource({"'', true", "0-3, true", "any, false"})
+  void aSealedFolderWithOneTableGoesThroughClouds(String chips, boolean beginsClear)
+      throws Exception {
     watch(chips);
-    write(inbox, "e1/coverage.csv", ALL_COVERED);
-    sealEntry("e1/sources.csv", table(1, 2));
-    assertThat(rig.settle()).as(rig.output()).containsExactly(1);
+    for (int id = 1; id <= 2; id++) {
+      write(inbox, "e" + id + "/coverage.csv", ALL_COVERED);
+      sealEntry(
+          "e" + id + "/sources.csv", id == 1 && beginsClear ? table(1, 0, 1, 2, 3) : table(id, 2));
+    }
+    assertThat(rig.settle()).as(rig.output()).containsExactly(1, 2);
+    assertThat(rig.saved.get(2L).coverage().size()).isEqualTo(4);
   }
 
   @Test
   @KnownBug(value = "part-with-a-plain-name-passes", fails = "the half was saved")
-  void aSealedHalfThatIsNamedLikeAWholeExposureWaits() throws Exception {
-    watch("0-3");
+  void withNoListASurveysFirstSealedHalfWaits() throws Exception {
+    watch("");
     sealEntry("alpha_1.csv", table(1, 0, 1));
     assertThat(rig.settle()).as("the half was saved").isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"north1.csv", "dia_0001.csv", "e1.csv", "e1/sources.csv"})
+  void aFileThatStatesNoChipIsHeldToTheList(String name) throws Exception {
+    watch("0-3");
+    sealEntry(name, WatchRig.table(1, 1, 0));
+    waitsFor("it states no chip");
+  }
+
+  @Test
+  void aPartWithNineTenthsOfTheCameraWaitsUnlessItsCoverageHasNoMore() throws Exception {
+    watch("0-9");
+    sealEntry("e1/science.csv", table(1, IntStream.range(0, 9).toArray()));
+    waitsFor("such as chip 9");
+    sealEntry(
+        "e1/coverage.csv",
+        IntStream.range(1, 9)
+            .mapToObj(chip -> chip + ",900,0,0,9,0,9,9,0,9\n")
+            .collect(Collectors.joining("", COVERAGE, "")));
+    assertThat(rig.settle()).as(rig.output()).containsExactly(1);
+  }
+
+  @Test
+  void aTableOfSeveralExposuresNeedsEachChipInOneOfThem() throws Exception {
+    watch("0-3");
+    sealEntry("night1.csv", table(1, 0, 1) + "2," + row(2, 2, 2));
+    waitsFor("may be only a part");
+    sealEntry("night1.csv", table(1, 0, 1, 3) + "2," + row(2, 2, 2));
+    assertThat(rig.settle()).as(rig.output()).containsExactly(1, 2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aClearExposureIsFoundFarBackWithALogOfRelease4OrNone(boolean hasLog) throws Exception {
+    watch("any");
+    int last = 8;
+    for (int id = 1; id <= last; id++) {
+      sealEntry("dia_" + id + ".csv", id == 2 ? table(id, 0, 1, 2, 3) : table(id, 0, 1));
+    }
+    assertThat(rig.settle()).hasSize(last);
+    Files.writeString(rig.log, hasLog ? Files.readString(rig.log).replaceAll(".* held", "") : "");
+    watch("0-3");
+    sealEntry("dia_9.csv", table(9, 3));
+    for (int look = 0; look < last; look++) {
+      rig.poll();
+    }
+    assertThat(rig.settle()).as(rig.output()).hasSize(last + 1);
+  }
+
+  @Test
+  void aChipOfSeveralFilesNeedsOneSealOfThem() throws Exception {
+    watch("0-1");
+    writeSealed(inbox, "e1/detector=0/part-0.csv", table(1, 0));
+    writeSealed(inbox, "e1/detector=0/part-1.csv", table(1) + "0," + row(1, 1, 5));
+    writeSealed(inbox, "e1/detector=1/part-0.csv", table(1, 1));
+    waitsFor("sealed apart");
+    writeSealed(inbox, "e1/detector=1/part-1.csv", table(1) + "1," + row(1, 1, 6));
+    Sealer.seal(inbox.resolve("e1/detector=0"));
+    waitsFor("sealed apart");
+    Sealer.seal(inbox.resolve("e1/detector=1"));
+    assertThat(rig.settle()).as(rig.output()).containsExactly(1);
+    assertThat(rig.saved.get(1L).size()).isEqualTo(4);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"e1/raft0/sources.csv", "e1/raft0", "e1"})
+  void aRaftInAFolderOfItsOwnIsAwaitedUntilItIsMarked(String sealed) throws Exception {
+    watch("0-1");
+    write(inbox, "e1/raft0/sources.csv", table(1, 0, 1, 2));
+    Sealer.seal(inbox.resolve(sealed));
+    waitsFor("of the --chips");
+    write(inbox, "e1/raft1/sources.csv.missing", "");
+    assertThat(rig.settle()).as(rig.output()).containsExactly(1);
+  }
+
+  @Test
+  void whatRelease4SavedWithNoLimitsOnAQuietChipStaysAsItWas() throws Exception {
+    watch("any");
+    write(inbox, "e1/coverage.csv", ALL_COVERED);
+    write(inbox, "e1/chip0/cat.csv", table(1, 0));
+    sealEntry("e1/chip1/cat.csv", table(1, 1));
+    assertThat(rig.settle()).containsExactly(1);
+    sealEntry("e1/chip2/cat.csv", table(1));
+    rig.restoreTo(0);
+    assertThat(rig.settle()).as(rig.output()).containsExactly(1);
+    assertThat(rig.saved.get(1L).coverage().size()).isEqualTo(2);
+    Files.delete(rig.log);
+    rig.restart();
+    sealEntry("e2.csv", table(2, 0));
+    assertThat(rig.settle()).as(rig.output()).containsExactly(1, 2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"20270105T03000%s.csv, 0", "20270105T03000%s_v2.csv, 1"})
+  void anEntryThatNoNumberOrdersGoesOnlyWhereGapsAreAllowed(String name, int saved)
+      throws Exception {
+    watch("any");
+    sealEntry(name.formatted(1), WatchRig.table(0, 1, 0));
+    sealEntry(name.formatted(3), WatchRig.table(0, 3, 0));
+    assertThat(rig.settle()).hasSize(saved);
+    assertThat(rig.output()).contains("its name no counter", "--gaps");
+    sealEntry(name.formatted(2), WatchRig.table(0, 2, 0));
+    rig.allowsGaps = true;
+    rig.restart();
+    assertThat(rig.settle()).as(rig.output()).containsExactly(1, 2, 3);
   }
 
   @Test
@@ -139,9 +254,10 @@ class WholenessTest extends WatchedInbox {
     assertThat(rig.settle()).as(rig.output()).containsExactly(1);
   }
 
-  @Test
-  void aTableThatHadASiblingBeforeIsNoWholeExposure() throws Exception {
-    watch("0-3");
+  @ParameterizedTest
+  @ValueSource(strings = {"", "0-3"})
+  void aTableThatHadASiblingBeforeIsNoWholeExposure(String chips) throws Exception {
+    watch(chips);
     write(inbox, "e1/top.csv", table(1, 0, 1));
     sealEntry("e1/bottom.csv", table(1, 2, 3));
     sealEntry("e2/top.csv", table(2, 0, 1));

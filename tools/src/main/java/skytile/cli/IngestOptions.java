@@ -63,8 +63,8 @@ final class IngestOptions {
   @Option(
       names = "--gaps",
       description =
-          "Allow gaps in the ids, or in a watched folder's counter. A missing id can never be saved"
-              + " later.")
+          "Allow gaps in the ids or in a watched folder's counter, and entries with neither. An"
+              + " exposure that is overtaken can never be saved.")
   private boolean gaps;
 
   @Option(

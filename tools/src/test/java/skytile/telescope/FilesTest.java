@@ -283,9 +283,10 @@ class FilesTest {
   }
 
   @Test
-  void chipFilesAreHeldToTheChipsThatAreGivenAndOneTableIsNot() throws IOException {
+  void chipFilesAreHeldToTheChipsThatAreGivenAndSoIsOneTable() throws IOException {
     Path whole = write(dir, "exp1.csv", onChips(1, "1 5"));
-    assertThat(IngestRun.ingest("--dry-run", "--chips=0-3", whole).results()).hasSize(2);
+    assertThat(IngestRun.ingest("--dry-run", "--chips=0-3", whole).refusal())
+        .contains("3 of the --chips");
 
     Path folder = write(dir, "e1/0.csv", HEADER + "1,60000,r,1,1,1,1\n").getParent();
     assertThat(IngestRun.ingest("--dry-run", "--chips=0-3", folder).refusal())
@@ -389,9 +390,13 @@ class FilesTest {
     "2027-01-05T03-02-00.csv, 0 1",
     "e2/e2.csv, 0 1",
   })
-  void aWholeExposureMayHaveQuietChips(String name, String chips) throws IOException {
-    write(dir, name, onChips(2, chips));
-    assertThat(IngestRun.ingest("--dry-run", "--chips=0-3", dir).results()).hasSize(2);
+  void aWholeExposureMayHaveQuietChipsButNoNameShowsThat(String name, String chips)
+      throws IOException {
+    Path file = write(dir, "north/" + name, onChips(2, chips));
+    assertThat(IngestRun.ingest("--dry-run", file).results()).hasSize(2);
+    assertThat(IngestRun.ingest("--dry-run", "--chips=any", file).results()).hasSize(2);
+    assertThat(IngestRun.ingest("--dry-run", "--chips=0-3", file).refusal())
+        .contains("--chips any");
   }
 
   @ParameterizedTest
@@ -464,8 +469,10 @@ class FilesTest {
   @ParameterizedTest
   @ValueSource(strings = {"exp_20270105_0003", "exp_61409.005"})
   void aNightIsNotTheExposuresOwnNumber(String name) throws IOException {
+    write(
+        dir, name.replaceFirst(".$", "1.csv"), onChips(1, "0 1 2 3").replace("exposureId", "note"));
     writePart(dir, name, 2, 1, "exposureId");
-    assertThat(IngestRun.ingest("--dry-run", "--chips=0-3", dir).results()).hasSize(2);
+    assertThat(IngestRun.ingest("--dry-run", "--chips=0-3", dir).results()).hasSize(3);
   }
 
   private static void writePart(Path folder, String path, int id, int part, String lacking)
@@ -590,9 +597,12 @@ class FilesTest {
   }
 
   @Test
-  void aFileWithNearlyTheWholeCameraIsNoPartOfIt() throws IOException {
+  void aFileWithNearlyTheWholeCameraIsHeldOnlyToAList() throws IOException {
+    write(dir, "e1/north.csv", onChips(1, "0 1 2 3 4"));
+    Sealer.seal(write(dir, "e1/south.csv", onChips(1, "5 6 7 8 9")).getParent());
     write(dir, "e2/cat.csv", onChips(2, "0 1 2 3 4 5 6 7 9"));
-    assertThat(IngestRun.ingest("--dry-run", "--chips=0-9", dir).results()).hasSize(2);
+    assertThat(IngestRun.ingest("--dry-run", dir).results()).hasSize(3);
+    assertThat(IngestRun.ingest("--dry-run", "--chips=0-9", dir).refusal()).contains("chip 8");
   }
 
   @ParameterizedTest
@@ -658,8 +668,9 @@ class FilesTest {
     return table.toString();
   }
 
-  @Test
-  void aFileWithATableForEachChipIsHeldToTheChips() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"CCDNUM", "EXTNAME"})
+  void aFileWithATableForEachChipIsHeldToTheChips(String keyword) throws IOException {
     String table =
         """
         <TABLE><PARAM name="CCDNUM" datatype="int" value="CHIP"/>
@@ -672,6 +683,7 @@ class FilesTest {
     for (int chip = 0; chip < 3; chip++) {
       tables +=
           table
+              .replace("CCDNUM", keyword)
               .replace("CHIP", "" + chip)
               .replace("ROWS", chip == 2 ? "" : row.replaceFirst("1", "" + chip));
       Path file =
@@ -681,7 +693,8 @@ class FilesTest {
               "<VOTABLE version='1.4'><RESOURCE>" + tables + "</RESOURCE></VOTABLE>");
       IngestRun run = IngestRun.ingest("--dry-run", "--chips=0-2", file);
       if (chip < 2) {
-        assertThat(run.refusal()).contains((2 - chip) + " of the --chips");
+        assertThat(run.refusal())
+            .contains((keyword.equals("CCDNUM") ? 2 - chip : 2) + " of the --chips");
       } else {
         assertThat(run.results()).hasSize(2);
       }

@@ -49,6 +49,7 @@ class WatchEndToEndTest {
   private static final String SETTLE = "--settle=0.3";
   private static final String COVERAGE =
       "chip,limitFlux,ra1,dec1,ra2,dec2,ra3,dec3,ra4,dec4\n0,900,0,0,2,0,2,2,0,2\n";
+  private static final String TWO_CHIPS = "chip," + HEADER + "0," + row(1, 0) + "1," + row(1, 1);
   private static final String HELD = "skytile_watcher_held_seconds";
 
   @TempDir Path dir;
@@ -76,12 +77,12 @@ class WatchEndToEndTest {
   @Test
   @EnabledOnOs(OS.LINUX)
   void nothingHalfWrittenIsTakenAndNothingIsOvertaken() throws Exception {
-    startWatcher(SETTLE);
+    startWatcher(SETTLE, "--chips=0-2");
     try (OutputStream slow = Files.newOutputStream(inbox.resolve("e1.csv"))) {
-      slow.write((HEADER + row(1, 1)).getBytes(UTF_8));
+      slow.write(TWO_CHIPS.getBytes(UTF_8));
       write(inbox, "e2.csv", HEADER + row(2, 1) + "2,60002,r,2,2,2,2");
       awaitOutput("e1.csv is open for writing");
-      slow.write(row(1, 2).getBytes(UTF_8));
+      slow.write(("2," + row(1, 2)).getBytes(UTF_8));
     }
     awaitOutput("e2.csv is empty or ends within a line");
     Files.writeString(inbox.resolve("e2.csv"), "5\n", StandardOpenOption.APPEND);
@@ -110,7 +111,7 @@ class WatchEndToEndTest {
     awaitOutput("e8.csv: saved 1 exposure");
     assertThat(client.exposures(1))
         .containsExactly(
-            saved(1, 2),
+            saved(1, 3),
             saved(2, 2),
             saved(3, 2),
             saved(4, 3),
@@ -122,9 +123,9 @@ class WatchEndToEndTest {
   @Test
   @EnabledOnOs(OS.LINUX)
   void byDefaultAWriterThatPausesIsWaitedForThroughARestart() throws Exception {
-    startWatcher();
+    startWatcher("--chips=0-2");
     awaitOutput("watching");
-    Path paused = write(inbox, "e1.csv", HEADER + row(1, 1));
+    Path paused = write(inbox, "e1.csv", TWO_CHIPS);
     for (int chip = 0; chip <= 2; chip++) {
       write(inbox, "e2/" + chip + ".csv", HEADER + row(2, chip));
     }
@@ -137,7 +138,7 @@ class WatchEndToEndTest {
     watcher.destroyForcibly().waitFor();
     startWatcher();
     awaitOutput("waiting at e1.csv: e1.csv has no seal");
-    Files.writeString(paused, row(1, 2), StandardOpenOption.APPEND);
+    Files.writeString(paused, "2," + row(1, 2), StandardOpenOption.APPEND);
     Sealer.seal(paused);
     awaitOutput("waiting at e2: 0.csv has no seal");
     Files.writeString(inbox.resolve("e2/1.csv"), row(2, 3), StandardOpenOption.APPEND);
@@ -147,7 +148,7 @@ class WatchEndToEndTest {
     Sealer.seal(Files.move(slow, inbox.resolve("e3.csv")));
     awaitOutput("e4.csv: saved");
     assertThat(client.exposures(1))
-        .containsExactly(saved(1, 2), saved(2, 4), saved(3, 2), saved(4, 1));
+        .containsExactly(saved(1, 3), saved(2, 4), saved(3, 2), saved(4, 1));
   }
 
   @Test
@@ -508,7 +509,7 @@ class WatchEndToEndTest {
                 "--dir=" + dir.resolve("cluster")));
     command.addAll(List.of(options));
     if (command.stream().noneMatch(word -> word.startsWith("--chips"))) {
-      command.add("--chips=0-2");
+      command.add("--chips=any");
     }
     if (!learnsOfCoverage) {
       command.add("--no-coverage");
