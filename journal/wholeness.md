@@ -24,9 +24,9 @@ Every earlier pass had added a pattern, and every next one found a name that it 
 
 `ChipCensus` counts. A table with no rows, or a `.missing` file, has only its path. The tables with rows show which number in such a path is the chip, so `e7/3/part-0.csv` needs no pattern.
 
-`WholeCamera` holds the evidence, which [the manual](../docs/reference/ingest.md#all-its-chips) lists. Two kinds are new, and they let the guide's command run on without a step: a coverage of the camera that is named for the file,
-and an earlier exposure with the same layout of tables and rows on the whole camera. The watcher logs the second as `LAYOUT CHIPS held`, which 4.0 passes over, and learns it from saved entries if its log has none.
-Names still count, as a list of what may go: `e7.csv`, which leaves no room for a second file, and sealed ones such as `dia_7.csv`.
+`WholeCamera` holds the evidence, which [the manual](../docs/reference/ingest.md#all-its-chips) lists. Two kinds let the guide's command run on without a step: a coverage of the camera that is named for the file,
+and another exposure with the same layout of tables and rows on the whole camera. The watcher logs the second as `LAYOUT CHIPS held`, which 4.0 passes over. While an entry waits, it searches the sent ones for more, 0.2 s at each look and once in all.
+A name can raise a doubt, and [is never evidence](bugs/part-with-a-plain-name-passes.md).
 
 ## Wrong guesses
 
@@ -36,24 +36,23 @@ Names still count, as a list of what may go: `e7.csv`, which leaves no room for 
 - That `e7.csv` is safe for `ingest`. It may be given as `out/*/e7.csv`, with a folder for each chip.
 - That a step in the changelog suffices for `dia_7.csv` and `e7/sources.csv`. An independent test showed upgraded and standby watchers stopping at the first cloud.
 - That fewer absent chips than any raft has cannot be a raft. Rafts are of unequal sizes, and a few quiet chips held whole folders. The count of files now decides.
+- That a list of plain names can be made safe. Each test found another word, and the list is gone.
+- That no part has nine tenths of the chips. Guiders may have a file of their own.
 - That one wide table vouches for all of its form. It let an unsealed `part-0.csv` through.
 
 ## What stays open
 
-- Without `--chips`, a sealed file whose name shows no part is taken at its word, unless the next entry already holds more of its exposure. Holding it would stop every pipeline of whole files that states nothing.
-- With `--chips`, three rare parts still pass for whole: `ingest north/e7.csv` with rows on several chips, a watched file with no `chip` column whose only counter is its chip in four digits, and one with no such column that is named like `north7.csv`.
-- [A sealed part that is named like a whole exposure](bugs/part-with-a-plain-name-passes.md) passes.
-- A chip of several files, each with its own seal, counts once the first is there.
-- A quiet chip in a folder of its own gives no limits, as in 4.0. Giving them would change the content of exposures that are saved.
+- Without `--chips`, [a survey's first sealed part](bugs/part-with-a-plain-name-passes.md) is taken at its word, unless its name shows a part or the next entry already holds more of its exposure.
+- [A chip of several files](bugs/chip-of-several-sealed-files.md), each with its own seal, passes if every chip has just its first.
 
 ## Cost
 
-Under `--chips LIST`, a cloudy whole file with none of the evidence now waits; `--chips any` ends that. So does a sealed folder of rafts with a quiet chip, until one has had them all. Behind a file that may lack chips, the watcher reads the next entry of a backlog twice, unless the names are like `e7.csv`.
+Under `--chips LIST`, a cloudy whole file with none of the evidence waits; `--chips any` ends that. So does a sealed folder of rafts with a quiet chip, until one has had them all. Behind a file that may lack chips, the watcher reads the next entry of a backlog twice, unless the names are like `e7.csv`.
 
 ## Evidence
 
-`WholenessModelTest` draws from 20 layouts, three ways of sealing, ids or none, stray files, quiet, late and dead chips, late coverage and restarts. On 4.0, 72 of its first 120 runs failed, most for an exposure that was saved short.
-In 320 runs on the first version of the new code, none was saved short or twice. The suite runs 80; `-Dwholeness.seeds` gives more.
+`WholenessModelTest` draws from 21 layouts, three ways of sealing, ids or none, stray files, quiet, late and dead chips, late coverage and restarts. On 4.0, 72 of its first 120 runs failed, most for an exposure that was saved short.
+The suite runs 80; `-Dwholeness.seeds` gives more.
 
-A second reader found holes in that test, which are not mended yet. Its check of a wait's cause matches any earlier message. A load that omits visits passes, and loads have no coverage. A deadline that never fires passes.
-It also accepts "no valid rows" where a chip is missing, which is the wrong cause.
+A second reader found holes in that test. It now checks the last message against the causes that the visit has, demands that a deadline fires and that a load has every visit, and gives loads coverage.
+That showed [two wrong causes](bugs/watcher-names-the-wrong-cause.md), and a load that missed the quiet chips beside a lone `detector=0/part-0.csv`. With those mended, 260 runs pass.

@@ -9,8 +9,14 @@
 
 **Cost.** With neither `--coverage` nor `--no-coverage`, a survey's first exposure waits 30 s, and one without coverage among others needs its `.missing` file.
 
-**What stays.** An earlier exposure of which no file has come is overtaken if no number shows the gap. A seal that names its predecessor would end that, but the seal's form is public and has no place for one.
-
 **Tests.** `WholenessTest.aSurveysFirstSealedEntryWaitsForALateCoverage`, `FilesTest.aSealedCoverageThatLiesBesideItsExposureMustBeGivenToo`. `SealTest.aCoverageBesideItsEntryNeedsASealOrALine` and `CoverageFilesTest` asserted that a sealed entry does not wait, and now assert that it does.
 
-**A second reader** found a refusal for the exposure with no counter, so that stays open: hold entries with neither an id nor a counter unless `--gaps` is given. Pipelines that name files by their times would need that option. It is not built.
+## An exposure with no number
+
+An earlier exposure of which no file had come was overtaken if the entries had neither ids nor a counter, and was then refused. A seal that names its predecessor would end that, but the seal's form is public and has no place for one.
+
+**Fix,** as a second reader proposed. Such an entry waits unless `--gaps` is given. A number that stays the same while the time of day moves, as in `_v2`, is no counter.
+
+**Cost.** Pipelines that name files only by their times need that option. Numbers still cannot show what comes before a survey's first entry, or before the first of a night whose numbers start again.
+
+**Test.** `WholenessTest.anEntryThatNoNumberOrdersGoesOnlyWhereGapsAreAllowed`. `ResendingTest.theyGoInTheOrderThatTheyWereSavedIn` now gives `--gaps` where it has no ids.

@@ -4,11 +4,15 @@
 
 **Cause.** [A remark raised a doubt](../unclear-input.md) only if a unit followed its column in a clause.
 
-**Fix.** A unit that heads its column raises one too, and so does arithmetic that is left to the reader: to multiply, divide or scale a column, or anything by 15. A unit in the column's name, or `--unit`, settles it.
+**First fix.** A unit that heads its column raises one too, and so does arithmetic that is left to the reader. `# RA en heures` and `# log flux` still passed.
 
-**What stays.** A remark can change a column's meaning in any words and any language. A rule that is never wrong must refuse every bare column under any comment, which is most catalogues as people save them.
-Refusing every comment that names a column would hold back exposures for `# RA 150.1 Dec 2.2`.
+**Fix,** as a second reader proposed. `Mentions` inverts the rule: beside the name of a column with no unit, each word must be known to give none. The default unit ends the search.
+A value, or a word such as "from" or "of", lets any names follow, until "in", "as" or a bracket may bring a unit again. A unit in the column's name, or `--unit`, settles the doubt.
 
-**Test.** `UnitLinesTest.aUnitBeforeItsColumnOrAConversionThatIsLeftToTheReaderRaisesADoubt`. It replaces `whateverARemarkImpliesOnlyAStatedUnitIsApplied`, which asserted the fault.
+**Options that lost.** Allowing only a value or the default unit would refuse `# sorted by RA` and `# RA and Dec from Gaia DR3`. Refusing every bare column under any comment would refuse most catalogues as people save them.
 
-**A second reader** found that more can be refused, so this stays open: let any remark that names a bare column raise a doubt, unless only a value or the default unit follows. It is not built. For remarks that name no column, the reader found no fix.
+**Cost.** A harmless remark in unusual words, such as `# RA drifts`, is refused, with the word and the remedy.
+
+**What stays.** A remark that names no column, or that gives an unknown unit far from the name and without such a word, is passed over. The second reader found no fix for the first.
+
+**Tests.** `UnitLinesTest.aRemarkOnABareColumnIsRefusedUnlessItIsUnderstood` puts random words into 14 forms, and `ordinaryRemarksOnColumnsAreUnderstood` guards the other side. Two remarks that earlier tests read, `RA drifts` and `ra in arcsec`, moved to the refused ones.
