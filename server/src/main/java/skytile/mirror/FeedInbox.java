@@ -9,6 +9,7 @@ import skytile.exposure.DecidedExposure;
 import skytile.exposure.ExposureRecord;
 import skytile.mirror.feed.FeedListener;
 import skytile.publish.feed.FeedNews;
+import skytile.save.access.DatedOutlook;
 import skytile.save.access.QuorumContact;
 import skytile.save.ledger.Lineage;
 import skytile.save.ledger.Outlook;
@@ -68,9 +69,10 @@ record FeedInbox(
       return;
     }
     if (hasAll) {
+      Optional<Long> asOfNanos = news.outlookAge().map(age -> sentNanos - age.toNanos());
       whenTrue(
-          register.hear(news.nextRecipe(), told.get()),
-          () -> news.outlookAge().ifPresent(age -> wasCompleteAt(sentNanos - age.toNanos())));
+          register.hear(news.nextRecipe(), new DatedOutlook(told.get(), asOfNanos)),
+          () -> asOfNanos.ifPresent(this::wasCompleteAt));
     } else if (!told.get().losses().isEmpty()) {
       news.position()
           .filter(at -> at.isStamped() && at.exposureId() < last())

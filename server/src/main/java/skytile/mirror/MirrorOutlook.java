@@ -13,16 +13,21 @@ import skytile.exposure.Edition;
 import skytile.exposure.ExposureRecord;
 import skytile.exposure.RegisterRow;
 import skytile.exposure.Rider;
+import skytile.save.access.DatedOutlook;
 import skytile.save.ledger.EarlierRelease;
 import skytile.save.ledger.Loss;
 import skytile.save.ledger.Outlook;
 import skytile.save.register.RegisterStore;
 import skytile.world.Disk;
+import skytile.world.Scheduler;
 
 /**
  * A mirror's copy of the {@link Outlook}. Upstreams may lag behind each other, so it adds up what
  * they say: no loss is forgotten, and a rider waits until this mirror has the row that carries it.
  * The control thread owns it, but any thread may read it.
+ *
+ * <p>A loss can take a waiting column back. An outlook that lacks one shows such a loss only if it
+ * is surely newer than the news of that column. So what counts is its date, and not when it came.
  *
  * <p>Readers get only what is on disk. A mirror that is new, or has lost its copy, has none until
  * an upstream gives one that is as new as its rows.
@@ -31,6 +36,7 @@ final class MirrorOutlook {
   /** The mirror's last exposure at some time. */
   private record Held(long exposureId, long atNanos) {}
 
+  private final Scheduler loop;
   private final Disk disk;
   private final DiskWrites writes;
   private Optional<Outlook> latest;
@@ -43,12 +49,20 @@ final class MirrorOutlook {
    */
   private long settledThrough;
 
+  /** It had heard of all its columns by then. */
+  private long columnsHeardNanos;
+
+  /** The date of the last outlook that took a column back. An older one may still list that. */
+  private Optional<Long> takenBackNanos = Optional.empty();
+
   private Optional<Held> unsettled = Optional.empty();
   private Optional<ExposureRecord> lastExpected = Optional.empty();
   private CompletableFuture<Void> written = CompletableFuture.completedFuture(null);
 
   /** Blocks while it reads the disk. The register has been loaded. */
-  MirrorOutlook(Disk disk, RegisterStore register, DiskWrites writes) {
+  MirrorOutlook(Scheduler loop, Disk disk, RegisterStore register, DiskWrites writes) {
+    this.loop = loop;
+    columnsHeardNanos = loop.nanoTime();
     this.disk = disk;
     this.writes = writes;
     // After a rewind, other rows may come under the later ids.
@@ -86,7 +100,8 @@ final class MirrorOutlook {
    *
    * @param recipe that of the upstream's next exposure, which may be newer than its outlook
    */
-  boolean hear(int recipe, Outlook theirs, long lastHeld) {
+  boolean hear(int recipe, DatedOutlook told, long lastHeld) {
+    Outlook theirs = told.outlook();
     long last = Math.max(lastHeld, lastExpected.map(ExposureRecord::id).orElse(0L));
     int newest = Math.max(recipe, lastExpected.map(ExposureRecord::recipe).orElse(0));
     if (latest.isEmpty() && theirs.lastSaved() < last && newest > EarlierRelease.LAST_RECIPE) {
@@ -99,12 +114,28 @@ final class MirrorOutlook {
         theirs.lastSaved() >= lastHeld && theirs.declared().containsAll(own.declaredThrough(last))
             ? theirs
             : own;
+    boolean takesBack = !hasColumnsOf(current, own);
+    boolean isNews =
+        (takesBack ? Optional.of(columnsHeardNanos) : takenBackNanos)
+            .map(since -> told.asOfNanos().filter(asOf -> asOf - since >= 0).isPresent())
+            .orElse(true);
+    Stream<Rider> waiting = own.waiting().stream();
+    if (takesBack && isNews) {
+      takenBackNanos = told.asOfNanos();
+      // Columns that are declared again may come in another order.
+      waiting = waiting.filter(it -> !(it instanceof Rider.NewColumn));
+    }
+    Outlook newer = isNews ? current : own;
     keep(
-        new Edition(Math.max(newest, own.edition().recipe()), current.edition().columns()),
-        current.declared(),
-        Stream.concat(own.waiting().stream(), current.waiting().stream()).distinct(),
+        new Edition(Math.max(newest, own.edition().recipe()), newer.edition().columns()),
+        newer.declared(),
+        Stream.concat(waiting, current.waiting().stream()).distinct(),
         sum(latest.map(Outlook::losses).orElse(List.of()), cutAfter(lastHeld, theirs.losses())));
-    return true;
+    return hasColumnsOf(newer, current);
+  }
+
+  private static boolean hasColumnsOf(Outlook one, Outlook other) {
+    return Collections.indexOfSubList(one.edition().columns(), other.edition().columns()) == 0;
   }
 
   /**
@@ -203,6 +234,9 @@ final class MirrorOutlook {
     }
     if (latest.isEmpty()) {
       written = writes.persist(() -> OutlookFiles.setAside(disk));
+    }
+    if (latest.filter(own -> hasColumnsOf(own, next)).isEmpty()) {
+      columnsHeardNanos = loop.nanoTime();
     }
     latest = Optional.of(next);
     isKeptTwice = true;

@@ -18,6 +18,7 @@ import skytile.exposure.ExposureRecord;
 import skytile.exposure.HistoryDigest;
 import skytile.exposure.RegisterRow;
 import skytile.publish.feed.FeedNews;
+import skytile.save.access.DatedOutlook;
 import skytile.save.ledger.Lineage;
 import skytile.save.ledger.Loss;
 import skytile.save.ledger.Outlook;
@@ -56,7 +57,7 @@ final class MirrorRegister {
     this.writes = writes;
     load(storage.register());
     lostTail = new LostTail(storage);
-    outlook = new MirrorOutlook(disk, storage.register(), writes);
+    outlook = new MirrorOutlook(world.loop(), disk, storage.register(), writes);
     keeper = new RegisterKeeper(world, storage.register(), upstream);
     Optional<Charter> stored = CharterFile.read(disk);
     fitsData = stored.isPresent() ? _ -> true : CharterEvidence.read(storage);
@@ -93,7 +94,7 @@ final class MirrorRegister {
   }
 
   /** As {@link MirrorOutlook#hear}, once it is on disk. */
-  CompletableFuture<Boolean> hear(int nextRecipe, Outlook theirs) {
+  CompletableFuture<Boolean> hear(int nextRecipe, DatedOutlook theirs) {
     boolean isKnown = outlook.hear(nextRecipe, theirs, end().exposureId());
     return outlook.sync().thenRun(watch()::signal).thenApply(_ -> isKnown);
   }

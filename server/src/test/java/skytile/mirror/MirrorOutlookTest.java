@@ -3,9 +3,11 @@ package skytile.mirror;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -20,6 +22,7 @@ import skytile.exposure.HistoryDigest;
 import skytile.exposure.Premises;
 import skytile.exposure.RegisterRow;
 import skytile.exposure.Rider;
+import skytile.save.access.DatedOutlook;
 import skytile.save.ledger.Loss;
 import skytile.save.ledger.Outlook;
 import skytile.save.register.RegisterStore;
@@ -35,13 +38,13 @@ class MirrorOutlookTest {
   private final SimulatedDisk disk = new SimulatedDisk(1);
   private final RegisterStore register = RegisterStore.open(disk);
   private final MirrorOutlook outlook =
-      new MirrorOutlook(disk, register, new DiskWrites(Registers.worldOn(clock)));
+      new MirrorOutlook(clock, disk, register, new DiskWrites(Registers.worldOn(clock)));
 
   @Test
   void aRowsColumnIsOnDiskBeforeTheRowWhateverTheNewsHasSaid() {
-    outlook.hear(3, waiting(0, WHOLE), 0);
+    hear(waiting(0, WHOLE), 0);
     var written = outlook.expect(0, firstRowWith(REAL));
-    outlook.hear(3, waiting(0, WHOLE), 0);
+    hear(waiting(0, WHOLE), 0);
     clock.advance(Duration.ofSeconds(1));
     assertThat(written).isCompleted();
     disk.powerCut();
@@ -54,28 +57,71 @@ class MirrorOutlookTest {
 
   @Test
   void anotherHistoryCannotTakeAwayTheColumnsOfItsAlerts() {
-    outlook.hear(3, Outlook.EARLIER, 0);
+    hear(Outlook.EARLIER, 0);
     var _ = outlook.expect(0, firstRowWith(REAL));
     outlook.took(firstRowWith(REAL));
-    outlook.hear(3, waiting(5, WHOLE), 1);
+    hear(waiting(5, WHOLE), 1);
     assertThat(synced(1).edition()).isEqualTo(Edition.of(3, Stream.of(REAL)));
     assertThat(synced(1).waiting()).isEmpty();
   }
 
   @Test
   void aLostColumnDoesNotWaitBesideItsSuccessor() {
-    outlook.hear(3, waiting(0, REAL), 0);
-    outlook.hear(3, waiting(0, WHOLE), 0);
+    hear(waiting(0, REAL), 0);
+    hear(waiting(0, WHOLE), 0);
     assertThat(synced(0).waiting()).containsExactly(WHOLE);
   }
 
   @Test
+  void anUpstreamThatIsOutOfTouchTakesNoColumnEvenAfterARestart() {
+    DatedOutlook old = current(Outlook.EARLIER);
+    clock.advance(Duration.ofSeconds(1));
+    hear(waiting(0, REAL), 0);
+    assertThat(synced(0).waiting()).containsExactly(REAL);
+    MirrorOutlook restarted =
+        new MirrorOutlook(clock, disk, register, new DiskWrites(Registers.worldOn(clock)));
+
+    for (MirrorOutlook each : List.of(outlook, restarted)) {
+      each.hear(3, old, 0);
+      each.hear(3, new DatedOutlook(Outlook.EARLIER, Optional.empty()), 0);
+      clock.advance(Duration.ofSeconds(1));
+      assertThat(OutlookFiles.read(disk, register)).contains(waiting(0, REAL));
+    }
+  }
+
+  @Test
+  void noOlderOutlookChangesItsColumnsThroughAnyDeclarationsAndLosses() {
+    SplittableRandom random = new SplittableRandom(1);
+    List<Rider> columns = new ArrayList<>();
+    List<DatedOutlook> past = new ArrayList<>();
+    for (int step = 0; step < 300; step++) {
+      if (random.nextInt(3) == 0) {
+        columns.subList(random.nextInt(columns.size() + 1), columns.size()).clear();
+      }
+      random
+          .ints(random.nextInt(3), 0, 6)
+          .mapToObj(name -> new Rider.NewColumn(Column.parse("c" + name + ":int")))
+          .filter(it -> !columns.contains(it))
+          .forEachOrdered(columns::add);
+      Outlook now = waiting(0, columns.toArray(Rider[]::new));
+      past.add(current(now));
+      assertThat(hear(now, 0)).isTrue();
+
+      DatedOutlook old = past.get(random.nextInt(past.size()));
+      if (outlook.hear(3, old, 0)) {
+        assertThat(columns.containsAll(old.outlook().waiting())).isTrue();
+      }
+      assertThat(synced(0)).as("step %s", step).isEqualTo(now);
+    }
+  }
+
+  @Test
   void nobodyIsToldOfAnOrderThatAPowerCutWouldTake() {
-    outlook.hear(3, Outlook.EARLIER, 0);
+    hear(Outlook.EARLIER, 0);
     assertThat(synced(0).waiting()).isEmpty();
     disk.fillUp(0);
 
-    outlook.hear(3, waiting(0, REAL), 0);
+    hear(waiting(0, REAL), 0);
 
     assertThat(synced(0).waiting()).isEmpty();
     disk.heal();
@@ -84,8 +130,8 @@ class MirrorOutlookTest {
 
   @Test
   void oneFromBeforeItsLastRowDoesNotStandInForALostOne() {
-    assertThat(outlook.hear(3, waiting(4, REAL), 5)).isFalse();
-    assertThat(outlook.hear(3, waiting(5, REAL), 5)).isTrue();
+    assertThat(hear(waiting(4, REAL), 5)).isFalse();
+    assertThat(hear(waiting(5, REAL), 5)).isTrue();
   }
 
   /** Each restore is from before all earlier losses, so the cluster lists only its own. */
@@ -102,7 +148,7 @@ class MirrorOutlookTest {
         doubts.put(row(++last, loss.mjd() - 1), true); // it overtakes the news
       }
       for (int count = 0; count < 6; count++) {
-        outlook.hear(3, theirs, last);
+        hear(theirs, last);
         outlook.wasCompleteAt(++nanos, nanos, last);
         if (count < 4) {
           ExposureRecord next = row(++last, loss.mjd() + random.nextInt(-1, 4));
@@ -115,7 +161,7 @@ class MirrorOutlookTest {
       assertThat(kept.keeps(new Loss(61_010, 0))).isTrue();
     }
     MirrorOutlook rewound =
-        new MirrorOutlook(disk, register, new DiskWrites(Registers.worldOn(clock)));
+        new MirrorOutlook(clock, disk, register, new DiskWrites(Registers.worldOn(clock)));
     assertThat(rewound.asOf(0).orElseThrow().losses().getFirst().mayHaveTaken(row(4, 61_100)))
         .isTrue();
   }
@@ -129,9 +175,17 @@ class MirrorOutlookTest {
     return outlook.asOf(lastHeld).orElseThrow();
   }
 
-  private static Outlook waiting(long lastSaved, Rider rider) {
+  private boolean hear(Outlook theirs, long lastHeld) {
+    return outlook.hear(3, current(theirs), lastHeld);
+  }
+
+  private DatedOutlook current(Outlook theirs) {
+    return new DatedOutlook(theirs, Optional.of(clock.nanoTime()));
+  }
+
+  private static Outlook waiting(long lastSaved, Rider... riders) {
     return new Outlook(
-        lastSaved, Edition.of(3, Stream.of(rider)), List.of(), List.of(rider), List.of());
+        lastSaved, Edition.of(3, Stream.of(riders)), List.of(), List.of(riders), List.of());
   }
 
   private static List<RegisterRow> firstRowWith(Rider rider) {
