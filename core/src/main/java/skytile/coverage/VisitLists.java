@@ -3,7 +3,6 @@ package skytile.coverage;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.SequencedMap;
 import skytile.world.Disposable;
 
@@ -19,7 +18,7 @@ final class VisitLists {
     /** The least recently used first. */
     final SequencedMap<Square, SquareVisits> bySquare = new LinkedHashMap<>();
 
-    final Map<Visits.Columns, Integer> uses = new IdentityHashMap<>();
+    final IdentityHashMap<Visits.Columns, Integer> uses = new IdentityHashMap<>();
     long bytes;
 
     /** Counts a square in, or with -1 out. */
