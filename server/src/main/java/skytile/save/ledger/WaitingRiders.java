@@ -18,17 +18,17 @@ import skytile.table.NewColumns;
 /** The riders that are logged, and that no saved exposure carries. */
 final class WaitingRiders {
   private final Register register;
-  private final BooleanSupplier isUnbounded;
+  private final BooleanSupplier followsLoss;
   private final List<Rider> waiting = new ArrayList<>();
 
   /**
    * Starts with none.
    *
-   * @param isUnbounded whether more orders are taken than a receipt can spell out. After a loss,
-   *     the operator may have to give that many again
+   * @param followsLoss whether lost orders may be given again. They may be more than a receipt can
+   *     spell out, and a backup may hold the withdrawal of an exposure that is not back yet
    */
-  WaitingRiders(Register register, BooleanSupplier isUnbounded) {
-    this.isUnbounded = isUnbounded;
+  WaitingRiders(Register register, BooleanSupplier followsLoss) {
+    this.followsLoss = followsLoss;
     this.register = register;
   }
 
@@ -53,7 +53,9 @@ final class WaitingRiders {
   }
 
   private Optional<String> unsaved(Rider rider) {
-    return rider instanceof Rider.Withdrawal withdrawal && !mayBeSaved(withdrawal)
+    return rider instanceof Rider.Withdrawal withdrawal
+            && !mayBeSaved(withdrawal)
+            && !mayReturn(withdrawal)
         ? Optional.of("exposure " + withdrawal.exposureId() + " is not saved")
         : Optional.empty();
   }
@@ -64,13 +66,18 @@ final class WaitingRiders {
             "%s columns and withdrawals await the next exposure, which can take no more; try again after it"
                 .formatted(waiting.size()))
         .filter(
-            _ -> !added.isEmpty() && chars > RiderLabels.MAX_CHARS && !isUnbounded.getAsBoolean());
+            _ -> !added.isEmpty() && chars > RiderLabels.MAX_CHARS && !followsLoss.getAsBoolean());
   }
 
   /** No loss reaches below the base, so there the look-up that gave its content still holds. */
   private boolean mayBeSaved(Rider.Withdrawal withdrawal) {
     return withdrawal.exposureId() < register.start().exposureId()
         || register.find(withdrawal.exposureId()).filter(withdrawal::isOf).isPresent();
+  }
+
+  private boolean mayReturn(Rider.Withdrawal withdrawal) {
+    return followsLoss.getAsBoolean()
+        && withdrawal.exposureId() > register.last().map(ExposureRecord::id).orElse(0L);
   }
 
   /** Adds all that are not logged, or none. */

@@ -15,7 +15,6 @@ import skytile.cluster.Timeouts;
 import skytile.exposure.ExposureRecord;
 import skytile.save.access.ClusterLedger;
 import skytile.save.ledger.Lineage;
-import skytile.save.ledger.Loss;
 import skytile.store.shard.CorruptData;
 import skytile.store.shard.SegmentStore;
 import skytile.store.shard.ShardStore;
@@ -124,7 +123,13 @@ public final class LoadCheck {
   private void reconcile() {
     Futures.listen(
         world.loop(),
-        ledger.freshMap().thenCompose(map -> handOn(map).thenCompose(_ -> compareHolders(map))),
+        ledger
+            .freshMap()
+            .thenCompose(
+                map ->
+                    new LoadedOrders(ledger, loaded)
+                        .handOn(map)
+                        .thenCompose(_ -> compareHolders(map))),
         _ -> finish(),
         failure -> {
           if (failure instanceof BadInput refusal) {
@@ -136,25 +141,6 @@ public final class LoadCheck {
           }
           world.loop().schedule(PAUSE, this::reconcile);
         });
-  }
-
-  /** Backups of the same exposures differ if an order came between them. */
-  private CompletableFuture<?> handOn(ClusterMap map) {
-    if (!map.has(FeatureLevel.EDITIONS) || loaded.outlook().isEmpty()) {
-      return CompletableFuture.completedFuture(null);
-    }
-    long lastLostId = lastLostId(loaded.losses());
-    return ledger
-        .add(loaded.waiting())
-        .thenCompose(
-            theirs ->
-                lastLostId > lastLostId(theirs.losses())
-                    ? ledger.stateLastLost(lastLostId)
-                    : CompletableFuture.completedFuture(theirs));
-  }
-
-  private static long lastLostId(List<Loss> losses) {
-    return losses.stream().mapToLong(Loss::lastLostId).reduce(0, Math::max);
   }
 
   private CompletableFuture<Void> compareHolders(ClusterMap map) {

@@ -1,0 +1,86 @@
+package skytile.serve.backup;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import skytile.cluster.ClusterMap;
+import skytile.cluster.FeatureLevel;
+import skytile.exposure.Rider;
+import skytile.save.access.ClusterLedger;
+import skytile.save.ledger.Loss;
+import skytile.save.ledger.Outlook;
+
+/**
+ * The orders and the last lost id that one machine was loaded with. Backups of the same exposures
+ * differ if an order came between them, so the cluster's founder may have lacked some.
+ */
+record LoadedOrders(ClusterLedger ledger, BackupContents loaded) {
+  /** Gives the cluster those that it lacks. Fails as {@code BadInput} if it refuses them. */
+  CompletableFuture<?> handOn(ClusterMap map) {
+    if (!map.has(FeatureLevel.EDITIONS) || loaded.outlook().isEmpty()) {
+      return completedFuture(null);
+    }
+    return standing(loaded.waiting())
+        .thenCompose(this::add)
+        .thenCompose(
+            theirs ->
+                lastLostId() > lastLostId(theirs.losses())
+                    ? ledger.stateLastLost(lastLostId())
+                    : completedFuture(theirs));
+  }
+
+  /** An exposure may be replaced between its look-up and the order. */
+  private CompletableFuture<Outlook> add(List<Rider> orders) {
+    return ledger
+        .add(orders)
+        .exceptionallyCompose(
+            failure ->
+                standing(orders)
+                    .thenCompose(
+                        left ->
+                            left.size() < orders.size()
+                                ? add(left)
+                                : CompletableFuture.failedFuture(failure)));
+  }
+
+  /** All but the withdrawals of exposures that the cluster has replaced or passed over. */
+  private CompletableFuture<List<Rider>> standing(List<Rider> orders) {
+    CompletableFuture<List<Rider>> kept = completedFuture(new ArrayList<>());
+    for (Rider order : orders) {
+      kept =
+          kept.thenCompose(
+              list ->
+                  stands(order)
+                      .thenApply(
+                          does -> {
+                            if (does) {
+                              list.add(order);
+                            }
+                            return list;
+                          }));
+    }
+    return kept;
+  }
+
+  private CompletableFuture<Boolean> stands(Rider order) {
+    return order instanceof Rider.Withdrawal of && of.exposureId() > loaded.through()
+        ? ledger
+            .exposures(of.exposureId(), 0, 1)
+            .thenApply(next -> next.stream().allMatch(of::isOf))
+        : completedFuture(true);
+  }
+
+  /** The withdrawal of a later exposure shows that one to be lost, as it does to a founder. */
+  private long lastLostId() {
+    return loaded.waiting().stream()
+        .mapToLong(it -> it instanceof Rider.Withdrawal of ? of.exposureId() : 0)
+        .filter(id -> id > loaded.through())
+        .reduce(lastLostId(loaded.losses()), Math::max);
+  }
+
+  private static long lastLostId(List<Loss> losses) {
+    return losses.stream().mapToLong(Loss::lastLostId).reduce(0, Math::max);
+  }
+}
