@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import skytile.cluster.ClusterMap;
 import skytile.cluster.Peers;
 import skytile.cluster.Request;
 import skytile.cluster.Timeouts;
@@ -48,11 +49,18 @@ public final class GoOnProcedure {
   private final RatisLog log;
   private final ClusterLedger ledger;
   private final Register.OnDisk registers;
+  private final FirstLoads loads;
   private Optional<RejoinRoute.Order> latestOrder = Optional.empty();
   private CompletableFuture<String> latest = CompletableFuture.completedFuture("");
 
   GoOnProcedure(
-      World world, Peers peers, RatisLog log, ClusterLedger ledger, Register.OnDisk registers) {
+      World world,
+      Peers peers,
+      RatisLog log,
+      ClusterLedger ledger,
+      Register.OnDisk registers,
+      FirstLoads loads) {
+    this.loads = loads;
     this.registers = registers;
     this.ledger = ledger;
     this.world = world;
@@ -109,12 +117,21 @@ public final class GoOnProcedure {
                     : CompletableFuture.failedFuture(failure));
   }
 
-  /** A node that does not answer may be running, and still streaming what is to be given up. */
+  /**
+   * A node that does not answer may be running, and still streaming what is to be given up. So may
+   * one that only streams, since it is not held against the log.
+   */
   private CompletableFuture<Void> outwaitTheSilent(List<Survivor> running) {
     CompletableFuture<Void> over = new CompletableFuture<>();
-    Duration wait = running.size() < peers.known().size() ? STREAMS_END : Duration.ZERO;
+    long checked =
+        running.stream().filter(it -> it.history().furthest() == 0 || !onlyStreams(it)).count();
+    Duration wait = checked < peers.known().size() ? STREAMS_END : Duration.ZERO;
     world.loop().schedule(wait, () -> over.complete(null));
     return over;
+  }
+
+  private boolean onlyStreams(Survivor node) {
+    return peers.known().stream().anyMatch(it -> it.id() == node.node() && !it.holdsTiles());
   }
 
   private CompletableFuture<List<Survivor>> survivors() {
@@ -165,17 +182,47 @@ public final class GoOnProcedure {
             Thread.ofPlatform().name("log-replay")::start)
         .thenComposeAsync(
             _ ->
-                Futures.all(request.survivors().stream().map(it -> ifAhead(it, replayed)).toList()),
-            world.loop())
+                replayed.ledger().map().isEmpty()
+                    ? aheadOfFounding(request.survivors())
+                    : aheadOf(replayed, request.survivors()),
+            world.loop());
+  }
+
+  /** An empty log gets what its first leader was loaded with. */
+  private CompletableFuture<List<Survivor>> aheadOfFounding(List<Survivor> survivors) {
+    List<Survivor> holders = survivors.stream().filter(it -> it.history().furthest() > 0).toList();
+    return (holders.isEmpty() ? CompletableFuture.completedFuture(true) : loads.areAlike(survivors))
+        .thenApply(
+            areAlike -> {
+              BadInput.require(
+                  areAlike,
+                  "the logs are empty. If this cluster has never run, restore or load the same"
+                      + " input on each of its machines, and run go-on again. If it has run, "
+                      + refusal(holders));
+              return List.of();
+            });
+  }
+
+  private CompletableFuture<List<Survivor>> aheadOf(
+      LedgerStateMachine log, List<Survivor> survivors) {
+    ClusterMap map = log.ledger().map().orElseThrow();
+    return Futures.all(
+            survivors.stream()
+                .filter(it -> !onlyRestarts(it, map))
+                .map(
+                    it ->
+                        it.history()
+                            .fits(log.register())
+                            .thenApply(fits -> Optional.of(it).filter(_ -> !fits)))
+                .toList())
         .thenApply(ahead -> ahead.stream().flatMap(Optional::stream).toList());
   }
 
-  private static CompletableFuture<Optional<Survivor>> ifAhead(
-      Survivor node, LedgerStateMachine log) {
-    CompletableFuture<Boolean> fits =
-        log.ledger().map().isEmpty()
-            ? CompletableFuture.completedFuture(node.history().furthest() == 0)
-            : node.history().fits(log.register());
-    return fits.thenApply(does -> does ? Optional.empty() : Optional.of(node));
+  /** It has its exposures only in memory, and takes no tile or vote with it. */
+  private boolean onlyRestarts(Survivor node, ClusterMap map) {
+    return onlyStreams(node)
+        && node.history().stored().furthest() == 0
+        && !map.voters().contains(node.node())
+        && map.shardsOf(node.node()).isEmpty();
   }
 }

@@ -110,7 +110,11 @@ final class Node {
             Timeouts.HEARTBEAT,
             () -> services.ledger().map().map(ClusterMap::members).ifPresent(log::hearOf));
     new HttpServer(
-        settings.listenAt(self.port()), https, settings.tokens(), routes(), HttpLimits.DEFAULT);
+        settings.listenAt(self.port()),
+        https,
+        settings.tokens(),
+        routes(shards),
+        HttpLimits.DEFAULT);
     LOG.info("node {} listens on {}, for {}", self.id(), settings.listenHost(), settings.url());
     if (!Settings.isLoopback(settings.listenHost())) {
       KernelSettings.warnIfMissing();
@@ -138,7 +142,7 @@ final class Node {
         .join();
   }
 
-  private List<Route> routes() {
+  private List<Route> routes(Disk shards) {
     ClusterLedger ledger = services.ledger();
     List<Route> own = new ArrayList<>(new MemberRoutes(ledger).routes());
     own.add(PublicApi.ingest(ledger, services.heartbeat()::leastMemoryMib));
@@ -146,9 +150,12 @@ final class Node {
     own.add(new WithdrawalRoute(ledger, frontend.lookups()).route());
     own.add(LastLostRoute.of(ledger));
     own.add(PointingRoute.of(services.pointings()::announce));
+    FirstLoads loads =
+        new FirstLoads(world, services.peers(), shards, Wiring.firstMap(settings).voters());
     own.add(
         RejoinRoute.of(
-            new GoOnProcedure(world, services.peers(), log, ledger, services.registers())::run));
+            new GoOnProcedure(world, services.peers(), log, ledger, services.registers(), loads)
+                ::run));
     return frontend.routes(own, Wiring.topics(settings), UnaryOperator.identity()).stream()
         .map(route -> route.path().equals(Health.READY) ? needingItsToken(route) : route)
         .toList();

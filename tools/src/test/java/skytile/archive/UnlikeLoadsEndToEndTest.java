@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -27,6 +28,7 @@ import skytile.exposure.Band;
 import skytile.exposure.Column;
 import skytile.exposure.Edition;
 import skytile.exposure.Exposure;
+import skytile.exposure.ExposureRecord;
 import skytile.exposure.Rider;
 import skytile.node.DataFolder;
 import skytile.node.Ports;
@@ -48,13 +50,7 @@ class UnlikeLoadsEndToEndTest {
 
   @Test
   void theClusterGetsTheOrdersAndTheLastLostIdThatItsFounderLacked() throws Exception {
-    Path backup = Files.createDirectory(root.resolve("backup"));
-    LoadedBackup.write(
-        new Charter(10, 2, 2, 1),
-        Stream.of(Exposure.blank(1, 61_001, Band.R, 0)),
-        List.of(),
-        backup,
-        FolderDisk::new);
+    Path backup = backup("backup", blank(1, Band.R));
     create("restored", 4); // the last is no voter, and so not the founder
     succeeds("restore", backup, "--dir", dir);
     Disk later = new FolderDisk(backup);
@@ -70,15 +66,53 @@ class UnlikeLoadsEndToEndTest {
     assertThat(fails("restore", shards(0), "--settings", settings(3).file(), "--last-lost", 9))
         .contains("the column rel");
 
-    try (LocalCluster cluster = start(dir);
-        Client client = clientOf(dir);
-        Client admin = new Client(client.endpoints().withToken(cluster.adminToken()))) {
-      while (Files.exists(shards(3).resolve(BackupContents.FILE))) {
-        Thread.sleep(50);
-      }
-      BackupContents now = BackupRoutes.snapshot(new AdminPost(admin)).contents();
-      assertThat(now.outlook().orElseThrow().waiting()).containsExactly(column);
-      assertThat(now.lastLostId()).isEqualTo(9);
+    BackupContents now = onceHandedOn();
+    assertThat(now.outlook().orElseThrow().waiting()).containsExactly(column);
+    assertThat(now.lastLostId()).isEqualTo(9);
+  }
+
+  @Test
+  void aWithdrawalIsHandedOnOnlyIfItsExposureIsBackOrMayYetBe() throws Exception {
+    Path early = backup("early", blank(1, Band.R));
+    List<Rider> orders =
+        LongStream.rangeClosed(2, 6)
+            .mapToObj(id -> ExposureRecord.of(blank(id, Band.R), 3))
+            .<Rider>map(lost -> Rider.Withdrawal.of(lost, List.of(), "clouds"))
+            .toList();
+    Disk disk = new FolderDisk(early);
+    BackupContents.read(disk)
+        .orElseThrow()
+        .with(new Outlook(1, new Edition(3, List.of()), List.of(), orders, List.of()))
+        .write(disk);
+    // It has replaced 2 and 5, and passed over 3. Its log keeps only the last row.
+    Path since =
+        backup("since", blank(1, Band.R), blank(2, Band.G), blank(4, Band.R), blank(5, Band.G));
+    create("restored", 4);
+    succeeds("restore", early, "--settings", settings(3).file());
+    for (int node = 0; node < 3; node++) {
+      succeeds("restore", since, "--settings", settings(node).file());
+    }
+
+    BackupContents now = onceHandedOn();
+    assertThat(now.outlook().orElseThrow().waiting()).containsExactly(orders.get(2), orders.get(4));
+    assertThat(now.lastLostId()).isEqualTo(6);
+  }
+
+  @Test
+  void aMajorityBeginsWithoutTheRestOnceEachOfItIsLoaded() throws Exception {
+    create("majority", 3);
+    succeeds("load", "files", table(), "--settings", settings(0).file());
+    try (LocalCluster cluster = LocalCluster.open(dir, LocalCluster.Lifetime.THIS_PROCESS)) {
+      cluster.startNode(0);
+      cluster.startNode(1);
+      assertThat(fails("go-on", "--accept-loss", "--without", 2, "--dir", dir))
+          .contains("the same input");
+
+      cluster.node(1).kill();
+      succeeds("load", "files", table(), "--settings", settings(1).file());
+      cluster.startNode(1);
+      assertThat(succeeds("go-on", "--accept-loss", "--without", 2, "--dir", dir))
+          .contains("the last saved exposure is 1");
     }
   }
 
@@ -117,6 +151,29 @@ class UnlikeLoadsEndToEndTest {
         shards(0).resolve("tile-order-10-shards-2"), shards(0).resolve("tile-order-10-shards-4"));
     assertThatThrownBy(() -> start(dir).close())
         .hasMessageContaining("another tile order or number of shards");
+  }
+
+  /** What the cluster holds once its fourth node has begun. */
+  private BackupContents onceHandedOn() throws Exception {
+    try (LocalCluster cluster = start(dir);
+        Client client = clientOf(dir);
+        Client admin = new Client(client.endpoints().withToken(cluster.adminToken()))) {
+      while (Files.exists(shards(3).resolve(BackupContents.FILE))) {
+        Thread.sleep(50);
+      }
+      return BackupRoutes.snapshot(new AdminPost(admin)).contents();
+    }
+  }
+
+  private Path backup(String name, Exposure... exposures) throws IOException {
+    Path folder = Files.createDirectory(root.resolve(name));
+    LoadedBackup.write(
+        new Charter(10, 2, 2, 1), Stream.of(exposures), List.of(), folder, FolderDisk::new);
+    return folder;
+  }
+
+  private static Exposure blank(long id, Band band) {
+    return Exposure.blank(id, 61_000 + id, band, 0);
   }
 
   private void create(String name, int nodes) throws IOException {

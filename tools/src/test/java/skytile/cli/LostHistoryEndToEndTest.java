@@ -134,6 +134,28 @@ class LostHistoryEndToEndTest {
   }
 
   @Test
+  void aNodeThatOnlyStreamsDoesNotHoldUpGoingOnAndForgetsWhatWasGivenUp() throws Exception {
+    try (TestCluster cluster =
+        TestCluster.start(dir, 4, Map.of("shards", "4", "stream-only-nodes", "3"))) {
+      save(cluster, 2, 1, 10);
+      cluster.kill(2);
+      save(cluster, 3, 2, 20);
+      cluster.kill(0);
+      cluster.wipe(1);
+      cluster.reboot(1);
+      cluster.restart(1);
+      cluster.restart(2);
+      CommandRun.of("go-on --accept-loss --without 0", dir).succeeds();
+
+      save(cluster, 2, 2, 30);
+      await(
+          "its restart",
+          () -> Files.readString(cluster.local().node(3).logFile()).contains("starting again"));
+      assertThat(positions(cluster, 3, 2)).containsExactly(30.0);
+    }
+  }
+
+  @Test
   void aReaderOfWhatWasGivenUpIsToldSoThoughItSendsNoDigest() throws Exception {
     try (TestCluster cluster = TestCluster.start(dir, 3, SETTINGS)) {
       save(cluster, 2, 1, 10);
