@@ -350,7 +350,7 @@ class WatchEndToEndTest {
       write(source, "a1/" + chip + ".csv", table(1, chip * 200, 200));
     }
     Sealer.seal(source.resolve("a1"));
-    startWatcher("--chips=0-199");
+    startWatcher();
     awaitOutput("watching");
     assertThat(rsync(source, "--bwlimit=1000").waitFor()).isZero();
     awaitOutput("a1: saved");
