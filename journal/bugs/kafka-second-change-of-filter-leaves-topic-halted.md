@@ -4,6 +4,6 @@
 
 **Cause.** The first change added two eras, one from the refused alert and one from the topic's last. The second replaced only the later one.
 
-**Fix.** A change of a held topic's filter replaces every era from the refused alert on. It costs nothing.
+**Fix.** A change of a held topic's filter replaces every era from the refused alert on, also after a tombstone. It costs nothing.
 
 **Test.** `PastTest.aChangedFilterLeavesOutARefusedAlertThoughAnotherPartitionHasALaterOne`, with two changes in vain.

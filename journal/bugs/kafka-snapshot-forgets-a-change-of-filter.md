@@ -8,8 +8,10 @@
 
 The script still failed after that. The snapshot's position named the node's earlier process, so the leader stood by for 20 s, and copied that position over its own. A standby now keeps the further one.
 
+The same test read a related fault in the code. A position that is on its way during the restore lands with epochs of the future, so each true end seems old. Such a record claims to have read past its own offset, and its epochs are now dropped.
+
 Asking only when the filter differs from the stored one lost, since it may have been changed and changed back. Asking only the nodes that were heard lately lost, since a leader that has just started has heard none.
 
 **Cost.** A take-over waits up to 1 s for a node that is silent.
 
-**Tests.** `PastTest.filtersThatASnapshotOfTheBrokersLacksComeFromTheCopy` and `aStandbyKeepsItsCopyThroughASnapshot`.
+**Tests.** `PastTest.filtersThatASnapshotOfTheBrokersLacksComeFromTheCopy`, `aStandbyKeepsItsCopyThroughASnapshot` and `theEpochsOfAPositionThatLandsAfterASnapshotMakeNoEndOld`.

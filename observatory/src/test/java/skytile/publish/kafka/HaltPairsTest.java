@@ -3,6 +3,7 @@ package skytile.publish.kafka;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -14,11 +15,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -119,6 +122,41 @@ class HaltPairsTest extends OneBroker {
     }
   }
 
+  @Test
+  void aTopicWithTooFewBrokersHoldsUpNoOther(@TempDir Path folder) throws Exception {
+    try (StaleBroker own = new StaleBroker(folder.resolve("first"), Map.of());
+        Admin operator = Admin.create(own.access());
+        Leader leader = new Leader(own, "thin", "served");
+        Topics topics = new Topics(leader.settings)) {
+      topics.providePositions();
+      topics.provide(List.of("served"));
+      try (var _ = own.new Second(folder.resolve("second"))) {
+        NewTopic thin = new NewTopic("thin", Map.of(0, List.of(0, 1)));
+        operator
+            .createTopics(List.of(thin.configs(Map.of("min.insync.replicas", "2"))))
+            .all()
+            .get();
+        leader.runUntil(() -> leader.isComplete("thin", "served"));
+      }
+      leader.survey.lastDecided = 3;
+      leader.runUntil(() -> leader.isComplete("served"));
+      assertThat(leader.health.status().problem()).contains("'thin' has too few brokers");
+    }
+  }
+
+  @Test
+  void aTopicThatRefusesTheTimeHoldsUpNoOther() throws Exception {
+    try (Leader leader = new Leader("strict", "lax")) {
+      leader.runUntil(() -> leader.isComplete("strict", "lax"));
+      for (String side : List.of("before", "after")) {
+        TopicConfigs.set(admin, "strict", "message.timestamp." + side + ".max.ms", "0");
+      }
+      leader.survey.lastDecided = 20;
+      leader.runUntil(() -> leader.isComplete("lax"));
+      assertThat(leader.health.status().problem()).contains("'strict' refuses alert");
+    }
+  }
+
   /** The topic has no position, so another node's copy might help it. */
   @Test
   void aRetryWaitsForNoSilentNode() throws Exception {
@@ -203,8 +241,12 @@ class HaltPairsTest extends OneBroker {
     long nanos;
 
     Leader(String... names) {
+      this(broker, names);
+    }
+
+    Leader(StaleBroker at, String... names) {
       List<Topic> topics = Stream.of(names).map(Topic::unfiltered).toList();
-      settings = new KafkaSettings(UUID.randomUUID(), broker.address(), Map.of(), topics, 1, 1);
+      settings = new KafkaSettings(UUID.randomUUID(), at.address(), Map.of(), topics, 1, 1);
       tenure = TestWriter.tenure(settings, () -> nanos);
       survey = new TestWriter(settings);
       survey.lastDecided = 1;

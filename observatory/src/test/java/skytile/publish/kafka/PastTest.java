@@ -119,6 +119,22 @@ class PastTest extends OneBroker {
   }
 
   @Test
+  void theEpochsOfAPositionThatLandsAfterASnapshotMakeNoEndOld() throws Exception {
+    TopicPosition early;
+    try (TestWriter writer = begin("early: snr >= 3")) {
+      writer.streamThrough(1);
+      early = writer.position().completed(2).withEnds(List.of(new PartitionEnd(2, alertOf(23))));
+    }
+    ObjectNode json = Positions.JSON.valueToTree(early.withEpochs(List.of(1000)));
+    storeJson("early", json.put("seen", 1_000_000).toString());
+
+    try (TestWriter next = ofSurvey(TestWriter.believing(settings("early: snr >= 3"))).begin()) {
+      next.streamThrough(2);
+    }
+    assertHolds("early", 13L, 23L);
+  }
+
+  @Test
   void aGapInTheExposureInWhichTheFilterChangesIsSeen() throws Exception {
     try (TestWriter writer = begin("within: snr >= 1")) {
       send(writer, 11);
@@ -132,10 +148,10 @@ class PastTest extends OneBroker {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 2})
-  void aChangedFilterLeavesOutARefusedAlertThoughAnotherPartitionHasALaterOne(int vainChanges)
-      throws Exception {
-    String topic = "held-" + vainChanges;
+  @CsvSource({"0,false", "2,false", "0,true"})
+  void aChangedFilterLeavesOutARefusedAlertThoughAnotherPartitionHasALaterOne(
+      int vainChanges, boolean hasTombstone) throws Exception {
+    String topic = "held-" + vainChanges + hasTombstone;
     long later =
         LongStream.rangeClosed(11, 13)
             .filter(id -> AlertProducer.partitionOf(id, 2) != AlertProducer.partitionOf(10, 2))
@@ -150,6 +166,9 @@ class PastTest extends OneBroker {
       assertThat(writer.writer.writes(topic)).isFalse();
     }
     append(topic, later);
+    if (hasTombstone) {
+      storeJson(topic, null);
+    }
     for (int change = 1; change <= vainChanges; change++) {
       begin(topic + ": snr >= -" + change).close();
     }

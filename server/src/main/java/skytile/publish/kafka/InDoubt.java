@@ -5,8 +5,8 @@ import skytile.world.Unavailable;
 /** A topic may not hold what its position says, so nothing is claimed of it until it is read. */
 sealed class InDoubt extends Unavailable {
   /** It concerns just one topic of alerts. */
-  static final class SeemsShort extends InDoubt {
-    private SeemsShort(String message) {
+  static final class OfOneTopic extends InDoubt {
+    private OfOneTopic(String message) {
       super(message);
     }
   }
@@ -16,15 +16,19 @@ sealed class InDoubt extends Unavailable {
   }
 
   static InDoubt isShort(String topic) {
-    return new SeemsShort(
+    return new OfOneTopic(
         "topic '%s' has lost its last alerts, or a broker tells an old end of it".formatted(topic));
   }
 
   static InDoubt hasOldEnd(String topic, int partition) {
-    return new SeemsShort(
+    return new OfOneTopic(
         ("a broker tells an old end of partition %s of topic '%s', as one does that is cut off from"
                 + " its controller. If that lasts, restart it")
             .formatted(partition, topic));
+  }
+
+  static InDoubt isUnserved(String topic) {
+    return new OfOneTopic("a partition of topic '%s' has too few brokers in sync".formatted(topic));
   }
 
   static InDoubt hasMoved(String topic) {

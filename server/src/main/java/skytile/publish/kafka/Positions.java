@@ -225,6 +225,10 @@ final class Positions implements AutoCloseable {
         LOG.warn("offset {} of '{}' is no position, and counts as a tombstone", seen - 1, TOPIC);
       }
     }
+    if (basis.orElse(0) > record.offset()) {
+      // It was on its way when the brokers went back in time, and their epochs with them.
+      position = position.map(early -> early.withEpochs(null));
+    }
     if (of(topic).add(record.offset(), basis, position)) {
       position.ifPresent(counted -> onCounted.accept(topic, counted));
     }

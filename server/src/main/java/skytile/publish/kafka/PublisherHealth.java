@@ -21,6 +21,7 @@ import org.apache.commons.lang3.exception.ExceptionUtils;
 import org.apache.kafka.common.config.ConfigException;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.InvalidConfigurationException;
+import org.apache.kafka.common.errors.InvalidTimestampException;
 import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.errors.TimeoutException;
@@ -302,6 +303,7 @@ final class PublisherHealth {
   private static boolean isRefusal(Throwable failure) {
     return failure instanceof RecordTooLargeException
         || failure instanceof InvalidConfigurationException // logins and permissions among them
+        || failure instanceof InvalidTimestampException
         || failure instanceof PolicyViolationException
         || failure instanceof ConfigException
         || failure instanceof BadInput;

@@ -66,9 +66,10 @@ record TopicPast(KafkaSettings settings, SurveyView survey, Topic topic) {
             .map(HeldAlert::after)
             .reduce(Place.of(last, survey), BinaryOperator.maxBy(Place.ORDER));
     FilterHistory filters = Objects.requireNonNull(next.filters());
-    if (position.isHeld()) {
+    TopicPosition refused = position.isHeld() ? position : last;
+    if (refused.isHeld()) {
       filters =
-          filters.endingWith(new FilterHistory.Era(Place.of(position, survey), condition(), true));
+          filters.endingWith(new FilterHistory.Era(Place.of(refused, survey), condition(), true));
     }
     return next.withFilters(filters.then(start, condition()));
   }

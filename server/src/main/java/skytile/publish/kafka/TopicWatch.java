@@ -137,6 +137,7 @@ final class TopicWatch implements AutoCloseable {
     List<TopicDescription> described = requireSame(ids);
     topics.requireLossless(described);
     topics.requireLastingPositions();
+    topics.requireServed(described, 1); // if all must wait, the same producer repeats nothing
     Map<String, List<Long>> before = new HashMap<>();
     described.forEach(topic -> before.put(topic.name(), ends.next(topic.name())));
     for (var told : topics.ends(described).entrySet()) {

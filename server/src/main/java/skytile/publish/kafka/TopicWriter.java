@@ -37,8 +37,8 @@ import skytile.world.Unavailable;
  * <p>Why a loss on the brokers shows: it makes a partition short, which the watch sees, or moves a
  * record's offset. Either ends the writer, and the next one reads what is there.
  *
- * <p>A topic that is refused, or seems short, is set aside, and taken over anew until that
- * succeeds. The others go on meanwhile, and have no say in when it is tried.
+ * <p>A topic that is refused, seems short or lacks brokers is set aside, and taken over anew until
+ * that succeeds. The others go on meanwhile, and have no say in when it is tried.
  */
 final class TopicWriter implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(TopicWriter.class);
@@ -313,7 +313,7 @@ final class TopicWriter implements AutoCloseable {
       watch.check(); // which may have thrown it, of another topic
       boolean halts = PublisherHealth.halts(failure);
       if (failure instanceof OwnHistory.Foreign
-          || !(halts || failure instanceof InDoubt.SeemsShort)) {
+          || !(halts || failure instanceof InDoubt.OfOneTopic)) {
         throw failure;
       }
       names.forEach(this::setAside);

@@ -33,6 +33,7 @@ import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
@@ -121,6 +122,7 @@ final class Topics implements AutoCloseable {
       requireLastingPositions();
     } else {
       requireLossless(described.values());
+      requireServed(described.values(), 0);
     }
     return described;
   }
@@ -253,6 +255,35 @@ final class Topics implements AutoCloseable {
           "topic '%s' may elect an out-of-sync leader, which loses alerts. Set its %s=false"
               .formatted(topic.name(), TopicConfig.UNCLEAN_LEADER_ELECTION_ENABLE_CONFIG));
     }
+  }
+
+  /** Throws if one of these can take no record for want of brokers, while so many others can. */
+  void requireServed(Collection<TopicDescription> topics, int others)
+      throws ExecutionException, InterruptedException {
+    List<String> unserved = new ArrayList<>();
+    for (TopicDescription topic : topics) {
+      int fewest =
+          topic.partitions().stream()
+              .filter(each -> inSync(each) < each.replicas().size())
+              .mapToInt(Topics::inSync)
+              .min()
+              .orElse(-1);
+      if (fewest >= 0 && fewest < leastInSync(topic.name())) {
+        unserved.add(topic.name());
+      }
+    }
+    if (!unserved.isEmpty() && topics.size() - unserved.size() >= others) {
+      throw InDoubt.isUnserved(unserved.getFirst());
+    }
+  }
+
+  private static int inSync(TopicPartitionInfo partition) {
+    return partition.leader() == null || partition.leader().isEmpty() ? 0 : partition.isr().size();
+  }
+
+  private int leastInSync(String name) throws ExecutionException, InterruptedException {
+    ConfigEntry least = config(name).get(TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG);
+    return least == null ? 1 : Integer.parseInt(least.value());
   }
 
   private Config config(String name) throws ExecutionException, InterruptedException {
