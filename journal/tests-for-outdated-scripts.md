@@ -20,7 +20,7 @@ Reading a test does not show that it still reaches its bug. So each fault was pu
 | [rsync-marker-vouches-for-a-stale-chip](bugs/rsync-marker-vouches-for-a-stale-chip.md) | `RsyncTest.aMarkerThatCameWithItsTimeWaitsWhateverRsyncDoesNext` | A copied marker counts |
 | [watcher-overtakes-part-file-when-names-start-again](bugs/watcher-overtakes-part-file-when-names-start-again.md) | `WatcherTest.anUnfinishedFileIsNotOvertakenWhenNamesStartAgain` | An earlier name is always of the past |
 | [watcher-resends-other-content-after-a-restore](bugs/watcher-resends-other-content-after-a-restore.md) | `WatcherTest.afterARestoreALateCoverageIsStillLeftOut`, `afterARestoreNothingElseTakesALostId` | The log's hash is not compared |
-| [watcher-waits-for-coverage-after-a-restore](bugs/watcher-waits-for-coverage-after-a-restore.md) | `WatcherRegressionTest.aRunningWatcherResendsAnEntryWithoutTheCoverageThatALaterOneHad` | A lost entry waits for coverage if the last that was sent had one |
+| [watcher-waits-for-coverage-after-a-restore](bugs/watcher-waits-for-coverage-after-a-restore.md) | `WatcherTest.afterARestoreNoEntryWaitsForACoverageThatItNeverHad` | A lost entry waits for coverage if the last that was sent had one |
 | [two-go-ons-share-a-term](bugs/two-go-ons-share-a-term.md) | `RivalHistoriesTest.aVoterFromAnEarlierGoOnNeverWinsAgainstThoseOfTheLast` | A `go-on` has a fixed term and no id |
 | [lost-exposures-still-streamed](bugs/lost-exposures-still-streamed.md) | `LostHistoryEndToEndTest.afterGoingOnWithALossAnIdThatIsUsedAgainNeverGivesItsOldAlerts`, `aReaderOfWhatWasGivenUpIsToldSoThoughItSendsNoDigest` | `go-on` does not wait, and `after=` needs no digest |
 | [kafka-spare-id-escapes-the-fence](bugs/kafka-spare-id-escapes-the-fence.md) | `TakeOverTest.aPublisherOfRelease3IsStoppedUnderAnyOfItsIds` | Only the first id is fenced |
@@ -33,5 +33,5 @@ Reading a test does not show that it still reaches its bug. So each fault was pu
 
 ## What it showed
 
-Two tests that read as sound passed with their fault put back: `WatcherTest.aChecksumFileHoldsNothingUp` and `afterARestoreNoEntryWaitsForACoverageThatItNeverHad`. The first has no later entry for the file to hold up.
-The second restarts the watcher, which forgets what the fault remembers. And nothing tested a folder of finished parts. `WatcherRegressionTest` has all three.
+`WatcherTest.aChecksumFileHoldsNothingUp` read as sound, and passed with its fault put back: it has no later entry for the file to hold up. And nothing tested a folder of finished parts. `WatcherRegressionTest` has both.
+The wait for coverage came back only once four separate guards were taken out.

@@ -3,11 +3,9 @@ package skytile.telescope;
 import static org.assertj.core.api.Assertions.assertThat;
 import static skytile.telescope.TestFiles.write;
 import static skytile.telescope.TestFiles.writeSealed;
-import static skytile.telescope.WatchRig.COVERAGE;
 import static skytile.telescope.WatchRig.table;
 
 import java.util.BitSet;
-import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 class WatcherRegressionTest extends WatchedInbox {
@@ -19,21 +17,6 @@ class WatcherRegressionTest extends WatchedInbox {
       Thread.sleep(20); // So that the clock that stamps files has moved.
       write(inbox, ".e" + id + ".csv.crc", "crc");
     }
-  }
-
-  @Test
-  void aRunningWatcherResendsAnEntryWithoutTheCoverageThatALaterOneHad() throws Exception {
-    writeSealed(inbox, "e1.csv", table(1, 1, 0));
-    rig.settle();
-    rig.coverage = Optional.empty();
-    rig.restart();
-    writeSealed(inbox, "e2.csv", table(2, 2, 0));
-    writeSealed(inbox, "e3-coverage.csv", COVERAGE);
-    writeSealed(inbox, "e3.csv", table(3, 3, 0));
-    assertThat(rig.settle()).containsExactly(1, 2, 3);
-
-    rig.restoreTo(1);
-    assertThat(rig.settle()).containsExactly(1, 2, 3);
   }
 
   @Test

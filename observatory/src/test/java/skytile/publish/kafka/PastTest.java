@@ -36,7 +36,6 @@ import skytile.exposure.Ids;
 @Timeout(120)
 class PastTest extends OneBroker {
   private static final UUID CLUSTER = UUID.randomUUID();
-  private static final BiPredicate<String, Long> NOT_22 = (_, alertId) -> alertId != alertOf(22);
 
   enum Release {
     R3_0,
@@ -295,7 +294,7 @@ class PastTest extends OneBroker {
     String topic = "before-" + isUnderRelease4 + expired;
     String narrow = topic + ": snr >= 2";
     try (TestWriter old = begin(topic + ": snr >= 1")) {
-      old.selects = old.selects.and(NOT_22);
+      old.selects = old.selects.and(without(22));
       old.streamThrough(3);
       TopicPosition last = old.position();
       String id = Topic.parse(narrow).filterId();
@@ -347,7 +346,7 @@ class PastTest extends OneBroker {
 
     for (long through = 4; through <= 5; through++) {
       try (TestWriter next = begin(setting)) {
-        next.selectedEarlier = NOT_22;
+        next.selectedEarlier = without(22);
         next.streamThrough(through);
         next.awaitAudit();
       }
@@ -363,13 +362,13 @@ class PastTest extends OneBroker {
     String topic = "mixed-" + isMixed;
     try (TestWriter first = begin(topic + ": snr >= 2")) {
       first.hasEarlierNodes = isMixed;
-      first.selects = first.selects.and(NOT_22);
+      first.selects = first.selects.and(without(22));
       first.streamThrough(3);
     }
     storeJson(topic, null);
 
     try (TestWriter next = begin(topic + ": snr >= 2")) {
-      next.selectedEarlier = NOT_22;
+      next.selectedEarlier = without(22);
       assertFindsGap(next, !isMixed);
     }
   }
@@ -382,7 +381,7 @@ class PastTest extends OneBroker {
 
     try (TestWriter next = begin(topic + ": snr >= 2")) {
       if (!isTrue) {
-        next.selects = next.selects.and(NOT_22);
+        next.selects = next.selects.and(without(22));
       }
       assertFindsGap(next, isTrue);
     }
@@ -429,7 +428,7 @@ class PastTest extends OneBroker {
   /** Writes three exposures, and returns the position after one of them. */
   private static TopicPosition writeWithout22(String setting, long exposureId) throws Exception {
     try (TestWriter old = begin(setting)) {
-      old.selects = old.selects.and(NOT_22);
+      old.selects = old.selects.and(without(22));
       old.streamThrough(exposureId);
       TopicPosition position = old.position();
       old.streamThrough(3);
@@ -484,6 +483,10 @@ class PastTest extends OneBroker {
       writer.send(objectId, alertOf(objectId), TestWriter.SMALL);
     }
     writer.checkpoint();
+  }
+
+  private static BiPredicate<String, Long> without(long objectId) {
+    return (_, alertId) -> alertId != alertOf(objectId);
   }
 
   private static long alertOf(long objectId) {
