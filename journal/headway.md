@@ -18,4 +18,6 @@ It is a duty like the others, so the heir must reach a majority, and a node that
 On real processes, each of the three faults now costs 13 or 14 s. We began with a patience of 10 s. That tied with the limit for storing a decision, and `status` then gave the stall in place of its cause.
 
 **Cost.** A step that suddenly takes over 12 s on every node, such as a very cold field, is begun twice, and its alerts come about 13 s later. In the simulation, ten exposures whose matching takes 14 or 28 s anywhere cost one hand-over in all.
-Two faulty leaders in a row cost about 55 s. A faulty leader that is elected after a long outage keeps the lead for as long again.
+Two faulty leaders in a row cost about 55 s.
+
+**What it missed.** A leader that publishes a little at a time, and one that inherits an outage: [both have an entry](bugs/leader-that-trickles-keeps-the-lead.md). The probe that lost above came back for the first.

@@ -95,6 +95,7 @@ public final class Peers {
   private final Map<String, Handler> handlers = new ConcurrentHashMap<>();
   private final PeerHealth health;
   private final Distances distances;
+  private final LinkTrials linkTrials;
   private final Duties duties;
   private final Protocol protocol;
 
@@ -106,6 +107,7 @@ public final class Peers {
     this.network = network;
     this.health = new PeerHealth(loop, this, network);
     this.distances = new Distances(loop, this);
+    this.linkTrials = new LinkTrials(loop, this);
     this.duties = new Duties(loop);
     this.protocol = new Protocol(self, loop);
     learn(seeds);
@@ -146,6 +148,10 @@ public final class Peers {
 
   public Distances distances() {
     return distances;
+  }
+
+  public LinkTrials linkTrials() {
+    return linkTrials;
   }
 
   /** This node's own, which its peers judge it by. */

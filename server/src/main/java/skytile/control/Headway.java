@@ -17,6 +17,7 @@ final class Headway {
   private static final Duration HALF_LIFE = Duration.ofMinutes(1);
 
   private final Scheduler loop;
+  private final long publishedBefore;
   private long published;
   private long sinceNanos;
   private long patienceNanos;
@@ -29,12 +30,16 @@ final class Headway {
    *
    * @param inherited for how long publishing had stood still by then. Earlier leaders may have
    *     needed more than that
+   * @param hasTried whether this node was one of those. If not, the time may as well have been an
+   *     outage
    */
-  Headway(Scheduler loop, long published, Duration inherited) {
+  Headway(Scheduler loop, long published, Duration inherited, boolean hasTried) {
     this.loop = loop;
     this.published = published;
+    publishedBefore = published;
     sinceNanos = loop.nanoTime();
-    long nanos = inherited.toNanos();
+    long nanos =
+        Math.min(inherited.toNanos(), hasTried ? Long.MAX_VALUE : LEAST_PATIENCE.toNanos());
     patienceNanos = nanos + Math.min(3 * nanos, Timeouts.LASTING.toNanos());
   }
 
@@ -55,6 +60,10 @@ final class Headway {
   /** No leader could have published until now, so the wait begins anew. */
   void excuse() {
     sinceNanos = loop.nanoTime();
+  }
+
+  boolean hasMoved() {
+    return published != publishedBefore;
   }
 
   boolean isOverdue() {

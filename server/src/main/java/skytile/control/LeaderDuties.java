@@ -44,10 +44,14 @@ final class LeaderDuties {
     REMAP,
     CHANGE_VOTERS,
     SET_VOTERS,
+    TRY_LINK,
     HAND_OVER
   }
 
   private static final Logger LOG = LoggerFactory.getLogger(LeaderDuties.class);
+
+  /** A link that carries this in a trial gets an ordinary exposure out in about half a second. */
+  private static final int TRIAL_BYTES = 16 << 20;
 
   private final int self;
   private final Peers peers;
@@ -106,7 +110,8 @@ final class LeaderDuties {
         new Headway(
             world.loop(),
             ledger.lastPublished(),
-            Duration.ofMillis((long) (1000 * timer.stalledSeconds(ledger))));
+            Duration.ofMillis((long) (1000 * timer.stalledSeconds(ledger))),
+            ownDuties.hasStalledHere());
     this.reports = new NodeReports(world.loop(), peers, due);
     this.succession = new Succession(world.loop(), peers, files, log, reports, longDue, leadZone);
     this.rebalancer = new Rebalancer(world.background(), reports, deadAfter);
@@ -223,6 +228,10 @@ final class LeaderDuties {
     yielding = succession.yielding(map);
     ownDuties.judge(reports.isInTouchWithMajority(map), succession.isOutdone(map));
     judgeHeadway(map);
+    if (timer.oldestSeconds(stateMachine.ledger()) >= Timeouts.SLOW.toSeconds()
+        && headway.hasMoved()) {
+      start(Task.TRY_LINK, () -> tryLink(map));
+    }
     raiseWatermark(map);
     // The map says who should vote, so a change that a deposed leader began is finished here.
     List<Member> voters = votersOfMap();
@@ -262,6 +271,18 @@ final class LeaderDuties {
               joining = List.of();
             },
             world.loop());
+  }
+
+  /** A backlog that moves may still go at the pace of this node's link. It ends after a rest. */
+  private CompletableFuture<Void> tryLink(ClusterMap map) {
+    Futures.listen(
+        world.loop(),
+        peers.linkTrials().shortfall(map, TRIAL_BYTES),
+        ownDuties::triedLink,
+        _ -> {});
+    CompletableFuture<Void> rested = new CompletableFuture<>();
+    world.loop().schedule(Timeouts.LASTING, () -> rested.complete(null));
+    return rested;
   }
 
   private void judgeHeadway(ClusterMap map) {

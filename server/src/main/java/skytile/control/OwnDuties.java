@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import skytile.cluster.Duties;
 import skytile.cluster.Duty;
+import skytile.cluster.LinkTrials;
 import skytile.limit.MemoryShare;
 import skytile.save.ledger.Ledger;
 import skytile.save.ledger.LedgerStateMachine;
@@ -15,6 +16,7 @@ import skytile.save.ledger.LedgerStateMachine;
 final class OwnDuties {
   private static final String DECIDE = "decide";
   private static final String KEEP_UP = "keep up";
+  private static final String SEND = "send fast enough";
   private static final String PUBLISH = "publish";
 
   private final LedgerStateMachine stateMachine;
@@ -22,7 +24,9 @@ final class OwnDuties {
   private final Duty inTouch;
   private final Duty fits;
   private final Duty keepsUp;
+  private final Duty sends;
   private final Duty publishes;
+  private long stalledAfter = -1;
 
   OwnDuties(
       Duties duties,
@@ -35,6 +39,7 @@ final class OwnDuties {
     fits = duties.add(Duty.Kind.LEAD, DECIDE, () -> completedFuture(lackOfMemory().isEmpty()));
     // It has no trial, since a voter that is behind is a better heir than none.
     keepsUp = duties.add(Duty.Kind.LEAD, KEEP_UP);
+    sends = duties.add(Duty.Kind.LEAD, SEND);
     // It comes last, since any other that fails says more of the cause.
     publishes = duties.add(Duty.Kind.LEAD, PUBLISH);
   }
@@ -44,9 +49,9 @@ final class OwnDuties {
     return failure.job().equals(KEEP_UP);
   }
 
-  /** Whether the cause is unknown, so that a node that is behind is not worth a try. */
+  /** Whether it may yet do as well as a node that is behind, which is then not worth a try. */
   static boolean isForStall(Duty.Failure failure) {
-    return failure.job().equals(PUBLISH);
+    return failure.job().equals(PUBLISH) || failure.job().equals(SEND);
   }
 
   /** Whether only a node with more memory could do better. */
@@ -75,7 +80,21 @@ final class OwnDuties {
 
   /** At each tick while {@link Headway} is overdue, and the shards are not to blame. */
   void stalled() {
+    stalledAfter = stateMachine.ledger().lastPublished();
     publishes.overdue("an exposure has waited too long, though every shard has a live replica");
+  }
+
+  /** Whether this node has already run out of time for the exposure that is next. */
+  boolean hasStalledHere() {
+    return stalledAfter == stateMachine.ledger().lastPublished();
+  }
+
+  /** Takes the outcome of {@link LinkTrials#shortfall}. */
+  void triedLink(Optional<Integer> shortfall) {
+    shortfall
+        .map(bytes -> bytes / LinkTrials.TIME.toMillis())
+        .map("its peers get only %s kB/s from it, and more from each other"::formatted)
+        .ifPresentOrElse(sends::overdue, sends::succeeded);
   }
 
   private Optional<String> lackOfMemory() {

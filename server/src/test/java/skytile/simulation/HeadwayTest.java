@@ -64,6 +64,67 @@ class HeadwayTest {
     }
   }
 
+  /** Exposures wait over 10 s for a slow link, though publishing never stands still for 12. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aLeaderWhoseLinkHoldsUpABacklogHandsOverIfOthersAreQuicker(boolean isAlone) {
+    try (Drill drill = sixNodes(false)) {
+      long terms = drill.site.log.terms();
+      drill.site.links.heldNanos =
+          (from, _, request) -> {
+            boolean isBulk = matches(request) || Links.isNamed(request, "TrialBytes");
+            return isBulk && (!isAlone || from == drill.leader.member.id()) ? 7 * SECOND : 0;
+          };
+
+      for (long id = 1; id <= 60; id++) {
+        drill.rest(1);
+        save(drill, id);
+      }
+
+      assertThat(drill.publishesWithin(60, 2)).isEqualTo(isAlone);
+      assertThat(drill.publishesWithin(60, 15)).isTrue();
+      assertThat(drill.site.log.terms()).isEqualTo(terms + (isAlone ? 1 : 0));
+    }
+  }
+
+  @Test
+  void aFaultyLeaderThatFollowsALongOutageHandsOverWithinTheMinute() {
+    try (Drill drill = sixNodes(false)) {
+      drill.site.links.heldNanos = (_, _, request) -> matches(request) ? NEVER : 0;
+      save(drill, 1);
+      drill.site.machines.forEach(it -> it.life.kill());
+      drill.rest(20 * 60);
+      long terms = drill.site.log.terms();
+      drill.site.start(drill.leader);
+      drill.followers.forEach(drill.site::start);
+      drill.site.timeline.runUntil(() -> drill.site.log.terms() > terms, Duration.ofMinutes(1));
+      int faulty = drill.site.log.leader().orElseThrow();
+      drill.site.links.heldNanos =
+          (from, _, request) -> from == faulty && matches(request) ? NEVER : 0;
+
+      assertThat(drill.publishesWithin(1, 50)).isTrue();
+    }
+  }
+
+  @Test
+  void aStepThatTakesMinutesAnywhereStillEnds() {
+    try (Drill drill = sixNodes(false)) {
+      long[] termAndStart = {-1, 0};
+      drill.site.links.heldNanos =
+          (_, _, request) -> {
+            long now = drill.site.timeline.now();
+            if (termAndStart[0] != drill.site.log.terms()) {
+              termAndStart[0] = drill.site.log.terms();
+              termAndStart[1] = now;
+            }
+            return matches(request) ? Math.max(0, termAndStart[1] + 120 * SECOND - now) : 0;
+          };
+      save(drill, 1);
+
+      assertThat(drill.publishesWithin(1, 360)).isTrue();
+    }
+  }
+
   /** Under steady uploads, any voter may lack the newest file for a moment. */
   @Test
   void theLeadStaysInABacklogThoughItsNewestRowsAreStillOnTheirWay() {

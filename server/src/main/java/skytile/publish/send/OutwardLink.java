@@ -1,17 +1,13 @@
 package skytile.publish.send;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skytile.cluster.ClusterMap;
-import skytile.cluster.FeatureLevel;
-import skytile.cluster.Member;
+import skytile.cluster.LinkTrials;
 import skytile.cluster.Peers;
 import skytile.cluster.Timeouts;
 import skytile.world.Futures;
@@ -40,7 +36,6 @@ public final class OutwardLink {
   record Starved(long rate, StreamSocket socket) {}
 
   private final Scheduler loop;
-  private final Peers peers;
   private final Supplier<Optional<ClusterMap>> map;
   private final LinkTrials trials;
   private boolean isResting;
@@ -48,9 +43,8 @@ public final class OutwardLink {
 
   public OutwardLink(Scheduler loop, Peers peers, Supplier<Optional<ClusterMap>> map) {
     this.loop = loop;
-    this.peers = peers;
     this.map = map;
-    trials = new LinkTrials(loop, peers);
+    trials = peers.linkTrials();
   }
 
   /** Throws {@link Unavailable} for a while after it has sent readers away. */
@@ -67,46 +61,16 @@ public final class OutwardLink {
   }
 
   private void beginTrial(List<Starved> readers) {
-    List<Integer> others = isResting ? List.of() : others();
-    if (others.size() < 2) {
+    Optional<ClusterMap> known = map.get();
+    if (isResting || known.isEmpty()) {
       return;
     }
     isResting = true;
     long rate = readers.stream().mapToLong(Starved::rate).max().orElseThrow();
     int bytes = (int) Math.min(MARGIN * inATrial(rate), LinkTrials.MOST_BYTES);
-    var verdict = shortfall(others.get(0), others.get(1), bytes);
+    var verdict = trials.shortfall(known.get(), bytes);
     Futures.listen(loop, verdict, got -> got.ifPresent(it -> sendAway(readers, it)), _ -> {});
     Futures.whenDone(verdict, () -> loop.schedule(REST, this::wake));
-  }
-
-  private List<Integer> others() {
-    return peers
-        .distances()
-        .nearestFirst(
-            map.get().filter(it -> it.has(FeatureLevel.RECOVERY)).stream()
-                .flatMap(it -> it.members().stream())
-                .map(Member::id)
-                .filter(it -> it != peers.self() && !peers.health().isSilent(it))
-                .filter(it -> !peers.health().isAbsentFor(it, Duration.ZERO))
-                .toList());
-  }
-
-  /** The most that this node got to either peer, if it alone fell short. */
-  private CompletableFuture<Optional<Integer>> shortfall(int one, int other, int bytes) {
-    return trials
-        .to(one, bytes)
-        .thenCompose(
-            first ->
-                first >= bytes
-                    ? completedFuture(first)
-                    : trials.to(other, bytes).thenApply(second -> Math.max(first, second)))
-        .thenCompose(
-            own ->
-                own >= bytes
-                    ? completedFuture(Optional.empty())
-                    : trials
-                        .between(one, other, bytes)
-                        .thenApply(theirs -> Optional.of(own).filter(_ -> theirs >= bytes)));
   }
 
   /** A reader that takes far less than a peer did is slow by itself, and stays. */

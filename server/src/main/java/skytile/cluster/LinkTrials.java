@@ -1,19 +1,20 @@
-package skytile.publish.send;
+package skytile.cluster;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import skytile.cluster.Peers;
-import skytile.cluster.Request;
-import skytile.cluster.Timeouts;
 import skytile.world.Futures;
 import skytile.world.Scheduler;
 
-/** Finds how many bytes one node gets to another in a set time. The control thread owns it. */
+/** Finds whether this node's outward link is slower than its peers'. The control thread owns it. */
 public final class LinkTrials {
   /** Long enough for a new connection between far sites to carry {@link #MOST_BYTES}. */
-  static final Duration TIME = Timeouts.ANSWER;
+  public static final Duration TIME = Timeouts.ANSWER;
 
-  static final int MOST_BYTES = 32 << 20;
+  public static final int MOST_BYTES = 32 << 20;
 
   private static final int PIECES = 64;
   private static final int PIECES_AT_ONCE = 16;
@@ -34,8 +35,45 @@ public final class LinkTrials {
     peers.handleOnLoop(TryLink.class, asked -> to(asked.to(), asked.bytes()));
   }
 
+  /**
+   * Offers so many bytes to two peers in turn. If neither takes them in time, while one gets them
+   * to the other, it gives the most that either took. It is empty without two peers that can tell.
+   */
+  public CompletableFuture<Optional<Integer>> shortfall(ClusterMap map, int bytes) {
+    List<Integer> others = others(map);
+    return others.size() < 2 || !map.has(FeatureLevel.RECOVERY)
+        ? completedFuture(Optional.empty())
+        : shortfall(others.get(0), others.get(1), bytes);
+  }
+
+  private CompletableFuture<Optional<Integer>> shortfall(int one, int other, int bytes) {
+    return to(one, bytes)
+        .thenCompose(
+            first ->
+                first >= bytes
+                    ? completedFuture(first)
+                    : to(other, bytes).thenApply(second -> Math.max(first, second)))
+        .thenCompose(
+            own ->
+                own >= bytes
+                    ? completedFuture(Optional.empty())
+                    : between(one, other, bytes)
+                        .thenApply(theirs -> Optional.of(own).filter(_ -> theirs >= bytes)));
+  }
+
+  private List<Integer> others(ClusterMap map) {
+    return peers
+        .distances()
+        .nearestFirst(
+            map.members().stream()
+                .map(Member::id)
+                .filter(it -> it != peers.self() && !peers.health().isSilent(it))
+                .filter(it -> !peers.health().isAbsentFor(it, Duration.ZERO))
+                .toList());
+  }
+
   /** How many of so many bytes a peer took in time. It ends as soon as all are there. */
-  CompletableFuture<Integer> to(int peer, int bytes) {
+  private CompletableFuture<Integer> to(int peer, int bytes) {
     Trial trial = new Trial(peer, Math.min(bytes, MOST_BYTES));
     for (int each = 0; each < PIECES_AT_ONCE; each++) {
       trial.send();
@@ -45,7 +83,7 @@ public final class LinkTrials {
   }
 
   /** The same between two peers. */
-  CompletableFuture<Integer> between(int from, int to, int bytes) {
+  private CompletableFuture<Integer> between(int from, int to, int bytes) {
     return Futures.handOver(loop, peers.call(from, new TryLink(to, bytes), Timeouts.LOST));
   }
 
