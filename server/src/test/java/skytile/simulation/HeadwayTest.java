@@ -92,11 +92,12 @@ class HeadwayTest {
     try (Drill drill = sixNodes(false)) {
       drill.site.links.heldNanos = (_, _, request) -> matches(request) ? NEVER : 0;
       save(drill, 1);
-      drill.site.machines.forEach(it -> it.life.kill());
-      drill.rest(20 * 60);
+      for (int link = 0; link < 6 * 6; link++) {
+        drill.site.links.cut(link / 6, link % 6);
+      }
+      drill.rest(3 * 60);
       long terms = drill.site.log.terms();
-      drill.site.start(drill.leader);
-      drill.followers.forEach(drill.site::start);
+      drill.site.links.heal();
       drill.site.timeline.runUntil(() -> drill.site.log.terms() > terms, Duration.ofMinutes(1));
       int faulty = drill.site.log.leader().orElseThrow();
       drill.site.links.heldNanos =
