@@ -5,6 +5,9 @@
 When brokers came back without records that they had acknowledged, Kafka's producer at once sent the batch that was waiting. It landed after the gap, and the topic halted until it was deleted.
 Nothing can mend that afterwards, so it had to be prevented. Three earlier entries say that it cannot be, or only by a producer of our own.
 
+The embedded brokers were killed inside an exposure of 150,000 alerts, and cut back to its start. On 4.0.0 the watch won the race in the one run with default settings. With `reconnect.backoff.max.ms=50`
+the topic halted in three runs of three. It is now filled again in three of three, with no repeat.
+
 ## Options
 
 Only the last was built.

@@ -52,8 +52,12 @@ public final class Where extends Filter {
   public static Filter parseAsEarlier(String text, List<Column> declared) {
     Compiler compiler =
         new Compiler(new WhereText("where", text, Names.ofAlerts(declared)), new EarlierReading());
-    Where earlier = new Where(compiler, text, declared);
-    return new Filter(earlier.condition, earlier.isCostly(), earlier.memoryBytes());
+    try {
+      Where earlier = new Where(compiler, text, declared);
+      return new Filter(earlier.condition, earlier.isCostly(), earlier.memoryBytes());
+    } catch (BadInput _) {
+      return parse(text, declared); // they refused it, so it has only one reading
+    }
   }
 
   /** The fields, functions and words that it has in every survey. */

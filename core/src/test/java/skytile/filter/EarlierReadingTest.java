@@ -31,6 +31,7 @@ class EarlierReadingTest {
           (-flags << 63) IS NULL                              ; true  ; false
           least(-flags << 63, 5) = 5                          ; true  ; false
           -9223372036854775808 + flags = -9223372036854775807 ; false ; true
+          -flags & -9223372036854775808                       ; true  ; true
           (flags << 1) & 2                                    ; true  ; true
           """)
   void itPassesWhatRelease4Passed(String text, boolean passed, boolean passes) {
