@@ -14,6 +14,10 @@ import skytile.world.Disk;
  * a rewind can keep them that far. Any thread may call.
  */
 final class LostTail {
+  static final String WORDS =
+      "this mirror's file register/tail is missing or damaged, or was until lately. It has the"
+          + " newest exposures, with their withdrawals and columns.";
+
   private static final String FILE = "before-lost-tail";
 
   private final Disk disk;

@@ -243,6 +243,17 @@ public final class Mirror {
     return freshness.age();
   }
 
+  /** The rows of a lost tail may have withdrawn earlier exposures, and nothing would tell later. */
+  public void requireFitForBackup() {
+    if ((register.store().isTailUnread() || register.lostTail().isPending())
+        && !freshness.isReady()) {
+      throw new Unavailable(
+          LostTail.WORDS
+              + " Let it follow an upstream until it is ready. To go on without them, promote it"
+              + " with --despite-damage.");
+    }
+  }
+
   public LedgerClient ledger() {
     return ledger;
   }

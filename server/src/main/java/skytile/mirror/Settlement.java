@@ -120,10 +120,7 @@ public final class Settlement {
             + " To go on without that, add --despite-damage, and repeat the lost orders before the"
             + " next exposure.";
     BadInput.require(
-        !register.isTailUnread() && !new LostTail(storage).isPending(),
-        "this mirror's file register/tail is missing or damaged, or was until lately. It has the"
-            + " newest exposures, with their withdrawals and columns."
-            + remedy);
+        !register.isTailUnread() && !new LostTail(storage).isPending(), LostTail.WORDS + remedy);
     BadInput.require(
         outlook.isPresent(),
         "this mirror's file register/outlook and its spare are missing, damaged or unreadable. They"

@@ -22,6 +22,7 @@ import skytile.publish.kafka.KafkaSettings;
 import skytile.publish.kafka.Topic;
 import skytile.publish.stream.StreamLimits;
 import skytile.save.register.RegisterStore;
+import skytile.serve.backup.BackupRoutes;
 import skytile.serve.feed.HttpUpstream;
 import skytile.serve.feed.MirrorRoutes;
 import skytile.serve.feed.PresentHistory;
@@ -120,13 +121,23 @@ public final class MirrorServer {
         options.address(),
         options.https().map(only -> _ -> only),
         tokens,
-        routes.stream().map(route -> guarded(route, options)).toList(),
+        routes.stream().map(route -> guarded(ifWhole(route, mirror), options)).toList(),
         HttpLimits.DEFAULT);
     LOG.info(LISTENS + " {}:{}", options.address().getHostString(), options.address().getPort());
     if (!options.address().getAddress().isLoopbackAddress()) {
       KernelSettings.warnIfMissing();
     }
     return frontend::standDown;
+  }
+
+  private static Route ifWhole(Route route, Mirror mirror) {
+    return route.path().equals(BackupRoutes.PATH + "head")
+        ? route.handledBy(
+            call -> {
+              mirror.requireFitForBackup();
+              return route.handler().handle(call);
+            })
+        : route;
   }
 
   private static Route guarded(Route route, Options options) {

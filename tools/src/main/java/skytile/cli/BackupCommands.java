@@ -16,6 +16,7 @@ import picocli.CommandLine.Parameters;
 import skytile.archive.AdminPost;
 import skytile.archive.Backup;
 import skytile.archive.BackupWriter;
+import skytile.archive.DetectionCounts;
 import skytile.archive.Preload;
 import skytile.archive.Resharding;
 import skytile.archive.SnapshotCopy;
@@ -80,6 +81,7 @@ abstract class BackupCommands extends Subcommand implements Callable<Integer> {
       options.announce();
       try (Backup backup = new Backup(folder)) {
         SurveySnapshot snapshot = backup.snapshot(options.place());
+        DetectionCounts.require(snapshot);
         BackupContents contents = snapshot.contents();
         List<Settings> nodes = options.get(Settings.valuesOf(contents.charter()));
         Charter charter = nodes.getFirst().charter();

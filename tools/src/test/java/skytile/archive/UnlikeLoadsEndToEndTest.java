@@ -1,5 +1,6 @@
 package skytile.archive;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static skytile.archive.ArchiveEndToEndTest.clientOf;
@@ -10,8 +11,11 @@ import static skytile.archive.ArchiveEndToEndTest.succeeds;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -20,6 +24,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import skytile.client.Client;
+import skytile.client.Outcome;
+import skytile.client.Upload;
 import skytile.cluster.Charter;
 import skytile.deployment.ClusterFolder;
 import skytile.deployment.LocalCluster;
@@ -29,6 +35,7 @@ import skytile.exposure.Column;
 import skytile.exposure.Edition;
 import skytile.exposure.Exposure;
 import skytile.exposure.ExposureRecord;
+import skytile.exposure.Ids;
 import skytile.exposure.Rider;
 import skytile.node.DataFolder;
 import skytile.node.Ports;
@@ -36,8 +43,12 @@ import skytile.node.settings.Settings;
 import skytile.save.ledger.Outlook;
 import skytile.serve.backup.BackupContents;
 import skytile.serve.backup.BackupRoutes;
+import skytile.store.shard.SegmentStore;
+import skytile.store.shard.ShardStore;
+import skytile.store.shard.Store;
 import skytile.world.Disk;
 import skytile.world.FolderDisk;
+import skytile.world.KnownBug;
 import skytile.world.LongRun;
 
 /** Machines whose loads or restores differ in anything but their exposures. */
@@ -113,6 +124,53 @@ class UnlikeLoadsEndToEndTest {
       cluster.startNode(1);
       assertThat(succeeds("go-on", "--accept-loss", "--without", 2, "--dir", dir))
           .contains("the last saved exposure is 1");
+    }
+  }
+
+  @Test
+  void aBackupWhoseShardsHaveItsDigestButLackADetectionIsRefused() throws Exception {
+    Path backup = backup("backup", blank(1, Band.R), Exposure.blank(2, 61_002, Band.R, 1));
+    Disk disk = new FolderDisk(backup);
+    Store store = new SegmentStore(disk);
+    for (int number : store.shards()) {
+      store.delete(number);
+      try (ShardStore shard = store.open(number)) {
+        shard.append(List.of(), BackupContents.read(disk).orElseThrow().lineage());
+        shard.flush();
+      }
+    }
+    create("restored", 1);
+
+    assertThat(fails("restore", backup, "--dir", dir))
+        .contains("0 detections of exposure 2, and its register says 1");
+  }
+
+  @Test
+  @KnownBug(value = "second-restore-forgets-the-first", fails = "a reader of the other exposure 2")
+  void aReceiptDoesNotVouchForASecondRestoreOfOneBackup() throws Exception {
+    Path backup = backup("backup", blank(1, Band.R));
+    Duration patience = Duration.ofSeconds(60);
+    Map<Integer, String> receipts = new HashMap<>();
+    List<Integer> positions = List.of(10, 20, 10);
+    for (int round = 0; round < positions.size(); round++) {
+      create("round-" + round, 1);
+      succeeds("restore", backup, "--dir", dir);
+      try (var _ = start(dir);
+          Client client = clientOf(dir)) {
+        int ra = positions.get(round);
+        byte[] table = ("ra,dec,flux,fluxErr\n" + ra + ",0,100,10\n").getBytes(UTF_8);
+        // The first stands for the original, so it is taken after its cluster's own restore.
+        Upload upload =
+            new Upload(2, ra == 10 ? 99_000 : 61_002, "r", Upload.CSV, table)
+                .with("jump", true)
+                .withReceipts(Optional.ofNullable(receipts.get(ra)), Optional.empty());
+        receipts.put(ra, ((Outcome.Saved) client.save(upload, patience)).receipt().orElseThrow());
+        client.get("/v1/alerts?from=2&until=2", "*/*", patience).succeeded();
+        String resumed = "/v1/alerts?until=2&after=" + Ids.alertId(2, 0);
+        assertThat(client.get(resumed, "*/*", patience).status())
+            .as(round == 2 ? "a reader of the other exposure 2" : "set-up")
+            .isEqualTo(round == 0 ? 200 : 409);
+      }
     }
   }
 

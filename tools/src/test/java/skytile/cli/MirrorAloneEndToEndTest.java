@@ -74,6 +74,25 @@ class MirrorAloneEndToEndTest {
   }
 
   @Test
+  void withoutItsRegistersTailItGivesNoBackup(@TempDir Path copy) throws Exception {
+    Folders.unzip(TestMirror.class.getResourceAsStream("format-2.zip"), copy);
+    try (TestMirror damaged = new TestMirror(copy.resolve("mirror"))) {
+      Files.delete(damaged.dir().resolve("register/tail"));
+      damaged.start(List.of());
+      damaged.client().get("/metrics", "*/*", PATIENCE);
+      String token = Files.readString(damaged.dir().resolve("secrets/admin.token")).strip();
+
+      HttpResponse<String> reply =
+          send(
+              HttpRequest.newBuilder(damaged.url().resolve("/v1/admin/backup/head"))
+                  .header("Authorization", "Bearer " + token)
+                  .POST(HttpRequest.BodyPublishers.noBody()));
+      assertThat(reply.statusCode()).isEqualTo(503);
+      assertThat(reply.body()).contains("register/tail");
+    }
+  }
+
+  @Test
   void itsConesGoOnFromAnIdSinceTheClustersNodesMayKnowNoOtherWay() throws Exception {
     String cone = "/v1/objects?ra=0&dec=0&radius=648000&limit=";
     JsonNode second = page(cone + 2).requiredAt("/objects/1");
