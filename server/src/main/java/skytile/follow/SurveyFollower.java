@@ -14,6 +14,7 @@ import skytile.owner.Primer;
 import skytile.owner.Screener;
 import skytile.publish.feed.ExposureFiles;
 import skytile.publish.feed.Feed;
+import skytile.publish.feed.LastSaved;
 import skytile.publish.lookup.TileLookups;
 import skytile.publish.objects.ObjectScans;
 import skytile.publish.send.OutwardLink;
@@ -60,7 +61,7 @@ public final class SurveyFollower {
       Predicate<Duration> heldKeepsUp,
       ExposureFiles files,
       ShardCopy.Source pages,
-      Supplier<CompletableFuture<Long>> lastSaved) {}
+      Supplier<CompletableFuture<LastSaved>> lastSaved) {}
 
   /** What it keeps on disk. */
   public record Disks(RegisterKeeper register, Store shards) {}

@@ -212,8 +212,8 @@ public final class Mirror {
         loop,
         feed().lastSaved(),
         saved -> {
-          if (saved >= end) {
-            freshness.answered(saved, askedNanos);
+          if (saved.exposureId() >= end) {
+            freshness.answered(saved.exposureId(), askedNanos);
             observe();
           }
           loop.schedule(CHECK_PERIOD, this::checkUpstream);

@@ -18,6 +18,7 @@ import skytile.exposure.DecidedExposure;
 import skytile.exposure.ExposureRecord;
 import skytile.exposure.HistoryDigest;
 import skytile.exposure.Rider;
+import skytile.publish.feed.LastSaved;
 import skytile.save.access.ClusterStatus;
 import skytile.save.access.DatedOutlook;
 import skytile.save.access.DecidedExposures;
@@ -62,7 +63,7 @@ final class MirrorLedger implements LedgerClient {
   private final Supplier<Duration> lateness;
 
   /** A quorum read of the cluster's last saved exposure. */
-  private final Supplier<CompletableFuture<Long>> lastSaved;
+  private final Supplier<CompletableFuture<LastSaved>> lastSaved;
 
   /** After a start, the tiles can reach this exposure from the mirror's own files. */
   private long replayThrough;
@@ -78,7 +79,7 @@ final class MirrorLedger implements LedgerClient {
       Mirror.Config config,
       Supplier<Duration> liveWait,
       Supplier<Duration> lateness,
-      Supplier<CompletableFuture<Long>> lastSaved) {
+      Supplier<CompletableFuture<LastSaved>> lastSaved) {
     this.lastSaved = lastSaved;
     this.liveWait = liveWait;
     this.lateness = lateness;
@@ -125,17 +126,35 @@ final class MirrorLedger implements LedgerClient {
             () -> "this mirror's upstream does not say how far the cluster is")
         .thenComposeAsync(
             saved ->
-                watch
-                    .until(() -> freshness.published() >= saved, WAIT_FOR_EXPOSURE)
-                    .thenApply(
-                        met -> {
-                          if (!met) {
-                            throw new Unavailable(
-                                "this mirror does not have exposure " + saved + " yet");
-                          }
-                          return saved > exposureId;
-                        }),
+                reach(saved.exposureId())
+                    .thenCombine(hearOfColumns(saved), (_, _) -> saved.exposureId() > exposureId),
             loop);
+  }
+
+  private CompletableFuture<Void> reach(long exposureId) {
+    return await(watch, () -> freshness.published() >= exposureId, "exposure " + exposureId);
+  }
+
+  private CompletableFuture<Void> hearOfColumns(LastSaved saved) {
+    return await(
+        register.watch(),
+        () ->
+            saved.columnsMark().isEmpty()
+                || saved
+                    .columnsMark()
+                    .equals(register.outlook().map(it -> it.edition().columnsMark())),
+        "the cluster's columns");
+  }
+
+  private static CompletableFuture<Void> await(Watch changes, BooleanSupplier hasIt, String what) {
+    return changes
+        .until(hasIt, WAIT_FOR_EXPOSURE)
+        .thenAccept(
+            met -> {
+              if (!met) {
+                throw new Unavailable("this mirror does not have " + what + " yet");
+              }
+            });
   }
 
   /**

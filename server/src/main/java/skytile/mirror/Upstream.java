@@ -3,6 +3,7 @@ package skytile.mirror;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
 import skytile.mirror.feed.FeedSources;
+import skytile.publish.feed.LastSaved;
 import skytile.save.ledger.Lineage;
 import skytile.save.register.RegisterSource;
 import skytile.store.replica.ShardCopy;
@@ -13,7 +14,7 @@ import skytile.store.replica.ShardCopy;
  */
 public interface Upstream extends FeedSources {
   /** The cluster's last saved exposure, by a quorum read. */
-  CompletableFuture<Long> lastSaved();
+  CompletableFuture<LastSaved> lastSaved();
 
   RegisterSource register();
 

@@ -23,6 +23,7 @@ import skytile.match.MatchSizes;
 import skytile.match.OwnerMatching;
 import skytile.match.ShareService;
 import skytile.publish.feed.Feed;
+import skytile.publish.feed.LastSaved;
 import skytile.publish.feed.LogFiles;
 import skytile.publish.send.StreamSender;
 import skytile.publish.stream.StreamLimits;
@@ -180,7 +181,7 @@ public final class Services {
                 log::wasLedWithin,
                 new LogFiles(stateMachine, peers, replicas),
                 ShardCopy.from(replicas),
-                () -> ledger.status().thenApply(status -> status.watermarks().lastSaved())),
+                () -> LastSaved.read(ledger)),
             new SurveyFollower.Disks(registerKeeper, store),
             config.tiles(),
             config.streams());

@@ -167,6 +167,29 @@ class MirrorOrdersTest {
     second.close();
   }
 
+  @Test
+  void onceItHasCaughtUpItHasEveryAcknowledgedColumn() {
+    SimulatedMirror second = new SimulatedMirror(site, "second", 1);
+    second.upstreams.add(mirror::asSender);
+    for (int round = 0; round < 6; round++) {
+      site.timeline.rest(PATIENCE);
+      LedgerClient ledger = (round % 2 == 0 ? mirror : second).mirror().ledger();
+      Rider column = new Rider.NewColumn(Column.parse("c" + round + ":int"));
+      CompletableFuture<Outlook> declared = new CompletableFuture<>();
+      site.insist(node -> node.ledger().add(column), declared::complete);
+      answer(declared);
+
+      CompletableFuture<Boolean> caughtUp =
+          CompletableFuture.failedFuture(new Unavailable("unasked"));
+      for (int tries = 0; tries < 5; tries++) {
+        caughtUp = caughtUp.exceptionallyCompose(_ -> ledger.catchUpPast(0));
+      }
+      answer(caughtUp);
+      assertThat(answer(ledger.outlook()).waiting()).contains(column);
+    }
+    second.close();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {EXPOSURES, EXPOSURES + 2})
   void anotherHistoryLeavesNoOrderBehindAndDisplacesNone(int exposures) {

@@ -16,6 +16,7 @@ import skytile.cluster.ReplicaCalls;
 import skytile.mirror.Upstream;
 import skytile.publish.feed.Feed;
 import skytile.publish.feed.FeedNews;
+import skytile.publish.feed.LastSaved;
 import skytile.publish.feed.SliceRange;
 import skytile.save.ledger.Lineage;
 import skytile.save.register.RegisterSource;
@@ -70,7 +71,7 @@ final class SimulatedUpstream implements Upstream {
   }
 
   @Override
-  public CompletableFuture<Long> lastSaved() {
+  public CompletableFuture<LastSaved> lastSaved() {
     return ask(sender -> sender.feed().lastSaved());
   }
 

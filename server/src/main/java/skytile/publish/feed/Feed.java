@@ -58,9 +58,9 @@ public final class Feed {
   private final Scheduler loop;
   private final NewsDesk news;
   private final FeedFiles files;
-  private final Supplier<CompletableFuture<Long>> readLastSaved;
-  private CompletableFuture<Long> lastRead = CompletableFuture.completedFuture(0L);
-  private Optional<CompletableFuture<Long>> nextRead = Optional.empty();
+  private final Supplier<CompletableFuture<LastSaved>> readLastSaved;
+  private CompletableFuture<?> lastRead = CompletableFuture.completedFuture(null);
+  private Optional<CompletableFuture<LastSaved>> nextRead = Optional.empty();
 
   /**
    * Prepares to serve.
@@ -71,7 +71,7 @@ public final class Feed {
       World world,
       LedgerClient ledger,
       ExposureFiles files,
-      Supplier<CompletableFuture<Long>> readLastSaved) {
+      Supplier<CompletableFuture<LastSaved>> readLastSaved) {
     loop = world.loop();
     news = new NewsDesk(loop, ledger);
     this.files = new FeedFiles(world, ledger.decided(), files);
@@ -115,22 +115,23 @@ public final class Feed {
    * The cluster's last saved exposure, by a quorum read that begins after this call. However many
    * ask, one read is under way at a time.
    */
-  public CompletableFuture<Long> lastSaved() {
+  public CompletableFuture<LastSaved> lastSaved() {
     return Futures.on(
         loop,
         () -> {
           if (nextRead.isEmpty()) {
             nextRead =
-                Optional.of(lastRead.exceptionally(_ -> 0L).thenComposeAsync(_ -> read(), loop));
+                Optional.of(lastRead.handle((_, _) -> true).thenComposeAsync(_ -> read(), loop));
           }
           return nextRead.get();
         });
   }
 
-  private CompletableFuture<Long> read() {
+  private CompletableFuture<LastSaved> read() {
     nextRead = Optional.empty();
-    lastRead = readLastSaved.get();
-    return lastRead;
+    CompletableFuture<LastSaved> read = readLastSaved.get();
+    lastRead = read;
+    return read;
   }
 
   /** Takes a checked decision as another feed sent it, so that it need not be coded again. */

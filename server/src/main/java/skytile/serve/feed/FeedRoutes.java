@@ -26,9 +26,6 @@ import skytile.wire.StoredFormat;
 
 /** What a mirror reads of a node, or of another mirror. None of it needs a token. */
 public final class FeedRoutes {
-  /** The cluster's last saved exposure. */
-  public record LastSaved(long exposureId) {}
-
   /** The digest as of an exposure; empty past the last decided one. */
   public record DigestAsOf(Optional<HistoryDigest> digest) {}
 
@@ -60,8 +57,7 @@ public final class FeedRoutes {
     routes.add(
         Route.get(PATH + "/news", this::news).taking("held", "after", "waitsAfter", "atOnce"));
     routes.add(Route.get(PATH + SliceRoute.PATH, this::slices).taking(SliceRoute.PARAMETERS));
-    routes.add(
-        Route.get(PATH + "/saved", _ -> answer(new LastSaved(Call.await(feed.lastSaved())))));
+    routes.add(Route.get(PATH + "/saved", _ -> answer(Call.await(feed.lastSaved()))));
     routes.add(Route.get(PATH + "/digest/{exposureId}", this::digest));
     BackupRoutes.routes(ledger, replicas).stream()
         .filter(route -> route.path().matches(".*(\\{shard}|/rows|/offer|/runs)"))

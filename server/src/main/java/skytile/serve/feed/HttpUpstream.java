@@ -24,6 +24,7 @@ import org.slf4j.LoggerFactory;
 import skytile.cluster.Timeouts;
 import skytile.mirror.Notes;
 import skytile.mirror.Upstream;
+import skytile.publish.feed.LastSaved;
 import skytile.save.ledger.Lineage;
 import skytile.save.register.RegisterSource;
 import skytile.serve.backup.BackupRoutes;
@@ -132,12 +133,12 @@ public final class HttpUpstream implements Upstream {
   }
 
   @Override
-  public CompletableFuture<Long> lastSaved() {
+  public CompletableFuture<LastSaved> lastSaved() {
     return CompletableFuture.supplyAsync(
         () -> {
           try {
             byte[] answer = questions.run(from -> get(from, "/saved", QUESTION_LIMIT));
-            return decode(answer, FeedRoutes.LastSaved.class).exposureId();
+            return decode(answer, LastSaved.class);
           } catch (IOException e) {
             throw cannotAsk(e);
           }

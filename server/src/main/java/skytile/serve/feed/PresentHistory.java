@@ -9,6 +9,7 @@ import java.util.concurrent.locks.LockSupport;
 import skytile.cluster.Timeouts;
 import skytile.exposure.HistoryDigest;
 import skytile.publish.feed.FeedNews;
+import skytile.publish.feed.LastSaved;
 import skytile.save.access.QuorumContact;
 import skytile.save.ledger.Lineage;
 import skytile.world.Unavailable;
@@ -28,7 +29,7 @@ public final class PresentHistory {
   private PresentHistory(HttpUpstream upstream, String url) throws IOException {
     this.upstream = upstream;
     this.url = url;
-    long saved = upstream.ask(url, "/saved", FeedRoutes.LastSaved.class).exposureId();
+    long saved = upstream.ask(url, "/saved", LastSaved.class).exposureId();
     FeedNews news = news();
     boolean isMirror = news.addresses().isEmpty();
     vouchedThrough = isMirror ? Math.min(saved, provedThrough(news)) : saved;

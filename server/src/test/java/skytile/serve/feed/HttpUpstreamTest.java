@@ -13,6 +13,7 @@ import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.Test;
@@ -20,6 +21,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import skytile.exposure.HistoryDigest;
+import skytile.publish.feed.LastSaved;
 import skytile.save.ledger.Lineage;
 import skytile.serve.backup.BackupRoutes;
 import skytile.store.replica.ShardPages;
@@ -92,8 +94,8 @@ class HttpUpstreamTest {
     try (ServerSocket sibling = listen();
         ServerSocket cluster = listen()) {
       upstream.prefer(List.of(url(sibling), url(cluster)), List.of());
-      CompletableFuture<Long> saved = upstream.lastSaved();
-      answer(cluster, new FeedRoutes.LastSaved(42));
+      CompletableFuture<Long> saved = upstream.lastSaved().thenApply(LastSaved::exposureId);
+      answer(cluster, new LastSaved(42, Optional.empty()));
 
       assertThat(saved).succeedsWithin(Duration.ofMillis(PATIENCE_MILLIS)).isEqualTo(42L);
     }

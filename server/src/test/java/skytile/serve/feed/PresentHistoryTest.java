@@ -20,6 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
 import skytile.cluster.Charter;
 import skytile.exposure.HistoryDigest;
 import skytile.publish.feed.FeedNews;
+import skytile.publish.feed.LastSaved;
 import skytile.save.access.QuorumContact;
 import skytile.save.ledger.Lineage;
 import skytile.wire.Envelope;
@@ -37,7 +38,7 @@ class PresentHistoryTest {
       int history, long last, Optional<QuorumContact> word, List<String> addresses) {
     Optional<Record> answer(String path) {
       if (path.endsWith("/saved")) {
-        return word.map(_ -> new FeedRoutes.LastSaved(SAVED));
+        return word.map(_ -> new LastSaved(SAVED, Optional.empty()));
       }
       if (path.endsWith("/news")) {
         Charter charter = new Charter(6, 1, 4, 1);

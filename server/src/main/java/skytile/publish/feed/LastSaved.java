@@ -1,0 +1,23 @@
+package skytile.publish.feed;
+
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import skytile.save.access.LedgerClient;
+
+/**
+ * How far the cluster is, by a quorum read.
+ *
+ * @param columnsMark names all that it has declared. Release 4.0 neither gives it nor passes it on
+ */
+public record LastSaved(long exposureId, Optional<Long> columnsMark) {
+  /** Asks a cluster's own ledger. */
+  public static CompletableFuture<LastSaved> read(LedgerClient ledger) {
+    return ledger
+        .status()
+        .thenCombine(
+            ledger.outlook(),
+            (status, outlook) ->
+                new LastSaved(
+                    status.watermarks().lastSaved(), Optional.of(outlook.edition().columnsMark())));
+  }
+}
