@@ -6,7 +6,7 @@
 
 **Cause.** At its first start a node gave the cluster all of its backup's orders. The ledger has no rows below its base, and trusts that a withdrawal there follows a look-up. This caller made none. Above the base the ledger refused, as it did for an exposure that was not back yet.
 
-**Fix.** `LoadedOrders` looks up each withdrawn exposure past the backup's end, and leaves out those that were replaced or passed over. It looks again after a refusal. From feature level 3 on, a ledger that has had a loss takes the withdrawal of an exposure that is not back. That waits, and counts its id as lost, as it would have in the founder's backup.
+**Fix.** `LoadedOrders` looks up each withdrawn exposure past the backup's end, and leaves out those that were replaced or passed over. It looks again after a refusal. The leader holds a withdrawal below the base against the stored row too, since the asker may have been paused after its look-up. From feature level 3 on, a ledger that has had a loss takes the withdrawal of an exposure that is not back. That waits, and counts its id as lost, as it would have in the founder's backup.
 
 **Options that lost.** Handing on no withdrawal past the backup's end would lose one that only this machine has. Keeping the node waiting until the exposure is back could keep it out for ever.
 

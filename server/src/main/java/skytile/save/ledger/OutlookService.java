@@ -2,6 +2,7 @@ package skytile.save.ledger;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -62,7 +63,9 @@ public final class OutlookService {
     stateMachine.onChange(this::boundUnloggedLosses);
     stateMachine.onChange(this::noteLoss);
     peers.handleOnLoop(GetOutlook.class, _ -> whenNoted(() -> completedFuture(outlook())));
-    peers.handleOnLoop(AddRiders.class, ask -> whenNoted(() -> add(ask.riders())));
+    peers.handleOnLoop(
+        AddRiders.class,
+        ask -> whenNoted(() -> requireStored(ask.riders()).thenCompose(_ -> add(ask.riders()))));
     peers.handleOnLoop(
         GetWithdrawals.class,
         ask -> stateMachine.whenCurrent(() -> completedFuture(withdrawals(ask))));
@@ -150,6 +153,26 @@ public final class OutlookService {
 
   private Outlook outlook() {
     return stateMachine.ledger().outlook();
+  }
+
+  /** The ledger has no row below its base, and the asker's look-up may be from long ago. */
+  private CompletableFuture<?> requireStored(List<Rider> orders) {
+    Ledger ledger = stateMachine.ledger();
+    List<CompletableFuture<Void>> checks = new ArrayList<>();
+    for (Rider order : ledger.riders().unlogged(orders)) {
+      if (order instanceof Rider.Withdrawal of
+          && of.exposureId() < ledger.register().start().exposureId()) {
+        checks.add(
+            stateMachine
+                .register()
+                .records(RowQuery.latest(of.exposureId(), 1))
+                .thenAccept(
+                    rows ->
+                        BadInput.require(
+                            rows.stream().anyMatch(of::isOf), WaitingRiders.unsaved(of))));
+      }
+    }
+    return CompletableFuture.allOf(checks.toArray(CompletableFuture[]::new));
   }
 
   private CompletableFuture<Outlook> add(List<Rider> added) {

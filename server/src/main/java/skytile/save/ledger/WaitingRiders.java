@@ -48,16 +48,20 @@ final class WaitingRiders {
     List<Rider> added = unlogged(riders);
     return NewColumns.objection(
             edition(0, waiting).columns(), Edition.of(0, added.stream()).columns())
-        .or(() -> added.stream().flatMap(it -> unsaved(it).stream()).findFirst())
+        .or(() -> added.stream().flatMap(it -> ifUnsaved(it).stream()).findFirst())
         .or(() -> lackOfRoom(added));
   }
 
-  private Optional<String> unsaved(Rider rider) {
+  private Optional<String> ifUnsaved(Rider rider) {
     return rider instanceof Rider.Withdrawal withdrawal
             && !mayBeSaved(withdrawal)
             && !mayReturn(withdrawal)
-        ? Optional.of("exposure " + withdrawal.exposureId() + " is not saved")
+        ? Optional.of(unsaved(withdrawal))
         : Optional.empty();
+  }
+
+  static String unsaved(Rider.Withdrawal withdrawal) {
+    return "exposure " + withdrawal.exposureId() + " is not saved";
   }
 
   private Optional<String> lackOfRoom(List<Rider> added) {
