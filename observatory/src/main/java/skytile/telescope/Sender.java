@@ -36,6 +36,12 @@ final class Sender {
 
   /** The cluster's final answer, with its HTTP status. */
   static final class Refusal extends BadInput {
+    private static final String UNREADABLE =
+        "\n"
+            + "The exposure is not at fault: keep it. Either the cluster runs an earlier release"
+            + " than the one that gave that receipt, or its line in the sender's log is damaged."
+            + " See \"Going back\" in docs/operators/upgrading.md.";
+
     final int status;
     final boolean isOfAReceipt;
 
@@ -45,11 +51,14 @@ final class Sender {
     private final transient Step step;
 
     Refusal(Step step, String which, int status, String message, String ifOfAReceipt) {
+      boolean isUnreadable = status == 400 && message.contains("whole text of a receipt");
       boolean isOfAReceipt = status == 409 && message.toLowerCase(Locale.ROOT).contains("receipt");
       // Where the cluster names jump as the way on, the log is not what stands in the way.
       String remedy = isOfAReceipt && !message.contains("jump") ? ifOfAReceipt : "";
-      super("%s was refused (%s): %s%s".formatted(which, status, message, remedy));
-      this.isOfAReceipt = isOfAReceipt;
+      super(
+          "%s was refused (%s): %s%s"
+              .formatted(which, status, message, isUnreadable ? UNREADABLE : remedy));
+      this.isOfAReceipt = isOfAReceipt || isUnreadable;
       this.status = status;
       this.step = step;
       isOfColumns = status == 409 && message.startsWith("columns=");

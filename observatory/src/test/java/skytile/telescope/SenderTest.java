@@ -3,6 +3,7 @@ package skytile.telescope;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.sun.net.httpserver.HttpExchange;
 import java.io.IOException;
@@ -23,6 +24,7 @@ import skytile.client.Endpoints;
 import skytile.client.FakeNode;
 import skytile.client.Upload;
 import skytile.exposure.Band;
+import skytile.exposure.UploadReceipt;
 import skytile.table.ExposureStamp;
 import skytile.telescope.Numbering.Step;
 import skytile.world.Unavailable;
@@ -54,6 +56,17 @@ class SenderTest {
         .isInstanceOf(Unavailable.class)
         .hasMessageContaining("it follows 4, and the last saved is 0");
     assertThat(tooEarly).containsExactly(5L, 5L);
+  }
+
+  @Test
+  void aReceiptThatTheClusterCannotReadIsNoFaultOfTheExposure() {
+    String answer = catchThrowable(() -> UploadReceipt.parse("receipt", "r9+later")).toString();
+    Step step = new Step(new SpooledExposure(new ExposureStamp(4, 61_000, Band.R), 0), 4, 3);
+
+    Sender.Refusal refusal = new Sender.Refusal(step, "it", 400, answer, "delete the log");
+
+    assertThat(refusal.isOfAReceipt).isTrue();
+    assertThat(refusal).hasMessageContaining("earlier release").hasMessageNotContaining("delete");
   }
 
   private void send(long first, long last) throws IOException, InterruptedException {
