@@ -8,6 +8,6 @@
 
 **Fix.** `DetectionCounts` adds up the visits of all shards, and holds them against the register before anything is written. Counting only the shards that a machine restores lost, since the register has no count by shard. The light curves are not counted: they have their checksums.
 
-**Cost.** Every machine reads the visits of the whole backup, and keeps a count for each exposure in memory.
+**Cost.** Every machine reads the visits of the whole backup, and keeps a count for each exposure in memory. A restore of 3 million detections took 4.7 and 5.1 s on busy cores, and 3.4 and 4.1 s before.
 
 **Test.** `UnlikeLoadsEndToEndTest.aBackupWhoseShardsHaveItsDigestButLackADetectionIsRefused`.
