@@ -231,7 +231,7 @@ class UnlikeLoadsEndToEndTest {
   }
 
   private static Exposure blank(long id, Band band) {
-    return Exposure.blank(id, 61_000 + id, band, 0);
+    return Exposure.blank(id, 61_000.0 + id, band, 0);
   }
 
   private void create(String name, int nodes) throws IOException {
