@@ -8,6 +8,7 @@ import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.BitSet;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +32,15 @@ final class FileInput implements Disk.Input {
    */
   private volatile @Nullable ReadAhead readAhead;
 
+  /** So many more reads go without advice, and so without a mapping. */
+  private final AtomicInteger plainReads;
+
   FileInput(Path file) throws IOException {
+    this(file, 0);
+  }
+
+  FileInput(Path file, int plainReads) throws IOException {
+    this.plainReads = new AtomicInteger(plainReads);
     channel = FileChannel.open(file);
     try {
       size = channel.size();
@@ -48,7 +57,9 @@ final class FileInput implements Disk.Input {
 
   @Override
   public void read(Extents extents, byte[] into) {
-    if (extents.size() != 1 || extents.position(0) > 0 || extents.end(0) < size) {
+    if (isPlain()) {
+      plainReads.decrementAndGet();
+    } else if (extents.size() != 1 || extents.position(0) > 0 || extents.end(0) < size) {
       readAhead().fetch(extents);
     }
     copy(extents, into);
@@ -83,11 +94,14 @@ final class FileInput implements Disk.Input {
 
   @Override
   public boolean isCached(long position, int length) {
-    return readAhead().isCached(position, length);
+    return isPlain() || readAhead().isCached(position, length);
   }
 
   @Override
   public byte[] readOnce(long position, int length) {
+    if (isPlain()) {
+      return read(position, length);
+    }
     BitSet cold = readAhead().coldPages(position, length);
     byte[] bytes = read(position, length);
     readAhead().evict(cold);
@@ -97,6 +111,10 @@ final class FileInput implements Disk.Input {
   @Override
   public void evict() {
     readAhead().evict(0, size);
+  }
+
+  private boolean isPlain() {
+    return plainReads.get() > 0;
   }
 
   private ReadAhead readAhead() {

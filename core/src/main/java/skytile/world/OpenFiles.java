@@ -38,6 +38,12 @@ public final class OpenFiles {
   /** Finding the limit loads classes that a short command does not need. */
   private static final int ALWAYS_ALLOWED = 16;
 
+  /**
+   * A file that was shut is likely to be shut again soon, and to unmap it the JVM stops each of its
+   * threads in turn. See journal/catching-up.md.
+   */
+  private static final int READS_BEFORE_MAPPING = 256;
+
   private static final class Limit {
     static final long DESCRIPTORS =
         ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
@@ -189,7 +195,7 @@ public final class OpenFiles {
 
     synchronized void rescue() throws IOException {
       if (file == null && !isClosed && identity.isAt(path)) {
-        file = new FileInput(path);
+        file = new FileInput(path, READS_BEFORE_MAPPING);
         note(this, State.OPEN);
       }
     }

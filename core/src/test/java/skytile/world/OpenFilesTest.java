@@ -53,6 +53,24 @@ public class OpenFilesTest {
     assertThat(descriptorsUnder(folder)).isZero();
   }
 
+  @Test
+  void filesThatTakeTurnsToBeOpenAreNotMapped() throws IOException {
+    Disk disk = new FolderDisk(folder, new OpenFiles(() -> MOST));
+    List<Disk.Input> all = new ArrayList<>();
+    for (byte number = 0; number < 4 * MOST; number++) {
+      Files.write(folder.resolve("file-" + number), new byte[] {0, number, 0});
+      all.add(disk.open("file-" + number).orElseThrow());
+    }
+    for (int read = 0; read < 3 * all.size(); read++) {
+      Disk.Input file = all.get(read % all.size());
+      boolean _ = file.isCached(1, 1);
+      assertThat(file.read(1, 1)).containsExactly(read % all.size()).isEqualTo(file.readOnce(1, 1));
+    }
+    assertThat(Files.readAllLines(Path.of("/proc/self/maps")))
+        .noneMatch(line -> line.contains(folder.getFileName().toString()));
+    all.forEach(Disk.Input::close);
+  }
+
   private static List<Disk.Input> churn(Disk disk, int seed) {
     SplittableRandom random = new SplittableRandom(seed);
     List<Disk.Input> inputs = new ArrayList<>();
