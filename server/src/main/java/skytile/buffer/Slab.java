@@ -24,7 +24,7 @@ public final class Slab {
 
   /** One of at least this many bytes, which hold anything. */
   public static Slab of(int bytes) {
-    return new Slab(SpareSlabs.take(bytes));
+    return new Slab(SpareSlabs.OF_PROCESS.take(bytes));
   }
 
   /** Takes spare memory from the system now, so that no exposure waits for that. */
@@ -78,7 +78,7 @@ public final class Slab {
     int left = references.decrementAndGet();
     Invariants.check(left >= 0, "a slab is released once for each hold");
     if (left == 0) {
-      SpareSlabs.keep(memory);
+      SpareSlabs.OF_PROCESS.keep(memory);
     }
   }
 }

@@ -1,53 +1,88 @@
 package skytile.buffer;
 
+import static java.util.Comparator.comparingLong;
+
 import java.nio.ByteBuffer;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import skytile.limit.MemoryShare;
 
 /**
- * The process's memory of released {@link Slab}s, in powers of two. It is kept because the first
- * touch of new memory costs more than building the alerts in it.
+ * The memory of released {@link Slab}s, in powers of two. It is kept because the first touch of new
+ * memory costs more than building the alerts in it. Any thread may use it.
  */
 final class SpareSlabs {
-  private static final int LEAST_BYTES = 1 << 10;
-  private static final long SHARE_BYTES =
-      MemoryShare.LIVE_ALERTS.bytes() + MemoryShare.REPLAY_ALERTS.bytes();
+  static final SpareSlabs OF_PROCESS =
+      new SpareSlabs(MemoryShare.LIVE_ALERTS.bytes() + MemoryShare.REPLAY_ALERTS.bytes());
 
-  private static final List<Deque<ByteBuffer>> BY_POWER =
-      Stream.<Deque<ByteBuffer>>generate(ConcurrentLinkedDeque::new).limit(Integer.SIZE).toList();
+  private static final int LEAST_BYTES = 1 << 10;
+
+  /**
+   * This part of the share may be spare however much is in use. A busy node uses more than the
+   * share, and would otherwise drop each size to make another. What is dropped is only freed by the
+   * collector, which then stops the node for it several times a second.
+   */
+  private static final int ALWAYS_KEPT = 16;
+
+  private static final class OfOneSize {
+    final Deque<ByteBuffer> spares = new ConcurrentLinkedDeque<>();
+    final LongAdder bytes = new LongAdder();
+
+    @Nullable ByteBuffer take() {
+      ByteBuffer spare = spares.pollLast();
+      if (spare != null) {
+        bytes.add(-spare.capacity());
+      }
+      return spare;
+    }
+  }
+
+  private final long shareBytes;
+  private final List<OfOneSize> byPower =
+      Stream.generate(OfOneSize::new).limit(Integer.SIZE).toList();
 
   /** Spare or in use. */
-  private static final AtomicLong ALL_BYTES = new AtomicLong();
+  private final AtomicLong allBytes = new AtomicLong();
 
-  private SpareSlabs() {}
+  SpareSlabs(long shareBytes) {
+    this.shareBytes = shareBytes;
+  }
 
-  static ByteBuffer take(int bytes) {
+  ByteBuffer take(int bytes) {
     int power = Integer.SIZE - Integer.numberOfLeadingZeros(Math.max(bytes, LEAST_BYTES) - 1);
-    ByteBuffer spare = BY_POWER.get(power).pollLast();
+    ByteBuffer spare = byPower.get(power).take();
     if (spare != null) {
       return spare;
     }
-    ALL_BYTES.addAndGet(1L << power);
-    dropExcess(Math.max(Slab.USUAL_BYTES, 2L << power));
+    long excessBytes = allBytes.addAndGet(1L << power) - shareBytes;
+    if (excessBytes > 0) {
+      drop(Math.min(excessBytes, Math.max(Slab.USUAL_BYTES, 2L << power)));
+    }
     return ByteBuffer.allocateDirect(1 << power);
   }
 
-  static void keep(ByteBuffer memory) {
-    BY_POWER.get(Integer.numberOfTrailingZeros(memory.capacity())).addLast(memory);
+  void keep(ByteBuffer memory) {
+    OfOneSize size = byPower.get(Integer.numberOfTrailingZeros(memory.capacity()));
+    size.spares.addLast(memory);
+    size.bytes.add(memory.capacity());
   }
 
-  /** Past the alerts' share, spares of sizes that nobody asks for make way for a new slab. */
-  private static void dropExcess(long mostBytes) {
-    long left = Math.min(mostBytes, ALL_BYTES.get() - SHARE_BYTES);
-    for (Deque<ByteBuffer> spares : BY_POWER.reversed()) {
-      for (ByteBuffer spare; left > 0 && (spare = spares.pollFirst()) != null; ) {
-        left -= spare.capacity();
-        ALL_BYTES.addAndGet(-spare.capacity());
+  /** Past the share, the sizes with the most to spare make way for a new slab. */
+  private void drop(long mostBytes) {
+    long spareBytes = byPower.stream().mapToLong(it -> it.bytes.sum()).sum();
+    for (long left = Math.min(mostBytes, spareBytes - shareBytes / ALWAYS_KEPT); left > 0; ) {
+      ByteBuffer spare = Collections.max(byPower, comparingLong(it -> it.bytes.sum())).take();
+      if (spare == null) {
+        return;
       }
+      left -= spare.capacity();
+      allBytes.addAndGet(-spare.capacity());
     }
   }
 }
