@@ -20,6 +20,7 @@ import skytile.publish.objects.ObjectScans;
 import skytile.publish.send.OutwardLink;
 import skytile.publish.send.StreamSender;
 import skytile.publish.stream.KnownWithdrawals;
+import skytile.publish.stream.SheetFiles;
 import skytile.publish.stream.StreamLimits;
 import skytile.publish.stream.Streams;
 import skytile.save.access.HeldExposures;
@@ -111,7 +112,8 @@ public final class SurveyFollower {
     objectTables =
         new TableRoom(disks.shards().scratch(), disks.shards()::spareBytes, TableRoom.Sizes.USUAL);
     serveObjects(world);
-    streams = new Streams(world, ledger, replicas, limits);
+    var sheetRoom = new SheetFiles.Room(disks.shards().scratch(), disks.shards()::spareBytes);
+    streams = new Streams(world, ledger, replicas, limits, sheetRoom);
     ledger
         .decided()
         .onAdvance(new Primer(world.loop(), ledger, replicas, alerts, streams::recipeOf)::advance);

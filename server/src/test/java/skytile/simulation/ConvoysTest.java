@@ -35,7 +35,6 @@ import skytile.publish.stream.Selection;
 import skytile.publish.stream.Selection.Bounds;
 import skytile.publish.stream.StreamLimits;
 import skytile.publish.stream.Subscriber;
-import skytile.world.KnownBug;
 
 /** Many live streams on one node. A row's flux is its key. */
 class ConvoysTest {
@@ -205,7 +204,6 @@ class ConvoysTest {
   }
 
   @Test
-  @KnownBug(value = "lag-past-heads-is-a-trap", fails = "to be less than: 79200")
   void liveStreamsThatTrailGatherToo() {
     var small = new StreamLimits.Budget(1 << 19, 1 << 14, 1 << 14, 2, 1);
     site.streams = new StreamLimits(64, 64, 1 << 20, 1 << 14, small, small);

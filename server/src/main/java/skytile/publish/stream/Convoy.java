@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import skytile.alert.Recipe;
 import skytile.cluster.Requester;
 import skytile.exposure.DecidedExposure;
+import skytile.owner.ListScope;
 import skytile.world.Futures;
 
 /**
@@ -130,6 +131,10 @@ final class Convoy implements Requester {
 
   private Span firstSpan(List<DecidedExposure> exposures, Party party) {
     Recipe recipe = streams.recipes().find(exposures.getFirst().exposure()).orElseThrow();
+    if (party.patch().isEmpty() && sheets.isOnDisk(exposures.getFirst().id(), recipe)) {
+      return Span.first(
+          exposures.subList(0, 1), recipe, party.range(), party::reaches, ListScope.ALL);
+    }
     Span plain =
         Span.first(exposures, recipe, party.range(), party::reaches, streams.scopes().of(party));
     return strides.widen(plain, exposures, party, streams.lastScreenable());
@@ -210,7 +215,8 @@ final class Convoy implements Requester {
 
   private void load(Party party, Span of, Outline known, int from, int count) {
     for (int index = from; index < Math.min(known.sheets(), from + count); index++) {
-      if (party.reaches(known.field(index))) {
+      // A file is read quickly, and a crowd that read ahead would push out what it had read.
+      if (party.reaches(known.field(index)) && !sheets.isOnDisk(known.key(index))) {
         var _ = sheets.load(of, known, index, needsHeads(party, known, index), party.asker(this));
       }
     }
@@ -220,6 +226,7 @@ final class Convoy implements Requester {
   private boolean needsHeads(Party party, Outline known, int index) {
     return party.isFiltered()
         || known.isDeep()
+        || sheets.isOnDisk(known.key(index))
         || (party.isLive() && known.paysForHeads() && !sheets.wasLoadedLive(known.key(index)));
   }
 

@@ -23,6 +23,12 @@ final class Cursor {
 
   private static final int MOST_PICKS = 8;
 
+  /**
+   * A stream wakes when an order is ready, and not when one is granted. With just one waiting, the
+   * rear would miss most of its turns, and go no faster than those that it is to catch.
+   */
+  private static final int MOST_IN_THE_ROTA = 4;
+
   /** The bytes of a live broad filter count so many times, to favour the whole stream. */
   private static final int YIELDING_WEIGHT = 4;
 
@@ -79,6 +85,7 @@ final class Cursor {
   }
 
   void begin() {
+    streams.stragglers().add(stream);
     stream.whenStopped(
         () -> {
           queue.close();
@@ -177,7 +184,7 @@ final class Cursor {
   }
 
   private void orderAhead() {
-    while (orders.isEmpty() || (orders.getLast().isGranted() && orderedBytes < aheadBytes())) {
+    while (orders.isEmpty() || (mayQueueAnother() && orderedBytes < aheadBytes())) {
       if (orderedPicks == picks.size()) {
         Pick next = picks.size() < MOST_PICKS ? queue.take() : null;
         if (next == null) {
@@ -187,6 +194,13 @@ final class Cursor {
       }
       Pick pick = picks.get(orderedPicks);
       if (ordered < pick.size()) {
+        if (hasLostItsHeads(pick)) {
+          if (orderedPicks > 0 || !orders.isEmpty()) {
+            return;
+          }
+          restart();
+          continue;
+        }
         if (!clearToOrder(pick).isDone()) {
           return;
         }
@@ -204,10 +218,34 @@ final class Cursor {
     }
   }
 
+  private boolean mayQueueAnother() {
+    return orders.getLast().isGranted()
+        || (isCatchingUpInBulk()
+            && orderedBytes < orders.getLast().stock().mostBytesOfOneStream()
+            && orders.stream().filter(it -> !it.isGranted()).count() < MOST_IN_THE_ROTA);
+  }
+
+  private boolean isCatchingUpInBulk() {
+    return orders.getLast().isByRota() && isBulk(picks.getFirst());
+  }
+
+  private static boolean isBulk(Pick pick) {
+    return pick.isDense() || !isNarrow(pick);
+  }
+
+  /** Whether it is cheaper to have a pick dealt again from its file, than to walk its histories. */
+  private boolean hasLostItsHeads(Pick pick) {
+    Sheets sheets = streams.convoys().sheets();
+    return pick.heads() == null
+        && isBulk(pick)
+        && sheets.isOnDisk(pick.sheetKey())
+        && sheets.find(pick.sheetKey(), true).isEmpty();
+  }
+
   private Stock.Order order(Pick pick) {
     Stock stock = stream.stockFor(pick, subscriber.isRendered());
     boolean history = stream.selection().history();
-    return stock.equals(streams.stock(false))
+    return stock.equals(streams.stock(false)) || stock.hasPassed(pick, history)
         ? stock.order(pick, ordered, history, windowBytes, stream.placeAt(pick))
         : stock.order(pick, ordered, history, windowBytes, isBroad(pick) ? YIELDING_WEIGHT : 1);
   }
@@ -215,9 +253,15 @@ final class Cursor {
   /** While the cores are full, a stream's pace follows this more than its place in the queue. */
   private long aheadBytes() {
     Stock stock = orders.getLast().stock();
-    int weight = isBroad(picks.getFirst()) ? YIELDING_WEIGHT : 1;
-    return Math.min(
-        windowBytes, stream.isLive() ? stock.aheadBytes() / weight : stock.aheadBytesToCatchUp());
+    long bytes;
+    if (!stream.isLive()) {
+      bytes = stock.aheadBytesToCatchUp();
+    } else if (isCatchingUpInBulk()) {
+      bytes = Math.min(2 * stock.aheadBytes(), stock.aheadBytesToCatchUp());
+    } else {
+      bytes = stock.aheadBytes() / (isBroad(picks.getFirst()) ? YIELDING_WEIGHT : 1);
+    }
+    return Math.min(windowBytes, bytes);
   }
 
   private boolean isBroad(Pick pick) {

@@ -29,6 +29,9 @@ final class Deal {
   private final int to;
   private final Pick nothing;
 
+  /** Such a sheet soon leaves the cache again. */
+  private final boolean isFromDisk;
+
   /**
    * Prepares to deal a sheet's alerts from a position on, or the first of them.
    *
@@ -48,6 +51,7 @@ final class Deal {
     this.outline = outline;
     this.index = index;
     this.sheet = sheet;
+    isFromDisk = sheet != null && convoys.sheets().isOnDisk(outline.key(index));
     AlertKeys keys = sheet == null ? AlertKeys.NONE : sheet.keys();
     from = start.rowIn(keys);
     to = party.isCostly() ? Math.min(keys.size(), from + COSTLY_ROWS) : keys.size();
@@ -112,7 +116,8 @@ final class Deal {
     }
     AlertKeys some = rows.length == keys.size() ? keys : keys.select(rows);
     boolean areLong = some.hasLongHistories();
-    Heads kept = areLong && of.hasHeads() ? of.heads().select(rows) : null;
+    boolean keepsHeads = areLong || isFromDisk;
+    Heads kept = keepsHeads && of.hasHeads() ? of.heads().select(rows) : null;
     boolean isDense = isInScope && !party.isFiltered();
     return new Pick(
         span,

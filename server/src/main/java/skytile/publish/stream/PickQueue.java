@@ -182,15 +182,20 @@ final class PickQueue {
 
   /**
    * Whether its convoy should go on for its sake. A live stream takes whatever heads have come for
-   * others, since they would cost far more later.
+   * others, unless they are safe on disk.
    */
   synchronized boolean isHungry() {
     long sheetBytes =
         (long) convoys.sheets().sheetRows(stream.start().liveRecipe()) * Pick.ROW_BYTES;
     boolean isShort = picks.size() < (heldBytes < sheetBytes ? PICKS_AHEAD : 2);
-    boolean isFree = next.exposureId() <= convoys.sheets().newestLive() && stream.isLive();
-    wasSated = !(isShort || isFree) || heldBytes > convoys.allowanceBytes() / 4 * 3;
+    wasSated = !(isShort || nextIsFleeting()) || heldBytes > convoys.allowanceBytes() / 4 * 3;
     return !wasSated;
+  }
+
+  private boolean nextIsFleeting() {
+    return next.exposureId() <= convoys.sheets().newestLive()
+        && stream.isLive()
+        && !convoys.sheets().isOnDisk(next.exposureId(), stream.start().liveRecipe());
   }
 
   /**

@@ -36,6 +36,7 @@ final class Sheet {
   /** A filter is broad if it passes more of a sheet's rows than this. */
   static final int NARROW_ROWS = 512;
 
+  private final Outline outline;
   private final AlertKeys keys;
   private final @Nullable Heads heads;
   private final Siftings siftings;
@@ -47,10 +48,16 @@ final class Sheet {
   private volatile AtomicReference<@Nullable Sifted> sifted = new AtomicReference<>();
   private int runAlone;
 
-  Sheet(AlertKeys keys, @Nullable Heads heads, Siftings siftings) {
+  Sheet(Outline outline, AlertKeys keys, @Nullable Heads heads, Siftings siftings) {
+    this.outline = outline;
     this.siftings = siftings;
     this.keys = keys;
     this.heads = heads;
+  }
+
+  /** That of its span. */
+  Outline outline() {
+    return outline;
   }
 
   AlertKeys keys() {

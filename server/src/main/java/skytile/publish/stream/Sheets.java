@@ -30,7 +30,8 @@ import skytile.world.World;
  *
  * <p>There is a lane for live streams and one for the others, each with its own caches and its own
  * limit on calls. A sheet is loaded in the live lane only once. So whoever needs it again cannot
- * push out or delay the sheets of those who keep up.
+ * push out or delay the sheets of those who keep up. One that a stream has yet to reach goes from
+ * the caches to the {@link SheetFiles}.
  */
 final class Sheets {
   /** More than are loaded in the minute for which a stream may lag and still be live. */
@@ -60,6 +61,7 @@ final class Sheets {
   private final TileOwners owners;
   private final FilterIndex filters;
   private final Scopes scopes;
+  private final SheetFiles files;
   private final Screens screens = new Screens();
   private final DeepFields deepFields = new DeepFields();
   private final SharedPool senders;
@@ -71,7 +73,14 @@ final class Sheets {
   private final SequencedSet<Sheet.Key> loadedLive = new LinkedHashSet<>();
   private volatile long newestLive;
 
-  Sheets(World world, TileOwners owners, FilterIndex filters, Scopes scopes, StreamLimits limits) {
+  Sheets(
+      World world,
+      TileOwners owners,
+      FilterIndex filters,
+      Scopes scopes,
+      StreamLimits limits,
+      SheetFiles files) {
+    this.files = files;
     this.scopes = scopes;
     this.owners = owners;
     this.filters = filters;
@@ -110,7 +119,21 @@ final class Sheets {
 
   /** Comes once the span is published. */
   CompletableFuture<Outline> outline(Span span, Asker asker) {
-    return (asker.isLive ? live : behind).listing(span, asker).thenApply(Listing::outline);
+    Lane lane = asker.isLive ? live : behind;
+    return files
+        .outline(span.key())
+        .map(CompletableFuture::completedFuture)
+        .orElseGet(() -> lane.listing(span, asker).thenApply(Listing::outline));
+  }
+
+  /** Whether heads of a whole exposure are here already, so that listing less would cost more. */
+  boolean isOnDisk(long exposureId, Recipe recipe) {
+    Span.Key whole = new Span.Key(exposureId, exposureId, recipe, ListScope.ALL, "");
+    return files.outline(whole).isPresent();
+  }
+
+  boolean isOnDisk(Sheet.Key key) {
+    return files.has(key);
   }
 
   /** The object of an alert, if a cached listing of its whole exposure has it. */
@@ -139,7 +162,8 @@ final class Sheets {
     if (find(kind.sheet, needsHeads).isPresent()) {
       return CompletableFuture.completedFuture(null);
     }
-    Lane lane = asker.isLive && !(needsHeads && wasLoadedLive(kind.sheet)) ? live : behind;
+    boolean isAgain = needsHeads && (wasLoadedLive(kind.sheet) || files.has(kind.sheet));
+    Lane lane = asker.isLive && !isAgain ? live : behind;
     // Only once it is cached, or another convoy would take a sheet on its way for a dropped one.
     return lane.sheet(span, outline, kind, asker)
         .thenRun(lane.isLive && needsHeads ? () -> noteLoadedLive(kind.sheet) : () -> {});
@@ -174,6 +198,7 @@ final class Sheets {
     final LoadQueue listingCalls;
     final LoadQueue sheetCalls;
     final LoadQueue screeningCalls;
+    final LoadQueue fileReads;
 
     /** A larger listing counts as several calls, which bounds the memory of those on their way. */
     final long rowsOfCall;
@@ -182,17 +207,33 @@ final class Sheets {
       this.isLive = isLive;
       executor = isLive ? senders.first() : senders.forMany();
       listings =
-          new SharedCache<>(budget::keyBytes, it -> Math.min(it.heapBytes(), budget.keyBytes()));
+          new SharedCache<>(
+              isLive ? besideFiles(budget.keyBytes()) : budget::keyBytes,
+              it -> Math.min(it.heapBytes(), budget.keyBytes()));
       sheets =
           new SharedCache<>(
-              budget::sheetCacheBytes,
-              it -> Math.min(it.heapBytes(), budget.sheetCacheBytes() / LEAST_SHEETS));
+              besideFiles(budget.sheetCacheBytes()),
+              it -> Math.min(it.heapBytes(), budget.sheetCacheBytes() / LEAST_SHEETS),
+              (kind, sheet) -> {
+                if (kind.hasHeads && kind.sheet.span().isCommon()) {
+                  files.offer(kind.sheet, sheet);
+                }
+              });
       siftings = new Siftings(budget.sheetCacheBytes() / 2);
       int atOnce = Math.max(1, budget.fetches() / 2);
       listingCalls = newQueue("listings", atOnce);
       sheetCalls = newQueue("sheets", atOnce);
       screeningCalls = newQueue("screenings", atOnce);
+      fileReads = newQueue("files", atOnce);
       rowsOfCall = budget.keyBytes() / Sheet.KEY_BYTES / atOnce;
+    }
+
+    /**
+     * Streams that are behind fill every cache at once, which leaves the collector so little room
+     * that it takes a third of the cores. So while the files stand in for a cache, it is halved.
+     */
+    private LongSupplier besideFiles(long bytes) {
+      return () -> files.isInUse() ? bytes / 2 : bytes;
     }
 
     private LoadQueue newQueue(String name, int atOnce) {
@@ -242,22 +283,39 @@ final class Sheets {
       Supplier<CompletableFuture<Sheet>> job =
           () ->
               keys(span, outline, kind.sheet.index(), kind.hasHeads)
-                  .thenCompose(keys -> sheet(keys, kind));
+                  .thenCompose(keys -> sheet(outline, keys, kind));
       Rota.Place place = asker.at(outline.span(), kind.sheet.index());
-      return inTurn(sheets, kind, sheetCalls, 1, asker.requester, place, job);
+      if (!kind.hasHeads) {
+        return inTurn(sheets, kind, sheetCalls, 1, asker.requester, place, job);
+      }
+      LoadQueue calls = files.has(kind.sheet) ? fileReads : sheetCalls;
+      return inTurn(
+          sheets, kind, calls, 1, asker.requester, place, () -> read(outline, kind.sheet, job));
     }
 
-    private CompletableFuture<Sheet> sheet(AlertKeys keys, Kind kind) {
+    private CompletableFuture<Sheet> read(
+        Outline outline, Sheet.Key key, Supplier<CompletableFuture<Sheet>> otherwise) {
+      return files
+          .read(key)
+          .thenCompose(
+              found ->
+                  found
+                      .map(heads -> new Sheet(outline, heads.keys(), heads, siftings))
+                      .map(CompletableFuture::completedFuture)
+                      .orElseGet(otherwise));
+    }
+
+    private CompletableFuture<Sheet> sheet(Outline outline, AlertKeys keys, Kind kind) {
       return kind.hasHeads
           ? owners
               .heads(keys, kind.sheet.span().recipe(), isLive)
-              .thenApplyAsync(heads -> sheet(heads.measured()), executor)
-          : CompletableFuture.completedFuture(new Sheet(keys, null, siftings));
+              .thenApplyAsync(heads -> sheet(outline, heads.measured()), executor)
+          : CompletableFuture.completedFuture(new Sheet(outline, keys, null, siftings));
     }
 
     /** Live sheets are sifted as they come, side by side, and not in their convoy's turn. */
-    private Sheet sheet(Heads heads) {
-      Sheet sheet = new Sheet(heads.keys(), heads, siftings);
+    private Sheet sheet(Outline outline, Heads heads) {
+      Sheet sheet = new Sheet(outline, heads.keys(), heads, siftings);
       ChunkMaker.builtBytes(isLive).increment(heads.start(heads.size()));
       if (!isLive || scopes.hasLiveFilters()) {
         // A filter takes an object now and then, and its history must not have gaps by then.

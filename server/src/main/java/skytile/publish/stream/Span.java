@@ -38,7 +38,12 @@ record Span(
    * @param first past {@code last} if none are listed
    * @param screening the name of its screening, or empty
    */
-  record Key(long first, long last, Recipe recipe, ListScope scope, String screening) {}
+  record Key(long first, long last, Recipe recipe, ListScope scope, String screening) {
+    /** Whether it was listed for more than one filter's sake. */
+    boolean isCommon() {
+      return scope.patch().isEmpty() && screening.isEmpty();
+    }
+  }
 
   /**
    * The span that begins these exposures. It has none after one that ends the range, and unless it

@@ -36,12 +36,12 @@ import skytile.world.Scheduler;
  * <p>Orders are granted fairly by their bytes, so a narrow stream goes before broad ones. The small
  * orders for one sheet are granted together, and their rows are cut into chunks by range.
  *
- * <p>The orders of streams that are behind go by a {@link Rota} instead.
+ * <p>The orders of streams that are behind, or that {@linkplain Horizon trail}, go by a {@link
+ * Rota} instead. While both kinds wait, each gets half of the bytes.
  *
  * <p>A granted order pins its chunks, and no order is granted while the budget is pinned. So under
  * any load, what is built is also sent. That cannot deadlock: an order needs nothing more once it
- * is granted, a stream places its next only then, and one that lies unread is revoked if others
- * wait.
+ * is granted, and one that lies unread is revoked if others wait.
  */
 final class Stock {
   private static final Duration UNREAD = Duration.ofMillis(250);
@@ -72,16 +72,25 @@ final class Stock {
     CompletableFuture<ChunkBytes> make(Kind kind, int[] rows, AlertKeys keys, List<Pick> picks);
   }
 
+  /**
+   * How many chunks may be on their way at once.
+   *
+   * @param byRota few enough that the rota decides who goes on. With more, all orders would be
+   *     granted at once, and would share the threads equally
+   */
+  record Fetches(int inAll, int byRota) {}
+
   private final Maker maker;
   private final Executor executor;
   private final Scheduler loop;
   private final LongSupplier budget;
   private final int chunkBytes;
-  private final int mostFetches;
+  private final Fetches mostFetches;
 
   private final Map<Kind, Shelf> shelves = new HashMap<>();
   private final NavigableSet<Order> queue = new TreeSet<>(FAIRLY);
   private final Rota<Order> rota = new Rota<>();
+  private final Horizon horizon = new Horizon();
 
   /** Chunks that no order pins, the longest unused first. */
   private final SequencedSet<Chunk> spare = new LinkedHashSet<>();
@@ -95,10 +104,14 @@ final class Stock {
   private final AtomicLong heldBytes = new AtomicLong();
   private volatile long pinnedBytes;
   private int fetches;
+  private int fetchesByRota;
   private long orders;
 
   /** The bytes that a stream would have been granted, had it always been waiting. */
   private long fairBytes;
+
+  /** While this is positive, the rota goes before the queue. */
+  private long owedToRotaBytes;
 
   private boolean willRetry;
 
@@ -107,7 +120,7 @@ final class Stock {
       Executor executor,
       Scheduler loop,
       LongSupplier budget,
-      int mostFetches,
+      Fetches mostFetches,
       int chunkBytes) {
     this.maker = maker;
     this.executor = executor;
@@ -141,6 +154,7 @@ final class Stock {
     final Shelf shelf;
     final int[] rows;
     final boolean isDense;
+    final boolean isByRota;
     final List<Order> awaiting = new ArrayList<>();
     @Nullable ChunkBytes bytes;
     long weight;
@@ -149,10 +163,11 @@ final class Stock {
     /** The number of the last order that pinned it. */
     long pinnedBy;
 
-    Chunk(Shelf shelf, int[] rows, boolean isDense) {
+    Chunk(Shelf shelf, int[] rows, Order first) {
       this.shelf = shelf;
       this.rows = rows;
-      this.isDense = isDense;
+      isDense = first.pick.isDense();
+      isByRota = first.isByRota();
     }
   }
 
@@ -210,6 +225,10 @@ final class Stock {
 
     boolean isGranted() {
       return isGranted;
+    }
+
+    boolean isByRota() {
+      return place != null;
     }
 
     CompletableFuture<?> ready() {
@@ -302,15 +321,26 @@ final class Stock {
 
   /** How much a live stream may order ahead: less as the budget fills, so that all get a share. */
   long aheadBytes() {
-    return Math.min((long) mostFetches * chunkBytes, (budget.getAsLong() - pinnedBytes) / 8);
+    return Math.min((long) mostFetches.inAll * chunkBytes, (budget.getAsLong() - pinnedBytes) / 8);
   }
 
   /**
    * The same for one that is behind, whose share the rota sets. The rear must be able to use all
-   * fetches and still have an order waiting, or its turns go to those that it is to catch.
+   * fetches while it sends what has come, or its turns go to those that it is to catch.
    */
   long aheadBytesToCatchUp() {
-    return (mostFetches + 1L) * chunkBytes;
+    long fetchedBytes = (long) mostFetches.byRota * chunkBytes;
+    return Math.clamp(mostBytesOfOneStream(), fetchedBytes + chunkBytes, 3 * fetchedBytes);
+  }
+
+  /** Orders that wait together may be granted in any order, and must leave room for the first. */
+  long mostBytesOfOneStream() {
+    return budget.getAsLong() / 2;
+  }
+
+  /** Whether a stream that takes this pick {@linkplain Horizon trails}. */
+  boolean hasPassed(Pick pick, boolean history) {
+    return horizon.hasPassed(new Kind(pick.sheetKey(), history), pick.isDense());
   }
 
   /**
@@ -323,7 +353,7 @@ final class Stock {
     return order(pick, from, history, mostBytes, weight, null);
   }
 
-  /** The same for the lane of streams that are behind. */
+  /** The same for a stream that is behind, or trails. */
   Order order(Pick pick, int from, boolean history, long mostBytes, Rota.Place place) {
     return order(pick, from, history, mostBytes, 1, place);
   }
@@ -388,11 +418,17 @@ final class Stock {
 
   /** Grants what can be granted, and gives what is to be done outside the lock. */
   private List<Runnable> settle() {
-    while (!(queue.isEmpty() && rota.isEmpty()) && fetches < mostFetches && makeRoom()) {
-      serve(queue.isEmpty() ? rota.next() : queue.first());
+    while ((!queue.isEmpty() || rotaMayGo()) && fetches < mostFetches.inAll && makeRoom()) {
+      if (queue.isEmpty() || !rotaMayGo()) {
+        serve(queue.isEmpty() ? rota.next() : queue.first());
+      } else {
+        owedToRotaBytes += owedToRotaBytes > 0 ? -serve(rota.next()) : serve(queue.first());
+      }
     }
     while (heldBytes() > budget.getAsLong() && !spare.isEmpty()) {
-      discard(spare.removeFirst());
+      Chunk oldest = spare.removeFirst();
+      horizon.noteDiscarded(oldest.shelf.kind, oldest.isDense);
+      discard(oldest);
     }
     if (due.isEmpty()) {
       return List.of();
@@ -400,6 +436,10 @@ final class Stock {
     List<Runnable> tasks = due;
     due = new ArrayList<>();
     return tasks;
+  }
+
+  private boolean rotaMayGo() {
+    return !rota.isEmpty() && fetchesByRota < mostFetches.byRota;
   }
 
   private boolean makeRoom() {
@@ -415,7 +455,8 @@ final class Stock {
     return pinnedBytes < budget.getAsLong();
   }
 
-  private void serve(Order first) {
+  /** Gives the bytes that it has granted. */
+  private long serve(Order first) {
     Shelf shelf = first.shelf;
     List<Order> batch = new ArrayList<>(List.of(first));
     if (shelf.small.remove(first)) {
@@ -436,6 +477,7 @@ final class Stock {
       shelf.small.remove(fellow);
       grant(fellow);
     }
+    return bytes;
   }
 
   /** Has the rows built that these orders lack, in chunks of neighbours. */
@@ -473,7 +515,7 @@ final class Stock {
         rows[at - from] = (int) (sorted[at] >>> Integer.SIZE);
         chosen[at - from] = (int) sorted[at];
       }
-      Chunk chunk = new Chunk(shelf, rows, batch.getFirst().pick.isDense());
+      Chunk chunk = new Chunk(shelf, rows, batch.getFirst());
       fetch(
           chunk, () -> maker.make(shelf.kind, rows, keys.select(chosen), picks), bytes, isBatched);
     }
@@ -488,6 +530,7 @@ final class Stock {
       shelf.byRow.put(row, chunk);
     }
     fetches++;
+    fetchesByRota += chunk.isByRota ? 1 : 0;
     pin(chunk);
     weigh(chunk, bytes);
     due.add(
@@ -522,6 +565,7 @@ final class Stock {
   private void endFetch(Chunk chunk, boolean isBatched) {
     chunk.awaiting.clear();
     fetches--;
+    fetchesByRota -= chunk.isByRota ? 1 : 0;
     unpin(chunk);
     if (isBatched && --chunk.shelf.batched == 0) {
       chunk.shelf.small.forEach(Order::lineUp);

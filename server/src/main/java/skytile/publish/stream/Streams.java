@@ -52,6 +52,7 @@ public final class Streams implements AutoCloseable {
   private final KnownWithdrawals withdrawals;
   private final SharedReads<LedgerClient, Outlook> outlooks;
   private final Convoys convoys;
+  private final Stragglers stragglers = new Stragglers();
   private final Slipstream slipstream;
   private final Loan loan;
   private final Lane live;
@@ -66,7 +67,12 @@ public final class Streams implements AutoCloseable {
   /** They borrow from the live lane, whose chunks they make cheap to build again. */
   private final HotHistories histories = new HotHistories(MemoryShare.HOT_HISTORIES.bytes());
 
-  public Streams(World world, LedgerClient ledger, ReplicaCalls replicas, StreamLimits limits) {
+  public Streams(
+      World world,
+      LedgerClient ledger,
+      ReplicaCalls replicas,
+      StreamLimits limits,
+      SheetFiles.Room sheetRoom) {
     this.world = world;
     this.limits = limits;
     this.ledger = ledger;
@@ -88,7 +94,9 @@ public final class Streams implements AutoCloseable {
     recipes = new Recipes(ledger);
     withdrawals = new KnownWithdrawals(ledger, replicas);
     outlooks = new SharedReads<>(world.loop(), LedgerClient::outlook);
-    Sheets sheets = new Sheets(world, owners, filters, scopes, limits);
+    SheetFiles files =
+        new SheetFiles(sheetRoom, world.loop(), world.delivery().shareOf(this), stragglers::want);
+    Sheets sheets = new Sheets(world, owners, filters, scopes, limits, files);
     starts = new StreamStarts(ledger, owners, sheets, world.loop());
     convoys = new Convoys(this, world.loop(), filters, sheets, limits.live().sheetCacheBytes());
     // Connections hold one quarter of the live lane's memory, and one is never lent.
@@ -113,7 +121,8 @@ public final class Streams implements AutoCloseable {
   private Stock newStock(boolean isLive, Sheets sheets, LongSupplier bytes, int fetches) {
     ChunkMaker maker = new ChunkMaker(owners, sheets, isLive);
     Executor executor = world.senders().forMany();
-    return new Stock(maker, executor, world.loop(), bytes, fetches, limits.chunkBytes());
+    var atOnce = new Stock.Fetches(fetches, Math.min(fetches, limits.replay().fetches()));
+    return new Stock(maker, executor, world.loop(), bytes, atOnce, limits.chunkBytes());
   }
 
   /**
@@ -259,6 +268,10 @@ public final class Streams implements AutoCloseable {
 
   Scopes scopes() {
     return scopes;
+  }
+
+  Stragglers stragglers() {
+    return stragglers;
   }
 
   Convoys convoys() {

@@ -272,7 +272,12 @@ class StockTest {
           return pending.getLast().chunk;
         };
     return new Stock(
-        maker, Runnable::run, clock, () -> (long) chunks * CHUNK_BYTES, fetches, CHUNK_BYTES);
+        maker,
+        Runnable::run,
+        clock,
+        () -> (long) chunks * CHUNK_BYTES,
+        new Stock.Fetches(fetches, fetches),
+        CHUNK_BYTES);
   }
 
   private void deliver(int index) {

@@ -1,0 +1,323 @@
+package skytile.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import skytile.cluster.Peers;
+import skytile.exposure.Band;
+import skytile.exposure.Exposure;
+import skytile.filter.Filter;
+import skytile.filter.Where;
+import skytile.limit.Holder;
+import skytile.limit.Origin;
+import skytile.owner.AlertSource;
+import skytile.owner.AlertSource.BuildAlerts;
+import skytile.owner.StreamPart;
+import skytile.publish.stream.ChunkBytes;
+import skytile.publish.stream.OpenStream;
+import skytile.publish.stream.Selection;
+import skytile.publish.stream.Selection.Bounds;
+import skytile.publish.stream.StreamLimits;
+import skytile.publish.stream.Subscriber;
+import skytile.world.Futures;
+import skytile.world.SimulatedDisk;
+
+/**
+ * Streams fall behind while exposures keep coming. They must get the same bytes as one that stayed,
+ * and cost the nodes little more than if they all had. Building takes simulated time.
+ */
+class CatchingUpTest {
+  private static final int ROWS = 1100;
+  private static final Duration INTERVAL = Duration.ofSeconds(3);
+
+  private final List<Reader> readers = new ArrayList<>();
+  private final Map<Long, Long> checksums = new HashMap<>();
+  private Site site;
+  private long last;
+
+  private long headNanos = 600_000;
+  private long historyNanos = 300_000;
+
+  private long heads;
+  private long histories;
+
+  private final class Reader implements Subscriber {
+    final int modulus;
+    final Holder client = Holder.pinned(new Origin("client " + readers.size(), ""));
+    final LongList alertIds = new LongArrayList();
+    CompletableFuture<?> room = CompletableFuture.completedFuture(true);
+    Site.Machine machine;
+    OpenStream stream;
+    long completed;
+
+    Reader(int modulus, Site.Machine at) {
+      this.modulus = modulus;
+      readers.add(this);
+      connect(at);
+    }
+
+    void connect(Site.Machine to) {
+      machine = to;
+      Bounds bounds =
+          alertIds.isEmpty() ? Bounds.between(1, Long.MAX_VALUE) : Bounds.after(alertIds.getLast());
+      Optional<Filter> filter =
+          Optional.of("alertId % " + modulus + " = 0").filter(_ -> modulus > 1).map(Where::parse);
+      var selection = new Selection(bounds, StreamPart.WHOLE, filter, true);
+      to.life.execute(
+          () ->
+              Futures.listen(
+                  to.services.streams().open(selection, client),
+                  opened -> {
+                    stream = opened;
+                    opened.deliverTo(this, to.life);
+                  },
+                  _ -> site.timeline.after(Timeline.SECOND, () -> connect(to))));
+    }
+
+    void freeze() {
+      room = new CompletableFuture<>();
+    }
+
+    void wake() {
+      room.complete(null);
+    }
+
+    @Override
+    public CompletableFuture<?> room() {
+      return room;
+    }
+
+    @Override
+    public int take(ChunkBytes chunk, int from, int to) {
+      for (int row = from; row < to; row++) {
+        CRC32C sum = new CRC32C();
+        sum.update(chunk.alerts().view(row));
+        if (checksums.computeIfAbsent(chunk.alertId(row), _ -> sum.getValue()) != sum.getValue()) {
+          throw new AssertionError("alert " + chunk.alertId(row) + " has other bytes than before");
+        }
+        alertIds.add(chunk.alertId(row));
+      }
+      return to;
+    }
+
+    @Override
+    public void completed(long exposureId) {
+      completed = exposureId;
+    }
+
+    @Override
+    public void ended() {}
+
+    @Override
+    public void failed(Throwable why) {
+      throw new AssertionError(why);
+    }
+  }
+
+  @AfterEach
+  void close() {
+    site.close();
+  }
+
+  @Test
+  void aCrowdFreezesAtScatteredPlacesAndWakes() {
+    List<Reader> crowd = begin(1);
+    scatter(crowd, Reader::freeze);
+    crowd.forEach(Reader::wake);
+    assertAllCatchUp(1.3, 3.2);
+  }
+
+  @Test
+  void aCrowdLeavesAtScatteredPlacesAndReconnects() {
+    List<Reader> crowd = begin(1);
+    scatter(crowd, reader -> reader.stream.close());
+    crowd.forEach(reader -> reader.connect(reader.machine));
+    assertAllCatchUp(2, 3);
+  }
+
+  @Test
+  void aNodeDiesWhileItsStreamsAreBehind() {
+    List<Reader> crowd = begin(3);
+    scatter(crowd, Reader::freeze);
+    crowd.forEach(Reader::wake);
+    expose(1);
+    Site.Machine dead = site.machines.getLast();
+    dead.life.kill();
+    crowd.stream()
+        .filter(reader -> reader.machine.equals(dead))
+        .forEach(reader -> reader.connect(site.machines.getFirst()));
+    assertAllCatchUp(4, 5.5);
+  }
+
+  @Test
+  void aBusyNodeHasHalfOfItsCoresForAMinute() {
+    begin(1);
+    headNanos = 2_000_000;
+    historyNanos = 3_000_000;
+    expose(20);
+    headNanos /= 2;
+    historyNanos /= 2;
+    assertAllCatchUp(1.1, 2);
+  }
+
+  @Test
+  void atTwiceThePaceThatANodeCanDeliverItKeepsEightTenthsOfItsRate() {
+    begin(1);
+    headNanos = 2 * INTERVAL.toNanos() / ROWS / 3;
+    historyNanos = 2 * headNanos;
+    expose(20);
+    double bestRows =
+        last * ROWS / 2.0 * readers.stream().mapToDouble(it -> 1.0 / it.modulus).sum();
+    assertThat(readers.stream().mapToInt(it -> it.alertIds.size()).sum() / bestRows)
+        .as("share of the best rate")
+        .isGreaterThan(0.8);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"damaged", "lost", "full"})
+  void sheetsThatTheDiskDoesNotKeepComeFromTheOwners(String fault) {
+    List<Reader> crowd = begin(1);
+    SimulatedDisk disk = site.machines.getFirst().disk;
+    crowd.forEach(Reader::freeze);
+    expose(20);
+    crowd.forEach(reader -> reader.stream.close());
+    assertThat(sheetFiles()).isNotEmpty();
+    switch (fault) {
+      case "damaged" ->
+          sheetFiles().forEach(it -> disk.flipBit(it, site.timeline.random.nextInt(80_000)));
+      case "lost" -> sheetFiles().forEach(disk::delete);
+      default -> {
+        disk.fillUp(0);
+        site.timeline.rest(Duration.ofSeconds(2));
+        disk.heal();
+      }
+    }
+    crowd.forEach(Reader::wake);
+    crowd.forEach(reader -> reader.connect(reader.machine));
+    assertAllHaveEverything();
+    assertThat(heads).isGreaterThan(last * ROWS);
+    site.timeline.rest(Duration.ofSeconds(65));
+    assertThat(sheetFiles()).isEmpty();
+  }
+
+  private List<String> sheetFiles() {
+    return site.machines.getFirst().disk.list().stream()
+        .filter(it -> it.startsWith("sheet-"))
+        .toList();
+  }
+
+  /** Gives the crowd. Two more readers stay on the first node. */
+  private List<Reader> begin(int nodes) {
+    site = Site.where(it -> it.machines.size() == nodes && it.first.members().size() == nodes);
+    site.streams =
+        new StreamLimits(
+            64,
+            64,
+            1 << 20,
+            1 << 16,
+            new StreamLimits.Budget(1 << 21, 1 << 21, 1 << 17, 8, 1),
+            new StreamLimits.Budget(1 << 20, 1 << 17, 1 << 17, 2, 1));
+    site.restartAll();
+    site.timeline.rest(Duration.ofSeconds(30));
+    site.machines.forEach(this::observe);
+    new Reader(1, site.machines.getFirst());
+    new Reader(97, site.machines.getFirst());
+    List<Reader> crowd =
+        IntStream.range(0, 12)
+            .mapToObj(it -> new Reader(it % 2 == 0 ? 1 : 50 + it, site.machines.get(it % nodes)))
+            .toList();
+    site.timeline.rest(INTERVAL);
+    return crowd;
+  }
+
+  /** Counts what a node builds, and has heads and histories share one processor. */
+  private void observe(Site.Machine machine) {
+    Peers peers = machine.services.peers();
+    Peers owner = new Peers(peers.self(), List.of(), machine.life, new Unplugged());
+    new AlertSource(machine.life.world(), owner, machine.services.shards());
+    long[] freeNanos = {machine.life.nanoTime(), machine.life.nanoTime()};
+    peers.handle(
+        BuildAlerts.class,
+        request -> {
+          long before = workNanos();
+          for (AlertSource.Order order : request.orders()) {
+            heads += order.rows().size() - order.headEnds().length;
+            histories += request.history() ? order.rows().size() : 0;
+          }
+          long nowNanos = machine.life.nanoTime();
+          int own = request.history() ? 1 : 0;
+          long nanos = workNanos() - before;
+          freeNanos[own] =
+              Math.max(freeNanos[own], nowNanos) + (freeNanos[1 - own] > nowNanos ? 2 : 1) * nanos;
+          CompletableFuture<Void> turn = new CompletableFuture<>();
+          machine.life.schedule(
+              Duration.ofNanos(freeNanos[own] - nowNanos), () -> turn.complete(null));
+          return turn.thenCompose(_ -> owner.call(owner.self(), request));
+        });
+  }
+
+  private long workNanos() {
+    return heads * headNanos + histories * historyNanos;
+  }
+
+  /** At its end some are over a minute behind, and the others are still live. */
+  private void scatter(List<Reader> crowd, Consumer<Reader> stop) {
+    for (Reader reader : crowd) {
+      expose(2);
+      stop.accept(reader);
+    }
+    expose(6);
+  }
+
+  /** The bounds are on how often the mean alert's head and history were built. */
+  private void assertAllCatchUp(double mostHeads, double mostHistories) {
+    expose(10);
+    assertAllHaveEverything();
+    assertThat((double) heads / ROWS / last).isLessThan(mostHeads);
+    assertThat((double) histories / ROWS / last).isLessThan(mostHistories);
+  }
+
+  private void assertAllHaveEverything() {
+    site.timeline.runUntil(
+        () -> readers.stream().allMatch(it -> it.completed == last), Duration.ofMinutes(10));
+    LongList all = readers.getFirst().alertIds;
+    assertThat(all.size()).isEqualTo(last * ROWS).isEqualTo(checksums.size());
+    for (Reader reader : readers) {
+      assertThat(reader.alertIds.toLongArray())
+          .isEqualTo(all.longStream().filter(id -> id % reader.modulus == 0).toArray());
+    }
+  }
+
+  private void expose(int exposures) {
+    for (int each = 0; each < exposures; each++) {
+      Exposure exposure = Exposure.blank(++last, 61_000.0 + last, Band.R, ROWS);
+      for (int row = 0; row < ROWS; row++) {
+        exposure.keys()[row] = row;
+        exposure.ra()[row] = 10 + row * 0.02;
+        exposure.dec()[row] = last % 4;
+      }
+      CompletableFuture<Object> saved = new CompletableFuture<>();
+      site.insist(node -> node.ledger().save(exposure, exposure.id() - 1, false), saved::complete);
+      site.timeline.runUntil(saved::isDone, Duration.ofMinutes(1));
+      site.timeline.rest(INTERVAL);
+      assertThat(readers.subList(0, 2))
+          .as("those who read promptly keep the minute")
+          .allMatch(it -> INTERVAL.multipliedBy(last - it.completed).toSeconds() < 60);
+    }
+  }
+}
