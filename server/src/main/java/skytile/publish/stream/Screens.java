@@ -17,8 +17,8 @@ import skytile.world.Unavailable;
  * keep no watchlist of a stream that has left. Any thread may use it.
  */
 final class Screens {
-  /** Beyond these, a crowd that comes back after a break shares the heads of all alerts. */
-  private static final int MOST_BESIDE_REPLAYS = 16;
+  /** If more come back after the same break, they all share the heads of all alerts instead. */
+  private static final int MOST_APART = 16;
 
   /** The heads of fewer usual exposures fit in the cache, where they serve the next filter too. */
   private static final int LEAST_EXPOSURES = 16;
@@ -31,32 +31,47 @@ final class Screens {
   }
 
   private final Map<String, SequencedSet<Use>> uses = new HashMap<>();
-  private int besideReplays;
+
+  /** Those of streams that are on their way to the present. */
+  private final SequencedSet<Use> returning = new LinkedHashSet<>();
+
+  private final SequencedSet<Use> returningScreened = new LinkedHashSet<>();
 
   /** One stream's use of a screen. */
   final class Use {
     private final String name;
-    private final boolean isReplay;
+    private final long firstId;
+    private final long lastNearId;
     private @Nullable Screen screen;
-    private volatile boolean isBehind = true;
+    private volatile boolean isScreening = true;
 
-    private Use(Named named, boolean isReplay) {
+    private Use(Named named, StreamRange range) {
       name = named.name;
       screen = named.screen;
-      this.isReplay = isReplay;
+      firstId = range.ahead().getFirst();
+      lastNearId = range.ahead().getLast();
     }
 
     /** Present while new spans are to be screened. */
     Optional<String> name() {
-      return Optional.of(name).filter(_ -> isBehind);
+      return Optional.of(name).filter(_ -> isScreening);
     }
 
     /** The screen stays, for the rest of the span that the stream is in. */
     void caughtUp() {
       synchronized (Screens.this) {
-        besideReplays -= isBehind && !isReplay ? 1 : 0;
-        isBehind = false;
+        returning.remove(this);
+        stopScreening();
       }
+    }
+
+    private void stopScreening() {
+      returningScreened.remove(this);
+      isScreening = false;
+    }
+
+    private boolean isNear(Use other) {
+      return firstId <= other.lastNearId && other.firstId <= lastNearId;
     }
 
     /** Called once. */
@@ -71,13 +86,22 @@ final class Screens {
 
   /** For a stream that begins behind. Empty if it is better served without. */
   synchronized Optional<Use> use(Named screen, StreamRange range, boolean isReplay) {
-    if (range.ahead().stream().filter(id -> id <= range.until()).count() < LEAST_EXPOSURES
-        || (!isReplay && besideReplays == MOST_BESIDE_REPLAYS)) {
+    if (range.ahead().stream().filter(id -> id <= range.until()).count() < LEAST_EXPOSURES) {
       return Optional.empty();
     }
-    Use use = new Use(screen, isReplay);
-    besideReplays += isReplay ? 0 : 1;
+    Use use = new Use(screen, range);
     uses.computeIfAbsent(use.name, _ -> new LinkedHashSet<>()).add(use);
+    if (!isReplay || range.until() > range.lastPublished()) {
+      returning.add(use);
+      returningScreened.add(use);
+      if (returning.reversed().stream()
+          .filter(use::isNear)
+          .skip(MOST_APART)
+          .findAny()
+          .isPresent()) {
+        returningScreened.stream().filter(use::isNear).toList().forEach(Use::stopScreening);
+      }
+    }
     return Optional.of(use);
   }
 

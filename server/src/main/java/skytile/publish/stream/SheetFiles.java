@@ -2,10 +2,12 @@ package skytile.publish.stream;
 
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
@@ -68,6 +70,8 @@ public final class SheetFiles {
     }
   }
 
+  private record Read(Sheet.Key key, long askedNanos, CompletableFuture<Optional<Heads>> heads) {}
+
   private final Room room;
   private final Scheduler loop;
   private final Executor inTurn;
@@ -76,9 +80,7 @@ public final class SheetFiles {
   /** The first written comes first. */
   private final SequencedMap<Span.Key, Bundle> bundles = new LinkedHashMap<>();
 
-  /** Those under way, and when each was asked for. */
-  private final SequencedMap<CompletableFuture<Optional<Heads>>, Long> reads =
-      new LinkedHashMap<>();
+  private final SequencedSet<Read> reads = new LinkedHashSet<>();
 
   private long numbers;
   private int unwritten;
@@ -145,16 +147,17 @@ public final class SheetFiles {
     if (!has(key)) {
       return CompletableFuture.completedFuture(Optional.empty());
     }
-    CompletableFuture<Optional<Heads>> heads = new CompletableFuture<>();
+    Read read = new Read(key, loop.nanoTime(), new CompletableFuture<>());
     synchronized (this) {
-      reads.put(heads, loop.nanoTime());
+      reads.add(read);
       sweepSoon();
     }
-    inTurn.execute(() -> read(key, heads));
-    return heads;
+    inTurn.execute(() -> answer(read));
+    return read.heads;
   }
 
-  private void read(Sheet.Key key, CompletableFuture<Optional<Heads>> into) {
+  private void answer(Read read) {
+    Sheet.Key key = read.key;
     Optional<Heads> found = Optional.empty();
     try {
       found = file(key).flatMap(file -> file.read(key.span().recipe()));
@@ -163,10 +166,10 @@ public final class SheetFiles {
       }
     } finally {
       synchronized (this) {
-        reads.remove(into);
+        reads.remove(read);
         isStuck = false;
       }
-      into.complete(found);
+      read.heads.complete(found);
     }
   }
 
@@ -230,11 +233,11 @@ public final class SheetFiles {
   }
 
   private void sweep() {
-    List<CompletableFuture<Optional<Heads>>> overdue = List.of();
+    List<Read> overdue = List.of();
     synchronized (this) {
-      if (!reads.isEmpty() && loop.hasPassed(PATIENCE, reads.firstEntry().getValue())) {
+      if (!reads.isEmpty() && loop.hasPassed(PATIENCE, reads.getFirst().askedNanos)) {
         isStuck = true;
-        overdue = List.copyOf(reads.keySet());
+        overdue = List.copyOf(reads);
         reads.clear();
       }
       if (!willTidy) {
@@ -244,7 +247,7 @@ public final class SheetFiles {
       willSweep = false;
       sweepSoon();
     }
-    overdue.forEach(read -> read.complete(Optional.empty()));
+    overdue.forEach(read -> read.heads.complete(Optional.empty()));
   }
 
   /** Looks at each span once in a while, and deletes it if nobody wanted it twice in a row. */
