@@ -15,4 +15,4 @@ A value, or a word such as "from" or "of", lets any names follow, until "in", "a
 
 **What stays.** A remark that names no column, or that gives an unknown unit far from the name and without such a word, is passed over. The second reader found no fix for the first.
 
-**Tests.** `UnitLinesTest.aRemarkOnABareColumnIsRefusedUnlessItIsUnderstood` puts random words into 14 forms, and `ordinaryRemarksOnColumnsAreUnderstood` guards the other side. Two remarks that earlier tests read, `RA drifts` and `ra in arcsec`, moved to the refused ones.
+**Tests.** `UnitLinesTest.aRemarkOnABareColumnIsRefusedUnlessItIsUnderstood` puts random words into 16 forms, and `ordinaryRemarksOnColumnsAreUnderstood` guards the other side. Two remarks that earlier tests read, `RA drifts` and `ra in arcsec`, moved to the refused ones.

@@ -33,6 +33,7 @@ final class Mentions {
           phrase("\\bj?2000(\\.0)?\\b(?!\\.[0-9])", "j2000"),
           phrase("\\b([hd]{1,2}[ :]mm?[ :]ss?(\\.s+)?|hms|dms)\\b", "sexagesimal"),
           phrase("[|\\t]|[\"'] {1,9}[\"']", ","),
+          phrase("\\bthe log\\b(?! of)", "the list"),
           phrase("\\bper (?=star|source|object)", "of "),
           phrase("\\bconverted (?=from)|\\b(was|were) multiplied (?=by 15\\b)", ""),
           phrase("\\[[a-z]{1,9}\\] ?(?== ?[-+]?[0-9])", ""),
@@ -68,6 +69,12 @@ final class Mentions {
 
   /** After a turn, these may still bring a unit. */
   private static final Set<String> OPENINGS = words("[ in as unit units en em");
+
+  /** No turn excuses these. */
+  private static final Pattern TELLTALE =
+      Pattern.compile(
+          "log(10)?|logarithm|ln|sqrt|per|divided|multiplied|scaled|normali[sz]ed|zp|zero(point)?"
+              + "|adus?|counts|electrons|ergs?|maggies|rad|radians?|b19[0-9.]+|fk4|(0-)?24h");
 
   private static final Set<String> ENDS = words("; .");
   private static final Set<String> ARITHMETIC =
@@ -180,12 +187,16 @@ final class Mentions {
         return Optional.of(next).filter(_ -> isScaled);
       } else if (isMention(word)) {
         break;
+      } else if (isTelltale(word)) {
+        return Optional.of(word);
+      } else if (!hasValue
+          && (word.equals("(") || (word.equals(",") && ENDS.contains(wordAt(words, at + 2))))) {
+        hasTurned = false; // An aside, or one last word after a comma, is as likely a unit.
       } else if (OPENINGS.contains(word) && !(hasTurned && next.equals("the"))) {
         awaitsUnit = true;
         hasTurned = false;
       } else if (TURNS.contains(word)) {
-        // One last word after a comma is as likely a unit.
-        hasTurned |= !awaitsUnit && !(word.equals(",") && ENDS.contains(wordAt(words, at + 2)));
+        hasTurned |= !awaitsUnit;
       } else if (isValue(word)
           && !awaitsUnit
           && (!words.get(at - 1).equals("(") || next.equals("sigma"))) {
@@ -206,6 +217,13 @@ final class Mentions {
     while (":=()[]".contains(wordAt(words, at))) {
       at--;
     }
+    int head = at;
+    while (List.of("of", "the").contains(wordAt(words, head))) {
+      head--;
+    }
+    if (isTelltale(wordAt(words, head))) {
+      return Optional.of(words.get(head));
+    }
     return Optional.of(wordAt(words, at))
         .filter(
             it ->
@@ -218,6 +236,10 @@ final class Mentions {
 
   private static String wordAt(List<String> words, int at) {
     return at >= 0 && at < words.size() ? words.get(at) : ".";
+  }
+
+  private boolean isTelltale(String word) {
+    return TELLTALE.matcher(word).matches() && !columns.contains(word);
   }
 
   private boolean isMention(String word) {
