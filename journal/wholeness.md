@@ -43,7 +43,7 @@ A name can raise a doubt, and [is never evidence](bugs/part-with-a-plain-name-pa
 ## What stays open
 
 - Without `--chips`, [a survey's first sealed part](bugs/part-with-a-plain-name-passes.md) is taken at its word, unless its name shows a part or the next entry already holds more of its exposure.
-- [A chip of several files](bugs/chip-of-several-sealed-files.md), each with its own seal, passes if every chip has just its first.
+- [A chip of several files](bugs/chip-of-several-sealed-files.md), each with its own seal, passes if every chip has just its first. So does the first file of an exposure that is [cut by size](bugs/chunk-of-a-night-saves-its-last-exposure-short.md), if an earlier one fitted into one file.
 
 ## Cost
 

@@ -34,10 +34,15 @@ final class ChipCensus {
    */
   record Count(BitSet held, BitSet marked, boolean isNumbered) {
     BitSet absent(BitSet camera) {
-      BitSet absent = (BitSet) camera.clone();
-      absent.andNot(held);
+      BitSet absent = notHeld(camera);
       absent.andNot(marked);
       return absent;
+    }
+
+    BitSet notHeld(BitSet camera) {
+      BitSet others = (BitSet) camera.clone();
+      others.andNot(held);
+      return others;
     }
   }
 

@@ -146,6 +146,7 @@ final class CoverageFiles {
   CoverageRows rowsOf(SpooledExposure exposure, boolean asInVersion2) {
     CoverageRows rows = new CoverageRows();
     exposure.uncovered.stream().forEach(rows::skippedDetectionOn);
+    exposure.marked.stream().forEach(rows::skippedDetectionOn);
     exposure.chipTables.ifPresent(rows::keepOnly);
     List<Position> corners = new ArrayList<>();
     for (Spool.Chain chain : exposure.coverage) {

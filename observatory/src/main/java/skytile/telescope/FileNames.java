@@ -123,9 +123,11 @@ final class FileNames {
         .anyMatch(raft -> !NUMBER.matcher(nameOf(file)).find(raft.end()));
   }
 
-  /** The folder, for a file such as {@code raft5/sources.csv}; or else the file. */
+  /**
+   * The folder, for a file such as {@code raft5/sources.csv} that has no number; or else the file.
+   */
   static Path raftOrFile(Path file) {
-    return !isRaft(file) && isOnlyARaft(folderOf(file)) ? folderOf(file) : file;
+    return chip(file).isEmpty() && isOnlyARaft(folderOf(file)) ? folderOf(file) : file;
   }
 
   /** The same for all the chip files of one exposure. */

@@ -31,6 +31,9 @@ final class SpooledExposure {
   /** The chips that are marked as missing, or may have lost a row. */
   final BitSet uncovered = new BitSet();
 
+  /** Those that are marked as missing by a file of any name. */
+  final BitSet marked = new BitSet();
+
   /** The chips that it goes without, since they were too late. */
   List<Integer> missingChips = List.of();
 
@@ -83,11 +86,12 @@ final class SpooledExposure {
   }
 
   /**
-   * Gives it the limits that releases up to 4.0 saved, which knew of no folder for each chip.
-   * Returns whether that is a change.
+   * Gives it the limits that releases up to 4.0 saved, which knew of fewer marks and of no folder
+   * for each chip. Returns whether that is a change.
    */
   boolean revertToVersion4() {
-    boolean differs = !chipTables.equals(chipTablesInVersion4);
+    boolean differs = !chipTables.equals(chipTablesInVersion4) || !marked.isEmpty();
+    marked.clear();
     chipTables = chipTablesInVersion4;
     return differs;
   }

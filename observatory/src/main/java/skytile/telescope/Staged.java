@@ -269,6 +269,7 @@ final class Staged implements Closeable {
           .ifPresent(missing.computeIfAbsent(FileNames.setOf(mark), _ -> new BitSet())::set);
     }
     ChipTables chipTables = chipTables();
+    ChipCensus census = new ChipCensus(this, marks, groups().size() == 1);
     BitSet ownerless = (BitSet) reading.withStrayRows.clone();
     groups().forEach(spooled -> spooled.tables.forEach(ownerless::clear));
     for (SpooledExposure spooled : groups()) {
@@ -276,6 +277,7 @@ final class Staged implements Closeable {
       if (!spooled.coverage.isEmpty()) {
         spooled.chipTablesInVersion4 = chipTables.of(spooled);
         spooled.chipTables = chipTables.withThoseInOwnFolders(spooled);
+        spooled.marked.or(marks.isEmpty() ? new BitSet() : census.of(spooled).marked());
       }
       spooled.uncovered.or(missing.getOrDefault(set, new BitSet()));
       if (!ownerless.isEmpty() || spooled.tables.stream().anyMatch(reading.withStrayRows::get)) {

@@ -1,5 +1,7 @@
 package skytile.telescope;
 
+import static java.util.stream.Collectors.toSet;
+
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -7,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import skytile.export.ParquetExport;
 import skytile.telescope.FileReading.Source;
@@ -30,7 +33,7 @@ final class WholeCamera {
   private final Provenance provenance;
   private final PartNames names;
   private final Map<Path, List<Path>> emptyInSeal = new HashMap<>();
-  private final Map<Path, Integer> emptyTablesInSeal = new HashMap<>();
+  private final Map<Path, List<Source>> emptyTablesInSeal = new HashMap<>();
   private final Map<Path, Integer> exposuresInSeal = new HashMap<>();
 
   WholeCamera(Staged staged, ChipTables chipTables, PartNames names, Provenance provenance) {
@@ -50,10 +53,20 @@ final class WholeCamera {
     }
     staged.emptyTables().values().stream()
         .flatMap(List::stream)
-        .flatMap(table -> provenance.sealOfAll(List.of(table.file())).stream())
-        .forEach(seal -> emptyTablesInSeal.merge(seal, 1, Integer::sum));
+        .forEach(
+            table ->
+                provenance
+                    .sealOfAll(List.of(table.file()))
+                    .ifPresent(
+                        seal ->
+                            emptyTablesInSeal
+                                .computeIfAbsent(seal, _ -> new ArrayList<>())
+                                .add(table)));
     for (SpooledExposure spooled : staged.groups()) {
-      if (chipTables.areItsOwn(spooled) && !mayBeOneChip(spooled)) {
+      // Chips' names that all differ, as by a hash, would fill the log with layouts that never
+      // recur.
+      if (chipTables.areItsOwn(spooled)
+          && (!mayBeOneChip(spooled) || formsOf(spooled).size() == 1)) {
         precedents.add(layoutOf(spooled), spooled.chips);
       }
     }
@@ -71,8 +84,10 @@ final class WholeCamera {
     }
     if (ParquetExport.isShardFile(file) || file.toString().matches(EMPTY_OF_AN_EXPORT)) {
       return true;
-    } else if (isOneTable && lacked(staged.firstSource(spooled).chips(), working) == 0) {
-      return true; // The rows of all its exposures count.
+    } else if (isOneTable && lacked(spooled.chips, working) == 0) {
+      return true;
+    } else if (spooled.chips.cardinality() > 1 && arePathsOfTheirChips(spooled)) {
+      return false; // The path of a quiet chip's table would have given its chip too.
     } else if (seal.isEmpty()
         ? spooled.spansFiles || (chipTables.areItsOwn(spooled) && names.mayBeAPart(step))
         : seal.get().equals(FileNames.sealOf(file)) && names.countsParts(spooled)) {
@@ -107,27 +122,48 @@ final class WholeCamera {
 
   private boolean hasAPrecedent(SpooledExposure spooled, BitSet camera) {
     String layout = layoutOf(spooled);
-    return Stream.of(precedents.of(layout), provenance.precedents().of(layout))
-        .anyMatch(chips -> !chips.isEmpty() && lacked(chips, camera) == 0);
+    return chipTables.areItsOwn(spooled)
+        && Stream.of(precedents.of(layout), provenance.precedents().of(layout))
+            .anyMatch(chips -> !chips.isEmpty() && lacked(chips, camera) == 0);
   }
 
   /** A table may not say which chip it is of, but those of a file or a seal can be counted. */
   private boolean hasATableForEachChip(SpooledExposure spooled, BitSet camera) {
     List<Source> tables = staged.tablesOf(spooled);
-    if (!spooled.spansFiles && tables.stream().noneMatch(Source::namesItsChip)) {
+    Set<String> forms = formsOf(spooled);
+    if (forms.stream().anyMatch(form -> mostTablesWith(form) > camera.cardinality())) {
+      return false;
+    } else if (!spooled.spansFiles && tables.stream().noneMatch(Source::namesItsChip)) {
       return chipTables.countInItsOwnFile(spooled) == camera.cardinality();
     }
     long withRows = tables.stream().filter(it -> it.chips().intersects(spooled.chips)).count();
+    long quiet =
+        sealOfItsOwn(spooled).map(emptyTablesInSeal::get).orElse(List.of()).stream()
+            .filter(it -> forms.size() > 1 || forms.contains(formOf(spooled, it.file())))
+            .count();
     return mayBeOneChip(spooled)
+        && !(spooled.spansFiles && arePathsOfTheirChips(spooled))
         && withRows == spooled.chips.cardinality()
-        && sealOfItsOwn(spooled)
-            .map(emptyTablesInSeal::get)
-            .equals(Optional.of(lacked(spooled.chips, camera)));
+        && quiet == lacked(spooled.chips, camera);
+  }
+
+  private int mostTablesWith(String form) {
+    return Math.max(precedents.mostTablesWith(form), provenance.precedents().mostTablesWith(form));
+  }
+
+  private boolean arePathsOfTheirChips(SpooledExposure spooled) {
+    return staged.tablesOf(spooled).stream()
+        .filter(it -> !it.chips().isEmpty())
+        .allMatch(
+            table ->
+                Stream.of(table.file(), FileNames.folderOf(table.file()))
+                    .anyMatch(
+                        path -> ChipCensus.setOf(FileNames.chip(path)).equals(table.chips())));
   }
 
   /** The chips of exposures that had a table named like its only one beside others. */
   BitSet chipsWithItsSiblings(SpooledExposure spooled) {
-    String form = formOf(spooled, FileNames.absolute(staged.firstSource(spooled).file()));
+    String form = formOf(spooled, staged.firstSource(spooled).file());
     BitSet chips = new BitSet();
     if (layoutOf(spooled).equals(WidestTables.layoutOf(List.of(form)))) {
       chips.or(precedents.amongSeveral(form));
@@ -167,8 +203,11 @@ final class WholeCamera {
     sealOfItsOwn(spooled).map(emptyInSeal::get).orElse(List.of()).stream()
         .filter(empty -> !files.contains(empty))
         .forEach(files::add);
-    return WidestTables.layoutOf(
-        files.stream().map(file -> formOf(spooled, FileNames.absolute(file))).toList());
+    return WidestTables.layoutOf(files.stream().map(file -> formOf(spooled, file)).toList());
+  }
+
+  private Set<String> formsOf(SpooledExposure spooled) {
+    return staged.filesOf(spooled).stream().map(it -> formOf(spooled, it)).collect(toSet());
   }
 
   /** The writer's part of a path, without the numbers and the band. */
@@ -177,7 +216,8 @@ final class WholeCamera {
     while (root.getParent() != null && !provenance.roots().contains(root)) {
       root = FileNames.folderOf(root);
     }
-    return withoutBand(spooled, root.relativize(file).toString()).replaceAll("[0-9]+", "0");
+    return withoutBand(spooled, root.relativize(FileNames.absolute(file)).toString())
+        .replaceAll("[0-9]+", "0");
   }
 
   private static String withoutBand(SpooledExposure spooled, String name) {

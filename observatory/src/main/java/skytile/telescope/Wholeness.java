@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import skytile.client.Client;
 import skytile.export.ParquetExport;
@@ -57,6 +58,7 @@ final class Wholeness {
   void check(List<Step> fresh, Optional<BitSet> listed, Optional<Client> client)
       throws InterruptedException {
     if (listed.filter(BitSet::isEmpty).isPresent()) {
+      fresh.forEach(step -> checkMarkedChipsGiveNoLimits(step.group()));
       return;
     }
     for (Step step : fresh) {
@@ -87,6 +89,11 @@ final class Wholeness {
     SpooledExposure spooled = step.group();
     checkEachChipHasOneSeal(spooled);
     Count count = count(spooled, listed);
+    if (!chipTables.areItsOwn(spooled) && !wholeCamera.mayBeOneChip(spooled)) {
+      // Its tables may end within it, whatever chips their other exposures have.
+      staged.tablesOf(spooled).forEach(table -> count.held().andNot(table.chips()));
+      count.held().or(spooled.chips);
+    }
     BitSet absent = count.absent(listed);
     if (mayBeListedByRaft(spooled)) {
       BitSet numbers = census.numbersOf(spooled);
@@ -108,13 +115,14 @@ final class Wholeness {
 
   private boolean mayBeListedByRaft(SpooledExposure spooled) {
     List<Source> tables = staged.tablesOf(spooled);
+    List<Path> rafts = staged.filesOf(spooled).stream().map(FileNames::raftOrFile).toList();
     boolean isDivided =
         provenance.kind() == Provenance.Kind.WATCHED_PARTS
             || (spooled.spansFiles && chipTables.of(spooled).isPresent());
     return tables.stream().noneMatch(table -> FileNames.namesAChip(table.file()))
         && ((isDivided && tables.stream().anyMatch(table -> table.chips().cardinality() > 1))
-            || tables.stream()
-                .allMatch(table -> FileNames.isOnlyARaft(FileNames.raftOrFile(table.file()))));
+            || (rafts.stream().allMatch(FileNames::isOnlyARaft)
+                && Set.copyOf(rafts).size() == rafts.size()));
   }
 
   private void checkUsual(List<Step> fresh, Optional<Client> client) throws InterruptedException {
@@ -254,23 +262,12 @@ final class Wholeness {
     }
   }
 
-  /** A chip without rows gives limits, which are false unless it was searched. */
-  private void checkLimits(Step step, boolean isListed) {
-    SpooledExposure spooled = step.group();
+  private void checkMarkedChipsGiveNoLimits(SpooledExposure spooled) {
     if (spooled.limiting.isEmpty() || spooled.chipTables.isPresent()) {
       return;
     }
     Count count = count(spooled, spooled.limiting);
-    BitSet rowless = new Count(count.held(), new BitSet(), false).absent(spooled.limiting);
-    Source first = staged.firstSource(spooled);
-    boolean isNumberedAsAnExposure =
-        !first.namesItsChip() && !spooled.spansFiles && FileNames.countsExposures(first.file());
-    boolean mayBeAPart =
-        (wholeCamera.mayBeOneChip(spooled)
-                && !isNumberedAsAnExposure
-                && !wholeCamera.isShownToBeNoChip(spooled))
-            || (!(spooled.spansFiles && isListed)
-                && FileNames.isRaft(FileNames.raftOrFile(first.file())));
+    BitSet rowless = count.notHeld(spooled.limiting);
     if (rowless.intersects(count.marked())) {
       rowless.and(count.marked());
       throw new BadInput(
@@ -280,7 +277,27 @@ final class Wholeness {
       throw new BadInput(
           "%s: a file of several chips is marked %s, and nothing shows which they are, so its coverage may give false upper limits, as on chip %s. Leave the chips without rows out of the coverage"
               .formatted(spooled.stamp, FileNames.MISSING, rowless.nextSetBit(0)));
-    } else if (!rowless.isEmpty() && mayBeAPart && !wholeCamera.isShown(step, spooled.limiting)) {
+    }
+  }
+
+  /** A chip without rows gives limits, which are false unless it was searched. */
+  private void checkLimits(Step step, boolean isListed) {
+    SpooledExposure spooled = step.group();
+    if (spooled.limiting.isEmpty() || spooled.chipTables.isPresent()) {
+      return;
+    }
+    checkMarkedChipsGiveNoLimits(spooled);
+    BitSet rowless = count(spooled, spooled.limiting).notHeld(spooled.limiting);
+    Source first = staged.firstSource(spooled);
+    boolean isNumberedAsAnExposure =
+        !first.namesItsChip() && !spooled.spansFiles && FileNames.countsExposures(first.file());
+    boolean mayBeAPart =
+        (wholeCamera.mayBeOneChip(spooled)
+                && !isNumberedAsAnExposure
+                && !wholeCamera.isShownToBeNoChip(spooled))
+            || (!(spooled.spansFiles && isListed)
+                && FileNames.isRaft(FileNames.raftOrFile(first.file())));
+    if (!rowless.isEmpty() && mayBeAPart && !wholeCamera.isShown(step, spooled.limiting)) {
       throw new BadInput(
           "%s: %s may be only a part of it, and then its coverage would give false upper limits, as on chip %s. Leave the chips that failed out of the coverage. %s"
               .formatted(spooled.stamp, first.file(), rowless.nextSetBit(0), OR_AS_IT_IS));

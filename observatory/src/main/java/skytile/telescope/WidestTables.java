@@ -6,12 +6,18 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 
 /**
  * For each layout of tables, the most chips that one exposure has had rows on. A pipeline that has
  * put the whole camera into just such tables does so under clouds too.
  */
 final class WidestTables {
+  private static final Pattern FORM_AND_COUNT =
+      Pattern.compile("(?s)(?:^\\{|\\G, )(.*?)=([0-9]{1,9})(?=, |}$)");
+
+  private final Map<String, Integer> mostTablesByForm = new HashMap<>();
   private final Map<String, BitSet> widestByLayout = new TreeMap<>();
   private final Map<String, BitSet> amongSeveralByForm = new HashMap<>();
 
@@ -35,14 +41,22 @@ final class WidestTables {
     return amongSeveralByForm.getOrDefault(form, new BitSet());
   }
 
+  /** The most tables in any layout that has one of this form. */
+  int mostTablesWith(String form) {
+    return mostTablesByForm.getOrDefault(form, 0);
+  }
+
   /** Returns whether that is news. */
   boolean add(String layout, BitSet chips) {
     if (chips.cardinality() <= Math.max(1, of(layout).cardinality())) {
       return false;
     }
     widestByLayout.put(layout, chips);
-    for (String form : layout.replaceAll("^\\{|=[0-9]+}$", "").split("=[0-9]+, ", -1)) {
-      if (!layout.equals(layoutOf(List.of(form)))) {
+    List<MatchResult> forms = FORM_AND_COUNT.matcher(layout).results().toList();
+    int tables = forms.stream().mapToInt(it -> Integer.parseInt(it.group(2))).sum();
+    for (String form : forms.stream().map(it -> it.group(1)).toList()) {
+      mostTablesByForm.merge(form, tables, Math::max);
+      if (tables > 1) {
         amongSeveralByForm.computeIfAbsent(form, _ -> new BitSet()).or(chips);
       }
     }

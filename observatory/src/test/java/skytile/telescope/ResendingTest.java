@@ -132,7 +132,10 @@ class ResendingTest extends WatchedInbox {
   void aKillAtAnyWordOfTheLogAndThenALossChangeNothing() throws Exception {
     giveADeadline();
     writeChips("e1", 1, 0, 1);
-    String rows = "0," + row(2, 2, 0) + "1," + row(3, 3, 1) + "2," + row(3, 3, 2);
+    StringBuilder rows = new StringBuilder();
+    for (int chip = 0; chip < 3; chip++) {
+      rows.append(chip + "," + row(2, 2, chip) + chip + "," + row(3, 3, chip));
+    }
     writeSealed(inbox, "e2.csv", "chip," + TestFiles.HEADER + rows);
     assertThat(rig.settle()).hasSize(3);
     writeChips("e1", 1, 2);

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -19,6 +20,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import skytile.exposure.Chips;
+import skytile.exposure.Coverage;
 import skytile.exposure.Exposure;
 import skytile.world.KnownBug;
 
@@ -159,11 +161,11 @@ class WholenessTest extends WatchedInbox {
   }
 
   @Test
-  void aTableOfSeveralExposuresNeedsEachChipInOneOfThem() throws Exception {
+  void aTableOfSeveralExposuresNeedsEachChipInEachOfThem() throws Exception {
     watch("0-3");
-    sealEntry("night1.csv", table(1, 0, 1) + "2," + row(2, 2, 2));
+    sealEntry("night1.csv", table(1, 0, 1, 2, 3) + "2," + row(2, 2, 2));
     waitsFor("may be only a part");
-    sealEntry("night1.csv", table(1, 0, 1, 3) + "2," + row(2, 2, 2));
+    sealEntry("night1.csv", table(1, 0, 1, 2, 3) + table(2, 0, 1, 2, 3).replace(table(2), ""));
     assertThat(rig.settle()).as(rig.output()).containsExactly(1, 2);
   }
 
@@ -328,6 +330,69 @@ class WholenessTest extends WatchedInbox {
     write(inbox, "e1-chip3.csv.missing", "");
     writeSealed(inbox, "e1.csv", table(1, 0, 1, 2));
     waitsFor("chip 3 is marked .missing");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "0-3, chip%s/cat.csv, chip3/cat.csv.missing",
+    "0-3, %s/cat.csv, 3/cat.csv.missing",
+    "0-3, chip%s/cat.csv, chip3.missing",
+    "0-3, %s.csv, chip3.missing",
+    "any, %s/cat.csv, 3/cat.csv.missing",
+    "any, sources.csv, chip3.missing"
+  })
+  void aMarkedChipGivesNoLimitsWhateverItsWriterLeft(String chips, String name, String mark)
+      throws Exception {
+    watch(chips);
+    write(inbox, "e1/" + name.formatted(3), table(1));
+    for (int chip = 0; chip < 3; chip++) {
+      write(
+          inbox,
+          "e1/" + name.formatted(chip),
+          name.contains("%") ? table(1, chip) : table(1, 0, 1, 2));
+    }
+    write(inbox, "e1/" + mark, "");
+    sealEntry("e1/coverage.csv", ALL_COVERED);
+    assertThat(rig.settle()).as(rig.output()).containsExactly(1);
+    assertThat(rig.saved.get(1L).coverage().chips())
+        .map(Coverage.Chip::chip)
+        .containsExactly(0, 1, 2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "%s, 4, false",
+    "%s, streaks, false",
+    "S1%s, streaks, false",
+    "S1%s, S14, true",
+    "%s, 4, true"
+  })
+  void anotherEmptyTableStandsForNoListedChip(String name, String other, boolean hasAPast)
+      throws Exception {
+    watch("0-3");
+    int last = hasAPast ? 2 : 1;
+    for (int id = 1; id <= last; id++) {
+      for (int chip = 0; chip < (id == last ? 3 : 4); chip++) {
+        write(inbox, "e%s/%s.csv".formatted(id, name.formatted(chip)), table(id, chip));
+      }
+      sealEntry("e%s/%s.csv".formatted(id, other), table(id));
+    }
+    assertThat(rig.settle()).hasSize(last - 1);
+    assertThat(lastHold()).contains("such as chip 3");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"raft%s/%s", "R0%s/S0%3$s", "raft%s/%4$c"})
+  void chipsThatSealThemselvesMayLieInTheirRaftsFolders(String name) throws Exception {
+    watch("0-3");
+    for (int chip : List.of(0, 2, 1, 3)) {
+      assertThat(rig.settle()).isEmpty();
+      writeSealed(
+          inbox,
+          "e1/" + name.formatted(chip / 2, chip, chip % 2, 'a' + chip) + ".csv",
+          table(1, chip));
+    }
+    assertThat(rig.settle()).as(rig.output()).containsExactly(1);
   }
 
   @ParameterizedTest
