@@ -18,6 +18,6 @@ A leader of 4.0.0 makes the opposite mistake, and stores a gap in what 4.1.0 wro
 | Excuse every alert that meets such a value | `log10(nHistory)` meets one in each object's first alert |
 | Keep the old reading for the topic's later alerts | A topic would differ from the stream with the same filter |
 
-**Cost.** About 80 lines that describe an earlier release, and one more number in a position. If the brokers lose that span, it is sent again by today's reading.
+**Cost.** About 80 lines that describe an earlier release, and one more number in a position.
 
 **Tests.** `EarlierReadingTest`. In `PastTest`: `anAlertThatOnlyThisReleaseSelectsIsNoGapInWhatRelease4Wrote`, `inThisReleasesRecordsSuchAnAlertIsOwedUnlessANodeOfRelease4HadAPart` and `aGapThatRelease4NotedInAFilteredTopicIsJudgedAgain`.

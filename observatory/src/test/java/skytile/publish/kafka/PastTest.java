@@ -134,6 +134,36 @@ class PastTest extends OneBroker {
   }
 
   @Test
+  void aFilterThatIsChangedDuringAResendAppliesOnlyAfterIt() throws Exception {
+    try (TestWriter writer = begin("resent: snr >= 2")) {
+      writer.streamThrough(2);
+    }
+    broker.restartWith("resent", 0);
+    try (TestWriter next = ofSurvey(TestWriter.believing(settings("resent: snr >= 2"))).begin()) {
+      next.streamThrough(1);
+    }
+
+    try (TestWriter changed = begin("resent: snr >= 3")) {
+      changed.streamThrough(3);
+    }
+    assertHolds("resent", 12L, 13L, 22L, 23L, 33L);
+  }
+
+  @Test
+  void whatRelease4WroteIsSentAgainByItsReading() throws Exception {
+    String setting = "inherited: snr >= 2";
+    store(Release.R4_0, "inherited", writeWithout22(setting, 3));
+    begin(setting).close();
+    broker.restartWith("inherited", 0);
+
+    try (TestWriter next = ofSurvey(TestWriter.believing(settings(setting))).begin()) {
+      next.selectedEarlier = without(22).and(without(42));
+      next.streamThrough(4);
+    }
+    assertHolds("inherited", 12L, 13L, 23L, 32L, 33L, 42L, 43L);
+  }
+
+  @Test
   void aGapInTheExposureInWhichTheFilterChangesIsSeen() throws Exception {
     try (TestWriter writer = begin("within: snr >= 1")) {
       send(writer, 11);

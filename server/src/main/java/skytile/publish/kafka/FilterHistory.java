@@ -29,8 +29,14 @@ record FilterHistory(List<Era> eras) {
    *
    * @param isKnown false in a mixed era, and before the first, whose condition then stands in
    * @param end empty in the last era
+   * @param isInherited an earlier release wrote it
    */
-  record Stretch(String condition, boolean isKnown, Optional<Place> end) {}
+  record Stretch(String condition, boolean isKnown, Optional<Place> end, boolean isInherited) {
+    Stretch inheritedUpTo(Place place) {
+      return new Stretch(
+          condition, isKnown, Optional.of(end.filter(place::isPast).orElse(place)), true);
+    }
+  }
 
   static FilterHistory from(long exposureId, String condition) {
     return new FilterHistory(
@@ -72,7 +78,8 @@ record FilterHistory(List<Era> eras) {
     return new Stretch(
         eras.get(Math.max(0, begun - 1)).condition(),
         begun > 0 && !eras.get(begun - 1).isMixed(),
-        eras.stream().skip(begun).findFirst().map(Era::start));
+        eras.stream().skip(begun).findFirst().map(Era::start),
+        false);
   }
 
   private static int characters(List<Era> eras) {

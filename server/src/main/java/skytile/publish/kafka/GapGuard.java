@@ -10,6 +10,7 @@ import org.apache.kafka.clients.ClientRequest;
 import org.apache.kafka.clients.ClientResponse;
 import org.apache.kafka.clients.KafkaClient;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractResponse;
@@ -30,6 +31,8 @@ import org.apache.kafka.common.requests.ProduceResponse;
  * the writer, and a check that fails for any other reason repeats nothing.
  */
 final class GapGuard {
+  private static final short LAST_FETCH_BY_NAME = 12;
+
   private final KafkaClient network;
   private final KnownEnds ends;
 
@@ -94,7 +97,7 @@ final class GapGuard {
       ClientRequest write, Map<TopicPartition, PartitionData> at, long now) {
     return network.newClientRequest(
         write.destination(),
-        FetchRequest.Builder.forConsumer(ApiKeys.FETCH.latestVersion(), 0, 0, at),
+        fetch(at),
         now,
         true,
         write.requestTimeoutMs(),
@@ -103,6 +106,13 @@ final class GapGuard {
             giveBack(write, answer.receivedTimeMs());
           }
         });
+  }
+
+  /** Brokers that speak an old protocol among themselves give their topics no ids. */
+  static FetchRequest.Builder fetch(Map<TopicPartition, PartitionData> at) {
+    boolean hasIds = at.values().stream().noneMatch(end -> end.topicId.equals(Uuid.ZERO_UUID));
+    short version = hasIds ? ApiKeys.FETCH.latestVersion() : LAST_FETCH_BY_NAME;
+    return FetchRequest.Builder.forConsumer(version, 0, 0, at);
   }
 
   /** A broker that throttles its client answers for no partition. */

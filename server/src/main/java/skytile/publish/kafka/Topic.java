@@ -103,7 +103,14 @@ public record Topic(String name, Optional<String> condition) {
     }
   }
 
-  /** The same, less any alerts that it did not select under releases up to 4.0. */
+  /** The same as releases up to 4.0 read it. Only today's reading can be run by the replicas. */
+  Optional<Filter> earlierFilter(List<Column> declared) {
+    Optional<Filter> present = filter(declared);
+    Optional<Filter> earlier = condition.map(text -> Where.parseAsEarlier(text, declared));
+    return earlier.equals(present) ? present : earlier;
+  }
+
+  /** Its filter, less any alerts that it did not select under releases up to 4.0. */
   Optional<Filter> filterOfEveryRelease(List<Column> declared) {
     return filter(declared)
         .map(present -> present.and(Where.parseAsEarlier(condition.orElseThrow(), declared)));

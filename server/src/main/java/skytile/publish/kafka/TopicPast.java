@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.function.BinaryOperator;
+import java.util.stream.Stream;
 
 /** Works out, at a take-over, what a topic was owed when, and which of that is still to check. */
 record TopicPast(KafkaSettings settings, SurveyView survey, Topic topic) {
@@ -52,7 +53,10 @@ record TopicPast(KafkaSettings settings, SurveyView survey, Topic topic) {
    */
   TopicPosition continued(TopicPosition position, TopicPosition last, Collection<HeldAlert> lasts)
       throws ExecutionException, InterruptedException {
-    TopicPosition next = position;
+    TopicPosition next = position.havingReached(last.furthest());
+    if (last.isPast(position)) {
+      next = next.havingReached(Place.of(last, survey));
+    }
     Unchecked rest = position.unchecked();
     List<Long> passed = PartitionEnd.offsets(Objects.requireNonNull(position.ends()));
     if (rest != null && PartitionEnd.isAnyShort(rest.offsets(), passed)) {
@@ -62,8 +66,7 @@ record TopicPast(KafkaSettings settings, SurveyView survey, Topic topic) {
       return next;
     }
     Place start =
-        lasts.stream()
-            .map(HeldAlert::after)
+        Stream.concat(lasts.stream().map(HeldAlert::after), Stream.ofNullable(next.furthest()))
             .reduce(Place.of(last, survey), BinaryOperator.maxBy(Place.ORDER));
     FilterHistory filters = Objects.requireNonNull(next.filters());
     TopicPosition refused = position.isHeld() ? position : last;
@@ -101,9 +104,12 @@ record TopicPast(KafkaSettings settings, SurveyView survey, Topic topic) {
     long through =
         hasChanged ? sent : isGuess ? reached : Math.max(position.exposureId(), began - 1);
     long knownFrom = hasChanged || isGuess ? through + 1 : began;
+    long complete = last.map(TopicPosition::completeThrough).orElse(0L);
     return excused(
         position
             .withEarlierThrough(sent)
+            .withInheritedThrough(topic.condition().isPresent() ? complete : 0)
+            .havingReached(Place.afterExposure(complete))
             .withFilters(FilterHistory.from(knownFrom, condition()))
             .withUnchecked(new Unchecked(from, through, condition(), zeros(position), 0)));
   }

@@ -33,6 +33,9 @@ import skytile.publish.stream.Selection;
  * @param isHeld the brokers have refused its next alert
  * @param earlierThrough up to this exposure, a node of release 4.0 or earlier may have run its
  *     filter. Those select a few alerts less
+ * @param inheritedThrough up to this exposure only such nodes did, so their reading chose its
+ *     alerts
+ * @param furthest where it had come before a loss took it back; or null
  */
 record TopicPosition(
     UUID cluster,
@@ -51,7 +54,9 @@ record TopicPosition(
     @Nullable FilterHistory filters,
     @Nullable Unchecked unchecked,
     boolean isHeld,
-    long earlierThrough) {
+    long earlierThrough,
+    long inheritedThrough,
+    @Nullable Place furthest) {
   TopicPosition {
     Objects.requireNonNull(cluster);
     Objects.requireNonNull(topicId);
@@ -76,7 +81,9 @@ record TopicPosition(
         null,
         null,
         false,
-        0);
+        0,
+        0,
+        null);
   }
 
   TopicPosition completed(long exposureId) {
@@ -165,12 +172,27 @@ record TopicPosition(
     next.filters = other.filters;
     next.unchecked = other.unchecked;
     next.earlierThrough = other.earlierThrough;
+    next.inheritedThrough = other.inheritedThrough;
     return next.position();
   }
 
   TopicPosition withEarlierThrough(long exposureId) {
     Draft next = new Draft();
     next.earlierThrough = Math.max(earlierThrough, exposureId);
+    return next.position();
+  }
+
+  TopicPosition withInheritedThrough(long exposureId) {
+    Draft next = new Draft();
+    next.inheritedThrough = exposureId;
+    return next.position();
+  }
+
+  TopicPosition havingReached(@Nullable Place place) {
+    Draft next = new Draft();
+    if (place != null && (furthest == null || place.isPast(furthest))) {
+      next.furthest = place;
+    }
     return next.position();
   }
 
@@ -203,6 +225,8 @@ record TopicPosition(
     @Nullable Unchecked unchecked = unchecked();
     boolean isHeld = isHeld();
     long earlierThrough = earlierThrough();
+    long inheritedThrough = inheritedThrough();
+    @Nullable Place furthest = furthest();
 
     TopicPosition position() {
       return new TopicPosition(
@@ -222,7 +246,9 @@ record TopicPosition(
           filters,
           unchecked,
           isHeld,
-          earlierThrough);
+          earlierThrough,
+          inheritedThrough,
+          furthest);
     }
   }
 

@@ -91,7 +91,8 @@ final class TopicStreams implements AutoCloseable {
     String name = topic.name();
     Optional<Filter> filter;
     try {
-      filter = (writer.writes(name) ? writer.asAtPosition(name) : topic).filter(declared);
+      Topic now = writer.writes(name) ? writer.asAtPosition(name) : topic;
+      filter = writer.isInInheritedPart(name) ? now.earlierFilter(declared) : now.filter(declared);
     } catch (BadInput mistake) {
       unusable.add(name);
       health.lacksFilter(name, mistake);

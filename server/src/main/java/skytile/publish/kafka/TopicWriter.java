@@ -177,6 +177,11 @@ final class TopicWriter implements AutoCloseable {
     return Topic.of(topic, stretch(topic).condition());
   }
 
+  /** Whether that filter is to be read as release 4.0 did. */
+  boolean isInInheritedPart(String topic) {
+    return writes(topic) && stretch(topic).isInherited();
+  }
+
   /** Where the stream that it needs is to start. */
   Selection.Bounds beginStream(String topic) {
     streamless.remove(topic);
@@ -376,7 +381,9 @@ final class TopicWriter implements AutoCloseable {
   }
 
   private void enterStretch(String topic, TopicPosition position, Place place) {
-    stretches.put(topic, Objects.requireNonNull(position.filters()).at(place));
+    FilterHistory.Stretch rest = Objects.requireNonNull(position.filters()).at(place);
+    Place upgrade = Place.afterExposure(position.inheritedThrough());
+    stretches.put(topic, upgrade.isPast(place) ? rest.inheritedUpTo(upgrade) : rest);
     streamless.add(topic);
   }
 

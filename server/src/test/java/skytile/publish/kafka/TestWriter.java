@@ -22,6 +22,7 @@ import org.apache.avro.io.BinaryData;
 import skytile.alert.Recipe;
 import skytile.exposure.HistoryDigest;
 import skytile.exposure.Ids;
+import skytile.world.SimulatedDisk;
 import skytile.world.Unavailable;
 
 /** A real {@link TopicWriter} of one topic, for a made-up survey whose node thinks it leads. */
@@ -182,7 +183,12 @@ final class TestWriter implements SurveyView, AutoCloseable {
       var _ = writer.beginStream(topic);
       Place start = Place.of(position(), this);
       List<Place> stream = new ArrayList<>();
-      stream(writer.asAtPosition(topic), start.completeThrough() + 1, exposureId, stream::add);
+      Topic by = writer.asAtPosition(topic);
+      if (writer.isInInheritedPart(topic)) {
+        replay(by, start.completeThrough() + 1, exposureId, stream::add);
+      } else {
+        stream(by, start.completeThrough() + 1, exposureId, stream::add);
+      }
       for (Place next : stream) {
         if (!next.isPast(start) || writer.needsStream(topic)) {
           continue;
@@ -291,7 +297,10 @@ final class TestWriter implements SurveyView, AutoCloseable {
 
   @Override
   public void offerCopy(TopicPosition position) {
-    copies.merge(position.topicId(), position, (own, other) -> own.isPast(other) ? own : other);
+    PositionCopies kept = new PositionCopies(new SimulatedDisk(0));
+    copies.values().forEach(kept::keep);
+    kept.hear(position);
+    copies.putAll(kept.byTopicId());
   }
 
   @Override
