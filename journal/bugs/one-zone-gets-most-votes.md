@@ -1,6 +1,6 @@
 # one-zone-gets-most-votes
 
-**Open.** **Found by** an independent test of placement. With the zones a, b, c, c, c, all five nodes vote, and the loss of zone c stops the log while every shard has two of its three replicas.
+**Open where the layout exists already, or follows from deaths.** **Found by** an independent test of placement. With the zones a, b, c, c, c, all five nodes vote, and the loss of zone c stops the log while every shard has two of its three replicas.
 
 We had called this a limit that costs only time. A second reader saw that it can cost data: the three nodes of c are a majority by themselves. On real nodes, with a and b killed, an upload got 201. It was then on one site's disks alone.
 
@@ -20,8 +20,12 @@ The second and third contradict each other. The second reader looked for a fix:
 | Acknowledge only once a second zone has the file and the entry | It ends the loss, and not the wait |
 | Refuse the layout in `plan`, `add-node` and `remove-node` | It keeps every promise for new clusters. It does nothing for those that exist, and must let a dead node be removed |
 
-The last two are to be tried together. Neither is built.
+**Fix.** The layout is refused when a cluster is made, and on the leader at each change of members. That gives up neither promise, where three voters would give up the third. Four voters would put every entry in two zones, but then two nodes of c stop the log while every shard has its majority.
+A dead node's removal is refused too, since the votes would move just the same. Adding a node or removing one of the large zone always opens the way.
 
-**Meanwhile** `problems` names such a zone, so `status` exits 3. One more node in another zone ends it.
+**Cost.** Nodes must be added and removed in an order that keeps the zones even.
 
-**Tests.** `UnevenZonesEndToEndTest` is expected to fail. `ResizingTest.aZoneWhoseLossWouldStopOnlyTheLogIsAProblem` has the warning.
+**What stays.** A cluster that has the layout already must run, so it still acknowledges within one zone. So does one of 2, 2 and 3 nodes once the votes of a dead node in each small zone have moved. `problems` names the zone, and `status` exits 3. One more node in another zone ends it.
+Waiting for a second zone's copy before acknowledging is not built: orders, repeats and publishing would all have to wait for it too.
+
+**Tests.** `PlacementTest`, `ResizingTest` and `UnevenZonesEndToEndTest` have the refusals. The last also has the expected failure. `ResizingTest.aZoneWhoseLossWouldStopOnlyTheLogIsAProblem` has the warning.

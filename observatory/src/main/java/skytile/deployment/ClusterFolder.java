@@ -20,6 +20,7 @@ import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 import skytile.cluster.Charter;
 import skytile.cluster.Member;
+import skytile.cluster.Placement;
 import skytile.cluster.security.Authority;
 import skytile.cluster.security.PrivateFiles;
 import skytile.cluster.security.Tokens;
@@ -88,6 +89,10 @@ public record ClusterFolder(Path dir) {
     // Written out, so that another version's defaults cannot change them.
     Settings first = new Settings(settingsFile(0), values);
     Charter charter = first.charter();
+    Optional<String> objection = Placement.objection(first.founders(), charter);
+    if (objection.isPresent()) {
+      throw new BadInput(objection.get());
+    }
     values.put(Setting.TILE_ORDER.key(), String.valueOf(charter.tileOrder()));
     values.put(Setting.MATCH_RADIUS_ARCSEC.key(), String.valueOf(charter.matchRadiusArcsec()));
     values.put(Setting.SHARDS.key(), String.valueOf(charter.shards()));

@@ -11,10 +11,12 @@ import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 import skytile.client.Client;
 import skytile.client.Endpoints;
+import skytile.deployment.ClusterFolder;
 import skytile.deployment.LocalCluster;
 import skytile.deployment.LocalProcess;
 import skytile.deployment.LocalSetup;
 import skytile.node.settings.Setting;
+import skytile.node.settings.Settings;
 
 /** Real node processes on free ports, and the faults that a test can deal them. */
 public final class TestCluster implements AutoCloseable {
@@ -34,6 +36,18 @@ public final class TestCluster implements AutoCloseable {
     TestCluster created = create(dir, nodes, settings);
     created.local().start();
     return created;
+  }
+
+  /** Five nodes in the zones a, b, c, c and c, as release 4.0 would lay them out. */
+  public static TestCluster startInUnevenZones(Path dir, Map<String, String> settings)
+      throws IOException, InterruptedException {
+    create(dir, 5, settings).close();
+    for (Settings node : new ClusterFolder(dir).nodes()) {
+      node.with(Map.of(Setting.ZONES.key(), "a,b,c,c,c")).write();
+    }
+    TestCluster uneven = open(dir);
+    uneven.local().start();
+    return uneven;
   }
 
   /** Founds a cluster, and starts nothing. */

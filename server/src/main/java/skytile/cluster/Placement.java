@@ -78,6 +78,28 @@ public final class Placement {
     return voters.stream().sorted().toList();
   }
 
+  /**
+   * Why these members should not be a cluster, if one of three or more zones would get most votes.
+   * The others would hold most of each shard's replicas, and could neither go on without it nor be
+   * sure to have what it acknowledged.
+   */
+  public static Optional<String> objection(List<Member> members, Charter charter) {
+    Placement placement = new Placement(members.stream().filter(Member::holdsTiles).toList());
+    if (placement.holders.stream().map(Member::place).distinct().count() < 3) {
+      return Optional.empty();
+    }
+    List<Integer> voters = placement.voters(List.of(), charter.replicas(), _ -> true);
+    return voters.stream()
+        .filter(node -> 2 * placement.crowding(node, voters) > voters.size())
+        .findFirst()
+        .map(
+            node ->
+                ("zone %s would have %s of the %s votes, so its loss would stop the cluster, and"
+                     + " could lose exposures. Give the other zones more nodes, or that one fewer")
+                    .formatted(
+                        placement.zoneOf(node), placement.crowding(node, voters), voters.size()));
+  }
+
   /** Each shard's replicas, the preferred one first. */
   public List<List<Integer>> replicas(
       Charter charter, List<Integer> voters, List<List<Integer>> current) {

@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import skytile.cluster.ClusterMap;
 import skytile.cluster.Member;
 import skytile.cluster.Peers;
+import skytile.cluster.Placement;
 import skytile.cluster.Replication;
 import skytile.save.access.LeaderRequests;
 import skytile.save.ledger.Command;
@@ -65,6 +66,14 @@ public final class Membership {
     }
   }
 
+  /** A cluster that release 4.0 or earlier laid out unevenly may need several steps to mend. */
+  private static void requireSpreadVotes(ClusterMap map, List<Member> members) {
+    Optional<String> objection = Placement.objection(members, map.charter());
+    if (objection.isPresent() && Placement.objection(map.members(), map.charter()).isEmpty()) {
+      throw new BadInput(objection.get());
+    }
+  }
+
   /** The map does not tell all: the log's voters follow it later, and a load may not match it. */
   private List<Member> without(ClusterMap map, int node) {
     if (map.voters().contains(node) || !map.shardsOf(node).isEmpty()) {
@@ -88,6 +97,7 @@ public final class Membership {
           ClusterMap map = map();
           List<Member> members = edit.apply(map);
           requireEnoughHolders(map, members);
+          requireSpreadVotes(map, members);
           return stateMachine
               .record(new Command.Remap(map.withMembers(members)))
               .thenCompose(

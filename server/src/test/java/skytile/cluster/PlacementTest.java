@@ -3,8 +3,11 @@ package skytile.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.IntSummaryStatistics;
 import java.util.List;
+import java.util.Random;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -41,6 +44,40 @@ class PlacementTest {
   }
 
   /** With three voters, two lost disks could lose an exposure. The zone's loss only delays them. */
+  @Test
+  void justThoseLayoutsOfThreeZonesAreRefusedInWhichOneHasMostVotes() {
+    Random random = new Random(1);
+    int refused = 0;
+    for (int layout = 0; layout < 500; layout++) {
+      List<Member> members =
+          IntStream.range(0, random.nextInt(1, 10))
+              .mapToObj(
+                  id ->
+                      new Member(
+                          id,
+                          "host" + id,
+                          7400,
+                          List.of("", "a", "b", "c", "c", "c").get(random.nextInt(6)),
+                          id == 0 || random.nextInt(8) > 0))
+              .toList();
+      List<String> places = members.stream().filter(Member::holdsTiles).map(Member::place).toList();
+      Charter charter = new Charter(10, 2, 16, Math.min(3, places.size()));
+      List<String> votes =
+          Placement.found(charter, members).voters().stream()
+              .map(id -> members.get(id).place())
+              .toList();
+      boolean oneHasMost =
+          votes.stream().anyMatch(it -> 2 * Collections.frequency(votes, it) > votes.size());
+      boolean isRefused = Placement.objection(members, charter).isPresent();
+
+      assertThat(isRefused)
+          .as("%s", places)
+          .isEqualTo(oneHasMost && Set.copyOf(places).size() >= 3);
+      refused += isRefused ? 1 : 0;
+    }
+    assertThat(refused).isBetween(20, 200);
+  }
+
   @Test
   void unevenZonesKeepFiveVotersThoughOneZoneThenHasThree() {
     List<Member> members =

@@ -3,7 +3,9 @@ package skytile.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import org.apache.commons.lang3.reflect.FieldUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -13,6 +15,8 @@ import skytile.exposure.Exposure;
 import skytile.save.access.ClusterStatus;
 import skytile.save.files.FileSettings;
 import skytile.save.ledger.Admission;
+import skytile.save.ledger.Command;
+import skytile.save.ledger.LedgerStateMachine;
 import skytile.simulation.Site.Machine;
 import skytile.world.BadInput;
 import skytile.world.SimulatedDisk;
@@ -203,9 +207,30 @@ class ResizingTest {
   }
 
   @Test
-  void aZoneWhoseLossWouldStopOnlyTheLogIsAProblem() {
+  void noNodeJoinsOrLeavesIfOneOfThreeZonesWouldThenHaveMostVotes() {
     try (Drill drill = new Drill(5, 6, 10, it -> it.first.charter().replicas() == 3)) {
-      rezone(drill, "a", "b", "c", "c", "c");
+      rezone(drill, "a", "b", "c", "c", "b", "c");
+      assertThat(drain(drill, 4)).asString().contains("zone c would have 3 of the 5 votes");
+
+      assertThat(drain(drill, 5)).isEqualTo(true);
+      assertThat(drain(drill, 4)).isEqualTo(true);
+      Member third = new Member(5, "5", 7400, "c", true);
+      assertThat(drill.ask(node -> node.ledger().putMember(third))).isInstanceOf(BadInput.class);
+      assertThat(drill.map().holders()).isEqualTo(4);
+    }
+  }
+
+  @Test
+  void aZoneWhoseLossWouldStopOnlyTheLogIsAProblem() throws IllegalAccessException {
+    try (Drill drill = new Drill(5, 6, 10, it -> it.first.charter().replicas() == 3)) {
+      rezone(drill, "a", "b", "c", "c", "b");
+      // As release 4.0 would have let an operator do.
+      List<Member> uneven = new ArrayList<>(drill.map().members());
+      uneven.set(4, new Member(4, "4", 7400, "c", true));
+      Object leader = drill.site.machines.get(drill.site.log.leader().orElseThrow()).services;
+      var log = (LedgerStateMachine) FieldUtils.readField(leader, "stateMachine", true);
+      var _ = log.record(new Command.Remap(drill.map().withMembers(uneven)));
+      drill.rest(20);
       assertThat(drill.status().problems())
           .singleElement()
           .asString()

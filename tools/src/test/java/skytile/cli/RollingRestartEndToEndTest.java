@@ -28,8 +28,7 @@ class RollingRestartEndToEndTest {
   void itWaitsForANodeThatIsDownButNotForAdvice() throws Exception {
     String section =
         Files.readString(Path.of("docs/operators/runbook.md")).split("## Rolling restart", -1)[1];
-    Map<String, String> uneven = Map.of("zones", "a,b,c,c,c", "memory-mib", "1024");
-    try (TestCluster cluster = TestCluster.start(dir, 5, uneven)) {
+    try (TestCluster cluster = TestCluster.startInUnevenZones(dir, Map.of("memory-mib", "1024"))) {
       cluster.kill(2);
       ProcessBuilder shell =
           new ProcessBuilder("bash", "-c", STAND_INS + section.split("```", -1)[1], "loop");

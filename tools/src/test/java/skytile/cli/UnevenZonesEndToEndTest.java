@@ -21,10 +21,19 @@ import skytile.world.LongRun;
 @Timeout(600)
 class UnevenZonesEndToEndTest {
   @Test
+  void suchAClusterIsNotPlanned(@TempDir Path folder) {
+    CommandRun plan = CommandRun.of("cluster plan --set zones=a,b,c,c,c s0 s1 s2 s3 s4", folder);
+
+    assertThat(plan.status()).isNotZero();
+    assertThat(plan.text()).contains("zone c would have 3 of the 5 votes");
+    assertThat(folder).isEmptyDirectory();
+  }
+
+  @Test
   @KnownBug(value = "one-zone-gets-most-votes", fails = "acknowledged by one of three sites")
   void whatIsAcknowledgedOutlivesAnyOneSite(@TempDir Path folder) throws Exception {
-    Map<String, String> uneven = Map.of("zones", "a,b,c,c,c", "memory-mib", "512");
-    try (TestCluster cluster = TestCluster.start(folder.resolve("cluster"), 5, uneven);
+    try (TestCluster cluster =
+            TestCluster.startInUnevenZones(folder.resolve("cluster"), Map.of("memory-mib", "512"));
         Client client = cluster.client()) {
       assertThat(save(client, 1)).isInstanceOf(Outcome.Saved.class);
       cluster.kill(0);
