@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.function.IntPredicate;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import skytile.exposure.Band;
@@ -74,6 +75,18 @@ class OutwardLinkTest {
     assertThat(reader.closed).isCompleted();
     assertThat(reader.wasCut).isFalse();
     assertThat(reader.bytes.size()).isGreaterThan(60 * 4000);
+  }
+
+  @Test
+  void soDoesOneWhoseOwnMachineHasNoRoomThoughThePeersAreFar() {
+    narrow(4000, from -> from == 0, _ -> true);
+    SimulatedSocket reader = open(4000, SECOND);
+    long start = machine.life.nanoTime();
+    reader.fullNanos = () -> machine.life.nanoTime() - start;
+    site.timeline.runUntil(reader.closed::isDone, Duration.ofMinutes(5));
+
+    assertThat(reader.closed).isCompleted();
+    assertThat(reader.wasCut).isFalse();
   }
 
   /** What a node sends to some others waits in one queue. */

@@ -21,6 +21,7 @@ class SimulatedSocket implements StreamSocket, Holder {
   final CompletableFuture<Void> closed = new CompletableFuture<>();
   LongSupplier pauseNanos;
   IntSupplier roomBytes = () -> 100_000;
+  LongSupplier fullNanos = () -> 0;
   String address = "one address";
   boolean wasCut;
   int writes;
@@ -76,6 +77,11 @@ class SimulatedSocket implements StreamSocket, Holder {
   @Override
   public void end() {
     closed.complete(null);
+  }
+
+  @Override
+  public long fullWindowNanos() {
+    return fullNanos.getAsLong();
   }
 
   @Override

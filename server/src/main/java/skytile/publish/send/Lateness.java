@@ -33,6 +33,10 @@ final class Lateness {
     long lastSentBytes;
     long rate;
     long lastReaderNanos;
+    long lastFullNanos;
+
+    /** For how much of each period its reader has lately had no room. */
+    long fullNanos;
 
     /** The part of the lag that the reader may have caused. */
     long excusedNanos;
@@ -54,6 +58,12 @@ final class Lateness {
       long sentBytes = outbox.sentBytes();
       rate += (sentBytes - lastSentBytes - rate) / RATE_PERIODS;
       lastSentBytes = sentBytes;
+      if (excusedNanos > 0) {
+        long allFullNanos = socket.fullWindowNanos();
+        fullNanos +=
+            (Math.min(allFullNanos - lastFullNanos, PERIOD.toNanos()) - fullNanos) / RATE_PERIODS;
+        lastFullNanos = allFullNanos;
+      }
       // One that is behind is served last, so it counts only if the node made it fall behind.
       counts = stream.isLive() || (counts && excusedNanos <= lagNanos / 2);
       return counts ? lagNanos - excusedNanos : 0;
@@ -123,6 +133,7 @@ final class Lateness {
   private static List<OutwardLink.Starved> starved(List<Watched> all) {
     return all.stream()
         .filter(it -> it.excusedNanos >= STARVED_NANOS && !it.stream.isReplay())
+        .filter(it -> it.fullNanos < PERIOD.toNanos() / 2)
         .map(it -> new OutwardLink.Starved(it.rate, it.socket))
         .toList();
   }

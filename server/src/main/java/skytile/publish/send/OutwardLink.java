@@ -17,9 +17,9 @@ import skytile.world.Unavailable;
 /**
  * Sends away the readers that this node's own link makes late. Any thread may use it.
  *
- * <p>A full socket looks the same whoever is slow, and a slow reader must not be cut. So the node
- * offers twice such a reader's rate to two peers in turn. Only if neither takes it, while one of
- * them gets it to the other, is the fault here, and another node a cure.
+ * <p>A full path looks the same whichever end is narrow, and a slow reader must not be cut. So the
+ * node offers twice such a reader's rate to two peers in turn. Only if neither takes it, while one
+ * of them gets it to the other, is the fault here, and another node a cure.
  */
 public final class OutwardLink {
   private static final Logger LOG = LoggerFactory.getLogger(OutwardLink.class);
@@ -32,7 +32,7 @@ public final class OutwardLink {
 
   private static final int MARGIN = 2;
 
-  /** A stream that is late because its socket is full, and the bytes that it gets a second. */
+  /** A stream that is late because its path is full, and the bytes that it gets a second. */
   record Starved(long rate, StreamSocket socket) {}
 
   private final Scheduler loop;
@@ -80,6 +80,9 @@ public final class OutwardLink {
             .filter(it -> it.rate >= LEAST_RATE)
             .filter(it -> 2 * MARGIN * inATrial(it.rate) >= peersBytes)
             .toList();
+    if (held.isEmpty()) {
+      return;
+    }
     LOG.warn(
         "this node sends its peers only {} kB/s, so {} late streams are cut, to resume elsewhere",
         peersBytes / LinkTrials.TIME.toMillis(),

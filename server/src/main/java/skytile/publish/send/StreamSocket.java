@@ -22,6 +22,11 @@ public interface StreamSocket extends Executor {
   /** Is done while the reader is not being waited for. Called on its thread. */
   CompletableFuture<?> writable();
 
+  /** For how long, in all, the reader's machine has had no room. A slow path adds nothing to it. */
+  default long fullWindowNanos() {
+    return 0;
+  }
+
   /** Ends cleanly, after all that it has taken. */
   void end();
 

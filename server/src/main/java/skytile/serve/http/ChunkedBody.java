@@ -256,6 +256,11 @@ public final class ChunkedBody implements StreamConnection, StreamSocket {
 
   /** Closes without the last chunk, so that the client sees a cut. Queued writes are dropped. */
   @Override
+  public long fullWindowNanos() {
+    return Sockets.fullWindowNanos(socket.channel());
+  }
+
+  @Override
   public void abort() {
     caller.evict();
   }

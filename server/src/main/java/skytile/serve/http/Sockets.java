@@ -37,8 +37,11 @@ public final class Sockets {
   /** Where {@code tcpi_bytes_acked} lies in Linux's {@code tcp_info}. */
   private static final int BYTES_ACKED_AT = 120;
 
+  /** And {@code tcpi_rwnd_limited}. */
+  private static final int WINDOW_MICROS_AT = 176;
+
   private static final RawUnixChannelOption INFO =
-      new RawUnixChannelOption("TCP_INFO", IPPROTO_TCP, TCP_INFO, BYTES_ACKED_AT + Long.BYTES);
+      new RawUnixChannelOption("TCP_INFO", IPPROTO_TCP, TCP_INFO, WINDOW_MICROS_AT + Long.BYTES);
 
   private Sockets() {}
 
@@ -52,9 +55,18 @@ public final class Sockets {
 
   /** How many bytes the other end has acknowledged; 0 if the system does not say. */
   static long acknowledgedBytes(Channel socket) {
+    return info(socket, BYTES_ACKED_AT);
+  }
+
+  /** For how long the other end's window has been full; 0 if the system does not say. */
+  static long fullWindowNanos(Channel socket) {
+    return 1000 * info(socket, WINDOW_MICROS_AT);
+  }
+
+  private static long info(Channel socket, int offset) {
     try {
       ByteBuffer info = socket.config().getOption(INFO);
-      return info == null ? 0 : info.order(ByteOrder.nativeOrder()).getLong(BYTES_ACKED_AT);
+      return info == null ? 0 : info.order(ByteOrder.nativeOrder()).getLong(offset);
     } catch (ChannelException closed) {
       return 0;
     }
