@@ -27,4 +27,4 @@ Three real nodes took an exposure of 20,000 rows every 6 s, whose alerts had 15 
 **What stays.** The fault may lie on a path that peers do not use, the node may have under two peers, as a mirror has, or the link may still give a peer 8 MB/s.
 In the first two the node sees just what a sound node with a reader on a narrow line sees, and must not cut. We looked again, and found no way to tell them apart.
 
-**Tests.** `OutwardLinkTest`. For a node with no peers, `CrowdedStreamsTest.aNodeWhoseWritesAllCrawlSendsItsReadersAwayWithinTheMinute` is still expected to fail.
+**Tests.** `OwnLinkTest`. For a node with no peers, `CrowdedStreamsTest.aNodeWhoseWritesAllCrawlSendsItsReadersAwayWithinTheMinute` is still expected to fail.

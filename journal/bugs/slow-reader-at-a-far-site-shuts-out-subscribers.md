@@ -9,4 +9,4 @@ A node had 20 Mbit/s to its peers, and a wide link to its subscribers. One of th
 
 **What stays.** At such a site, a reader whose own line is about as narrow as the site's link is still moved.
 
-**Test.** `OutwardLinkTest.soDoesOneWhoseOwnMachineHasNoRoomThoughThePeersAreFar`.
+**Test.** `OwnLinkTest.soDoesOneWhoseOwnMachineHasNoRoomThoughThePeersAreFar`.

@@ -6,10 +6,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import skytile.world.Futures;
 import skytile.world.Scheduler;
 
-/** Finds whether this node's outward link is slower than its peers'. The control thread owns it. */
+/** Finds whether this node's link is slower than its peers'. The control thread owns it. */
 public final class LinkTrials {
   /** Long enough for a new connection between far sites to carry {@link #MOST_BYTES}. */
   public static final Duration TIME = Timeouts.ANSWER;
@@ -40,19 +41,32 @@ public final class LinkTrials {
    * to the other, it gives the most that either took. It is empty without two peers that can tell.
    */
   public CompletableFuture<Optional<Integer>> shortfall(ClusterMap map, int bytes) {
-    List<Integer> others = others(map);
-    return others.size() < 2 || !map.has(FeatureLevel.RECOVERY)
-        ? completedFuture(Optional.empty())
-        : shortfall(others.get(0), others.get(1), bytes);
+    return shortfall(map, others(map), bytes, peer -> to(peer, bytes));
   }
 
-  private CompletableFuture<Optional<Integer>> shortfall(int one, int other, int bytes) {
-    return to(one, bytes)
+  /** The same for what this node gets from two peers whose replies have lately trickled. */
+  public CompletableFuture<Optional<Integer>> inwardShortfall(ClusterMap map, int bytes) {
+    List<Integer> narrow = others(map).stream().filter(peers.health()::isNarrow).toList();
+    return shortfall(map, narrow, bytes, peer -> between(peer, peers.self(), bytes));
+  }
+
+  private CompletableFuture<Optional<Integer>> shortfall(
+      ClusterMap map,
+      List<Integer> others,
+      int bytes,
+      IntFunction<CompletableFuture<Integer>> trial) {
+    if (others.size() < 2 || !map.has(FeatureLevel.RECOVERY)) {
+      return completedFuture(Optional.empty());
+    }
+    int one = others.get(0);
+    int other = others.get(1);
+    return trial
+        .apply(one)
         .thenCompose(
             first ->
                 first >= bytes
                     ? completedFuture(first)
-                    : to(other, bytes).thenApply(second -> Math.max(first, second)))
+                    : trial.apply(other).thenApply(second -> Math.max(first, second)))
         .thenCompose(
             own ->
                 own >= bytes

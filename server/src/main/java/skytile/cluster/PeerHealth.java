@@ -158,7 +158,7 @@ public final class PeerHealth {
     probe(node, call, patience, false, isNarrow(node), onDoubt);
   }
 
-  private boolean isNarrow(int node) {
+  boolean isNarrow(int node) {
     return network.width(node) < 1;
   }
 

@@ -17,7 +17,7 @@ import skytile.publish.feed.Feed;
 import skytile.publish.feed.LastSaved;
 import skytile.publish.lookup.TileLookups;
 import skytile.publish.objects.ObjectScans;
-import skytile.publish.send.OutwardLink;
+import skytile.publish.send.OwnLink;
 import skytile.publish.send.StreamSender;
 import skytile.publish.stream.KnownWithdrawals;
 import skytile.publish.stream.SheetFiles;
@@ -119,7 +119,7 @@ public final class SurveyFollower {
         .onAdvance(new Primer(world.loop(), ledger, replicas, alerts, streams::recipeOf)::advance);
     sender =
         new StreamSender(
-            world, limits, streams.loan(), new OutwardLink(world.loop(), peers, ledger::map));
+            world, limits, streams.loan(), new OwnLink(world.loop(), peers, ledger::map));
     feed = new Feed(world, ledger, source.files(), source.lastSaved());
     var _ = pointings.listen(feed::announce);
   }

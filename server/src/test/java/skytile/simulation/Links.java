@@ -51,6 +51,9 @@ final class Links {
   /** How long any file takes to reach a voter. */
   long fileNanos;
 
+  /** Whether a node has found the replies of another to trickle. */
+  BiPredicate<Integer, Integer> findsNarrow = (_, _) -> false;
+
   /** The least time from one node to another, which is long between sites. */
   ToLongBiFunction<Integer, Integer> wayNanos = (_, _) -> 0;
 
@@ -111,6 +114,11 @@ final class Links {
               () -> send(node, life, Integer.parseInt(host), request, new CompletableFuture<>()));
         }
         return reply;
+      }
+
+      @Override
+      public double width(int other) {
+        return findsNarrow.test(node, other) ? 0.1 : 1;
       }
 
       @Override

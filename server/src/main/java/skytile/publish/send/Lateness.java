@@ -15,7 +15,7 @@ import skytile.world.Scheduler;
 /**
  * Measures, each second, how late the node itself is. That is a live stream's lag, less the time
  * for which its own reader kept it waiting. Streams that are late by that time alone go to the
- * {@link OutwardLink}. Any thread may use it.
+ * {@link OwnLink}. Any thread may use it.
  */
 final class Lateness {
   private static final Duration PERIOD = Duration.ofSeconds(1);
@@ -42,6 +42,7 @@ final class Lateness {
     long excusedNanos;
 
     boolean counts;
+    long lateNanos;
 
     Watched(OpenStream stream, boolean isRendered, Outbox outbox, StreamSocket socket) {
       this.stream = stream;
@@ -66,18 +67,19 @@ final class Lateness {
       }
       // One that is behind is served last, so it counts only if the node made it fall behind.
       counts = stream.isLive() || (counts && excusedNanos <= lagNanos / 2);
-      return counts ? lagNanos - excusedNanos : 0;
+      lateNanos = counts ? lagNanos - excusedNanos : 0;
+      return lateNanos;
     }
   }
 
   private final Scheduler loop;
   private final Executor executor;
-  private final Optional<OutwardLink> link;
+  private final Optional<OwnLink> link;
   private final Set<Watched> watched = new LinkedHashSet<>();
   private boolean isMeasuring;
   private volatile long latestNanos;
 
-  Lateness(Scheduler loop, Executor executor, Optional<OutwardLink> link) {
+  Lateness(Scheduler loop, Executor executor, Optional<OwnLink> link) {
     this.link = link;
     this.loop = loop;
     this.executor = executor;
@@ -127,14 +129,18 @@ final class Lateness {
         Math.max(
             measure(all, false).max().orElse(0),
             rendered.length == 0 ? 0 : rendered[(rendered.length - 1) / 2]));
-    link.ifPresent(it -> it.consider(starved(all)));
+    link.ifPresent(it -> it.consider(starved(all), late(all)));
   }
 
-  private static List<OutwardLink.Starved> starved(List<Watched> all) {
+  private static List<StreamSocket> late(List<Watched> all) {
+    return all.stream().filter(it -> it.lateNanos >= STARVED_NANOS).map(it -> it.socket).toList();
+  }
+
+  private static List<OwnLink.Starved> starved(List<Watched> all) {
     return all.stream()
         .filter(it -> it.excusedNanos >= STARVED_NANOS && !it.stream.isReplay())
         .filter(it -> it.fullNanos < PERIOD.toNanos() / 2)
-        .map(it -> new OutwardLink.Starved(it.rate, it.socket))
+        .map(it -> new OwnLink.Starved(it.rate, it.socket))
         .toList();
   }
 

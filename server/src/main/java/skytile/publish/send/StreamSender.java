@@ -29,9 +29,9 @@ public final class StreamSender {
   final Turns alertTurns;
   private final Turns markTurns;
   private final Turns endTurns;
-  private final Optional<OutwardLink> link;
+  private final Optional<OwnLink> link;
 
-  public StreamSender(World world, StreamLimits limits, Loan loan, OutwardLink link) {
+  public StreamSender(World world, StreamLimits limits, Loan loan, OwnLink link) {
     this(
         world,
         Math.max(LEAST_BUDGET_BYTES, limits.live().alertCacheBytes() / 16 * 5),
@@ -63,7 +63,7 @@ public final class StreamSender {
       int renders,
       int writesPerSecond,
       Loan loan,
-      Optional<OutwardLink> link) {
+      Optional<OwnLink> link) {
     this.link = link;
     clock = world.loop()::nanoTime;
     memory = new SendMemory(budgetBytes);
@@ -77,7 +77,7 @@ public final class StreamSender {
 
   /** Throws {@code Unavailable} while new streams should go to another node. */
   public void requireRoom() {
-    link.ifPresent(OutwardLink::requireRoom);
+    link.ifPresent(OwnLink::requireRoom);
   }
 
   /** Streams until the subscription ends or fails, or the connection closes. */

@@ -3,6 +3,9 @@ package skytile.publish.send;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,9 +23,11 @@ import skytile.world.Unavailable;
  * <p>A full path looks the same whichever end is narrow, and a slow reader must not be cut. So the
  * node offers twice such a reader's rate to two peers in turn. Only if neither takes it, while one
  * of them gets it to the other, is the fault here, and another node a cure.
+ *
+ * <p>Likewise inwards, if the node itself is late while its peers' replies trickle.
  */
-public final class OutwardLink {
-  private static final Logger LOG = LoggerFactory.getLogger(OutwardLink.class);
+public final class OwnLink {
+  private static final Logger LOG = LoggerFactory.getLogger(OwnLink.class);
 
   /** Between trials. It is also how long newcomers are refused, so those who are cut move on. */
   private static final Duration REST = Timeouts.LOST;
@@ -41,7 +46,7 @@ public final class OutwardLink {
   private boolean isResting;
   private volatile boolean isSlow;
 
-  public OutwardLink(Scheduler loop, Peers peers, Supplier<Optional<ClusterMap>> map) {
+  public OwnLink(Scheduler loop, Peers peers, Supplier<Optional<ClusterMap>> map) {
     this.loop = loop;
     this.map = map;
     trials = peers.linkTrials();
@@ -50,45 +55,57 @@ public final class OutwardLink {
   /** Throws {@link Unavailable} for a while after it has sent readers away. */
   void requireRoom() {
     if (isSlow) {
-      throw new Unavailable("this node's outward link is slow or full; try another");
+      throw new Unavailable("this node's link is slow or full; try another");
     }
   }
 
-  void consider(List<Starved> readers) {
+  /** The late ones are those that wait for the node itself. */
+  void consider(List<Starved> readers, List<StreamSocket> late) {
     if (readers.stream().anyMatch(it -> it.rate >= LEAST_RATE)) {
-      loop.execute(() -> beginTrial(readers));
+      long rate = readers.stream().mapToLong(Starved::rate).max().orElseThrow();
+      int bytes = (int) Math.min(MARGIN * inATrial(rate), LinkTrials.MOST_BYTES);
+      loop.execute(() -> judge(known -> trials.shortfall(known, bytes), got -> held(readers, got)));
+    } else if (!late.isEmpty()) {
+      loop.execute(
+          () -> judge(known -> trials.inwardShortfall(known, LinkTrials.MOST_BYTES), _ -> late));
     }
   }
 
-  private void beginTrial(List<Starved> readers) {
+  private void judge(
+      Function<ClusterMap, CompletableFuture<Optional<Integer>>> trial,
+      IntFunction<List<StreamSocket>> victims) {
     Optional<ClusterMap> known = map.get();
     if (isResting || known.isEmpty()) {
       return;
     }
-    isResting = true;
-    long rate = readers.stream().mapToLong(Starved::rate).max().orElseThrow();
-    int bytes = (int) Math.min(MARGIN * inATrial(rate), LinkTrials.MOST_BYTES);
-    var verdict = trials.shortfall(known.get(), bytes);
-    Futures.listen(loop, verdict, got -> got.ifPresent(it -> sendAway(readers, it)), _ -> {});
-    Futures.whenDone(verdict, () -> loop.schedule(REST, this::wake));
+    var verdict = trial.apply(known.get());
+    Futures.listen(
+        loop, verdict, got -> got.ifPresent(it -> sendAway(victims.apply(it), it)), _ -> {});
+    if (!verdict.isDone()) {
+      isResting = true;
+      Futures.whenDone(verdict, () -> loop.schedule(REST, this::wake));
+    }
   }
 
   /** A reader that takes far less than a peer did is slow by itself, and stays. */
-  private void sendAway(List<Starved> readers, int peersBytes) {
-    List<Starved> held =
-        readers.stream()
-            .filter(it -> it.rate >= LEAST_RATE)
-            .filter(it -> 2 * MARGIN * inATrial(it.rate) >= peersBytes)
-            .toList();
-    if (held.isEmpty()) {
-      return;
+  private static List<StreamSocket> held(List<Starved> readers, int peersBytes) {
+    return readers.stream()
+        .filter(it -> it.rate >= LEAST_RATE)
+        .filter(it -> 2 * MARGIN * inATrial(it.rate) >= peersBytes)
+        .map(Starved::socket)
+        .toList();
+  }
+
+  private void sendAway(List<StreamSocket> readers, int peersBytes) {
+    if (!readers.isEmpty()) {
+      LOG.warn(
+          "this node's link to its peers carries only {} kB/s, so {} late streams are cut, to"
+              + " resume elsewhere",
+          peersBytes / LinkTrials.TIME.toMillis(),
+          readers.size());
+      isSlow = true;
+      readers.forEach(StreamSocket::abort);
     }
-    LOG.warn(
-        "this node sends its peers only {} kB/s, so {} late streams are cut, to resume elsewhere",
-        peersBytes / LinkTrials.TIME.toMillis(),
-        held.size());
-    isSlow = true;
-    held.forEach(it -> it.socket.abort());
   }
 
   private void wake() {

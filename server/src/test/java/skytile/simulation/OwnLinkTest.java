@@ -12,6 +12,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import skytile.exposure.Band;
 import skytile.exposure.Exposure;
@@ -21,7 +22,7 @@ import skytile.publish.send.Framing;
 import skytile.publish.stream.Selection;
 
 /** Readers that know no rule but to resume after a cut, on the first of three nodes. */
-class OutwardLinkTest {
+class OwnLinkTest {
   private static final int ROWS = 4000;
 
   private final Site site =
@@ -56,7 +57,7 @@ class OutwardLinkTest {
     site.timeline.runUntil(starved.closed::isDone, Duration.ofSeconds(25));
 
     assertThat(starved.wasCut).isTrue();
-    assertThatThrownBy(machine.services.sender()::requireRoom).hasMessageContaining("outward link");
+    assertThatThrownBy(machine.services.sender()::requireRoom).hasMessageContaining("link is slow");
     site.timeline.rest(Duration.ofMinutes(1));
     assertThat(slow.wasCut || stopped.wasCut).isFalse();
     machine.services.sender().requireRoom();
@@ -89,6 +90,30 @@ class OutwardLinkTest {
     assertThat(reader.wasCut).isFalse();
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, false, true", "false, false, false", "true, true, false"})
+  void aNodeThatAloneGetsItsPeersRepliesSlowlySendsItsReadersAway(
+      boolean trickles, boolean allAreSlow, boolean isCut) {
+    try (Drill drill =
+        new Drill(
+            5, 0, 10, it -> it.first.charter().replicas() == 3 && it.deadAfter.toMinutes() > 1)) {
+      Site.Machine slow = drill.followers.getLast();
+      int id = slow.member.id();
+      drill.site.links.findsNarrow = (node, _) -> trickles && node == id;
+      drill.site.links.heldNanos =
+          (from, to, request) ->
+              (Links.isNamed(request, "TrialBytes") && (allAreSlow || to == id))
+                      || (Links.isNamed(request, "BuildAlerts") && from == id)
+                  ? 30 * SECOND
+                  : 0;
+      SimulatedSocket reader = open(drill.site, slow, 1 << 20, 0);
+      drill.ask(node -> node.ledger().save(Drill.allSky(1, 50), 0, false));
+      drill.rest(25);
+
+      assertThat(reader.wasCut).isEqualTo(isCut);
+    }
+  }
+
   /** What a node sends to some others waits in one queue. */
   private void narrow(int rate, IntPredicate isFrom, IntPredicate isTo) {
     site.links.heldNanos =
@@ -104,6 +129,10 @@ class OutwardLinkTest {
   }
 
   private SimulatedSocket open(int bytes, long pauseNanos) {
+    return open(site, machine, bytes, pauseNanos);
+  }
+
+  private static SimulatedSocket open(Site site, Site.Machine machine, int bytes, long pauseNanos) {
     var all =
         new Selection(Selection.Bounds.between(1, 1), StreamPart.WHOLE, Optional.empty(), true);
     var reader = new SimulatedSocket(machine.life, () -> pauseNanos);
