@@ -14,7 +14,15 @@
 | in rounds | nothing is published, and 148 are current | not watched |
 | in rounds, watched for longer | it has just published 227 more exposures | about 300 s |
 
-**What stays.** The finder's script wants it ready within 100 s, and on those cores it still fails. The last row is from a copy that waits 330 s. A node rests seven times as long as it works on public copies while exposures flow, which we take to be the limit now, but did not measure.
+**What stays.** The finder's script wants it ready within 100 s, and on those cores it still fails. The last row is from a copy that waits 330 s. A node rests seven times as long as it works on public copies while exposures flow, and that is most of what is left:
+
+| rest after a page; one run each, on four busy cores | ready after |
+| --- | --- |
+| **seven times as long** | 99 s |
+| as long | 66 s |
+| none | 33 s, at the end of its warm-up |
+
+The rest stays, since it [protects live alerts](../mirror-intake-and-first-copy.md) from copies that need no token. To try next: rest for a page's processor time, and not for its time in queues. No test shows this, since the simulation has neither the rests nor busy cores.
 
 **Cost.** A shard whose copy fails waits for the end of the round.
 
