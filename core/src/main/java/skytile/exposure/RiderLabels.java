@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -25,29 +26,57 @@ public final class RiderLabels {
    * Names a set of withdrawals.
    *
    * @param sum of the first 128 bits of each label's SHA-256, without sign or overflow
+   * @param sketch of the last 64 of those bits
    */
-  public record Bundle(int count, BigInteger sum) {
+  public record Bundle(int count, BigInteger sum, SetSketch sketch) {
     private static final Pattern LABEL =
-        Pattern.compile("withdrawals~([1-9]\\d{0,8})~([0-9a-f]{1,40})");
+        Pattern.compile("withdrawals~([1-9]\\d{0,8})~([0-9a-f]{1,40})~(" + SetSketch.TEXT + ")");
 
     static Bundle of(List<Rider> riders) {
       return new Bundle(
           riders.size(),
-          riders.stream().map(Bundle::hash).reduce(BigInteger.ZERO, BigInteger::add));
+          riders.stream().map(Bundle::hash).reduce(BigInteger.ZERO, BigInteger::add),
+          sketchOf(riders));
+    }
+
+    private static SetSketch sketchOf(List<Rider> riders) {
+      return SetSketch.of(riders.stream().mapToLong(it -> hash(it).longValue()));
     }
 
     public static Optional<Bundle> in(String label) {
       return Optional.of(LABEL.matcher(label))
           .filter(Matcher::matches)
-          .map(it -> new Bundle(Integer.parseInt(it.group(1)), new BigInteger(it.group(2), 16)));
+          .map(
+              it ->
+                  new Bundle(
+                      Integer.parseInt(it.group(1)),
+                      new BigInteger(it.group(2), 16),
+                      SetSketch.parse(it.group(3))));
     }
 
     String label() {
-      return "withdrawals~" + count + "~" + sum.toString(16);
+      return "withdrawals~" + count + "~" + sum.toString(16) + "~" + sketch.text();
     }
 
-    /** Its riders as their exposure has them, if they lie side by side here, in any order. */
+    /**
+     * Its riders as their exposure has them, if they are here in any order. Among more others than
+     * the sketch can tell, they must lie side by side.
+     */
     public Optional<List<Rider>> findAmong(List<Rider> riders) {
+      return findRun(riders).or(() -> withoutStrangers(riders).flatMap(this::findRun));
+    }
+
+    private Optional<List<Rider>> withoutStrangers(List<Rider> riders) {
+      int strangers = riders.size() - count;
+      if (strangers < 1 || strangers > SetSketch.CAPACITY) {
+        return Optional.empty();
+      }
+      LongPredicate isStranger = sketch.strangersIn(sketchOf(riders), strangers);
+      return Optional.of(
+          riders.stream().filter(it -> !isStranger.test(hash(it).longValue())).toList());
+    }
+
+    private Optional<List<Rider>> findRun(List<Rider> riders) {
       BigInteger running = BigInteger.ZERO;
       for (int end = 1; end <= riders.size(); end++) {
         running = running.add(hash(riders.get(end - 1)));

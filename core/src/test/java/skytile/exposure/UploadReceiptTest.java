@@ -79,7 +79,16 @@ class UploadReceiptTest {
             .toList();
     assertThat(RiderLabels.of(many))
         .hasSize(801)
-        .startsWith("withdrawals~200~65dec3b10d20ee725354cff3e7e21ed4c6", "withdrawal~1200");
+        .startsWith(
+            "withdrawals~200~65dec3b10d20ee725354cff3e7e21ed4c6~"
+                + "0bbebc8b0e0ec381794d01463641caf00959b4534c74d51e207198606ec6ab7d69cbcc274bec7d77"
+                + "17f61e715f354cee5c58a63610efe4134e1087a61d6e1ec77e5a6dc910f073b01ee3e82a04b2b1c1"
+                + "3680ffcf63fa05e84feafbbb104cf5d50a9aa40d37b7d7105a173604027b79596294399e6a365e0b"
+                + "315adc4233df18696a9728f362c95b1c2a9bc24c0059b5ff011ec3822f4edcf4750124cf0dac72d8"
+                + "13d8181711f8bf91347065a23a42d66f3099572a2ffa4943601e499d466cb142219f7109719f6f49"
+                + "2ab08995519ae5f50292fdd85ee060293d6888a0322f08412928bcb00dbee8aa091d8ea22c974ddb"
+                + "72dd15b057d0107b07b02b9846416301",
+            "withdrawal~1200");
   }
 
   @Test

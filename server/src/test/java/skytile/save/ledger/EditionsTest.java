@@ -169,10 +169,20 @@ class EditionsTest {
   }
 
   @Test
+  void aReceiptFindsItsOrdersAmongOthers() {
+    resendAmongLaterOrders(1);
+    resendAmongLaterOrders(64);
+  }
+
+  @Test
   @KnownBug(
       value = "regiven-withdrawals-split-a-receipts-bundle",
-      fails = "with a later order among them")
-  void aReceiptFindsItsOrdersAmongOthers() {
+      fails = "with later orders among them")
+  void aReceiptFindsItsOrdersAmongManyOthers() {
+    resendAmongLaterOrders(65);
+  }
+
+  private void resendAmongLaterOrders(int count) {
     List<Rider> orders =
         IntStream.range(0, 1200)
             .<Rider>mapToObj(
@@ -181,9 +191,15 @@ class EditionsTest {
     assertThat(saveAfterALoss(orders, Optional.empty())).isEmpty();
     Optional<UploadReceipt> receipt = UploadReceipt.of(row(2));
     assertThat(saveAfterALoss(orders, receipt)).isEmpty();
+    List<Rider> later =
+        IntStream.range(0, count)
+            .<Rider>mapToObj(it -> Rider.Withdrawal.of(sent(1), List.of(200 - it), "dew"))
+            .toList();
     List<Rider> more = new ArrayList<>(orders);
-    more.add(7, Rider.Withdrawal.of(sent(1), List.of(200), "dew"));
-    assertThat(saveAfterALoss(more, receipt)).as("with a later order among them").isEmpty();
+    more.addAll(7, later);
+    assertThat(saveAfterALoss(more, receipt)).as("with later orders among them").isEmpty();
+    assertThat(UploadReceipt.of(row(2))).isEqualTo(receipt);
+    assertThat(ledger.riders().all()).isEqualTo(later);
   }
 
   private Optional<Admission> saveAfterALoss(List<Rider> orders, Optional<UploadReceipt> receipt) {
