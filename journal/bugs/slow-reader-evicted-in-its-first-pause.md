@@ -22,4 +22,4 @@ On a real node, 100 addresses that never read kept coming back for its 64 replay
 **Cost.** A reader that once paused, and then stops for good, keeps its place for up to a minute. A client that was evicted as stalled may be refused for as long on that node. Clients are still told apart only by address, so a reader has no shelter from others at its own.
 
 **Tests.** `HttpLimitsTest.aClientThatHasReadAfterAPauseIsNotStalledInPausesLikeIt`, and the seeded `LimiterTest.aSlowReaderGetsThroughItsFirstPauseAmongClientsThatKeepComingBack`.
-The second replaces the expected failure `aClientThatReadsSteadilyIsNotStalledBeforeItsMachineFirstSaysSo`. That asked the node to know of reads that no packet had shown, and the new one asserts what the reader sees: that it stays.
+The second allows two evictions, so a second reader judged it weaker than `HttpLimitsTest.aClientThatReadsSteadilyIsNotStalledBeforeItsMachineFirstSaysSo`, which it was to replace. That one therefore stays, and is expected to fail: such a reader can still be evicted before its truce.

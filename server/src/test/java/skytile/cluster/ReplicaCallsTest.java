@@ -13,6 +13,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import skytile.world.DirectLinks;
 import skytile.world.Futures;
+import skytile.world.KnownBug;
 import skytile.world.ManualClock;
 
 /** Node 0 takes 20 s, and is the first choice for every shard. Nodes 2 and 3 are dead. */
@@ -80,6 +81,24 @@ class ReplicaCallsTest {
 
     assertThat(askedOfTheSlow).hasSize(isFirstAsked ? 1 : 0);
     assertThat(replies.isDone()).isNotEqualTo(isFirstAsked);
+  }
+
+  @Test
+  @KnownBug(value = "slow-reading-disk-delays-streams-on-sound-nodes", fails = "calls in a minute")
+  void aReplicaThatAnswersEachCallJustInTimeIsPassedOver() {
+    ReplicaCalls replicas = replicas(0, 1);
+    peers(0).handle(Read.class, read -> answer(read, 1));
+    int calls = 0;
+    var open = replicas.ask(List.of(0), Read::new);
+    for (int tenth = 0; tenth < 600; tenth++) {
+      clock.advance(Duration.ofMillis(100));
+      if (open.isDone()) {
+        calls++;
+        open = replicas.ask(List.of(0), Read::new);
+      }
+    }
+
+    assertThat(calls).as("calls in a minute").isGreaterThan(300);
   }
 
   @Test

@@ -37,6 +37,7 @@ import skytile.cluster.security.Tokens;
 import skytile.limit.Holder;
 import skytile.limit.Limiter;
 import skytile.world.BadInput;
+import skytile.world.KnownBug;
 
 @Timeout(120)
 class HttpLimitsTest {
@@ -182,6 +183,19 @@ class HttpLimitsTest {
     assertActiveFor(SHORT.multipliedBy(4), caller);
     while (caller.state() != Holder.State.STALLED) {
       Thread.sleep(5);
+    }
+  }
+
+  @Test
+  @KnownBug(
+      value = "slow-reader-evicted-in-its-first-pause",
+      fails = "expected: ACTIVE but was: STALLED")
+  void aClientThatReadsSteadilyIsNotStalledBeforeItsMachineFirstSaysSo() throws Exception {
+    RawClient client = readerOfAnEndlessWrite();
+    Caller caller = server.callers.take();
+    for (int read = 0; read < 40; read++) {
+      client.in.skipNBytes(100);
+      assertActiveFor(SHORT.dividedBy(2), caller);
     }
   }
 
