@@ -5,6 +5,9 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** Knows which exposures a node's streams have yet to send. Any thread may use it. */
 final class Stragglers {
+  /** A replay counts only within so many ids. The files hold about that many usual exposures. */
+  private static final int REPLAYS_REACH = 400;
+
   private final Set<OpenStream> streams = ConcurrentHashMap.newKeySet();
 
   /** It counts until it stops. */
@@ -13,13 +16,12 @@ final class Stragglers {
     stream.whenStopped(() -> streams.remove(stream));
   }
 
-  /** Replays do not count, since they may take days to get there. */
   boolean want(Span.Key span) {
     return streams.stream()
         .anyMatch(
             it ->
                 it.completeThrough() < Math.min(span.last(), it.start().until())
                     && span.first() <= it.start().until()
-                    && !it.isReplay());
+                    && (!it.isReplay() || span.first() - it.completeThrough() < REPLAYS_REACH));
   }
 }
