@@ -35,6 +35,7 @@ import skytile.publish.stream.Selection.Bounds;
 import skytile.publish.stream.StreamLimits;
 import skytile.publish.stream.Subscriber;
 import skytile.world.Futures;
+import skytile.world.KnownBug;
 import skytile.world.SimulatedDisk;
 
 /**
@@ -183,9 +184,35 @@ class CatchingUpTest {
     expose(20);
     double bestRows =
         last * ROWS / 2.0 * readers.stream().mapToDouble(it -> 1.0 / it.modulus).sum();
-    assertThat(readers.stream().mapToInt(it -> it.alertIds.size()).sum() / bestRows)
-        .as("share of the best rate")
-        .isGreaterThan(0.8);
+    assertThat(delivered() / bestRows).as("share of the best rate").isGreaterThan(0.8);
+  }
+
+  @Test
+  @KnownBug(value = "overload-lowers-the-rate", fails = "share of the best rate")
+  void itKeepsThatRateAlsoWhenItsFiltersTogetherTakeTwoFifths() {
+    begin(1);
+    IntStream.of(5, 7, 11, 13).forEach(modulus -> new Reader(modulus, site.machines.getFirst()));
+    historyNanos = INTERVAL.toNanos() / ROWS * 10 / 24;
+    headNanos = historyNanos;
+    expose(10);
+    double best = deliveredIn(10);
+    // Half the speed is as twice the pace.
+    historyNanos *= 2;
+    headNanos *= 2;
+    expose(10);
+    double got = 2 * deliveredIn(15) / best;
+    assertThat(got).as("share of the best rate").isGreaterThan(0.8);
+  }
+
+  /** The alerts that all readers get in an interval, as the mean of some. */
+  private double deliveredIn(int exposures) {
+    int before = delivered();
+    expose(exposures);
+    return (double) (delivered() - before) / exposures;
+  }
+
+  private int delivered() {
+    return readers.stream().mapToInt(it -> it.alertIds.size()).sum();
   }
 
   @ParameterizedTest

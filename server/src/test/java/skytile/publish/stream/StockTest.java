@@ -69,6 +69,20 @@ class StockTest {
   }
 
   @Test
+  void streamsThatTrailAndThoseThatKeepUpGetHalfEach() {
+    Stock stock = stock(100, 1);
+    for (int from = 0; from < 100; from += 10) {
+      straggle(stock, 1, IntStream.range(200 + from, 210 + from).toArray());
+    }
+    for (int from = 0; from < 100; from += 10) {
+      order(stock, IntStream.range(from, from + 10).toArray());
+    }
+    IntStream.range(0, 10).forEach(_ -> deliver(0));
+
+    assertThat(built.subList(1, 11)).filteredOn(rows -> rows.getFirst() < 200).hasSize(5);
+  }
+
+  @Test
   void aNarrowOrderPassesBroadOnesThatWait() {
     Stock stock = stock(100, 1);
     for (int from = 0; from < 200; from += 10) {
