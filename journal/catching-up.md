@@ -34,7 +34,7 @@ Each row is one run, with nodes and readers on the same six cores of a busy mach
 | unmapped pages alone; a build took two cores for its first 45 s | disconnected | 168 after that | 0.9 | the filters caught up. The whole streams stayed apart, and the rear gained 33 exposures in 120 s |
 | **unmapped pages and the rota** | frozen | 177 | 1.2 | all caught up in 90 s, and were right. The two that stayed waited 1.8 s at worst |
 | the same, also gathering live streams | disconnected | 188 | 1.0 | all caught up in 100 s, and were right. The two waited 7.0 s at worst |
-| **unmapped pages and the rota**; three nodes, and the leader is killed | frozen | 97 | 0.3 | [not while exposures came](#what-is-left). The two waited 3.2 s at worst |
+| **unmapped pages and the rota**; three nodes, and the leader is killed | frozen | 97 | 0.3 | [not while exposures came](#why-being-behind-was-still-dear). The two waited 3.2 s at worst |
 
 ## Why the cores were idle
 
@@ -79,12 +79,56 @@ a stream that may order only an eighth of the free memory holds two of five fetc
 
 The price is that a far replay takes up to three quarters from other clients' replays, where they had shared by streams. Live streams are ordered as before.
 
+## Why being behind was still dear
+
+We repeated the last row with each node pinned to two cores, and profiled the survivor that had 200 streams. Its rear gained 0.1 exposures a second. A node that keeps up needs 0.7 cores.
+We also overloaded a stare: `bench paced --detections 5000 --filtered 1200 --history hit --busiest 2500`, on one node of five cores and 2,560 MiB. There were five causes.
+
+| cause | evidence | change |
+| --- | --- | --- |
+| Heads were worked out again, for each place at which streams were | After the stare's uploads had ended, 37,000 walks a second gave 0.7 GB/s | Sheets go to disk. Then no walk gave 3.5 to 3.9 GB/s |
+| The collector | Caches filled 70% of the heap, the young generation was at its least, and collecting took 40% of the night's node | Three caches are halved while sheets are on disk. It took 0.3 to 0.5 cores, against 0.55 to 0.7 |
+| The rear missed its turns | A stream had one order waiting, and placed the next only when one was ready. The two hindmost groups went equally fast | It may have four waiting, and order further ahead. In the simulation the first cut a reconnecting crowd's building from 3.5 whole streams to 2.7 |
+| [Spare slabs](bugs/spare-slabs-stop-the-node.md) | 78 full collections | Some always stay |
+| [A screen for each filter of a crowd](bugs/returning-crowd-scans-for-each-filter.md) | Half of the query threads' time | None in a crowd |
+
+| where a laggard's heads come from | verdict |
+| --- | --- |
+| **Files, written when a sheet leaves the heap before a stream has sent it** | Chosen. Every place costs the same, and a node whose streams all keep up writes nothing |
+| More trailing owners | Not built. The foremost laggard takes the states, so the rear walks. And a night's objects do not fit |
+| A larger cache, outside the heap | Not built. A minute of 200,000 alerts a second is 3 GB |
+| Always writing them | Not built. It would also serve a crowd that was disconnected, which now has its heads worked out once more. But every node would pay |
+
+The price is that one stalled reader makes its node write about 250 bytes an alert, and halves those caches. We did not time that by itself.
+
+**The second lane was not the cause.** With heads from files it sent 2 GB/s of the stare on under a core of query threads. It stays, and [live streams that trail](bugs/lag-past-heads-is-a-trap.md) get a rota of their own in the live lane.
+Moving them to the second lane would have put them behind every stranger's look-up.
+
+### The runs with these changes
+
+Each is one run of the night above, in which all 300 streams were right. "The two" are the readers that stayed.
+
+| case | nodes and cores | outcome |
+| --- | --- | --- |
+| The crowd freezes and wakes, and then the leader is killed. The rear still missed its turns | 3x2 | Both survivors' rears gained while exposures came, at last 1.7 and 2.4 a second. All had finished 44 s after the last. The two waited 1.9 s at worst |
+| The crowd reconnects 100 to 150 exposures back, under a limit of 1,200 descriptors. Replays had no sheets on disk yet | 1x3 | The whole streams did not gain in the 90 s for which exposures still came. All had finished 129 s after the last. The two waited 1.3 s at worst |
+| A cold night. The nodes have half of their cores for two minutes, and after 50 s the leader is lost at a crowded exposure | 3x2 | Until the loss nobody waited over 1.9 s. The lag then passed a minute. Other load took the cores again 50 s after they were back, so the recovery was not timed. The two waited 32 s at worst |
+| The same, with a third of one core for the shortage's last 35 s, which held up publishing too | 3x2 | The filters caught up in about 80 s, and the node with 100 streams in 160. **On the node with 200, the whole streams stayed 115 to 145 s behind** for the 150 s that exposures still came, and finished 50 s after the last. The prompt whole stream was among them |
+
+Only 64 replays are admitted at once, so for the second row we let the readers retry a 503 without end.
+
+`CatchingUpTest` has these cases in the simulation. On 4.0.0 three of them fail, by how often the mean alert's head is worked out. The minute on half of the cores passes there too.
+
+| | 4.0.0 | now |
+| --- | --- | --- |
+| frozen | 2.6 | 1.0 |
+| reconnected | 2.7 | 1.4 |
+| one of three nodes dies; each node asks for every head | 4.6 | 3.3 |
+
 ## What is left
 
-- **A survivor with under three cores.** In the last row the cores were full. The node with 100 streams stayed 130 s behind while exposures came, and finished 55 s after the last.
-  The other had taken over the dead node's 100 too. Its rear gained only 0.3 exposures a second, and was at the 86th when we stopped, a minute after the last, so the crowd's content was not checked.
-  For its load that is two thirds of the cores that the first night had left. Try it with four cores a node. If it still fails, look first at the collector, which took a third of the first node.
-  Then look at the 16 filters that get a screen on reconnecting: each travels alone, and screenings, sheets and chunks have a rota each, but share the query threads in no order.
-- **[Live streams that trail](bugs/lag-past-heads-is-a-trap.md) drift apart again.**
-- **Not run:** the full size, a minute with half of the cores, a crowd that is over 120 exposures back when it reconnects, and [twice the load](bugs/overload-lowers-the-rate.md).
-- Streams that reconnected behind were still written by the `http-query` threads after they had caught up. We saw no harm from it.
+- **A survivor of two cores, with 200 streams and cold fields, only held its lag.** Its whole streams had gathered, but got 0.3 cores. The live filters took 0.4, and so did the collector. The full size is still to be run.
+- **[Filters run ahead of whole streams under overload](bugs/overload-lowers-the-rate.md).** Their rows are then built apart, at about twice the cost of the whole stream, which slows its catching up too.
+- **The collector** still takes up to 0.9 of three cores while a crowd's heads are worked out.
+- A narrow filter that lags past the cache has its own rows walked, if their histories are short. That was a tenth of an overloaded node.
+- Streams that reconnected behind are still written by the `http-query` threads after they have caught up. We saw no harm from it.

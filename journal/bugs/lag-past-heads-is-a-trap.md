@@ -1,18 +1,17 @@
 # lag-past-heads-is-a-trap
 
-**Open.** It costs time, and no alert. **Found by** an independent reading of [the convoys' entry](../convoys.md#what-failed).
+**Fixed. Found by** an independent reading of [the convoys' entry](../convoys.md#what-failed).
 
-**How it shows.** A stream that trails by under a minute is still live, but costs several times as much as one that keeps up. In [the crowd that catches up](../catching-up.md), 19 whole streams reached the live lane nearly together, and then spread over 30 exposures.
-The node built about 380 MB/s to send 1,100 to 1,700, where 200 had served 1,800. They still caught up, with six cores. With fewer they may stay about a minute behind.
+**How it showed.** A stream that trailed cost several times as much as one that kept up, so on full cores it could stay behind. After an overload of a stare had ended, a node sent 0.7 GB/s, a fifth of what it can.
+In a night, 19 whole streams reached the live lane nearly together, and then spread over 30 exposures.
 
-In another load, on full cores and before [the handshakes](whole-night-collapse.md) were fixed, one live stream of 1,000 cold fields fell to a quarter of the rate and 104 s behind, in `Listings.measured`. That was not followed up.
+**Cause.** Heads stayed on the heap for some seconds, and after that each history was walked again. And the live lane granted orders by bytes, so streams further apart than its cache reaches each had their alerts built.
 
-**Cause.** The live lane grants orders by bytes, and its cache holds a few exposures. Streams further apart than that each have their alerts built, from whole histories once the heads are gone.
+**Fix.** Sheets that a stream has yet to send go to disk. A live stream that trails the cache goes by a `Rota`, with only as many fetches as the second lane has. The stare's node then caught up at 3.5 to 3.9 GB/s.
+[The entry](../catching-up.md#why-being-behind-was-still-dear) has the runs and the options.
 
-**Tried.** A cursor whose next exposure was over 3 s old put its orders in the live stock's `Rota`, after those of prompt streams. In the simulation that cut what was built from 5.2 whole streams to 2.7.
-On a real node, in one run, the streams spread as before and up to 517 MB/s were built, and a prompt reader's worst wait was 7.0 s against 1.8. So it was not kept.
-We suspect that with 21 fetches at once, orders hardly wait in the stock, and the threads decide who goes first.
+**What failed first.** A rota for streams over 3 s late, with all 21 fetches, passed in the simulation. On a real node they spread as before. Orders hardly waited, so the threads decided who went first.
 
-**Next.** Give streams that trail only about as many fetches as there are cores, or keep a group in its lane until it is within the live cache's reach.
+**Cost.** Up to 4 GiB of spare disk. Streams that trail share at most eight fetches, and get half of the building while others wait. We did not time that with distant replicas.
 
-**Test.** `ConvoysTest.liveStreamsThatTrailGatherToo` is expected to fail. Passing it is not enough, as the attempt shows.
+**Tests.** `ConvoysTest.liveStreamsThatTrailGatherToo`, which was expected to fail, `CatchingUpTest`, `SheetFilesTest` and `StockTest.streamsThatTrailAndThoseThatKeepUpGetHalfEach`.

@@ -6,7 +6,7 @@
 
 **Cause.** Each search for a last limit that missed the cache mapped a page of the register, and unmapped it. That is a handshake with every thread of the JVM, one at a time, and the threads that build for streams that are behind spent nine tenths of their time there.
 
-**Fix.** Pages are read without a mapping. With [the new order of work](reconnecting-crowd-still-collapses.md), the same crowd caught up in 90 s. [The entry](../catching-up.md) has the recipe, the runs, a wrong guess, and what is left: after a node's death, a survivor with under three cores did not catch up.
+**Fix.** Pages are read without a mapping. With [the new order of work](reconnecting-crowd-still-collapses.md), the same crowd caught up in 90 s. [The entry](../catching-up.md) has the recipe, the runs, a wrong guess, and what is left.
 
 **Cost.** The kernel may read more of a cold page than is needed.
 
