@@ -4,7 +4,7 @@
 
 **Cause.** After a word such as "from", any word passed.
 
-**Fix.** Round brackets, and one last word after a comma, must be understood there too. Words of arithmetic and known other units are never excused.
+**Fix.** Round brackets, and one last word after a comma, must be understood there too. Words of arithmetic and known other units are never excused. A zero point other than 31.4 is a doubt even where no column is named.
 
 **Cost.** An aside such as `(Brown et al.)` after a column's origin is refused. So is `calibrated against the stars of Gaia (mag)`, which a test read before.
 

@@ -15,7 +15,7 @@
 
 An earlier exposure of which no file had come was overtaken if the entries had neither ids nor a counter, and was then refused. A seal that names its predecessor would end that, but the seal's form is public and has no place for one.
 
-**Fix,** as a second reader proposed. Such an entry waits unless `--gaps` is given. A number that stays the same while the time of day moves, as in `_v2`, is no counter.
+**Fix,** as a second reader proposed. Such an entry waits unless `--gaps` is given. A number that stays the same while the time of day moves, as in `_v2`, is no counter, nor is one that falls within a date and does not start again. A padded one such as `exp_00001230` now is.
 
 **Cost.** Pipelines that name files only by their times need that option. Numbers still cannot show what comes before a survey's first entry, or before the first of a night whose numbers start again.
 

@@ -12,9 +12,10 @@ Without `--chips`, a lone table waits if it had siblings in an earlier exposure.
 A folder that mixes such files with chips that are sealed one by one has no such option: the files need a `chip` column, or the folders a seal.
 
 **What stays.** Without `--chips`, a survey's first sealed half is saved, and the other half then holds the queue. Nothing tells it from the whole exposure of a smaller camera.
-The only refusal is to demand `--chips` of every watcher, while the manual of 4.0 promises that a sealed entry goes with no option.
+The only refusal is to demand `--chips` for every survey's first entry, while the manual of 4.0 promises that a sealed entry goes with no option.
+A part also passes, with false limits, if its writer names a coverage of the whole camera for it. That ground is what lets the guide's command run under clouds.
 
 **Tests.** `WholenessTest.aSealedHalfOfTheCameraWaits`, `aFileThatStatesNoChipIsHeldToTheList`, `aClearExposureIsFoundFarBackWithALogOfRelease4OrNone` and those beside them. `withNoListASurveysFirstSealedHalfWaits` is an expected failure.
 
 Tests that asserted the old rule now assert the wait, and that the file goes with `any`, with no list or after a clear one: four in `FilesTest`, two in `WatcherTest`, one in `SealTest` and two in `WholenessTest`.
-The whole files of `SealingPipeline`, `WatcherModelTest`, `OldListingTest`, `ResendingTest` and two tests of `WatchEndToEndTest` gained a `chip` column, with the same seeds and steps. The others of that class give `--chips any`.
+The whole files of `SealingPipeline`, `WatcherModelTest`, `OldListingTest`, `ResendingTest` and three tests of `WatchEndToEndTest` gained a `chip` column, with the same seeds and steps. The others of that class list only chip 0.

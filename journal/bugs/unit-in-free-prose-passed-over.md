@@ -11,7 +11,7 @@ A value, or a word such as "from" or "of", lets any names follow, until "in", "a
 
 **Options that lost.** Allowing only a value or the default unit would refuse `# sorted by RA` and `# RA and Dec from Gaia DR3`. Refusing every bare column under any comment would refuse most catalogues as people save them.
 
-**Cost.** A harmless remark in unusual words, such as `# RA drifts`, is refused, with the word and the remedy.
+**Cost.** A harmless remark in unusual words, such as `# RA drifts`, is refused, with the word and the remedy, also in uploads and watchlists. An independent test met that with `# PSF flux photometry` and `# Nov-Dec campaign`, so about 70 more words are known.
 
 **What stays.** A remark that names no column, or that gives an unknown unit far from the name and without such a word, is passed over. The second reader found no fix for the first.
 

@@ -55,7 +55,14 @@ final class Mentions {
           exposure visit mean average median typical total peak min max minimum maximum ascending
           descending increasing decreasing sorted order ordered select target targets source
           sources object objects star stars field pointing boresight center centre centroid
-          central search match matching cone gaia sdss ztf lsst rubin fit low high new too
+          central search match matching cone gaia sdss ztf lsst rubin fit low high new too jan feb
+          mar apr jun jul aug sep oct nov early late photometry astrometry campaign survey sample
+          run season night tonight today data file output pipeline test check checked estimate
+          estimated approximate nominal best final preliminary updated rounded observed detected
+          detection detections candidate candidates transient transients host galaxy galaxies
+          optical positive missing empty blank required optional unknown valid good bad contains
+          includes has have must should will it we our my some many no first last next same
+          accuracy precision variability
           """);
 
   /** They turn from the column to its origin or its use, which may have any name. */
@@ -64,7 +71,8 @@ final class Mentions {
           """
           , of from for by with at on to near around against between above below over under within
           where range limit limits limited cut threshold catalog catalogue table list calibrated
-          calibration measurements recalibrated recomputed refit drifted
+          calibration measurements recalibrated recomputed refit drifted when if see using via
+          after before
           """);
 
   /** After a turn, these may still bring a unit. */

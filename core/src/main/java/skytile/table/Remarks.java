@@ -26,7 +26,7 @@ final class Remarks {
   /** Every word that can raise a doubt has one of these in it. */
   private static final Pattern STEM =
       Pattern.compile(
-          "jy|jansk|mgy|mag|adu|count|electron|erg|rad|hour|hr|arc|deg|mas|19[057]|fk4|ut|tt|tdb|gps"
+          "zp|zero|jy|jansk|mgy|mag|adu|count|electron|erg|rad|hour|hr|arc|deg|mas|19[057]|fk4|ut|tt|tdb|gps"
               + "|\\bh\\b|\\bdn|\\bcts|w/m|tcb|\\be-|photon|amin|minutes|pix|multipl|divide|scale|ra"
               + " ?(?:[*x\u00d7]|times) ?15|[*x\u00d7] ?ra\\b");
 

@@ -39,6 +39,11 @@ final class UnitPhrases {
           "\\bmultiply [^.;]{0,40}by 15\\b|\\bra ?(?:[*x\u00d7]|times) ?15\\b|\\b15(?:\\.0?)?"
               + " ?[*x\u00d7] ?ra\\b");
 
+  /** Any but that of nJy, or that of AB magnitudes themselves. */
+  private static final Pattern ZERO_POINT =
+      Pattern.compile(
+          "(?:zpt?|zero[-_ ]?point)(?:[ :=]| is| of){1,9}(?!31\\.40*(?![0-9])|3631)[0-9]");
+
   private static final UnitPhrases FLUX =
       new UnitPhrases(
           "(?:psf)?flux(?:es|err)?",
@@ -83,7 +88,7 @@ final class UnitPhrases {
   static @Nullable String find(Field field, String text, Set<String> otherNames) {
     String clauses = text.toLowerCase(Locale.ROOT).replace("_unit", " unit");
     return switch (field.quantity()) {
-      case FLUX -> FLUX.find(clauses, otherNames);
+      case FLUX -> ZERO_POINT.matcher(clauses).find() ? "counts" : FLUX.find(clauses, otherNames);
       case RA -> {
         Matcher inHours = BY_15.matcher(clauses);
         yield inHours.find() ? "hours" : ANGLE.find(clauses, otherNames);

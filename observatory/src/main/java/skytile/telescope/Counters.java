@@ -17,12 +17,17 @@ import java.util.stream.Stream;
 
 /** The numbers in names that count exposures, as times, dates and chips do not. */
 final class Counters {
+  /** As in exp_00001230. After a date, that may be a time just past midnight. */
+  private static final String PADDED = "(?<![0-9][-_T.])000[0-9]{5,15}(?![0-9])";
+
   /** Such as 61409.25, 20270105T031500, 1798772100 and 2027-01-05_03-15; or else a counter. */
   private static final Pattern TIME_OR_COUNTER =
       Pattern.compile(
           "[0-9]+"
               + FileNames.POINT
-              + "[0-9]+|[0-9]{8,}(?:[-_T][0-9]{6}(?![0-9])(?:\\.[0-9]+)?|\\.[0-9]{5,})?"
+              + "[0-9]+|(?!"
+              + PADDED
+              + ")[0-9]{8,}(?:[-_T][0-9]{6}(?![0-9])(?:\\.[0-9]+)?|\\.[0-9]{5,})?"
               + "|[0-9]{2,4}(?:[-:_T][0-9]{2}(?![0-9])){4,}\\.[0-9]+"
               + "|[0-9]{2,4}(?:[-:_T][0-9]{2}(?![0-9])){2,}|([0-9]+)");
 
@@ -85,13 +90,20 @@ final class Counters {
   }
 
   /**
-   * Whether a name has a counter. A number that stays as the time of day moves, as in v2, is none.
+   * Whether a name that shows no {@link #rise} has a counter. As the time of day moves, a number
+   * that stays, as in v2, is none. Nor is one that falls within a date, unless it starts again.
    */
   static boolean mayCount(String before, String name) {
-    List<Long> numbers = in(name).stream().map(Counters::valueOf).toList();
-    return !numbers.isEmpty()
-        && !(numbers.equals(in(before).stream().map(Counters::valueOf).toList())
-            && hasItsOwnTime(before, name, name.length()));
+    List<Long> earlier = in(before).stream().map(Counters::valueOf).toList();
+    List<Long> later = in(name).stream().map(Counters::valueOf).toList();
+    if (earlier.size() != later.size() || !hasItsOwnTime(before, name, name.length())) {
+      return !later.isEmpty();
+    }
+    Matcher date = DATE.matcher(name);
+    boolean isOneDate = date.find() && before.startsWith(name.substring(0, date.end()));
+    return IntStream.range(0, later.size())
+        .anyMatch(
+            at -> !later.get(at).equals(earlier.get(at)) && (!isOneDate || later.get(at) <= 1));
   }
 
   /** Whether the first difference between two names lies in a time or a date. */

@@ -72,13 +72,14 @@ final class WholeCamera {
     }
   }
 
-  /** Judges an exposure that lacks some of these chips. */
-  boolean isShown(Step step, BitSet camera) {
+  /** Judges an exposure that lacks some of these chips, beside those that are marked as missing. */
+  boolean isShown(Step step, BitSet camera, BitSet marked) {
     SpooledExposure spooled = step.group();
     Path file = FileNames.absolute(staged.firstSource(spooled).file());
     Optional<Path> seal = provenance.sealOfAll(staged.filesOf(spooled));
     boolean isOneTable = !spooled.spansFiles && spooled.tables.size() == 1;
     BitSet working = (BitSet) camera.clone();
+    working.andNot(marked);
     if (isOneTable && coversTheCamera(spooled, camera)) {
       working.and(spooled.limiting);
     }

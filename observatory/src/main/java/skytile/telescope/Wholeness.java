@@ -108,7 +108,7 @@ final class Wholeness {
         throw lacking(spooled, describe(absentRafts, "--chips"));
       }
     }
-    if (!absent.isEmpty() && !wholeCamera.isShown(step, listed)) {
+    if (!absent.isEmpty() && !wholeCamera.isShown(step, listed, count.marked())) {
       throw lacking(spooled, count, absent, "--chips");
     }
   }
@@ -297,7 +297,9 @@ final class Wholeness {
                 && !wholeCamera.isShownToBeNoChip(spooled))
             || (!(spooled.spansFiles && isListed)
                 && FileNames.isRaft(FileNames.raftOrFile(first.file())));
-    if (!rowless.isEmpty() && mayBeAPart && !wholeCamera.isShown(step, spooled.limiting)) {
+    if (!rowless.isEmpty()
+        && mayBeAPart
+        && !wholeCamera.isShown(step, spooled.limiting, spooled.marked)) {
       throw new BadInput(
           "%s: %s may be only a part of it, and then its coverage would give false upper limits, as on chip %s. Leave the chips that failed out of the coverage. %s"
               .formatted(spooled.stamp, first.file(), rowless.nextSetBit(0), OR_AS_IT_IS));

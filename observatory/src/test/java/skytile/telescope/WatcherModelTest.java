@@ -49,6 +49,7 @@ class WatcherModelTest {
   private Random random;
   private boolean hasIds;
   private boolean hasTimes;
+  private final Map<Integer, Integer> sizes = new HashMap<>();
   private final Map<Long, ContentHash> firstSaved = new HashMap<>();
 
   static IntStream seeds() {
@@ -103,7 +104,7 @@ class WatcherModelTest {
         .as(rig.output())
         .isEqualTo(IntStream.range(FIRST, FIRST + rig.saved.size()).boxed().toList());
     for (Exposure each : rig.saved.values()) {
-      assertThat(each.size()).as(rig.output()).isEqualTo(ROWS);
+      assertThat(each.size()).as(rig.output()).isEqualTo(sizes.get((int) each.mjd() - 60_000));
       ContentHash hash = ContentHash.of(each);
       assertThat(firstSaved.computeIfAbsent(each.id(), _ -> hash)).as(rig.output()).isEqualTo(hash);
     }
@@ -125,6 +126,7 @@ class WatcherModelTest {
   private Deque<Step> writer(int number) {
     boolean isFolder = random.nextBoolean();
     String name = name(number) + (isFolder ? "" : ".csv");
+    sizes.put(number, isFolder ? ROWS : 2 * ROWS);
     boolean isRenamed = random.nextBoolean();
     Path at = inbox.resolve(isRenamed ? name + ".part" : name);
     long id = hasIds ? number : 0;
@@ -146,13 +148,14 @@ class WatcherModelTest {
     for (int each = 0; each < ROWS; each++) {
       int place = each;
       Path file = isFolder ? at.resolve(place % 2 + ".csv") : at;
-      String chip = isFolder ? "" : place % 2 + ",";
-      String start =
-          (isFolder ? "" : "chip,") + table(id, number, place).replaceFirst("\n", "\n" + chip);
+      // A whole file has both chips from its first write on, so that only its seal holds it back.
+      String row = row(id, number, place);
+      String rows = isFolder ? row : "0," + row + "1," + row;
+      String start = (isFolder ? "" : "chip,") + table(id, number, place).replace(row, rows);
       steps.add(
           place < (isFolder ? 2 : 1)
               ? () -> write(inbox, file.toString(), start)
-              : () -> Files.writeString(file, chip + row(id, number, place), APPEND));
+              : () -> Files.writeString(file, rows, APPEND));
     }
     if (isRenamed) {
       steps.add(() -> Files.move(at, inbox.resolve(name)));

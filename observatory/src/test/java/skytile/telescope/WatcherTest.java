@@ -327,10 +327,11 @@ class WatcherTest extends WatchedInbox {
     inbox = Files.createDirectory(dir.resolve(name));
     rig = new WatchRig(inbox);
     rig.trustsRenames = true;
-    rig.statesChips = false;
+    rig.chips.set(0, 4);
     rig.restart();
-    deliver("0001.csv", onChips("0 1"));
-    assertThat(rig.settle()).containsExactly(1);
+    deliver("0001.csv", onChips("0 1 2 3"));
+    deliver("0002.csv", onChips("0 1").replace("1,60001", "2,60002"));
+    assertThat(rig.settle()).containsExactly(1, 2);
   }
 
   @Test

@@ -84,6 +84,7 @@ class WholenessModelTest extends WatchedInbox {
   private int chips;
   private long firstId;
   private boolean hasIds;
+  private boolean hadALateChip;
   private boolean hasCoverage;
   private List<Exposure> loaded = List.of();
   private final List<Visit> visits = new ArrayList<>();
@@ -212,10 +213,7 @@ class WholenessModelTest extends WatchedInbox {
           .isTrue();
       List<Integer> searched = awaitsCoverage || visit.isCovered ? onTime : List.of();
       int untold = OTHERS.contains(layout) ? visit.quiet : -1;
-      assertThat(
-              each.coverage().chips().stream()
-                  .map(Coverage.Chip::chip)
-                  .filter(it -> it != untold || it == visit.failed))
+      assertThat(each.coverage().chips().stream().map(Coverage.Chip::chip))
           .as(this::describe)
           .containsExactlyElementsOf(searched.stream().filter(it -> it != untold).toList());
     }
@@ -292,7 +290,8 @@ class WholenessModelTest extends WatchedInbox {
       }
       if (layout.equals("chipC/eV")) {
         // All its visits form one entry, whose name has no counter and which a late chip changes.
-        causes.add("no counter|other content");
+        causes.addAll(hasIds ? List.of() : List.of("no counter"));
+        causes.addAll(hadALateChip ? List.of("other content") : List.of());
       }
       strays.stream()
           .filter(FileNames::isTable)
@@ -312,6 +311,7 @@ class WholenessModelTest extends WatchedInbox {
 
     void bringTheLateChip() throws IOException {
       if (failed >= 0 && random.nextBoolean()) {
+        hadALateChip = true;
         writeChip(failed);
         sealChip(failed);
       }

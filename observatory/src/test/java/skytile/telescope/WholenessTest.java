@@ -188,6 +188,34 @@ class WholenessTest extends WatchedInbox {
   }
 
   @Test
+  void aDeadChipThatIsMarkedNeedsNoRowsInAPrecedent() throws Exception {
+    watch("0-3");
+    for (int id = 1; id <= 3; id++) {
+      if (id < 3) {
+        write(inbox, "e" + id + "/chip3.missing", "");
+      }
+      sealEntry("e" + id + "/sources.csv", id == 2 ? table(id, 0) : table(id, 0, 1, 2));
+    }
+    assertThat(rig.settle()).as(rig.output()).containsExactly(1, 2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "20270105T030001_f812, 20270105T030002_f37, 1",
+    "20270105T090001_0812, 20270105T230002_0001, 2",
+    "20270105T090001_0812, 20270106T010002_0031, 2",
+    "exp_00001230, exp_00001231, 2",
+    "exp_00001230, exp_00001232, 1"
+  })
+  void onlyANumberThatRisesOrStartsAgainIsACounter(String first, String second, int saved)
+      throws Exception {
+    watch("any");
+    sealEntry(first + ".csv", WatchRig.table(0, 1, 0));
+    sealEntry(second + ".csv", WatchRig.table(0, 2, 0));
+    assertThat(rig.settle()).as(rig.output()).hasSize(saved);
+  }
+
+  @Test
   void aChipOfSeveralFilesNeedsOneSealOfThem() throws Exception {
     watch("0-1");
     writeSealed(inbox, "e1/detector=0/part-0.csv", table(1, 0));

@@ -136,7 +136,7 @@ class WatchEndToEndTest {
     assertThat(Files.readString(output)).contains("skytile seal", "--markers", "--settle");
 
     watcher.destroyForcibly().waitFor();
-    startWatcher();
+    startWatcher("--chips=0-2");
     awaitOutput("waiting at e1.csv: e1.csv has no seal");
     Files.writeString(paused, "2," + row(1, 2), StandardOpenOption.APPEND);
     Sealer.seal(paused);
@@ -347,10 +347,10 @@ class WatchEndToEndTest {
   void rsyncsOrderMarkersAndPartialFilesLoseNothing() throws Exception {
     Path source = dir.resolve("source");
     for (int chip = 0; chip < 200; chip++) {
-      write(source, "a1/" + chip + ".csv", table(1, chip * 200, 200));
+      write(source, "a1/" + chip + ".csv", table(1, chip * 200, 200).replace("chip", "note"));
     }
     Sealer.seal(source.resolve("a1"));
-    startWatcher();
+    startWatcher("--chips=0-199");
     awaitOutput("watching");
     assertThat(rsync(source, "--bwlimit=1000").waitFor()).isZero();
     awaitOutput("a1: saved");
@@ -466,8 +466,10 @@ class WatchEndToEndTest {
     Stream<String> lines =
         IntStream.range(firstRow, firstRow + rows)
             .mapToObj(
-                at -> "%s,%s,r,%s,%s,1,1".formatted(id, 60_000 + id, at / 200, (at % 200) / 4.0));
-    return Stream.concat(Stream.of("visit,mjd,band,ra,dec,flux,fluxErr"), lines)
+                at ->
+                    "%s,%s,r,%s,%s,1,1,%s"
+                        .formatted(id, 60_000 + id, at / 200, (at % 200) / 4.0, at % 200));
+    return Stream.concat(Stream.of("visit,mjd,band,ra,dec,flux,fluxErr,chip"), lines)
         .map(line -> line + " ".repeat(63 - line.length()) + "\n")
         .collect(Collectors.joining());
   }
@@ -509,7 +511,7 @@ class WatchEndToEndTest {
                 "--dir=" + dir.resolve("cluster")));
     command.addAll(List.of(options));
     if (command.stream().noneMatch(word -> word.startsWith("--chips"))) {
-      command.add("--chips=any");
+      command.add("--chips=0");
     }
     if (!learnsOfCoverage) {
       command.add("--no-coverage");
