@@ -37,6 +37,7 @@ final class MirrorOutlook {
   private record Held(long exposureId, long atNanos) {}
 
   private final Scheduler loop;
+  private final long startNanos;
   private final Disk disk;
   private final DiskWrites writes;
   private Optional<Outlook> latest;
@@ -62,7 +63,8 @@ final class MirrorOutlook {
   /** Blocks while it reads the disk. The register has been loaded. */
   MirrorOutlook(Scheduler loop, Disk disk, RegisterStore register, DiskWrites writes) {
     this.loop = loop;
-    columnsHeardNanos = loop.nanoTime();
+    startNanos = loop.nanoTime();
+    columnsHeardNanos = startNanos;
     this.disk = disk;
     this.writes = writes;
     // After a rewind, other rows may come under the later ids.
@@ -116,7 +118,7 @@ final class MirrorOutlook {
             : own;
     boolean takesBack = !hasColumnsOf(current, own);
     boolean isNews =
-        (takesBack ? Optional.of(columnsHeardNanos) : takenBackNanos)
+        (takesBack ? Optional.of(columnsHeardNanos) : takenBackBy(theirs))
             .map(since -> told.asOfNanos().filter(asOf -> asOf - since >= 0).isPresent())
             .orElse(true);
     Stream<Rider> waiting = own.waiting().stream();
@@ -132,6 +134,16 @@ final class MirrorOutlook {
         Stream.concat(waiting, current.waiting().stream()).distinct(),
         sum(latest.map(Outlook::losses).orElse(List.of()), cutAfter(lastHeld, theirs.losses())));
     return hasColumnsOf(newer, current);
+  }
+
+  /** A loss that an outlook lacks may have taken a column back before this process began. */
+  private Optional<Long> takenBackBy(Outlook theirs) {
+    boolean lacksALoss = latest.filter(own -> lastLossMjd(own) > lastLossMjd(theirs)).isPresent();
+    return takenBackNanos.or(() -> Optional.of(startNanos).filter(_ -> lacksALoss));
+  }
+
+  private static double lastLossMjd(Outlook outlook) {
+    return outlook.losses().stream().mapToDouble(Loss::mjd).max().orElse(0);
   }
 
   private static boolean hasColumnsOf(Outlook one, Outlook other) {

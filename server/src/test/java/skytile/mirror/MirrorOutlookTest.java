@@ -90,6 +90,27 @@ class MirrorOutlookTest {
   }
 
   @Test
+  void norDoesItBringBackOneThatALossTook() {
+    DatedOutlook old = current(waiting(0, REAL));
+    outlook.hear(3, old, 0);
+    clock.advance(Duration.ofSeconds(1));
+    Loss loss = new Loss(61_010, 0);
+    hear(waiting(0).after(loss), 0);
+    assertThat(synced(0).waiting()).isEmpty();
+
+    MirrorOutlook restarted =
+        new MirrorOutlook(clock, disk, register, new DiskWrites(Registers.worldOn(clock)));
+    restarted.hear(3, old, 0);
+    restarted.hear(3, new DatedOutlook(old.outlook(), Optional.empty()), 0);
+    clock.advance(Duration.ofSeconds(1));
+    assertThat(OutlookFiles.read(disk, register).orElseThrow().waiting()).isEmpty();
+
+    restarted.hear(3, new DatedOutlook(waiting(0, WHOLE).after(loss), Optional.empty()), 0);
+    clock.advance(Duration.ofSeconds(1));
+    assertThat(OutlookFiles.read(disk, register).orElseThrow().waiting()).containsExactly(WHOLE);
+  }
+
+  @Test
   void noOlderOutlookChangesItsColumnsThroughAnyDeclarationsAndLosses() {
     SplittableRandom random = new SplittableRandom(1);
     List<Rider> columns = new ArrayList<>();
