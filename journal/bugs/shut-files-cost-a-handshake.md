@@ -6,6 +6,7 @@
 
 **Fix.** A file that has been shut is mapped only after 256 more reads. Files under the cap are read as before. Never mapping it again lost, since a field that has become busy would go without advice for good.
 
-**Cost.** Those reads give the kernel no advice, so it may read ahead in vain. They count as cached, and a copy's stay in the page cache.
+**Cost.** Those reads give the kernel no advice, so it may read ahead in vain. A copy's reads stay in the page cache. Meanwhile the file counts as cold, so a pointing reads it, and other replicas leave its histories to their owner.
+At first it counted as cached. An independent test showed that a pointing then read only a fifth of its field.
 
 **Test.** `OpenFilesTest.filesThatTakeTurnsToBeOpenAreNotMapped`.

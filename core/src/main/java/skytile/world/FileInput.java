@@ -94,7 +94,9 @@ final class FileInput implements Disk.Input {
 
   @Override
   public boolean isCached(long position, int length) {
-    return isPlain() || readAhead().isCached(position, length);
+    // Only a mapping can tell, and taking a cold file for cached would keep it from being read
+    // ahead.
+    return !isPlain() && readAhead().isCached(position, length);
   }
 
   @Override

@@ -63,7 +63,8 @@ public class OpenFilesTest {
     }
     for (int read = 0; read < 3 * all.size(); read++) {
       Disk.Input file = all.get(read % all.size());
-      boolean _ = file.isCached(1, 1);
+      boolean wasShut = read >= all.size();
+      assertThat(file.isCached(1, 1) && wasShut).as("cached, though nobody has looked").isFalse();
       assertThat(file.read(1, 1)).containsExactly(read % all.size()).isEqualTo(file.readOnce(1, 1));
     }
     assertThat(Files.readAllLines(Path.of("/proc/self/maps")))

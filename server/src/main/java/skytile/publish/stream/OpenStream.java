@@ -237,6 +237,8 @@ public final class OpenStream {
     if (isLive) {
       slot.caughtUp();
       screen.ifPresent(Screens.Use::caughtUp);
+    } else {
+      screen.ifPresent(use -> use.reach(exposureId));
     }
   }
 

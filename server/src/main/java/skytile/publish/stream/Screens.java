@@ -4,8 +4,10 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.SequencedSet;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import skytile.exposure.ContentHash;
 import skytile.filter.Screen;
@@ -32,46 +34,69 @@ final class Screens {
 
   private final Map<String, SequencedSet<Use>> uses = new HashMap<>();
 
-  /** Those of streams that are on their way to the present. */
-  private final SequencedSet<Use> returning = new LinkedHashSet<>();
-
-  private final SequencedSet<Use> returningScreened = new LinkedHashSet<>();
+  /** How many streams that are on their way to the present are at each exposure. */
+  private final NavigableMap<Long, Integer> returning = new TreeMap<>();
 
   /** One stream's use of a screen. */
   final class Use {
     private final String name;
-    private final long firstId;
-    private final long lastNearId;
-    private @Nullable Screen screen;
-    private volatile boolean isScreening = true;
+    private final boolean isReturning;
 
-    private Use(Named named, StreamRange range) {
+    /** Streams within so many ids are near it. Ids may have gaps. */
+    private final long nearIds;
+
+    private @Nullable Screen screen;
+    private long position;
+    private volatile boolean isBehind = true;
+
+    private Use(Named named, StreamRange range, boolean isReplay) {
       name = named.name;
       screen = named.screen;
-      firstId = range.ahead().getFirst();
-      lastNearId = range.ahead().getLast();
+      isReturning = !isReplay || range.until() > range.lastPublished();
+      position = range.ahead().getFirst();
+      nearIds = Math.max(SubscriberLag.REPLAY_EXPOSURES, range.ahead().getLast() - position);
     }
 
     /** Present while new spans are to be screened. */
     Optional<String> name() {
-      return Optional.of(name).filter(_ -> isScreening);
+      return Optional.of(name).filter(_ -> isBehind && !(isReturning && isInACrowd()));
+    }
+
+    /** Notes where its stream is. */
+    void reach(long exposureId) {
+      synchronized (Screens.this) {
+        count(-1);
+        position = exposureId;
+        count(1);
+      }
     }
 
     /** The screen stays, for the rest of the span that the stream is in. */
     void caughtUp() {
       synchronized (Screens.this) {
-        returning.remove(this);
-        stopScreening();
+        count(-1);
+        isBehind = false;
       }
     }
 
-    private void stopScreening() {
-      returningScreened.remove(this);
-      isScreening = false;
+    private void count(int change) {
+      if (isBehind && isReturning) {
+        returning.merge(position, change, Integer::sum);
+        returning.remove(position, 0);
+      }
     }
 
-    private boolean isNear(Use other) {
-      return firstId <= other.lastNearId && other.firstId <= lastNearId;
+    private boolean isInACrowd() {
+      synchronized (Screens.this) {
+        int near = 0;
+        for (var place : returning.tailMap(position - nearIds).entrySet()) {
+          if (near > MOST_APART || place.getKey() - position > nearIds) {
+            break;
+          }
+          near += place.getValue();
+        }
+        return near > MOST_APART;
+      }
     }
 
     /** Called once. */
@@ -89,19 +114,9 @@ final class Screens {
     if (range.ahead().stream().filter(id -> id <= range.until()).count() < LEAST_EXPOSURES) {
       return Optional.empty();
     }
-    Use use = new Use(screen, range);
+    Use use = new Use(screen, range, isReplay);
     uses.computeIfAbsent(use.name, _ -> new LinkedHashSet<>()).add(use);
-    if (!isReplay || range.until() > range.lastPublished()) {
-      returning.add(use);
-      returningScreened.add(use);
-      if (returning.reversed().stream()
-          .filter(use::isNear)
-          .skip(MOST_APART)
-          .findAny()
-          .isPresent()) {
-        returningScreened.stream().filter(use::isNear).toList().forEach(Use::stopScreening);
-      }
-    }
+    use.count(1);
     return Optional.of(use);
   }
 

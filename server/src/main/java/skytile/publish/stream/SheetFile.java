@@ -34,7 +34,7 @@ final class SheetFile {
   /** Deletes what an earlier process has left. */
   static void deleteAll(Disk disk) {
     try {
-      disk.list().stream().filter(it -> it.startsWith(PREFIX)).forEach(disk::delete);
+      disk.list().stream().filter(it -> it.startsWith(PREFIX)).forEach(it -> delete(disk, it));
     } catch (UncheckedIOException e) {
       LOG.warn("old files named {}* stay until the next start: {}", PREFIX, e.getMessage());
     }
@@ -79,7 +79,15 @@ final class SheetFile {
   }
 
   void delete() {
-    disk.delete(name);
+    delete(disk, name);
+  }
+
+  private static void delete(Disk disk, String name) {
+    try {
+      disk.delete(name);
+    } catch (UncheckedIOException e) {
+      LOG.warn("{} stays until the next start: {}", name, e.getMessage());
+    }
   }
 
   private boolean isIntact(byte[] content) {

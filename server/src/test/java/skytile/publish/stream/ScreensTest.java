@@ -34,6 +34,19 @@ class ScreensTest {
   }
 
   @Test
+  void aReplayHasItsScreenAgainOnceTheCrowdHasLeftOrIsFarBehind() {
+    Screens.Use replay = use(1, OPEN);
+    List<Screens.Use> crowd = LongStream.range(0, 16).mapToObj(_ -> use(1, OPEN)).toList();
+    assertThat(replay.name()).isEmpty();
+    crowd.forEach(Screens.Use::end);
+    assertThat(replay.name()).isPresent();
+
+    replay.reach(200);
+    LongStream.range(0, 40).forEach(_ -> use(1, OPEN));
+    assertThat(replay.name()).isPresent();
+  }
+
+  @Test
   void replaysThatEndInThePastKeepTheirScreens() {
     assertThat(LongStream.range(1, 40).mapToObj(from -> use(from, PUBLISHED)).toList())
         .allMatch(it -> it.name().isPresent());
