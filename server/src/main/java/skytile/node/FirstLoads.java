@@ -68,6 +68,13 @@ public final class FirstLoads {
         .thenApply(answers -> !answers.contains(false));
   }
 
+  /** One that cannot found may have been spared the register. It is checked after the founding. */
+  private boolean isAlike(BackupContents theirs, BackupContents load, Survivor node) {
+    return firstVoters.contains(node.node())
+        ? theirs.isOfSameExposures(load)
+        : theirs.through() == load.through();
+  }
+
   private CompletableFuture<Boolean> has(BackupContents load, Survivor node) {
     return peers
         .call(node.node(), new GetLoad(), Timeouts.SLOW)
@@ -76,7 +83,7 @@ public final class FirstLoads {
                 node.history().furthest() <= load.through()
                     && theirs
                         .contents()
-                        .filter(it -> it.isOfSameExposures(load) && it.fits(load.charter()))
+                        .filter(it -> isAlike(it, load, node) && it.fits(load.charter()))
                         .isPresent());
   }
 }

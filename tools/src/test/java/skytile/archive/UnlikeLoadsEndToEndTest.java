@@ -128,6 +128,30 @@ class UnlikeLoadsEndToEndTest {
   }
 
   @Test
+  void soItDoesBesideANodeThatWasSparedAGridsRegister() throws Exception {
+    create("grid", 4);
+    try (LocalCluster cluster = LocalCluster.open(dir, LocalCluster.Lifetime.THIS_PROCESS)) {
+      for (int node = 1; node < 4; node++) {
+        succeeds(
+            "load",
+            "survey",
+            "--grid-objects",
+            1_100_000,
+            "--exposures",
+            1,
+            "--detections",
+            100,
+            "--settings",
+            settings(node).file());
+        cluster.startNode(node);
+      }
+
+      assertThat(succeeds("go-on", "--accept-loss", "--without", 0, "--dir", dir))
+          .contains("the last saved exposure is 3");
+    }
+  }
+
+  @Test
   void aBackupWhoseShardsHaveItsDigestButLackADetectionIsRefused() throws Exception {
     Path backup = backup("backup", blank(1, Band.R), Exposure.blank(2, 61_002, Band.R, 1));
     Disk disk = new FolderDisk(backup);
