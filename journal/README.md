@@ -164,6 +164,7 @@ These are the newest, and overtake what other entries say of the resolver, of ch
 | [One writer for a partition](kafka-one-writer.md) | The lock is a compare-and-set on the positions' own order, and a take-over reads the partitions |
 | [Catching up](catching-up.md) | Why cores stood idle beside streams that were behind, and the one rota that orders their work |
 | [A mirror's outlook](mirror-outlook.md) | Waiting orders are kept twice, and taken only from the mirror's own history |
+| [No batch after a gap](kafka-no-batch-after-a-gap.md) | A broker shows, on a batch's own connection, that it holds all before it |
 | [What a topic is owed](kafka-what-a-topic-is-owed.md) | Each Kafka topic has its own filters' history, checks and halts |
 
 ### Running a node
@@ -249,4 +250,8 @@ These are the newest, and overtake what other entries say of the resolver, of ch
 | [Checking the contract](contract-check.md) | What stock clients and a reader of the manual found from outside |
 | [Reading against libraries](reading-against-libraries.md) | What holding the code against Ratis, Kafka and the sky's standards found. Its `lineage` file is **overtaken** by [a digest in each manifest](proving-a-shards-history.md) |
 | [Design reviews](design-review.md) | What six readings of the code merged, renamed and deleted, and what they left |
+| [Ways to wrong bytes](ways-to-wrong-bytes.md) | Five suspects in the caches of streams, of which one gave wrong alerts |
+| [Settling the promises](settling-the-promises.md) | What release 4 had weakened or contradicted, and how each was settled |
+| [The audit of the tests](test-audit.md) | Which loosened tests still catch their bugs |
+| [Tests for outdated scripts](tests-for-outdated-scripts.md) | The tests that guard twenty old bugs |
 | [The manual's caveats, read again](caveats-reread.md) | Which of 21 caveats excused a bug, and which stand |

@@ -37,6 +37,7 @@ The changelog of 4.0.0 gained the steps that it lacked: for stripes' `Progress`,
 | --- | --- |
 | Parts are of near equal size | They are, over the survey. An object never changes its part, so a survey that began with 4.0.0 cannot be dealt out anew |
 | An owner holds durable state | The detections are durable, and the running state is a cache of them |
+| Costly filters have half of the cores | Their threads have a low priority, and [strangers cannot take publishing past the minute](bugs/strangers-slow-publishing.md) |
 | Other columns are ignored | Two aliases of one field are ambiguous, and a refusal loses nothing |
 | A value is kept bit for bit | All NaNs are one value, as they are in an exposure's content. Telling them apart would change the hashes of saved exposures |
 | Renames and markers count by default; more inputs are accepted | Each of those saved exposures short, or read them wrongly |

@@ -7,22 +7,25 @@ Each file says how a bug was found, its cause, its fix and its test. [Some cause
 These are [the known issues](../../README.md#known-issues).
 
 - [part-with-a-plain-name-passes](part-with-a-plain-name-passes.md)
+- [chip-of-several-sealed-files](chip-of-several-sealed-files.md)
+- [chunk-of-a-night-saves-its-last-exposure-short](chunk-of-a-night-saves-its-last-exposure-short.md)
 - [one-zone-gets-most-votes](one-zone-gets-most-votes.md)
-- [late-sealed-parts-dropped](late-sealed-parts-dropped.md)
 - [kafka-old-loss-unseen](kafka-old-loss-unseen.md)
 - [unit-in-free-prose-passed-over](unit-in-free-prose-passed-over.md)
+- [second-restore-forgets-the-first](second-restore-forgets-the-first.md)
+- [kafka-filter-change-during-a-resend-rewrites-the-past](kafka-filter-change-during-a-resend-rewrites-the-past.md)
 - [regiven-withdrawals-split-a-receipts-bundle](regiven-withdrawals-split-a-receipts-bundle.md)
 - [unacknowledged-upload-counted-as-late](unacknowledged-upload-counted-as-late.md)
 - [overload-lowers-the-rate](overload-lowers-the-rate.md)
-- [lag-past-heads-is-a-trap](lag-past-heads-is-a-trap.md)
 - [slow-outward-link-starves-stock-readers](slow-outward-link-starves-stock-readers.md)
-- [site-loss-far-stream-52-s](site-loss-far-stream-52-s.md)
+- [slow-reading-disk-delays-streams-on-sound-nodes](slow-reading-disk-delays-streams-on-sound-nodes.md)
 - [kafka-halts-for-an-operator](kafka-halts-for-an-operator.md)
 - [mirror-past-the-slack-does-not-catch-up](mirror-past-the-slack-does-not-catch-up.md)
 - [deep-field-costs-grow-with-visits](deep-field-costs-grow-with-visits.md)
 - [slow-reader-evicted-in-its-first-pause](slow-reader-evicted-in-its-first-pause.md)
 - [tests-failed-on-a-starved-machine](tests-failed-on-a-starved-machine.md)
 - [node-vanished-in-backup](node-vanished-in-backup.md)
+- [snappy-files-left](snappy-files-left.md)
 - [unexplained-stops](unexplained-stops.md)
 
 ## Closed, with a limit that stays
@@ -72,8 +75,10 @@ Each file says why no fix can go further.
 - [export-loaded-with-a-declared-time](export-loaded-with-a-declared-time.md)
 - [export-moves-old-columns](export-moves-old-columns.md)
 - [export-reloaded-loses-coverage](export-reloaded-loses-coverage.md)
+- [grid-loaded-majority-cannot-begin](grid-loaded-majority-cannot-begin.md)
 - [interrupted-restore-starts-empty](interrupted-restore-starts-empty.md)
 - [last-lost-ends-incremental-backups](last-lost-ends-incremental-backups.md)
+- [late-restore-withdraws-another-exposure](late-restore-withdraws-another-exposure.md)
 - [load-on-a-node-outside-the-map-never-moves](load-on-a-node-outside-the-map-never-moves.md)
 - [loads-with-unlike-node-lists](loads-with-unlike-node-lists.md)
 - [loads-with-unlike-replicas-pass-the-check](loads-with-unlike-replicas-pass-the-check.md)
@@ -88,6 +93,7 @@ Each file says why no fix can go further.
 - [restore-beside-a-running-node](restore-beside-a-running-node.md)
 - [restore-by-settings-beside-a-running-node](restore-by-settings-beside-a-running-node.md)
 - [restore-cannot-be-run-again](restore-cannot-be-run-again.md)
+- [restore-counts-no-detections](restore-counts-no-detections.md)
 - [restore-fills-a-plan](restore-fills-a-plan.md)
 - [restore-forgets-added-node](restore-forgets-added-node.md)
 - [restore-founder-drops-others-waiting-orders](restore-founder-drops-others-waiting-orders.md)
@@ -97,6 +103,7 @@ Each file says why no fix can go further.
 - [restore-note-check-fails-open](restore-note-check-fails-open.md)
 - [restore-silences-promise-alarm](restore-silences-promise-alarm.md)
 - [restore-without-replan-after-a-reboot](restore-without-replan-after-a-reboot.md)
+- [restored-majority-cannot-begin](restored-majority-cannot-begin.md)
 - [resumed-backup-seals-damage](resumed-backup-seals-damage.md)
 - [rsync-copy-of-a-backup-cannot-be-restored](rsync-copy-of-a-backup-cannot-be-restored.md)
 - [second-load-replaces-the-first](second-load-replaces-the-first.md)
@@ -150,16 +157,23 @@ Each file says why no fix can go further.
 - [kafka-filter-change-gap](kafka-filter-change-gap.md)
 - [kafka-foreign-avro-taken-for-an-alert](kafka-foreign-avro-taken-for-an-alert.md)
 - [kafka-gap-unseen-on-an-unsynced-topic](kafka-gap-unseen-on-an-unsynced-topic.md)
+- [kafka-guard-stalls-without-topic-ids](kafka-guard-stalls-without-topic-ids.md)
 - [kafka-guide-consumer-skips-an-alert](kafka-guide-consumer-skips-an-alert.md)
 - [kafka-held-topic-never-retried-beside-an-undeclared-column](kafka-held-topic-never-retried-beside-an-undeclared-column.md)
 - [kafka-lagging-broker-taken-for-a-deletion](kafka-lagging-broker-taken-for-a-deletion.md)
 - [kafka-lost-position-repeats](kafka-lost-position-repeats.md)
+- [kafka-new-reading-halts-a-sound-topic](kafka-new-reading-halts-a-sound-topic.md)
 - [kafka-old-end-repeats-batch](kafka-old-end-repeats-batch.md)
+- [kafka-one-topics-wait-holds-all](kafka-one-topics-wait-holds-all.md)
+- [kafka-resend-reads-4.0-filters-anew](kafka-resend-reads-4.0-filters-anew.md)
 - [kafka-restored-brokers-loss-unseen](kafka-restored-brokers-loss-unseen.md)
+- [kafka-second-change-of-filter-leaves-topic-halted](kafka-second-change-of-filter-leaves-topic-halted.md)
 - [kafka-settings-checked-only-at-take-over](kafka-settings-checked-only-at-take-over.md)
+- [kafka-snapshot-forgets-a-change-of-filter](kafka-snapshot-forgets-a-change-of-filter.md)
 - [kafka-spare-id-escapes-the-fence](kafka-spare-id-escapes-the-fence.md)
 - [kafka-standby-stays-halted-after-the-column-is-declared](kafka-standby-stays-halted-after-the-column-is-declared.md)
 - [kafka-stuck-for-good-after-brokers-power-cut](kafka-stuck-for-good-after-brokers-power-cut.md)
+- [kafka-take-over-of-large-alerts-ends-the-leader](kafka-take-over-of-large-alerts-ends-the-leader.md)
 - [kafka-unclean-election-under-a-running-publisher](kafka-unclean-election-under-a-running-publisher.md)
 - [kafka-whole-comparison-begins-wrongly](kafka-whole-comparison-begins-wrongly.md)
 - [leader-cut-from-brokers-stops-kafka](leader-cut-from-brokers-stops-kafka.md)
@@ -200,6 +214,7 @@ Each file says why no fix can go further.
 - [leader-that-cannot-call-out-never-publishes](leader-that-cannot-call-out-never-publishes.md)
 - [leader-that-cannot-match-keeps-the-lead](leader-that-cannot-match-keeps-the-lead.md)
 - [leader-that-hears-no-replica-keeps-the-lead](leader-that-hears-no-replica-keeps-the-lead.md)
+- [leader-that-trickles-keeps-the-lead](leader-that-trickles-keeps-the-lead.md)
 - [leader-too-small-for-a-field-keeps-the-lead](leader-too-small-for-a-field-keeps-the-lead.md)
 - [leader-with-hung-reads-fails-old-reads-everywhere](leader-with-hung-reads-fails-old-reads-everywhere.md)
 - [leader-with-hung-reads-stalls-a-backlog](leader-with-hung-reads-stalls-a-backlog.md)
@@ -241,18 +256,21 @@ Each file says why no fix can go further.
 ### Mirrors, relays and promotion
 
 - [an-upstream-that-had-just-begun-was-hedged](an-upstream-that-had-just-begun-was-hedged.md)
+- [backup-of-a-mirror-without-its-tail](backup-of-a-mirror-without-its-tail.md)
 - [copy-stays-with-trickling-upstream](copy-stays-with-trickling-upstream.md)
 - [damaged-mirror-cannot-be-rewound](damaged-mirror-cannot-be-rewound.md)
 - [damaged-register-page-stops-a-rewind](damaged-register-page-stops-a-rewind.md)
 - [far-mirror-falls-behind](far-mirror-falls-behind.md)
 - [first-copy-lists-a-page-a-second](first-copy-lists-a-page-a-second.md)
 - [killing-a-dead-mirror-hangs](killing-a-dead-mirror-hangs.md)
+- [lost-column-returns-from-a-stale-mirror](lost-column-returns-from-a-stale-mirror.md)
 - [mirror-denies-a-new-column](mirror-denies-a-new-column.md)
 - [mirror-ends-on-large-exposure](mirror-ends-on-large-exposure.md)
 - [mirror-false-409](mirror-false-409.md)
 - [mirror-light-curves-drop-objects-while-shards-differ](mirror-light-curves-drop-objects-while-shards-differ.md)
 - [mirror-long-csv-has-no-as-of](mirror-long-csv-has-no-as-of.md)
 - [mirror-pair-never-ready](mirror-pair-never-ready.md)
+- [mirror-refuses-a-new-column](mirror-refuses-a-new-column.md)
 - [mirror-stuck-on-swapped-file](mirror-stuck-on-swapped-file.md)
 - [mirror-takes-another-historys-orders](mirror-takes-another-historys-orders.md)
 - [mirror-trusts-what-it-cannot-read](mirror-trusts-what-it-cannot-read.md)
@@ -272,6 +290,7 @@ Each file says why no fix can go further.
 - [rewind-obeys-a-stale-peer](rewind-obeys-a-stale-peer.md)
 - [slow-mirror-never-serves-again](slow-mirror-never-serves-again.md)
 - [stale-mirror-answer-unmarked-as-it-catches-up](stale-mirror-answer-unmarked-as-it-catches-up.md)
+- [stale-upstream-takes-a-mirrors-column](stale-upstream-takes-a-mirrors-column.md)
 - [upgraded-mirrors-next-fails-at-an-old-node](upgraded-mirrors-next-fails-at-an-old-node.md)
 
 ### Nodes, disks and replicas
@@ -306,7 +325,9 @@ Each file says why no fix can go further.
 - [returned-node-holds-subscribers](returned-node-holds-subscribers.md)
 - [served-exposure-not-synced](served-exposure-not-synced.md)
 - [shard-moves-fill-the-disks](shard-moves-fill-the-disks.md)
+- [shut-files-cost-a-handshake](shut-files-cost-a-handshake.md)
 - [slow-move-loses-its-room-to-files](slow-move-loses-its-room-to-files.md)
+- [slow-replica-delays-streams-on-sound-nodes](slow-replica-delays-streams-on-sound-nodes.md)
 - [small-nodes-exceed-their-memory](small-nodes-exceed-their-memory.md)
 - [stream-only-founder](stream-only-founder.md)
 - [two-nodes-cannot-lose-an-address](two-nodes-cannot-lose-an-address.md)
@@ -331,6 +352,7 @@ Each file says why no fix can go further.
 - [id-after-a-space](id-after-a-space.md)
 - [joined-parquet-saved-short](joined-parquet-saved-short.md)
 - [killed-process-leaves-snappy](killed-process-leaves-snappy.md)
+- [known-unit-after-a-turn-passed-over](known-unit-after-a-turn-passed-over.md)
 - [later-comment-drops-rows](later-comment-drops-rows.md)
 - [later-header-in-capitals-misread](later-header-in-capitals-misread.md)
 - [later-header-with-a-worded-column-misread](later-header-with-a-worded-column-misread.md)
@@ -392,6 +414,7 @@ Each file says why no fix can go further.
 - [hot-history-reads-a-later-pile-up](hot-history-reads-a-later-pile-up.md)
 - [index-keeps-closed-streams-lists](index-keeps-closed-streams-lists.md)
 - [interleaved-times-stall-long-histories](interleaved-times-stall-long-histories.md)
+- [lag-past-heads-is-a-trap](lag-past-heads-is-a-trap.md)
 - [large-avro-block-stops-node](large-avro-block-stops-node.md)
 - [large-matches-in-json-stop-node](large-matches-in-json-stop-node.md)
 - [least-long-is-null](least-long-is-null.md)
@@ -399,12 +422,14 @@ Each file says why no fix can go further.
 - [light-curves-deny-known-object](light-curves-deny-known-object.md)
 - [listed-columns-slow-a-watchlist](listed-columns-slow-a-watchlist.md)
 - [log10-of-zero-is-not-null](log10-of-zero-is-not-null.md)
+- [lost-exposure-served-from-a-cache](lost-exposure-served-from-a-cache.md)
 - [many-narrow-filters-run-the-heap-out](many-narrow-filters-run-the-heap-out.md)
 - [multipart-preamble-drops-a-part](multipart-preamble-drops-a-part.md)
 - [old-owner-reads-a-whole-sheet](old-owner-reads-a-whole-sheet.md)
 - [old-stream-keeps-histories-cold](old-stream-keeps-histories-cold.md)
 - [one-column-csv-drops-null-rows](one-column-csv-drops-null-rows.md)
 - [one-long-name-in-a-watchlist-ends-the-node](one-long-name-in-a-watchlist-ends-the-node.md)
+- [pages-of-exposures-join-two-histories](pages-of-exposures-join-two-histories.md)
 - [pages-of-other-questions](pages-of-other-questions.md)
 - [pipelined-requests-stop-node](pipelined-requests-stop-node.md)
 - [pool-keeps-every-reply](pool-keeps-every-reply.md)
@@ -416,21 +441,29 @@ Each file says why no fix can go further.
 - [reno-refused-resets-every-connection](reno-refused-resets-every-connection.md)
 - [resume-in-other-history](resume-in-other-history.md)
 - [resume-races-the-replacing-exposure](resume-races-the-replacing-exposure.md)
+- [returning-crowd-scans-for-each-filter](returning-crowd-scans-for-each-filter.md)
 - [returning-readers-stop-node](returning-readers-stop-node.md)
 - [rewound-stream-takes-news](rewound-stream-takes-news.md)
 - [schema-id-collision](schema-id-collision.md)
 - [schema-lookup-hangs-all-public-http](schema-lookup-hangs-all-public-http.md)
+- [site-loss-far-stream-52-s](site-loss-far-stream-52-s.md)
+- [slow-inward-link-starves-plain-readers](slow-inward-link-starves-plain-readers.md)
+- [slow-reader-at-a-far-site-shuts-out-subscribers](slow-reader-at-a-far-site-shuts-out-subscribers.md)
 - [slow-reader-evicted-as-stalled](slow-reader-evicted-as-stalled.md)
+- [small-queries-evict-a-large-one](small-queries-evict-a-large-one.md)
 - [snappy-watchlist-with-noexec-tmp](snappy-watchlist-with-noexec-tmp.md)
+- [spare-slabs-stop-the-node](spare-slabs-stop-the-node.md)
 - [stalled-finished-streams-shut-out-all-readers](stalled-finished-streams-shut-out-all-readers.md)
 - [stalled-reader-of-a-range-is-reset](stalled-reader-of-a-range-is-reset.md)
 - [stalled-readers-get-a-fast-one-cut](stalled-readers-get-a-fast-one-cut.md)
 - [steady-reader-sets-the-filters-pace](steady-reader-sets-the-filters-pace.md)
+- [strangers-slow-publishing](strangers-slow-publishing.md)
 - [streams-behind-wait-for-all-further-back](streams-behind-wait-for-all-further-back.md)
 - [streams-spill-into-memory](streams-spill-into-memory.md)
 - [streams-stay-on-a-node-cut-from-a-shard](streams-stay-on-a-node-cut-from-a-shard.md)
 - [streams-that-fall-behind-never-catch-up](streams-that-fall-behind-never-catch-up.md)
 - [tap-job-result-moves](tap-job-result-moves.md)
+- [tap-jobs-evicted-before-they-are-fetched](tap-jobs-evicted-before-they-are-fetched.md)
 - [text-on-a-boundary-line-ignored](text-on-a-boundary-line-ignored.md)
 - [unfinished-blocks-fill-the-memory](unfinished-blocks-fill-the-memory.md)
 - [warm-up-cut-short-leaks-pages](warm-up-cut-short-leaks-pages.md)
@@ -438,6 +471,7 @@ Each file says why no fix can go further.
 - [watchlists-evict-each-other](watchlists-evict-each-other.md)
 - [where-with-nested-in-stops-node](where-with-nested-in-stops-node.md)
 - [whole-night-collapse](whole-night-collapse.md)
+- [wide-curve-paged-without-a-turn](wide-curve-paged-without-a-turn.md)
 - [wide-page-of-objects-ends-the-node](wide-page-of-objects-ends-the-node.md)
 - [withdrawn-pile-up-ends-the-node](withdrawn-pile-up-ends-the-node.md)
 - [xml-answers-flood-the-collector](xml-answers-flood-the-collector.md)
@@ -470,6 +504,7 @@ Each file says why no fix can go further.
 - [manual-omits-where-the-rule-is-worse](manual-omits-where-the-rule-is-worse.md)
 - [mirror-faults-test-failed-once](mirror-faults-test-failed-once.md)
 - [purity-test-ran-out-of-time](purity-test-ran-out-of-time.md)
+- [readme-understates](readme-understates.md)
 - [rejoin-minute-without-alerts](rejoin-minute-without-alerts.md)
 - [rejoin-test-fails-now-and-then](rejoin-test-fails-now-and-then.md)
 - [slow-voter-test-chose-its-placement](slow-voter-test-chose-its-placement.md)
@@ -496,11 +531,13 @@ Each file says why no fix can go further.
 
 - [band-in-name-holds-whole-exposure](band-in-name-holds-whole-exposure.md)
 - [chip-deadline-drops-a-sealed-chip](chip-deadline-drops-a-sealed-chip.md)
+- [chips-any-gives-limits-on-a-missing-chip](chips-any-gives-limits-on-a-missing-chip.md)
 - [chips-any-sends-loose-chips-early](chips-any-sends-loose-chips-early.md)
 - [chips-unchecked-in-one-fits-file](chips-unchecked-in-one-fits-file.md)
 - [deadline-drops-sealed-chip-that-folder-seal-omits](deadline-drops-sealed-chip-that-folder-seal-omits.md)
 - [ecsv-chips-refused](ecsv-chips-refused.md)
 - [empty-file-turns-an-exposure-into-a-chip](empty-file-turns-an-exposure-into-a-chip.md)
+- [extensions-without-chips-wait](extensions-without-chips-wait.md)
 - [file-saved-twice-after-its-long-time-key-is-read](file-saved-twice-after-its-long-time-key-is-read.md)
 - [first-exposure-lacks-chips-unseen](first-exposure-lacks-chips-unseen.md)
 - [four-digit-chip-passes-as-exposure](four-digit-chip-passes-as-exposure.md)
@@ -513,10 +550,12 @@ Each file says why no fix can go further.
 - [ingest-waits-for-a-shard-that-is-away](ingest-waits-for-a-shard-that-is-away.md)
 - [killed-watcher-leaves-a-copy](killed-watcher-leaves-a-copy.md)
 - [late-chip-saves-a-visit-twice](late-chip-saves-a-visit-twice.md)
+- [late-sealed-parts-dropped](late-sealed-parts-dropped.md)
 - [lone-chip-file-gives-false-limits](lone-chip-file-gives-false-limits.md)
 - [lone-chip-file-passes-chips](lone-chip-file-passes-chips.md)
 - [lone-part-without-ids-saved-short](lone-part-without-ids-saved-short.md)
 - [missing-chip-raises-no-alarm](missing-chip-raises-no-alarm.md)
+- [missing-chip-with-a-header-gives-limits](missing-chip-with-a-header-gives-limits.md)
 - [missing-chips-saved-by-default](missing-chips-saved-by-default.md)
 - [missing-raft-gives-false-limits](missing-raft-gives-false-limits.md)
 - [named-exposures-merge](named-exposures-merge.md)
@@ -526,8 +565,12 @@ Each file says why no fix can go further.
 - [other-exposure-passed-as-thinned](other-exposure-passed-as-thinned.md)
 - [precedent-passes-one-unsealed-part](precedent-passes-one-unsealed-part.md)
 - [proxys-retry-after-date-stops-the-watcher](proxys-retry-after-date-stops-the-watcher.md)
+- [quiet-chip-in-its-own-folder-gives-no-limits](quiet-chip-in-its-own-folder-gives-no-limits.md)
 - [quiet-chip-table-holds-whole-sealed-exposure](quiet-chip-table-holds-whole-sealed-exposure.md)
+- [raft-folders-are-not-counted](raft-folders-are-not-counted.md)
+- [rafts-folders-of-sealed-chips-wait-for-ever](rafts-folders-of-sealed-chips-wait-for-ever.md)
 - [release-2-file-saved-twice](release-2-file-saved-twice.md)
+- [resend-refuses-an-unsure-marker](resend-refuses-an-unsure-marker.md)
 - [resend-says-200-and-writes-nothing](resend-says-200-and-writes-nothing.md)
 - [rsync-doubted-e9-waits-for-e90](rsync-doubted-e9-waits-for-e90.md)
 - [rsync-interrupted-first-entry-out-of-turn](rsync-interrupted-first-entry-out-of-turn.md)
@@ -548,6 +591,7 @@ Each file says why no fix can go further.
 - [spark-temporary-folder-is-read](spark-temporary-folder-is-read.md)
 - [standby-watcher-has-no-precedents](standby-watcher-has-no-precedents.md)
 - [thin-chips-stall-alerts](thin-chips-stall-alerts.md)
+- [unlisted-empty-table-stands-for-a-lost-chip](unlisted-empty-table-stands-for-a-lost-chip.md)
 - [upgraded-watcher-stops-under-clouds](upgraded-watcher-stops-under-clouds.md)
 - [visit-saved-twice-when-its-time-moves-later](visit-saved-twice-when-its-time-moves-later.md)
 - [watcher-appended-parquet](watcher-appended-parquet.md)
@@ -568,6 +612,7 @@ Each file says why no fix can go further.
 - [watcher-ignores-missing-chip-of-one-file](watcher-ignores-missing-chip-of-one-file.md)
 - [watcher-misreports-why-it-waits](watcher-misreports-why-it-waits.md)
 - [watcher-misses-change-inside-a-sent-subfolder](watcher-misses-change-inside-a-sent-subfolder.md)
+- [watcher-names-the-wrong-cause](watcher-names-the-wrong-cause.md)
 - [watcher-overtakes-part-file-when-names-start-again](watcher-overtakes-part-file-when-names-start-again.md)
 - [watcher-resends-other-content-after-a-restore](watcher-resends-other-content-after-a-restore.md)
 - [watcher-saves-a-loose-part-short](watcher-saves-a-loose-part-short.md)
@@ -579,6 +624,7 @@ Each file says why no fix can go further.
 - [watcher-takes-a-times-fraction-for-a-counter](watcher-takes-a-times-fraction-for-a-counter.md)
 - [watcher-trusts-a-file-that-it-saw-grow](watcher-trusts-a-file-that-it-saw-grow.md)
 - [watcher-waits-for-coverage-after-a-restore](watcher-waits-for-coverage-after-a-restore.md)
+- [way-back-to-4.0-holds-the-watcher](way-back-to-4.0-holds-the-watcher.md)
 - [whole-exposure-held-as-numbered-part](whole-exposure-held-as-numbered-part.md)
 - [whole-exposure-taken-for-a-chip](whole-exposure-taken-for-a-chip.md)
 - [whole-sealed-rafts-held-by-quiet-chips](whole-sealed-rafts-held-by-quiet-chips.md)

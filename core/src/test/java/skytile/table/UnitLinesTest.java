@@ -21,6 +21,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import skytile.world.BadInput;
+import skytile.world.KnownBug;
 
 /** A line of units is used or refused. Bad rows are skipped here, so it may not pass for one. */
 class UnitLinesTest {
@@ -560,6 +561,12 @@ class UnitLinesTest {
           read.scan(binding.newRow(), row -> fluxes.add(binding.real(row, Field.FLUX)));
         });
     return fluxes;
+  }
+
+  @Test
+  @KnownBug(value = "unit-in-free-prose-passed-over", fails = "to raise a throwable")
+  void aRemarkThatNamesNoColumnIsHeeded() {
+    refused("# les angles sont en heures\nra,dec,flux,fluxErr\n1,2,3,4\n", "heures");
   }
 
   private static List<Double> cones(String text) {

@@ -148,6 +148,33 @@ class WholenessTest extends WatchedInbox {
   }
 
   @Test
+  @KnownBug(value = "part-with-a-plain-name-passes", fails = "the half was saved")
+  void aHalfWaitsThoughTheWholeCamerasCoverageIsNamedForIt() throws Exception {
+    watch("0-3");
+    writeSealed(inbox, "alpha_1-coverage.csv", ALL_COVERED);
+    sealEntry("alpha_1.csv", table(1, 0, 1));
+    assertThat(rig.settle()).as("the half was saved").isEmpty();
+  }
+
+  @Test
+  @KnownBug(value = "chip-of-several-sealed-files", fails = "the first files were saved")
+  void theChipsFirstFilesWaitForASealOfAll() throws Exception {
+    watch("0-1");
+    writeSealed(inbox, "e1/detector=0/part-0.csv", table(1, 0));
+    writeSealed(inbox, "e1/detector=1/part-0.csv", table(1, 1));
+    assertThat(rig.settle()).as("the first files were saved").isEmpty();
+  }
+
+  @Test
+  @KnownBug(value = "chunk-of-a-night-saves-its-last-exposure-short", fails = "the chunk was saved")
+  void aFirstChunkWaitsThoughAnEarlierExposureFittedIntoOne() throws Exception {
+    watch("0-3");
+    sealEntry("dia_1_chunk0.csv", table(1, 0, 1, 2, 3));
+    sealEntry("dia_2_chunk0.csv", table(2, 0, 1));
+    assertThat(rig.settle()).as("the chunk was saved").doesNotContain(2);
+  }
+
+  @Test
   void aPartWithNineTenthsOfTheCameraWaitsUnlessItsCoverageHasNoMore() throws Exception {
     watch("0-9");
     sealEntry("e1/science.csv", table(1, IntStream.range(0, 9).toArray()));
