@@ -43,7 +43,6 @@ class PlacementTest {
     }
   }
 
-  /** With three voters, two lost disks could lose an exposure. The zone's loss only delays them. */
   @Test
   void justThoseLayoutsOfThreeZonesAreRefusedInWhichOneHasMostVotes() {
     Random random = new Random(1);
@@ -78,6 +77,7 @@ class PlacementTest {
     assertThat(refused).isBetween(20, 200);
   }
 
+  /** With three voters, two lost disks could lose an exposure. The zone's loss only delays them. */
   @Test
   void unevenZonesKeepFiveVotersThoughOneZoneThenHasThree() {
     List<Member> members =
