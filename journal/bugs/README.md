@@ -425,6 +425,7 @@ Each file says why no fix can go further.
 - [lost-exposure-served-from-a-cache](lost-exposure-served-from-a-cache.md)
 - [many-narrow-filters-run-the-heap-out](many-narrow-filters-run-the-heap-out.md)
 - [multipart-preamble-drops-a-part](multipart-preamble-drops-a-part.md)
+- [narrow-reader-hides-slow-inward-link](narrow-reader-hides-slow-inward-link.md)
 - [old-owner-reads-a-whole-sheet](old-owner-reads-a-whole-sheet.md)
 - [old-stream-keeps-histories-cold](old-stream-keeps-histories-cold.md)
 - [one-column-csv-drops-null-rows](one-column-csv-drops-null-rows.md)

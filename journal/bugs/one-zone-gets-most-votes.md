@@ -28,4 +28,12 @@ A dead node's removal is refused too, since the votes would move just the same. 
 **What stays.** A cluster that has the layout already must run, so it still acknowledges within one zone. So does one of 2, 2 and 3 nodes once the votes of a dead node in each small zone have moved. `problems` names the zone, and `status` exits 3. One more node in another zone ends it.
 Waiting for a second zone's copy before acknowledging is not built: orders, repeats and publishing would all have to wait for it too.
 
+An independent test of the refusal found three more ways in, and lost an acknowledged exposure with c's disks after the first two:
+
+- In zones of 2, 2 and 3, a node of b is removed while one of a is down. The refusal counts the absent node, and the rebalancer does not. A shard in mid-move also silences the warning.
+- In zones of 1, 2 and 4, `replicas` is raised to 7, which gives seven voters and no warning.
+- In zones of 1, 2 and 3, one node of b dies.
+
+**To try.** Its fix is to cap each zone's votes in `Placement.voters`: leave a vote on a dead node, stay at five voters, and give a, b, c, c, c four. That costs availability, and no safety.
+
 **Tests.** `PlacementTest`, `ResizingTest` and `UnevenZonesEndToEndTest` have the refusals. The last also has the expected failure. `ResizingTest.aZoneWhoseLossWouldStopOnlyTheLogIsAProblem` has the warning.

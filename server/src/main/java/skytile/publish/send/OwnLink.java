@@ -1,9 +1,12 @@
 package skytile.publish.send;
 
 import java.time.Duration;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
@@ -40,11 +43,16 @@ public final class OwnLink {
   /** A stream that is late because its path is full, and the bytes that it gets a second. */
   record Starved(long rate, StreamSocket socket) {}
 
+  private enum Way {
+    OUT,
+    IN
+  }
+
   private final Scheduler loop;
   private final Supplier<Optional<ClusterMap>> map;
   private final LinkTrials trials;
-  private boolean isResting;
-  private volatile boolean isSlow;
+  private final Set<Way> resting = EnumSet.noneOf(Way.class);
+  private final Set<Way> slow = ConcurrentHashMap.newKeySet();
 
   public OwnLink(Scheduler loop, Peers peers, Supplier<Optional<ClusterMap>> map) {
     this.loop = loop;
@@ -54,7 +62,7 @@ public final class OwnLink {
 
   /** Throws {@link Unavailable} for a while after it has sent readers away. */
   void requireRoom() {
-    if (isSlow) {
+    if (!slow.isEmpty()) {
       throw new Unavailable("this node's link is slow or full; try another");
     }
   }
@@ -64,26 +72,33 @@ public final class OwnLink {
     if (readers.stream().anyMatch(it -> it.rate >= LEAST_RATE)) {
       long rate = readers.stream().mapToLong(Starved::rate).max().orElseThrow();
       int bytes = (int) Math.min(MARGIN * inATrial(rate), LinkTrials.MOST_BYTES);
-      loop.execute(() -> judge(known -> trials.shortfall(known, bytes), got -> held(readers, got)));
-    } else if (!late.isEmpty()) {
       loop.execute(
-          () -> judge(known -> trials.inwardShortfall(known, LinkTrials.MOST_BYTES), _ -> late));
+          () -> judge(Way.OUT, known -> trials.shortfall(known, bytes), got -> held(readers, got)));
+    }
+    if (!late.isEmpty()) {
+      loop.execute(
+          () ->
+              judge(
+                  Way.IN,
+                  known -> trials.inwardShortfall(known, LinkTrials.MOST_BYTES),
+                  _ -> late));
     }
   }
 
   private void judge(
+      Way way,
       Function<ClusterMap, CompletableFuture<Optional<Integer>>> trial,
       IntFunction<List<StreamSocket>> victims) {
     Optional<ClusterMap> known = map.get();
-    if (isResting || known.isEmpty()) {
+    if (resting.contains(way) || known.isEmpty()) {
       return;
     }
     var verdict = trial.apply(known.get());
     Futures.listen(
-        loop, verdict, got -> got.ifPresent(it -> sendAway(victims.apply(it), it)), _ -> {});
+        loop, verdict, got -> got.ifPresent(it -> sendAway(way, victims.apply(it), it)), _ -> {});
     if (!verdict.isDone()) {
-      isResting = true;
-      Futures.whenDone(verdict, () -> loop.schedule(REST, this::wake));
+      resting.add(way);
+      Futures.whenDone(verdict, () -> loop.schedule(REST, () -> wake(way)));
     }
   }
 
@@ -96,21 +111,21 @@ public final class OwnLink {
         .toList();
   }
 
-  private void sendAway(List<StreamSocket> readers, int peersBytes) {
+  private void sendAway(Way way, List<StreamSocket> readers, int peersBytes) {
     if (!readers.isEmpty()) {
       LOG.warn(
           "this node's link to its peers carries only {} kB/s, so {} late streams are cut, to"
               + " resume elsewhere",
           peersBytes / LinkTrials.TIME.toMillis(),
           readers.size());
-      isSlow = true;
+      slow.add(way);
       readers.forEach(StreamSocket::abort);
     }
   }
 
-  private void wake() {
-    isResting = false;
-    isSlow = false;
+  private void wake(Way way) {
+    resting.remove(way);
+    slow.remove(way);
   }
 
   private static long inATrial(long rate) {

@@ -254,12 +254,12 @@ public final class ChunkedBody implements StreamConnection, StreamSocket {
                     .addListener(ChannelFutureListener.CLOSE_ON_FAILURE));
   }
 
-  /** Closes without the last chunk, so that the client sees a cut. Queued writes are dropped. */
   @Override
   public long fullWindowNanos() {
     return Sockets.fullWindowNanos(socket.channel());
   }
 
+  /** Closes without the last chunk, so that the client sees a cut. Queued writes are dropped. */
   @Override
   public void abort() {
     caller.evict();
