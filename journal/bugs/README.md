@@ -314,6 +314,7 @@ Each file says why no fix can go further.
 - [oldest-wait-stays-0-without-a-majority](oldest-wait-stays-0-without-a-majority.md)
 - [one-writers-failed-sync-drops-anothers-rename](one-writers-failed-sync-drops-anothers-rename.md)
 - [open-files-have-no-cap](open-files-have-no-cap.md)
+- [pointing-skips-files-that-were-shut](pointing-skips-files-that-were-shut.md)
 - [probes-miss-a-sound-node](probes-miss-a-sound-node.md)
 - [promise-alarm-misses-a-failed-scrape](promise-alarm-misses-a-failed-scrape.md)
 - [raise-of-replicas-locks-out-an-absent-node](raise-of-replicas-locks-out-an-absent-node.md)
@@ -432,6 +433,7 @@ Each file says why no fix can go further.
 - [one-long-name-in-a-watchlist-ends-the-node](one-long-name-in-a-watchlist-ends-the-node.md)
 - [pages-of-exposures-join-two-histories](pages-of-exposures-join-two-histories.md)
 - [pages-of-other-questions](pages-of-other-questions.md)
+- [passing-crowd-takes-a-replays-screen-for-good](passing-crowd-takes-a-replays-screen-for-good.md)
 - [pipelined-requests-stop-node](pipelined-requests-stop-node.md)
 - [pool-keeps-every-reply](pool-keeps-every-reply.md)
 - [position-jumps-to-the-end-after-an-empty-range-of-time](position-jumps-to-the-end-after-an-empty-range-of-time.md)
