@@ -49,7 +49,8 @@ class WatchEndToEndTest {
   private static final String SETTLE = "--settle=0.3";
   private static final String COVERAGE =
       "chip,limitFlux,ra1,dec1,ra2,dec2,ra3,dec3,ra4,dec4\n0,900,0,0,2,0,2,2,0,2\n";
-  private static final String TWO_CHIPS = "chip," + HEADER + "0," + row(1, 0) + "1," + row(1, 1);
+  private static final String ALL_CHIPS =
+      "chip," + HEADER + "0," + row(1, 0) + "1," + row(1, 1) + "2," + row(1, 2);
   private static final String HELD = "skytile_watcher_held_seconds";
 
   @TempDir Path dir;
@@ -79,10 +80,10 @@ class WatchEndToEndTest {
   void nothingHalfWrittenIsTakenAndNothingIsOvertaken() throws Exception {
     startWatcher(SETTLE, "--chips=0-2");
     try (OutputStream slow = Files.newOutputStream(inbox.resolve("e1.csv"))) {
-      slow.write(TWO_CHIPS.getBytes(UTF_8));
+      slow.write(ALL_CHIPS.getBytes(UTF_8));
       write(inbox, "e2.csv", HEADER + row(2, 1) + "2,60002,r,2,2,2,2");
       awaitOutput("e1.csv is open for writing");
-      slow.write(("2," + row(1, 2)).getBytes(UTF_8));
+      slow.write(("2," + row(1, 3)).getBytes(UTF_8));
     }
     awaitOutput("e2.csv is empty or ends within a line");
     Files.writeString(inbox.resolve("e2.csv"), "5\n", StandardOpenOption.APPEND);
@@ -111,7 +112,7 @@ class WatchEndToEndTest {
     awaitOutput("e8.csv: saved 1 exposure");
     assertThat(client.exposures(1))
         .containsExactly(
-            saved(1, 3),
+            saved(1, 4),
             saved(2, 2),
             saved(3, 2),
             saved(4, 3),
@@ -125,7 +126,7 @@ class WatchEndToEndTest {
   void byDefaultAWriterThatPausesIsWaitedForThroughARestart() throws Exception {
     startWatcher("--chips=0-2");
     awaitOutput("watching");
-    Path paused = write(inbox, "e1.csv", TWO_CHIPS);
+    Path paused = write(inbox, "e1.csv", ALL_CHIPS);
     for (int chip = 0; chip <= 2; chip++) {
       write(inbox, "e2/" + chip + ".csv", HEADER + row(2, chip));
     }
@@ -138,7 +139,7 @@ class WatchEndToEndTest {
     watcher.destroyForcibly().waitFor();
     startWatcher("--chips=0-2");
     awaitOutput("waiting at e1.csv: e1.csv has no seal");
-    Files.writeString(paused, "2," + row(1, 2), StandardOpenOption.APPEND);
+    Files.writeString(paused, "2," + row(1, 3), StandardOpenOption.APPEND);
     Sealer.seal(paused);
     awaitOutput("waiting at e2: 0.csv has no seal");
     Files.writeString(inbox.resolve("e2/1.csv"), row(2, 3), StandardOpenOption.APPEND);
@@ -148,7 +149,7 @@ class WatchEndToEndTest {
     Sealer.seal(Files.move(slow, inbox.resolve("e3.csv")));
     awaitOutput("e4.csv: saved");
     assertThat(client.exposures(1))
-        .containsExactly(saved(1, 3), saved(2, 4), saved(3, 2), saved(4, 1));
+        .containsExactly(saved(1, 4), saved(2, 4), saved(3, 2), saved(4, 1));
   }
 
   @Test
