@@ -1,19 +1,26 @@
-# A second restore of one backup does not know of the first (open)
+# A second restore of one backup did not know of the first
 
-**Found by** an independent test of the operator's tools, as a suspect.
+**Fixed** for a restore on the cluster's own machines or in its own folder. **Open** for one into a new folder or plan. **Found by** an independent test of the operator's tools.
 
-**How it shows.** A backup ends at exposure 3. After a restore, another exposure takes the lost id 4, and a reader gets some of its alerts. The same backup is restored again, and the first exposure 4 is sent with its receipt. The reader resumes with `after=` and no `digest`, and gets a 200.
+**How it showed.** A backup ends at exposure 3. After a restore, another exposure takes the lost id 4, and a reader gets some of its alerts. The same backup is restored again, and the first exposure 4 is sent with its receipt. The reader resumed with `after=` and no `digest`, and got a 200.
 
-**Cause.** A receipt vouches for the last loss (`Editions.doubtsOfResend`). The backup knows of neither restore, so the second cluster counts one loss where there were two.
+**Cause.** A receipt vouches for the last loss (`Editions.doubtsOfResend`). A backup knows of no later restore, go-on or promotion, so the new cluster counted one loss where there were two.
 
-**Options that lost,** all on paper. The second cluster gets the same backup, commands and uploads as one that is restored for the first time, so only something outside them could tell.
+**Fix.** Once a new exposure follows a loss, each voter names that loss in an empty file beside its pid (`LossRecord`), which outlives the data folder. `restore` adds those that the backup lacks. A trial elsewhere, or a restore that only got resends, adds none.
+A machine that is lost gets its folder from the plan again, so `replan` leaves such a file there too.
 
-| option | why not |
+**Cost.** A plan cannot see what became of a restore. So on a new machine every earlier `replan` counts, and a reader without a digest may get a 409 that it did not need.
+
+**What stays.** A cluster in a new folder or plan has no record. Nor has a new founding machine, of a loss that came without a `replan`. There, a reader must send its `digest`, or the backup must be from after the first loss.
+
+**A second reader** tried the first proof, which said that only something outside the backup and the uploads could tell. That holds, but it had dropped the plan and the machines for not covering every case. For the rest:
+
+| option, all on paper | why not |
 | --- | --- |
-| Doubt every resend after a restore | Every reader without a digest would then get a 409 after an ordinary restore, against the manual |
+| Doubt every resend after a restore into a new folder | That is the ordinary restore, after which the manual promises that a reader goes on |
+| Refuse a restore until the operator says whether it is the first | It breaks every script that follows the manual of 4.0 |
 | Note each restore in the backup's folder | It may be read-only or one of several copies, and the manual asks for trial restores |
-| Count restores in the plan | A restore into a new folder has a new plan |
+| Keep the record for the whole machine, by port | Unrelated clusters that reuse a port would doubt each other's exposures |
+| Put the cluster's id in the backup | It misses a go-on, and a new plan has no former id to hold it against |
 
-**What holds.** A reader that sends its `digest` is told. The other exposure's own receipt carries its doubt, and that is the one which a watcher's log keeps. A backup that is taken after the first restore has that loss.
-
-**Test,** expected to fail: `UnlikeLoadsEndToEndTest.aReceiptDoesNotVouchForASecondRestoreOfOneBackup`.
+**Tests.** `UnlikeLoadsEndToEndTest.aRestoreKnowsOfAnEarlierOneInItsFolderIfThatSavedSomethingNew` and `ReplannedLossesTest`. The former's neighbour `aReceiptDoesNotVouchForASecondRestoreOfOneBackup` uses new folders, and is expected to fail.

@@ -90,6 +90,7 @@ final class Node {
             new FolderDisk(data.exposures()),
             _ -> log,
             Wiring.services(settings, shards));
+    services.tellOfLosses(new LossRecord(settings)::hear);
     services.start(
         LoadCheck.start(world, services.peers(), services.ledger(), settings.founders(), shards));
     Tiling.labelOnceProved(world, services.ledger(), services.follower().tiles(), shards);

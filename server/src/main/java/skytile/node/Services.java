@@ -3,6 +3,7 @@ package skytile.node;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import skytile.cluster.ClusterClock;
@@ -43,6 +44,7 @@ import skytile.save.files.LocalFiles;
 import skytile.save.files.QuorumWrites;
 import skytile.save.ledger.BacklogBound;
 import skytile.save.ledger.LedgerStateMachine;
+import skytile.save.ledger.Loss;
 import skytile.save.ledger.OutlookService;
 import skytile.save.ledger.PayloadWrites;
 import skytile.save.ledger.SaveRequests;
@@ -241,6 +243,11 @@ public final class Services {
               controller.start();
             });
     stateMachine.start();
+  }
+
+  /** Calls back with the losses that the last exposure counts. It comes before the start. */
+  void tellOfLosses(Consumer<List<Loss>> listener) {
+    stateMachine.onChange(() -> listener.accept(stateMachine.ledger().lossesBeforeLast()));
   }
 
   /** Hands over the lead, if this node has it, before a planned stop. */

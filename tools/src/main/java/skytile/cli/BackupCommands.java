@@ -2,6 +2,7 @@ package skytile.cli;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -24,6 +25,7 @@ import skytile.archive.SpreadPost;
 import skytile.client.Client;
 import skytile.cluster.Charter;
 import skytile.export.ParquetExport;
+import skytile.node.LossRecord;
 import skytile.node.settings.Setting;
 import skytile.node.settings.Settings;
 import skytile.save.ledger.EarlierRelease;
@@ -94,6 +96,10 @@ abstract class BackupCommands extends Subcommand implements Callable<Integer> {
         if (contents.endsInEarlierRelease()) {
           err().println(EarlierRelease.WARNING);
         }
+        List<Loss> earlier = new ArrayList<>();
+        for (Settings node : nodes) {
+          earlier.addAll(LossRecord.ofFormerClusters(node));
+        }
         try (Preload preload =
             contents.fits(charter) ? Preload.resume(nodes, contents) : Preload.begin(nodes)) {
           preload.requireNoOther(contents.after(loss()));
@@ -121,7 +127,7 @@ abstract class BackupCommands extends Subcommand implements Callable<Integer> {
           }
           indexed.join();
 
-          preload.commit(contents.withCharter(charter).after(loss()));
+          preload.commit(contents.withCharter(charter).knowing(earlier).after(loss()));
         }
         return "Restored " + contents.describe() + ". " + options.nextStep();
       }

@@ -39,6 +39,7 @@ import skytile.exposure.Ids;
 import skytile.exposure.Rider;
 import skytile.node.DataFolder;
 import skytile.node.Ports;
+import skytile.node.settings.Setting;
 import skytile.node.settings.Settings;
 import skytile.save.ledger.Outlook;
 import skytile.serve.backup.BackupContents;
@@ -167,6 +168,49 @@ class UnlikeLoadsEndToEndTest {
 
     assertThat(fails("restore", backup, "--dir", dir))
         .contains("0 detections of exposure 2, and its register says 1");
+  }
+
+  @Test
+  void aRestoreKnowsOfAnEarlierOneInItsFolderIfThatSavedSomethingNew() throws Exception {
+    Path backup = backup("backup", blank(1, Band.R));
+    create("again", 1);
+    Upload original = secondAt(10);
+    succeeds("restore", backup, "--dir", dir);
+    // Without the restore's loss, this is the cluster that the backup came from.
+    BackupContents.read(new FolderDisk(backup)).orElseThrow().write(new FolderDisk(shards(0)));
+    Upload resent = original.withReceipts(saveAndResume(original, 200), Optional.empty());
+
+    wipeAndRestore(backup);
+    saveAndResume(resent, 200);
+    wipeAndRestore(backup);
+    assertThat(BackupContents.read(new FolderDisk(shards(0))).orElseThrow().losses()).hasSize(1);
+    saveAndResume(secondAt(20).with("jump", true), 409);
+    wipeAndRestore(backup);
+    saveAndResume(resent, 409);
+  }
+
+  private static Upload secondAt(int ra) {
+    byte[] table = ("ra,dec,flux,fluxErr\n" + ra + ",0,100,10\n").getBytes(UTF_8);
+    return new Upload(2, 61_002, "r", Upload.CSV, table);
+  }
+
+  private void wipeAndRestore(Path backup) throws IOException {
+    Files.move(
+        settings(0).path(Setting.DATA_DIR), Files.createTempDirectory(root, "old").resolve("data"));
+    succeeds("restore", backup, "--dir", dir);
+  }
+
+  /** Gives the receipt, once a reader without a digest has had that status. */
+  private Optional<String> saveAndResume(Upload upload, int status) throws Exception {
+    Duration patience = Duration.ofSeconds(60);
+    try (var _ = start(dir);
+        Client client = clientOf(dir)) {
+      Outcome.Saved saved = (Outcome.Saved) client.save(upload, patience);
+      client.get("/v1/alerts?from=2&until=2", "*/*", patience).succeeded();
+      String resumed = "/v1/alerts?until=2&after=" + Ids.alertId(2, 0);
+      assertThat(client.get(resumed, "*/*", patience).status()).isEqualTo(status);
+      return saved.receipt();
+    }
   }
 
   @Test

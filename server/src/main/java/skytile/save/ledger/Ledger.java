@@ -154,6 +154,12 @@ public final class Ledger {
     return riders;
   }
 
+  /** Those since which the history may have become another. */
+  public List<Loss> lossesBeforeLast() {
+    int count = register.last().map(ExposureRecord::lossesBefore).orElse(0);
+    return losses.known().stream().limit(count).toList();
+  }
+
   Losses losses() {
     return losses;
   }

@@ -5,6 +5,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import skytile.alert.Recipe;
 import skytile.cluster.Charter;
@@ -139,6 +141,19 @@ public record BackupContents(
   /** What a restore of this leaves. */
   public BackupContents after(Loss loss) {
     return with(outlook.orElse(Outlook.EARLIER).after(loss));
+  }
+
+  /** With those of these losses that none of its own bounds, since they came after the backup. */
+  public BackupContents knowing(List<Loss> recorded) {
+    SortedMap<Double, Loss> byTime = new TreeMap<>();
+    recorded.forEach(loss -> byTime.merge(loss.mjd(), loss, Loss::or));
+    BackupContents all = this;
+    for (Loss loss : byTime.values()) {
+      if (losses().stream().noneMatch(own -> own.or(loss).equals(own))) {
+        all = all.after(loss);
+      }
+    }
+    return all;
   }
 
   /** An order, in words, that awaits an exposure here and is unknown there. */
