@@ -1,6 +1,6 @@
 # regiven-withdrawals-split-a-receipts-bundle
 
-**Open** past 64 other orders, and fixed up to there. **Found by** an independent test of the fix for [withdrawals-lapse-after-loss](withdrawals-lapse-after-loss.md). After one restore, an exposure took 1,200 withdrawals, and the next took one more. A second restore lost both.
+**Fixed** up to 64 other orders. Past that, a refusal is **open**, and names its remedy. **Found by** an independent test of the fix for [withdrawals-lapse-after-loss](withdrawals-lapse-after-loss.md). After one restore, an exposure took 1,200 withdrawals, and the next took one more. A second restore lost both.
 The operator gave all the orders again, sorted by exposure. The resend with its receipt was then a 409 that asked for orders which the cluster had. No alert was wrong.
 
 **Cause.** A receipt named its oldest withdrawals by a count and a sum of hashes. A sum cannot tell which orders are strangers, so `RiderLabels.Bundle.findAmong` found only a run that lay side by side. The later exposure's order lay inside that run.
@@ -11,7 +11,9 @@ The operator gave all the orders again, sorted by exposure. The resend with its 
 
 **Cost.** A receipt with a bundle is 513 characters longer. No release has issued one of the shorter form.
 
-**What stays.** With over 64 strangers, the bundle's orders must still lie side by side. A text of bounded length cannot name every subset of an unbounded set, so the sender would have to supply the list. That has not been tried.
+**What stays.** With over 64 strangers, the bundle's orders must still lie side by side. Only another restore could arrange that, since an order that waited already was ignored. Now, after a loss and while more wait than a receipt spells out, a withdrawal that is given once more moves to the end. The 409 says to do that with just those that the exposure took, in any order.
 
-**Tests.** `BundleTest` and `EditionsTest.aReceiptFindsItsOrdersAmongOthers`. `aReceiptFindsItsOrdersAmongManyOthers` is expected to fail.
+**A second reader** found no way to do without that step. A receipt must fit in a request's line, an exposure must take all that a loss has put back, and a text of bounded length cannot name every subset of an unbounded set, except by a hash that nobody can search. A Bloom filter before the sketch would, on paper, pass thousands of strangers for two characters an order. It only moves the bound, and its text would have to stay for ever, so it was not built.
+
+**Tests.** `BundleTest`, `EditionsTest.aReceiptFindsItsOrdersAmongOthers` and `itFindsThemAmongAnyNumberOnceJustTheyAreGivenOnceMore`. `aReceiptFindsItsOrdersAmongManyOthers` is expected to fail.
 `UploadReceiptTest` pins the new text of a bundle, which a separate program worked out.

@@ -22,6 +22,10 @@ import skytile.exposure.UploadReceipt;
  * what its receipt names. This is part of the {@link Ledger}, so it reads nothing but the log.
  */
 final class Editions {
+  private static final String SCATTERED =
+      ". If all are given, too many others wait among them. Then give once more just the"
+          + " withdrawals that this exposure took, in any order";
+
   private final Register register;
   private final WaitingRiders riders;
   private final Losses losses;
@@ -163,7 +167,14 @@ final class Editions {
             ("the receipt of exposure %s names %s, which this cluster lacks. Give that order again,"
                     + " and then send the exposure again")
                 .formatted(receipt.exposureId(), missing))
-        .filter(_ -> !missing.isEmpty());
+        .filter(_ -> !missing.isEmpty())
+        .map(why -> mayBeScattered(receipt) ? why + SCATTERED : why);
+  }
+
+  private boolean mayBeScattered(UploadReceipt receipt) {
+    String first = receipt.riders().getFirst();
+    return RiderLabels.Bundle.in(first).isPresent()
+        && named(receipt).getOrDefault(first, List.of()).isEmpty();
   }
 
   private List<Rider> ridersOf(Command.Save save) {

@@ -176,7 +176,7 @@ public final class OutlookService {
   }
 
   private CompletableFuture<Outlook> add(List<Rider> added) {
-    return areLogged(added)
+    return areLogged(added) && stateMachine.ledger().riders().placeToLeave(added).isEmpty()
         ? completedFuture(outlook())
         : stateMachine
             .record(new Command.Ride(added))

@@ -6,8 +6,10 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import skytile.exposure.Edition;
 import skytile.exposure.ExposureRecord;
@@ -86,9 +88,25 @@ final class WaitingRiders {
 
   /** Adds all that are not logged, or none. */
   void add(List<Rider> riders) {
+    placeToLeave(riders).ifPresent(at -> waiting.add(waiting.remove(at)));
     if (objection(riders).isEmpty()) {
       waiting.addAll(unlogged(riders));
     }
+  }
+
+  /**
+   * Where a lone withdrawal waits, if giving it once more moves it to the end. That is how an
+   * operator lays the orders of a {@link RiderLabels.Bundle} side by side.
+   */
+  OptionalInt placeToLeave(List<Rider> given) {
+    return given.size() == 1
+            && given.getFirst() instanceof Rider.Withdrawal order
+            && followsLoss.getAsBoolean()
+            && RiderLabels.surplus(waiting) > 0
+        ? IntStream.range(0, waiting.size() - 1)
+            .filter(at -> waiting.get(at).label().equals(order.label()))
+            .findFirst()
+        : OptionalInt.empty();
   }
 
   /**

@@ -3,9 +3,11 @@ package skytile.save.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -182,12 +184,36 @@ class EditionsTest {
     resendAmongLaterOrders(65);
   }
 
+  @Test
+  void itFindsThemAmongAnyNumberOnceJustTheyAreGivenOnceMore() {
+    SplittableRandom random = new SplittableRandom(1);
+    for (int others : new int[] {65, 900}) {
+      List<Rider> all = withdrawals(1000 + others);
+      Collections.shuffle(all, random);
+      List<Rider> own = new ArrayList<>(all.subList(0, 1000));
+      assertThat(saveAfterALoss(own, Optional.empty())).isEmpty();
+      Optional<UploadReceipt> receipt = UploadReceipt.of(row(2));
+      Collections.shuffle(all, random);
+      assertThat(saveAfterALoss(all, receipt).toString()).contains("once more");
+
+      Collections.shuffle(own, random);
+      own.forEach(order -> ledger.riders().add(List.of(order)));
+
+      assertThat(save(2, new Terms(List.of(), receipt, Optional.empty()))).isEmpty();
+      assertThat(UploadReceipt.of(row(2))).isEqualTo(receipt);
+      all.removeAll(own);
+      assertThat(ledger.riders().all()).isEqualTo(all);
+    }
+  }
+
+  private List<Rider> withdrawals(int count) {
+    return IntStream.range(0, count)
+        .mapToObj(it -> Rider.Withdrawal.of(sent(1), List.of(it / 100, 20 + it % 100), "clouds"))
+        .collect(Collectors.toCollection(ArrayList::new));
+  }
+
   private void resendAmongLaterOrders(int count) {
-    List<Rider> orders =
-        IntStream.range(0, 1200)
-            .<Rider>mapToObj(
-                it -> Rider.Withdrawal.of(sent(1), List.of(it / 100, 20 + it % 100), "clouds"))
-            .toList();
+    List<Rider> orders = withdrawals(1200);
     assertThat(saveAfterALoss(orders, Optional.empty())).isEmpty();
     Optional<UploadReceipt> receipt = UploadReceipt.of(row(2));
     assertThat(saveAfterALoss(orders, receipt)).isEmpty();
