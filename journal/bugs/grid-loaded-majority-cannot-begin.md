@@ -6,4 +6,4 @@
 
 **Fix.** Such a node need only end at the same exposure. It cannot found the cluster, and it checks its load after the founding, as ever.
 
-**Test.** `UnlikeLoadsEndToEndTest.soItDoesBesideANodeThatWasSparedAGridsRegister`.
+**Test.** `UnlikeLoadsEndToEndTest.soItDoesBesideANodeThatWasSparedAGridsRegister`. Without the fix, `go-on` refuses.

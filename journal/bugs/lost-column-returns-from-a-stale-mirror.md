@@ -7,4 +7,4 @@
 **Fix.** The loss is on disk. An outlook that lacks it adds a column only if it is dated after the mirror's start.
 Asking that date of every outlook lost: a sister that is out of touch may have the last copy of a later declaration.
 
-**Test.** `MirrorOutlookTest.norDoesItBringBackOneThatALossTook`.
+**Test.** `MirrorOutlookTest.norDoesItBringBackOneThatALossTook`. Without the fix, the column waits again.

@@ -20,6 +20,11 @@ public sealed interface Rider {
    */
   String label();
 
+  /** The same for an order that is given again after a loss, perhaps with another reason. */
+  default String identity() {
+    return this instanceof Withdrawal it ? label() + " of " + it.content() : label();
+  }
+
   /** A label, in words for an operator. */
   static String describe(String label) {
     List<String> words = List.of(label.split("~", -1));

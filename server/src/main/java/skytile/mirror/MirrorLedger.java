@@ -3,13 +3,14 @@ package skytile.mirror;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import skytile.alert.Recipe;
 import skytile.cluster.ClusterMap;
 import skytile.cluster.Member;
@@ -345,8 +346,12 @@ final class MirrorLedger implements LedgerClient {
               .thenApply(
                   carried -> {
                     // A rider's row is on disk a moment before the rider stops waiting.
-                    List<Rider> waiting = new ArrayList<>(heard);
-                    carried.forEach(it -> waiting.remove(it.rider()));
+                    Set<String> taken =
+                        carried.stream()
+                            .map(it -> it.rider().identity())
+                            .collect(Collectors.toSet());
+                    List<Rider> waiting =
+                        heard.stream().filter(it -> !taken.contains(it.identity())).toList();
                     return LoggedWithdrawal.among(carried, waiting, first, last);
                   });
         });

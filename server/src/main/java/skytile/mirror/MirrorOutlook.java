@@ -2,7 +2,9 @@ package skytile.mirror;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -131,15 +133,27 @@ final class MirrorOutlook {
     keep(
         new Edition(Math.max(newest, own.edition().recipe()), newer.edition().columns()),
         newer.declared(),
-        Stream.concat(waiting, current.waiting().stream()).distinct(),
+        union(waiting, current),
         sum(latest.map(Outlook::losses).orElse(List.of()), cutAfter(lastHeld, theirs.losses())));
     return hasColumnsOf(newer, current);
   }
 
   /** A loss that an outlook lacks may have taken a column back before this process began. */
   private Optional<Long> takenBackBy(Outlook theirs) {
-    boolean lacksALoss = latest.filter(own -> lastLossMjd(own) > lastLossMjd(theirs)).isPresent();
-    return takenBackNanos.or(() -> Optional.of(startNanos).filter(_ -> lacksALoss));
+    return takenBackNanos.or(() -> Optional.of(startNanos).filter(_ -> lacksALoss(theirs)));
+  }
+
+  /** Their reason for a withdrawal counts, unless it may be one that a loss has taken since. */
+  private Stream<Rider> union(Stream<Rider> own, Outlook theirs) {
+    Map<String, Rider> all = new LinkedHashMap<>();
+    own.forEach(it -> all.put(it.identity(), it));
+    boolean isOld = lacksALoss(theirs);
+    theirs.waiting().forEach(it -> all.merge(it.identity(), it, (kept, _) -> isOld ? kept : it));
+    return all.values().stream();
+  }
+
+  private boolean lacksALoss(Outlook theirs) {
+    return latest.filter(own -> lastLossMjd(own) > lastLossMjd(theirs)).isPresent();
   }
 
   private static double lastLossMjd(Outlook outlook) {

@@ -111,6 +111,20 @@ class MirrorOutlookTest {
   }
 
   @Test
+  void aWithdrawalThatIsGivenAgainAfterALossWaitsOnceWithItsNewReason() {
+    Rider first = Rider.Withdrawal.of(row(1, 61_000), List.of(), "clouds");
+    Rider again = Rider.Withdrawal.of(row(1, 61_000), List.of(), "dew");
+    Rider ofAnother = Rider.Withdrawal.of(row(1, 61_001), List.of(), "frost");
+    hear(waiting(1, first), 0);
+    hear(waiting(1, again).after(new Loss(61_010, 0)), 0);
+    assertThat(synced(0).waiting()).containsExactly(again);
+
+    hear(waiting(1, first), 0);
+    hear(waiting(1, ofAnother), 0);
+    assertThat(synced(0).waiting()).containsExactly(again, ofAnother);
+  }
+
+  @Test
   void noOlderOutlookChangesItsColumnsThroughAnyDeclarationsAndLosses() {
     SplittableRandom random = new SplittableRandom(1);
     List<Rider> columns = new ArrayList<>();
