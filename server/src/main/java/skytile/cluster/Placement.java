@@ -9,9 +9,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import skytile.limit.MemoryShare;
 
 /**
@@ -24,6 +27,8 @@ import skytile.limit.MemoryShare;
  */
 public final class Placement {
   private final List<Member> holders;
+  private final Set<Integer> holderIds;
+  private final Zones zones;
   private final Map<Integer, Member> byId = new HashMap<>();
   private final Int2IntOpenHashMap load = new Int2IntOpenHashMap();
 
@@ -33,14 +38,28 @@ public final class Placement {
    * @param holders the members that may hold shards and votes; at least one
    */
   public Placement(List<Member> holders) {
-    this.holders = holders;
-    holders.forEach(member -> byId.put(member.id(), member));
+    this(holders, holders);
   }
 
-  /** The map of a new cluster. */
+  /**
+   * Plans for some of them.
+   *
+   * @param all the holders, and those that would be if they were not given up for dead
+   */
+  public Placement(List<Member> holders, List<Member> all) {
+    this.holders = holders;
+    this.holderIds = holders.stream().map(Member::id).collect(Collectors.toSet());
+    this.zones = new Zones(all);
+    all.forEach(member -> byId.put(member.id(), member));
+  }
+
+  /**
+   * The map of a new cluster. Each machine works out the first voters from its settings, and every
+   * release must agree on them. So an uneven plan of an earlier one is left to its first leader.
+   */
   public static ClusterMap found(Charter charter, List<Member> members) {
     Placement placement = new Placement(members.stream().filter(Member::holdsTiles).toList());
-    List<Integer> voters = placement.voters(List.of());
+    List<Integer> voters = placement.usualVoters(List.of(), 0, _ -> true);
     List<List<Integer>> nowhere = Collections.nCopies(charter.shards(), List.of());
     return new ClusterMap(
         1,
@@ -60,57 +79,100 @@ public final class Placement {
   /**
    * The same, but seven beside seven replicas, of which three may be away. They are spread over the
    * zones. Within that the present ones stay, and of those the ones that are up.
+   *
+   * <p>Of three or more zones, none gets most of them. Rather than that, the dead keep their votes,
+   * or there are fewer. If only a dead newcomer would do, it is named, and the change waits for it.
    */
   public List<Integer> voters(List<Integer> current, int replicas, IntPredicate isUp) {
-    int wanted =
-        Math.min(replicas, holders.size()) >= 7
-            ? 7
-            : holders.size() >= 5 ? 5 : Math.min(3, holders.size());
+    List<Integer> usual = usualVoters(current, replicas, isUp);
+    // Uploads wait while the present votes are uneven, so that change must wait for no newcomer.
+    if (!zones.areThreeOrMore() || (zones.spread(usual) && !zones.oneOfThreeHasMost(current))) {
+      return usual;
+    }
+    List<Member> all = zones.members();
+    List<Member> atHand =
+        all.stream()
+            .filter(
+                it ->
+                    current.contains(it.id())
+                        || (holderIds.contains(it.id()) && isUp.test(it.id())))
+            .toList();
+    int most = usualCount(all, replicas);
+    return spreadVoters(atHand, most, current, isUp)
+        .or(() -> spreadVoters(all, most, current, isUp))
+        .orElseThrow();
+  }
+
+  private List<Integer> usualVoters(List<Integer> current, int replicas, IntPredicate isUp) {
+    int count = usualCount(holders, replicas);
+    return choose(holders, count, count, current, isUp).orElseThrow();
+  }
+
+  private static int usualCount(List<Member> nodes, int replicas) {
+    return Math.min(replicas, nodes.size()) >= 7
+        ? 7
+        : nodes.size() >= 5 ? 5 : Math.min(3, nodes.size());
+  }
+
+  /** As many as can be. Six would survive no more faults than five, and fewer losses of a zone. */
+  private Optional<List<Integer>> spreadVoters(
+      List<Member> candidates, int most, List<Integer> current, IntPredicate isUp) {
+    return Stream.of(7, 5, 4, 3, 2)
+        .filter(count -> count <= most)
+        .flatMap(count -> choose(candidates, count, count / 2, current, isUp).stream())
+        .findFirst();
+  }
+
+  private Optional<List<Integer>> choose(
+      List<Member> candidates,
+      int count,
+      int mostInAZone,
+      List<Integer> current,
+      IntPredicate isUp) {
     List<Integer> voters = new ArrayList<>();
-    while (voters.size() < wanted) {
-      outside(
-              voters,
-              Comparator.<Integer>comparingInt(node -> crowding(node, voters))
+    for (int seat = 0; seat < count; seat++) {
+      candidates.stream()
+          .map(Member::id)
+          .filter(node -> !voters.contains(node) && crowding(node, voters) < mostInAZone)
+          .min(
+              Comparator.comparing((Integer node) -> !holderIds.contains(node))
+                  .thenComparingInt(node -> crowding(node, voters))
                   .thenComparing(node -> !current.contains(node))
                   .thenComparing(node -> !isUp.test(node)))
           .ifPresent(voters::add);
     }
-    return voters.stream().sorted().toList();
+    return Optional.of(voters.stream().sorted().toList()).filter(it -> it.size() == count);
   }
 
   /**
-   * Why these members should not be a cluster, if one of three or more zones would get most votes.
-   * The others would hold most of each shard's replicas, and could neither go on without it nor be
-   * sure to have what it acknowledged.
+   * Why these members should not be a cluster, if one of three or more zones would get most of the
+   * usual votes. They would have to do with fewer, and so survive fewer faults than is promised.
    */
   public static Optional<String> objection(List<Member> members, Charter charter) {
     Placement placement = new Placement(members.stream().filter(Member::holdsTiles).toList());
-    if (placement.holders.stream().map(Member::place).distinct().count() < 3) {
-      return Optional.empty();
-    }
-    List<Integer> voters = placement.voters(List.of(), charter.replicas(), _ -> true);
-    return voters.stream()
-        .filter(node -> 2 * placement.crowding(node, voters) > voters.size())
-        .findFirst()
+    return placement
+        .zones
+        .largestShare(placement.usualVoters(List.of(), charter.replicas(), _ -> true))
+        .filter(share -> share.isMost() && placement.zones.areThreeOrMore())
         .map(
-            node ->
-                ("zone %s would have %s of the %s votes, so its loss would stop the cluster, and"
-                     + " could lose exposures. Give the other zones more nodes, or that one fewer")
-                    .formatted(
-                        placement.zoneOf(node), placement.crowding(node, voters), voters.size()));
+            share ->
+                ("zone %s would have %s of the %s votes, and the cluster must outlive the loss of"
+                        + " any zone. Give the other zones more nodes, or that one fewer")
+                    .formatted(share.zone(), share.votes(), share.allVotes()));
   }
 
   /** Each shard's replicas, the preferred one first. */
   public List<List<Integer>> replicas(
       Charter charter, List<Integer> voters, List<List<Integer>> current) {
     int copies = Math.min(charter.replicas(), holders.size());
-    List<List<Integer>> pins = pins(voters, copies, charter.shards());
+    List<List<Integer>> pins =
+        pins(voters.stream().filter(holderIds::contains).toList(), copies, charter.shards());
     List<List<Integer>> shards = new ArrayList<>();
     load.clear();
     for (int shard = 0; shard < charter.shards(); shard++) {
       List<Integer> nodes = new ArrayList<>(shard < pins.size() ? pins.get(shard) : List.of());
       for (int node : current.get(shard)) {
-        if (nodes.size() < copies && byId.containsKey(node) && !nodes.contains(node)) {
+        if (nodes.size() < copies && holderIds.contains(node) && !nodes.contains(node)) {
           nodes.add(node);
         }
       }
@@ -200,10 +262,8 @@ public final class Placement {
     } else {
       pins = dealt(voters, Math.ceilDiv(voters.size(), copies));
     }
-    long zones =
-        holders.stream().filter(member -> member.zone().isEmpty()).count()
-            + holders.stream().map(Member::zone).filter(zone -> !zone.isEmpty()).distinct().count();
-    return pins.stream().map(pin -> withinZones(pin, copies - zones)).toList();
+    long places = holders.stream().map(Member::place).distinct().count();
+    return pins.stream().map(pin -> withinZones(pin, copies - places)).toList();
   }
 
   /** The voters in so many groups, with those of one zone kept apart. */

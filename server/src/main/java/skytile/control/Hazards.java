@@ -2,11 +2,10 @@ package skytile.control;
 
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
-import java.util.stream.Collectors;
 import skytile.cluster.ClusterMap;
 import skytile.cluster.Member;
 import skytile.cluster.Replication;
+import skytile.cluster.Zones;
 
 /** Sentences on what makes a map less safe than it looks, where only an operator can mend it. */
 final class Hazards {
@@ -50,35 +49,20 @@ final class Hazards {
                     .formatted(node, node));
   }
 
-  /** A zone without which every shard would have its majority, and the log would not. */
-  static Optional<String> zoneWithMostVotes(ClusterMap map) {
-    return map.members().stream()
-        .filter(member -> map.voters().contains(member.id()))
-        .map(Member::zone)
-        .filter(zone -> !zone.isEmpty())
-        .distinct()
-        .flatMap(zone -> ifItHasMostVotes(map, zone).stream())
-        .findFirst();
-  }
-
-  private static Optional<String> ifItHasMostVotes(ClusterMap map, String zone) {
-    Set<Integer> lost =
-        map.members().stream()
-            .filter(member -> member.zone().equals(zone))
-            .map(Member::id)
-            .collect(Collectors.toSet());
-    if (keepsMajority(map.voters(), lost)
-        || !map.replicas().stream().allMatch(nodes -> keepsMajority(nodes, lost))) {
-      return Optional.empty();
-    }
-    return Optional.of(
-        ("Zone %s has %s of the %s votes, so its loss would stop ingest and alerts. Add a node in"
-                + " another zone.")
-            .formatted(
-                zone, map.voters().stream().filter(lost::contains).count(), map.voters().size()));
-  }
-
-  private static boolean keepsMajority(List<Integer> nodes, Set<Integer> lost) {
-    return 2 * nodes.stream().filter(lost::contains).count() < nodes.size();
+  /** One of three or more zones, without which the log would have no majority. */
+  static Optional<String> zoneWithTooManyVotes(ClusterMap map) {
+    Zones zones = new Zones(map.members());
+    return zones
+        .largestShare(map.voters())
+        .filter(share -> share.isNeeded() && zones.areThreeOrMore())
+        .map(
+            share ->
+                ("Zone %s has %s of the %s votes, so its loss would stop ingest and alerts%s. Add a"
+                        + " node in another zone, or start one that is away.")
+                    .formatted(
+                        share.zone(),
+                        share.votes(),
+                        share.allVotes(),
+                        share.isMost() ? ", and could lose exposures" : ""));
   }
 }

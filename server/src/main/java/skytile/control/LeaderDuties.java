@@ -207,7 +207,7 @@ final class LeaderDuties {
             Hazards.tooFewReplicas(map, replication),
             Hazards.lowReplicasSetting(map, reports),
             Hazards.lostHalfOfTwo(map, log.voters(), reports),
-            Hazards.zoneWithMostVotes(map),
+            Hazards.zoneWithTooManyVotes(map),
             rebalancer.waitForRoom())
         .flatMap(Optional::stream)
         .toList();

@@ -240,8 +240,9 @@ final class Rebalancer {
 
   /** Empty while it is being worked out, which takes seconds for a thousand nodes. */
   private Optional<Plan> planFor(ClusterMap map) {
-    List<Member> holders = holders(map);
-    Placement placement = new Placement(holders);
+    List<Member> all = map.members().stream().filter(Member::holdsTiles).toList();
+    List<Member> holders = holders(map, all);
+    Placement placement = new Placement(holders, all);
     List<Integer> voters =
         placement.voters(
             map.voters(),
@@ -263,8 +264,7 @@ final class Rebalancer {
    * The members to place shards on. Those that are dead, or whose disks are, are left out only if
    * the rest can hold all replicas and three votes.
    */
-  private List<Member> holders(ClusterMap map) {
-    List<Member> all = map.members().stream().filter(Member::holdsTiles).toList();
+  private List<Member> holders(ClusterMap map, List<Member> all) {
     Duration patience =
         isEmptyingNode(map) ? Collections.min(List.of(deadAfter, Timeouts.LASTING)) : deadAfter;
     List<Member> living = all.stream().filter(it -> !isAwayFor(it.id(), patience)).toList();

@@ -4,14 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class PlacementTest {
@@ -77,17 +80,95 @@ class PlacementTest {
     assertThat(refused).isBetween(20, 200);
   }
 
-  /** With three voters, two lost disks could lose an exposure. The zone's loss only delays them. */
+  private static List<Member> inZones(String zones) {
+    return IntStream.range(0, zones.length())
+        .mapToObj(id -> new Member(id, "host" + id, 7400, zones.substring(id, id + 1), true))
+        .toList();
+  }
+
+  /** Four and not three, with which two lost disks could lose an exposure. */
+  @ParameterizedTest
+  @CsvSource({
+    "abccc,3,abcc",
+    "abbcccc,7,abbcc",
+    "abccccc,7,abcc",
+    "aabbccc,7,aabbccc",
+    "abbbb,3,abbbb"
+  })
+  void votesThatCannotBeSpreadOverThreeZonesAreFewer(String zones, int replicas, String votes) {
+    List<Member> members = inZones(zones);
+    List<Integer> all = members.stream().map(Member::id).toList();
+
+    List<Integer> voters = new Placement(members).voters(all, replicas, _ -> true);
+
+    assertThat(voters).map(id -> members.get(id).zone()).containsExactly(votes.split(""));
+  }
+
   @Test
-  void unevenZonesKeepFiveVotersThoughOneZoneThenHasThree() {
-    List<Member> members =
-        IntStream.range(0, 5)
-            .mapToObj(id -> new Member(id, "host" + id, 7400, "zone" + Math.min(id, 2), true))
-            .toList();
+  void unevenVotesAreMendedWithoutANewcomerThatIsDown() {
+    assertThat(new Placement(inZones("abcccb")).voters(List.of(0, 1, 2, 3, 4), 3, it -> it != 5))
+        .containsExactly(0, 1, 2, 3);
+  }
 
-    List<Integer> voters = new Placement(members).voters(List.of(0, 1, 2), 3, _ -> true);
+  @Test
+  void everyReleaseFoundsAnUnevenPlanWithTheSameVoters() {
+    assertThat(Placement.found(CHARTER, inZones("abccc")).voters()).containsExactly(0, 1, 2, 3, 4);
+  }
 
-    assertThat(voters).containsExactlyInAnyOrder(0, 1, 2, 3, 4);
+  @Test
+  void noDeathAdditionRemovalOrRaiseGivesOneOfThreeZonesMostVotes() {
+    int keptByTheDead = 0;
+    for (int seed = 0; seed < 500; seed++) {
+      Random random = new Random(seed);
+      List<Member> all = new ArrayList<>();
+      Set<Member> dead = new HashSet<>();
+      List<Integer> voters = List.of();
+      int replicas = random.nextInt(1, 4);
+      for (int step = 0, founders = random.nextInt(1, 9); step < 40; step++) {
+        switch (step < founders || all.size() == 1 ? 0 : random.nextInt(6)) {
+          case 0 -> {
+            String zone =
+                List.of("", "a", "a", "b", "b", "c", "c", "c", "c").get(random.nextInt(9));
+            all.add(new Member(step, "host" + step, 7400, zone, true));
+          }
+          case 1 -> all.remove(random.nextInt(all.size()));
+          case 2 -> dead.remove(all.get(random.nextInt(all.size())));
+          case 3 -> replicas = Math.max(replicas, Math.min(all.size(), random.nextInt(8)));
+          default -> dead.add(all.get(random.nextInt(all.size())));
+        }
+        List<Member> living = all.stream().filter(it -> !dead.contains(it)).toList();
+        List<Member> holders = living.size() >= Math.max(3, replicas) ? living : all;
+        List<Integer> holderIds = holders.stream().map(Member::id).toList();
+        Placement placement = new Placement(holders, all);
+        IntPredicate isUp = node -> living.stream().anyMatch(it -> it.id() == node);
+
+        List<Integer> next = placement.voters(voters, replicas, isUp);
+
+        String what = "seed %s, step %s".formatted(seed, step);
+        List<String> votes =
+            all.stream().filter(it -> next.contains(it.id())).map(Member::place).toList();
+        assertThat(votes).as(what).hasSameSizeAs(next);
+        if (all.stream().map(Member::place).distinct().count() >= 3) {
+          assertThat(votes)
+              .as(what)
+              .allMatch(it -> 2 * Collections.frequency(votes, it) <= votes.size());
+        }
+        if (holders.stream().map(Member::place).distinct().count() >= 2) {
+          assertThat(2 * next.stream().filter(holderIds::contains).count())
+              .as(what)
+              .isGreaterThan(next.size());
+        }
+        assertThat(placement.voters(next, replicas, isUp)).as(what).isEqualTo(next);
+        assertThat(
+                placement.replicas(
+                    new Charter(10, 2, 10, replicas), next, Collections.nCopies(10, List.of())))
+            .as(what)
+            .allMatch(holderIds::containsAll);
+        keptByTheDead += holderIds.containsAll(next) ? 0 : 1;
+        voters = next;
+      }
+    }
+    assertThat(keptByTheDead).isGreaterThan(100);
   }
 
   @Test

@@ -234,7 +234,7 @@ class ResizingTest {
       assertThat(drill.status().problems())
           .singleElement()
           .asString()
-          .contains("Zone c has 3 of the 5 votes");
+          .contains("Zone c has 2 of the 4 votes");
 
       rezone(drill, "a", "b", "c", "c", "c", "a");
       assertThat(drill.status().problems()).isEmpty();

@@ -14,7 +14,6 @@ import skytile.exposure.Band;
 import skytile.exposure.Exposure;
 import skytile.node.TestCluster;
 import skytile.telescope.Uploads;
-import skytile.world.KnownBug;
 import skytile.world.LongRun;
 
 @LongRun
@@ -30,7 +29,6 @@ class UnevenZonesEndToEndTest {
   }
 
   @Test
-  @KnownBug(value = "one-zone-gets-most-votes", fails = "acknowledged by one of three sites")
   void whatIsAcknowledgedOutlivesAnyOneSite(@TempDir Path folder) throws Exception {
     try (TestCluster cluster =
             TestCluster.startInUnevenZones(folder.resolve("cluster"), Map.of("memory-mib", "512"));

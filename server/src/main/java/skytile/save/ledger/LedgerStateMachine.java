@@ -8,7 +8,9 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import skytile.cluster.ClusterMap;
 import skytile.cluster.Timeouts;
+import skytile.cluster.Zones;
 import skytile.exposure.ExposureRecord;
 import skytile.save.log.ReplicatedLog;
 import skytile.wire.Wire;
@@ -136,6 +138,13 @@ public final class LedgerStateMachine {
   boolean commitsAloneAmongVoters() {
     return log.voters().size() == 1
         && ledger().map().filter(map -> map.voters().size() > 1).isPresent();
+  }
+
+  /** Whether an earlier release has left one zone most votes, and they have yet to move. */
+  boolean oneZoneCommitsAlone() {
+    ClusterMap map = ledger.map().orElseThrow();
+    Zones zones = new Zones(map.members());
+    return zones.oneOfThreeHasMost(map.voters()) || zones.oneOfThreeHasMost(log.voters());
   }
 
   public static <T> CompletableFuture<T> notLeading() {

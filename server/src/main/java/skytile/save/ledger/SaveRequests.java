@@ -276,6 +276,7 @@ public final class SaveRequests {
     return id <= stateMachine.ledger().lastSaved()
         || (!inFlight.containsKey(id)
             && !lacksPremises()
+            && !stateMachine.oneZoneCommitsAlone()
             && save.previous() <= newest().map(ExposureRecord::id).orElse(0L));
   }
 
@@ -309,6 +310,11 @@ public final class SaveRequests {
     if (lacksPremises()) {
       return Futures.unavailable(
           "exposure %s must wait until a loss is logged, or until the one before it is settled"
+              .formatted(id));
+    }
+    if (stateMachine.oneZoneCommitsAlone()) {
+      return Futures.unavailable(
+          "exposure %s must wait until no zone has most of the votes, which needs another zone up"
               .formatted(id));
     }
     if (inFlight.putIfAbsent(id, save.exposure()) != null) {

@@ -3,7 +3,6 @@ package skytile.save.raft;
 import static java.util.Comparator.comparingLong;
 
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -24,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skytile.cluster.Timeouts;
+import skytile.cluster.Zones;
 import skytile.save.rejoin.LogPosition;
 import skytile.save.rejoin.Voter;
 import skytile.save.rejoin.VoterReport;
@@ -40,7 +40,7 @@ final class Leadership {
   private final RaftServer.Division division;
   private final ClientId client = ClientId.randomId();
   private final AtomicLong calls = new AtomicLong();
-  private final AtomicLong newcomersTried = new AtomicLong();
+  private final VoterSteps steps = new VoterSteps();
   private final CallThread callThread;
   private final SlowLeaderDetector slowness = new SlowLeaderDetector();
   private volatile long asideUntilNanos = System.nanoTime();
@@ -103,34 +103,16 @@ final class Leadership {
    * Changes one voter at a time, so that every majority of the old shares a member with every
    * majority of the new. Ratis's joint consensus does not see to that: a leader that is elected
    * during a change drops the old voters at once.
-   *
-   * <p>Newcomers join first. Then the longest silent leave, so that the rest keep their majority.
    */
-  CompletableFuture<Void> setVoters(List<Voter> wanted) {
-    List<Voter> present = voters();
-    List<Voter> newcomers = without(wanted, present);
-    List<Voter> leavers = without(present, wanted);
-    if (newcomers.size() + leavers.size() <= 1) {
-      return change(wanted);
-    }
-    List<Voter> between = new ArrayList<>(present);
-    if (newcomers.isEmpty()) {
-      between.remove(leavers.stream().max(comparingLong(this::silenceMillis)).orElseThrow());
-    } else {
-      // They take turns, so that one which cannot be called keeps no other out.
-      between.add(newcomers.get(Math.floorMod(newcomersTried.getAndIncrement(), newcomers.size())));
-    }
-    return change(between).thenCompose(_ -> setVoters(wanted));
+  CompletableFuture<Void> setVoters(List<Voter> wanted, Zones zones) {
+    List<Voter> next = steps.next(voters(), wanted, zones, this::silenceMillis);
+    return next.equals(wanted)
+        ? change(wanted)
+        : change(next).thenCompose(_ -> setVoters(wanted, zones));
   }
 
   List<Voter> voters() {
     return Protos.voters(division.getRaftConf().getCurrentPeers());
-  }
-
-  private static List<Voter> without(List<Voter> voters, List<Voter> others) {
-    return voters.stream()
-        .filter(voter -> others.stream().noneMatch(it -> it.id() == voter.id()))
-        .toList();
   }
 
   private CompletableFuture<Void> change(List<Voter> voters) {

@@ -211,7 +211,10 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
   public CompletableFuture<Void> setVoters(List<Member> voters) {
     Invariants.check(!voters.isEmpty(), "the log has a voter");
     return inSession(
-        session -> session.leadership().setVoters(voters.stream().map(Voter::of).toList()));
+        session ->
+            session
+                .leadership()
+                .setVoters(voters.stream().map(Voter::of).toList(), roster.zonesWith(voters)));
   }
 
   @Override

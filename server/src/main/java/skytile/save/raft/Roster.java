@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import skytile.cluster.Member;
+import skytile.cluster.Zones;
 import skytile.save.rejoin.Voter;
 import skytile.wire.Envelope;
 import skytile.world.Disk;
@@ -35,6 +36,11 @@ final class Roster {
   /** It does not block. */
   void hear(List<Member> membersOfTheMap) {
     mapped = membersOfTheMap;
+  }
+
+  /** The zones of the map that was last heard of, and of these members, who may be newer. */
+  Zones zonesWith(List<Member> members) {
+    return new Zones(merged(merged(settings.listed(), mapped), members));
   }
 
   /** They do not include this node. It throws if the file cannot be read. */

@@ -75,6 +75,27 @@ class GoOnTest {
     }
   }
 
+  /** Half of them hold every entry between them, but only a majority may go on. */
+  @Test
+  void twoOfFourGoOnOnlyWithAThirdAndLoseNothing() {
+    try (Voters voters = new Voters(root, 4)) {
+      voters.assertNothingLost(0, 1, 2, 3);
+      voters.stop(0);
+      voters.save("missed by one", 10);
+      voters.stop(1, 2, 3);
+      IntStream.range(0, 4).forEach(voters::reboot);
+      IntStream.of(0, 1).forEach(voters::start);
+      awaitWaiting(voters, 0, 1);
+
+      assertThatThrownBy(voters.goOn(0)::join).hasMessageContaining("a majority of the voters");
+
+      voters.wipe(2);
+      voters.start(2);
+      voters.awaitGoOn(0);
+      voters.assertNothingLost(0, 1, 2);
+    }
+  }
+
   /** The voter was let in without the log that it could not read, and was never refilled. */
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
