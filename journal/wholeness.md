@@ -40,14 +40,25 @@ A name can raise a doubt, and [is never evidence](bugs/part-with-a-plain-name-pa
 - That no part has nine tenths of the chips. Guiders may have a file of their own.
 - That one wide table vouches for all of its form. It let an unsealed `part-0.csv` through.
 
-## What stays open
+## What a seal has to mean
 
-- Without `--chips`, [a survey's first sealed part](bugs/part-with-a-plain-name-passes.md) is taken at its word, unless its name shows a part or the next entry already holds more of its exposure.
-- [A chip of several files](bugs/chip-of-several-sealed-files.md), each with its own seal, passes if every chip has just its first. So does the first file of an exposure that is [cut by size](bugs/chunk-of-a-night-saves-its-last-exposure-short.md), if an earlier one fitted into one file.
+A pipeline that seals one file for each exposure, or for each chip, must run unattended, and cannot wait for the next exposure. In each case below a second reader built such a pipeline whose folder, options and past are the same, byte for byte,
+as those of one that has more to come. No rule can send the one and hold the other, and no wait is long enough.
+
+| what is on disk, with no other part yet | the sound pipeline that writes the same |
+| --- | --- |
+| a first piece with a plain name and rows on every listed chip | one file an exposure |
+| the same with fewer chips, after such a file has had them all, or with the camera's coverage named for it | the same, under clouds |
+| without `--chips`, a first part with a plain name | the same, with a smaller camera or clouds |
+| for every listed chip a first file, with a plain name or a partition's `part-0` | one file a chip |
+| a sealed folder in which an unlisted chip's empty table makes up the count, under names in no order | one file a chip, of which one is quiet |
+
+So [the manual](../docs/reference/ingest.md#pieces) states that a file which is sealed by itself holds a whole exposure or whole chips. A part that comes later is kept, holds the queue and so raises the alarm.
+If it had other chips, or was a chip's further file, later files of that layout wait. A loose file with the same chips teaches nothing, since a second take of an exposure looks the same.
 
 ## Cost
 
-Under `--chips LIST`, a cloudy whole file with none of the evidence waits; `--chips any` ends that. So does a sealed folder of rafts with a quiet chip, until one has had them all. Behind a file that may lack chips, the watcher reads the next entry of a backlog twice, unless the names are like `e7.csv`.
+Under `--chips LIST`, a cloudy whole file with none of the evidence waits; `--chips any` ends that. So does a sealed folder of rafts with a quiet chip, until one has had them all. In a backlog, the watcher also reads the next entry's first row.
 
 ## Evidence
 

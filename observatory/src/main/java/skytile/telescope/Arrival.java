@@ -157,7 +157,21 @@ record Arrival(
     return listing().named().stream().filter(FileNames::standsForAChip).toList();
   }
 
-  /** Those, its seals and its unfinished tables. A pipeline's log may go on growing. */
+  /** The tables of another entry of its folder, whose name may not fit the locale. */
+  List<Path> filesOfItsNeighbour(String other) throws IOException {
+    List<Path> files = new ArrayList<>();
+    for (Path entry : Listing.children(FileNames.folderOf(paths.getFirst()))) {
+      if (placeOf(entry).equals(other)) {
+        Listing.below(entry).named().stream().filter(FileNames::isTable).forEach(files::add);
+      }
+    }
+    return files;
+  }
+
+  /**
+   * Its tables, the files that say that one is missing, its seals and its unfinished tables. A
+   * pipeline's log may go on growing.
+   */
   List<Path> allThatMatters() throws IOException {
     Listing inside = listing();
     return Stream.of(

@@ -2,6 +2,7 @@ package skytile.telescope;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -27,6 +28,13 @@ import skytile.world.BadInput;
  */
 final class Deliveries {
   private static final Duration PATIENCE = Duration.ofSeconds(30);
+  private static final String IF_LATE =
+      "\nIf these rows came late, the exposure was saved without them, and they can never be added."
+          + " Their files are kept. Have the writer put all of an exposure's files into one"
+          + " subfolder, and seal that when the last is there.";
+
+  /** The names of the arrivals that were found to have other rows of a saved exposure. */
+  final Set<String> differing = new HashSet<>();
 
   private final IngestSettings settings;
   private final Connection connection;
@@ -96,8 +104,23 @@ final class Deliveries {
 
   /** Reads the detections that are there, only to see whose they are. */
   Staged peek(Arrival arrival, Parcel parcel) throws IOException {
+    return peek(arrival, parcel, settings);
+  }
+
+  private static Staged peek(Arrival arrival, Parcel parcel, IngestSettings rules)
+      throws IOException {
     Parcel tables = parcel.except(file -> FileNames.isCoverage(file) || !Files.isRegularFile(file));
-    return new Stager(tables, settings, arrival.isChips()).guess(List.of());
+    return new Stager(tables, rules, arrival.isChips()).guess(List.of());
+  }
+
+  /** The same for the valid rows of one that may be half written, if it has any. */
+  Optional<Staged> glimpse(Arrival arrival) throws IOException {
+    try {
+      return Optional.of(
+          peek(arrival, Parcel.of(arrival.tablesAndMissing()), settings.skippingBadRows()));
+    } catch (BadInput | NoSuchFileException | AccessDeniedException reportedAtItsTurn) {
+      return Optional.empty();
+    }
   }
 
   private static List<Parcel> withAndWithoutCoverage(List<Parcel> forms) {
@@ -253,13 +276,8 @@ final class Deliveries {
       return isNew() && sent.receipts.has(plan.fresh().getLast().id()) && contradicted().isEmpty();
     }
 
-    /**
-     * Throws unless its new exposures are whole.
-     *
-     * @param next the arrival behind it, which may turn out to be more of the same exposure
-     */
-    void checkIsWhole(Readiness.Finished finished, Optional<Arrival> next)
-        throws Hold, IOException, InterruptedException {
+    /** Throws unless its new exposures are whole. */
+    void checkIsWhole(Readiness.Finished finished) throws Hold, IOException, InterruptedException {
       if (finished.seal().isEmpty()) {
         Leftovers.checkNoneIn(arrival, parcel, staged, sent);
       }
@@ -268,9 +286,6 @@ final class Deliveries {
         judge.check(plan.fresh(), finished.chips(), Optional.of(connection.get()));
       } catch (BadInput e) {
         throw Hold.waiting(arrival, String.valueOf(e.getMessage()));
-      }
-      if (next.isPresent() && judge.mayHaveOtherFiles(plan.fresh().getLast(), finished.chips())) {
-        checkHasNoRestIn(next.get());
       }
     }
 
@@ -297,22 +312,36 @@ final class Deliveries {
           sent.precedents);
     }
 
-    private void checkHasNoRestIn(Arrival next) throws Hold, IOException {
-      SpooledExposure own = plan.fresh().getLast().group();
-      try (Staged other = peek(next, Parcel.of(next.tablesAndMissing()))) {
-        for (SpooledExposure each : other.groups()) {
-          if (each.isOfTheSameVisit(own)
-              && each.detections > 0
-              && !each.chips.intersects(own.chips)) {
-            throw Hold.waiting(
-                arrival,
-                "%s holds other chips of %s; put all its files into one subfolder"
-                    .formatted(next.name(), own.stamp));
-          }
+    /**
+     * Notes how an exposure is divided between this and some other files, so that later ones that
+     * are laid out alike wait. A second take of an exposure is no division of it.
+     */
+    void learnFromParts(List<Path> others) throws IOException {
+      List<Path> all = Stream.concat(parcel.files().stream(), others.stream()).distinct().toList();
+      try (Staged joined = peek(arrival, Parcel.of(all))) {
+        if (joined.groups().stream().anyMatch(each -> isInNoOneTable(joined, each))) {
+          sent.note(new Wholeness(joined, provenance(Optional.empty(), Map.of())).precedents());
         }
-      } catch (BadInput | NoSuchFileException reportedAtItsTurn) {
-        // It may be half written.
+      } catch (BadInput | NoSuchFileException theyDoNotFitTogether) {
+        // Then they show nothing.
       }
+    }
+
+    private static boolean isInNoOneTable(Staged joined, SpooledExposure spooled) {
+      return joined.tablesOf(spooled).stream()
+          .allMatch(table -> table.chips().cardinality() < spooled.chips.cardinality());
+    }
+
+    private Hold differsFromWhatIsSaved(Sender.Refusal refusal) throws IOException {
+      List<Path> saved = new ArrayList<>();
+      for (String name : sent.namesOf(refusal.step.id())) {
+        if (!name.equals(arrival.name())) {
+          saved.addAll(arrival.filesOfItsNeighbour(name));
+        }
+      }
+      learnFromParts(saved);
+      differing.add(arrival.name());
+      return Hold.faultIn(arrival, new BadInput(refusal.getMessage() + IF_LATE));
     }
 
     void send(Optional<Seal> seal) throws Hold, IOException, InterruptedException {
@@ -334,7 +363,7 @@ final class Deliveries {
         if (refusal.isOfColumns) {
           throw Hold.waiting(arrival, "the survey's columns have changed, so it is read again");
         } else if (refusal.status == 409 && !plan.repeats().isEmpty()) {
-          throw Hold.faultIn(arrival, refusal);
+          throw differsFromWhatIsSaved(refusal);
         } else if (refusal.isOfAReceipt) {
           throw Hold.forAPerson(arrival, String.valueOf(refusal.getMessage()));
         } else if (refusal.status == 400
@@ -352,6 +381,7 @@ final class Deliveries {
         throw refusal;
       }
       sent.choose(arrival, mjd(), parcel.missingChips());
+      differing.remove(arrival.name());
       learn();
       Numbering.Step last = (isNew() ? plan.fresh() : plan.repeats()).getLast();
       ExposureStamp stamp = last.group().stamp;

@@ -10,9 +10,11 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.stream.Collectors;
 import skytile.world.BadInput;
@@ -49,6 +51,10 @@ final class EntryQueue {
   private final IngestOutput output;
   private final FolderIndex index;
   private final Set<Path> ignored = new HashSet<>();
+
+  /** Retired arrivals that may have subfolders. The one longest without a look is first. */
+  private final SequencedMap<String, Arrival> nested = new LinkedHashMap<>();
+
   private long lastSaved;
 
   EntryQueue(
@@ -75,6 +81,7 @@ final class EntryQueue {
     thinned.clear();
     unconfirmed.clear();
     remnants.clear();
+    nested.clear();
     index.reopenAll();
     return Arrival.among(index.listing().named());
   }
@@ -85,6 +92,7 @@ final class EntryQueue {
   }
 
   Inbox look() throws IOException {
+    examineOneInDepth();
     Listing listing = index.listing();
     for (Path path : listing.named()) {
       if (!FileNames.isSkipped(path) && !FileNames.isSeal(path) && !Arrival.isSendable(path)) {
@@ -120,6 +128,24 @@ final class EntryQueue {
     return new Inbox(unsent, temporary.stream().map(this::byItself).toList(), skips, sent.last());
   }
 
+  /** An entry's own time does not move when a late file comes into a chip's folder. */
+  private void examineOneInDepth() throws IOException {
+    if (nested.isEmpty()) {
+      return;
+    }
+    Arrival saved = nested.pollFirstEntry().getValue();
+    Path entry = saved.paths().getFirst();
+    if (saved.tablesAndMissing().stream()
+        .anyMatch(file -> file.getNameCount() > entry.getNameCount() + 1)) {
+      sent.compare(saved);
+      if (sent.has(saved)) {
+        nested.putLast(saved.name(), saved);
+      } else {
+        index.reopen(entry);
+      }
+    }
+  }
+
   private Arrival byItself(Path temporary) {
     String name = folder.relativize(temporary).toString();
     return new Arrival(name, List.of(temporary), List.of(), List.of(), 0);
@@ -133,6 +159,9 @@ final class EntryQueue {
       lateChips.report(each, sent.choiceFor(each).chips());
       if (at < done.size() - STILL_WATCHED) {
         retire(each);
+        if (each.paths().stream().anyMatch(Listing::isFolder)) {
+          nested.putFirst(each.name(), each);
+        }
       } else {
         sent.compare(each);
       }

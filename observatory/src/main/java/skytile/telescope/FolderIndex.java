@@ -99,7 +99,7 @@ final class FolderIndex {
     reopen(entry);
   }
 
-  private void reopen(Path entry) {
+  void reopen(Path entry) {
     Set<Path> same = Objects.requireNonNullElse(retiredByStem.remove(stemOf(entry)), Set.of());
     same.forEach(retired::remove);
     open.addAll(same);

@@ -9,6 +9,8 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import skytile.table.ExposureStamp;
 
 /**
@@ -24,6 +26,9 @@ record Inbox(List<Arrival> unsent, List<Arrival> temporary, List<Path> skips, Se
   /** Long ids that are this far apart are of two nights, as Rubin's begin with the date. */
   private static final long NEW_NIGHT = 50_000;
 
+  private static final int MOST_NAMESAKES = 3;
+  private static final Pattern NUMBER = Pattern.compile("[0-9]+");
+
   /** Its name, or "". */
   String lastSent() {
     return last.name();
@@ -34,6 +39,20 @@ record Inbox(List<Arrival> unsent, List<Arrival> temporary, List<Path> skips, Se
         .dropWhile(each -> !each.name().equals(arrival.name()))
         .skip(1)
         .findFirst();
+  }
+
+  /** The first few others with just the numbers of this name, as beta_7 has those of alpha_7. */
+  List<Arrival> namesakesOf(String name) {
+    List<String> numbers = numbersIn(name);
+    return unsent.stream()
+        .filter(each -> !numbers.isEmpty() && each.name().contains(numbers.getLast()))
+        .filter(each -> !each.name().equals(name) && numbersIn(each.name()).equals(numbers))
+        .limit(MOST_NAMESAKES)
+        .toList();
+  }
+
+  private static List<String> numbersIn(String name) {
+    return NUMBER.matcher(name).results().map(MatchResult::group).toList();
   }
 
   /** Why an arrival with these exposures is not next by its id or, with none, by its name. */

@@ -31,6 +31,10 @@ public record IngestSettings(
         mapping.with(columns), skipBadRows, allowGaps, allowJumps, partialCoverage, chips);
   }
 
+  IngestSettings skippingBadRows() {
+    return new IngestSettings(mapping, true, allowGaps, allowJumps, partialCoverage, chips);
+  }
+
   boolean expectsChips() {
     return chips.filter(it -> !it.isEmpty()).isPresent();
   }

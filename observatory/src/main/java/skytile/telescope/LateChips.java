@@ -47,6 +47,20 @@ final class LateChips {
         .collect(Collectors.toSet());
   }
 
+  /** Names, once, each table of a saved arrival that the seal by which it went does not list. */
+  void reportUnlisted(Arrival arrival, List<Integer> givenUp) throws IOException {
+    Set<Path> listed = arrival.ownSeal().map(seal -> seal.hashes().keySet()).orElse(Set.of());
+    for (Path file : arrival.without(givenUp).except(FileNames::isCoverage).files()) {
+      if (FileNames.isTable(file)
+          && !listed.contains(FileNames.absolute(file))
+          && reported.add(file)) {
+        output.note(
+            "%s: %s came after the seal, so the exposure was saved without it. It is kept and never sent"
+                .formatted(arrival.name(), file));
+      }
+    }
+  }
+
   /** Names, once, each file of the chips that a saved arrival went without. */
   void report(Arrival arrival, List<Integer> chips) throws IOException {
     for (Path file : chips.isEmpty() ? List.<Path>of() : arrival.tablesAndMissing()) {

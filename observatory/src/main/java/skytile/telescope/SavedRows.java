@@ -20,18 +20,21 @@ record SavedRows(Staged staged, Supplier<Client> client)
     implements BiPredicate<Step, SavedExposure> {
   @Override
   public boolean test(Step step, SavedExposure saved) {
-    Exposure own = staged.exposure(step.group(), step.id());
-    int[] rows =
-        IntStream.range(0, own.size())
-            .map(row -> Objects.hash(own.ra()[row], own.dec()[row], own.flux()[row]))
-            .sorted()
-            .toArray();
+    int[] rows = of(staged.exposure(step.group(), step.id()));
     try {
       return Arrays.equals(rows, published(saved.exposureId()).sorted().toArray());
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new Unavailable("interrupted while reading exposure " + saved.exposureId());
     }
+  }
+
+  /** A hash of each row, rising. */
+  static int[] of(Exposure own) {
+    return IntStream.range(0, own.size())
+        .map(row -> Objects.hash(own.ra()[row], own.dec()[row], own.flux()[row]))
+        .sorted()
+        .toArray();
   }
 
   private IntStream published(long id) throws InterruptedException {

@@ -151,11 +151,18 @@ record Seal(Path file, Map<Path, String> hashes) {
     return (escaped.equals(name) ? "" : "\\") + hashOf(file) + "  " + escaped + "\n";
   }
 
-  /** Makes it the seal of each of its files that no longer one lists. */
+  /** Makes it the seal of each of its files that no wider one lists. */
   void addTo(Map<Path, Seal> byFile) {
     for (Path listed : hashes.keySet()) {
-      byFile.merge(listed, this, (other, _) -> other.hashes.size() < hashes.size() ? this : other);
+      byFile.merge(listed, this, (other, _) -> isWiderThan(other) ? this : other);
     }
+  }
+
+  /** The seal of a folder says more than that of its only file. */
+  private boolean isWiderThan(Seal other) {
+    return hashes.size() == other.hashes.size()
+        ? FileNames.absolute(file).getNameCount() < FileNames.absolute(other.file).getNameCount()
+        : hashes.size() > other.hashes.size();
   }
 
   /** Tells this seal from any other. */

@@ -48,7 +48,7 @@ final class Sender {
     /** Whether it only needs to be read again, since a column was declared meanwhile. */
     final boolean isOfColumns;
 
-    private final transient Step step;
+    final transient Step step;
 
     Refusal(Step step, String which, int status, String message, String ifOfAReceipt) {
       boolean isUnreadable = status == 400 && message.contains("whole text of a receipt");

@@ -34,7 +34,7 @@ import skytile.table.ExposureStamp;
  *       after the MJD.
  * </ul>
  *
- * <p>A line {@code LAYOUT CHIPS held} is one of the {@link WidestTables}.
+ * <p>The lines {@code LAYOUT CHIPS held} and {@code FORM divided} are the {@link WidestTables}.
  */
 final class SentLog {
   /**
@@ -99,6 +99,7 @@ final class SentLog {
             });
     LogFile.matching(lines, "held", " (?<chips>[-,0-9]+)")
         .forEach(line -> precedents.add(LogFile.nameIn(line), Chips.parse(line.group("chips"))));
+    LogFile.matching(lines, "divided", "").map(LogFile::nameIn).forEach(precedents::addDividing);
     LogFile.matching(lines, "sealed", " (?<digest>\\S+) (?<coverage>true|false)")
         .forEach(line -> seals.put(LogFile.nameIn(line), line.group("digest")));
   }
@@ -176,6 +177,11 @@ final class SentLog {
     }
   }
 
+  /** Of the arrivals whose last exposure has this id. */
+  List<String> namesOf(long id) {
+    return newestByName.values().stream().filter(it -> it.id == id).map(Proof::name).toList();
+  }
+
   /** Whether an arrival of this name is saved. */
   boolean knows(String name) {
     return newestByName.containsKey(name);
@@ -234,6 +240,11 @@ final class SentLog {
       if (precedents.add(each.getKey(), each.getValue())) {
         String chips = Chips.format(each.getValue().stream().boxed().toList());
         log.append(LogFile.line(each.getKey(), chips, "held"));
+      }
+    }
+    for (String form : seen.dividingForms()) {
+      if (precedents.addDividing(form)) {
+        log.append(LogFile.line(form, "divided"));
       }
     }
   }

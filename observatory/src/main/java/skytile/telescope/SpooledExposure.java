@@ -100,10 +100,10 @@ final class SpooledExposure {
     return stamp.id() != ExposureStamp.NO_ID && stamp.id() <= Ids.MAX_EXPOSURE;
   }
 
-  boolean isOfTheSameVisit(SpooledExposure other) {
-    return stamp.id() == other.stamp.id()
-        && stamp.band() == other.stamp.band()
-        && Math.abs(stamp.mjd() - other.stamp.mjd()) < SAME_TIME_DAYS;
+  boolean isOfTheSameVisit(ExposureStamp other) {
+    return stamp.id() == other.id()
+        && stamp.band() == other.band()
+        && Math.abs(stamp.mjd() - other.mjd()) < SAME_TIME_DAYS;
   }
 
   void checkCoverageFits() {

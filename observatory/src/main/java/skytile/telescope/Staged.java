@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.regex.MatchResult;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -166,6 +167,21 @@ final class Staged implements Closeable {
         .map(table -> reading.sources.get(table).file())
         .distinct()
         .toList();
+  }
+
+  /** The chips that have rows in several of its files, with those. */
+  Map<Integer, List<Path>> dividedChips(SpooledExposure spooled) {
+    Map<Integer, List<Path>> filesByChip = new TreeMap<>();
+    for (Source table : tablesOf(spooled)) {
+      for (int chip : table.chips().stream().toArray()) {
+        List<Path> files = filesByChip.computeIfAbsent(chip, _ -> new ArrayList<>());
+        if (files.isEmpty() || !files.getLast().equals(table.file())) {
+          files.add(table.file());
+        }
+      }
+    }
+    filesByChip.values().removeIf(files -> files.size() == 1);
+    return filesByChip;
   }
 
   Exposure exposure(SpooledExposure spooled, long id) {

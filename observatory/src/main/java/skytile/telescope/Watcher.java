@@ -52,6 +52,7 @@ public final class Watcher {
   private final Deliveries deliveries;
   private final LostExposures lostExposures;
   private final Leftovers leftovers;
+  private final OtherParts otherParts;
   private final PrecedentSearch precedents;
   private List<Object> lastCompared = List.of();
   private boolean knowsItsPlace;
@@ -94,6 +95,7 @@ public final class Watcher {
             folder, settings.allowGaps(), promises.settle(), sent, stillness, lateChips, output);
     deliveries = new Deliveries(settings, connection, register, sent, output);
     leftovers = new Leftovers(sent, register, deliveries, settings, connection);
+    otherParts = new OtherParts(deliveries, entries, settings.mapping(), this::whole);
     precedents = new PrecedentSearch(sent, deliveries);
     lostExposures = new LostExposures(sent, register, deliveries);
     retryNanos = nanoTime.getAsLong();
@@ -290,6 +292,9 @@ public final class Watcher {
                     ? " is saved as it was sealed, and has changed since"
                     : " is saved, and has lost files since"));
       }
+      if (entries.hasTheSealThatWasSent(arrival)) {
+        lateChips.reportUnlisted(arrival, sent.choiceFor(arrival).chips());
+      }
       return true;
     }
     // With no log, the cluster may have any exposure, unless it has none.
@@ -358,12 +363,20 @@ public final class Watcher {
       if (lost.isPresent()) {
         throw Hold.forAPerson(arrival, sent.receipts.describe(lost.get()));
       } else if (delivery.isNew() && !delivery.wasLost()) {
+        if (otherParts.loggedALateCopy(arrival, attempt.inbox)) {
+          return false;
+        }
         try {
-          delivery.checkIsWhole(whole, attempt.inbox.after(arrival));
+          delivery.checkIsWhole(whole);
         } catch (Hold lack) {
           headMayLackChips = true;
+          if (chips.isEmpty()) {
+            // With no list the lack may be a mere doubt, and rows are the plainer cause.
+            otherParts.checkNoneWaits(arrival, delivery, attempt.inbox);
+          }
           throw lack;
         }
+        otherParts.checkNoneWaits(arrival, delivery, attempt.inbox);
         if (!delivery.staged.hasCoverage() && !arrival.hasCoverageFile()) {
           waitIf(
               arrival,

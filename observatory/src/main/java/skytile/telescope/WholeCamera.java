@@ -69,7 +69,27 @@ final class WholeCamera {
           && (!mayBeOneChip(spooled) || formsOf(spooled).size() == 1)) {
         precedents.add(layoutOf(spooled), spooled.chips);
       }
+      noteDividedChips(spooled);
     }
+  }
+
+  /** One chip's further file under another kind of name may be a stray copy, and is no habit. */
+  private void noteDividedChips(SpooledExposure spooled) {
+    Map<Integer, List<Path>> divided =
+        chipTables.areItsOwn(spooled) ? staged.dividedChips(spooled) : Map.of();
+    for (List<Path> files : divided.values()) {
+      Set<String> forms = files.stream().map(it -> formOf(spooled, it)).collect(toSet());
+      if (divided.size() > 1 || forms.size() < files.size()) {
+        forms.forEach(precedents::addDividing);
+      }
+    }
+  }
+
+  /** Whether a file of this form has been one of several of a chip. */
+  boolean hasDividedAChip(SpooledExposure spooled, Path file) {
+    return Stream.of(precedents, provenance.precedents())
+        .map(WidestTables::dividingForms)
+        .anyMatch(forms -> !forms.isEmpty() && forms.contains(formOf(spooled, file)));
   }
 
   /** Judges an exposure that lacks some of these chips, beside those that are marked as missing. */
@@ -137,15 +157,17 @@ final class WholeCamera {
     } else if (!spooled.spansFiles && tables.stream().noneMatch(Source::namesItsChip)) {
       return chipTables.countInItsOwnFile(spooled) == camera.cardinality();
     }
-    long withRows = tables.stream().filter(it -> it.chips().intersects(spooled.chips)).count();
-    long quiet =
+    List<Source> withRows =
+        tables.stream().filter(it -> it.chips().intersects(spooled.chips)).toList();
+    List<Source> quiet =
         sealOfItsOwn(spooled).map(emptyTablesInSeal::get).orElse(List.of()).stream()
             .filter(it -> forms.size() > 1 || forms.contains(formOf(spooled, it.file())))
-            .count();
+            .toList();
     return mayBeOneChip(spooled)
         && !(spooled.spansFiles && arePathsOfTheirChips(spooled))
-        && withRows == spooled.chips.cardinality()
-        && quiet == lacked(spooled.chips, camera);
+        && withRows.size() == spooled.chips.cardinality()
+        && quiet.size() == lacked(spooled.chips, camera)
+        && !new QuietTables(withRows, quiet, camera).mayBeOfOthers();
   }
 
   private int mostTablesWith(String form) {

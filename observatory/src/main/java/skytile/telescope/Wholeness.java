@@ -4,9 +4,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -26,13 +24,14 @@ import skytile.world.Unavailable;
  * <p>A seal shows that its files are finished, and not that there are no others. So each of {@code
  * --chips} must be accounted for ({@link ChipCensus}), unless the files are shown to be of the
  * whole camera ({@link WholeCamera}). What the rows leave open is refused. Without a list, an
- * exposure that shows signs of coming in parts is held to the chips of those before it.
+ * exposure that shows signs of coming in parts is held to the chips of those before it. Either way,
+ * no sign may suggest that more rows follow on the chips that it has ({@link Pieces}).
  */
 final class Wholeness {
   /** The usual chips are those with detections in so many of the last published ids. */
   private static final int RECENT_IDS = 2;
 
-  private static final String OR_AS_IT_IS = "If it is whole as it is, say so with --chips any";
+  static final String OR_AS_IT_IS = "If it is whole as it is, say so with --chips any";
 
   private final Staged staged;
   private final Provenance provenance;
@@ -40,6 +39,7 @@ final class Wholeness {
   private final ChipTables chipTables;
   private final PartNames names;
   private final WholeCamera wholeCamera;
+  private final Pieces pieces;
 
   Wholeness(Staged staged, Provenance provenance) {
     this.staged = staged;
@@ -48,6 +48,7 @@ final class Wholeness {
     chipTables = staged.chipTables();
     names = new PartNames(staged, provenance.kind() == Provenance.Kind.WATCHED_FILE);
     wholeCamera = new WholeCamera(staged, chipTables, names, provenance);
+    pieces = new Pieces(staged, provenance, wholeCamera);
   }
 
   /**
@@ -69,6 +70,7 @@ final class Wholeness {
     if (listed.isEmpty()) {
       checkUsual(fresh, client);
     }
+    fresh.forEach(step -> pieces.checkNoneFollows(step, listed.isPresent()));
     fresh.forEach(step -> checkLimits(step, listed.isPresent()));
   }
 
@@ -77,17 +79,9 @@ final class Wholeness {
     return wholeCamera.precedents;
   }
 
-  /** Whether it lacks chips, or may, and has a name that a further file could nearly share. */
-  boolean mayHaveOtherFiles(Step step, Optional<BitSet> listed) {
-    SpooledExposure spooled = step.group();
-    return !spooled.spansFiles
-        && !FileNames.countsExposures(staged.firstSource(spooled).file())
-        && listed.filter(it -> !it.isEmpty() && count(spooled, it).absent(it).isEmpty()).isEmpty();
-  }
-
   private void checkListed(Step step, BitSet listed) {
     SpooledExposure spooled = step.group();
-    checkEachChipHasOneSeal(spooled);
+    pieces.checkEachChipHasOneSeal(spooled);
     Count count = count(spooled, listed);
     if (!chipTables.areItsOwn(spooled) && !wholeCamera.mayBeOneChip(spooled)) {
       // Its tables may end within it, whatever chips their other exposures have.
@@ -223,23 +217,6 @@ final class Wholeness {
           isSealed(file),
           "%s: %s has no seal, though other chips have, so it may be cut. If its writer has failed, rename it with %s added. If it is whole, seal it"
               .formatted(spooled.stamp, file, FileNames.MISSING));
-    }
-  }
-
-  /** Where a chip has several files, only a seal of them all shows that its last has come. */
-  private void checkEachChipHasOneSeal(SpooledExposure spooled) {
-    Map<Integer, Path> firstOfChip = new HashMap<>();
-    for (Source table : staged.tablesOf(spooled)) {
-      for (int chip : table.chips().stream().toArray()) {
-        Path first = firstOfChip.computeIfAbsent(chip, _ -> table.file());
-        if (!first.equals(table.file())
-            && isSealed(first)
-            && provenance.sealOfAll(List.of(first, table.file())).isEmpty()) {
-          throw new BadInput(
-              "%s: chip %s is in both %s and %s, which are sealed apart, so it may have further files. Have the writer run 'skytile seal' on their folder"
-                  .formatted(spooled.stamp, chip, first, table.file()));
-        }
-      }
     }
   }
 

@@ -5,13 +5,16 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 
 /**
  * For each layout of tables, the most chips that one exposure has had rows on. A pipeline that has
- * put the whole camera into just such tables does so under clouds too.
+ * put the whole camera into just such tables does so under clouds too. And one that has divided a
+ * chip between files may do so again.
  */
 final class WidestTables {
   private static final Pattern FORM_AND_COUNT =
@@ -20,6 +23,7 @@ final class WidestTables {
   private final Map<String, Integer> mostTablesByForm = new HashMap<>();
   private final Map<String, BitSet> widestByLayout = new TreeMap<>();
   private final Map<String, BitSet> amongSeveralByForm = new HashMap<>();
+  private final Set<String> dividingForms = new TreeSet<>();
 
   /** How many tables have each form of path, such as <code>{e0/R0.csv=25}</code>. */
   static String layoutOf(List<String> forms) {
@@ -44,6 +48,16 @@ final class WidestTables {
   /** The most tables in any layout that has one of this form. */
   int mostTablesWith(String form) {
     return mostTablesByForm.getOrDefault(form, 0);
+  }
+
+  /** The forms of the files that have held only some of a chip's rows. */
+  Set<String> dividingForms() {
+    return Collections.unmodifiableSet(dividingForms);
+  }
+
+  /** Returns whether that is news. */
+  boolean addDividing(String form) {
+    return dividingForms.add(form);
   }
 
   /** Returns whether that is news. */

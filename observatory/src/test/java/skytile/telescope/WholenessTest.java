@@ -7,7 +7,6 @@ import static skytile.telescope.TestFiles.writeSealed;
 import static skytile.telescope.WatchRig.COVERAGE;
 import static skytile.telescope.WatchRig.row;
 
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -19,16 +18,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import skytile.exposure.Chips;
 import skytile.exposure.Coverage;
 import skytile.exposure.Exposure;
-import skytile.world.KnownBug;
 
 /** A camera of four chips, and what tells one of them from a cloudy exposure. */
-class WholenessTest extends WatchedInbox {
-  private static final String ALL_COVERED =
-      COVERAGE + "1,900,0,0,9,0,9,9,0,9\n2,900,0,0,9,0,9,9,0,9\n3,900,0,0,9,0,9,9,0,9\n";
-
+class WholenessTest extends WatchedCamera {
   @ParameterizedTest
   @CsvSource({
     "any, e%s, false",
@@ -131,14 +125,6 @@ class WholenessTest extends WatchedInbox {
     assertThat(rig.saved.get(2L).coverage().size()).isEqualTo(4);
   }
 
-  @Test
-  @KnownBug(value = "part-with-a-plain-name-passes", fails = "the half was saved")
-  void withNoListASurveysFirstSealedHalfWaits() throws Exception {
-    watch("");
-    sealEntry("alpha_1.csv", table(1, 0, 1));
-    assertThat(rig.settle()).as("the half was saved").isEmpty();
-  }
-
   @ParameterizedTest
   @ValueSource(strings = {"north1.csv", "dia_0001.csv", "e1.csv", "e1/sources.csv"})
   void aFileThatStatesNoChipIsHeldToTheList(String name) throws Exception {
@@ -148,25 +134,6 @@ class WholenessTest extends WatchedInbox {
   }
 
   @Test
-  @KnownBug(value = "part-with-a-plain-name-passes", fails = "the half was saved")
-  void aHalfWaitsThoughTheWholeCamerasCoverageIsNamedForIt() throws Exception {
-    watch("0-3");
-    writeSealed(inbox, "alpha_1-coverage.csv", ALL_COVERED);
-    sealEntry("alpha_1.csv", table(1, 0, 1));
-    assertThat(rig.settle()).as("the half was saved").isEmpty();
-  }
-
-  @Test
-  @KnownBug(value = "chip-of-several-sealed-files", fails = "the first files were saved")
-  void theChipsFirstFilesWaitForASealOfAll() throws Exception {
-    watch("0-1");
-    writeSealed(inbox, "e1/detector=0/part-0.csv", table(1, 0));
-    writeSealed(inbox, "e1/detector=1/part-0.csv", table(1, 1));
-    assertThat(rig.settle()).as("the first files were saved").isEmpty();
-  }
-
-  @Test
-  @KnownBug(value = "chunk-of-a-night-saves-its-last-exposure-short", fails = "the chunk was saved")
   void aFirstChunkWaitsThoughAnEarlierExposureFittedIntoOne() throws Exception {
     watch("0-3");
     sealEntry("dia_1_chunk0.csv", table(1, 0, 1, 2, 3));
@@ -419,6 +386,7 @@ class WholenessTest extends WatchedInbox {
     "%s, 4, false",
     "%s, streaks, false",
     "S1%s, streaks, false",
+    "S1%s, S14, false",
     "S1%s, S14, true",
     "%s, 4, true"
   })
@@ -434,6 +402,29 @@ class WholenessTest extends WatchedInbox {
     }
     assertThat(rig.settle()).hasSize(last - 1);
     assertThat(lastHold()).contains("such as chip 3");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "'0-2,4-6', a b c d? e g, false",
+    "'0-2,4-6', a b c e f? g, true",
+    "'0-2,4-6', a b c e g streaks?, false",
+    "'0-2,4-6', S00 S01 S02 S10? S11 S20, false",
+    "'0-2,4-6', S00 S01 S02 S11 S12? S20, true",
+    "'0-2,4-6', kq zu ab mm? ty cd, true",
+    "'0-2,4,6-7', S00 S01 S02 S11 S20 S21?, true"
+  })
+  void aFirstExposuresEmptyTableMustFitTheChipThatLacksRows(
+      String chips, String names, boolean goes) throws Exception {
+    watch(chips);
+    var withRows = List.of(0, 1, 2, 4, 6).iterator();
+    for (String name : names.split(" ", -1)) {
+      sealEntry(
+          "e1/" + name.replace("?", "") + ".csv",
+          name.endsWith("?") ? table(1) : table(1, withRows.next()));
+    }
+    assertThat(rig.settle()).as(rig.output()).hasSize(goes ? 1 : 0);
+    assertThat(lastHold()).contains(goes ? "saved 1" : "such as chip 5");
   }
 
   @ParameterizedTest
@@ -495,25 +486,6 @@ class WholenessTest extends WatchedInbox {
     writeSealed(inbox, "e1-coverage.csv", ALL_COVERED);
     assertThat(rig.settle()).containsExactly(1);
     assertThat(rig.saved.get(1L).coverage().size()).isEqualTo(4);
-  }
-
-  private void watch(String chips) throws IOException {
-    rig.statesChips = !chips.isEmpty();
-    if (rig.statesChips && !chips.equals("any")) {
-      rig.chips = Chips.parse(chips);
-    }
-    rig.restart();
-  }
-
-  private void sealEntry(String name, String text) throws IOException {
-    write(inbox, name, text);
-    Sealer.seal(inbox.resolve(Path.of(name).getName(0)));
-  }
-
-  private static String table(int id, int... chips) {
-    return IntStream.of(chips)
-        .mapToObj(chip -> chip + "," + row(id, id, chip))
-        .collect(Collectors.joining("", "chip," + TestFiles.HEADER, ""));
   }
 
   /** Its header says which exposure it is, so it needs no rows. */

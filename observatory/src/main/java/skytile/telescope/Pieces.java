@@ -1,0 +1,163 @@
+package skytile.telescope;
+
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import skytile.export.ParquetExport;
+import skytile.telescope.FileReading.Source;
+import skytile.telescope.Numbering.Step;
+import skytile.world.BadInput;
+
+/**
+ * The signs that a writer cuts rows into files by something other than the chip, such as size. A
+ * first piece may then have rows on every chip, so only a seal of them all shows that the last has
+ * come.
+ */
+final class Pieces {
+  private static final Pattern COUNTED =
+      Pattern.compile(
+          "(?i)(?<![a-z])(part|chunk|piece|split|shard|slice|frag|fragment)[-_.=]?[0-9]+"
+              + "|(?<![0-9])[0-9]+[-_]?of[-_]?0*+(?!1(?![0-9]))[0-9]+");
+
+  /** What follows the exposure's number in its first piece, as in {@code dia_7.000}. */
+  private static final Pattern FIRST =
+      Pattern.compile(
+          "(?<before>.*[^0-9]|)(?<number>[0-9]{1,18})[-_.]"
+              + "(aa?|(?i:batch|block|file|page|seg|segment|vol)[-_]?0*[01]|(?<bare>0*[01]))");
+
+  private static final Pattern OF_NO_EXPOSURE =
+      Pattern.compile("(?i)(.*[^a-z])?(n|night|f|field|run|tile)[-_]?");
+
+  /** Arrow, Dask and Spark give this name to a partition's only file, too. */
+  private static final Pattern OF_A_PARTITION = Pattern.compile("part[-.]0+(?![0-9]).*");
+
+  private final Staged staged;
+  private final Provenance provenance;
+  private final WholeCamera camera;
+
+  Pieces(Staged staged, Provenance provenance, WholeCamera camera) {
+    this.staged = staged;
+    this.provenance = provenance;
+    this.camera = camera;
+  }
+
+  static boolean isCounted(Path file) {
+    return counterOf(file).isPresent();
+  }
+
+  private static Optional<String> counterOf(Path file) {
+    return COUNTED.matcher(FileNames.nameOf(file)).results().map(MatchResult::group).findFirst();
+  }
+
+  /** Throws if the rows show a chip in files that are sealed apart. */
+  void checkEachChipHasOneSeal(SpooledExposure spooled) {
+    staged
+        .dividedChips(spooled)
+        .forEach(
+            (chip, files) -> {
+              if (sealOf(files.getFirst()).isPresent() && provenance.sealOfAll(files).isEmpty()) {
+                throw new BadInput(
+                    "%s: chip %s is in both %s and %s, which are sealed apart, so it may have further files. Have the writer run 'skytile seal' on their folder"
+                        .formatted(spooled.stamp, chip, files.getFirst(), files.getLast()));
+              }
+            });
+  }
+
+  /** Throws if a name, or an earlier exposure, suggests that more rows follow those of a seal. */
+  void checkNoneFollows(Step step, boolean isListed) {
+    List<Path> files = staged.filesOf(step.group());
+    if (ParquetExport.isShardFile(files.getFirst())) {
+      return;
+    }
+    Optional<Path> alone = vouchedForAlone(step.group(), files).filter(it -> isAPiece(it, step));
+    if (alone.isPresent()) {
+      throw new BadInput(
+          "%s: %s may be only a part of it, since it is named like one of several pieces. Have the writer put all of an exposure's files into one subfolder, and run 'skytile seal' on that. %s"
+              .formatted(step.group().stamp, alone.get(), Wholeness.OR_AS_IT_IS));
+    } else if (step.group().spansFiles) {
+      checkChipsFiles(step.group(), isListed || camera.mayBeOneChip(step.group()));
+    }
+  }
+
+  /** The file or the watched entry that has all its rows, with a seal or promise for no more. */
+  private Optional<Path> vouchedForAlone(SpooledExposure spooled, List<Path> files) {
+    Path file = files.getFirst();
+    return switch (provenance.kind()) {
+      case WATCHED_FILE -> Optional.of(file);
+      case WATCHED_AS_ONE -> provenance.sealOfAll(files).map(FileNames::sealed);
+      case GIVEN, WATCHED_PARTS ->
+          Optional.of(file)
+              .filter(it -> !spooled.spansFiles && sealsItself(it))
+              .filter(it -> !(isOfAPartition(it) && folderName(it).contains("=")));
+    };
+  }
+
+  private static boolean isAPiece(Path path, Step step) {
+    Matcher name = FIRST.matcher(FileNames.bare(path));
+    if (isCounted(path) || !name.matches()) {
+      return isCounted(path);
+    }
+    long number = Long.parseLong(name.group("number"));
+    String before = name.group("before");
+    boolean mayBeOfADate = before.matches(".*[0-9].*") && name.group("number").length() < 3;
+    String bare = name.group("bare");
+    boolean isItsIdOrChip =
+        bare != null
+            && (Integer.parseInt(bare) == number
+                || step.group().chips.stream().allMatch(chip -> chip == Integer.parseInt(bare)));
+    return (number == step.id() || number == step.group().stamp.id())
+        && !mayBeOfADate
+        && !isItsIdOrChip
+        && !OF_NO_EXPOSURE.matcher(before).matches();
+  }
+
+  /** A counter that differs from chip to chip counts the chips, and one that they share pieces. */
+  private void checkChipsFiles(SpooledExposure spooled, boolean comesByChip) {
+    Map<String, Path> firstByCounter = new HashMap<>();
+    for (Source table : staged.tablesOf(spooled)) {
+      Path file = table.file();
+      if (!sealsItself(file)) {
+        continue;
+      }
+      boolean isNamedSo =
+          counterOf(file)
+              .map(counter -> firstByCounter.computeIfAbsent(counter, _ -> file))
+              .filter(
+                  first ->
+                      table.chips().cardinality() > 1
+                          || (!first.equals(file) && !isOfAPartition(file)))
+              .isPresent();
+      if (isNamedSo || (comesByChip && camera.hasDividedAChip(spooled, file))) {
+        throw new BadInput(
+            "%s: %s is sealed by itself, and its chip may have further files, since %s. Have the writer run 'skytile seal' on their folder"
+                .formatted(
+                    spooled.stamp,
+                    file,
+                    isNamedSo
+                        ? "it is named like one of several pieces"
+                        : "a chip has had several such files"));
+      }
+    }
+  }
+
+  private static boolean isOfAPartition(Path file) {
+    return OF_A_PARTITION.matcher(FileNames.nameOf(file)).matches();
+  }
+
+  private static String folderName(Path file) {
+    return FileNames.nameOf(FileNames.folderOf(file));
+  }
+
+  private boolean sealsItself(Path file) {
+    return sealOf(file).map(FileNames::sealed).filter(FileNames.absolute(file)::equals).isPresent();
+  }
+
+  private Optional<Path> sealOf(Path file) {
+    return provenance.sealOfAll(List.of(file));
+  }
+}

@@ -1,0 +1,231 @@
+package skytile.telescope;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static skytile.telescope.TestFiles.write;
+import static skytile.telescope.TestFiles.writeSealed;
+import static skytile.telescope.WatchRig.row;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import skytile.exposure.Exposure;
+
+/** Pipelines that seal the pieces of an exposure, or of a chip, one by one. */
+class PiecesTest extends WatchedCamera {
+  private static final String LATE = "the exposure was saved without";
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "dia_1_chunk0.csv",
+        "part-00000.csv",
+        "dia_1.000.csv",
+        "dia_1_aa.csv",
+        "20270105_0001_0.csv",
+        "e1_2of3.csv",
+        "e1_batch1.csv",
+        "e1_part1/cat.csv"
+      })
+  void whatIsNamedAsAPieceWaitsThoughItHasEveryChip(String name) throws Exception {
+    sealEntry(name, table(1, 0, 1, 2, 3));
+    for (String chips : List.of("", "0-3")) {
+      watch(chips);
+      waitsFor("named like one of several pieces");
+    }
+    rig.chips.clear();
+    watch("any");
+    assertThat(rig.settle()).containsExactly(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "dia_%s_v1.csv",
+        "dia_%s_cam0.csv",
+        "field%s_0001.csv",
+        "2027-01-05_03-0%s-00.csv",
+        "dia1_%s.csv",
+        "batch%s.csv",
+        "counterpart%s.csv",
+        "dia_%s_1of1.csv",
+        "e%s/part-0.csv"
+      })
+  void otherNumbersInANameHoldNothing(String name) throws Exception {
+    watch("0-3");
+    sealEntry(name.formatted(1), table(1, 0, 1, 2, 3));
+    assertThat(rig.settle()).as(rig.output()).containsExactly(1);
+    sealEntry(name.formatted(2), table(2, 1, 2));
+    assertThat(rig.settle()).as(rig.output()).containsExactly(1, 2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"%s_part0", "chip%s/chunk-1", "chip%s/1of2"})
+  void theChipsFirstFilesWaitForASealOfAll(String name) throws Exception {
+    watch("0-1");
+    Path first = writeSealed(inbox, "e1/" + name.formatted(0) + ".csv", table(1, 0));
+    Path second = writeSealed(inbox, "e1/" + name.formatted(1) + ".csv", table(1, 1));
+    waitsFor("its chip may have further files");
+    Sealer.seal(first.getParent());
+    Sealer.seal(second.getParent());
+    assertThat(rig.settle()).as(rig.output()).containsExactly(1);
+  }
+
+  @Test
+  void aChipWaitsForAFurtherPieceThatIsUnfinished() throws Exception {
+    watch("0-1");
+    sealPartitions(1);
+    write(inbox, "e1/detector=1/part-1.csv.tmp", table(1));
+    waitsFor("part-1.csv.tmp has the name of an unfinished file");
+  }
+
+  @Test
+  void ingestRefusesASealedPieceAndTakesAPartitionsFile() throws Exception {
+    Path piece = writeSealed(inbox, "dia_1_chunk0.csv", table(1, 0, 1));
+    assertThatThrownBy(rig::ingest).hasMessageContaining("one of several pieces");
+    Files.delete(piece);
+    Files.delete(FileNames.sealOf(piece));
+    writeSealed(inbox, "exposureId=1/part-0.csv", table(1, 0, 1));
+    rig.ingest();
+    assertThat(rig.numbers()).containsExactly(1);
+  }
+
+  /** Its first files are just those of a pipeline with one for each chip. */
+  @ParameterizedTest
+  @CsvSource({"1, false", "6, false", "6, true"})
+  void aChipsLateFileHoldsTheQueueAndLaterChipsNeedASealOfAll(int saved, boolean restarts)
+      throws Exception {
+    watch("0-1");
+    for (int id = 1; id <= saved; id++) {
+      sealPartitions(id);
+    }
+    assertThat(rig.settle()).hasSize(saved);
+    Thread.sleep(20); // So that the clock that stamps files has moved.
+    Path late = writeSealed(inbox, "e1/detector=0/part-1.csv", table(1) + "0," + row(1, 1, 5));
+    if (restarts) {
+      rig.restart();
+      rig.settle();
+    }
+    rig.settle();
+    assertThat(lastHold()).contains("holding the queue at e1", LATE);
+
+    giveUp(late);
+    sealPartitions(saved + 1);
+    assertThat(rig.settle()).hasSize(saved);
+    assertThat(lastHold()).contains("a chip has had several such files");
+    Sealer.seal(inbox.resolve("e" + (saved + 1)));
+    assertThat(rig.settle()).as(rig.output()).hasSize(saved + 1);
+  }
+
+  /** The first half is just the whole file of a smaller camera, or of a cloudy night. */
+  @ParameterizedTest
+  @ValueSource(strings = {"", "0-3"})
+  void aLateHalfHoldsTheQueueAndNoLaterHalfGoesAlone(String chips) throws Exception {
+    watch(chips);
+    writeSealed(inbox, "alpha_1-coverage.csv", ALL_COVERED);
+    sealEntry("alpha_1.csv", table(1, 0, 1));
+    assertThat(rig.settle()).containsExactly(1);
+    Path late = writeSealed(inbox, "beta_1.csv", table(1, 2, 3));
+    writeSealed(inbox, "alpha_2-coverage.csv", ALL_COVERED);
+    sealEntry("alpha_2.csv", table(2, 0, 1));
+    assertThat(rig.settle()).containsExactly(1);
+    assertThat(lastHold()).contains("holding the queue at beta_1.csv", LATE);
+    assertThat(rig.watcher().heldSeconds()).isPositive();
+
+    giveUp(late);
+    assertThat(rig.settle()).containsExactly(1);
+    assertThat(lastHold()).contains("alpha_2.csv may be only a part");
+  }
+
+  @Test
+  void aLateCopyOrASecondTakeStopsNoPipelineOfWholeFiles() throws Exception {
+    watch("0-3");
+    sealEntry("dia_1.csv", table(1, 0, 1, 2, 3));
+    sealEntry("dia_1_copy.csv", table(1, 0, 1, 2, 3));
+    assertThat(rig.settle()).containsExactly(1);
+    sealEntry("spare_1.csv", table(1, 0, 1, 2, 3));
+    sealEntry("dia_2.csv", table(2, 0, 1));
+    assertThat(rig.settle()).as(rig.output()).containsExactly(1, 2);
+    Path again = writeSealed(inbox, "dia_2_again.csv", table(2, 0, 1, 2));
+    rig.settle();
+    assertThat(lastHold()).contains("holding the queue at dia_2_again.csv");
+    giveUp(again);
+    sealEntry("dia_3.csv", table(3, 3));
+    assertThat(rig.settle()).as(rig.output()).containsExactly(1, 2, 3);
+  }
+
+  @Test
+  void aTableThatComesAfterItsFoldersSealIsNamedAndKept() throws Exception {
+    watch("");
+    sealEntry("e1/alpha.csv", table(1, 0, 1));
+    assertThat(rig.settle()).containsExactly(1);
+    Path late = write(inbox, "e1/beta.csv", table(1, 2, 3));
+    rig.settle();
+    assertThat(rig.output()).containsOnlyOnce("beta.csv came after the seal, so " + LATE);
+    assertThat(late).exists();
+  }
+
+  static IntStream seeds() {
+    return IntStream.range(0, 24);
+  }
+
+  /** The names say nothing, and a piece may have rows on every chip. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void nothingIsSavedShortOnceTheFolderShowsASecondPiece(int seed) throws Exception {
+    SplittableRandom random = new SplittableRandom(seed);
+    watch(List.of("", "0-3", "any").get(seed % 3));
+    String name = List.of("x%s_%s.csv", "%2$s_%1$s.csv", "%2$s%1$s/cat.csv").get(random.nextInt(3));
+    boolean isLate = random.nextBoolean();
+    List<Exposure> before = List.of();
+    for (int id = 1; id <= 2; id++) {
+      List<String> rows = new ArrayList<>();
+      for (int at = 0; at < 16; at++) {
+        rows.add(at / 4 + "," + row(id, id, at));
+      }
+      if (random.nextBoolean()) {
+        Collections.shuffle(rows, random);
+      }
+      int cut = random.nextInt(8, 16);
+      sealEntry(name.formatted(id, "kq"), table(id) + String.join("", rows.subList(0, cut)));
+      if (isLate && id == 1) {
+        rig.settle();
+        before = List.copyOf(rig.saved.values());
+      }
+      String rest = table(id) + String.join("", rows.subList(cut, 16));
+      if (isLate || random.nextBoolean()) {
+        sealEntry(name.formatted(id, "wz"), rest);
+      } else {
+        write(inbox, name.formatted(id, "wz"), rest + "3,");
+      }
+    }
+    if (random.nextBoolean()) {
+      rig.restart();
+    }
+    assertThat(rig.settle()).as(rig.output()).hasSameSizeAs(before);
+    assertThat(lastHold())
+        .containsPattern(before.isEmpty() ? "only a part|holds other (rows|chips)" : LATE);
+    assertThat(inbox.resolve(name.formatted(1, "wz"))).exists();
+  }
+
+  private void sealPartitions(int id) throws Exception {
+    for (int chip = 0; chip < 2; chip++) {
+      writeSealed(inbox, "e%s/detector=%s/part-0.csv".formatted(id, chip), table(id, chip));
+    }
+  }
+
+  /** As the message says, and with a restart. */
+  private void giveUp(Path file) throws Exception {
+    Files.move(file, file.resolveSibling(file.getFileName() + FileNames.SKIP));
+    rig.restart();
+  }
+}
