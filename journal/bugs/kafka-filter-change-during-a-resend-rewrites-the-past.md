@@ -6,6 +6,14 @@
 
 **Fix.** A position keeps that place, and a new filter begins no sooner. It costs about 60 bytes.
 
-**What stays.** If the resend is held by a refused alert, a changed filter applies from that alert on. That is the operator's way past it.
+**The first fix fell short.** If the brokers refused the resend, a changed filter applied from the refused alert on, as the operator's way past it. On real brokers a topic then got back 10 of the 20 alerts that it had lost, and was called complete.
+Now only an alert that the topic has never had can be left out so. The brokers took the others once, so the operator can let them again.
+Leaving out just the refused alerts lost, since a missing permission refuses them all.
 
-**Test.** `PastTest.aFilterThatIsChangedDuringAResendAppliesOnlyAfterIt`.
+The same reading found three more.
+
+- Positions that went back a second time took that place with them. It now comes from the nodes' copy too.
+- A filter that was changed before the refusal did not apply to the refused alert, so the topic stayed halted. It does now.
+- Between a refused alert and the topic's last, partitions differ in their filter. If that span is lost, it is sent again by the new one. `completeFrom` then moves past it.
+
+**Tests.** In `PastTest`: `aFilterThatIsChangedDuringAResendAppliesOnlyAfterIt` and the three after it. `CompleteFromTest.norOneThatIsSentAgainPastARefusedAlert`.

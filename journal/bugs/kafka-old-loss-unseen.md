@@ -15,9 +15,23 @@ under 4.0.0, the first fix called the topic complete through exposure 5, without
 - The check read up to the position's ends, and after a tombstone those lie before that span. It now reads to the partitions' own.
 - A miss counted as expired until the check had found one alert. Now any earlier record that is kept ends that excuse.
 
-**Cost.** One reading of each topic. A filter that was widened under 4.0.0 or earlier, within the brokers' retention, needs a step in the upgrade. So does one that is widened in the upgrade.
+**The second fix fell short too,** as another reading of this file found. Three things still passed as complete.
 
-**What stays.** Expired records are no evidence, and the second reader found no fix for that. Nothing tells of an alert that only a forgotten filter selected.
-A topic that lost all its first exposures under 3.0.0 or earlier looks like one that began later. While the check runs, `completeThrough` is the earlier release's word.
+| case | now |
+| --- | --- |
+| A topic that had lost all its first exposures looked like one that began later. With `alerts` emptied under release 2, it was `publishing` without exposures 1 and 2 | The check begins at `kafka-from`, in every partition that has had nothing expire. The topic halts until `kafka-from` names its start |
+| An alert that only a forgotten filter selected, or that would have expired | Nothing can tell. So the status has `completeFrom`, before which it claims nothing. For an inherited filtered topic that is the upgrade |
+| Anything, while the check ran | `completeFrom` lies after all that is still to check |
 
-**Tests.** In `PastTest`: the two `anOldHole` cases, `aHoleFromBeforeAChangeOfFilterHaltsTheTopicUntilKafkaFromExcusesIt`, `aFilterThatRelease4NarrowedLeavesNoHole` and `repeatsAndExpiredRecordsAreNoHoleAndTheCheckIsNotMadeTwice`. `PastEndToEndTest`.
+| option that lost | why |
+| --- | --- |
+| Send a lost start again | It would follow its objects' later alerts, and a consumer that drops repeats would drop it |
+| Send every alert that a forgotten filter might have chosen | That is all of them |
+| Halt every inherited filtered topic until the operator vouches for it | It stops sound topics in each upgrade, and the operator can check no more than the publisher |
+| Trust 4.0.0's `filterFrom` | It is the oldest record's exposure if 4.0.0 took the topic from an earlier release, and the position does not say which |
+| Only report a lost start, by `completeFrom` | There the setting says what was owed, so a refusal is possible |
+
+**Cost.** One reading of each topic. `kafka-from` must be set in the upgrade for a filter that was widened under 4.0.0 or earlier, or is in the upgrade, and for a topic that began later than that setting now says.
+Neither applies once retention has passed that time in every partition. A sound filtered topic's `completeFrom` understates it. The loss of an alert of a forgotten filter still cannot be seen or mended.
+
+**Tests.** `CompleteFromTest`. In `PastTest`: `aLostStartHaltsTheTopicUntilKafkaFromSaysThatItBeganLater`, the two `anOldHole` cases, `aHoleFromBeforeAChangeOfFilterHaltsTheTopicUntilKafkaFromExcusesIt`, `aFilterThatRelease4NarrowedLeavesNoHole` and `repeatsAndExpiredRecordsAreNoHoleAndTheCheckIsNotMadeTwice`. `PastEndToEndTest`.

@@ -76,9 +76,12 @@ final class StatusCommand extends Subcommand implements Callable<Integer> {
           ("kafka      " + kafka.path("state").asText() + "  " + kafka.path("problem").asText())
               .strip());
       for (JsonNode topic : kafka.path("topics")) {
+        long from = topic.path("completeFrom").asLong();
         out.printf(
-            "           %s complete through %s%n",
-            topic.path("name").asText(), topic.path("completeThrough"));
+            "           %s complete through %s%s%n",
+            topic.path("name").asText(),
+            topic.path("completeThrough"),
+            from > 1 ? ", but may lack alerts before " + from : "");
       }
     }
     out.println();

@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import skytile.exposure.Ids;
+import skytile.world.KnownBug;
 
 /** The producer alone, with no watch that might see the loss first. */
 @Timeout(120)
@@ -24,9 +26,7 @@ class GapGuardTest extends OneBroker {
   @EnumSource
   void aBatchLandsOnlyOnceThePartitionHasAllBeforeIt(Batch third) throws Exception {
     String topic = third.name();
-    try (Topics topics = new Topics(settings(topic))) {
-      topics.provide(List.of(topic));
-    }
+    provide(topic);
     try (AlertProducer first = producer(topic, 0);
         AlertProducer fresh = producer(topic, 2)) {
       send(first, topic, 1).flush();
@@ -34,12 +34,7 @@ class GapGuardTest extends OneBroker {
       send(first, topic, 2).flush();
       AlertProducer late = third == Batch.A_PRODUCERS_FIRST ? fresh : first;
       if (third == Batch.ON_ITS_WAY) {
-        int writes = broker.writes();
-        broker.holdWrites(true);
-        send(late, topic, 3);
-        while (broker.writes() == writes) {
-          Thread.sleep(10);
-        }
+        sendAsFarAsTheRelay(late, topic, 3);
       }
       broker.restartWith(topic, synced);
       broker.holdWrites(false);
@@ -60,6 +55,37 @@ class GapGuardTest extends OneBroker {
     assertThat(TopicReader.read(broker.access(), topic))
         .containsOnlyKeys(1L, 2L, 3L)
         .allSatisfy((_, copies) -> assertThat(copies).hasSize(1));
+  }
+
+  @Test
+  @KnownBug(value = "kafka-halts-for-an-operator", fails = "alerts after the gap")
+  void norDoesOneThatAProxyCarriesThroughTheRestart() throws Exception {
+    provide("proxied");
+    try (AlertProducer producer = producer("proxied", 0)) {
+      send(producer, "proxied", 1).flush();
+      sendAsFarAsTheRelay(producer, "proxied", 2);
+      broker.restartWith("proxied", 0);
+      broker.holdWrites(false);
+      assertThat(TopicReader.read(broker.access(), "proxied")).isEmpty();
+      broker.repeatLastWrite();
+    }
+    assertThat(TopicReader.read(broker.access(), "proxied")).as("alerts after the gap").isEmpty();
+  }
+
+  private static void provide(String topic) throws Exception {
+    try (Topics topics = new Topics(settings(topic))) {
+      topics.provide(List.of(topic));
+    }
+  }
+
+  private static void sendAsFarAsTheRelay(AlertProducer producer, String topic, long id)
+      throws InterruptedException {
+    int writes = broker.writes();
+    broker.holdWrites(true);
+    send(producer, topic, id);
+    while (broker.writes() == writes) {
+      Thread.sleep(10);
+    }
   }
 
   private static AlertProducer producer(String topic, long knownEnd) {

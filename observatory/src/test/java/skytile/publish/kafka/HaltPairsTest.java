@@ -289,7 +289,7 @@ class HaltPairsTest extends OneBroker {
 
     boolean isComplete(String... topics) {
       return Stream.of(topics)
-          .map(topic -> new KafkaStatus.TopicStatus(topic, survey.lastDecided))
+          .map(topic -> new KafkaStatus.TopicStatus(topic, 1, survey.lastDecided))
           .allMatch(health.status().topics()::contains);
     }
 

@@ -12,6 +12,9 @@ import org.apache.kafka.common.serialization.StringSerializer;
 
 /** Stores positions as releases 2 and 3 did: in transactions, and without reading others'. */
 final class OlderPublisher implements AutoCloseable {
+  static final List<String> FIELDS_AFTER_RELEASE_4 =
+      List.of("epochs", "filters", "unchecked", "isHeld", "earlierThrough", "completeFrom");
+
   private final Producer<String, String> producer;
 
   OlderPublisher(KafkaSettings settings, String suffixOfId) {
@@ -52,7 +55,7 @@ final class OlderPublisher implements AutoCloseable {
   private static ObjectNode json(TopicPosition position) {
     ObjectNode json = new ObjectMapper().valueToTree(position);
     json.path("ends").forEach(end -> ((ObjectNode) end).put("epoch", 0).remove("lastAlert"));
-    return json.remove(List.of("writer", "filter", "filterFrom", "epochs", "filters", "unchecked"));
+    return json.remove(List.of("writer", "filter", "filterFrom")).remove(FIELDS_AFTER_RELEASE_4);
   }
 
   private void store(String topic, ObjectNode json) {

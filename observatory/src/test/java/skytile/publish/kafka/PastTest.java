@@ -1,6 +1,5 @@
 package skytile.publish.kafka;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,17 +8,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BiPredicate;
-import java.util.stream.IntStream;
-import java.util.stream.LongStream;
-import org.apache.kafka.clients.admin.NewTopic;
-import org.apache.kafka.clients.admin.RecordsToDelete;
-import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.errors.RecordTooLargeException;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -29,20 +18,9 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import skytile.exposure.Ids;
 
-/**
- * Topics that have had other filters, or earlier releases. Exposure 2 has alerts of the objects 20
- * to 23, and so on, and an alert's {@code snr} is that last digit.
- */
+/** Topics that have had other filters, or earlier releases. */
 @Timeout(120)
-class PastTest extends OneBroker {
-  private static final UUID CLUSTER = UUID.randomUUID();
-
-  enum Release {
-    R3_0,
-    R3_1,
-    R4_0
-  }
-
+class PastTest extends SmallSurvey {
   @Test
   void alertsThatAreLostAcrossChangesOfFilterAreSentAgainAsTheyWereChosen() throws Exception {
     long synced;
@@ -150,6 +128,55 @@ class PastTest extends OneBroker {
   }
 
   @Test
+  void norDoesItApplySoonerIfTheBrokersRefuseTheResend() throws Exception {
+    makeForSmallAlerts("refused", 1);
+    try (TestWriter writer = begin("refused: snr >= 2")) {
+      writer.streamThrough(2);
+    }
+    broker.restartWith("refused", 0);
+    try (TestWriter next = ofSurvey(TestWriter.believing(settings("refused: snr >= 2"))).begin()) {
+      refuse(next, "refused", 12);
+    }
+
+    try (TestWriter changed = begin("refused: snr >= 3")) {
+      changed.streamThrough(3);
+    }
+    assertHolds("refused", 12L, 13L, 22L, 23L, 33L);
+  }
+
+  @Test
+  void norIfThePositionsGoBackOnceMore() throws Exception {
+    TestWriter first = begin("twice: snr >= 2");
+    TopicPosition ofSnapshot = first.position();
+    try (first) {
+      first.streamThrough(2);
+    }
+    broker.restartWith("twice", 0);
+    storeJson("twice", Positions.JSON.writeValueAsString(ofSnapshot));
+    first.next().begin().close();
+    storeJson("twice", Positions.JSON.writeValueAsString(ofSnapshot));
+
+    try (TestWriter changed = ofSurvey(new TestWriter(settings("twice: snr >= 3")))) {
+      changed.copies = first.copies;
+      changed.begin().streamThrough(3);
+    }
+    assertHolds("twice", 12L, 13L, 22L, 23L, 33L);
+  }
+
+  @Test
+  void aFilterThatWasChangedBeforeTheRefusalLeavesOutThatAlertToo() throws Exception {
+    makeForSmallAlerts("foreseen", 2);
+    begin("foreseen: snr >= 0").close();
+    append("foreseen", inAnotherPartitionThan10());
+    try (TestWriter changed = begin("foreseen: snr >= 1")) {
+      refuse(changed, "foreseen", 10);
+      changed.writer.retryRefused();
+      changed.streamThrough(1);
+    }
+    assertHolds("foreseen", 11L, 12L, 13L);
+  }
+
+  @Test
   void whatRelease4WroteIsSentAgainByItsReading() throws Exception {
     String setting = "inherited: snr >= 2";
     store(Release.R4_0, "inherited", writeWithout22(setting, 3));
@@ -181,20 +208,11 @@ class PastTest extends OneBroker {
   void aChangedFilterLeavesOutARefusedAlertThoughAnotherPartitionHasALaterOne(
       int vainChanges, boolean hasTombstone) throws Exception {
     String topic = "held-" + vainChanges + hasTombstone;
-    long later =
-        LongStream.rangeClosed(11, 13)
-            .filter(id -> AlertProducer.partitionOf(id, 2) != AlertProducer.partitionOf(10, 2))
-            .findFirst()
-            .orElseThrow();
-    Map<String, String> small = Map.of("max.message.bytes", "1000");
-    admin.createTopics(List.of(new NewTopic(topic, 2, (short) 1).configs(small))).all().get();
+    makeForSmallAlerts(topic, 2);
     try (TestWriter writer = begin(topic + ": snr >= 0")) {
-      writer.health.failed(
-          new AlertProducer.SendFailed(topic, alertOf(10), new RecordTooLargeException()));
-      writer.send(10, alertOf(10), 2000);
-      assertThat(writer.writer.writes(topic)).isFalse();
+      refuse(writer, topic, 10);
     }
-    append(topic, later);
+    append(topic, inAnotherPartitionThan10());
     if (hasTombstone) {
       storeJson(topic, null);
     }
@@ -287,6 +305,36 @@ class PastTest extends OneBroker {
       compared.streamThrough(4);
     }
     assertHolds(topic, 12L, 13L, 23L, 32L, 33L, 42L, 43L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "R3_0,''",
+    "R3_1,''",
+    "R4_0,''",
+    "R3_0,: snr >= 0",
+    "R3_1,: snr >= 0",
+    "R4_0,: snr >= 0"
+  })
+  void aLostStartHaltsTheTopicUntilKafkaFromSaysThatItBeganLater(Release release, String filter)
+      throws Exception {
+    String topic = "headless-" + release + filter.length();
+    try (TestWriter old = ofSurvey(new TestWriter(settings(topic + filter, 3))).begin()) {
+      old.streamThrough(3);
+      store(release, topic, old.position());
+    }
+    try (TestWriter next = begin(topic + filter)) {
+      next.streamThrough(3);
+      assertThatThrownBy(next::awaitAudit).hasMessageContaining("lacks alert " + alertOf(10));
+    }
+    try (TestWriter next = ofSurvey(new TestWriter(settings(topic + filter, 2))).begin()) {
+      assertThatThrownBy(next::awaitAudit).hasMessageContaining("lacks alert " + alertOf(20));
+    }
+    try (TestWriter excused = ofSurvey(new TestWriter(settings(topic + filter, 3))).begin()) {
+      excused.awaitAudit();
+      excused.streamThrough(4);
+    }
+    assertHolds(topic, 30L, 31L, 32L, 33L, 40L, 41L, 42L, 43L);
   }
 
   @ParameterizedTest
@@ -453,106 +501,5 @@ class PastTest extends OneBroker {
       writer.streamThrough(4);
       writer.awaitAudit();
     }
-  }
-
-  /** Writes three exposures, and returns the position after one of them. */
-  private static TopicPosition writeWithout22(String setting, long exposureId) throws Exception {
-    try (TestWriter old = begin(setting)) {
-      old.selects = old.selects.and(without(22));
-      old.streamThrough(exposureId);
-      TopicPosition position = old.position();
-      old.streamThrough(3);
-      return position;
-    }
-  }
-
-  /** As the only position that the topic has had. */
-  private static void store(Release release, String topic, TopicPosition position)
-      throws Exception {
-    storeJson(topic, null);
-    if (release == Release.R4_0) {
-      storeAsRelease4(topic, position);
-    } else {
-      try (OlderPublisher old = new OlderPublisher(settings(topic), "")) {
-        old.store(topic, release == Release.R3_0 ? position.withEnds(null) : position);
-      }
-    }
-  }
-
-  private static void storeAsRelease4(String topic, TopicPosition position) throws Exception {
-    ObjectNode json = Positions.JSON.valueToTree(position);
-    storeJson(
-        topic,
-        json.remove(List.of("epochs", "filters", "unchecked", "isHeld", "earlierThrough"))
-            .toString());
-  }
-
-  private static void storeJson(String topic, @Nullable String json) throws Exception {
-    byte[] value = json == null ? null : json.getBytes(UTF_8);
-    produce(new ProducerRecord<>(Positions.TOPIC, topic.getBytes(UTF_8), value));
-  }
-
-  private static void append(String topic, long objectId) throws Exception {
-    byte[] value = TestWriter.value(objectId, alertOf(objectId), TestWriter.SMALL);
-    produce(new ProducerRecord<>(topic, TestWriter.key(objectId), value));
-  }
-
-  private static void produce(ProducerRecord<byte[], byte[]> record) throws Exception {
-    try (var producer = settings(record.topic()).positionProducer()) {
-      producer.send(record).get();
-    }
-  }
-
-  private static void expire(String topic, long records) throws Exception {
-    var first = Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(records));
-    admin.deleteRecords(first).all().get();
-  }
-
-  private static void send(TestWriter writer, long... objects) throws Exception {
-    for (long objectId : objects) {
-      writer.send(objectId, alertOf(objectId), TestWriter.SMALL);
-    }
-    writer.checkpoint();
-  }
-
-  private static BiPredicate<String, Long> without(long objectId) {
-    return (_, alertId) -> alertId != alertOf(objectId);
-  }
-
-  private static long alertOf(long objectId) {
-    return Ids.alertId(objectId / 10, (int) (objectId % 10));
-  }
-
-  private static void assertHolds(String topic, Long... objects) {
-    assertThat(TopicReader.read(broker.access(), topic))
-        .containsOnlyKeys(objects)
-        .allSatisfy((_, copies) -> assertThat(copies).hasSize(1));
-  }
-
-  private static TestWriter begin(String setting) throws Exception {
-    return ofSurvey(new TestWriter(settings(setting))).begin();
-  }
-
-  private static TestWriter ofSurvey(TestWriter writer) {
-    writer.alertsOf =
-        id ->
-            IntStream.range(0, 4)
-                .mapToObj(i -> Place.after(10 * id + i, Ids.alertId(id, i)))
-                .toList();
-    writer.selects =
-        (condition, alertId) ->
-            condition.isEmpty()
-                || alertId - Ids.alertId(Ids.exposureOf(alertId), 0)
-                    >= Long.parseLong(condition.substring("snr >= ".length()));
-    return writer;
-  }
-
-  private static KafkaSettings settings(String setting) {
-    return settings(setting, 1);
-  }
-
-  private static KafkaSettings settings(String setting, long from) {
-    Topic topic = setting.contains(":") ? Topic.parse(setting) : Topic.unfiltered(setting);
-    return new KafkaSettings(CLUSTER, broker.address(), Map.of(), List.of(topic), 1, from);
   }
 }

@@ -65,6 +65,7 @@ final class StaleBroker implements AutoCloseable {
   private volatile boolean isStale;
   private volatile Uuid lackedTopic = Uuid.ONE_UUID;
   private volatile boolean holdsWrites;
+  private volatile byte[] lastWrite = {};
   private Broker broker;
 
   StaleBroker(Path folder, Map<String, String> settings) throws IOException {
@@ -135,6 +136,17 @@ final class StaleBroker implements AutoCloseable {
   /** How many requests to write have come, those that it holds included. */
   int writes() {
     return writes.get();
+  }
+
+  /** Passes on the last write by a new connection, as a proxy may, and waits for its answer. */
+  void repeatLastWrite() throws IOException {
+    try (Socket server = new Socket(HERE, port)) {
+      DataOutputStream out = new DataOutputStream(server.getOutputStream());
+      byte[] write = lastWrite;
+      out.writeInt(write.length);
+      out.write(write);
+      new DataInputStream(server.getInputStream()).readInt();
+    }
   }
 
   int fetches() {
@@ -281,7 +293,10 @@ final class StaleBroker implements AutoCloseable {
 
   private ByteBuffer noted(ByteBuffer request, Map<Integer, RequestHeader> asked) {
     RequestHeader header = RequestHeader.parse(request.duplicate());
-    writes.addAndGet(header.apiKey() == ApiKeys.PRODUCE ? 1 : 0);
+    if (header.apiKey() == ApiKeys.PRODUCE) {
+      lastWrite = request.array();
+      writes.incrementAndGet();
+    }
     fetches.addAndGet(header.apiKey() == ApiKeys.FETCH ? 1 : 0);
     while (holdsWrites && header.apiKey() == ApiKeys.PRODUCE) {
       LockSupport.parkNanos(10_000_000);

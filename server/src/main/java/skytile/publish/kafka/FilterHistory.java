@@ -53,6 +53,15 @@ record FilterHistory(List<Era> eras) {
     return eras.getLast().start();
   }
 
+  /** The place from which it tells just which alerts were chosen. */
+  Place exactFrom() {
+    return eras.reversed().stream()
+        .takeWhile(era -> !era.isMixed())
+        .map(Era::start)
+        .min(Place.ORDER)
+        .orElse(lastStart());
+  }
+
   /** With this era in place of all from its start on. */
   FilterHistory endingWith(Era last) {
     List<Era> next = new ArrayList<>(eras);

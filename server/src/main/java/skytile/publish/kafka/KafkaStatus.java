@@ -15,8 +15,14 @@ public record KafkaStatus(State state, String problem, List<TopicStatus> topics)
   /** Asks the node that publishes. */
   public record GetKafkaStatus() implements Request<KafkaStatus> {}
 
-  /** The topic has all its alerts up to this exposure. */
-  public record TopicStatus(String name, long completeThrough) {}
+  /** The topic is known to have had all its alerts of these exposures. */
+  public record TopicStatus(String name, long completeFrom, long completeThrough) {
+    public TopicStatus {
+      if (completeFrom == 0) { // as from release 4.0, which does not know
+        completeFrom = completeThrough + 1;
+      }
+    }
+  }
 
   public enum State {
     /** Every topic is up to date, or has just advanced. */

@@ -101,7 +101,7 @@ final class PublisherHealth {
     }
     for (String topic : this.topics) {
       Gauge.builder("skytile.kafka.complete.through", () -> completeThrough(topic))
-          .description("The topic has all its alerts up to this exposure")
+          .description("The last exposure that the topic has had whole")
           .tag("topic", topic)
           .register(Metrics.globalRegistry);
     }
@@ -114,11 +114,7 @@ final class PublisherHealth {
     return new KafkaStatus(
         now.state(),
         now.problem(),
-        positions.entrySet().stream()
-            .map(
-                each ->
-                    new KafkaStatus.TopicStatus(each.getKey(), each.getValue().completeThrough()))
-            .toList());
+        positions.entrySet().stream().map(each -> each.getValue().status(each.getKey())).toList());
   }
 
   boolean isStopped() {

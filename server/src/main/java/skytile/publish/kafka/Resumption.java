@@ -61,12 +61,15 @@ record Resumption(
     Optional<TopicPosition> ourCopy =
         copy.isPresent() && isOfThisHistory(copy.get()) ? copy : Optional.empty();
     TopicPast past = new TopicPast(settings, survey, topic);
+    StoredGaps gaps = new StoredGaps(survey, reader, topic, starts, ends);
     Optional<TopicPosition> last =
         (stored.isEmpty() ? firstWitness(witnesses) : Optional.of(stored.getFirst()))
-            .map(this::withoutDoubtfulGap)
+            .map(gaps::withoutDoubtfulGap)
             .map(found -> past.recalled(found, ourCopy, known));
     TopicPosition position =
-        stored.isEmpty() ? withoutPosition(last) : asHeld(last.orElseThrow(), stored);
+        stored.isEmpty()
+            ? withoutPosition(last)
+            : asHeld(gaps.requireEnded(last.orElseThrow()), stored);
     Map<Integer, HeldAlert> lasts =
         position.digest() == null || hasTail(position) ? lastAlerts(position) : Map.of();
     long reached =
@@ -82,28 +85,12 @@ record Resumption(
       return past.continued(
           position, ourCopy.filter(it -> it.isPast(found)).orElse(found), lasts.values());
     }
-    return past.inherited(position, last, oldestExposure(position), hasExpired(), reached);
+    return past.inherited(position, last, kept(position), reached);
   }
 
   /** One for each of the position's partitions. */
   List<Tail> tails(TopicPosition position) {
     return Tail.ofEach(reader, topic.name(), Objects.requireNonNull(position.ends()), starts, ends);
-  }
-
-  /**
-   * Release 4.0 takes for a gap what a later one's reading of the filter has left out. Its position
-   * stands just before that alert, so a true gap is found again unless records have gone since.
-   */
-  private TopicPosition withoutDoubtfulGap(TopicPosition last) {
-    boolean isDoubtful =
-        last.hasGap()
-            && last.filters() == null
-            && topic.condition().isPresent()
-            && topic.filterId().equals(last.filter())
-            && partitions(last)
-                .allMatch(
-                    i -> starts.get(i) <= Objects.requireNonNull(last.ends()).get(i).offset());
-    return isDoubtful ? last.withGap(false) : last;
   }
 
   /** A removed position still tells what no record can: the filters, and what expired. */
@@ -203,25 +190,36 @@ record Resumption(
   }
 
   private TopicPosition asHeld(TopicPosition last, List<TopicPosition> stored) {
-    last.requireNoGap(topic.name());
     if (last.ends() == null) {
       return ofReleaseWithoutEnds(last);
     }
     if (holds(last)) {
       return last;
     }
+    // One from before a gap may cover lost alerts, at offsets that have since been deleted.
     List<TopicPosition> earlier =
-        stored.stream().skip(1).filter(each -> each.ends() != null && !isShortOf(each)).toList();
+        stored.stream()
+            .takeWhile(each -> !each.hasGapAhead())
+            .skip(1)
+            .filter(each -> each.ends() != null && !isShortOf(each))
+            .toList();
     for (int i = 0; i < earlier.size(); i += i + 1) {
       if (holds(earlier.get(i))) {
         LOG.warn(
             "topic '{}' has lost alerts, and is compared again after exposure {}",
             topic.name(),
             earlier.get(i).completeThrough());
-        return pastExpired(last.movedTo(earlier.get(i)), last);
+        return afterLoss(last.movedTo(earlier.get(i)), last);
       }
     }
-    return pastExpired(fromOldestRecord(last), last);
+    return afterLoss(fromOldestRecord(last), last);
+  }
+
+  /** Where it is not known just what a topic had, what is sent again may not be all. */
+  private TopicPosition afterLoss(TopicPosition earlier, TopicPosition last) {
+    long exactFrom = last.filters() == null ? 0 : last.filters().exactFrom().nextWholeExposure();
+    return pastExpired(earlier, last)
+        .unsureBefore(earlier.completeThrough() + 1 < exactFrom ? exactFrom : 0);
   }
 
   /** Nothing but the position tells what a partition held whose records have all expired. */
@@ -259,6 +257,19 @@ record Resumption(
     }
     return last.completed(from - 1)
         .withEnds(PartitionEnd.at(Collections.nCopies(last.partitions(), 0L)));
+  }
+
+  private TopicPast.Kept kept(TopicPosition position) {
+    long wholeFrom =
+        partitions(position)
+            .filter(i -> starts.get(i) > 0)
+            .mapToObj(i -> firstAlerts(i).stream().findFirst())
+            .mapToLong(first -> first.map(held -> held.exposureId() + 1).orElse(Long.MAX_VALUE))
+            .reduce(1, Math::max);
+    return new TopicPast.Kept(
+        oldestExposure(position),
+        wholeFrom,
+        partitions(position).anyMatch(i -> starts.get(i) == 0));
   }
 
   private boolean hasExpired() {

@@ -33,11 +33,19 @@ final class Tail {
 
   /** Sending what is missing would put it behind later alerts, where consumers drop it. */
   static final class Gap extends TopicRefused {
-    Gap(String topic) {
+    Gap(String topic, String remedy) {
       super(
           topic,
-          "the brokers lost alerts of topic '%s', and later ones lie after the gap. Warn its consumers, and %s"
-              .formatted(topic, BEGIN_AGAIN));
+          "the brokers lost alerts of topic '%s', and later ones lie after the gap. Warn its consumers, and %s, or %s"
+              .formatted(topic, remedy, BEGIN_AGAIN));
+    }
+
+    /** One that lies just past the topic's position, in a partition that may not be known. */
+    static Gap ahead(String topic, @Nullable Integer partition) {
+      return new Gap(
+          topic,
+          "delete the records of %s to go on from the gap"
+              .formatted(partition == null ? "every partition" : "partition " + partition));
     }
   }
 
@@ -117,6 +125,12 @@ final class Tail {
     }
     onFound.accept(held.offset());
     return false;
+  }
+
+  /** Of the first alert that it has not passed, or else its end. */
+  long offset() {
+    HeldAlert held = peek();
+    return held == null ? end : held.offset();
   }
 
   /** The alert before this place, which it passes, or else the first after it. */

@@ -9,6 +9,7 @@ import java.util.concurrent.locks.LockSupport;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import skytile.exposure.Ids;
 
 /**
  * Looks in a topic for each alert of its {@link Unchecked} exposures. Releases up to 3.0 did not
@@ -55,7 +56,7 @@ final class TopicAudit implements AutoCloseable {
 
   boolean isOver() {
     Unchecked now = rest;
-    return now.hasEnded() || now.lacking() != 0;
+    return now.hasEnded() || now.hole() != null;
   }
 
   @Override
@@ -96,20 +97,25 @@ final class TopicAudit implements AutoCloseable {
         all.through(),
         place -> {
           if (place.alertId() == 0) {
-            rest = all.restFrom(place.nextWholeExposure(), offsets);
+            rest = rest().restFrom(place.nextWholeExposure(), offsets);
             return true;
           }
           int partition = AlertProducer.partitionOf(place.objectId(), tails.size());
-          if (tails.get(partition).lacks(place, offset -> offsets.set(partition, offset + 1))) {
+          Tail tail = tails.get(partition);
+          long before = offsets.get(partition);
+          if (tail.lacks(place, offset -> offsets.set(partition, offset + 1))) {
             LOG.error(
                 "partition {} of topic '{}' lacks alert {}", partition, topic, place.alertId());
-            rest = all.without(place.alertId());
+            rest = rest().with(new Unchecked.Hole(place.alertId(), partition, tail.offset()));
             return false;
+          }
+          if (offsets.get(partition) == before) {
+            rest = rest().excusing(Ids.exposureOf(place.alertId()));
           }
           return true;
         });
-    if (rest.lacking() == 0) {
-      rest = all.restFrom(all.through() + 1, offsets);
+    if (rest.hole() == null) {
+      rest = rest().restFrom(all.through() + 1, offsets);
       LOG.info("topic '{}' lacks no alert up to exposure {}", topic, all.through());
     }
   }

@@ -8,9 +8,19 @@ import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Works out, at a take-over, what a topic was owed when, and which of that is still to check. */
 record TopicPast(KafkaSettings settings, SurveyView survey, Topic topic) {
+  /**
+   * What retention has left of a topic.
+   *
+   * @param oldest the exposure of its oldest record
+   * @param wholeFrom no record of this exposure or a later one has expired
+   * @param hasAStart some partition has had none expire
+   */
+  record Kept(Optional<Long> oldest, long wholeFrom, boolean hasAStart) {}
+
   /**
    * The last position, with what release 4.0 left out when it went on from one of this release's.
    *
@@ -28,7 +38,7 @@ record TopicPast(KafkaSettings settings, SurveyView survey, Topic topic) {
             .map(last::withPastOf)
             .orElse(last);
     if (copy.isPresent()) {
-      whole = withFiltersOf(copy.get(), whole);
+      whole = withFiltersOf(copy.get(), whole).havingReached(copy.get().furthest());
     }
     return excused(last.filters() == null ? whole.withEarlierThrough(last.digestAsOf()) : whole);
   }
@@ -46,7 +56,8 @@ record TopicPast(KafkaSettings settings, SurveyView survey, Topic topic) {
 
   /**
    * A changed filter applies after the last alert that the topic has, or has had. But it may be
-   * meant to leave out an alert that the brokers refuse, so it applies to that one too.
+   * meant to leave out an alert that the brokers refuse, so it applies to that one too, unless that
+   * is being sent again.
    *
    * @param last the furthest that the topic has come, which a loss may have left behind
    * @param lasts of the partitions, if any lies past the position
@@ -62,40 +73,46 @@ record TopicPast(KafkaSettings settings, SurveyView survey, Topic topic) {
     if (rest != null && PartitionEnd.isAnyShort(rest.offsets(), passed)) {
       next = next.withUnchecked(rest.restFrom(rest.from(), zeros(position)));
     }
-    if (topic.filterId().equals(position.filter())) {
+    FilterHistory filters = Objects.requireNonNull(next.filters());
+    Optional<Place> refused = refusedAt(position.isHeld() ? position : last, next.furthest());
+    if (topic.filterId().equals(position.filter())
+        && (refused.isEmpty() || filters.at(refused.get()).condition().equals(condition()))) {
       return next;
     }
     Place start =
         Stream.concat(lasts.stream().map(HeldAlert::after), Stream.ofNullable(next.furthest()))
             .reduce(Place.of(last, survey), BinaryOperator.maxBy(Place.ORDER));
-    FilterHistory filters = Objects.requireNonNull(next.filters());
-    TopicPosition refused = position.isHeld() ? position : last;
-    if (refused.isHeld()) {
-      filters =
-          filters.endingWith(new FilterHistory.Era(Place.of(refused, survey), condition(), true));
+    if (refused.isPresent()) {
+      filters = filters.endingWith(new FilterHistory.Era(refused.get(), condition(), true));
     }
     return next.withFilters(filters.then(start, condition()));
+  }
+
+  /** The place before a refused alert, if the topic has never had that one. */
+  private Optional<Place> refusedAt(TopicPosition position, @Nullable Place furthest)
+      throws ExecutionException, InterruptedException {
+    return position.isHeld()
+        ? Optional.of(Place.of(position, survey))
+            .filter(at -> furthest == null || !furthest.isPast(at))
+        : Optional.empty();
   }
 
   /**
    * Begins the history of a topic that is new, or an earlier release's. Release 4.0 named only its
    * last filter, and earlier ones none. Where the filter is not known, the topic is checked with
-   * today's.
+   * today's. That cannot show what another filter chose, so a filtered topic counts as complete
+   * only from here on. No release knew of a lost start, so the check begins at {@code kafka-from}.
    *
    * @param last the position that was found
-   * @param oldest the exposure of the topic's oldest record
-   * @param reached and that of its newest, or of the position if that is later
+   * @param reached the exposure of the topic's newest record, or of the position if that is later
    */
   TopicPosition inherited(
-      TopicPosition position,
-      Optional<TopicPosition> last,
-      Optional<Long> oldest,
-      boolean hasExpired,
-      long reached) {
+      TopicPosition position, Optional<TopicPosition> last, Kept records, long reached) {
     long next = position.completeThrough() + 1;
-    long kept = Math.min(oldest.orElse(next), next);
+    long kept = Math.min(records.oldest().orElse(next), next);
     long began = position.filter() == null ? kept : position.filterFrom();
-    long from = hasExpired ? kept : Math.min(began, kept);
+    long from =
+        records.hasAStart() ? Math.min(settings.fromExposure(), Math.min(began, kept)) : kept;
     long sent = Math.max(reached, last.map(TopicPosition::exposureId).orElse(0L));
     boolean hasChanged = position.filter() != null && !position.filter().equals(topic.filterId());
     // A gap that the writer finds halts for good, so a mere guess is left to the check.
@@ -105,26 +122,36 @@ record TopicPast(KafkaSettings settings, SurveyView survey, Topic topic) {
         hasChanged ? sent : isGuess ? reached : Math.max(position.exposureId(), began - 1);
     long knownFrom = hasChanged || isGuess ? through + 1 : began;
     long complete = last.map(TopicPosition::completeThrough).orElse(0L);
+    long sureFrom =
+        topic.condition().isPresent() ? sent + 1 : Math.min(sent + 1, records.wholeFrom());
     return excused(
         position
+            .unsureBefore(sureFrom)
             .withEarlierThrough(sent)
             .withInheritedThrough(topic.condition().isPresent() ? complete : 0)
             .havingReached(Place.afterExposure(complete))
             .withFilters(FilterHistory.from(knownFrom, condition()))
-            .withUnchecked(new Unchecked(from, through, condition(), zeros(position), 0)));
+            .withUnchecked(new Unchecked(from, through, condition(), zeros(position), from, null)));
   }
 
-  /** By {@code kafka-from}, the operator says since when a filtered topic is owed its alerts. */
+  /**
+   * By {@code kafka-from}, the operator says since when a topic is owed its filter's alerts. One
+   * with no filter is owed them at least since its first record.
+   */
   private TopicPosition excused(TopicPosition position) {
     Unchecked rest = position.unchecked();
-    if (rest == null || rest.condition().isEmpty() || settings.fromExposure() <= rest.from()) {
+    if (rest == null) {
       return position;
     }
-    long from = Math.min(settings.fromExposure(), rest.through() + 1);
+    long latest = rest.condition().isEmpty() ? position.owedFrom() : rest.through() + 1;
+    long from = Math.min(settings.fromExposure(), latest);
+    if (from <= rest.from()) {
+      return position;
+    }
     FilterHistory filters = Objects.requireNonNull(position.filters());
     return position
         .withFilters(filters.since(Place.afterExposure(from - 1)))
-        .withUnchecked(rest.restFrom(from, rest.offsets()));
+        .withUnchecked(rest.excusing(from - 1).restFrom(from, rest.offsets()));
   }
 
   private String condition() {

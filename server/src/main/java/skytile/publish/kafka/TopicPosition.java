@@ -36,6 +36,8 @@ import skytile.publish.stream.Selection;
  * @param inheritedThrough up to this exposure only such nodes did, so their reading chose its
  *     alerts
  * @param furthest where it had come before a loss took it back; or null
+ * @param gapPartition that has the gap which lies just past it; or null
+ * @param completeFrom before this exposure the topic had not begun, or may lack alerts unseen
  */
 record TopicPosition(
     UUID cluster,
@@ -56,7 +58,9 @@ record TopicPosition(
     boolean isHeld,
     long earlierThrough,
     long inheritedThrough,
-    @Nullable Place furthest) {
+    @Nullable Place furthest,
+    @Nullable Integer gapPartition,
+    long completeFrom) {
   TopicPosition {
     Objects.requireNonNull(cluster);
     Objects.requireNonNull(topicId);
@@ -83,7 +87,9 @@ record TopicPosition(
         false,
         0,
         0,
-        null);
+        null,
+        null,
+        0);
   }
 
   TopicPosition completed(long exposureId) {
@@ -156,12 +162,12 @@ record TopicPosition(
     return next.position();
   }
 
-  /** Only a filter can excuse an alert that the check has missed. */
+  /** A gap that the check finds is marked so that release 4.0 halts too. */
   TopicPosition withUnchecked(@Nullable Unchecked rest) {
     Draft next = new Draft();
     next.unchecked = rest == null || rest.hasEnded() ? null : rest;
-    next.hasGap = hasGap || (rest != null && rest.lacking() != 0 && rest.condition().isEmpty());
-    return next.position();
+    next.hasGap = hasGapAhead() || (rest != null && rest.showsGap());
+    return next.position().unsureBefore(rest == null ? 0 : rest.foundFrom());
   }
 
   /** With all that another position knows of the topic's filters, and has left to check. */
@@ -173,6 +179,7 @@ record TopicPosition(
     next.unchecked = other.unchecked;
     next.earlierThrough = other.earlierThrough;
     next.inheritedThrough = other.inheritedThrough;
+    next.completeFrom = other.completeFrom;
     return next.position();
   }
 
@@ -205,6 +212,20 @@ record TopicPosition(
   TopicPosition withGap(boolean isFound) {
     Draft next = new Draft();
     next.hasGap = isFound;
+    next.gapPartition = null;
+    return next.position();
+  }
+
+  TopicPosition withGapIn(int partition) {
+    Draft next = new Draft();
+    next.hasGap = true;
+    next.gapPartition = partition;
+    return next.position();
+  }
+
+  TopicPosition unsureBefore(long exposureId) {
+    Draft next = new Draft();
+    next.completeFrom = Math.max(completeFrom, exposureId);
     return next.position();
   }
 
@@ -227,6 +248,8 @@ record TopicPosition(
     long earlierThrough = earlierThrough();
     long inheritedThrough = inheritedThrough();
     @Nullable Place furthest = furthest();
+    @Nullable Integer gapPartition = gapPartition();
+    long completeFrom = completeFrom();
 
     TopicPosition position() {
       return new TopicPosition(
@@ -248,7 +271,9 @@ record TopicPosition(
           isHeld,
           earlierThrough,
           inheritedThrough,
-          furthest);
+          furthest,
+          gapPartition,
+          completeFrom);
     }
   }
 
@@ -257,13 +282,24 @@ record TopicPosition(
     return digest == null && writer == null;
   }
 
+  /** Whether a writer has found one. The check's lie behind the position. */
+  boolean hasGapAhead() {
+    return hasGap && (unchecked == null || !unchecked.showsGap());
+  }
+
   void requireNoGap(String topic) {
-    if (hasGap) {
-      throw new Tail.Gap(topic);
+    if (hasGapAhead()) {
+      throw Tail.Gap.ahead(topic, gapPartition);
     }
     if (unchecked != null) {
-      unchecked.requireNoneLacking(topic, owedFrom());
+      unchecked.requireNoHole(topic, owedFrom());
     }
+  }
+
+  /** It takes no earlier release's word. */
+  KafkaStatus.TopicStatus status(String topic) {
+    long checkedFrom = unchecked == null ? 0 : unchecked.through() + 1;
+    return new KafkaStatus.TopicStatus(topic, Math.max(completeFrom, checkedFrom), completeThrough);
   }
 
   /** The first exposure of which it is known what the topic was owed; or 0. */

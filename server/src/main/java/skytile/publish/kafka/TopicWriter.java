@@ -195,6 +195,7 @@ final class TopicWriter implements AutoCloseable {
       checkpoint();
       store(Map.of(topic, position(topic).withUnchecked(news.getValue())));
       position(topic).requireNoGap(topic);
+      health.resumed(Map.of(topic, position(topic)));
     }
   }
 
@@ -468,8 +469,8 @@ final class TopicWriter implements AutoCloseable {
     if (finding == Tail.Finding.PASSED_OVER && wasChosen(alert)) {
       checkpoint();
       LOG.error("partition {} of topic '{}' lacks alert {}", partition, topic, alert.alertId());
-      store(Map.of(topic, position(topic).withGap(true))); // or retention would end the halt
-      throw new Tail.Gap(topic);
+      store(Map.of(topic, position(topic).withGapIn(partition))); // retention could hide it
+      throw Tail.Gap.ahead(topic, partition);
     }
     return finding != Tail.Finding.TO_SEND;
   }

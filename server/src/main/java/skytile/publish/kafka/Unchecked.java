@@ -1,8 +1,8 @@
 package skytile.publish.kafka;
 
-import static skytile.publish.kafka.OwnHistory.BEGIN_AGAIN;
-
+import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import skytile.exposure.Ids;
 
 /**
@@ -11,35 +11,88 @@ import skytile.exposure.Ids;
  *
  * @param condition that is taken to have chosen their alerts; empty for all
  * @param offsets of each partition, before which those alerts do not lie
- * @param lacking the alert that was not found; or 0
+ * @param foundFrom every alert from this exposure up to {@code from} has been found
+ * @param hole at which the check has stopped; or null
  */
-record Unchecked(long from, long through, String condition, List<Long> offsets, long lacking) {
+record Unchecked(
+    long from,
+    long through,
+    String condition,
+    List<Long> offsets,
+    long foundFrom,
+    @Nullable Hole hole) {
+  /**
+   * An alert that was not found.
+   *
+   * @param offset of the record that would follow it
+   */
+  record Hole(long alertId, int partition, long offset) {
+    /** Once its partition begins here, the alert would have expired too. */
+    long endingStart() {
+      return Math.max(1, offset);
+    }
+  }
+
   boolean hasEnded() {
     return from > through;
   }
 
-  Unchecked restFrom(long exposureId, List<Long> reached) {
-    long stillLacking = Ids.exposureOf(lacking) < exposureId ? 0 : lacking;
-    return new Unchecked(exposureId, through, condition, List.copyOf(reached), stillLacking);
+  /** Whether an alert is missing that no filter can have left out. */
+  boolean showsGap() {
+    return hole != null && condition.isEmpty();
   }
 
-  Unchecked without(long alertId) {
-    return new Unchecked(from, through, condition, offsets, alertId);
+  Unchecked restFrom(long exposureId, List<Long> reached) {
+    Hole ahead = hole == null || Ids.exposureOf(hole.alertId()) < exposureId ? null : hole;
+    return new Unchecked(exposureId, through, condition, List.copyOf(reached), foundFrom, ahead);
+  }
+
+  /** Alerts up to this exposure may be missing, and need not halt the topic. */
+  Unchecked excusing(long exposureId) {
+    return new Unchecked(
+        from, through, condition, offsets, Math.max(foundFrom, exposureId + 1), hole);
+  }
+
+  Unchecked with(@Nullable Hole found) {
+    return new Unchecked(from, through, condition, offsets, foundFrom, found);
+  }
+
+  /** Without a hole that lies before its partition's start. */
+  Unchecked within(List<Long> starts) {
+    if (hole == null || starts.get(hole.partition()) < hole.endingStart()) {
+      return this;
+    }
+    List<Long> fromStart = new ArrayList<>(offsets);
+    fromStart.set(hole.partition(), 0L);
+    return with(null).restFrom(from, fromStart);
   }
 
   /**
-   * @param knownFrom the first exposure that the filter is known to have chosen
+   * @param knownFrom the first exposure that the topic is known to have been owed, by this filter
    */
-  void requireNoneLacking(String topic, long knownFrom) {
-    if (lacking != 0) {
-      long exposureId = Ids.exposureOf(lacking);
-      String hint = knownFrom > exposureId ? ", which is at most " + knownFrom : "";
-      throw new TopicRefused(
-          topic,
-          ("topic '%s' lacks alert %s, of exposure %s, which its filter selects. If it had another"
-                  + " filter then, set kafka-from to the first exposure that this one chose%s."
-                  + " Otherwise the brokers lost alerts: warn its consumers, and %s")
-              .formatted(topic, lacking, exposureId, hint, BEGIN_AGAIN));
+  void requireNoHole(String topic, long knownFrom) {
+    if (hole == null) {
+      return;
     }
+    long exposureId = Ids.exposureOf(hole.alertId());
+    String remedy =
+        "delete the records of partition %s before offset %s"
+            .formatted(hole.partition(), hole.endingStart());
+    if (condition.isEmpty() && exposureId >= knownFrom) {
+      throw new Tail.Gap(topic, remedy);
+    }
+    throw new TopicRefused(
+        topic,
+        ("topic '%s' lacks alert %s, of exposure %s. If it %s%s. Otherwise the brokers lost alerts:"
+                + " warn its consumers, and set it past the loss")
+            .formatted(
+                topic,
+                hole.alertId(),
+                exposureId,
+                condition.isEmpty()
+                    ? "began later, set kafka-from to its first exposure"
+                    : "began later or had another filter, set kafka-from to this filter's first"
+                        + " exposure",
+                knownFrom > exposureId ? ", which is at most " + knownFrom : ""));
   }
 }
