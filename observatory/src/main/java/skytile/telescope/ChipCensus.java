@@ -113,12 +113,8 @@ final class ChipCensus {
         .toList();
   }
 
-  /**
-   * The last numbers in the names of an exposure's files or rafts' folders, by which its rafts may
-   * be listed.
-   */
-  BitSet numbersOf(SpooledExposure spooled) {
-    Map<Path, BitSet> numbers = numbered(spooled);
+  /** The numbers of these {@link Rafts}, and those of files without rows that are named alike. */
+  BitSet numbersBeside(Map<Path, BitSet> numbers) {
     Set<String> slots = slotsOfChips(numbers);
     BitSet all = empties.of(slots, Set.of());
     all.or(marks.of(slots, Set.of()));
@@ -126,17 +122,9 @@ final class ChipCensus {
     return all;
   }
 
-  /** Whether a file that is numbered like its own is marked as missing, as a raft's may be. */
-  boolean lacksAMarkedFile(SpooledExposure spooled) {
-    return !marks.of(slotsOfChips(numbered(spooled)), Set.of()).isEmpty();
-  }
-
-  private Map<Path, BitSet> numbered(SpooledExposure spooled) {
-    Map<Path, BitSet> numbers = new HashMap<>();
-    for (Path file : staged.filesOf(spooled)) {
-      numbers.put(file, setOf(FileNames.chip(FileNames.raftOrFile(file))));
-    }
-    return numbers;
+  /** Whether a file that is numbered like these is marked as missing. */
+  boolean hasAMarkBeside(Map<Path, BitSet> numbers) {
+    return !marks.of(slotsOfChips(numbers), Set.of()).isEmpty();
   }
 
   Count of(SpooledExposure spooled) {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
@@ -18,7 +19,11 @@ import java.util.stream.Stream;
 /** The numbers in names that count exposures, as times, dates and chips do not. */
 final class Counters {
   /** As in exp_00001230. After a date, that may be a time just past midnight. */
-  private static final String PADDED = "(?<![0-9][-_T.])000[0-9]{5,15}(?![0-9])";
+  private static final String PADDED =
+      "(?<![0-9]{4}[-_]?[0-9]{2}[-_]?[0-9]{2}[-_T.])0[0-9]{7,17}(?![0-9])";
+
+  /** Before any number has counted, one that leaps so far beside one that rises by 1 is a field. */
+  private static final int LEAP = 20;
 
   /** Such as 61409.25, 20270105T031500, 1798772100 and 2027-01-05_03-15; or else a counter. */
   private static final Pattern TIME_OR_COUNTER =
@@ -31,7 +36,8 @@ final class Counters {
               + "|[0-9]{2,4}(?:[-:_T][0-9]{2}(?![0-9])){4,}\\.[0-9]+"
               + "|[0-9]{2,4}(?:[-:_T][0-9]{2}(?![0-9])){2,}|([0-9]+)");
 
-  private static final Pattern DATE = Pattern.compile("[0-9]{4}[-_]?[0-9]{2}[-_]?[0-9]{2}");
+  private static final Pattern DATE =
+      Pattern.compile("(19|20)[0-9]{2}[-_]?[01][0-9][-_]?[0-3][0-9]");
   private static final Pattern DIGITS = Pattern.compile("[0-9]{1,18}");
 
   /**
@@ -65,50 +71,79 @@ final class Counters {
   private Counters() {}
 
   static Optional<Rise> rise(String before, String name) {
+    return rise(List.of(before), name);
+  }
+
+  /**
+   * Where several numbers may be the counter, that with the widest gap.
+   *
+   * @param sent the last names that went, in order; at least one, which may be ""
+   */
+  static Optional<Rise> rise(List<String> sent, String name) {
+    String before = sent.getLast();
     List<MatchResult> earlier = in(before);
     List<MatchResult> later = in(name);
     IntFunction<String> prefix = at -> name.substring(0, later.get(at).start());
+    IntPredicate isFirstToDiffer =
+        at -> prefix.apply(at).equals(before.substring(0, earlier.get(at).start()));
     IntToLongFunction step = at -> valueOf(later.get(at)) - valueOf(earlier.get(at));
-    boolean isTimed = earlier.size() == later.size() && differInTime(before, name);
-    return IntStream.range(0, Math.min(earlier.size(), later.size()))
-        .filter(at -> step.applyAsLong(at) != 0)
-        .filter(
-            at -> isTimed || prefix.apply(at).equals(before.substring(0, earlier.get(at).start())))
-        .boxed()
-        // After a time, a field's number may change as well. It has no leading zeros, and leaps.
-        .max(
-            Comparator.comparing((Integer at) -> later.get(at).group().startsWith("0"))
-                .thenComparing(at -> step.applyAsLong(at) == 1))
+    CounterPlaces places = new CounterPlaces(sent, name);
+    boolean isAlike = earlier.size() == later.size();
+    boolean isTimed = differInTime(before, name);
+    List<Integer> changed =
+        IntStream.range(0, Math.min(earlier.size(), later.size()))
+            .filter(at -> step.applyAsLong(at) != 0)
+            .filter(
+                at -> isFirstToDiffer.test(at) || (isAlike && (isTimed || places.hasCounted(at))))
+            .boxed()
+            .toList();
+    List<Integer> likeliest = places.likeliest(changed);
+    boolean oneFollows = likeliest.stream().anyMatch(at -> step.applyAsLong(at) == 1);
+    IntPredicate leaps = at -> oneFollows && !places.hasCounted(at) && step.applyAsLong(at) > LEAP;
+    return changed.stream()
+        .filter(at -> isFirstToDiffer.test(at) || (likeliest.contains(at) && !leaps.test(at)))
         .filter(at -> step.applyAsLong(at) > 0)
+        .max(Comparator.comparingLong(step::applyAsLong))
         .map(
             at ->
                 new Rise(
                     prefix.apply(at),
                     valueOf(earlier.get(at)),
                     valueOf(later.get(at)),
-                    Optional.of(before).filter(_ -> isTimed)));
+                    Optional.of(before).filter(_ -> !isFirstToDiffer.test(at))));
   }
 
   /**
    * Whether a name that shows no {@link #rise} has a counter. As the time of day moves, a number
-   * that stays, as in v2, is none. Nor is one that falls within a date, unless it starts again.
+   * that stays, as in v2, is none. Nor is one that falls within a date, unless it has counted so
+   * far or starts again at 1.
    */
-  static boolean mayCount(String before, String name) {
-    List<Long> earlier = in(before).stream().map(Counters::valueOf).toList();
-    List<Long> later = in(name).stream().map(Counters::valueOf).toList();
+  static boolean mayCount(List<String> sent, String name) {
+    String before = sent.getLast();
+    List<Long> earlier = valuesIn(before);
+    List<Long> later = valuesIn(name);
+    CounterPlaces places = new CounterPlaces(sent, name);
     if (earlier.size() != later.size() || !hasItsOwnTime(before, name, name.length())) {
-      return !later.isEmpty();
+      return places.hasAnyBeside(firstDifference(before, name), differInTime(before, name));
     }
     Matcher date = DATE.matcher(name);
     boolean isOneDate = date.find() && before.startsWith(name.substring(0, date.end()));
     return IntStream.range(0, later.size())
-        .anyMatch(
-            at -> !later.get(at).equals(earlier.get(at)) && (!isOneDate || later.get(at) <= 1));
+        .filter(at -> !later.get(at).equals(earlier.get(at)))
+        .anyMatch(at -> !isOneDate || later.get(at) <= 1 || places.hasCounted(at));
+  }
+
+  static List<Long> valuesIn(String name) {
+    return in(name).stream().map(Counters::valueOf).toList();
+  }
+
+  private static int firstDifference(String before, String name) {
+    return Arrays.mismatch(before.toCharArray(), name.toCharArray());
   }
 
   /** Whether the first difference between two names lies in a time or a date. */
   private static boolean differInTime(String before, String name) {
-    int at = Arrays.mismatch(before.toCharArray(), name.toCharArray());
+    int at = firstDifference(before, name);
     return TIME_OR_COUNTER
         .matcher(name)
         .results()

@@ -333,13 +333,9 @@ final class Deliveries {
     }
 
     private Hold differsFromWhatIsSaved(Sender.Refusal refusal) throws IOException {
-      List<Path> saved = new ArrayList<>();
-      for (String name : sent.namesOf(refusal.step.id())) {
-        if (!name.equals(arrival.name())) {
-          saved.addAll(arrival.filesOfItsNeighbour(name));
-        }
-      }
-      learnFromParts(saved);
+      Optional<String> saved =
+          sent.nameOf(refusal.step.id()).filter(it -> !it.equals(arrival.name()));
+      learnFromParts(saved.isPresent() ? arrival.filesOfItsNeighbour(saved.get()) : List.of());
       differing.add(arrival.name());
       return Hold.faultIn(arrival, new BadInput(refusal.getMessage() + IF_LATE));
     }

@@ -125,7 +125,12 @@ final class EntryQueue {
     Set<String> names = unsent.stream().map(Arrival::name).collect(Collectors.toSet());
     remnants.retainAll(names);
     thinned.keySet().retainAll(names);
-    return new Inbox(unsent, temporary.stream().map(this::byItself).toList(), skips, sent.last());
+    return new Inbox(
+        unsent,
+        temporary.stream().map(this::byItself).toList(),
+        skips,
+        sent.last(),
+        sent.lastNames());
   }
 
   /** An entry's own time does not move when a late file comes into a chip's folder. */

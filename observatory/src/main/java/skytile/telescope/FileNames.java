@@ -35,7 +35,7 @@ final class FileNames {
   private static final Pattern CHIP =
       Pattern.compile("(?i)(?<![a-z])(?:chip|ccd|det|detector)[-_=]?([0-9]+)");
   private static final Pattern RAFT =
-      Pattern.compile("(?<![A-Za-z])(?:R|(?i:raft)[-_=]?)[0-9]{1,2}(?![0-9])");
+      Pattern.compile("(?<![A-Za-z])(?:R|(?i:raft)[-_=]?)([0-9]{1,2})(?![0-9])");
   private static final Pattern EXPOSURE =
       Pattern.compile("(?i)(?:e|exp|exposure|visit|20[0-9]{2}[01][0-9][0-3][0-9][-_.])[-_]?[0-9]+");
   private static final Pattern VALUE =
@@ -113,10 +113,17 @@ final class FileNames {
 
   /** Such as {@code R0.csv} or {@code e7-raft22.csv}. */
   static boolean isRaft(Path file) {
-    return RAFT.matcher(nameOf(file)).find();
+    return raft(file).isPresent();
   }
 
-  /** The same, unless a further number follows, as in {@code R22_S11.csv}. */
+  static OptionalInt raft(Path file) {
+    return RAFT.matcher(nameOf(file))
+        .results()
+        .mapToInt(it -> Integer.parseInt(it.group(1)))
+        .reduce((_, last) -> last);
+  }
+
+  /** Whether it names a raft with no further number, such as a chip has in {@code R22_S11.csv}. */
   static boolean isOnlyARaft(Path file) {
     return RAFT.matcher(nameOf(file))
         .results()

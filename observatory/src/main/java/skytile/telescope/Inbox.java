@@ -21,8 +21,14 @@ import skytile.table.ExposureStamp;
  * @param unsent in order
  * @param temporary the unfinished files, each as an arrival of its own
  * @param last the arrival that was saved last
+ * @param lastNames as {@link SentLog#lastNames} gives them
  */
-record Inbox(List<Arrival> unsent, List<Arrival> temporary, List<Path> skips, SentLog.Proof last) {
+record Inbox(
+    List<Arrival> unsent,
+    List<Arrival> temporary,
+    List<Path> skips,
+    SentLog.Proof last,
+    List<String> lastNames) {
   /** Long ids that are this far apart are of two nights, as Rubin's begin with the date. */
   private static final long NEW_NIGHT = 50_000;
 
@@ -65,7 +71,7 @@ record Inbox(List<Arrival> unsent, List<Arrival> temporary, List<Path> skips, Se
       return Optional.of(Numbering.overtaking(first, missing))
           .filter(_ -> missing < first.group().stamp.id());
     }
-    return Counters.rise(lastSent(), arrival.name())
+    return Counters.rise(lastNames, arrival.name())
         .filter(rise -> rise.expected(skips) < rise.to())
         .map(
             rise ->
@@ -78,7 +84,7 @@ record Inbox(List<Arrival> unsent, List<Arrival> temporary, List<Path> skips, Se
     Numbering.Step first = plan.fresh().getFirst();
     return first.keepsItsId()
         ? first.previous() != 0 || first.id() == 1
-        : followsByLongId(plan) || Counters.rise(lastSent(), arrival.name()).isPresent();
+        : followsByLongId(plan) || Counters.rise(lastNames, arrival.name()).isPresent();
   }
 
   /** Why no gap could ever show before an arrival that is named like this one. */
@@ -88,7 +94,7 @@ record Inbox(List<Arrival> unsent, List<Arrival> temporary, List<Path> skips, Se
             "it has no exposureId, and its name no counter, so it may overtake an earlier exposure,"
                 + " which could then never be saved. Give it either; or, if exposures always come"
                 + " in order, run with --gaps")
-        .filter(_ -> !hasAnId && !Counters.mayCount(lastSent(), arrival.name()));
+        .filter(_ -> !hasAnId && !Counters.mayCount(lastNames, arrival.name()));
   }
 
   private boolean followsByLongId(Numbering plan) {

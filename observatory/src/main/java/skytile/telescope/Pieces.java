@@ -93,7 +93,7 @@ final class Pieces {
       case GIVEN, WATCHED_PARTS ->
           Optional.of(file)
               .filter(it -> !spooled.spansFiles && sealsItself(it))
-              .filter(it -> !(isOfAPartition(it) && folderName(it).contains("=")));
+              .filter(it -> !isInItsPartition(it));
     };
   }
 
@@ -129,7 +129,7 @@ final class Pieces {
               .map(counter -> firstByCounter.computeIfAbsent(counter, _ -> file))
               .filter(
                   first ->
-                      table.chips().cardinality() > 1
+                      (table.chips().cardinality() > 1 && !isInItsPartition(file))
                           || (!first.equals(file) && !isOfAPartition(file)))
               .isPresent();
       if (isNamedSo || (comesByChip && camera.hasDividedAChip(spooled, file))) {
@@ -149,8 +149,8 @@ final class Pieces {
     return OF_A_PARTITION.matcher(FileNames.nameOf(file)).matches();
   }
 
-  private static String folderName(Path file) {
-    return FileNames.nameOf(FileNames.folderOf(file));
+  private static boolean isInItsPartition(Path file) {
+    return isOfAPartition(file) && FileNames.nameOf(FileNames.folderOf(file)).contains("=");
   }
 
   private boolean sealsItself(Path file) {

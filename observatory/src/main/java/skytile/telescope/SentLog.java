@@ -12,9 +12,12 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.regex.Matcher;
+import java.util.stream.Stream;
 import skytile.client.Client.SavedExposure;
 import skytile.exposure.Chips;
 import skytile.table.ExposureStamp;
@@ -67,11 +70,15 @@ final class SentLog {
     }
   }
 
+  /** Enough to show which of their numbers counts. */
+  private static final int EARLIER_NAMES = 8;
+
   final Receipts receipts;
   final WidestTables precedents = new WidestTables();
   private final LogFile log;
   private final Map<Key, Proof> sent = new HashMap<>();
   private final Map<String, Proof> newestByName = new HashMap<>();
+  private final NavigableMap<Long, String> namesByLastId = new TreeMap<>();
   private final Map<String, Choice> choices = new HashMap<>();
   private final Map<NameAndTime, List<Integer>> missingChips = new HashMap<>();
   private final Map<String, String> seals = new HashMap<>();
@@ -127,6 +134,7 @@ final class SentLog {
   private void put(long fingerprint, Proof proof) {
     sent.put(new Key(proof.name, fingerprint), proof);
     newestByName.put(proof.name, proof);
+    namesByLastId.put(proof.id, proof.name);
   }
 
   private void put(String name, double mjd, Choice choice) {
@@ -177,9 +185,15 @@ final class SentLog {
     }
   }
 
-  /** Of the arrivals whose last exposure has this id. */
-  List<String> namesOf(long id) {
-    return newestByName.values().stream().filter(it -> it.id == id).map(Proof::name).toList();
+  /** Of the arrival that brought this exposure. */
+  Optional<String> nameOf(long id) {
+    return Optional.ofNullable(namesByLastId.ceilingEntry(id)).map(Map.Entry::getValue);
+  }
+
+  /** Of a few arrivals, in the order in which they were saved. They end with the {@link #last}. */
+  List<String> lastNames() {
+    Stream<String> earlier = namesByLastId.headMap(last().id, false).reversed().values().stream();
+    return Stream.concat(Stream.of(last().name), earlier.limit(EARLIER_NAMES)).toList().reversed();
   }
 
   /** Whether an arrival of this name is saved. */

@@ -153,7 +153,9 @@ public final class Watcher {
     }
     try {
       for (int at = 0; at < queue.size() && take(queue.get(at), inbox); at++) {
-        inbox = new Inbox(inbox.unsent(), inbox.temporary(), inbox.skips(), sent.last());
+        inbox =
+            new Inbox(
+                inbox.unsent(), inbox.temporary(), inbox.skips(), sent.last(), sent.lastNames());
       }
     } catch (Hold hold) {
       report(hold);

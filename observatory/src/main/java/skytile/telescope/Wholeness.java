@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.Stream;
 import skytile.client.Client;
 import skytile.export.ParquetExport;
@@ -40,6 +39,7 @@ final class Wholeness {
   private final PartNames names;
   private final WholeCamera wholeCamera;
   private final Pieces pieces;
+  private final Rafts rafts;
 
   Wholeness(Staged staged, Provenance provenance) {
     this.staged = staged;
@@ -48,6 +48,7 @@ final class Wholeness {
     chipTables = staged.chipTables();
     names = new PartNames(staged, provenance.kind() == Provenance.Kind.WATCHED_FILE);
     wholeCamera = new WholeCamera(staged, chipTables, names, provenance);
+    rafts = new Rafts(staged, chipTables, provenance);
     pieces = new Pieces(staged, provenance, wholeCamera);
   }
 
@@ -89,8 +90,8 @@ final class Wholeness {
       count.held().or(spooled.chips);
     }
     BitSet absent = count.absent(listed);
-    if (mayBeListedByRaft(spooled)) {
-      BitSet numbers = census.numbersOf(spooled);
+    if (rafts.mayBeListed(spooled)) {
+      BitSet numbers = census.numbersBeside(rafts.numbersOf(spooled));
       BitSet absentRafts = new Count(numbers, count.marked(), true).absent(listed);
       // One raft's chips may have the numbers of all the rafts.
       boolean mustBe =
@@ -105,18 +106,6 @@ final class Wholeness {
     if (!absent.isEmpty() && !wholeCamera.isShown(step, listed, count.marked())) {
       throw lacking(spooled, count, absent, "--chips");
     }
-  }
-
-  private boolean mayBeListedByRaft(SpooledExposure spooled) {
-    List<Source> tables = staged.tablesOf(spooled);
-    List<Path> rafts = staged.filesOf(spooled).stream().map(FileNames::raftOrFile).toList();
-    boolean isDivided =
-        provenance.kind() == Provenance.Kind.WATCHED_PARTS
-            || (spooled.spansFiles && chipTables.of(spooled).isPresent());
-    return tables.stream().noneMatch(table -> FileNames.namesAChip(table.file()))
-        && ((isDivided && tables.stream().anyMatch(table -> table.chips().cardinality() > 1))
-            || (rafts.stream().allMatch(FileNames::isOnlyARaft)
-                && Set.copyOf(rafts).size() == rafts.size()));
   }
 
   private void checkUsual(List<Step> fresh, Optional<Client> client) throws InterruptedException {
@@ -250,7 +239,7 @@ final class Wholeness {
       throw new BadInput(
           "%s: chip %s is marked %s, but its coverage would give upper limits; leave it out of the coverage"
               .formatted(spooled.stamp, rowless.nextSetBit(0), FileNames.MISSING));
-    } else if (!rowless.isEmpty() && census.lacksAMarkedFile(spooled)) {
+    } else if (!rowless.isEmpty() && census.hasAMarkBeside(rafts.numbersOf(spooled))) {
       throw new BadInput(
           "%s: a file of several chips is marked %s, and nothing shows which they are, so its coverage may give false upper limits, as on chip %s. Leave the chips without rows out of the coverage"
               .formatted(spooled.stamp, FileNames.MISSING, rowless.nextSetBit(0)));
@@ -273,7 +262,8 @@ final class Wholeness {
                 && !isNumberedAsAnExposure
                 && !wholeCamera.isShownToBeNoChip(spooled))
             || (!(spooled.spansFiles && isListed)
-                && FileNames.isRaft(FileNames.raftOrFile(first.file())));
+                && (FileNames.isRaft(FileNames.raftOrFile(first.file()))
+                    || rafts.areNamed(spooled)));
     if (!rowless.isEmpty()
         && mayBeAPart
         && !wholeCamera.isShown(step, spooled.limiting, spooled.marked)) {
@@ -307,7 +297,7 @@ final class Wholeness {
             ? describe(absent, which)
             : describe(
                 absent, which, FileNames.nameOf(FileNames.missingFrom(file, absent.nextSetBit(0))));
-    if (spooled.spansFiles && mayBeListedByRaft(spooled)) {
+    if (spooled.spansFiles && rafts.mayBeListed(spooled)) {
       return lacking(
           spooled,
           "%s of the %s have no rows, such as chip %s, so a raft's file may be missing. List the rafts' numbers with --chips, so that a raft's .missing file counts, or create one for each of those chips, as chip%3$s.missing"

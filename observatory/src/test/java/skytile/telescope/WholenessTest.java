@@ -235,6 +235,26 @@ class WholenessTest extends WatchedCamera {
     assertThat(rig.settle()).as(rig.output()).containsExactly(1);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"raft%s/cat_v2", "raft%s/dia_%s", "raft=%s/part-0", "R%s/dia/cat", "raft%s_e%s"})
+  void aRaftsOtherNumbersDoNotMakeItTheExposure(String name) throws Exception {
+    watch("0-2");
+    for (int id = 1; id <= 2; id++) {
+      for (int raft = 0; raft < 3; raft++) {
+        assertThat(rig.settle()).as(rig.output()).hasSize(id - 1);
+        String file = "e" + id + "/" + name.formatted(raft, id) + ".csv";
+        String rows = table(id, 3 * raft, 3 * raft + 1, 3 * raft + 2, 9 + raft);
+        if (id == 1) {
+          writeSealed(inbox, file, rows);
+        } else {
+          sealEntry(file, rows);
+        }
+      }
+    }
+    assertThat(rig.settle()).as(rig.output()).containsExactly(1, 2);
+  }
+
   @Test
   void whatRelease4SavedWithNoLimitsOnAQuietChipStaysAsItWas() throws Exception {
     watch("any");

@@ -1,0 +1,82 @@
+package skytile.telescope;
+
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.IntUnaryOperator;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+
+/**
+ * Which of a name's numbers may count exposures. The step to that name must not decide, since a gap
+ * would then make the true counter lose to a field's number that rises by 1.
+ */
+final class CounterPlaces {
+  private static final Pattern OF_AN_EXPOSURE =
+      Pattern.compile("(?is)(.*[^a-z])?(e|exp|exposure|visit|seq)[-_=]?");
+  private static final Pattern OF_SOMETHING_ELSE =
+      Pattern.compile("(?is)(.*[^a-z])?(f|v|cam|(field|fld|tile|ptg|pointing|target)[-_=]?)");
+
+  private final String name;
+  private final List<MatchResult> numbers;
+
+  /** For each place, how often it rose by 1 from one sent name to the next. */
+  private final int[] counted;
+
+  private final BitSet stoodOrFell = new BitSet();
+  private int pairs;
+
+  CounterPlaces(List<String> sent, String name) {
+    this.name = name;
+    numbers = Counters.in(name);
+    counted = new int[numbers.size()];
+    List<List<Long>> values = sent.stream().map(Counters::valuesIn).toList();
+    for (int at = 1; at < values.size(); at++) {
+      List<Long> earlier = values.get(at - 1);
+      List<Long> later = values.get(at);
+      if (earlier.size() == counted.length && later.size() == counted.length) {
+        pairs++;
+        for (int place = 0; place < counted.length; place++) {
+          counted[place] += later.get(place) - earlier.get(place) == 1 ? 1 : 0;
+          if (later.get(place) <= earlier.get(place)) {
+            stoodOrFell.set(place);
+          }
+        }
+      }
+    }
+  }
+
+  /** Those of these places that are equally likely, by their past, their words and their width. */
+  List<Integer> likeliest(List<Integer> places) {
+    List<Integer> rising = best(places, at -> hasCounted(at) || !stoodOrFell.get(at) ? 1 : 0);
+    return best(best(rising, this::rankOfItsWord), at -> isPadded(at) ? 1 : 0);
+  }
+
+  boolean hasCounted(int place) {
+    return counted[place] > 0 && 2 * counted[place] >= pairs;
+  }
+
+  /** Whether a number may count, which none can in the start that a name shares with the last. */
+  boolean hasAnyBeside(int sharedChars, boolean differsInTime) {
+    return IntStream.range(0, numbers.size())
+        .anyMatch(
+            at -> numbers.get(at).end() > sharedChars || (!differsInTime && rankOfItsWord(at) > 0));
+  }
+
+  private int rankOfItsWord(int place) {
+    String before = name.substring(0, numbers.get(place).start());
+    if (OF_SOMETHING_ELSE.matcher(before).matches()) {
+      return 0;
+    }
+    return OF_AN_EXPOSURE.matcher(before).matches() ? 2 : 1;
+  }
+
+  private boolean isPadded(int place) {
+    return numbers.get(place).group().matches("0.*|.{4,}");
+  }
+
+  private static List<Integer> best(List<Integer> places, IntUnaryOperator rank) {
+    int top = places.stream().mapToInt(rank::applyAsInt).max().orElse(0);
+    return places.stream().filter(at -> rank.applyAsInt(at) == top).toList();
+  }
+}
