@@ -6,13 +6,26 @@
 
 **First fix.** A unit that heads its column raises one too, and so does arithmetic that is left to the reader. `# RA en heures` and `# log flux` still passed.
 
-**Fix,** as a second reader proposed. `Mentions` inverts the rule: beside the name of a column with no unit, each word must be known to give none. The default unit ends the search.
+**Second fix,** as a second reader proposed. `Mentions` inverts the rule: beside the name of a column with no unit, each word must be known to give none. The default unit ends the search.
 A value, or a word such as "from" or "of", lets any names follow, until "in", "as" or a bracket may bring a unit again. A unit in the column's name, or `--unit`, settles the doubt.
 
 **Options that lost.** Allowing only a value or the default unit would refuse `# sorted by RA` and `# RA and Dec from Gaia DR3`. Refusing every bare column under any comment would refuse most catalogues as people save them.
 
-**Cost.** A harmless remark in unusual words, such as `# RA drifts`, is refused, with the word and the remedy, also in uploads and watchlists. An independent test met that with `# PSF flux photometry` and `# Nov-Dec campaign`, so about 70 more words are known.
+**Third fix.** That rule refused most remarks that people write about a column, also in watchlists and uploads, and still passed over `# les angles sont en heures`.
+An unknown word now counts only where a unit would stand: after "in", "is" or "unit", in brackets, as a heading, or outside English prose. Each quantity has its own words that count anywhere in the clause, such as `instrumental` or `UTC`.
+`UnnamedUnits` finds a known unit that names no column, with hours and radians in nine languages, unless the clause is about something else, such as the sky or a duration.
 
-**What stays.** A remark that names no column, or that gives an unknown unit far from the name and without such a word, is passed over. The second reader found no fix for the first.
+The fixer wrote sets of remarks, and tried each before tuning the words to it. The last had 20 of each kind:
 
-**Tests.** `UnitLinesTest.aRemarkOnABareColumnIsRefusedUnlessItIsUnderstood` puts random words into 16 forms, and `ordinaryRemarksOnColumnsAreUnderstood` guards the other side. Two remarks that earlier tests read, `RA drifts` and `ra in arcsec`, moved to the refused ones.
+| wrong | second fix | third fix, before tuning |
+| --- | --- | --- |
+| harmless remarks refused | 14 | 3 |
+| doubtful remarks passed over | 4 | 5 |
+
+Four of those five were then mended. **A wrong guess** was that any word may pass if English follows it. That let 11 of 24 through, such as `flux is really a magnitude`.
+
+**Cost.** A harmless word in a unit's place, as in `# RA drifts`, is still refused, with the word and the remedy.
+
+**What has no fix.** Prose can redefine a column in words that no list holds, as `# dec measured from the pole` does, or in an unknown language. The only refusal that catches all of it is of every comment above a bare column, which most catalogues have. The manual says to declare such units.
+
+**Tests.** `UnitLinesTest.aRemarkOnABareColumnIsRefusedUnlessItIsUnderstood` puts random words into 16 forms, and `ordinaryRemarksOnColumnsAreUnderstood` guards the other side. `RemarksTest` has the later remarks of both kinds. Two remarks that earlier tests read, `RA drifts` and `ra in arcsec`, moved to the refused ones.

@@ -1,5 +1,11 @@
 package skytile.table;
 
+import static skytile.table.RemarkWords.OPENINGS;
+import static skytile.table.RemarkWords.PLAIN;
+import static skytile.table.RemarkWords.PROSE;
+import static skytile.table.RemarkWords.TURNS;
+import static skytile.table.RemarkWords.words;
+
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -12,7 +18,8 @@ import org.apache.commons.lang3.StringUtils;
 
 /**
  * Finds the words beside a column's name in a remark that are not understood. A unit can be given
- * in any words and any language, so the lists here are of words that are known to give none.
+ * in any words and any language, so an unknown word counts where a unit would stand, or outside
+ * English prose. In that, only the words that are known to give one do.
  */
 final class Mentions {
   /** A path, a number, a word, or a sign that matters. Other scripts need no spaces. */
@@ -34,56 +41,34 @@ final class Mentions {
           phrase("\\b([hd]{1,2}[ :]mm?[ :]ss?(\\.s+)?|hms|dms)\\b", "sexagesimal"),
           phrase("[|\\t]|[\"'] {1,9}[\"']", ","),
           phrase("\\bthe log\\b(?! of)", "the list"),
-          phrase("\\bper (?=star|source|object)", "of "),
+          phrase(
+              "\\bper (?=star|source|object|row|line|band|chip|detection|exposure|visit)", "of "),
+          phrase(
+              "\\b(not|must|should|needs?)( yet| been| to| be){0,3} conver[st][a-z]*",
+              "unconverted"),
+          phrase("\\b[0-9][0-9.]{3,12} (subtracted|removed)|\\bcount(s|ed) from", "minus"),
+          phrase("\\bzero[-_ ]?point", "zeropoint"),
+          phrase(
+              "\\b(0 ?(to|-|\\.\\.)|runs over) ?24 ?h(ours|rs)?\\b|\\bas time\\b|\\btime +units",
+              "24h"),
+          phrase("\\bequinox of (the )?date\\b", "ofdate"),
+          phrase(
+              "\\b(start|beginning|end) of (the |each"
+                  + " )?(exposure|visit|integration)|\\b(exposure|visit) (start|end)\\b",
+              "notmiddle"),
+          phrase("\\bnot (yet )?(flux[- ])?calibrated\\b", "uncalibrated"),
+          phrase(
+              "31\\.4 ?- ?2\\.5[ *]{0,3}log(10)? ?\\(flux\\)|log(10)? ?\\(flux\\) ?\\+ ?31\\.4",
+              "1"),
           phrase("\\bconverted (?=from)|\\b(was|were) multiplied (?=by 15\\b)", ""),
           phrase("\\[[a-z]{1,9}\\] ?(?== ?[-+]?[0-9])", ""),
           phrase("[(\\[][0-9]{1,3}[)\\]](?= ?[\"']?[a-z])", " "));
 
   private static final Pattern NUMBER = Pattern.compile("[-+]?\\.?[0-9].*");
-  private static final Pattern RELEASE = Pattern.compile("(e?dr|v|ps|dp)[0-9]+");
+  private static final Pattern RELEASE = Pattern.compile("(e?dr|v|ps|dp|float)[0-9]+");
 
-  /** They say nothing of a unit, though what follows them may. */
-  private static final Set<String> PLAIN =
-      words(
-          """
-          : = ( ) [ ] a an the and or is are was were be in as all each both its their this these
-          here only also then may can negative note notes description comment comments format unit
-          units value values column columns col given listed expressed measured error errors err
-          uncertainty uncertainties sigma name names id ids right coordinate coordinates coords
-          position positions equatorial decimal sexagesimal icrs fk5 j2000 equinox frame epoch psf
-          aperture difference diff forced modified julian date time mid midpoint middle effective
-          exposure visit mean average median typical total peak min max minimum maximum ascending
-          descending increasing decreasing sorted order ordered select target targets source
-          sources object objects star stars field pointing boresight center centre centroid
-          central search match matching cone gaia sdss ztf lsst rubin fit low high new too jan feb
-          mar apr jun jul aug sep oct nov early late photometry astrometry campaign survey sample
-          run season night tonight today data file output pipeline test check checked estimate
-          estimated approximate nominal best final preliminary updated rounded observed detected
-          detection detections candidate candidates transient transients host galaxy galaxies
-          optical positive missing empty blank required optional unknown valid good bad contains
-          includes has have must should will it we our my some many no first last next same
-          accuracy precision variability
-          """);
-
-  /** They turn from the column to its origin or its use, which may have any name. */
-  private static final Set<String> TURNS =
-      words(
-          """
-          , of from for by with at on to near around against between above below over under within
-          where range limit limits limited cut threshold catalog catalogue table list calibrated
-          calibration measurements recalibrated recomputed refit drifted when if see using via
-          after before
-          """);
-
-  /** After a turn, these may still bring a unit. */
-  private static final Set<String> OPENINGS = words("[ in as unit units en em");
-
-  /** No turn excuses these. */
-  private static final Pattern TELLTALE =
-      Pattern.compile(
-          "log(10)?|logarithm|ln|sqrt|per|divided|multiplied|scaled|normali[sz]ed|zp|zero(point)?"
-              + "|adus?|counts|electrons|ergs?|maggies|rad|radians?|b19[0-9.]+|fk4|(0-)?24h");
-
+  private static final Set<String> DETERMINERS = words("the this these our my each all");
+  private static final Set<String> COPULAS = words("is are was were be holds contains uses");
   private static final Set<String> ENDS = words("; .");
   private static final Set<String> ARITHMETIC =
       words("* / ^ \u00d7 \u00f7 x times per divided multiplied");
@@ -94,17 +79,19 @@ final class Mentions {
   private final Set<String> synonyms;
   private final List<String> spellings;
   private final Set<String> defaults;
+  private final Pattern telltales;
 
   /** The columns are all the table's, in lower case. */
   Mentions(Field field, String name, Set<String> columns) {
     this.field = field.quantity();
     this.name = name.toLowerCase(Locale.ROOT);
     this.columns = columns;
+    telltales = RemarkWords.telltalesOf(this.field);
     // A dec and a fluxErr are settled with their partners.
     synonyms =
         switch (this.field) {
           case RA -> words("ra r.a dec decl ascension ascensions declination declinations");
-          case FLUX -> words("flux fluxes fluxerr flux_err psfflux");
+          case FLUX -> words("flux fluxes fluxerr flux_err psfflux fluss flujo flusso fluxo");
           case RADIUS -> words("radius radii");
           case MJD -> words("mjd mjds");
           default -> Set.of();
@@ -115,7 +102,7 @@ final class Mentions {
             : Stream.concat(synonyms.stream(), Stream.of(this.name)).toList();
     defaults =
         switch (this.field) {
-          case RA -> words("deg degs degree degrees \u00b0");
+          case RA -> words("deg degs degree degrees \u00b0 degr\u00e9s grad grados gradi graus");
           case FLUX -> words("njy nanojansky nanojanskys nanojanskies");
           case RADIUS -> words("arcsec arcsecs arcsecond arcseconds");
           default -> words("tai atomic");
@@ -124,10 +111,6 @@ final class Mentions {
 
   private static Map.Entry<Pattern, String> phrase(String pattern, String plain) {
     return Map.entry(Pattern.compile(pattern), plain);
-  }
-
-  private static Set<String> words(String all) {
-    return Set.of(all.strip().split("\\s+", -1));
   }
 
   /** A quick test of a text in lower case, which allocates nothing. */
@@ -187,22 +170,31 @@ final class Mentions {
     boolean hasTurned = false;
     boolean hasValue = false;
     boolean awaitsUnit = false;
+    boolean isProse = false;
+    boolean isPredicate = false;
     for (int at = mention + 1; !ENDS.contains(wordAt(words, at)); at++) {
       String word = words.get(at);
       String next = wordAt(words, at + 1);
+      isPredicate |= COPULAS.contains(word);
       if (defaults.contains(word)) {
         boolean isScaled = ARITHMETIC.contains(next) && !isKnown(wordAt(words, at + 2));
-        return Optional.of(next).filter(_ -> isScaled);
+        return words.subList(Math.max(mention, at - 3), at).contains("not")
+            ? Optional.of("not")
+            : Optional.of(next).filter(_ -> isScaled);
       } else if (isMention(word)) {
         break;
-      } else if (isTelltale(word)) {
+      } else if (isTelltale(word) && !isOfAQuantity(words, at)) {
         return Optional.of(word);
       } else if (!hasValue
           && (word.equals("(") || (word.equals(",") && ENDS.contains(wordAt(words, at + 2))))) {
         hasTurned = false; // An aside, or one last word after a comma, is as likely a unit.
-      } else if (OPENINGS.contains(word) && !(hasTurned && next.equals("the"))) {
-        awaitsUnit = true;
-        hasTurned = false;
+        isProse = false;
+      } else if (OPENINGS.contains(word)) {
+        awaitsUnit = !takesNoUnit(word, next);
+        hasTurned = !awaitsUnit;
+        isProse = false;
+      } else if (word.equals("icrs") || word.equals("j2000")) {
+        awaitsUnit &= !TURNS.contains(next);
       } else if (TURNS.contains(word)) {
         hasTurned |= !awaitsUnit;
       } else if (isValue(word)
@@ -211,12 +203,40 @@ final class Mentions {
         hasValue |= !hasTurned;
         hasTurned = true;
       } else if (!hasTurned && !isKnown(word) && !(word.equals("/") && isKnown(next))) {
-        return Optional.of(word);
+        // What a column "is" or "holds" is as likely a unit.
+        isProse =
+            !awaitsUnit
+                && (PROSE.matcher(word).matches()
+                    || (!isPredicate && (isProse || isEnglish(next))));
+        if (!isProse || (ARITHMETIC.contains(word) && isValue(next))) {
+          return Optional.of(word);
+        }
       } else if (columns.contains(word) && !awaitsUnit) {
         break; // What follows is about that column.
       }
     }
     return hasValue ? Optional.empty() : unknownBefore(words, mention);
+  }
+
+  /** As in "in the paper" and "as reported". */
+  private static boolean takesNoUnit(String opening, String next) {
+    return DETERMINERS.contains(next)
+        || (opening.equals("as") && next.endsWith("ed") && next.length() > 6);
+  }
+
+  private static boolean isEnglish(String word) {
+    return word.length() > 1
+        && (PLAIN.contains(word) || TURNS.contains(word) || PROSE.matcher(word).matches());
+  }
+
+  /** As in "3 hours", "mag 24" and "from magnitudes". But "1e-29 erg" is a scale. */
+  private boolean isOfAQuantity(List<String> words, int at) {
+    String before = words.get(at - 1);
+    if (field == Field.FLUX) {
+      return words.get(at).matches("mag(nitude)?s?")
+          && (before.equals("from") || isValue(before) || isValue(wordAt(words, at + 1)));
+    }
+    return isValue(before) && !isValue(words.get(at));
   }
 
   /** As in "log flux" and "Heures: RA". */
@@ -226,20 +246,21 @@ final class Mentions {
       at--;
     }
     int head = at;
-    while (List.of("of", "the").contains(wordAt(words, head))) {
+    while (List.of("of", "the", "psf", "aperture", "forced", "total")
+        .contains(wordAt(words, head))) {
       head--;
     }
     if (isTelltale(wordAt(words, head))) {
       return Optional.of(words.get(head));
     }
-    return Optional.of(wordAt(words, at))
-        .filter(
-            it ->
-                !isKnown(it)
-                    && !ENDS.contains(it)
-                    && !TURNS.contains(it)
-                    && !isValue(it)
-                    && !it.equals("/"));
+    String word = wordAt(words, at);
+    boolean isAHeading = at < mention - 1 && !wordAt(words, mention - 1).equals("(");
+    boolean standsAlone =
+        ENDS.contains(wordAt(words, at - 1))
+            && (ENDS.contains(wordAt(words, mention + 1)) || at < mention - 1);
+    return Optional.of(word)
+        .filter(_ -> isAHeading || standsAlone)
+        .filter(it -> Character.isLetter(it.charAt(0)) && !isKnown(it) && !isEnglish(it));
   }
 
   private static String wordAt(List<String> words, int at) {
@@ -247,7 +268,7 @@ final class Mentions {
   }
 
   private boolean isTelltale(String word) {
-    return TELLTALE.matcher(word).matches() && !columns.contains(word);
+    return telltales.matcher(word).matches() && !columns.contains(word);
   }
 
   private boolean isMention(String word) {

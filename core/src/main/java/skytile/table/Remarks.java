@@ -28,7 +28,8 @@ final class Remarks {
       Pattern.compile(
           "zp|zero|jy|jansk|mgy|mag|adu|count|electron|erg|rad|hour|hr|arc|deg|mas|19[057]|fk4|ut|tt|tdb|gps"
               + "|\\bh\\b|\\bdn|\\bcts|w/m|tcb|\\be-|photon|amin|minutes|pix|multipl|divide|scale|ra"
-              + " ?(?:[*x\u00d7]|times) ?15|[*x\u00d7] ?ra\\b");
+              + " ?(?:[*x\u00d7]|times) ?15|[*x\u00d7] ?ra\\b"
+              + "|heures|horas|stunden|\\buren|godzin|bogenma|\u0447\u0430\u0441|\u0440\u0430\u0434|\u5355\u4f4d");
 
   private static final String BETWEEN_WORDS = " \t,;|#[](){}<>\"'=:/\\";
   private static final Pattern PREFIX = Pattern.compile("(?i)(nano|micro|milli)[- ]");
@@ -118,6 +119,7 @@ final class Remarks {
       if (unit == null && subject.declared.isEmpty()) {
         unit = stated(subject.field, sentence);
         unit = unit == null ? UnitPhrases.find(subject.field, text, otherNames) : unit;
+        unit = unit == null ? UnnamedUnits.find(subject.field, lower(text), otherNames) : unit;
       }
       if (unit != null) {
         return Optional.of(

@@ -42,7 +42,13 @@ final class UnitPhrases {
   /** Any but that of nJy, or that of AB magnitudes themselves. */
   private static final Pattern ZERO_POINT =
       Pattern.compile(
-          "(?:zpt?|zero[-_ ]?point)(?:[ :=]| is| of){1,9}(?!31\\.40*(?![0-9])|3631)[0-9]");
+          "(?:(?:zpt?|magzero|zero[-_ ]?(?:point|pt))(?:[_"
+              + " ]\\(?(?:ab|vega)\\)?|_[ugrizy])?(?:[\\s:=+]| is| of){1,9}|log(?:10)?"
+              + " ?\\(?flux\\)? ?\\+ ?)(?!31\\.40*(?![0-9])|3631)[0-9]");
+
+  /** Beside this, a zero point is the image's. */
+  private static final Pattern IN_NANOJANSKYS =
+      Pattern.compile("flux(?:es)?(?: is| are)?(?: in | ?[\\[(])njy");
 
   private static final UnitPhrases FLUX =
       new UnitPhrases(
@@ -88,7 +94,10 @@ final class UnitPhrases {
   static @Nullable String find(Field field, String text, Set<String> otherNames) {
     String clauses = text.toLowerCase(Locale.ROOT).replace("_unit", " unit");
     return switch (field.quantity()) {
-      case FLUX -> ZERO_POINT.matcher(clauses).find() ? "counts" : FLUX.find(clauses, otherNames);
+      case FLUX ->
+          ZERO_POINT.matcher(clauses).find() && !IN_NANOJANSKYS.matcher(clauses).find()
+              ? "counts"
+              : FLUX.find(clauses, otherNames);
       case RA -> {
         Matcher inHours = BY_15.matcher(clauses);
         yield inHours.find() ? "hours" : ANGLE.find(clauses, otherNames);

@@ -21,7 +21,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import skytile.world.BadInput;
-import skytile.world.KnownBug;
 
 /** A line of units is used or refused. Bad rows are skipped here, so it may not pass for one. */
 class UnitLinesTest {
@@ -550,8 +549,7 @@ class UnitLinesTest {
         .hasMessageContaining("it gives units");
   }
 
-  private static List<Double> fluxesOfFile(Path dir, String text, Mapping mapping)
-      throws IOException {
+  static List<Double> fluxesOfFile(Path dir, String text, Mapping mapping) throws IOException {
     List<Double> fluxes = new ArrayList<>();
     TableFile.read(
         Files.writeString(dir.resolve("table.txt"), text),
@@ -564,7 +562,6 @@ class UnitLinesTest {
   }
 
   @Test
-  @KnownBug(value = "unit-in-free-prose-passed-over", fails = "to raise a throwable")
   void aRemarkThatNamesNoColumnIsHeeded() {
     refused("# les angles sont en heures\nra,dec,flux,fluxErr\n1,2,3,4\n", "heures");
   }
