@@ -49,6 +49,17 @@ final class Hazards {
                     .formatted(node, node));
   }
 
+  /** A cluster that has grown survives more faults only once the log counts the new voters. */
+  static Optional<String> votesYetToCome(List<Integer> votersOfLog, List<Integer> due) {
+    int stopping = Math.ceilDiv(votersOfLog.size(), 2);
+    return stopping < Math.ceilDiv(due.size(), 2)
+        ? Optional.of(
+            ("The log has only %s of its %s voters so far, so losing %s would stop ingest and"
+                    + " alerts. Start the new nodes, and stop no other until they vote.")
+                .formatted(votersOfLog.size(), due.size(), stopping))
+        : Optional.empty();
+  }
+
   /** One of three or more zones, without which the log would have no majority. */
   static Optional<String> zoneWithTooManyVotes(ClusterMap map) {
     Zones zones = new Zones(map.members());

@@ -199,14 +199,15 @@ final class LeaderDuties {
             .findFirst()
             .map(failure -> "Node %s leads, and %s".formatted(self, failure.words()))
             .orElse(""),
-        hazards(map()));
+        hazards(map(), inLog, due));
   }
 
-  private List<String> hazards(ClusterMap map) {
+  private List<String> hazards(ClusterMap map, List<Integer> inLog, List<Integer> due) {
     return Stream.of(
             Hazards.tooFewReplicas(map, replication),
             Hazards.lowReplicasSetting(map, reports),
-            Hazards.lostHalfOfTwo(map, log.voters(), reports),
+            Hazards.lostHalfOfTwo(map, log.voters(), reports)
+                .or(() -> Hazards.votesYetToCome(inLog, due)),
             Hazards.zoneWithTooManyVotes(map),
             rebalancer.waitForRoom())
         .flatMap(Optional::stream)

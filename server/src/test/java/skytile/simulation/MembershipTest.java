@@ -130,6 +130,26 @@ class MembershipTest {
     grown.close();
   }
 
+  @Test
+  void aThirdNodeThatDoesNotVoteYetIsAProblemAndSoIsTheLossOfAVoterMeanwhile() {
+    Site grown = ofOneFounder();
+    LossOperator operator = new LossOperator(grown);
+    grown.machines.get(2).life.kill();
+    for (Site.Machine newcomer : grown.machines.subList(1, 3)) {
+      boolean _ = operator.answer(node -> node.ledger().putMember(newcomer.member));
+      grown.timeline.rest(Duration.ofSeconds(20));
+    }
+    assertThat(operator.answer(node -> node.ledger().status()).problems())
+        .anyMatch(it -> it.contains("only 2 of its 3 voters"));
+
+    grown.machines.getFirst().life.kill();
+    grown.timeline.rest(Duration.ofSeconds(20));
+
+    assertThat(grown.machines.get(1).services.ledger().lastStatus().problems())
+        .anyMatch(it -> it.contains("no leader, nor node 0. Start"));
+    grown.close();
+  }
+
   /** The answer, or the failure. */
   private <T> Object ask(Function<ClusterLedger, CompletableFuture<T>> request) {
     List<Object> outcome = new ArrayList<>();

@@ -201,7 +201,9 @@ public final class ClusterLedger implements LedgerClient {
                     ClusterStatus.Tiles.of(
                         known, (node, _) -> peers.health().heardWithin(node, Timeouts.SILENT)))
             .orElse(new ClusterStatus.Tiles(0, 0, 0)),
-        new ClusterStatus.Flow(waitSeconds, waitSeconds, true));
+        new ClusterStatus.Flow(waitSeconds, waitSeconds, true),
+        "",
+        lastLeader() == Heartbeat.NOBODY ? List.of(ClusterStatus.whyNoLeader(nodes)) : List.of());
   }
 
   @Override

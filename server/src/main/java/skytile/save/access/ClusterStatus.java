@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiPredicate;
+import java.util.stream.Collectors;
 import skytile.cluster.ClusterMap;
 import skytile.cluster.Member;
 import skytile.save.ledger.Watermarks;
@@ -84,6 +85,20 @@ public record ClusterStatus(
     }
     found.addAll(hazards);
     return found;
+  }
+
+  /** The cause and the cure, as far as a node that hears no leader knows them. */
+  static String whyNoLeader(List<Node> nodes) {
+    String silent =
+        nodes.stream()
+            .filter(node -> node.voter() && !node.connected())
+            .map(node -> "node " + node.member().id())
+            .collect(Collectors.joining(" or "));
+    return silent.isEmpty()
+        ? "This node hears no leader. Each voter's own status says what its log waits for."
+        : ("This node hears no leader, nor %s. Start or reconnect each, with an empty data folder"
+                + " if its disk is lost. Each voter's own status says what its log waits for.")
+            .formatted(silent);
   }
 
   /**

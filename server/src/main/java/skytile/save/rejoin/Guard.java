@@ -390,7 +390,12 @@ public final class Guard {
     return "waiting for a leader"
         + (silent().isEmpty() ? "" : "; no answer from " + names(silent()))
         + (outside.isEmpty() ? "" : "; not let back in yet: " + names(outside))
-        + (best.log().isBelow(commitBound) ? "; no voter that answers holds " + commitBound : "");
+        + (best.log().isBelow(commitBound) ? "; no voter that answers holds " + commitBound : "")
+        + (isLastOfTwo() && !best.log().isBelow(commitBound)
+            ? ("; the log has only two voters, and needs both. If that node is gone for good, run"
+                    + " `skytile go-on --accept-loss --without %s`")
+                .formatted(silent().getFirst().id())
+            : "");
   }
 
   /** Why the voters cannot vouch for each other, although all of them answer. */

@@ -75,6 +75,19 @@ class GoOnTest {
     }
   }
 
+  @Test
+  void theLastOfTwoVotersNamesTheOrderThatEndsItsWait() {
+    try (Voters voters = new Voters(root, 2)) {
+      voters.assertNothingLost(0, 1);
+      voters.stop(0);
+
+      voters.await("advice", () -> voters.node(1).log().waitingFor().contains("--without 0"));
+
+      voters.awaitGoOn(1);
+      voters.assertNothingLost(1);
+    }
+  }
+
   /** Half of them hold every entry between them, but only a majority may go on. */
   @Test
   void twoOfFourGoOnOnlyWithAThirdAndLoseNothing() {
