@@ -237,7 +237,7 @@ public final class Controller {
   }
 
   private void changed() {
-    timer.observe(stateMachine.ledger());
+    timer.observe(stateMachine.ledger(), stateMachine.isApplyingNewCommit());
     duties = duties.filter(current -> current.term() == stateMachine.term());
     if (duties.isEmpty() && stateMachine.leads()) {
       duties =

@@ -26,9 +26,10 @@ final class PublishTimer {
    * An unpublished exposure.
    *
    * @param appliedNanos when this process applied it, which may be long after it was saved
+   * @param wasNewCommit whether it was committed only then, whichever process appended it
    * @param proposed the waits that this process has asked the log to record for it
    */
-  private record Waiting(long appliedNanos, List<OptionalDouble> proposed) {}
+  private record Waiting(long appliedNanos, boolean wasNewCommit, List<OptionalDouble> proposed) {}
 
   /** So that a command fits in one entry of the log. */
   private static final int MAX_EXPOSURES_A_COMMAND = 1000;
@@ -52,7 +53,7 @@ final class PublishTimer {
   }
 
   /** Must be called after each change of the ledger. */
-  void observe(Ledger ledger) {
+  void observe(Ledger ledger, boolean isNewCommit) {
     waiting.tailMap(ledger.lastSaved(), false).clear(); // an operator may have cut them off
     while (!waiting.isEmpty() && waiting.firstKey() <= ledger.lastPublished()) {
       var published = waiting.pollFirstEntry();
@@ -66,7 +67,7 @@ final class PublishTimer {
     long known = waiting.isEmpty() ? ledger.lastPublished() : waiting.lastKey();
     for (ExposureRecord saved :
         ledger.register().between(known, Long.MAX_VALUE, Integer.MAX_VALUE)) {
-      waiting.put(saved.id(), new Waiting(clock.now().nanos(), new ArrayList<>()));
+      waiting.put(saved.id(), new Waiting(clock.now().nanos(), isNewCommit, new ArrayList<>()));
     }
   }
 
@@ -105,7 +106,10 @@ final class PublishTimer {
       return OptionalDouble.empty();
     }
     Duration atLeast = sinceApplied(exposure);
-    Duration wait = clock.isOwn(appended.get()) ? atLeast : clock.since(appended.get());
+    Duration wait =
+        exposure.wasNewCommit() || clock.isOwn(appended.get())
+            ? atLeast
+            : clock.since(appended.get());
     return wait.plus(ClusterClock.MAX_ROUND_TRIP).compareTo(atLeast) < 0
         ? OptionalDouble.empty()
         : OptionalDouble.of(Math.max(seconds(wait), seconds(atLeast)));

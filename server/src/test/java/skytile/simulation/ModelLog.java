@@ -95,6 +95,12 @@ final class ModelLog {
     leader.get().life.execute(leader.get()::feed);
   }
 
+  /** The same, by a leader whose mark shows that it appended the entry and never committed it. */
+  void commitAsOwn(byte[] entry) {
+    leader.orElseThrow().ownAndOpen.add(committed.size() + 1L);
+    commit(entry);
+  }
+
   /** The entries that the leader has appended, and not yet committed. */
   List<byte[]> uncommitted() {
     return proposals.stream().flatMap(it -> it.entry().stream()).toList();
@@ -261,6 +267,7 @@ final class ModelLog {
     final int id;
     final Life life;
     final Folder folder;
+    final List<Long> ownAndOpen = new ArrayList<>();
     Listener listener;
     List<Integer> advice = List.of();
     long given;
@@ -279,6 +286,9 @@ final class ModelLog {
       }
       while (given < folder.lastIndex) {
         given++;
+        if (ownAndOpen.contains(given)) {
+          listener.committedJustNow(given);
+        }
         listener.apply(given, committed.get((int) given - 1));
       }
     }

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalDouble;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -123,7 +124,7 @@ class WaitsTest {
   /** The next leader cannot tell whether it was acknowledged, and must not hide a breach. */
   @Test
   void anOutageThatMayHaveFollowedTheAcknowledgmentCountsAsWait() {
-    assertThat(waitOfAnUploadThatAnOutageCaught())
+    assertThat(waitOfAnUploadThatAnOutageCaught(ModelLog::commit))
         .isBetween((double) HELD.toSeconds(), HELD.toSeconds() + 32.0);
   }
 
@@ -131,12 +132,17 @@ class WaitsTest {
   @Test
   @KnownBug(value = "unacknowledged-upload-counted-as-late", fails = "[the wait since the commit]")
   void anOutageBeforeTheCommitIsNoWait() {
-    assertThat(waitOfAnUploadThatAnOutageCaught())
+    assertThat(waitOfAnUploadThatAnOutageCaught(ModelLog::commit))
         .as("the wait since the commit")
         .isLessThan((double) HELD.toSeconds());
   }
 
-  private static double waitOfAnUploadThatAnOutageCaught() {
+  @Test
+  void aRestartedLeaderThatKnowsThatItAcknowledgedNothingCountsNoOutage() {
+    assertThat(waitOfAnUploadThatAnOutageCaught(ModelLog::commitAsOwn)).isLessThan(30);
+  }
+
+  private static double waitOfAnUploadThatAnOutageCaught(BiConsumer<ModelLog, byte[]> commit) {
     Site site = sites().findFirst().orElseThrow();
     site.timeline.rest(Duration.ofSeconds(20));
     site.log.stallsEntries = true;
@@ -148,7 +154,7 @@ class WaitsTest {
     site.log.stallsEntries = false;
     site.machines.forEach(site::start);
     site.timeline.runUntil(() -> site.log.leader().isPresent(), HOUR);
-    left.forEach(site.log::commit);
+    left.forEach(entry -> commit.accept(site.log, entry));
     site.timeline.rest(Duration.ofSeconds(30));
 
     List<ExposureRecord> register = new ArrayList<>();

@@ -39,6 +39,7 @@ public final class LedgerStateMachine {
   private CompletableFuture<Void> trimming = CompletableFuture.completedFuture(null);
   private Optional<Checkpoint> checkpoint = Optional.empty();
   private volatile long term;
+  private boolean isApplyingNewCommit;
   private volatile int cuts;
 
   /**
@@ -89,6 +90,11 @@ public final class LedgerStateMachine {
   /** Calls back when the ledger or the lead changes. */
   public void onChange(Runnable listener) {
     listeners.add(listener);
+  }
+
+  /** Whether the change that is being called back is one that nobody can have acknowledged yet. */
+  public boolean isApplyingNewCommit() {
+    return isApplyingNewCommit;
   }
 
   /** The term in which this node leads, or 0. Any thread may ask. */
@@ -219,6 +225,8 @@ public final class LedgerStateMachine {
     /** Entries up to this one are skipped when a restarted log replays them. */
     private long lastIndex = -1;
 
+    private long justCommitted = -1;
+
     @Override
     public void restore(long index, byte[] bytes) {
       if (index <= lastIndex) {
@@ -260,7 +268,20 @@ public final class LedgerStateMachine {
     }
 
     private void pass(long index, Command command, Payload payload, List<ExposureRecord> loaded) {
-      world.loop().execute(() -> LedgerStateMachine.this.apply(index, command, payload, loaded));
+      boolean isNew = index == justCommitted;
+      world
+          .loop()
+          .execute(
+              () -> {
+                isApplyingNewCommit = isNew;
+                LedgerStateMachine.this.apply(index, command, payload, loaded);
+                isApplyingNewCommit = false;
+              });
+    }
+
+    @Override
+    public void committedJustNow(long index) {
+      justCommitted = index;
     }
 
     @Override

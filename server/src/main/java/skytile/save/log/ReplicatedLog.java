@@ -33,6 +33,12 @@ public interface ReplicatedLog {
     /** A committed entry. Indexes rise, with gaps. */
     void apply(long index, byte[] entry);
 
+    /**
+     * May come just before an entry that this node appended, even in an earlier process, and that
+     * nobody can have acknowledged yet.
+     */
+    default void committedJustNow(long index) {}
+
     /** This node leads in this term, and has been given every entry of earlier terms. */
     void leading(long term);
 

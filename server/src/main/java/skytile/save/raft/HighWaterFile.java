@@ -100,7 +100,8 @@ final class HighWaterFile implements AutoCloseable {
             Math.max(term, highWater.term()),
             highWater.held().max(held).max(committed),
             highWater.committed().max(committed),
-            highWater.order());
+            highWater.order(),
+            highWater.leadsSince());
     if (!raised.equals(highWater)) {
       set(raised);
     }
@@ -114,7 +115,21 @@ final class HighWaterFile implements AutoCloseable {
             highWater.term(),
             highWater.held(),
             highWater.committed(),
-            order));
+            order,
+            highWater.leadsSince()));
+  }
+
+  synchronized void leaderElected(boolean isSelf, long term) {
+    long since = highWater.leadsSince() > 0 ? highWater.leadsSince() : term;
+    set(
+        new HighWaterMark(
+            highWater.folder(),
+            highWater.starts(),
+            highWater.term(),
+            highWater.held(),
+            highWater.committed(),
+            highWater.order(),
+            isSelf ? since : 0));
   }
 
   synchronized void set(HighWaterMark next) {

@@ -38,6 +38,10 @@ final class ListenerCalls {
         });
   }
 
+  synchronized void committedJustNow(long index) {
+    guarded(() -> listener.committedJustNow(index));
+  }
+
   private void give(LogPosition at, Runnable call) {
     guarded(
         () -> {

@@ -228,7 +228,10 @@ final class LogLifecycle implements Inquiry.Subject {
                 entry.term(),
                 held,
                 entry.commitBound(),
-                entry.descent().lastOrder()));
+                entry.descent().lastOrder(),
+                entry.grounds() == Verdict.Grounds.ONLY_THE_PROCESS_RESTARTED
+                    ? context.highWater().get().leadsSince()
+                    : 0));
     context.folder().record(entry.starts(), entry.commitBound(), entry.descent());
     if (entry.grounds() == Verdict.Grounds.OPERATOR && entry.voters().size() == 1) {
       context.roster().passOver();

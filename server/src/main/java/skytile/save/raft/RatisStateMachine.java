@@ -78,6 +78,9 @@ final class RatisStateMachine extends BaseStateMachine {
   }
 
   private void apply(LogPosition at, ByteString entry) {
+    if (context.highWater().get().isOwnAndOpen(at)) {
+      context.listenerCalls().committedJustNow(at.index());
+    }
     context.highWater().raise(at.term(), at, at);
 
     context.listenerCalls().apply(at, entry);
@@ -120,6 +123,11 @@ final class RatisStateMachine extends BaseStateMachine {
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
+    }
+    try {
+      context.highWater().leaderElected(leader.equals(self.getPeerId()), session.term());
+    } catch (UncheckedIOException e) {
+      session.end("the high-water mark cannot be written: " + e.getMessage());
     }
   }
 

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Collectors;
 import skytile.save.log.ReplicatedLog;
 
@@ -18,6 +19,7 @@ final class Copy implements ReplicatedLog.Listener {
 
   private final Map<Long, String> everywhere;
   private final NavigableMap<Long, String> names = new ConcurrentSkipListMap<>();
+  private final List<Long> newCommits = new CopyOnWriteArrayList<>();
   private volatile long term;
   private volatile long restoredAt;
 
@@ -74,6 +76,16 @@ final class Copy implements ReplicatedLog.Listener {
     assertThat(names.ceilingKey(index)).as("indexes rise").isNull();
     assertThat(everywhere.computeIfAbsent(index, _ -> name)).as("entry " + index).isEqualTo(name);
     names.put(index, name);
+  }
+
+  @Override
+  public void committedJustNow(long index) {
+    newCommits.add(index);
+  }
+
+  /** The entries that nobody could have acknowledged before this process was given them. */
+  List<String> newCommits() {
+    return newCommits.stream().filter(names::containsKey).map(names::get).toList();
   }
 
   @Override

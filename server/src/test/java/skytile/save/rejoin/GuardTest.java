@@ -23,7 +23,7 @@ class GuardTest {
   private static final LogPosition NEW = new LogPosition(5, 20);
   private static final LogStanding OWN = standing(0, OLD, THREE);
   private static final LogStanding EMPTY = standing(0, LogPosition.NONE, THREE);
-  private static final HighWaterMark MARK = new HighWaterMark(FOLDER, 1, 6, OLD, OLD, 0);
+  private static final HighWaterMark MARK = new HighWaterMark(FOLDER, 1, 6, OLD, OLD, 0, 0);
 
   private static List<Voter> voters(int... ids) {
     return IntStream.of(ids).mapToObj(id -> new Voter(id, "h" + id, 2)).toList();
@@ -80,23 +80,23 @@ class GuardTest {
     assertThat(decide(OWN, MARK))
         .isEqualTo(
             new Enter(Grounds.ONLY_THE_PROCESS_RESTARTED, 6, OLD, 2, THREE, List.of(), false));
-    assertWaits(decide(OWN, new HighWaterMark("a copy", 1, 6, OLD, OLD, 0)), "cannot prove");
-    assertWaits(decide(OWN, new HighWaterMark(FOLDER, 0, 6, OLD, OLD, 0)), "cannot prove");
-    assertWaits(decide(OWN, new HighWaterMark(FOLDER, 1, 6, NEW, OLD, 0)), "cannot prove");
+    assertWaits(decide(OWN, new HighWaterMark("a copy", 1, 6, OLD, OLD, 0, 0)), "cannot prove");
+    assertWaits(decide(OWN, new HighWaterMark(FOLDER, 0, 6, OLD, OLD, 0, 0)), "cannot prove");
+    assertWaits(decide(OWN, new HighWaterMark(FOLDER, 1, 6, NEW, OLD, 0, 0)), "cannot prove");
     assertWaits(
         decide(OWN, MARK, new VoterReport(standing(1, OLD, THREE), Role.FOLLOWER, 2)), "node 2");
   }
 
   @Test
   void aMarkThatIsAheadOfItsFolderStillBoundsThePromises() {
-    assertThat(decide(OWN, new HighWaterMark(FOLDER, 2, 6, OLD, OLD, 0)))
+    assertThat(decide(OWN, new HighWaterMark(FOLDER, 2, 6, OLD, OLD, 0, 0)))
         .isEqualTo(
             new Enter(Grounds.ONLY_THE_PROCESS_RESTARTED, 6, OLD, 3, THREE, List.of(), false));
   }
 
   @Test
   void aLogThatReadsShortTakesItsMarkAsTheCommitBoundOnceAPeerCanRefillIt() {
-    HighWaterMark highWater = new HighWaterMark(FOLDER, 1, 6, NEW, OLD, 0);
+    HighWaterMark highWater = new HighWaterMark(FOLDER, 1, 6, NEW, OLD, 0, 0);
     assertWaits(decide(OWN, highWater, follower(1, OLD)), "cannot prove");
     assertThat(decide(OWN, highWater, follower(1, NEW)))
         .isEqualTo(
@@ -289,7 +289,7 @@ class GuardTest {
       HighWaterMark highWater =
           random.nextBoolean()
               ? HighWaterMark.NONE
-              : new HighWaterMark(FOLDER, 1, term, promised, LogPosition.NONE, 0);
+              : new HighWaterMark(FOLDER, 1, term, promised, LogPosition.NONE, 0, 0);
       Guard guard = guard(own, highWater, reports);
       if (guard.decide(FOLDER, Optional.empty()) instanceof Enter in) {
         entered++;
