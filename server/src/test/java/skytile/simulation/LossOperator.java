@@ -10,8 +10,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import skytile.cluster.GivenUp;
+import skytile.control.Controller;
 import skytile.exposure.ExposureRecord;
 import skytile.exposure.Ids;
 import skytile.limit.Holder;
@@ -20,8 +23,11 @@ import skytile.owner.StreamPart;
 import skytile.publish.stream.ResumeDigest;
 import skytile.publish.stream.Selection;
 import skytile.publish.stream.StreamRange;
+import skytile.save.ledger.Command;
+import skytile.save.ledger.Loss;
 import skytile.save.ledger.Outlook;
 import skytile.save.log.ReplicatedLog;
+import skytile.serve.backup.BackupContents;
 import skytile.world.SimulatedDisk;
 
 /** Makes a simulated cluster lose exposures, and asks what it has. Each call runs the timeline. */
@@ -63,6 +69,38 @@ final class LossOperator {
               IntStream.range(0, disks.size()).forEach(at -> disks.get(at).restore(copies.get(at)));
               site.log.rollBack(length, ReplicatedLog.TERMS_A_GO_ON + site.log.terms());
             });
+  }
+
+  /**
+   * Gives what founds a new log on the tiles, rows and outlook of now, after a loss up to the given
+   * id. A restore and a promotion both end so. Every node must have synced all that is saved.
+   */
+  LongConsumer backup() {
+    List<SimulatedDisk> disks =
+        site.machines.stream().flatMap(it -> Stream.of(it.disk, it.register)).toList();
+    List<SimulatedDisk> copies = disks.stream().map(SimulatedDisk::copy).toList();
+    BackupContents contents = contents();
+    return lastLostId ->
+        restartAll(
+            () -> {
+              IntStream.range(0, disks.size()).forEach(at -> disks.get(at).restore(copies.get(at)));
+              site.machines.forEach(it -> it.exposures.restore(new SimulatedDisk(0)));
+              site.log.rollBack(0, 0);
+              Loss loss = Loss.at(site.machines.getFirst().life.currentTimeMillis(), lastLostId);
+              site.founding =
+                  new Controller.Founding(
+                      new Command.Found(
+                          site.first, contents.base(), contents.after(loss).outlook()),
+                      List.of());
+            });
+  }
+
+  private BackupContents contents() {
+    BackupContents contents = BackupContents.empty(site.first.charter());
+    for (ExposureRecord row : rows()) {
+      contents = contents.plus(contents.next(row));
+    }
+    return contents.with(outlook());
   }
 
   void restartAll(Runnable whileDown) {

@@ -1,5 +1,6 @@
 package skytile.simulation;
 
+import java.util.function.LongConsumer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static skytile.simulation.Timeline.MILLI;
 
@@ -46,7 +47,8 @@ final class LossSimulation {
     LOST_ID_REFUSED,
     REPLACEMENT_RESENT,
     ORIGINAL_RESENT_OVER_REPLACEMENT,
-    LOSS_FORGOTTEN
+    LOSS_FORGOTTEN,
+    RESTORE
   }
 
   /** An exposure as it was once acknowledged, and the one that it followed. */
@@ -64,7 +66,7 @@ final class LossSimulation {
     }
   }
 
-  private record Checkpoint(Runnable rollBack, Model model) {}
+  private record Checkpoint(Runnable rollBack, Optional<LongConsumer> restore, Model model) {}
 
   /** Before any simulated loss. */
   private static final double MJD = 40_000;
@@ -72,6 +74,7 @@ final class LossSimulation {
   private static final int STEPS = 30;
 
   private final SplittableRandom random;
+  private final boolean restores;
   private final Site site;
   private final LossOperator operator;
   private final KeptReceipts sender;
@@ -84,7 +87,8 @@ final class LossSimulation {
   /** Whether reads hang, so that a backlog builds up. A restart would end that. */
   private boolean isHung;
 
-  private LossSimulation(Timeline timeline) {
+  private LossSimulation(Timeline timeline, boolean restores) {
+    this.restores = restores;
     random = timeline.random;
     site = new Site(timeline);
     // A cut needs rows that lie in files.
@@ -96,10 +100,10 @@ final class LossSimulation {
     checkpoint = checkpoint();
   }
 
-  static Set<Met> run(long seed) {
+  static Set<Met> run(long seed, boolean restores) {
     Timeline timeline = new Timeline(seed);
     try {
-      return NodeLogs.heard(timeline, () -> new LossSimulation(timeline).run());
+      return NodeLogs.heard(timeline, () -> new LossSimulation(timeline, restores).run());
     } catch (RuntimeException | AssertionError e) {
       throw new AssertionError(
           "seed " + seed + " failed: " + e.getMessage() + "\n" + timeline.story(), e);
@@ -110,7 +114,7 @@ final class LossSimulation {
     for (int step = 0; step < STEPS; step++) {
       switch (random.nextInt(16)) {
         case 0 -> checkpoint = checkpoint();
-        case 1, 2, 3 -> goOn();
+        case 1, 2, 3 -> goBack();
         case 4, 5 -> cut();
         default -> work();
       }
@@ -239,21 +243,35 @@ final class LossSimulation {
 
   private Checkpoint checkpoint() {
     site.timeline.rest(Duration.ofSeconds(12));
-    return new Checkpoint(operator.checkpoint(), model.copy());
+    return new Checkpoint(
+        operator.checkpoint(),
+        restores ? Optional.of(operator.backup()) : Optional.empty(),
+        model.copy());
   }
 
-  private void goOn() {
+  private void goBack() {
     checkResumes();
     long lastLost = random.nextBoolean() ? nextId() - 1 : 0;
     if (model.lastLostIds.size() > checkpoint.model.lastLostIds.size()) {
       met.add(Met.LOSS_FORGOTTEN);
     }
-    checkpoint.rollBack.run();
     model = checkpoint.model.copy();
+    if (restores && random.nextBoolean()) {
+      restore(lastLost);
+      return;
+    }
+    checkpoint.rollBack.run();
     if (lastLost > 0) {
       Outlook _ = operator.answer(node -> node.ledger().stateLastLost(lastLost));
     }
     lost(lastLost);
+  }
+
+  private void restore(long lastLost) {
+    checkpoint.restore.orElseThrow().accept(lastLost);
+    met.add(Met.RESTORE);
+    lost(lastLost);
+    checkpoint = checkpoint(); // the old log is gone
   }
 
   private void cut() {

@@ -2,6 +2,7 @@ package skytile.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.LongStream;
@@ -14,16 +15,25 @@ class LossSimulationTest {
 
   @Test
   void noSequenceOfLossesAndResendsChangesAnAlertInSilence() {
+    run(SEEDS, false, EnumSet.complementOf(EnumSet.of(Met.RESTORE)));
+  }
+
+  @Test
+  void norDoesOneThatAlsoFoundsNewLogsOnBackups() {
+    run(8, true, EnumSet.of(Met.RESTORE, Met.CUT, Met.LOST_ID_REFUSED, Met.BUNDLE_ORDERED_AGAIN));
+  }
+
+  private static void run(long usualSeeds, boolean restores, Set<Met> due) {
     long from = Long.getLong("simulation.from", 0);
-    long seeds = Long.getLong("simulation.seeds", SEEDS);
+    long seeds = Long.getLong("simulation.seeds", usualSeeds);
     List<Met> met =
         LongStream.range(from, from + seeds)
             .parallel()
-            .mapToObj(LossSimulation::run)
+            .mapToObj(seed -> LossSimulation.run(seed, restores))
             .flatMap(Set::stream)
             .toList();
-    if (seeds >= SEEDS) {
-      assertThat(met).contains(Met.values());
+    if (seeds >= usualSeeds) {
+      assertThat(met).containsAll(due);
     }
   }
 }

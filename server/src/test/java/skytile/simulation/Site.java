@@ -100,6 +100,9 @@ final class Site {
   /** What the settings of a node say when it next starts. */
   IntPredicate isInLeadZone = _ -> false;
 
+  /** What a leader writes into an empty log. */
+  Controller.Founding founding;
+
   private final Function<Member, Services.Config> config;
 
   Site(Timeline timeline) {
@@ -141,6 +144,7 @@ final class Site {
             Placement.found(
                 charter,
                 IntStream.range(0, founders).mapToObj(id -> machines.get(id).member).toList()));
+    this.founding = new Controller.Founding(first);
     replication = Replication.of(charter.replicas());
     links = new Links(timeline, machines.size());
     log = new ModelLog(timeline, links, first.voters());
@@ -167,7 +171,7 @@ final class Site {
             new Services.Config(
                 self.id(),
                 Stream.concat(first.members().stream(), Stream.of(self)).distinct().toList(),
-                () -> new Controller.Founding(first),
+                () -> this.founding,
                 replication,
                 new BacklogBound(maxBacklog, maxBacklogDetections),
                 files,
