@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import skytile.association.KnownObjects;
 import skytile.cluster.Timeouts;
 import skytile.world.Scheduler;
@@ -21,6 +22,7 @@ final class Overlay {
 
   private final Scheduler loop;
   private final Map<Turn, Added> entries = new ConcurrentHashMap<>();
+  private final AtomicLong dropped = new AtomicLong();
 
   Overlay(Scheduler loop) {
     this.loop = loop;
@@ -35,7 +37,9 @@ final class Overlay {
         });
   }
 
-  void dropThrough(long exposureId) {
+  /** Gives the last exposure that any call has dropped. Only the shards can tell of those. */
+  long dropThrough(long exposureId) {
     entries.keySet().removeIf(turn -> turn.exposureId() <= exposureId);
+    return dropped.accumulateAndGet(exposureId, Math::max);
   }
 }

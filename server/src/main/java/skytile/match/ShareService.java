@@ -177,8 +177,9 @@ public final class ShareService {
             .mapToLong(shards::applied)
             .min()
             .orElse(0);
-    overlay.dropThrough(applied);
-    long asOf = Math.clamp(applied, mandate.committed().exposureId(), mandate.after());
+    // A call with other owners may have dropped more. That is committed, so the read waits for it.
+    long dropped = overlay.dropThrough(applied);
+    long asOf = Math.clamp(dropped, mandate.committed().exposureId(), mandate.after());
     List<Mandate.Earlier> since =
         mandate.overlapping().stream().filter(one -> one.turn().exposureId() > asOf).toList();
     return new Past(

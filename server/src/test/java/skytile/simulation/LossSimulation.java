@@ -1,6 +1,5 @@
 package skytile.simulation;
 
-import java.util.function.LongConsumer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static skytile.simulation.Timeline.MILLI;
 
@@ -14,6 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import skytile.exposure.Band;

@@ -24,12 +24,14 @@ import skytile.association.KnownObjects;
 import skytile.cluster.Charter;
 import skytile.cluster.FeatureLevel;
 import skytile.cluster.Placement;
+import skytile.cluster.Request;
 import skytile.exposure.Band;
 import skytile.exposure.Decision;
 import skytile.exposure.DecisionHash;
 import skytile.exposure.Exposure;
 import skytile.exposure.ExposureFile;
 import skytile.exposure.ExposureRecord;
+import skytile.exposure.Footprint;
 import skytile.exposure.HistoryDigest;
 import skytile.exposure.Ids;
 import skytile.limit.MemoryShare;
@@ -300,6 +302,40 @@ class OwnerMatchingTest {
               refusals::add);
           backlog.await(() -> !refusals.isEmpty());
           return assertThat(refusals.getFirst()).hasMessageContaining("another history");
+        });
+  }
+
+  /** The newer chain gives node 0 shards that it lacks, and so is behind on. */
+  @Test
+  void aLateCallOfEarlierOwnersLeavesNoLaterOneWaiting() {
+    Site site =
+        sites(FeatureLevel.OWN)
+            .filter(it -> it.first.members().size() > 3)
+            .findFirst()
+            .orElseThrow();
+    Charter charter = site.first.charter();
+    Owners earlier =
+        new Owners(charter, site.first.replicas().stream().map(List::getFirst).toList(), 1);
+    Owners newer = new Owners(charter, Collections.nCopies(charter.shards(), 0), 1);
+    Turn first = new Turn(1, 1, 1);
+    var overlap = new Mandate.Earlier(first, new Footprint(0, 0, 180));
+    Mandate late = new Mandate(new Turn(1, 0, 0), earlier, Lineage.NONE, 0, List.of());
+    Mandate second = new Mandate(new Turn(2, 1, 1), newer, Lineage.NONE, 1, List.of(overlap));
+    Backlog.of(
+        site,
+        backlog -> {
+          backlog.send(Drill.small(1));
+          site.timeline.rest(Duration.ofSeconds(5));
+          List<Object> answers = new ArrayList<>();
+          for (Request<?> call :
+              List.of(
+                  new ShareService.Conclude(first, false, false, KnownObjects.NONE),
+                  new ShareService.Measure(late, List.of(), false),
+                  new ShareService.Measure(second, List.of(), false))) {
+            site.ask(backlog.leader(), node -> node.peers().call(0, call), answers::add, _ -> {});
+            site.timeline.rest(Duration.ofSeconds(2));
+          }
+          return assertThat(answers).hasSize(3);
         });
   }
 

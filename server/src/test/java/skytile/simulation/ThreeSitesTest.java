@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.LongStream;
+import org.apache.commons.lang3.reflect.FieldUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -17,6 +18,7 @@ import skytile.save.files.QuorumWrites;
 import skytile.save.files.Receipt;
 import skytile.save.ledger.Admission;
 import skytile.simulation.Site.Machine;
+import skytile.world.BoundedCache;
 import skytile.world.Futures;
 
 /** Nodes are dealt to three sites that are 150 ms apart, and the first is the lead zone. */
@@ -71,6 +73,28 @@ class ThreeSitesTest {
 
       assertThat(write(drill, 2)).isLessThan(Duration.ofMillis(1200));
       assertThat(holders(drill)).containsExactly(2, 3, 4);
+    }
+  }
+
+  /** A lagging voter is asked late, and by then later files may have filled the cache. */
+  @Test
+  void aFileThatIsStillBeingWrittenIsPassedOnAtOnce() throws IllegalAccessException {
+    try (Drill drill = spread(6)) {
+      Machine gate = drill.site.machines.get(1);
+      Object files = FieldUtils.readField(gate.services, "files", true);
+      ((BoundedCache<?, ?>) FieldUtils.readField(files, "recent", true)).resize(FILE.length);
+      gate.life.slowFiles(3 * Timeline.SECOND);
+      for (FileName name : List.of(NAME, FileName.of(FileName.Kind.DECISIONS, 2, FILE))) {
+        var _ = gate.services.peers().call(1, new LocalFiles.PutFile(name, FILE, false));
+        drill.site.timeline.rest(Duration.ofMillis(100));
+      }
+      long startNanos = drill.site.timeline.now();
+
+      var pass = new FileRelay.PassFile(NAME, false, 4, 10_000);
+      assertThat(drill.ask(node -> node.peers().call(1, pass))).isEqualTo(true);
+
+      assertThat(drill.site.timeline.now() - startNanos).isLessThan(Timeline.SECOND);
+      assertThat(holders(drill)).contains(4);
     }
   }
 

@@ -45,7 +45,9 @@ public final class FileRelay {
 
   private CompletableFuture<Boolean> pass(PassFile pass, Requester asker) {
     Duration limit = Duration.ofMillis(pass.limitMillis());
-    return (files.canRead(pass.name()) ? files.read(pass.name()) : arrival(pass.name(), limit))
+    return files
+        .readIfArrived(pass.name())
+        .orElseGet(() -> arrival(pass.name(), limit))
         .thenComposeAsync(
             bytes -> {
               var call =

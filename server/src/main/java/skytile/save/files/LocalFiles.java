@@ -87,7 +87,7 @@ public final class LocalFiles {
   }
 
   /** A write that is waiting or running, and all who have asked for it. */
-  private record Write(CompletableFuture<Boolean> synced, List<Requester> askers) {}
+  private record Write(byte[] bytes, CompletableFuture<Boolean> synced, List<Requester> askers) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(LocalFiles.class);
   private static final long CACHE_BYTES = MemoryShare.FILE_CACHE.bytes();
@@ -257,7 +257,7 @@ public final class LocalFiles {
     Copy copy = copies.getOrDefault(name, new Copy(name, goOns.getAsInt()));
     CompletableFuture<Boolean> synced = new CompletableFuture<>();
     List<Requester> askers = new ArrayList<>(List.of(asker));
-    writing.put(name, new Write(synced, askers));
+    writing.put(name, new Write(bytes, synced, askers));
     writingBytes += bytes.length;
     AtomicBoolean hasBegun = new AtomicBoolean();
     Runnable end =
@@ -327,6 +327,15 @@ public final class LocalFiles {
               }
             },
             world.loop());
+  }
+
+  /** Empty if the file has yet to come. One that has may be on its way to the disk, or fail. */
+  Optional<CompletableFuture<byte[]>> readIfArrived(FileName name) {
+    Write underWay = writing.get(name);
+    if (underWay != null) {
+      return Optional.of(completedFuture(underWay.bytes()));
+    }
+    return copies.containsKey(name) || canRead(name) ? Optional.of(read(name)) : Optional.empty();
   }
 
   CompletableFuture<byte[]> read(FileName name) {
