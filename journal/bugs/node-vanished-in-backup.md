@@ -17,3 +17,6 @@ Since Linux 6.15 a pidfd gives the status to anybody. An older kernel has it onl
 **Cost.** One idle JVM for each local node, with 47 MiB resident.
 
 **Test.** `ExitStatusTest.soHasOneThatOutlivesItsLauncher`.
+
+**A second reader** went through the ways in which a node ends itself. No cause that has been fixed since fits. An exhausted heap, a Raft that does not close and a crash of the JVM each leave a line or a file, and this end left neither.
+One end is silent by design: a node that was started for a test or a demo halts, with status 0, when the process that owns it ends. Its fellow nodes would have gone with it.

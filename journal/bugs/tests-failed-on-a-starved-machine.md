@@ -14,3 +14,6 @@ Neither test was changed.
 **A recorded fault run** at e33b129e shared its six cores with other tests, at a load average of over 150. Nothing was lost or wrong, but one reader waited 675 s, and after a reboot of all nodes the cluster took over three minutes to heal. With the same seed on eight cores of its own, at cedbaaee, the worst wait was 26 s, or 54 s through faulty mirrors.
 
 **Since then** the long runs are left to `scripts/test --all`, which wants four cores ([the suite's time](../test-time.md)), and a failed test keeps its nodes' logs. The minute that `RejoinEndToEndTest` lost was [its own telescope's](rejoin-minute-without-alerts.md). The recorded run's waits have not been tried again.
+
+**A second reader** compared the recorded run with the causes that have been fixed since, and ran nothing. Each of these needs only full cores and a backlog:
+[the lead went round](site-loss-unexplained-lag.md), which fits the slow healing, and [a trailing stream stayed behind](lag-past-heads-is-a-trap.md) or [a slow mirror never served](slow-mirror-never-serves-again.md), which fit the one late reader. Without that run's logs, none is shown to be the cause.
