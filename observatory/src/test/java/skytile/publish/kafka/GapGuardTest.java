@@ -1,9 +1,11 @@
 package skytile.publish.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.Map;
+import org.apache.commons.lang3.function.FailableRunnable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -11,7 +13,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import skytile.exposure.Ids;
 import skytile.world.KnownBug;
 
-/** The producer alone, with no watch that might see the loss first. */
+/** Mostly the producer alone, with no watch that might see the loss first. */
 @Timeout(120)
 class GapGuardTest extends OneBroker {
   /** What the batch after the lost one is. */
@@ -34,7 +36,7 @@ class GapGuardTest extends OneBroker {
       send(first, topic, 2).flush();
       AlertProducer late = third == Batch.A_PRODUCERS_FIRST ? fresh : first;
       if (third == Batch.ON_ITS_WAY) {
-        sendAsFarAsTheRelay(late, topic, 3);
+        holdAtTheRelay(() -> send(late, topic, 3));
       }
       broker.restartWith(topic, synced);
       broker.holdWrites(false);
@@ -63,7 +65,7 @@ class GapGuardTest extends OneBroker {
     provide("proxied");
     try (AlertProducer producer = producer("proxied", 0)) {
       send(producer, "proxied", 1).flush();
-      sendAsFarAsTheRelay(producer, "proxied", 2);
+      holdAtTheRelay(() -> send(producer, "proxied", 2));
       broker.restartWith("proxied", 0);
       broker.holdWrites(false);
       assertThat(TopicReader.read(broker.access(), "proxied")).isEmpty();
@@ -72,17 +74,40 @@ class GapGuardTest extends OneBroker {
     assertThat(TopicReader.read(broker.access(), "proxied")).as("alerts after the gap").isEmpty();
   }
 
+  /**
+   * The guard's fetch then lies before the partition's start, and fails as one past its end does.
+   */
+  @Test
+  void aBatchThatExpiresBeforeItIsAcknowledgedEndsTheWriter() throws Exception {
+    TestWriter first = new TestWriter(settings("brief")).begin();
+    try (first) {
+      first.publishNext();
+      first.send(2, Ids.alertId(2, 0), TestWriter.SMALL);
+      first.checkpoint();
+      holdAtTheRelay(() -> first.send(3, Ids.alertId(2, 1), TestWriter.SMALL));
+      broker.repeatLastWrite();
+      SmallSurvey.expire("brief", 3);
+      broker.restart();
+      broker.holdWrites(false);
+      assertThatThrownBy(first::checkpoint).isInstanceOf(InDoubt.class);
+    }
+    try (TestWriter next = first.next().begin()) {
+      next.complete(2);
+      next.publishNext();
+    }
+    assertThat(TopicReader.read(broker.access(), "brief")).containsOnlyKeys(3L);
+  }
+
   private static void provide(String topic) throws Exception {
     try (Topics topics = new Topics(settings(topic))) {
       topics.provide(List.of(topic));
     }
   }
 
-  private static void sendAsFarAsTheRelay(AlertProducer producer, String topic, long id)
-      throws InterruptedException {
+  private static void holdAtTheRelay(FailableRunnable<Exception> write) throws Exception {
     int writes = broker.writes();
     broker.holdWrites(true);
-    send(producer, topic, id);
+    write.run();
     while (broker.writes() == writes) {
       Thread.sleep(10);
     }
@@ -91,7 +116,8 @@ class GapGuardTest extends OneBroker {
   private static AlertProducer producer(String topic, long knownEnd) {
     KnownEnds ends = new KnownEnds();
     ends.begin(topic, PartitionEnd.at(List.of(knownEnd)), List.of(knownEnd));
-    return new AlertProducer(settings(topic).alertProducer(1, ends), ends, () -> {}, _ -> {});
+    return new AlertProducer(
+        settings(topic).alertProducer(1, ends, () -> {}), ends, () -> {}, _ -> {});
   }
 
   private static AlertProducer send(AlertProducer producer, String topic, long id)

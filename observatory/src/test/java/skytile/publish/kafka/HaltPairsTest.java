@@ -211,13 +211,6 @@ class HaltPairsTest extends OneBroker {
     }
   }
 
-  private static void delete(String topic) throws Exception {
-    admin.deleteTopics(List.of(topic)).all().get();
-    while (admin.listTopics().names().get().contains(topic)) {
-      Thread.sleep(10);
-    }
-  }
-
   private static void assertHasAll(String topic) {
     assertThat(TopicReader.read(broker.access(), topic))
         .containsOnlyKeys(1L, 2L, 3L)

@@ -2,6 +2,7 @@ package skytile.publish.kafka;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.Admin;
 import org.junit.jupiter.api.AfterAll;
@@ -17,6 +18,13 @@ abstract class OneBroker {
   static void startBroker(@TempDir Path folder) throws IOException {
     broker = new StaleBroker(folder, Map.of());
     admin = Admin.create(broker.access());
+  }
+
+  static void delete(String topic) throws Exception {
+    admin.deleteTopics(List.of(topic)).all().get();
+    while (admin.listTopics().names().get().contains(topic)) {
+      Thread.sleep(10);
+    }
   }
 
   @AfterAll

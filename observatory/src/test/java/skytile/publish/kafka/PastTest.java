@@ -478,10 +478,7 @@ class PastTest extends SmallSurvey {
       emptied.streamThrough(2);
     }
     expire("emptied", 2);
-    admin.deleteTopics(List.of(Positions.TOPIC)).all().get();
-    while (admin.listTopics().names().get().contains(Positions.TOPIC)) {
-      Thread.sleep(10);
-    }
+    delete(Positions.TOPIC);
 
     for (String setting : List.of("widened: snr >= 2", "emptied: snr >= 3")) {
       try (TestWriter otherNode = ofSurvey(new TestWriter(settings(setting)))) {

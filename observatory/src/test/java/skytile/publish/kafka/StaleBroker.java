@@ -25,6 +25,7 @@ import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 import org.apache.commons.io.function.IORunnable;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.DescribeTopicPartitionsResponseData;
 import org.apache.kafka.common.message.FetchResponseData;
@@ -32,12 +33,15 @@ import org.apache.kafka.common.message.ListOffsetsResponseData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.requests.RequestUtils;
 import org.apache.kafka.common.requests.ResponseHeader;
+import org.apache.kafka.common.utils.Utils;
 import skytile.broker.Broker;
 
 /**
@@ -61,11 +65,15 @@ final class StaleBroker implements AutoCloseable {
   private final AtomicInteger deniedDescriptions = new AtomicInteger();
   private final AtomicInteger writes = new AtomicInteger();
   private final AtomicInteger fetches = new AtomicInteger();
+  private final AtomicInteger fetchesOfAlerts = new AtomicInteger();
   private final Map<String, Uuid> staleTopics = new ConcurrentHashMap<>();
   private volatile boolean isStale;
   private volatile Uuid lackedTopic = Uuid.ONE_UUID;
   private volatile boolean holdsWrites;
   private volatile byte[] lastWrite = {};
+  private volatile boolean hasQuota;
+  private volatile long describedNanos;
+  private volatile boolean hidesIds;
   private Broker broker;
 
   StaleBroker(Path folder, Map<String, String> settings) throws IOException {
@@ -133,6 +141,16 @@ final class StaleBroker implements AutoCloseable {
     holdsWrites = holds;
   }
 
+  /** Empties every fetch for a second after each description of topics, as a tight quota does. */
+  void setQuota(boolean isOn) {
+    hasQuota = isOn;
+  }
+
+  /** Describes topics as brokers do that speak a protocol from before 2.8 among themselves. */
+  void hideIds() {
+    hidesIds = true;
+  }
+
   /** How many requests to write have come, those that it holds included. */
   int writes() {
     return writes.get();
@@ -151,6 +169,11 @@ final class StaleBroker implements AutoCloseable {
 
   int fetches() {
     return fetches.get();
+  }
+
+  /** Only those leave out aborted records. */
+  int fetchesOfAlerts() {
+    return fetchesOfAlerts.get();
   }
 
   /** Says that it has no topics, to so many of the next requests for them all. */
@@ -243,6 +266,10 @@ final class StaleBroker implements AutoCloseable {
         });
   }
 
+  void restart() throws IOException {
+    whileStopped(() -> {});
+  }
+
   void snapshot(Path to) throws IOException {
     whileStopped(() -> PathUtils.copyDirectory(folder, to));
   }
@@ -292,14 +319,23 @@ final class StaleBroker implements AutoCloseable {
   }
 
   private ByteBuffer noted(ByteBuffer request, Map<Integer, RequestHeader> asked) {
-    RequestHeader header = RequestHeader.parse(request.duplicate());
+    ByteBuffer body = request.duplicate();
+    RequestHeader header = RequestHeader.parse(body);
+    if (header.apiKey() == ApiKeys.FETCH
+        && FetchRequest.parse(new ByteBufferAccessor(body), header.apiVersion()).isolationLevel()
+            == IsolationLevel.READ_COMMITTED) {
+      fetchesOfAlerts.incrementAndGet();
+    }
     if (header.apiKey() == ApiKeys.PRODUCE) {
-      lastWrite = request.array();
+      lastWrite = Utils.toArray(request);
       writes.incrementAndGet();
     }
     fetches.addAndGet(header.apiKey() == ApiKeys.FETCH ? 1 : 0);
     while (holdsWrites && header.apiKey() == ApiKeys.PRODUCE) {
       LockSupport.parkNanos(10_000_000);
+    }
+    if (header.apiKey() == ApiKeys.DESCRIBE_TOPIC_PARTITIONS) {
+      describedNanos = System.nanoTime();
     }
     if (AGED.contains(header.apiKey())) {
       asked.put(header.correlationId(), header);
@@ -310,7 +346,7 @@ final class StaleBroker implements AutoCloseable {
   private ByteBuffer aged(ByteBuffer answer, Map<Integer, RequestHeader> asked) {
     RequestHeader question = asked.remove(answer.getInt(0));
     if (question == null
-        || (question.apiKey() == ApiKeys.FETCH && !isStale && staleTopics.isEmpty())) {
+        || (question.apiKey() == ApiKeys.FETCH && !isStale && !hasQuota && staleTopics.isEmpty())) {
       return answer;
     }
     ApiMessage told = AbstractResponse.parseResponse(answer, question).data();
@@ -320,6 +356,9 @@ final class StaleBroker implements AutoCloseable {
               .filter(topic -> isStale || staleTopics.containsKey(topic.name()))
               .forEach(
                   topic -> topic.partitions().forEach(each -> each.setOffset(0).setLeaderEpoch(0)));
+      case FetchResponseData fetched
+          when hasQuota && System.nanoTime() - describedNanos < 1_000_000_000 ->
+          fetched.setThrottleTimeMs(50).setSessionId(0).responses().clear();
       case FetchResponseData fetched ->
           fetched.responses().stream()
               .filter(topic -> lacks(topic.topicId()))
@@ -333,6 +372,8 @@ final class StaleBroker implements AutoCloseable {
       case DescribeTopicPartitionsResponseData some when takeOne(deniedDescriptions) ->
           some.topics()
               .forEach(each -> each.setErrorCode(Errors.UNKNOWN_TOPIC_OR_PARTITION.code()));
+      case DescribeTopicPartitionsResponseData some when hidesIds ->
+          some.topics().forEach(each -> each.setTopicId(Uuid.ZERO_UUID));
       default -> {}
     }
     ResponseHeader header = question.toResponseHeader();

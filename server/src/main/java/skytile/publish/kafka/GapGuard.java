@@ -35,6 +35,7 @@ final class GapGuard {
 
   private final KafkaClient network;
   private final KnownEnds ends;
+  private final Runnable onThrottled;
 
   /** By broker, the partitions of the last write. */
   private final Map<String, Set<TopicPartition>> written = new HashMap<>();
@@ -42,9 +43,10 @@ final class GapGuard {
   /** Those that the last poll saw acknowledged. A new connection takes further polls. */
   private final Map<String, Set<TopicPartition>> justAcknowledged = new HashMap<>();
 
-  GapGuard(KafkaClient network, KnownEnds ends) {
+  GapGuard(KafkaClient network, KnownEnds ends, Runnable onThrottled) {
     this.network = network;
     this.ends = ends;
+    this.onThrottled = onThrottled;
   }
 
   /** In place of {@link KafkaClient#send}. */
@@ -102,6 +104,9 @@ final class GapGuard {
         true,
         write.requestTimeoutMs(),
         answer -> {
+          if (answer.responseBody() instanceof FetchResponse told && told.throttleTimeMs() > 0) {
+            onThrottled.run();
+          }
           if (!holdsAll(answer, at.size()) || !isSent(write, answer.receivedTimeMs())) {
             giveBack(write, answer.receivedTimeMs());
           }

@@ -31,7 +31,7 @@ import org.apache.kafka.common.utils.internals.LogContext;
 final class GuardedProducers {
   private GuardedProducers() {}
 
-  static Producer<byte[], byte[]> of(ProducerConfig config, KnownEnds ends) {
+  static Producer<byte[], byte[]> of(ProducerConfig config, KnownEnds ends, Runnable onThrottled) {
     List<String> brokers = config.getList(ProducerConfig.BOOTSTRAP_SERVERS_CONFIG);
     LogContext log = new LogContext("[Producer of alerts] ");
     ApiVersions versions = new ApiVersions();
@@ -58,7 +58,8 @@ final class GuardedProducers {
             null,
             null);
     try {
-      return producer(config, metadata, guarded(network, ends), versions);
+      return producer(
+          config, metadata, guarded(network, new GapGuard(network, ends, onThrottled)), versions);
     } catch (ReflectiveOperationException failure) {
       Utils.closeQuietly(network, "the producer's network");
       throw ExceptionUtils.asRuntimeException(
@@ -85,8 +86,7 @@ final class GuardedProducers {
         withNetwork.newInstance(config, null, null, metadata, network, null, versions, Time.SYSTEM);
   }
 
-  private static KafkaClient guarded(KafkaClient network, KnownEnds ends) {
-    GapGuard guard = new GapGuard(network, ends);
+  private static KafkaClient guarded(KafkaClient network, GapGuard guard) {
     InvocationHandler calls =
         (_, method, given) -> {
           try {

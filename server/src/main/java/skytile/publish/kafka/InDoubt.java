@@ -6,8 +6,11 @@ import skytile.world.Unavailable;
 sealed class InDoubt extends Unavailable {
   /** It concerns just one topic of alerts. */
   static final class OfOneTopic extends InDoubt {
-    private OfOneTopic(String message) {
+    final String topic;
+
+    private OfOneTopic(String topic, String message) {
       super(message);
+      this.topic = topic;
     }
   }
 
@@ -17,18 +20,21 @@ sealed class InDoubt extends Unavailable {
 
   static InDoubt isShort(String topic) {
     return new OfOneTopic(
+        topic,
         "topic '%s' has lost its last alerts, or a broker tells an old end of it".formatted(topic));
   }
 
   static InDoubt hasOldEnd(String topic, int partition) {
     return new OfOneTopic(
+        topic,
         ("a broker tells an old end of partition %s of topic '%s', as one does that is cut off from"
                 + " its controller. If that lasts, restart it")
             .formatted(partition, topic));
   }
 
   static InDoubt isUnserved(String topic) {
-    return new OfOneTopic("a partition of topic '%s' has too few brokers in sync".formatted(topic));
+    return new OfOneTopic(
+        topic, "a partition of topic '%s' has too few brokers in sync".formatted(topic));
   }
 
   static InDoubt hasMoved(String topic) {

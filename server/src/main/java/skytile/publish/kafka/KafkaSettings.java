@@ -52,10 +52,15 @@ public record KafkaSettings(
   /** Under the mebibyte that a topic takes by default. */
   private static final int MAX_BATCH_BYTES = 1_000_000;
 
-  /** Each partition's {@link Tail} may hold this much, or one batch. */
-  private static final int FETCH_BYTES = 256 << 10;
+  /** A fetch takes this much of each partition, or one batch. */
+  private static final int PARTITION_FETCH_BYTES = 256 << 10;
+
+  private static final int FETCH_BYTES = 4 << 20;
 
   private static final int POSITION_WAIT_MILLIS = 500;
+
+  /** A consumer tells that it is throttled only by a metric, over two such windows. */
+  private static final int METRICS_MILLIS = 2000;
 
   private static final int SIZED_BY_THE_KERNEL = -1;
 
@@ -76,8 +81,8 @@ public record KafkaSettings(
     return ofProducer(properties);
   }
 
-  Producer<byte[], byte[]> alertProducer(int inUse, KnownEnds ends) {
-    return GuardedProducers.of(new ProducerConfig(alertProperties(inUse)), ends);
+  Producer<byte[], byte[]> alertProducer(int inUse, KnownEnds ends, Runnable onThrottled) {
+    return GuardedProducers.of(new ProducerConfig(alertProperties(inUse)), ends, onThrottled);
   }
 
   /** What the producer takes, unless the operator has changed that. */
@@ -132,11 +137,14 @@ public record KafkaSettings(
   private Consumer<byte[], byte[]> consumer(String isolation, int waitMillis) {
     return new KafkaConsumer<>(
         properties(
-            Map.of(),
+            Map.of(ConsumerConfig.METRICS_SAMPLE_WINDOW_MS_CONFIG, METRICS_MILLIS),
             Map.of(
                 ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG,
                 waitMillis,
                 ConsumerConfig.MAX_PARTITION_FETCH_BYTES_CONFIG,
+                Math.max(
+                    PARTITION_FETCH_BYTES, batchBytes(Math.max(1, topics.size() * partitions))),
+                ConsumerConfig.FETCH_MAX_BYTES_CONFIG,
                 FETCH_BYTES,
                 ConsumerConfig.MAX_POLL_RECORDS_CONFIG,
                 Integer.MAX_VALUE,

@@ -10,7 +10,8 @@ import java.util.stream.IntStream;
 
 /**
  * What a writer knows of each partition, from reading it and from acknowledgments. Any thread may
- * call {@link #next}, {@link #acknowledge} and {@link #hear}, and only the writer's the rest.
+ * call {@link #next}, {@link #acknowledge}, {@link #awaitsAnyBefore} and {@link #hear}, and only
+ * the writer's the rest.
  */
 final class KnownEnds {
   /**
@@ -54,6 +55,14 @@ final class KnownEnds {
     return ends == null
         ? List.of()
         : IntStream.range(0, ends.next().length()).mapToObj(ends.next()::get).toList();
+  }
+
+  /** Whether a record before one of these offsets has been sent, and is not yet acknowledged. */
+  boolean awaitsAnyBefore(String topic, List<Long> offsets) {
+    Ends ends = byTopic.get(topic);
+    return ends != null
+        && IntStream.range(0, ends.next().length())
+            .anyMatch(i -> Math.min(offsets.get(i), ends.unsent().get(i)) > ends.next().get(i));
   }
 
   /** Takes in the epochs of the brokers that lack nothing, not even what is on its way. */

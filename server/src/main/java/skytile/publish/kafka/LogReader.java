@@ -2,21 +2,23 @@ package skytile.publish.kafka;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
-import java.util.Optional;
+import java.util.function.BiPredicate;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.common.TopicPartition;
 import skytile.world.Unavailable;
 
-/** Reads one partition at a time, and waits only while the node leads and the brokers answer. */
+/** Reads partitions, and waits only while the node leads and the brokers answer. */
 final class LogReader implements AutoCloseable {
   private static final Duration CALL = Duration.ofMillis(KafkaSettings.CALL_MILLIS);
   private static final Duration POLL = Duration.ofMillis(20);
 
-  /** For one fetch of alerts, which may be a single record of many megabytes. */
-  private static final Duration ALERT_LIMIT = Duration.ofSeconds(30);
+  /** The records of a partition from one offset up to another. */
+  record Span(TopicPartition partition, long from, long end) {}
 
   private final Duration stall;
   private final Runnable requireLead;
@@ -32,10 +34,6 @@ final class LogReader implements AutoCloseable {
     this.stall = stall;
     this.consumer = consumer;
     this.requireLead = requireLead;
-  }
-
-  static LogReader ofAlerts(KafkaSettings settings, Runnable requireLead) {
-    return new LogReader(settings.alertConsumer(), ALERT_LIMIT, requireLead);
   }
 
   /** Goes on with another consumer, which is at no partition yet. */
@@ -64,6 +62,13 @@ final class LogReader implements AutoCloseable {
     return position() + consumer.currentLag(partition()).orElse(0);
   }
 
+  /** Whether a quota has emptied one of its fetches in the last few seconds. */
+  boolean isThrottled() {
+    return consumer.metrics().values().stream()
+        .filter(metric -> metric.metricName().name().equals("fetch-throttle-time-max"))
+        .anyMatch(metric -> (double) metric.metricValue() > 0);
+  }
+
   /** What has come already. */
   List<ConsumerRecord<byte[], byte[]>> poll() {
     return poll(Duration.ZERO);
@@ -77,49 +82,50 @@ final class LogReader implements AutoCloseable {
       if (!records.isEmpty()) {
         return records;
       }
-      requireLead.run();
-      if (System.nanoTime() - deadline > 0) {
-        throw new Unavailable("topic '" + partition().topic() + "' cannot be read to its end");
-      }
+      requirePatience(deadline, partition());
     }
     return List.of();
   }
 
-  /** The first alerts between two offsets, as one fetch gives them. None only if there is none. */
-  List<HeldAlert> alerts(TopicPartition partition, long from, long end) {
-    List<HeldAlert> alerts = new ArrayList<>();
-    seek(partition, from);
-    while (alerts.isEmpty() && position() < end) {
-      nextBefore(end).stream()
-          .filter(record -> record.offset() < end)
-          .forEach(record -> HeldAlert.of(record).ifPresent(alerts::add));
-    }
-    return alerts;
-  }
-
-  /** Of a record that has been read before. */
-  byte[] valueAt(TopicPartition partition, long offset) {
-    seek(partition, offset);
-    return nextBefore(offset + 1).getFirst().value();
-  }
-
-  /** It looks back ever further, since aborted records and transactions' markers may come last. */
-  Optional<HeldAlert> lastAlert(TopicPartition partition, long start, long end) {
-    HeldAlert last = null;
-    for (long from = end, back = 1; last == null && from > start; back *= 4) {
-      from = Math.max(start, end - back);
-      for (List<HeldAlert> some = alerts(partition, from, end);
-          !some.isEmpty();
-          some = alerts(partition, last.offset() + 1, end)) {
-        last = some.getLast();
+  /** Reads spans of different partitions together, each until it ends or has given enough. */
+  void readEach(
+      Collection<Span> spans, BiPredicate<Span, List<ConsumerRecord<byte[], byte[]>>> isEnough) {
+    List<Span> left = new ArrayList<>(spans);
+    left.removeIf(span -> span.from() >= span.end());
+    assign(left);
+    left.forEach(span -> consumer.seek(span.partition(), span.from()));
+    long deadline = System.nanoTime() + stall.toNanos();
+    while (!left.isEmpty()) {
+      ConsumerRecords<byte[], byte[]> records = consumer.poll(POLL);
+      if (left.removeIf(
+          span ->
+              isEnough.test(span, records.records(span.partition()))
+                  || consumer.position(span.partition(), CALL) >= span.end())) {
+        assign(left);
+      } else if (records.isEmpty()) {
+        requirePatience(deadline, left.getFirst().partition());
+        continue;
       }
+      deadline = System.nanoTime() + stall.toNanos();
     }
-    return Optional.ofNullable(last);
   }
 
   @Override
   public void close() {
     consumer.close(CloseOptions.timeout(Duration.ZERO));
+  }
+
+  private void assign(List<Span> spans) {
+    if (!spans.isEmpty()) {
+      consumer.assign(spans.stream().map(Span::partition).toList());
+    }
+  }
+
+  private void requirePatience(long deadline, TopicPartition awaited) {
+    requireLead.run();
+    if (System.nanoTime() - deadline > 0 && !isThrottled()) {
+      throw new Unavailable("topic '" + awaited.topic() + "' cannot be read to its end");
+    }
   }
 
   private TopicPartition partition() {

@@ -170,6 +170,10 @@ final class Positions implements AutoCloseable {
     requireKept();
   }
 
+  boolean isThrottled() {
+    return reader.isThrottled();
+  }
+
   /** From now on, another writer may store this topic without displacing this one. */
   void release(String topic) {
     written.remove(topic);

@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import skytile.cluster.FeatureLevel;
 import skytile.cluster.Peers;
@@ -77,7 +78,8 @@ public final class Publisher {
     Thread.ofPlatform().name("kafka-publisher").daemon().start(this::run);
     exchange.start();
     BrokerReach reach = new BrokerReach(settings, peers.duties());
-    Thread.ofVirtual().name("kafka-reach").start(() -> reach.judge(this::leads, this::isStopped));
+    BooleanSupplier mayBeCutOff = () -> isStopped() && !health.throttling.isRecent();
+    Thread.ofVirtual().name("kafka-reach").start(() -> reach.judge(this::leads, mayBeCutOff));
   }
 
   /** Waits briefly for a last checkpoint, so that a planned stop repeats no alert. */

@@ -64,6 +64,8 @@ final class PublisherHealth {
     }
   }
 
+  final Throttling throttling;
+
   private final Counter checkpointedAlerts =
       Counter.builder("skytile.kafka.alerts")
           .description("Alerts that checkpoints cover, in all topics")
@@ -92,6 +94,7 @@ final class PublisherHealth {
     this.topics = topics.stream().map(Topic::name).toList();
     this.leads = leads;
     this.nanoTime = nanoTime;
+    throttling = new Throttling(nanoTime);
     this.topics.forEach(topic -> setbacks.put(topic, STARTING));
     for (State state : State.values()) {
       Gauge.builder("skytile.kafka.state", () -> isIn(state) ? 1 : 0)
@@ -279,7 +282,9 @@ final class PublisherHealth {
                 STALL.toSeconds(),
                 awaitsAlerts
                     ? "the cluster is slow to give its alerts"
-                    : "the brokers do not answer"));
+                    : throttling.isRecent()
+                        ? "the publisher is over its quota on the brokers"
+                        : "the brokers do not answer"));
   }
 
   /** Names every cause, so that one does not hide another. */

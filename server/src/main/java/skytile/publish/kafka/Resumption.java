@@ -16,6 +16,7 @@ import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.TopicPartition;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import skytile.publish.kafka.LogReader.Span;
 import skytile.world.BadInput;
 
 /**
@@ -30,7 +31,7 @@ import skytile.world.BadInput;
 record Resumption(
     KafkaSettings settings,
     SurveyView survey,
-    LogReader reader,
+    AlertReader reader,
     Topic topic,
     TopicDescription described,
     List<Long> starts,
@@ -88,9 +89,47 @@ record Resumption(
     return past.inherited(position, last, kept(position), reached);
   }
 
-  /** One for each of the position's partitions. */
+  /** What it will read first, if this is the topic's last position. */
+  List<Span> firstReads(Optional<TopicPosition> last) {
+    List<Span> spans = new ArrayList<>();
+    Optional<TopicPosition> fitting = last.filter(it -> it.ends() != null && !isShortOf(it));
+    fitting.ifPresent(it -> spans.addAll(lastsAt(Objects.requireNonNull(it.ends()))));
+    if (fitting.map(this::hasTail).orElse(true)) {
+      spans.addAll(lastsAt(PartitionEnd.at(ends)));
+      fitting.ifPresent(it -> spans.addAll(restsFrom(Objects.requireNonNull(it.ends()))));
+    }
+    if (last.map(TopicPosition::filters).isEmpty()) {
+      spans.addAll(restsFrom(PartitionEnd.at(starts)));
+    }
+    return spans;
+  }
+
+  /** One for each of the position's partitions, with its first alerts read. */
   List<Tail> tails(TopicPosition position) {
-    return Tail.ofEach(reader, topic.name(), Objects.requireNonNull(position.ends()), starts, ends);
+    List<PartitionEnd> passed = Objects.requireNonNull(position.ends());
+    readAhead(restsFrom(passed));
+    List<Tail> tails = Tail.ofEach(reader, topic.name(), passed, starts, ends);
+    tails.forEach(Tail::fill);
+    return tails;
+  }
+
+  /** The record before each of these ends, if it is kept. */
+  private List<Span> lastsAt(List<PartitionEnd> at) {
+    return IntStream.range(0, at.size())
+        .filter(i -> at.get(i).offset() > starts.get(i))
+        .mapToObj(i -> new Span(partition(i), at.get(i).offset() - 1, at.get(i).offset()))
+        .toList();
+  }
+
+  private List<Span> restsFrom(List<PartitionEnd> at) {
+    return IntStream.range(0, at.size())
+        .mapToObj(
+            i -> new Span(partition(i), Math.max(at.get(i).offset(), starts.get(i)), ends.get(i)))
+        .toList();
+  }
+
+  private void readAhead(List<Span> spans) {
+    reader.readAhead(spans, Map.of(topic.name(), described));
   }
 
   /** A removed position still tells what no record can: the filters, and what expired. */
@@ -218,6 +257,9 @@ record Resumption(
   /** Where it is not known just what a topic had, what is sent again may not be all. */
   private TopicPosition afterLoss(TopicPosition earlier, TopicPosition last) {
     long exactFrom = last.filters() == null ? 0 : last.filters().exactFrom().nextWholeExposure();
+    if (topic.condition().isPresent()) {
+      exactFrom = Math.max(exactFrom, last.earlierThrough() + 1); // two releases may have chosen
+    }
     return pastExpired(earlier, last)
         .unsureBefore(earlier.completeThrough() + 1 < exactFrom ? exactFrom : 0);
   }
@@ -232,7 +274,11 @@ record Resumption(
 
   private boolean holds(TopicPosition position) {
     List<PartitionEnd> known = Objects.requireNonNull(position.ends());
-    return !isShortOf(position) && partitions(position).allMatch(i -> holds(i, known.get(i)));
+    if (isShortOf(position)) {
+      return false;
+    }
+    readAhead(lastsAt(known));
+    return partitions(position).allMatch(i -> holds(i, known.get(i)));
   }
 
   private boolean holds(int partition, PartitionEnd known) {

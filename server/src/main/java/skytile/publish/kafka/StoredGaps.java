@@ -14,7 +14,7 @@ import org.apache.kafka.common.TopicPartition;
  * @param ends and its next one
  */
 record StoredGaps(
-    SurveyView survey, LogReader reader, Topic topic, List<Long> starts, List<Long> ends) {
+    SurveyView survey, AlertReader reader, Topic topic, List<Long> starts, List<Long> ends) {
   /**
    * Release 4.0 takes for a gap what a later one's reading of the filter has left out. Its position
    * stands just before that alert, so a true gap is found again unless records have gone since.

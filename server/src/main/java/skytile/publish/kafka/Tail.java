@@ -72,7 +72,7 @@ final class Tail {
 
   /** One for each of the ends in a position. */
   static List<Tail> ofEach(
-      LogReader reader,
+      AlertReader reader,
       String topic,
       List<PartitionEnd> passed,
       List<Long> starts,
@@ -149,11 +149,16 @@ final class Tail {
     return null;
   }
 
-  private @Nullable HeldAlert peek() {
+  /** Reads its next alerts, unless it holds some. */
+  void fill() {
     if (ahead.isEmpty() && next < end) {
       ahead.addAll(source.from(next));
       next = ahead.isEmpty() ? end : ahead.getLast().offset() + 1;
     }
+  }
+
+  private @Nullable HeldAlert peek() {
+    fill();
     return ahead.peekFirst();
   }
 }

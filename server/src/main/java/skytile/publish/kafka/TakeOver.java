@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.TopicDescription;
 import skytile.world.BadInput;
 
@@ -26,7 +27,7 @@ record TakeOver(
     SurveyView survey,
     Positions stored,
     Topics topics,
-    LogReader reader,
+    AlertReader reader,
     Tenure tenure,
     Standby standby) {
 
@@ -74,20 +75,37 @@ record TakeOver(
 
     Map<String, TopicPosition> positions = new HashMap<>();
     Map<String, Claim> claims = new HashMap<>();
-    for (var topic : taken.entrySet()) {
-      String name = topic.getKey();
-      Claim claim = claim(Objects.requireNonNull(held.get(name)), topic.getValue(), copies);
-      positions.put(name, claim.position());
-      claims.put(name, claim);
+    try {
+      readAhead(described, held, taken);
+      for (var topic : taken.entrySet()) {
+        String name = topic.getKey();
+        Claim claim = claim(Objects.requireNonNull(held.get(name)), topic.getValue(), copies);
+        positions.put(name, claim.position());
+        claims.put(name, claim);
+      }
+    } finally {
+      reader.forget();
     }
     stored.write(positions);
     tenure.noteStored(positions);
     positions.values().forEach(survey::keepCopy);
-    for (String name : positions.keySet()) {
-      topics.syncIfMadeEarlier(name);
-    }
-    topics.syncIfMadeEarlier(Positions.TOPIC);
+    topics.syncIfMadeEarlier(
+        Stream.concat(positions.keySet().stream(), Stream.of(Positions.TOPIC)).toList());
     return claims;
+  }
+
+  private void readAhead(
+      Map<String, TopicDescription> described,
+      Map<String, Held> held,
+      Map<String, List<TopicPosition>> taken) {
+    List<LogReader.Span> spans = new ArrayList<>();
+    taken.forEach(
+        (name, positions) -> {
+          Resumption topic = Objects.requireNonNull(held.get(name)).resumption();
+          reader.shareAmong(settings.topics().size() * topic.ends().size());
+          spans.addAll(topic.firstReads(positions.stream().findFirst()));
+        });
+    reader.readAhead(spans, described);
   }
 
   private Claim claim(Held held, List<TopicPosition> positions, Map<String, TopicPosition> copies)

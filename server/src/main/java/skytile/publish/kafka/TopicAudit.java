@@ -69,7 +69,7 @@ final class TopicAudit implements AutoCloseable {
   private void run() {
     while (!isClosed && !isOver()) {
       try (Topics topics = new Topics(settings);
-          LogReader reader = LogReader.ofAlerts(settings, () -> {})) {
+          AlertReader reader = new AlertReader(settings, () -> {})) {
         compare(tails(topics, reader));
       } catch (ExecutionException | InterruptedException | RuntimeException failure) {
         if (!isClosed) {
@@ -80,11 +80,12 @@ final class TopicAudit implements AutoCloseable {
     }
   }
 
-  private List<Tail> tails(Topics topics, LogReader reader)
+  private List<Tail> tails(Topics topics, AlertReader reader)
       throws ExecutionException, InterruptedException {
     TopicDescription described =
         Objects.requireNonNull(topics.describe(List.of(topic)).get(topic)).get();
     List<Long> starts = Objects.requireNonNull(topics.starts(List.of(described)).get(topic));
+    reader.shareAmong(starts.size());
     return Tail.ofEach(reader, topic, PartitionEnd.at(rest.offsets()), starts, ends);
   }
 

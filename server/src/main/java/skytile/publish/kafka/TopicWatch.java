@@ -42,13 +42,15 @@ final class TopicWatch implements AutoCloseable {
 
   private final Topics topics;
   private final KnownEnds ends;
+  private final Throttling throttling;
   private final CompletableFuture<RuntimeException> verdict = new CompletableFuture<>();
   private final List<Thread> threads = new ArrayList<>();
   private volatile Map<String, String> ids = Map.of();
 
-  TopicWatch(Topics topics, KnownEnds ends) {
+  TopicWatch(Topics topics, KnownEnds ends, Throttling throttling) {
     this.topics = topics;
     this.ends = ends;
+    this.throttling = throttling;
   }
 
   /** Watches just these topics and that of the positions, given each one's id by its name. */
@@ -140,6 +142,7 @@ final class TopicWatch implements AutoCloseable {
     topics.requireServed(described, 1); // if all must wait, the same producer repeats nothing
     Map<String, List<Long>> before = new HashMap<>();
     described.forEach(topic -> before.put(topic.name(), ends.next(topic.name())));
+    List<String> unanswered = new ArrayList<>();
     for (var told : topics.ends(described).entrySet()) {
       String name = told.getKey();
       List<Long> known = Objects.requireNonNull(before.get(name));
@@ -148,13 +151,34 @@ final class TopicWatch implements AutoCloseable {
         throw InDoubt.isShort(name);
       }
       ends.hear(name, now);
+      if (known.equals(ends.next(name)) && ends.awaitsAnyBefore(name, ToldEnd.offsets(now))) {
+        unanswered.add(name);
+      }
     }
+    requireAwaitedKept(described.stream().filter(it -> unanswered.contains(it.name())).toList());
+  }
+
+  /** The {@link GapGuard} would never let a batch go again that has landed and expired. */
+  private void requireAwaitedKept(List<TopicDescription> described)
+      throws ExecutionException, InterruptedException {
+    for (var starts : topics.starts(described).entrySet()) {
+      if (ends.awaitsAnyBefore(starts.getKey(), starts.getValue())) {
+        throw InDoubt.hasMoved(starts.getKey());
+      }
+    }
+  }
+
+  private void rest() throws InterruptedException {
+    long latest = System.nanoTime() + Throttling.REST.toNanos();
+    do {
+      Thread.sleep(PERIOD);
+    } while (throttling.isRecent() && System.nanoTime() - latest < 0);
   }
 
   private void repeat(Look look) {
     while (!verdict.isDone()) {
       try {
-        Thread.sleep(PERIOD);
+        rest();
         look.take();
       } catch (ExecutionException _) {
         // A question that fails says nothing of a topic.

@@ -47,6 +47,9 @@ final class TopicWriter implements AutoCloseable {
   /** In a backlog one stored digest covers this many ids, so that small exposures share a write. */
   private static final int DIGEST_SPAN = 64;
 
+  /** Each leaves out a topic that was refused. After that most may be, so each is taken alone. */
+  private static final int JOINT_TRIES = 4;
+
   private final SurveyView survey;
   private final PublisherHealth health;
   private final BrokerTime time;
@@ -55,7 +58,7 @@ final class TopicWriter implements AutoCloseable {
   private final KnownEnds ends = new KnownEnds();
   private final TopicWatch watch;
   private final Tenure tenure;
-  private final LogReader reader;
+  private final AlertReader reader;
   private final Standby standby;
   private final TopicAudits audits;
   private final EarlierChoices earlierChoices;
@@ -107,15 +110,15 @@ final class TopicWriter implements AutoCloseable {
     this.tenure = tenure;
     standby = new Standby(survey, tenure.rivals, ends);
     time = new BrokerTime(ownClock);
-    stored = new Positions(settings, time, this::requireLeadAndTopics, standby::hear);
+    stored = new Positions(settings, time, this::whileWaiting, standby::hear);
     try {
       topics = new Topics(settings);
     } catch (RuntimeException badProperty) {
       stored.close();
       throw badProperty;
     }
-    reader = LogReader.ofAlerts(settings, this::requireLeadAndTopics);
-    watch = new TopicWatch(topics, ends);
+    reader = new AlertReader(settings, this::whileWaiting);
+    watch = new TopicWatch(topics, ends, health.throttling);
     audits = new TopicAudits(survey, ends);
     earlierChoices = new EarlierChoices(survey);
   }
@@ -127,7 +130,7 @@ final class TopicWriter implements AutoCloseable {
     topics.nowMillis().ifPresent(time::set);
     settings = stored.read();
     topics.reconnect(settings);
-    reader.reconnect(settings.alertConsumer());
+    reader.reconnect(settings);
     List<String> names = settings.topics().stream().map(Topic::name).toList();
     survey.askForCopies().get();
     List<Exception> refusals = takeEach(names);
@@ -312,30 +315,57 @@ final class TopicWriter implements AutoCloseable {
   /** Takes these topics, together if it can, and returns why any are set aside. */
   private List<Exception> takeEach(List<String> names)
       throws ExecutionException, InterruptedException {
+    List<String> together = new ArrayList<>(names);
+    List<String> alone = new ArrayList<>(names);
+    for (int tries = 0; tries < JOINT_TRIES && together.size() > 1; tries++) {
+      Optional<Exception> refusal = tryToTake(together);
+      if (refusal.isEmpty()) {
+        alone.removeAll(together);
+      }
+      Optional<String> culprit = refusal.flatMap(TopicWriter::topicOf);
+      if (culprit.isEmpty()) {
+        break;
+      }
+      together.remove(culprit.get());
+    }
+    List<Exception> refusals = new ArrayList<>();
+    for (String name : alone) {
+      tryToTake(List.of(name))
+          .ifPresent(
+              refusal -> {
+                if (PublisherHealth.halts(refusal)) {
+                  tenure.noteRefused(name, refusal);
+                }
+                health.failed(List.of(name), refusal);
+                refusals.add(refusal);
+              });
+    }
+    return refusals;
+  }
+
+  /** Takes all of these, or sets all aside and returns why. */
+  private Optional<Exception> tryToTake(List<String> names)
+      throws ExecutionException, InterruptedException {
     try {
       take(names);
-      return List.of();
+      return Optional.empty();
     } catch (ExecutionException | RuntimeException failure) {
       watch.check(); // which may have thrown it, of another topic
-      boolean halts = PublisherHealth.halts(failure);
       if (failure instanceof OwnHistory.Foreign
-          || !(halts || failure instanceof InDoubt.OfOneTopic)) {
+          || !(PublisherHealth.halts(failure) || failure instanceof InDoubt.OfOneTopic)) {
         throw failure;
       }
       names.forEach(this::setAside);
-      if (names.size() == 1) {
-        if (halts) {
-          tenure.noteRefused(names.getFirst(), failure);
-        }
-        health.failed(names, failure);
-        return List.of(failure);
-      }
+      return Optional.of(failure);
     }
-    List<Exception> refusals = new ArrayList<>();
-    for (String name : names) {
-      refusals.addAll(takeEach(List.of(name)));
-    }
-    return refusals;
+  }
+
+  private static Optional<String> topicOf(Exception refusal) {
+    return switch (refusal) {
+      case TopicRefused one -> Optional.of(one.topic);
+      case InDoubt.OfOneTopic one -> Optional.of(one.topic);
+      default -> Optional.empty();
+    };
   }
 
   private void take(List<String> names) throws ExecutionException, InterruptedException {
@@ -492,9 +522,9 @@ final class TopicWriter implements AutoCloseable {
     sizedPartitions = Math.max(sizedPartitions, partitions());
     producer =
         new AlertProducer(
-            settings.alertProducer(sizedPartitions, ends),
+            settings.alertProducer(sizedPartitions, ends, health.throttling::note),
             ends,
-            this::requireLeadAndTopics,
+            this::whileWaiting,
             health::advanced);
     watch.check();
   }
@@ -503,7 +533,10 @@ final class TopicWriter implements AutoCloseable {
     return Objects.requireNonNull(producer, "the writer has not begun");
   }
 
-  private void requireLeadAndTopics() {
+  private void whileWaiting() {
+    if (stored.isThrottled() || reader.isThrottled()) {
+      health.throttling.note();
+    }
     survey.requireLead();
     watch.check();
   }
@@ -528,7 +561,7 @@ final class TopicWriter implements AutoCloseable {
           survey
               .digestAsOf(asOf)
               .orElseThrow(() -> new Unavailable("exposure " + asOf + " is no longer decided"));
-      watch.confirm(this::requireLeadAndTopics);
+      watch.confirm(this::whileWaiting);
     } catch (ExecutionException unanswered) {
       checkpoint(); // a read fails at a mere change of leader, which must repeat nothing
       throw unanswered;

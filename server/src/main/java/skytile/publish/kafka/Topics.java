@@ -167,17 +167,26 @@ final class Topics implements AutoCloseable {
 
   /** Whether it looks as brokers make a topic that a producer asks for, which none can forbid. */
   boolean isBare(TopicDescription topic) throws ExecutionException, InterruptedException {
-    return isUnreplicated(topic) && !isEmbedded(brokers()) && ownSettings(topic.name()).isEmpty();
+    return isUnreplicated(topic)
+        && !isEmbedded(brokers())
+        && ownSettings(config(topic.name())).isEmpty();
   }
 
   /**
-   * Makes a topic sync its writes if it has the settings that an earlier release gave it, which
+   * Makes each topic sync its writes if it has the settings that an earlier release gave it, which
    * lacked that one. Those releases did not ask for the permission, so it is not required.
    */
-  void syncIfMadeEarlier(String name) throws InterruptedException {
+  void syncIfMadeEarlier(List<String> names) throws InterruptedException {
+    for (var told : configs(names).entrySet()) {
+      syncIfMadeEarlier(told.getKey().name(), told.getValue());
+    }
+  }
+
+  private void syncIfMadeEarlier(String name, KafkaFuture<Config> config)
+      throws InterruptedException {
     String key = TopicConfig.FLUSH_MESSAGES_INTERVAL_CONFIG;
     try {
-      Map<String, String> own = ownSettings(name);
+      Map<String, String> own = ownSettings(config.get());
       Map<String, String> earlier = new HashMap<>(draft(name, 1).configs());
       earlier.keySet().removeAll(List.of(key, TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG));
       if (!own.containsKey(key) && own.entrySet().containsAll(earlier.entrySet())) {
@@ -196,9 +205,8 @@ final class Topics implements AutoCloseable {
   }
 
   /** Those that do not come from the brokers' defaults. */
-  private Map<String, String> ownSettings(String name)
-      throws ExecutionException, InterruptedException {
-    return config(name).entries().stream()
+  private static Map<String, String> ownSettings(Config config) {
+    return config.entries().stream()
         .filter(each -> each.source() == ConfigEntry.ConfigSource.DYNAMIC_TOPIC_CONFIG)
         .collect(Collectors.toMap(ConfigEntry::name, each -> String.valueOf(each.value())));
   }

@@ -1,0 +1,103 @@
+package skytile.publish.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import skytile.exposure.Ids;
+
+/** Each fetch of a take-over is a round trip that new alerts wait for. */
+@Timeout(120)
+class FarBrokersTest extends SmallSurvey {
+  private static final int TOPICS = 16;
+  private static final int PARTITIONS = 2;
+
+  enum Predecessor {
+    STOPPED,
+    KILLED,
+    OF_RELEASE_4,
+    WITH_A_REFUSED_TOPIC
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aTakeOverNeedsFewerFetchesThanItHasTopics(Predecessor last) throws Exception {
+    List<Topic> topics =
+        IntStream.range(0, TOPICS).mapToObj(i -> Topic.unfiltered(last + "-" + i)).toList();
+    var settings = new KafkaSettings(CLUSTER, broker.address(), Map.of(), topics, PARTITIONS, 1);
+    try (TestWriter first = new TestWriter(settings).begin();
+        var unchecked = settings.positionProducer()) {
+      first.lastDecided = 2;
+      publish(first, topics, 1);
+      for (Topic topic : topics) {
+        if (last == Predecessor.KILLED) {
+          for (var alert : alerts(topic, 2)) {
+            unchecked.send(new ProducerRecord<>(topic.name(), alert.key(), alert.value())).get();
+          }
+        } else if (last == Predecessor.OF_RELEASE_4) {
+          storeAsRelease4(topic.name(), first.writer.position(topic.name()));
+        }
+      }
+    }
+    List<Topic> sound = topics.subList(1, TOPICS);
+    if (last == Predecessor.WITH_A_REFUSED_TOPIC) {
+      TopicConfigs.setPolicy(admin, topics.getFirst().name(), "compact");
+    }
+
+    int before = broker.fetchesOfAlerts();
+    try (TestWriter next = new TestWriter(settings).begin()) {
+      publish(next, sound, 2);
+      assertThat(sound)
+          .flatMap(topic -> next.writer.position(topic.name()).ends())
+          .allMatch(end -> end.offset() == 2);
+    }
+    assertThat(broker.fetchesOfAlerts() - before).isBetween(1, sound.size() - 1);
+  }
+
+  @Test
+  void whatIsReadForManyPartitionsFitsInOneBudget() throws Exception {
+    try (TestWriter writer = begin("many")) {
+      writer.streamThrough(2);
+    }
+    TopicPartition partition = new TopicPartition("many", 0);
+    try (AlertReader reader = new AlertReader(settings("many"), () -> {})) {
+      reader.shareAmong(AlertReader.MAX_HELD / 2);
+      assertThat(reader.alerts(partition, 3, 8)).map(HeldAlert::objectId).containsExactly(13L, 20L);
+    }
+  }
+
+  private static void publish(TestWriter by, List<Topic> topics, long exposureId) throws Exception {
+    for (Topic topic : topics) {
+      for (var alert : alerts(topic, exposureId)) {
+        by.writer.add(alert);
+      }
+      by.writer.add(new TopicSubscriber.Completed(topic.name(), exposureId));
+    }
+    by.checkpoint();
+  }
+
+  /** One for each partition. */
+  private static List<TopicSubscriber.Alert> alerts(Topic topic, long exposureId) {
+    Set<Integer> used = new HashSet<>();
+    return LongStream.iterate(1, id -> id + 1)
+        .filter(id -> used.add(AlertProducer.partitionOf(id, PARTITIONS)))
+        .limit(PARTITIONS)
+        .mapToObj(
+            id -> {
+              long alertId = Ids.alertId(exposureId, (int) id);
+              byte[] value = TestWriter.value(id, alertId, TestWriter.SMALL);
+              return new TopicSubscriber.Alert(topic.name(), alertId, TestWriter.key(id), value);
+            })
+        .toList();
+  }
+}
