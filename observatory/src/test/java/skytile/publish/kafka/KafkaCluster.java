@@ -51,7 +51,7 @@ record KafkaCluster(TestCluster cluster, Client client, Map<String, Object> acce
 
   /** The positions that a node or a mirror has on its disk. */
   static Collection<TopicPosition> copiesIn(Path folder) {
-    return new PositionCopies(new FolderDisk(folder)).byTopicId().values();
+    return new PositionCopies(new FolderDisk(folder)).byTopic().values();
   }
 
   void save(Upload upload) throws InterruptedException {

@@ -50,7 +50,7 @@ class PastTest extends SmallSurvey {
       writer.streamThrough(1);
     }
     broker.snapshot(snapshot);
-    Map<String, TopicPosition> copies = new HashMap<>();
+    Map<PositionCopies.Key, TopicPosition> copies = new HashMap<>();
     for (String least : List.of("2", "1", "2")) {
       try (TestWriter writer = begin("restored: snr >= " + least)) {
         writer.streamThrough(writer.position().completeThrough() + 1);

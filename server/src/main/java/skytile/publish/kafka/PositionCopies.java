@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skytile.wire.Envelope;
@@ -33,8 +35,19 @@ public final class PositionCopies {
   /** As the file and the messages hold them: each is the JSON that the brokers have. */
   public record KafkaPositions(List<String> positions) {}
 
+  /** A name may have been a deleted topic's, and some brokers give every topic the same id. */
+  record Key(@Nullable String topicName, String topicId) {
+    static Key of(TopicPosition position) {
+      return new Key(position.topicName(), position.topicId());
+    }
+
+    static Key of(TopicDescription topic) {
+      return new Key(topic.name(), Topics.idOf(topic));
+    }
+  }
+
   private final Disk folder;
-  private final SequencedMap<String, TopicPosition> byTopicId = new LinkedHashMap<>();
+  private final SequencedMap<Key, TopicPosition> byTopic = new LinkedHashMap<>();
   private final Object file = new Object();
 
   /** What the file holds, once it has been read. */
@@ -46,9 +59,9 @@ public final class PositionCopies {
 
   /** Takes a position that this node has just stored on the brokers. */
   synchronized void keep(TopicPosition position) {
-    byTopicId.putLast(position.topicId(), position);
-    if (byTopicId.size() > MAX_TOPICS) {
-      byTopicId.pollFirstEntry();
+    byTopic.putLast(Key.of(position), position);
+    if (byTopic.size() > MAX_TOPICS) {
+      byTopic.pollFirstEntry();
     }
   }
 
@@ -58,24 +71,24 @@ public final class PositionCopies {
   }
 
   synchronized void hear(TopicPosition theirs) {
-    TopicPosition own = byTopicId.get(theirs.topicId());
+    TopicPosition own = byTopic.get(Key.of(theirs));
     if (own == null || PROGRESS.compare(theirs, own) >= 0) {
       keep(theirs);
     }
   }
 
   /** Throws if the file cannot be read. */
-  Map<String, TopicPosition> byTopicId() {
+  Map<Key, TopicPosition> byTopic() {
     load();
     synchronized (this) {
-      return Map.copyOf(byTopicId);
+      return Map.copyOf(byTopic);
     }
   }
 
   /** It does not wait for the file. */
   synchronized KafkaPositions told() {
     return new KafkaPositions(
-        byTopicId.values().stream().map(it -> Positions.JSON.valueToTree(it).toString()).toList());
+        byTopic.values().stream().map(it -> Positions.JSON.valueToTree(it).toString()).toList());
   }
 
   /** Writes the file if anything has changed. Blocks, and throws if the disk fails. */

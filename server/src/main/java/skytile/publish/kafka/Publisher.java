@@ -285,8 +285,8 @@ public final class Publisher {
     }
 
     @Override
-    public Map<String, TopicPosition> copies() {
-      return copies.byTopicId();
+    public Map<PositionCopies.Key, TopicPosition> copies() {
+      return copies.byTopic();
     }
 
     @Override

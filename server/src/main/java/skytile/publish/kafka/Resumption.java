@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skytile.publish.kafka.LogReader.Span;
@@ -40,6 +41,11 @@ record Resumption(
 
   boolean isEmpty() {
     return ends.stream().allMatch(end -> end == 0);
+  }
+
+  /** Where topics have no ids, one that was made anew looks like one that has lost all. */
+  boolean mayBeNew() {
+    return described.topicId().equals(Uuid.ZERO_UUID) && isEmpty();
   }
 
   boolean isShortOf(TopicPosition position) {

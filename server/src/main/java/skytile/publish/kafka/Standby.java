@@ -105,7 +105,7 @@ final class Standby {
     if (reached != null) {
       new OwnHistory(survey).requireSame(topic, reached);
       compared.put(topic, reached);
-      survey.offerCopy(reached);
+      survey.offerCopy(reached.named(topic));
     }
   }
 }

@@ -38,8 +38,8 @@ interface SurveyView {
   /** Asks the other nodes for their copies. It completes once they have answered or are late. */
   CompletableFuture<?> askForCopies();
 
-  /** The furthest copies that this node has heard of, by Kafka's id of their topics. */
-  Map<String, TopicPosition> copies();
+  /** The furthest copies that this node has heard of. */
+  Map<PositionCopies.Key, TopicPosition> copies();
 
   /** Whether a node of release 4.0 or earlier may still have a part in running filters. */
   boolean hasEarlierNodes();

@@ -48,7 +48,7 @@ record TakeOver(
     stored.follow();
     // After the reading, so that a claim of a leader that is deposed from here on does not count.
     survey.confirmLead();
-    Map<String, TopicPosition> copies = copies(described.keySet());
+    Map<PositionCopies.Key, TopicPosition> copies = copies(described.keySet());
     Map<String, List<TopicPosition>> found = new HashMap<>();
     for (TopicDescription topic : described.values()) {
       found.put(topic.name(), positionsOf(topic, copies));
@@ -108,14 +108,26 @@ record TakeOver(
     reader.readAhead(spans, described);
   }
 
-  private Claim claim(Held held, List<TopicPosition> positions, Map<String, TopicPosition> copies)
+  private Claim claim(
+      Held held, List<TopicPosition> positions, Map<PositionCopies.Key, TopicPosition> copies)
       throws ExecutionException, InterruptedException {
     Resumption topic = held.resumption();
-    Optional<TopicPosition> copy = Optional.ofNullable(copies.get(Topics.idOf(topic.described())));
-    TopicPosition position =
-        tenure.sign(topic.from(positions, stored.latest(topic.topic().name()), copy));
+    Optional<TopicPosition> copy =
+        Optional.ofNullable(copies.get(PositionCopies.Key.of(topic.described())));
+    String name = topic.topic().name();
+    TopicPosition position;
+    try {
+      position = topic.from(positions, stored.latest(name), copy);
+    } catch (TopicRefused refusal) {
+      if (!topic.mayBeNew()) {
+        throw refusal;
+      }
+      position = topic.from(List.of(), Optional.empty(), Optional.empty());
+    }
+    position = tenure.sign(position.named(name));
     List<ToldEnd> ends = new ArrayList<>(held.ends());
-    List<Integer> whole = positions.isEmpty() ? null : positions.getFirst().epochs();
+    List<Integer> whole =
+        positions.isEmpty() || topic.mayBeNew() ? null : positions.getFirst().epochs();
     for (int i = 0; whole != null && i < whole.size(); i++) {
       ends.set(i, new ToldEnd(ends.get(i).offset(), Math.max(ends.get(i).epoch(), whole.get(i))));
     }
@@ -125,7 +137,7 @@ record TakeOver(
   }
 
   /** A file that cannot be read holds up only topics that have no other position. */
-  private Map<String, TopicPosition> copies(Set<String> names) {
+  private Map<PositionCopies.Key, TopicPosition> copies(Set<String> names) {
     try {
       return survey.copies();
     } catch (UncheckedIOException failure) {
@@ -169,14 +181,15 @@ record TakeOver(
   }
 
   /** The newest first, and none of a deleted topic of the same name. */
-  private List<TopicPosition> positionsOf(TopicDescription topic, Map<String, TopicPosition> copies)
+  private List<TopicPosition> positionsOf(
+      TopicDescription topic, Map<PositionCopies.Key, TopicPosition> copies)
       throws ExecutionException, InterruptedException {
     String name = topic.name();
     String topicId = Topics.idOf(topic);
     List<TopicPosition> all =
         stored.hasRecordOf(name)
             ? stored.newestFirst(name)
-            : Optional.ofNullable(copies.get(topicId))
+            : Optional.ofNullable(copies.get(PositionCopies.Key.of(topic)))
                 .or(() -> tenure.lastStored(name))
                 .map(copy -> copy.withEpochs(null)) // the brokers may have gone back in time
                 .stream()
@@ -207,7 +220,9 @@ record TakeOver(
     String name = topic.topic().name();
     TopicPosition last = positions.getFirst();
     if (topic.isShortOf(last)) {
-      requireNoOldEnd(name, last, held.ends());
+      if (!topic.mayBeNew()) {
+        requireNoOldEnd(name, last, held.ends());
+      }
       tenure.requireLongShort(name); // and then whoever comes first mends it
     } else if (tenure.isRivals(name, last) && !last.isUnproved()) {
       Optional<TopicPosition> ours =

@@ -38,6 +38,7 @@ import skytile.publish.stream.Selection;
  * @param furthest where it had come before a loss took it back; or null
  * @param gapPartition that has the gap which lies just past it; or null
  * @param completeFrom before this exposure the topic had not begun, or may lack alerts unseen
+ * @param topicName by which the nodes keep their copies; or null in an earlier release's
  */
 record TopicPosition(
     UUID cluster,
@@ -60,7 +61,8 @@ record TopicPosition(
     long inheritedThrough,
     @Nullable Place furthest,
     @Nullable Integer gapPartition,
-    long completeFrom) {
+    long completeFrom,
+    @Nullable String topicName) {
   TopicPosition {
     Objects.requireNonNull(cluster);
     Objects.requireNonNull(topicId);
@@ -89,7 +91,8 @@ record TopicPosition(
         0,
         null,
         null,
-        0);
+        0,
+        null);
   }
 
   TopicPosition completed(long exposureId) {
@@ -203,6 +206,12 @@ record TopicPosition(
     return next.position();
   }
 
+  TopicPosition named(String topic) {
+    Draft next = new Draft();
+    next.topicName = topic;
+    return next.position();
+  }
+
   TopicPosition held() {
     Draft next = new Draft();
     next.isHeld = true;
@@ -250,6 +259,7 @@ record TopicPosition(
     @Nullable Place furthest = furthest();
     @Nullable Integer gapPartition = gapPartition();
     long completeFrom = completeFrom();
+    @Nullable String topicName = topicName();
 
     TopicPosition position() {
       return new TopicPosition(
@@ -273,7 +283,8 @@ record TopicPosition(
           inheritedThrough,
           furthest,
           gapPartition,
-          completeFrom);
+          completeFrom,
+          topicName);
     }
   }
 

@@ -57,7 +57,7 @@ final class TestWriter implements SurveyView, AutoCloseable {
   CompletableFuture<?> othersCopies = CompletableFuture.completedFuture(null);
 
   /** Its cluster's, which a test may share among writers. */
-  Map<String, TopicPosition> copies = new HashMap<>();
+  Map<PositionCopies.Key, TopicPosition> copies = new HashMap<>();
 
   private final KafkaSettings settings;
   private final Tenure tenure;
@@ -287,11 +287,11 @@ final class TestWriter implements SurveyView, AutoCloseable {
 
   @Override
   public void keepCopy(TopicPosition position) {
-    copies.put(position.topicId(), position);
+    copies.put(PositionCopies.Key.of(position), position);
   }
 
   @Override
-  public Map<String, TopicPosition> copies() {
+  public Map<PositionCopies.Key, TopicPosition> copies() {
     return Map.copyOf(copies);
   }
 
@@ -300,7 +300,7 @@ final class TestWriter implements SurveyView, AutoCloseable {
     PositionCopies kept = new PositionCopies(new SimulatedDisk(0));
     copies.values().forEach(kept::keep);
     kept.hear(position);
-    copies.putAll(kept.byTopicId());
+    copies.putAll(kept.byTopic());
   }
 
   @Override
