@@ -14,7 +14,7 @@
 | in rounds | nothing is published, and 148 are current | not watched |
 | in rounds, watched for longer | it has just published 227 more exposures | about 300 s |
 
-**What stays.** The finder's script wants it ready within 100 s, and on those cores it still fails. The last row is from a copy that waits 330 s. A node rests seven times as long as it works on public copies while exposures flow, and that is most of what is left:
+**A second cause.** The finder's script wants it ready within 100 s, and still failed. The last row is from a copy that waits 330 s. A node rested seven times as long as it worked on public copies while exposures flowed, to [protect live alerts](../mirror-intake-and-first-copy.md). That counted on a pause, which never came.
 
 | rest after a page; one run each, on four busy cores | ready after |
 | --- | --- |
@@ -22,8 +22,20 @@
 | as long | 66 s |
 | none | 33 s, at the end of its warm-up |
 
-The rest stays, since it [protects live alerts](../mirror-intake-and-first-copy.md) from copies that need no token. To try next: rest for a page's processor time, and not for its time in queues. No test shows this, since the simulation has neither the rests nor busy cores.
+**Its fix.** Rests are paid from a credit of up to 5 s, which pages earn between exposures (`CopyRests`). So at a telescope's pace nothing changes. Without credit, a copy still gets one page at a time, but rests only while alerts are over 10 s late, or no leader says whether they are.
 
-**Cost.** A shard whose copy fails waits for the end of the round.
+| the finder's script, on three cores | ready after |
+| --- | --- |
+| before | over 104 s, when 5 of 256 shards were current |
+| now | 59 and 60 s |
+| its control, which needs no copy | 51 s |
 
-**Test.** `MirrorSimulationTest.noShardIsCopiedAgainWhileOthersAwaitTheirFirstCopy`.
+Three subscribers on top of that overload those cores. They waited up to 25 s while the mirror caught up, and 18 s in the control, whose run is shorter.
+
+**Options that lost.** Resting only when alerts are late would slow every exposure of an ordinary night. A flag by which a mirror says that it is serving nothing could be sent by anyone.
+
+**Cost.** A shard whose copy fails waits for the end of the round. While exposures leave no pause, public copies may take about a core for each node that they ask.
+
+**Not explained.** A fault run on shared cores, which also killed and paused its mirror, once had that mirror's stream 96 s late. The mirror's log was not kept. In a run of 50 faults on three nodes with this fix, its worst wait was 23 s.
+
+**Tests.** `MirrorSimulationTest.noShardIsCopiedAgainWhileOthersAwaitTheirFirstCopy`, and `CopyTurnsTest.exposuresThatLeaveNoPauseHoldACopyBackOnlyWhileAlertsMayBeLate`, which counts pages and reads no clock.

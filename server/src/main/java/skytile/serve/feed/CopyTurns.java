@@ -11,8 +11,8 @@ import skytile.save.access.LedgerClient;
 
 /**
  * Paces the pages of all public copies together. Between exposures they may take half the cores.
- * While an exposure is on its way to subscribers they get one page at a time, and then rest several
- * times as long as that took.
+ * While an exposure is on its way to subscribers they get one page at a time, and then {@linkplain
+ * CopyRests rest}.
  */
 final class CopyTurns {
   /** Fewer than the threads of queries, so that a look-up finds one free. */
@@ -21,19 +21,10 @@ final class CopyTurns {
   /** Subscribers take a decided exposure within this time, unless their own links are the limit. */
   private static final Duration DELIVERY = Duration.ofSeconds(2);
 
-  /** Copies never stop altogether, or a long backlog would starve them. */
-  private static final int RESTS = 7;
-
-  /**
-   * So much of a page's time earns no rest. A short absence costs a mirror two small pages of each
-   * shard, which pass from thread to thread for longer than they compute.
-   */
-  private static final Duration SMALL_PAGE = Duration.ofMillis(10);
-
   private static final Duration WAIT_FOR_TURN = Duration.ofSeconds(20);
-  private static final Duration LONGEST_REST = Duration.ofSeconds(1);
 
   private final BooleanSupplier isLive;
+  private final CopyRests rests;
   private final Limiter pages;
   private final Limiter besideLive = new Limiter("pages of public copies beside an exposure", 1);
 
@@ -42,10 +33,12 @@ final class CopyTurns {
         Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_PAGES),
         () ->
             ledger.lastWatermarks().backlog() > 0
-                || ledger.arrivals().firstWithin(DELIVERY).isPresent());
+                || ledger.arrivals().firstWithin(DELIVERY).isPresent(),
+        new CopyRests(ledger::ownStatus));
   }
 
-  CopyTurns(int pagesAtOnce, BooleanSupplier isLive) {
+  CopyTurns(int pagesAtOnce, BooleanSupplier isLive, CopyRests rests) {
+    this.rests = rests;
     this.isLive = isLive;
     pages = new Limiter("pages of public copies at once", pagesAtOnce);
   }
@@ -53,12 +46,15 @@ final class CopyTurns {
   /** Blocks until it is the client's turn, and reads the page. */
   <T> T read(Holder client, Supplier<T> page) {
     try (var _ = pages.await(client, 1, 0, WAIT_FOR_TURN)) {
-      return isLive.getAsBoolean() ? readAndRest(client, page) : page.get();
+      return isLive.getAsBoolean() ? readAndRest(client, page) : readFreely(page);
     }
   }
 
-  static long restNanosAfter(long pageNanos) {
-    return Math.clamp(RESTS * (pageNanos - SMALL_PAGE.toNanos()), 0, LONGEST_REST.toNanos());
+  private <T> T readFreely(Supplier<T> page) {
+    long startNanos = System.nanoTime();
+    T read = page.get();
+    rests.earn(System.nanoTime() - startNanos);
+    return read;
   }
 
   private <T> T readAndRest(Holder client, Supplier<T> page) {
@@ -67,8 +63,13 @@ final class CopyTurns {
     try {
       return page.get();
     } finally {
-      long restNanos = restNanosAfter(System.nanoTime() - startNanos);
-      CompletableFuture.delayedExecutor(restNanos, TimeUnit.NANOSECONDS).execute(turn::close);
+      var _ =
+          rests
+              .nanosAfter(System.nanoTime() - startNanos)
+              .thenAccept(
+                  rest ->
+                      CompletableFuture.delayedExecutor(rest, TimeUnit.NANOSECONDS)
+                          .execute(turn::close));
     }
   }
 }
