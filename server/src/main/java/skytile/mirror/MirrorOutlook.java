@@ -30,6 +30,8 @@ import skytile.world.Scheduler;
  *
  * <p>A loss can take a waiting column back. An outlook that lacks one shows such a loss only if it
  * is surely newer than the news of that column. So what counts is its date, and not when it came.
+ * Orders from after a later loss need no date. A mirror may hear of a loss without those, so it
+ * keeps apart, and passes on, which loss its own orders are from after.
  *
  * <p>Readers get only what is on disk. A mirror that is new, or has lost its copy, has none until
  * an upstream gives one that is as new as its rows.
@@ -51,6 +53,9 @@ final class MirrorOutlook {
    * the outlook's last exposure.
    */
   private long settledThrough;
+
+  /** The time of the last loss of which it knows what orders it took, or 0. */
+  private double ordersAfterMjd;
 
   /** It had heard of all its columns by then. */
   private long columnsHeardNanos;
@@ -80,8 +85,10 @@ final class MirrorOutlook {
                         it.edition(),
                         it.declared(),
                         it.waiting(),
-                        cutAfter(end, it.losses())));
+                        cutAfter(end, it.losses()),
+                        it.ordersAfterMjd()));
     settledThrough = latest.map(Outlook::lastSaved).orElse(0L);
+    ordersAfterMjd = latest.map(MirrorOutlook::ordersAfterMjd).orElse(0.0);
     stored = latest;
     isKeptTwice = latest.filter(it -> OutlookFiles.bothHold(disk, it)).isPresent();
   }
@@ -89,7 +96,14 @@ final class MirrorOutlook {
   /** As of this mirror's last exposure. */
   Optional<Outlook> asOf(long lastHeld) {
     return stored.map(
-        it -> new Outlook(lastHeld, it.edition(), it.declared(), it.waiting(), it.losses()));
+        it ->
+            new Outlook(
+                lastHeld,
+                it.edition(),
+                it.declared(),
+                it.waiting(),
+                it.losses(),
+                it.ordersAfterMjd()));
   }
 
   /** Completes once both files have all that it has heard, if it has an outlook at all. */
@@ -120,9 +134,10 @@ final class MirrorOutlook {
             : own;
     boolean takesBack = !hasColumnsOf(current, own);
     boolean isNews =
-        (takesBack ? Optional.of(columnsHeardNanos) : takenBackBy(theirs))
-            .map(since -> told.asOfNanos().filter(asOf -> asOf - since >= 0).isPresent())
-            .orElse(true);
+        ordersAfterMjd(current) > ordersAfterMjd
+            || (takesBack ? Optional.of(columnsHeardNanos) : takenBackBy(theirs))
+                .map(since -> told.asOfNanos().filter(asOf -> asOf - since >= 0).isPresent())
+                .orElse(true);
     Stream<Rider> waiting = own.waiting().stream();
     if (takesBack && isNews) {
       takenBackNanos = told.asOfNanos();
@@ -130,6 +145,7 @@ final class MirrorOutlook {
       waiting = waiting.filter(it -> !(it instanceof Rider.NewColumn));
     }
     Outlook newer = isNews ? current : own;
+    ordersAfterMjd = Math.max(ordersAfterMjd, ordersAfterMjd(newer));
     keep(
         new Edition(Math.max(newest, own.edition().recipe()), newer.edition().columns()),
         newer.declared(),
@@ -138,26 +154,30 @@ final class MirrorOutlook {
     return hasColumnsOf(newer, current);
   }
 
-  /** A loss that an outlook lacks may have taken a column back before this process began. */
+  /** A loss since an outlook's orders may have taken a column back before this process began. */
   private Optional<Long> takenBackBy(Outlook theirs) {
-    return takenBackNanos.or(() -> Optional.of(startNanos).filter(_ -> lacksALoss(theirs)));
+    return takenBackNanos.or(() -> Optional.of(startNanos).filter(_ -> predatesALoss(theirs)));
   }
 
   /** Their reason for a withdrawal counts, unless it may be one that a loss has taken since. */
   private Stream<Rider> union(Stream<Rider> own, Outlook theirs) {
     Map<String, Rider> all = new LinkedHashMap<>();
     own.forEach(it -> all.put(it.identity(), it));
-    boolean isOld = lacksALoss(theirs);
+    boolean isOld = predatesALoss(theirs);
     theirs.waiting().forEach(it -> all.merge(it.identity(), it, (kept, _) -> isOld ? kept : it));
     return all.values().stream();
   }
 
-  private boolean lacksALoss(Outlook theirs) {
-    return latest.filter(own -> lastLossMjd(own) > lastLossMjd(theirs)).isPresent();
+  private boolean predatesALoss(Outlook theirs) {
+    return ordersAfterMjd(theirs) < ordersAfterMjd;
   }
 
-  private static double lastLossMjd(Outlook outlook) {
-    return outlook.losses().stream().mapToDouble(Loss::mjd).max().orElse(0);
+  private static double ordersAfterMjd(Outlook outlook) {
+    return outlook.ordersAfterMjd().orElseGet(() -> lastMjd(outlook.losses()));
+  }
+
+  private static double lastMjd(List<Loss> losses) {
+    return losses.stream().mapToDouble(Loss::mjd).max().orElse(0);
   }
 
   private static boolean hasColumnsOf(Outlook one, Outlook other) {
@@ -251,7 +271,14 @@ final class MirrorOutlook {
                     !(it instanceof Rider.NewColumn(Column column))
                         || edition.columns().contains(column))
             .toList();
-    write(new Outlook(losses.isEmpty() ? 0 : settledThrough, edition, declared, waiting, losses));
+    write(
+        new Outlook(
+            losses.isEmpty() ? 0 : settledThrough,
+            edition,
+            declared,
+            waiting,
+            losses,
+            Optional.of(ordersAfterMjd).filter(it -> it < lastMjd(losses))));
   }
 
   private void write(Outlook next) {

@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -122,6 +124,59 @@ class MirrorOutlookTest {
     hear(waiting(1, first), 0);
     hear(waiting(1, ofAnother), 0);
     assertThat(synced(0).waiting()).containsExactly(again, ofAnother);
+  }
+
+  /** Each step is a declaration, a loss, a restart, or news from the cluster or a sister. */
+  @Test
+  void noSisterBringsBackALostColumnOrTakesOneThatStandsHoweverItHeardOfTheLoss() {
+    for (int seed = 0; seed < 100; seed++) {
+      SplittableRandom random = new SplittableRandom(seed);
+      List<SimulatedDisk> disks = Stream.generate(() -> new SimulatedDisk(1)).limit(3).toList();
+      List<MirrorOutlook> sisters = new ArrayList<>(disks.stream().map(this::startOn).toList());
+      List<Rider> columns = new ArrayList<>();
+      List<Loss> losses = new ArrayList<>();
+      Set<List<?>> dropped = new HashSet<>();
+      sisters.forEach(it -> it.hear(3, current(waiting(0)), 0));
+      for (int step = 0; step < 60; step++) {
+        clock.advance(Duration.ofSeconds(1));
+        int at = random.nextInt(3);
+        MirrorOutlook own = sisters.get(at);
+        List<Rider> before = own.asOf(0).orElseThrow().waiting();
+        Outlook other = sisters.get(random.nextInt(3)).asOf(0).orElseThrow();
+        switch (random.nextInt(7)) {
+          case 0 -> columns.add(new Rider.NewColumn(Column.parse("c" + step + ":int")));
+          case 1 -> {
+            columns.subList(random.nextInt(columns.size() + 1), columns.size()).clear();
+            losses.add(new Loss(61_000 + step, 0));
+          }
+          case 2 -> sisters.set(at, startOn(disks.get(at)));
+          case 3 -> own.hearOfLosses(List.copyOf(losses));
+          case 4 -> {
+            Edition edition = Edition.of(3, columns.stream());
+            own.hear(
+                3,
+                current(
+                    new Outlook(0, edition, List.of(), List.copyOf(columns), List.copyOf(losses))),
+                0);
+          }
+          default -> own.hear(3, new DatedOutlook(other, Optional.empty()), 0);
+        }
+        clock.advance(Duration.ofSeconds(1));
+
+        List<Rider> after = sisters.get(at).asOf(0).orElseThrow().waiting();
+        before.stream()
+            .filter(it -> !after.contains(it))
+            .forEach(it -> dropped.add(List.of(at, it)));
+        assertThat(Stream.concat(columns.stream(), after.stream()))
+            .as("seed %s, step %s", seed, step)
+            .noneMatch(it -> dropped.contains(List.of(at, it)));
+      }
+    }
+  }
+
+  private MirrorOutlook startOn(SimulatedDisk own) {
+    return new MirrorOutlook(
+        clock, own, RegisterStore.open(own), new DiskWrites(Registers.worldOn(clock)));
   }
 
   @Test

@@ -1,6 +1,7 @@
 package skytile.save.ledger;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import skytile.exposure.Edition;
@@ -15,17 +16,29 @@ import skytile.exposure.Rider;
  * @param declared those of its columns that saved exposures carry, which come first
  * @param waiting the riders that await their exposure, in order
  * @param losses oldest first. An exposure's premises count them, so the list only grows
+ * @param ordersAfterMjd only on a mirror that knows of a loss, but not yet which orders it took:
+ *     the time of the last loss of which it knows that, or 0
  */
 public record Outlook(
     long lastSaved,
     Edition edition,
     List<Rider.Carried> declared,
     List<Rider> waiting,
-    List<Loss> losses) {
+    List<Loss> losses,
+    Optional<Double> ordersAfterMjd) {
   /** That of every survey below the feature level of editions. */
   public static final Outlook EARLIER =
       new Outlook(
           0, new Edition(EarlierRelease.LAST_RECIPE, List.of()), List.of(), List.of(), List.of());
+
+  public Outlook(
+      long lastSaved,
+      Edition edition,
+      List<Rider.Carried> declared,
+      List<Rider> waiting,
+      List<Loss> losses) {
+    this(lastSaved, edition, declared, waiting, losses, Optional.empty());
+  }
 
   public List<Rider.Carried> declaredThrough(long exposureId) {
     return declared.stream().filter(it -> it.exposureId() <= exposureId).toList();
