@@ -37,6 +37,7 @@ class ZoneVotesTest {
   void aNodeIsRemovedWhileOneOfAnotherSmallZoneIsDown() throws Exception {
     try (Drill drill = inZones("abcabcc", false)) {
       drill.site.machines.get(3).life.kill();
+      drill.rest(40);
       put(drill, member(4, 'b', false));
       drill.rest(60);
 
