@@ -1,6 +1,7 @@
 package skytile.publish.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
 import java.time.Duration;
@@ -18,6 +19,7 @@ import org.apache.kafka.common.acl.AclBindingFilter;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.acl.AclPermissionType;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.resource.PatternType;
 import org.apache.kafka.common.resource.ResourcePattern;
 import org.apache.kafka.common.resource.ResourceType;
@@ -27,8 +29,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * An operator's broker that compacts topics and elects out-of-sync leaders by default, and has
- * permissions.
+ * An operator's broker that makes and compacts topics and elects out-of-sync leaders by default,
+ * and has permissions.
  */
 class BrokerSettingsTest {
   @TempDir private static Path dir;
@@ -40,6 +42,8 @@ class BrokerSettingsTest {
         new StaleBroker(
             dir,
             Map.of(
+                "auto.create.topics.enable",
+                "true",
                 "log.cleanup.policy",
                 "compact",
                 "unclean.leader.election.enable",
@@ -105,6 +109,22 @@ class BrokerSettingsTest {
 
       new TestWriter(settings).begin().close();
       awaitFlushing(admin, Positions.TOPIC, "1");
+    }
+  }
+
+  /** The broker would make it with settings that the publisher refuses. */
+  @Test
+  void neitherProducerHasADeletedTopicMadeAgain() throws Exception {
+    Map<String, String> hasty = Map.of("max.block.ms", "1000");
+    var settings = new KafkaSettings(UUID.randomUUID(), broker.address(), hasty, List.of(), 1, 1);
+    try (var ofPositions = settings.positionProducer();
+        var ofAlerts = settings.alertProducer(1, new KnownEnds(), () -> {});
+        Admin admin = settings.admin()) {
+      for (var producer : List.of(ofPositions, ofAlerts)) {
+        assertThatThrownBy(() -> producer.partitionsFor("gone"))
+            .isInstanceOf(TimeoutException.class);
+      }
+      assertThat(admin.listTopics().names().get()).doesNotContain("gone");
     }
   }
 

@@ -12,7 +12,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** The status calls a topic complete only for exposures of which that is known. */
 @Timeout(120)
-class CompleteFromTest extends SmallSurvey {
+class CompleteFromTest extends FourAlertSurvey {
   @Test
   void aNewTopicIsCompleteFromItsStartThroughAChangeOfFilterAndATombstone() throws Exception {
     try (TestWriter first = ofSurvey(new TestWriter(settings("new: snr >= 2", 2))).begin()) {

@@ -18,7 +18,7 @@ import skytile.exposure.Ids;
 
 /** Each fetch of a take-over is a round trip that new alerts wait for. */
 @Timeout(120)
-class FarBrokersTest extends SmallSurvey {
+class FarBrokersTest extends FourAlertSurvey {
   private static final int TOPICS = 16;
   private static final int PARTITIONS = 2;
 

@@ -86,7 +86,7 @@ class GapGuardTest extends OneBroker {
       first.checkpoint();
       holdAtTheRelay(() -> first.send(3, Ids.alertId(2, 1), TestWriter.SMALL));
       broker.repeatLastWrite();
-      SmallSurvey.expire("brief", 3);
+      FourAlertSurvey.expire("brief", 3);
       broker.restart();
       broker.holdWrites(false);
       assertThatThrownBy(first::checkpoint).isInstanceOf(InDoubt.class);

@@ -16,7 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A halt at a gap lasts as long as the topic has that gap, and no longer. */
 @Timeout(120)
-class GapTest extends SmallSurvey {
+class GapTest extends FourAlertSurvey {
   @Test
   void onceTheAlertsAfterAGapAreGoneAllAreSentInOrder() throws Exception {
     haltAt20("ended");

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -20,7 +21,7 @@ import skytile.exposure.Ids;
 
 /** Topics that have had other filters, or earlier releases. */
 @Timeout(120)
-class PastTest extends SmallSurvey {
+class PastTest extends FourAlertSurvey {
   @Test
   void alertsThatAreLostAcrossChangesOfFilterAreSentAgainAsTheyWereChosen() throws Exception {
     long synced;
@@ -64,6 +65,48 @@ class PastTest extends SmallSurvey {
       next.begin().streamThrough(5);
     }
     assertHolds("restored", 12L, 13L, 22L, 23L, 31L, 32L, 33L, 42L, 43L, 53L);
+  }
+
+  @Test
+  void aSnapshotThatLacksAlertsOfAForgottenFilterHaltsThatTopic(@TempDir Path snapshot)
+      throws Exception {
+    List<String> topics = List.of("changed", "unchanged", "whole");
+    for (String topic : topics) {
+      publishAsRelease4(topic, topic.equals("whole") ? 2 : 1);
+    }
+    broker.snapshot(snapshot);
+    Map<PositionCopies.Key, TopicPosition> copies = new HashMap<>();
+    UnaryOperator<String> upgraded =
+        topic -> topic + ": snr >= " + (topic.equals("unchanged") ? 2 : 3);
+    for (String topic : topics) {
+      publishAsRelease4(topic, 2);
+      try (TestWriter writer = begin(upgraded.apply(topic))) {
+        writer.streamThrough(3);
+        copies.putAll(writer.copies);
+      }
+    }
+    broker.restore(snapshot);
+
+    for (String topic : topics) {
+      TestWriter next = ofSurvey(new TestWriter(settings(upgraded.apply(topic))));
+      next.copies = copies;
+      if (topic.equals("changed")) {
+        assertThat(TestWriter.refusal(next)).contains("up to exposure 2");
+      } else {
+        try (next) {
+          next.begin().streamThrough(3);
+        }
+      }
+    }
+    assertHolds("unchanged", 12L, 13L, 22L, 23L, 32L, 33L);
+    assertHolds("whole", 12L, 13L, 22L, 23L, 33L);
+  }
+
+  private static void publishAsRelease4(String topic, long through) throws Exception {
+    try (TestWriter old = begin(topic + ": snr >= 2")) {
+      old.streamThrough(through);
+      store(Release.R4_0, topic, old.position());
+    }
   }
 
   /** The snapshot's position names an earlier process, which the leader first stands by for. */

@@ -6,7 +6,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The watch alone is enough to use up the brokers' quota. */
 @Timeout(60)
-class QuotaTest extends SmallSurvey {
+class QuotaTest extends FourAlertSurvey {
   /** The first fetch is the guard's, or in a new exposure that of its stored digest. */
   @ParameterizedTest
   @ValueSource(longs = {11, 20})

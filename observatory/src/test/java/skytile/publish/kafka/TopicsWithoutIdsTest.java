@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Timeout;
 
 /** Every topic has the same id, also one that is made anew. */
 @Timeout(120)
-class TopicsWithoutIdsTest extends SmallSurvey {
+class TopicsWithoutIdsTest extends FourAlertSurvey {
   @BeforeAll
   static void hideIds() {
     broker.hideIds();

@@ -6,6 +6,7 @@ import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.UnaryOperator;
 import org.apache.commons.lang3.exception.ExceptionUtils;
 import org.apache.kafka.clients.ApiVersions;
 import org.apache.kafka.clients.ClientRequest;
@@ -18,22 +19,34 @@ import org.apache.kafka.clients.producer.internals.ProducerInterceptors;
 import org.apache.kafka.clients.producer.internals.ProducerMetadata;
 import org.apache.kafka.common.internals.ClusterResourceListeners;
 import org.apache.kafka.common.metrics.Metrics;
+import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.serialization.Serializer;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.common.utils.internals.LogContext;
 
 /**
- * Makes Kafka's own producer, with a {@link GapGuard} between it and the network. Only a
- * constructor that is not public takes the network, so another version of the library may need
- * changes here.
+ * Makes Kafka's own producers, which never have the brokers make a topic. That of alerts has a
+ * {@link GapGuard} between it and the network. Only a constructor that is not public takes the
+ * network, so another version of the library may need changes here.
  */
 final class GuardedProducers {
   private GuardedProducers() {}
 
-  static Producer<byte[], byte[]> of(ProducerConfig config, KnownEnds ends, Runnable onThrottled) {
+  static Producer<byte[], byte[]> ofAlerts(
+      ProducerConfig config, KnownEnds ends, Runnable onThrottled) {
+    return of(
+        config, "alerts", network -> guarded(network, new GapGuard(network, ends, onThrottled)));
+  }
+
+  static Producer<byte[], byte[]> ofPositions(ProducerConfig config) {
+    return of(config, "positions", network -> network);
+  }
+
+  private static Producer<byte[], byte[]> of(
+      ProducerConfig config, String what, UnaryOperator<KafkaClient> guard) {
     List<String> brokers = config.getList(ProducerConfig.BOOTSTRAP_SERVERS_CONFIG);
-    LogContext log = new LogContext("[Producer of alerts] ");
+    LogContext log = new LogContext("[Producer of " + what + "] ");
     ApiVersions versions = new ApiVersions();
     ProducerMetadata metadata =
         new ProducerMetadata(
@@ -42,7 +55,17 @@ final class GuardedProducers {
             config.getLong(ProducerConfig.METADATA_MAX_AGE_CONFIG),
             config.getLong(ProducerConfig.METADATA_MAX_IDLE_CONFIG),
             log,
-            new ClusterResourceListeners());
+            new ClusterResourceListeners()) {
+          @Override
+          public synchronized MetadataRequest.Builder newMetadataRequestBuilder() {
+            return makingNoTopic(super.newMetadataRequestBuilder());
+          }
+
+          @Override
+          public synchronized MetadataRequest.Builder newMetadataRequestBuilderForNewTopics() {
+            return makingNoTopic(super.newMetadataRequestBuilderForNewTopics());
+          }
+        };
     ClientUtils.maybeBootstrapMetadataSynchronously(config, brokers, metadata);
     KafkaClient network =
         ClientUtils.createNetworkClient(
@@ -58,13 +81,16 @@ final class GuardedProducers {
             null,
             null);
     try {
-      return producer(
-          config, metadata, guarded(network, new GapGuard(network, ends, onThrottled)), versions);
+      return producer(config, metadata, guard.apply(network), versions);
     } catch (ReflectiveOperationException failure) {
       Utils.closeQuietly(network, "the producer's network");
       throw ExceptionUtils.asRuntimeException(
           Objects.requireNonNullElse(failure.getCause(), failure));
     }
+  }
+
+  private static MetadataRequest.Builder makingNoTopic(MetadataRequest.Builder request) {
+    return new MetadataRequest.Builder(request.topics(), false);
   }
 
   @SuppressWarnings("unchecked") // The config names serializers of bytes.

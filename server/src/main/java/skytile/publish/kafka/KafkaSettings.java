@@ -10,7 +10,6 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
-import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.common.Node;
@@ -82,7 +81,7 @@ public record KafkaSettings(
   }
 
   Producer<byte[], byte[]> alertProducer(int inUse, KnownEnds ends, Runnable onThrottled) {
-    return GuardedProducers.of(new ProducerConfig(alertProperties(inUse)), ends, onThrottled);
+    return GuardedProducers.ofAlerts(new ProducerConfig(alertProperties(inUse)), ends, onThrottled);
   }
 
   /** What the producer takes, unless the operator has changed that. */
@@ -104,15 +103,16 @@ public record KafkaSettings(
   }
 
   Producer<byte[], byte[]> positionProducer() {
-    return new KafkaProducer<>(
-        ofProducer(
-            properties(
-                Map.of(),
-                Map.of(
-                    ProducerConfig.LINGER_MS_CONFIG,
-                    0,
-                    ProducerConfig.CLIENT_ID_CONFIG,
-                    "skytile-positions"))));
+    return GuardedProducers.ofPositions(
+        new ProducerConfig(
+            ofProducer(
+                properties(
+                    Map.of(),
+                    Map.of(
+                        ProducerConfig.LINGER_MS_CONFIG,
+                        0,
+                        ProducerConfig.CLIENT_ID_CONFIG,
+                        "skytile-positions")))));
   }
 
   /**

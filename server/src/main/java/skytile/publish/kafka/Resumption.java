@@ -77,6 +77,13 @@ record Resumption(
         stored.isEmpty()
             ? withoutPosition(last)
             : asHeld(gaps.requireEnded(last.orElseThrow()), stored);
+    if (ourCopy.isPresent()
+        && ourCopy.get().filters() != null
+        && ourCopy.get().isPast(position)
+        && !holds(ourCopy.get())) {
+      // Only the copy tells of a loss that took the positions back too. It may halt the topic.
+      position = position.unsureBefore(afterLoss(position, ourCopy.get()).completeFrom());
+    }
     Map<Integer, HeldAlert> lasts =
         position.digest() == null || hasTail(position) ? lastAlerts(position) : Map.of();
     long reached =

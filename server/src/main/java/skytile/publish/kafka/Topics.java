@@ -165,7 +165,7 @@ final class Topics implements AutoCloseable {
     }
   }
 
-  /** Whether it looks as brokers make a topic that a producer asks for, which none can forbid. */
+  /** Whether it looks as brokers make a topic that any client asks for. */
   boolean isBare(TopicDescription topic) throws ExecutionException, InterruptedException {
     return isUnreplicated(topic)
         && !isEmbedded(brokers())

@@ -22,7 +22,7 @@ import skytile.exposure.Ids;
  * A survey for a class of tests to publish. Exposure 2 has alerts of the objects 20 to 23, and so
  * on, and an alert's {@code snr} is that last digit.
  */
-abstract class SmallSurvey extends OneBroker {
+abstract class FourAlertSurvey extends OneBroker {
   static final UUID CLUSTER = UUID.randomUUID();
 
   enum Release {
