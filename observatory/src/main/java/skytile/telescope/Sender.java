@@ -51,7 +51,8 @@ final class Sender {
     final transient Step step;
 
     Refusal(Step step, String which, int status, String message, String ifOfAReceipt) {
-      boolean isUnreadable = status == 400 && message.contains("whole text of a receipt");
+      boolean isUnreadable =
+          status == 400 && message.matches("(?s).*(whole text of a|cannot check its) receipt.*");
       boolean isOfAReceipt = status == 409 && message.toLowerCase(Locale.ROOT).contains("receipt");
       // Where the cluster names jump as the way on, the log is not what stands in the way.
       String remedy = isOfAReceipt && !message.contains("jump") ? ifOfAReceipt : "";

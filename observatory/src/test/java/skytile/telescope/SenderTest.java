@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import skytile.client.Client;
 import skytile.client.Endpoints;
 import skytile.client.FakeNode;
+import skytile.client.Outcome;
 import skytile.client.Upload;
 import skytile.exposure.Band;
 import skytile.exposure.UploadReceipt;
@@ -60,7 +61,30 @@ class SenderTest {
 
   @Test
   void aReceiptThatTheClusterCannotReadIsNoFaultOfTheExposure() {
-    String answer = catchThrowable(() -> UploadReceipt.parse("receipt", "r9+later")).toString();
+    assertSparesTheExposure(
+        catchThrowable(() -> UploadReceipt.parse("receipt", "r9+later")).toString());
+  }
+
+  @Test
+  void norIsOneThatRelease3CannotCheck() throws Exception {
+    byte[] body = "{\"error\": \"unknown parameter 'receipt'\", \"exposures\": []}".getBytes(UTF_8);
+    Upload lost =
+        new Upload(4, 61_000, "r", Upload.CSV, new byte[1])
+            .withReceipts(Optional.of("r3"), Optional.empty());
+    try (FakeNode node =
+            new FakeNode(
+                call ->
+                    FakeNode.answering(
+                            call.getRequestMethod().equals("PUT") ? 400 : 200, Map.of(), body)
+                        .handle(call));
+        Client client =
+            new Client(new Endpoints(List.of(node.url()), Optional.empty(), Optional.empty()))) {
+      assertSparesTheExposure(
+          ((Outcome.Refused) client.save(lost, Duration.ofSeconds(30))).message());
+    }
+  }
+
+  private static void assertSparesTheExposure(String answer) {
     Step step = new Step(new SpooledExposure(new ExposureStamp(4, 61_000, Band.R), 0), 4, 3);
 
     Sender.Refusal refusal = new Sender.Refusal(step, "it", 400, answer, "delete the log");
