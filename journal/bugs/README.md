@@ -6,12 +6,7 @@ Each file says how a bug was found, its cause, its fix and its test. [Some cause
 
 These are [the known issues](../../README.md#known-issues).
 
-- [part-with-a-plain-name-passes](part-with-a-plain-name-passes.md)
-- [chip-of-several-sealed-files](chip-of-several-sealed-files.md)
-- [chunk-of-a-night-saves-its-last-exposure-short](chunk-of-a-night-saves-its-last-exposure-short.md)
-- [one-zone-gets-most-votes](one-zone-gets-most-votes.md)
 - [kafka-old-loss-unseen](kafka-old-loss-unseen.md)
-- [unit-in-free-prose-passed-over](unit-in-free-prose-passed-over.md)
 - [second-restore-forgets-the-first](second-restore-forgets-the-first.md)
 - [kafka-filter-change-during-a-resend-rewrites-the-past](kafka-filter-change-during-a-resend-rewrites-the-past.md)
 - [regiven-withdrawals-split-a-receipts-bundle](regiven-withdrawals-split-a-receipts-bundle.md)
@@ -154,6 +149,8 @@ Each file says why no fix can go further.
 - [kafka-copied-mirror-folder-repeats-alerts](kafka-copied-mirror-folder-repeats-alerts.md)
 - [kafka-cure-kills-every-leader](kafka-cure-kills-every-leader.md)
 - [kafka-dead-standby-stops-a-sound-publisher](kafka-dead-standby-stops-a-sound-publisher.md)
+- [kafka-deleted-positions-halt-on-stock-brokers](kafka-deleted-positions-halt-on-stock-brokers.md)
+- [kafka-expired-batch-holds-the-writer](kafka-expired-batch-holds-the-writer.md)
 - [kafka-filter-change-gap](kafka-filter-change-gap.md)
 - [kafka-foreign-avro-taken-for-an-alert](kafka-foreign-avro-taken-for-an-alert.md)
 - [kafka-gap-unseen-on-an-unsynced-topic](kafka-gap-unseen-on-an-unsynced-topic.md)
@@ -165,15 +162,19 @@ Each file says why no fix can go further.
 - [kafka-new-reading-halts-a-sound-topic](kafka-new-reading-halts-a-sound-topic.md)
 - [kafka-old-end-repeats-batch](kafka-old-end-repeats-batch.md)
 - [kafka-one-topics-wait-holds-all](kafka-one-topics-wait-holds-all.md)
+- [kafka-quota-starves-the-writer](kafka-quota-starves-the-writer.md)
 - [kafka-resend-reads-4.0-filters-anew](kafka-resend-reads-4.0-filters-anew.md)
 - [kafka-restored-brokers-loss-unseen](kafka-restored-brokers-loss-unseen.md)
 - [kafka-second-change-of-filter-leaves-topic-halted](kafka-second-change-of-filter-leaves-topic-halted.md)
 - [kafka-settings-checked-only-at-take-over](kafka-settings-checked-only-at-take-over.md)
 - [kafka-snapshot-forgets-a-change-of-filter](kafka-snapshot-forgets-a-change-of-filter.md)
+- [kafka-snapshot-from-before-an-unknown-filter-is-resent-by-todays](kafka-snapshot-from-before-an-unknown-filter-is-resent-by-todays.md)
 - [kafka-spare-id-escapes-the-fence](kafka-spare-id-escapes-the-fence.md)
 - [kafka-standby-stays-halted-after-the-column-is-declared](kafka-standby-stays-halted-after-the-column-is-declared.md)
 - [kafka-stuck-for-good-after-brokers-power-cut](kafka-stuck-for-good-after-brokers-power-cut.md)
 - [kafka-take-over-of-large-alerts-ends-the-leader](kafka-take-over-of-large-alerts-ends-the-leader.md)
+- [kafka-take-over-pays-round-trips-by-the-partition](kafka-take-over-pays-round-trips-by-the-partition.md)
+- [kafka-topics-without-ids-share-one-filter](kafka-topics-without-ids-share-one-filter.md)
 - [kafka-unclean-election-under-a-running-publisher](kafka-unclean-election-under-a-running-publisher.md)
 - [kafka-whole-comparison-begins-wrongly](kafka-whole-comparison-begins-wrongly.md)
 - [leader-cut-from-brokers-stops-kafka](leader-cut-from-brokers-stops-kafka.md)
@@ -268,6 +269,7 @@ Each file says why no fix can go further.
 - [mirror-ends-on-large-exposure](mirror-ends-on-large-exposure.md)
 - [mirror-false-409](mirror-false-409.md)
 - [mirror-light-curves-drop-objects-while-shards-differ](mirror-light-curves-drop-objects-while-shards-differ.md)
+- [mirror-lists-both-reasons](mirror-lists-both-reasons.md)
 - [mirror-long-csv-has-no-as-of](mirror-long-csv-has-no-as-of.md)
 - [mirror-pair-never-ready](mirror-pair-never-ready.md)
 - [mirror-refuses-a-new-column](mirror-refuses-a-new-column.md)
@@ -385,6 +387,8 @@ Each file says why no fix can go further.
 - [sound-text-tables-now-refused](sound-text-tables-now-refused.md)
 - [stray-quotes-swallow-rows](stray-quotes-swallow-rows.md)
 - [table-with-no-hint-of-positions](table-with-no-hint-of-positions.md)
+- [unit-after-using-passed-over](unit-after-using-passed-over.md)
+- [unit-in-free-prose-passed-over](unit-in-free-prose-passed-over.md)
 - [units-comment-refuses-sound-tables](units-comment-refuses-sound-tables.md)
 - [units-in-a-remark-passed-over](units-in-a-remark-passed-over.md)
 - [units-line-with-mjd-ignored](units-line-with-mjd-ignored.md)
@@ -403,12 +407,15 @@ Each file says why no fix can go further.
 - [avro-header-stops-node](avro-header-stops-node.md)
 - [avro-watchlist-header-stops-node](avro-watchlist-header-stops-node.md)
 - [between-across-ra-zero](between-across-ra-zero.md)
+- [chunk-of-a-night-saves-its-last-exposure-short](chunk-of-a-night-saves-its-last-exposure-short.md)
 - [comment-lines-hold-the-filters-turn](comment-lines-hold-the-filters-turn.md)
 - [cone-list-and-count-differ-at-the-rim](cone-list-and-count-differ-at-the-rim.md)
+- [constant-number-stands-in-for-a-counter](constant-number-stands-in-for-a-counter.md)
 - [content-range-saves-a-fragment](content-range-saves-a-fragment.md)
 - [csv-cut-hidden-by-a-proxy](csv-cut-hidden-by-a-proxy.md)
 - [emptied-node-refuses-all-streams](emptied-node-refuses-all-streams.md)
 - [get-body-filter-ignored](get-body-filter-ignored.md)
+- [growing-cluster-names-no-problem](growing-cluster-names-no-problem.md)
 - [gzip-members-overflow-the-stack](gzip-members-overflow-the-stack.md)
 - [gzipped-multipart-crc-unchecked](gzipped-multipart-crc-unchecked.md)
 - [half-a-handshake-stops-node](half-a-handshake-stops-node.md)
@@ -418,21 +425,26 @@ Each file says why no fix can go further.
 - [lag-past-heads-is-a-trap](lag-past-heads-is-a-trap.md)
 - [large-avro-block-stops-node](large-avro-block-stops-node.md)
 - [large-matches-in-json-stop-node](large-matches-in-json-stop-node.md)
+- [late-measure-drops-what-a-newer-chain-needs](late-measure-drops-what-a-newer-chain-needs.md)
 - [least-long-is-null](least-long-is-null.md)
 - [light-curve-not-oldest-first](light-curve-not-oldest-first.md)
 - [light-curves-deny-known-object](light-curves-deny-known-object.md)
 - [listed-columns-slow-a-watchlist](listed-columns-slow-a-watchlist.md)
 - [log10-of-zero-is-not-null](log10-of-zero-is-not-null.md)
+- [lost-column-returns-from-a-sister-that-knows-the-loss](lost-column-returns-from-a-sister-that-knows-the-loss.md)
 - [lost-exposure-served-from-a-cache](lost-exposure-served-from-a-cache.md)
 - [many-narrow-filters-run-the-heap-out](many-narrow-filters-run-the-heap-out.md)
 - [multipart-preamble-drops-a-part](multipart-preamble-drops-a-part.md)
 - [narrow-reader-hides-slow-inward-link](narrow-reader-hides-slow-inward-link.md)
+- [next-field-taken-for-the-counter](next-field-taken-for-the-counter.md)
 - [old-owner-reads-a-whole-sheet](old-owner-reads-a-whole-sheet.md)
 - [old-stream-keeps-histories-cold](old-stream-keeps-histories-cold.md)
 - [one-column-csv-drops-null-rows](one-column-csv-drops-null-rows.md)
 - [one-long-name-in-a-watchlist-ends-the-node](one-long-name-in-a-watchlist-ends-the-node.md)
+- [one-zone-gets-most-votes](one-zone-gets-most-votes.md)
 - [pages-of-exposures-join-two-histories](pages-of-exposures-join-two-histories.md)
 - [pages-of-other-questions](pages-of-other-questions.md)
+- [part-with-a-plain-name-passes](part-with-a-plain-name-passes.md)
 - [passing-crowd-takes-a-replays-screen-for-good](passing-crowd-takes-a-replays-screen-for-good.md)
 - [pipelined-requests-stop-node](pipelined-requests-stop-node.md)
 - [pool-keeps-every-reply](pool-keeps-every-reply.md)
@@ -441,6 +453,7 @@ Each file says why no fix can go further.
 - [quoted-least-long-dropped-from-in](quoted-least-long-dropped-from-in.md)
 - [readers-starve-beside-stalled-ones](readers-starve-beside-stalled-ones.md)
 - [reconnecting-crowd-still-collapses](reconnecting-crowd-still-collapses.md)
+- [relay-waits-for-a-file-that-has-come](relay-waits-for-a-file-that-has-come.md)
 - [reno-refused-resets-every-connection](reno-refused-resets-every-connection.md)
 - [resume-in-other-history](resume-in-other-history.md)
 - [resume-races-the-replacing-exposure](resume-races-the-replacing-exposure.md)
@@ -455,6 +468,7 @@ Each file says why no fix can go further.
 - [slow-reader-evicted-as-stalled](slow-reader-evicted-as-stalled.md)
 - [small-queries-evict-a-large-one](small-queries-evict-a-large-one.md)
 - [snappy-watchlist-with-noexec-tmp](snappy-watchlist-with-noexec-tmp.md)
+- [sound-counter-is-called-none](sound-counter-is-called-none.md)
 - [spare-slabs-stop-the-node](spare-slabs-stop-the-node.md)
 - [stalled-finished-streams-shut-out-all-readers](stalled-finished-streams-shut-out-all-readers.md)
 - [stalled-reader-of-a-range-is-reset](stalled-reader-of-a-range-is-reset.md)
@@ -472,6 +486,7 @@ Each file says why no fix can go further.
 - [warm-up-cut-short-leaks-pages](warm-up-cut-short-leaks-pages.md)
 - [watchlist-table-not-as-of-one-exposure](watchlist-table-not-as-of-one-exposure.md)
 - [watchlists-evict-each-other](watchlists-evict-each-other.md)
+- [way-back-to-3-advises-giving-up-an-exposure](way-back-to-3-advises-giving-up-an-exposure.md)
 - [where-with-nested-in-stops-node](where-with-nested-in-stops-node.md)
 - [whole-night-collapse](whole-night-collapse.md)
 - [wide-curve-paged-without-a-turn](wide-curve-paged-without-a-turn.md)
@@ -534,6 +549,7 @@ Each file says why no fix can go further.
 
 - [band-in-name-holds-whole-exposure](band-in-name-holds-whole-exposure.md)
 - [chip-deadline-drops-a-sealed-chip](chip-deadline-drops-a-sealed-chip.md)
+- [chip-of-several-sealed-files](chip-of-several-sealed-files.md)
 - [chips-any-gives-limits-on-a-missing-chip](chips-any-gives-limits-on-a-missing-chip.md)
 - [chips-any-sends-loose-chips-early](chips-any-sends-loose-chips-early.md)
 - [chips-unchecked-in-one-fits-file](chips-unchecked-in-one-fits-file.md)
@@ -571,6 +587,7 @@ Each file says why no fix can go further.
 - [quiet-chip-in-its-own-folder-gives-no-limits](quiet-chip-in-its-own-folder-gives-no-limits.md)
 - [quiet-chip-table-holds-whole-sealed-exposure](quiet-chip-table-holds-whole-sealed-exposure.md)
 - [raft-folders-are-not-counted](raft-folders-are-not-counted.md)
+- [raft-with-a-numbered-file-passes-as-whole](raft-with-a-numbered-file-passes-as-whole.md)
 - [rafts-folders-of-sealed-chips-wait-for-ever](rafts-folders-of-sealed-chips-wait-for-ever.md)
 - [release-2-file-saved-twice](release-2-file-saved-twice.md)
 - [resend-refuses-an-unsure-marker](resend-refuses-an-unsure-marker.md)
