@@ -7,12 +7,10 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.OptionalDouble;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import skytile.world.KnownBug;
 import skytile.world.Unavailable;
 
 /** A library is loaded once in a process, so each case has a process of its own. */
@@ -44,19 +42,6 @@ class NativeCodecsTest {
       throws Exception {
     assertThat(readWith(dir, "-DZstdTempFolder=" + dir)).containsExactly("read", "read", "read");
     assertThat(dir.toFile().list()).containsExactlyInAnyOrder("no-folder", "errors");
-  }
-
-  @Test
-  @KnownBug(value = "snappy-files-left", fails = "a kill could have left")
-  void norDoesAKillAtAnyMoment(@TempDir Path dir) throws Exception {
-    Path folder = Files.createDirectory(dir.resolve("libraries"));
-    Files.setLastModifiedTime(folder, FileTime.fromMillis(0));
-
-    assertThat(readWith(dir, "-DZstdTempFolder=" + folder)).containsOnly("read");
-
-    assertThat(Files.getLastModifiedTime(folder).toMillis())
-        .as("it has held a file that a kill could have left")
-        .isZero();
   }
 
   private static List<String> readWith(Path dir, String option) throws Exception {

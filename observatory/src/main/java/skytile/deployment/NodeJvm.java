@@ -16,6 +16,10 @@ import skytile.node.settings.Settings;
 public final class NodeJvm {
   private static final int MIB_A_CORE = 64;
 
+  /** The launcher points these at the native libraries that the build has unpacked. */
+  private static final List<String> NATIVE_PATHS =
+      List.of("java.library.path", "org.xerial.snappy.lib.path");
+
   private NodeJvm() {}
 
   /** Turns this process into the node. */
@@ -137,6 +141,9 @@ public final class NodeJvm {
                 "-Duser.language=en", // or libraries may write other digits, even in file names
                 "-Duser.country=",
                 "-Dlogback.configurationFile=logback-node.xml"));
+    NATIVE_PATHS.stream()
+        .filter(System.getProperties()::containsKey)
+        .forEach(name -> command.add("-D" + name + "=" + System.getProperty(name)));
     command.addAll(options);
     command.addAll(List.of("-cp", classPath, main));
     return command;

@@ -1,0 +1,85 @@
+package skytile.cli;
+
+import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.File;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import skytile.node.TestCluster;
+
+/** The real launcher, in a folder like a release's. A node loads both codecs as it starts. */
+@Timeout(300)
+class NativeLibrariesEndToEndTest {
+  @TempDir Path dir;
+  @TempDir Path cluster;
+  @TempDir Path temporary;
+  private Path release;
+
+  @BeforeEach
+  void layOutARelease() throws Exception {
+    release = dir.resolve("with space");
+    Files.createDirectories(release.resolve("scripts"));
+    for (String script : new String[] {"skytile", "scripts/find-jdk.sh"}) {
+      Files.copy(Path.of(script), release.resolve(script), COPY_ATTRIBUTES);
+    }
+    Path lib = Files.createDirectory(release.resolve("lib"));
+    int folders = 0;
+    for (String name : System.getProperty("java.class.path").split(File.pathSeparator, -1)) {
+      Path entry = Path.of(name).toAbsolutePath();
+      String jar = Files.isRegularFile(entry) ? entry.getFileName().toString() : folders++ + ".jar";
+      Files.createSymbolicLink(lib.resolve(jar), entry);
+    }
+  }
+
+  /** JUnit would warn of each link. */
+  @AfterEach
+  void unlinkTheJars() throws Exception {
+    for (File link : release.resolve("lib").toFile().listFiles((_, it) -> it.endsWith(".jar"))) {
+      Files.delete(link.toPath());
+    }
+  }
+
+  @Test
+  void aKillAtAnyMomentOfAStartLeavesNothingInTheTemporaryFolder() throws Exception {
+    run("scripts/unpack-natives", release + "/lib");
+
+    assertThat(startWritesATemporaryFile()).as("a file that a kill could have left").isFalse();
+  }
+
+  /** As on another platform, or once a running node's build has been removed. */
+  @Test
+  void withoutTheUnpackedLibrariesThoseInTheJarsServe() throws Exception {
+    assertThat(startWritesATemporaryFile()).isTrue();
+  }
+
+  private boolean startWritesATemporaryFile() throws Exception {
+    Files.setLastModifiedTime(temporary, FileTime.fromMillis(0));
+    try (TestCluster _ = TestCluster.create(cluster, 1, Map.of("https", "true"))) {
+      run(release + "/skytile", "cluster", "up", "--dir", cluster.toString());
+    }
+    return Files.getLastModifiedTime(temporary).toMillis() != 0;
+  }
+
+  private void run(String... words) throws Exception {
+    Path output = dir.resolve("output");
+    ProcessBuilder command =
+        new ProcessBuilder(words).redirectErrorStream(true).redirectOutput(output.toFile());
+    command.environment().put("JAVA_HOME", System.getProperty("java.home"));
+    command
+        .environment()
+        .merge(
+            "JAVA_TOOL_OPTIONS",
+            " -Djava.io.tmpdir=%s -DZstdTempFolder=%s".formatted(temporary, temporary),
+            String::concat);
+    int status = command.start().waitFor();
+    assertThat(status).as(Files.readString(output)).isZero();
+  }
+}
