@@ -23,3 +23,21 @@ On a real node, 100 addresses that never read kept coming back for its 64 replay
 
 **Tests.** `HttpLimitsTest.aClientThatHasReadAfterAPauseIsNotStalledInPausesLikeIt`, and the seeded `LimiterTest.aSlowReaderGetsThroughItsFirstPauseAmongClientsThatKeepComingBack`.
 The second allows two evictions, so a second reader judged it weaker than `HttpLimitsTest.aClientThatReadsSteadilyIsNotStalledBeforeItsMachineFirstSaysSo`, which it was to replace. That one therefore stays, and is expected to fail: such a reader can still be evicted before its truce.
+
+## A truce that never ended
+
+**Found by** a reading of that fix. On a node that stayed over half full, a client that had once paused for 15 s could evict nobody who had stalled for under a minute, even days later. A truce now also lapses five minutes after its client's last eviction as stalled.
+`LimiterTest.aTruceAlsoLapsesOnANodeThatStaysFull` shows it.
+
+## A second reader's attempt at the first eviction
+
+We looked for anything in the sender's kernel that tells a reader of 10 kB/s from one that never reads, within the 3 s. This is when the far edge of its window first moved, after the buffers had filled. Each is one run over Linux's loopback.
+
+| the sender | the slow reader | the stopped one |
+| --- | --- | --- |
+| writes all that it can, in packets of 1,500 bytes | 13.8 s | not in 30 s |
+| the same, in packets of 64 KiB | 6.8 s | not in 30 s |
+| leaves some of the window open, and draws an acknowledgment with one byte every 250 ms | 12.3 s | not in 30 s |
+
+So asking more often does not help: the reader's own kernel keeps the news back. Until then any rule must treat the two alike, and a full node that holds only such streams must either cut one or refuse the newcomer.
+The reader that is cut resumes and loses nothing, and the longest stalled already goes first. Refusing would let clients that never read, and reconnect every 13 s, keep out every prompt reader. So we left it as a limit.

@@ -20,6 +20,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import skytile.limit.FairShare.Claim;
 import skytile.limit.Holder.State;
@@ -46,7 +47,7 @@ public final class Limiter {
   /** What is held or waited for, by address and by origin. */
   private final Map<Object, Long> demand = new HashMap<>();
 
-  private final PastStalls stalls = new PastStalls();
+  private final PastStalls stalls;
   private final Counter refusals;
   private final Counter evictions;
   private long capacity;
@@ -59,6 +60,12 @@ public final class Limiter {
    * @param name what it counts, as in "its limit of 64 replays"
    */
   public Limiter(String name, long capacity) {
+    this(name, capacity, System::nanoTime);
+  }
+
+  /** The clock is that by which truces lapse. */
+  Limiter(String name, long capacity, LongSupplier nanoTime) {
+    stalls = new PastStalls(nanoTime);
     this.name = name;
     this.capacity = capacity;
     refusals = counter(name, "refused", "Requests that were refused because a limit was reached");

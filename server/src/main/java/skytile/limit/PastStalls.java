@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.function.LongSupplier;
 
 /**
  * The clients that a full {@link Limiter} has evicted as stalled, under its lock.
@@ -17,19 +18,30 @@ final class PastStalls {
   private static final int GROWTH = 4;
   private static final long LONGEST_NANOS = Duration.ofMinutes(1).toNanos();
 
+  /** A flood's members are evicted more often than this, so they keep theirs. */
+  private static final long LIFE_NANOS = Duration.ofMinutes(5).toNanos();
+
   /** Two for each client, and more clients than a node has streams. */
   private static final int MOST_KEPT = 4 * MemoryShare.maxStreams(MemoryShare.PROCESS_MIB);
 
+  private record Truce(long nanos, long earnedAtNanos) {}
+
   /** By address and by origin, the longest unchanged first. */
-  private final SequencedMap<Object, Long> truceNanos = new LinkedHashMap<>();
+  private final SequencedMap<Object, Truce> truces = new LinkedHashMap<>();
+
+  private final LongSupplier nanoTime;
+
+  PastStalls(LongSupplier nanoTime) {
+    this.nanoTime = nanoTime;
+  }
 
   void noteEviction(Origin client, long waitedNanos) {
     long earned = GROWTH * Math.min(waitedNanos, LONGEST_NANOS / GROWTH);
     for (Object key : List.of(client.address(), client)) {
-      truceNanos.putLast(key, Math.max(earned, truceNanos.getOrDefault(key, 0L)));
+      truces.putLast(key, new Truce(Math.max(earned, truceOf(key)), nanoTime.getAsLong()));
     }
-    while (truceNanos.size() > MOST_KEPT) {
-      truceNanos.pollFirstEntry();
+    while (truces.size() > MOST_KEPT) {
+      truces.pollFirstEntry();
     }
   }
 
@@ -45,12 +57,19 @@ final class PastStalls {
   /** A forwarded address can be forged, so it counts only among the clients of its proxy. */
   private long truce(Origin client, Origin other) {
     boolean shareAddress = client.address().equals(other.address());
-    return truceNanos.getOrDefault(shareAddress ? client : client.address(), 0L);
+    return truceOf(shareAddress ? client : client.address());
+  }
+
+  private long truceOf(Object key) {
+    Truce truce = truces.get(key);
+    return truce == null || nanoTime.getAsLong() - truce.earnedAtNanos > LIFE_NANOS
+        ? 0
+        : truce.nanos;
   }
 
   void forget() {
-    if (!truceNanos.isEmpty()) {
-      truceNanos.clear();
+    if (!truces.isEmpty()) {
+      truces.clear();
     }
   }
 }

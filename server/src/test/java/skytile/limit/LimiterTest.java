@@ -13,6 +13,7 @@ import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -173,6 +174,27 @@ class LimiterTest {
     flood.forEach(it -> it.client.permit.close());
     IntStream.range(0, 4).forEach(it -> take("other" + it, 1).state = State.STALLED);
     take("host0", 1);
+  }
+
+  @Test
+  void aTruceAlsoLapsesOnANodeThatStaysFull() {
+    AtomicLong nowNanos = new AtomicLong();
+    limiter = new Limiter("things", 4, nowNanos::get);
+    List<Client> others = IntStream.range(0, 3).mapToObj(it -> take("host" + it, 1)).toList();
+    stall(take("paused once", 1), 20);
+    take("new", 1);
+    stall(others.getFirst(), 4);
+
+    nowNanos.set(Duration.ofMinutes(4).toNanos());
+    assertRefused("paused once", 1);
+    nowNanos.set(Duration.ofMinutes(6).toNanos());
+    take("paused once", 1);
+    assertThat(others.getFirst().isEvicted).isTrue();
+  }
+
+  private static void stall(Client client, int seconds) {
+    client.state = State.STALLED;
+    client.waitedNanos = Duration.ofSeconds(seconds).toNanos();
   }
 
   @Test
