@@ -5,7 +5,7 @@
 **Cause.** A write that completes late looks the same whether the node's link, the reader's link or the reader itself is slow, and a slow reader is promised that it is never cut.
 
 **Fix.** Once a full socket has made a stream 10 s late, the node offers twice that reader's rate to two peers in turn, for 4 s each. If neither takes it, it asks one of them to do the same to the other.
-Only if that succeeds does it cut the late readers that get at least a quarter of what its peers got, and refuse new streams for 15 s. The reader sets the threshold, so no link's speed is assumed, and a node cuts nobody unless another is shown to be better.
+Only if that succeeds does it cut the late readers that get at least a quarter of what its peers got, and refuse those clients' new streams for 15 s. The reader sets the threshold, so no link's speed is assumed, and a node cuts nobody unless another is shown to be better.
 
 Three real nodes took an exposure of 20,000 rows every 6 s, whose alerts had 15 MB or more. Each row is one run.
 
@@ -28,3 +28,22 @@ Three real nodes took an exposure of 20,000 rows every 6 s, whose alerts had 15 
 In the first two the node sees just what a sound node with a reader on a narrow line sees, and must not cut. We looked again, and found no way to tell them apart.
 
 **Tests.** `OwnLinkTest`. For a node with no peers, `CrowdedStreamsTest.aNodeWhoseWritesAllCrawlSendsItsReadersAwayWithinTheMinute` is still expected to fail.
+
+## A second reader's attempt
+
+A mirror has one other connection, to its upstream. If its own link is what is narrow, then that connection shares a queue with the reader's. Its round trip should grow, and bytes sent on it should slow the reader. Neither sign needs a second peer.
+We tried both with plain sockets and BBR, through a router that gave 8 Mbit/s either to both connections together, or to each on a line of its own. Each row is one run.
+
+| what is narrow | the router's queue | other flows to the peer | the peer's round trip, ms | the reader's kB/s, before and during a trial |
+| --- | --- | --- | --- | --- |
+| the shared link | 100 ms | 0 | 13 | 957, 316 |
+| each line | 100 ms | 0 | 0.4 | 957, 956 |
+| the shared link | 4 kB | 0 | 1.5 | 957, 840 |
+| each line | 4 kB | 0 | 0.2 | 957, 957 |
+| the shared link | 100 ms | 8 | 113 | 66, 96 |
+| each line | 100 ms | 8 | 113 | 957, 957 |
+
+Both signs work on a quiet link with a long queue. With a short one, the round trip grows by only a millisecond. Beside other traffic, such as Kafka's, both fail: the round trips are equal, and the starved reader did not slow down at all.
+As grounds for a cut they would catch only the quiet case, and need a public route that swallows a mirror's trial. As grounds to spare [a reader at a far site](slow-reader-at-a-far-site-shuts-out-subscribers.md), they would keep the starved reader of the fifth row. Neither was built.
+
+A lone node has no other node to send a reader to, so no cut could bring its alerts sooner. A mirror does not know whether its readers can reach another.

@@ -7,6 +7,7 @@ A node had 20 Mbit/s to its peers, and a wide link to its subscribers. One of th
 
 **Fix.** The kernel says for how long a reader's own window has been full. A reader for whom that is half of the time starts no trial, and is never cut. A verdict that cuts nobody refuses nobody.
 
-**What stays.** At such a site, a reader whose own line is about as narrow as the site's link is still moved.
+**What stays.** At such a site, a reader whose own line is about as narrow as the site's link is still moved. A second reader [found no safe way to spare it](slow-outward-link-starves-stock-readers.md#a-second-readers-attempt).
+Each such move still shut out all other subscribers for 15 s. A slow outward link now refuses only the clients that it has cut. The cost is that a newcomer to a link that really is slow gets in, and is moved by a later trial.
 
-**Test.** `OwnLinkTest.soDoesOneWhoseOwnMachineHasNoRoomThoughThePeersAreFar`.
+**Tests.** `OwnLinkTest.soDoesOneWhoseOwnMachineHasNoRoomThoughThePeersAreFar` and `aReaderThatIsSentAwayShutsOutNoOtherClient`.

@@ -30,7 +30,9 @@ import skytile.exposure.Exposure;
 import skytile.exposure.Heading;
 import skytile.filter.Filter;
 import skytile.filter.Where;
+import skytile.limit.Holder;
 import skytile.limit.MemoryShare;
+import skytile.limit.Origin;
 import skytile.match.MatchSizes;
 import skytile.owner.StreamPart;
 import skytile.publish.send.ArrowStream;
@@ -272,6 +274,11 @@ final class WarmUp {
     @Override
     public void end() {
       closed.complete(null);
+    }
+
+    @Override
+    public Origin origin() {
+      return Holder.NODE.origin();
     }
 
     @Override

@@ -16,6 +16,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import skytile.exposure.Band;
 import skytile.exposure.Exposure;
+import skytile.limit.Origin;
 import skytile.owner.StreamPart;
 import skytile.publish.send.AvroContainer;
 import skytile.publish.send.Framing;
@@ -57,10 +58,22 @@ class OwnLinkTest {
     site.timeline.runUntil(starved.closed::isDone, Duration.ofSeconds(25));
 
     assertThat(starved.wasCut).isTrue();
-    assertThatThrownBy(machine.services.sender()::requireRoom).hasMessageContaining("link is slow");
+    assertThatThrownBy(() -> machine.services.sender().requireRoom(starved.origin()))
+        .hasMessageContaining("link is slow");
     site.timeline.rest(Duration.ofMinutes(1));
     assertThat(slow.wasCut || stopped.wasCut).isFalse();
-    machine.services.sender().requireRoom();
+    machine.services.sender().requireRoom(starved.origin());
+  }
+
+  /** At a far site, the reader's line and the peers' may be narrow, and all others wide. */
+  @Test
+  void aReaderThatIsSentAwayShutsOutNoOtherClient() {
+    narrow(4000, from -> from == 0, _ -> true);
+    SimulatedSocket reader = open(4000, SECOND);
+    site.timeline.runUntil(reader.closed::isDone, Duration.ofSeconds(25));
+
+    assertThat(reader.wasCut).isTrue();
+    machine.services.sender().requireRoom(new Origin("another address", ""));
   }
 
   @ParameterizedTest

@@ -3,19 +3,23 @@ package skytile.publish.send;
 import java.time.Duration;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skytile.cluster.ClusterMap;
 import skytile.cluster.LinkTrials;
 import skytile.cluster.Peers;
 import skytile.cluster.Timeouts;
+import skytile.limit.Origin;
 import skytile.world.Futures;
 import skytile.world.Scheduler;
 import skytile.world.Unavailable;
@@ -32,7 +36,7 @@ import skytile.world.Unavailable;
 public final class OwnLink {
   private static final Logger LOG = LoggerFactory.getLogger(OwnLink.class);
 
-  /** Between trials. It is also how long newcomers are refused, so those who are cut move on. */
+  /** Between trials. It is also how long those who are cut are refused, so that they move on. */
   private static final Duration REST = Timeouts.LOST;
 
   /** A reader that takes less a second has stopped, or will find its node silent. */
@@ -52,7 +56,7 @@ public final class OwnLink {
   private final Supplier<Optional<ClusterMap>> map;
   private final LinkTrials trials;
   private final Set<Way> resting = EnumSet.noneOf(Way.class);
-  private final Set<Way> slow = ConcurrentHashMap.newKeySet();
+  private final Map<Way, Predicate<Origin>> refused = new ConcurrentHashMap<>();
 
   public OwnLink(Scheduler loop, Peers peers, Supplier<Optional<ClusterMap>> map) {
     this.loop = loop;
@@ -61,8 +65,8 @@ public final class OwnLink {
   }
 
   /** Throws {@link Unavailable} for a while after it has sent readers away. */
-  void requireRoom() {
-    if (!slow.isEmpty()) {
+  void requireRoom(Origin client) {
+    if (refused.values().stream().anyMatch(it -> it.test(client))) {
       throw new Unavailable("this node's link is slow or full; try another");
     }
   }
@@ -118,14 +122,16 @@ public final class OwnLink {
               + " resume elsewhere",
           peersBytes / LinkTrials.TIME.toMillis(),
           readers.size());
-      slow.add(way);
+      // All readers' alerts come in from the peers, but others may have a wider path out.
+      Set<Origin> cut = readers.stream().map(StreamSocket::origin).collect(Collectors.toSet());
+      refused.put(way, client -> way == Way.IN || cut.contains(client));
       readers.forEach(StreamSocket::abort);
     }
   }
 
   private void wake(Way way) {
     resting.remove(way);
-    slow.remove(way);
+    refused.remove(way);
   }
 
   private static long inATrial(long rate) {

@@ -6,6 +6,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import skytile.alert.AlertSchema;
+import skytile.limit.Origin;
 import skytile.publish.stream.Loan;
 import skytile.publish.stream.OpenStream;
 import skytile.publish.stream.StreamLimits;
@@ -75,9 +76,9 @@ public final class StreamSender {
     lateness = new Lateness(world.loop(), world.senders(), link);
   }
 
-  /** Throws {@code Unavailable} while new streams should go to another node. */
-  public void requireRoom() {
-    link.ifPresent(OwnLink::requireRoom);
+  /** Throws {@code Unavailable} while a client's new streams should go to another node. */
+  public void requireRoom(Origin client) {
+    link.ifPresent(it -> it.requireRoom(client));
   }
 
   /** Streams until the subscription ends or fails, or the connection closes. */

@@ -5,12 +5,16 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import skytile.limit.Origin;
 
 /**
  * The connection that a stream's bytes go to, and its thread. It keeps none of the buffers that it
  * is shown, so a reader that stalls holds no alerts. Tasks may be dropped once it has closed.
  */
 public interface StreamSocket extends Executor {
+  /** Whose it is. */
+  Origin origin();
+
   void schedule(Duration delay, Runnable task);
 
   /**

@@ -146,7 +146,7 @@ public final class StreamRoutes {
   }
 
   private OpenStream open(Call call, Selection selection, String description) {
-    sender.requireRoom();
+    sender.requireRoom(call.caller().origin());
     CompletableFuture<OpenStream> opening =
         selection.filter().isEmpty()
             ? streams.open(selection, call.caller())

@@ -21,6 +21,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import skytile.limit.MemoryShare;
+import skytile.limit.Origin;
 import skytile.publish.send.StreamSocket;
 
 /**
@@ -180,6 +181,11 @@ public final class ChunkedBody implements StreamConnection, StreamSocket {
   @Override
   public void execute(Runnable task) {
     inOrder(task, () -> {});
+  }
+
+  @Override
+  public Origin origin() {
+    return caller.origin();
   }
 
   @Override

@@ -15,6 +15,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import skytile.buffer.SlabRanges;
+import skytile.limit.Holder;
+import skytile.limit.Origin;
 
 class OutboxTest {
   private static final Duration PATIENCE = Duration.ofSeconds(20);
@@ -62,6 +64,11 @@ class OutboxTest {
     @Override
     public void end() {
       closed.complete(null);
+    }
+
+    @Override
+    public Origin origin() {
+      return Holder.NODE.origin();
     }
 
     @Override
