@@ -15,4 +15,4 @@ A folder's seal now outranks that of its only file, or sealing the folder would 
 The second reader weighed a doubt on that name too. `WholenessModelTest` demands that this very layout goes unattended, so the expected failure contradicted it.
 That test, `theChipsFirstFilesWaitForASealOfAll`, now has names that count pieces, and its old input begins `aChipsLateFileHoldsTheQueueAndLaterChipsNeedASealOfAll`.
 
-**Tests.** Those two and `aChipWaitsForAFurtherPieceThatIsUnfinished`, in `PiecesTest`; `WholenessTest.aChipOfSeveralFilesNeedsOneSealOfThem`.
+**Tests.** Those two and `aChipWaitsForAFurtherPieceThatIsUnfinished`, in `CutFilesTest`; `WholenessTest.aChipOfSeveralFilesNeedsOneSealOfThem`.

@@ -4,6 +4,6 @@
 
 **Cause.** A counter of four digits was taken to count exposures.
 
-**Fix.** After a time of day or a long id, a counter may be the chip of a file with rows on only one. A file with no `chip` column [still passes](../wholeness.md#what-stays-open).
+**Fix.** After a time of day or a long id, a counter may be the chip of a file with rows on only one. Without `--chips`, a file with no `chip` column [still passes](../wholeness.md#what-a-seal-has-to-mean).
 
 **Test.** `WholenessTest.aLongCounterAfterATimeOfDayMayBeAChip`.

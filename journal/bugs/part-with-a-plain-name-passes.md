@@ -17,7 +17,7 @@ The watcher now reads the entries whose names have the same numbers. A late part
 **What has no fix.** Without `--chips`, a survey's first sealed half is [just the whole file of a smaller camera](../wholeness.md#what-a-seal-has-to-mean). Under a list, a half with the whole camera's coverage named for it is just a cloudy whole file.
 That reader tried both refusals. To demand `--chips` breaks the contract's rule that a sealed entry is sent. To drop the coverage as a ground stops the guide's own command on a cloudy first night, which `wholeFilesGoUnattendedThroughClouds` forbids for files that differ from these only in a word of their names.
 
-**Tests.** `WholenessTest.aSealedHalfOfTheCameraWaits`, `aFileThatStatesNoChipIsHeldToTheList`, `aClearExposureIsFoundFarBackWithALogOfRelease4OrNone` and those beside them. The inputs of the two expected failures now begin `PiecesTest.aLateHalfHoldsTheQueueAndNoLaterHalfGoesAlone`.
+**Tests.** `WholenessTest.aSealedHalfOfTheCameraWaits`, `aFileThatStatesNoChipIsHeldToTheList`, `aClearExposureIsFoundFarBackWithALogOfRelease4OrNone` and those beside them. The inputs of the two expected failures now begin `CutFilesTest.aLateHalfHoldsTheQueueAndNoLaterHalfGoesAlone`.
 
 Tests that asserted the old rule now assert the wait, and that the file goes with `any`, with no list or after a clear one: four in `FilesTest`, two in `WatcherTest`, one in `SealTest` and two in `WholenessTest`.
 The whole files of `SealingPipeline`, `WatcherModelTest`, `OldListingTest`, `ResendingTest` and three tests of `WatchEndToEndTest` gained a `chip` column, with the same seeds and steps. The others of that class list only chip 0.

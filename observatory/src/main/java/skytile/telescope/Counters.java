@@ -88,8 +88,9 @@ final class Counters {
         at -> prefix.apply(at).equals(before.substring(0, earlier.get(at).start()));
     IntToLongFunction step = at -> valueOf(later.get(at)) - valueOf(earlier.get(at));
     CounterPlaces places = new CounterPlaces(sent, name);
-    boolean isAlike = earlier.size() == later.size();
     boolean isTimed = differInTime(before, name);
+    boolean isAlike =
+        earlier.size() == later.size() && (isTimed || later.isEmpty() || isFirstToDiffer.test(0));
     List<Integer> changed =
         IntStream.range(0, Math.min(earlier.size(), later.size()))
             .filter(at -> step.applyAsLong(at) != 0)

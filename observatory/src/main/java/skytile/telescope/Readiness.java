@@ -161,7 +161,7 @@ final class Readiness {
       vouchFor(file, isMarked && file.startsWith(first));
     }
     boolean isSealed = tables().stream().map(FileNames::absolute).allMatch(hashes::containsKey);
-    doubtUnfinished(later -> !isSealed || FileNames.isCoverage(later) || Pieces.isCounted(later));
+    doubtUnfinished(later -> !isSealed || FileNames.isCoverage(later) || CutFiles.isCounted(later));
     Set<String> marked = places(files.stream().filter(FileNames::isMissingChip).toList());
     doubtMismatches(file -> marked.contains(placeOf(file)));
     Set<Path> setAside =

@@ -24,7 +24,7 @@ import skytile.world.Unavailable;
  * --chips} must be accounted for ({@link ChipCensus}), unless the files are shown to be of the
  * whole camera ({@link WholeCamera}). What the rows leave open is refused. Without a list, an
  * exposure that shows signs of coming in parts is held to the chips of those before it. Either way,
- * no sign may suggest that more rows follow on the chips that it has ({@link Pieces}).
+ * no sign may suggest that more rows follow on the chips that it has ({@link CutFiles}).
  */
 final class Wholeness {
   /** The usual chips are those with detections in so many of the last published ids. */
@@ -38,7 +38,7 @@ final class Wholeness {
   private final ChipTables chipTables;
   private final PartNames names;
   private final WholeCamera wholeCamera;
-  private final Pieces pieces;
+  private final CutFiles cutFiles;
   private final Rafts rafts;
 
   Wholeness(Staged staged, Provenance provenance) {
@@ -49,7 +49,7 @@ final class Wholeness {
     names = new PartNames(staged, provenance.kind() == Provenance.Kind.WATCHED_FILE);
     wholeCamera = new WholeCamera(staged, chipTables, names, provenance);
     rafts = new Rafts(staged, chipTables, provenance);
-    pieces = new Pieces(staged, provenance, wholeCamera);
+    cutFiles = new CutFiles(staged, provenance, wholeCamera);
   }
 
   /**
@@ -71,7 +71,7 @@ final class Wholeness {
     if (listed.isEmpty()) {
       checkUsual(fresh, client);
     }
-    fresh.forEach(step -> pieces.checkNoneFollows(step, listed.isPresent()));
+    fresh.forEach(step -> cutFiles.checkNoneFollows(step, listed.isPresent()));
     fresh.forEach(step -> checkLimits(step, listed.isPresent()));
   }
 
@@ -82,7 +82,7 @@ final class Wholeness {
 
   private void checkListed(Step step, BitSet listed) {
     SpooledExposure spooled = step.group();
-    pieces.checkEachChipHasOneSeal(spooled);
+    cutFiles.checkEachChipHasOneSeal(spooled);
     Count count = count(spooled, listed);
     if (!chipTables.areItsOwn(spooled) && !wholeCamera.mayBeOneChip(spooled)) {
       // Its tables may end within it, whatever chips their other exposures have.

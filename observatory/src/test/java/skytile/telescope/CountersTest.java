@@ -39,6 +39,7 @@ class CountersTest extends WatchedInbox {
   @ParameterizedTest
   @CsvSource({
     "20270105T%s, 055000_0299 055100_0300 195000_0012 195100_0013, 4",
+    "%s, a1 a2 e8 e9, 4",
     "cam1_%s, 12345678 12345680, 1",
     "c4d_%s, 20270105 20270107, 1",
     "cam1_%s, kq wz, 1"

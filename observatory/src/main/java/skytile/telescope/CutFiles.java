@@ -18,7 +18,7 @@ import skytile.world.BadInput;
  * first piece may then have rows on every chip, so only a seal of them all shows that the last has
  * come.
  */
-final class Pieces {
+final class CutFiles {
   private static final Pattern COUNTED =
       Pattern.compile(
           "(?i)(?<![a-z])(part|chunk|piece|split|shard|slice|frag|fragment)[-_.=]?[0-9]+"
@@ -40,7 +40,7 @@ final class Pieces {
   private final Provenance provenance;
   private final WholeCamera camera;
 
-  Pieces(Staged staged, Provenance provenance, WholeCamera camera) {
+  CutFiles(Staged staged, Provenance provenance, WholeCamera camera) {
     this.staged = staged;
     this.provenance = provenance;
     this.camera = camera;

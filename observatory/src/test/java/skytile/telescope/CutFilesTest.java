@@ -21,7 +21,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import skytile.exposure.Exposure;
 
 /** Pipelines that seal the pieces of an exposure, or of a chip, one by one. */
-class PiecesTest extends WatchedCamera {
+class CutFilesTest extends WatchedCamera {
   private static final String LATE = "the exposure was saved without";
 
   @ParameterizedTest
