@@ -265,7 +265,9 @@ public final class Binding {
       declared.assume(mapping.units().get(field.quantity()));
     }
     conversions[field.slot] = new Conversion(field, declared);
-    Remarks.check(table, field, source, declared);
+    if (mapping.heedsRemarks()) {
+      Remarks.check(table, field, source, declared);
+    }
   }
 
   private Binding withPairs() {

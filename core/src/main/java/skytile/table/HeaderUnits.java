@@ -62,10 +62,11 @@ final class HeaderUnits {
                 used.add(new Used(at, field, header.columns().get(at), declared.get(at), given));
               });
     }
+    List<Used> heeded = mapping.heedsRemarks() ? used : List.of();
     aboveRows =
         new Remarks(
-            declared, used.stream().filter(it -> it.given.isEmpty()).map(Used::subject).toList());
-    belowARow = new Remarks(declared, used.stream().map(Used::subject).toList());
+            declared, heeded.stream().filter(it -> it.given.isEmpty()).map(Used::subject).toList());
+    belowARow = new Remarks(declared, heeded.stream().map(Used::subject).toList());
   }
 
   /** The user's unit goes before any remark, unless that may begin rows of another file. */

@@ -14,13 +14,15 @@ import skytile.exposure.Column;
  * @param values a field's value in every row
  * @param skipsOtherTables whether a table without the columns of a position is surely not wanted
  * @param declared the survey's own columns, by their numbers
+ * @param heedsRemarks whether prose that puts a unit in doubt refuses a table
  */
 public record Mapping(
     Map<Field, String> columns,
     Map<Field, String> units,
     Map<Field, String> values,
     boolean skipsOtherTables,
-    List<Column> declared) {
+    List<Column> declared,
+    boolean heedsRemarks) {
   public static final Mapping NONE = new Mapping(Map.of(), Map.of(), Map.of());
 
   public Mapping(Map<Field, String> columns, Map<Field, String> units, Map<Field, String> values) {
@@ -32,11 +34,15 @@ public record Mapping(
       Map<Field, String> units,
       Map<Field, String> values,
       boolean skipsOtherTables) {
-    this(columns, units, values, skipsOtherTables, List.of());
+    this(columns, units, values, skipsOtherTables, List.of(), true);
   }
 
   public Mapping with(List<Column> ownColumns) {
-    return new Mapping(columns, units, values, skipsOtherTables, ownColumns);
+    return new Mapping(columns, units, values, skipsOtherTables, ownColumns, heedsRemarks);
+  }
+
+  public Mapping ignoringRemarks() {
+    return new Mapping(columns, units, values, skipsOtherTables, declared, false);
   }
 
   /** Version 2 read a coverage's depth in the unit that was given for the flux. */
@@ -44,6 +50,6 @@ public record Mapping(
     Map<Field, String> all = new HashMap<>(units);
     Optional.ofNullable(units.get(Field.FLUX))
         .ifPresent(unit -> all.putIfAbsent(Field.LIMIT_FLUX, unit));
-    return new Mapping(columns, all, values, skipsOtherTables, declared);
+    return new Mapping(columns, all, values, skipsOtherTables, declared, heedsRemarks);
   }
 }

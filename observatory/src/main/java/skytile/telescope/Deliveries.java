@@ -148,10 +148,10 @@ final class Deliveries {
     return read(arrival, parcel, settings);
   }
 
-  /** To compare it with a lost exposure, which a person may have let in against the checks. */
+  /** To compare it with a lost exposure, which a person or an earlier release may have let in. */
   Delivery readAgain(Arrival arrival, Parcel parcel)
       throws Hold, IOException, InterruptedException {
-    return read(arrival, parcel, settings.withoutDoubts());
+    return read(arrival, parcel, settings.withoutDoubts().ignoringRemarks());
   }
 
   /** Reads each exposure under the columns that count for it. */
@@ -168,7 +168,7 @@ final class Deliveries {
       Arrival arrival, Parcel parcel, IngestSettings rules, SurveyColumns.Asked columns)
       throws Hold, IOException, InterruptedException {
     Staging guess = stager -> stager.guess(usualColumns);
-    Delivery delivery = new Delivery(arrival, parcel, guess);
+    Delivery delivery = new Delivery(arrival, parcel, rules, guess);
     try {
       List<SpooledExposure> groups = delivery.staged.groups();
       Optional<List<Integer>> saved =
@@ -182,7 +182,7 @@ final class Deliveries {
                 .except(file -> !hadCoverage && FileNames.isCoverage(file))
                 .without(saved.get());
         Delivery first = delivery;
-        delivery = new Delivery(arrival, asSaved, guess);
+        delivery = new Delivery(arrival, asSaved, rules, guess);
         first.close();
         delivery.number(rules);
         if (delivery.isNew()) {
@@ -195,7 +195,8 @@ final class Deliveries {
           columns.await().ofEach(delivery.plan, sent.receipts);
       if (!Stager.wereReadUnder(counted)) {
         delivery.close();
-        delivery = new Delivery(arrival, delivery.parcel, stager -> stager.readUnder(counted));
+        delivery =
+            new Delivery(arrival, delivery.parcel, rules, stager -> stager.readUnder(counted));
         delivery.number(rules);
       }
       return delivery;
@@ -218,7 +219,8 @@ final class Deliveries {
     private final long files;
     private final Instant came;
 
-    private Delivery(Arrival arrival, Parcel parcel, Staging staging) throws Hold {
+    private Delivery(Arrival arrival, Parcel parcel, IngestSettings rules, Staging staging)
+        throws Hold {
       this.arrival = arrival;
       this.parcel = parcel;
       for (Path file : parcel.files()) {
@@ -231,7 +233,7 @@ final class Deliveries {
         // These come first, so that a change during the reading shows later.
         files = arrival.fingerprintWithout(parcel.missingChips());
         came = arrival.cameInFull();
-        staged = staging.by(new Stager(parcel, settings, arrival.isChips()));
+        staged = staging.by(new Stager(parcel, rules, arrival.isChips()));
       } catch (Staged.NoRows e) {
         // Chips with rows may be yet to come.
         throw arrival.isChips()

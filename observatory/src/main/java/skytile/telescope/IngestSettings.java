@@ -35,6 +35,11 @@ public record IngestSettings(
     return new IngestSettings(mapping, true, allowGaps, allowJumps, partialCoverage, chips);
   }
 
+  IngestSettings ignoringRemarks() {
+    return new IngestSettings(
+        mapping.ignoringRemarks(), skipBadRows, allowGaps, allowJumps, partialCoverage, chips);
+  }
+
   boolean expectsChips() {
     return chips.filter(it -> !it.isEmpty()).isPresent();
   }

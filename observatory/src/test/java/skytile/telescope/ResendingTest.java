@@ -53,6 +53,19 @@ class ResendingTest extends WatchedInbox {
     assertThat(rig.settle()).as(rig.output()).containsExactly(1, 2, 3, 4, 5);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"# ZP = 25\n%s", "%s# ZP = 25\n"})
+  void aRemarkThatAnEarlierReleasePassedOverHoldsOnlyNewExposures(String form) throws Exception {
+    writeSealed(inbox, "e1.csv", table(1, 1, 0));
+    assertThat(rig.settle()).containsExactly(1);
+    writeSealed(inbox, "e1.csv", form.formatted(table(1, 1, 0)));
+    writeSealed(inbox, "e2.csv", form.formatted(table(2, 2, 0)));
+    rig.restoreTo(0);
+    rig.restart();
+    assertThat(rig.settle()).as(rig.output()).containsExactly(1);
+    assertThat(lastHold()).contains("e2.csv", "state the true unit");
+  }
+
   @Test
   void neitherALinkToTheLatestNorARenameUpsetsThatOrder() throws Exception {
     for (int id = 1; id <= 4; id++) {
