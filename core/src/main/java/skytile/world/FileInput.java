@@ -135,6 +135,7 @@ final class FileInput implements Disk.Input {
   }
 
   private void fill(ByteBuffer buffer, long position) {
+    long startNanos = System.nanoTime();
     FolderDisk.run(
         () -> {
           while (buffer.hasRemaining()) {
@@ -143,6 +144,7 @@ final class FileInput implements Disk.Input {
             }
           }
         });
+    ReadTimes.OF_PROCESS.note(System.nanoTime() - startNanos);
   }
 
   @Override

@@ -13,9 +13,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import skytile.world.Futures;
 import skytile.world.Network;
 import skytile.world.Network.Lane;
+import skytile.world.ReadTimes;
 import skytile.world.Scheduler;
 
 /**
@@ -26,6 +28,7 @@ import skytile.world.Scheduler;
  *   <li>when it was last <em>heard</em>, by any reply or heartbeat;
  *   <li>whether it is <em>silent</em>: a late answer prompted a ping, and it missed that too;
  *   <li>whether it is <em>slow</em>: it answers pings, but lately kept a call too long;
+ *   <li>whether it <em>reads slowly</em>: it lately said so in answer to a ping;
  *   <li>whether it is <em>narrow</em>: its replies lately waited for its link;
  *   <li>whether it is <em>unreached</em>: it has not been heard since it fell silent or a call
  *       failed to get there, or a call for live alerts lately hung until its connection broke;
@@ -54,12 +57,24 @@ public final class PeerHealth {
   private final Map<Integer, Long> deliveryBrokeNanos = new ConcurrentHashMap<>();
   private final Set<Integer> pinging = ConcurrentHashMap.newKeySet();
   private final Map<Integer, Long> slowSinceNanos = new ConcurrentHashMap<>();
+  private final Map<Integer, Long> slowReadsNanos = new ConcurrentHashMap<>();
   private final Map<Integer, Long> absentSinceNanos = new ConcurrentHashMap<>();
+
+  private volatile BooleanSupplier ownReadsAreSlow = () -> false;
 
   PeerHealth(Scheduler loop, Peers peers, Network network) {
     this.network = network;
     this.loop = loop;
     this.peers = peers;
+  }
+
+  /** From now on, whoever waits for this node learns if these reads are slow. */
+  public void disclose(ReadTimes ownReads) {
+    ownReadsAreSlow = ownReads::areSlow;
+  }
+
+  boolean answer(Peers.Ping ping) {
+    return !(ping.asksOfDisk() && ownReadsAreSlow.getAsBoolean());
   }
 
   void heard(int node) {
@@ -147,19 +162,28 @@ public final class PeerHealth {
       ping(node);
       return 2;
     }
-    return isSlow(node) ? 1 : 1 - network.width(node);
+    return isSlow(node) || readsSlowly(node) ? 1 : 1 - network.width(node);
   }
 
   /**
-   * Runs {@code onDoubt} at most once, if the node turns silent, slow or narrow before the call
-   * ends.
+   * Runs {@code onDoubt} at most once, if the node turns silent, slow or narrow, or begins to read
+   * slowly, before the call ends.
    */
   public void watch(int node, CompletableFuture<?> call, Duration patience, Runnable onDoubt) {
-    probe(node, call, patience, false, isNarrow(node), onDoubt);
+    probe(node, call, patience, false, isHampered(node), onDoubt);
   }
 
   boolean isNarrow(int node) {
     return network.width(node) < 1;
+  }
+
+  private boolean readsSlowly(int node) {
+    Long said = slowReadsNanos.get(node);
+    return said != null && !loop.hasPassed(SLOW, said);
+  }
+
+  private boolean isHampered(int node) {
+    return isNarrow(node) || readsSlowly(node);
   }
 
   private void probe(
@@ -167,7 +191,7 @@ public final class PeerHealth {
       CompletableFuture<?> call,
       Duration left,
       boolean pinged,
-      boolean wasNarrow,
+      boolean wasHampered,
       Runnable onDoubt) {
     Duration wait = PROBE.plus(peers.distances().to(node));
     Futures.unlessDone(
@@ -182,11 +206,11 @@ public final class PeerHealth {
           } else if (left.isNegative()) {
             slowUntilDone(node, call);
             onDoubt.run();
-          } else if (!wasNarrow && isNarrow(node)) {
+          } else if (!wasHampered && isHampered(node)) {
             onDoubt.run();
           } else {
             ping(node);
-            probe(node, call, left.minus(wait), true, wasNarrow, onDoubt);
+            probe(node, call, left.minus(wait), true, wasHampered, onDoubt);
           }
         });
   }
@@ -199,8 +223,11 @@ public final class PeerHealth {
   void ping(int node) {
     if (pinging.add(node)) {
       Futures.listen(
-          peers.call(node, new Peers.Ping(), ANSWER),
-          _ -> {
+          peers.call(node, new Peers.Ping(/* asksOfDisk= */ true), ANSWER),
+          readsWell -> {
+            if (!readsWell) {
+              slowReadsNanos.put(node, loop.nanoTime());
+            }
             silent.remove(node);
             pinging.remove(node);
           },

@@ -39,8 +39,17 @@ import skytile.world.Unavailable;
  * refusing.
  */
 public final class Peers {
-  /** Asks for a sign of life. */
-  public record Ping() implements Request<Boolean> {
+  /**
+   * Asks for a sign of life.
+   *
+   * @param asksOfDisk to have false for an answer if the node's disk reads slowly. Release 4.0
+   *     skips this, and answers true
+   */
+  public record Ping(boolean asksOfDisk) implements Request<Boolean> {
+    public Ping() {
+      this(false);
+    }
+
     @Override
     public boolean crossesEpochs() {
       return true;
@@ -111,7 +120,7 @@ public final class Peers {
     this.duties = new Duties(loop);
     this.protocol = new Protocol(self, loop);
     learn(seeds);
-    handle(Ping.class, _ -> CompletableFuture.completedFuture(true));
+    handle(Ping.class, ping -> CompletableFuture.completedFuture(health.answer(ping)));
     network.serve(this::answer);
   }
 

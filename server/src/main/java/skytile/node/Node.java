@@ -47,6 +47,7 @@ import skytile.store.shard.Store;
 import skytile.world.BadInput;
 import skytile.world.Disk;
 import skytile.world.FolderDisk;
+import skytile.world.ReadTimes;
 import skytile.world.Unavailable;
 import skytile.world.World;
 
@@ -91,6 +92,7 @@ final class Node {
             _ -> log,
             Wiring.services(settings, shards));
     services.tellOfLosses(new LossRecord(settings)::hear);
+    services.peers().health().disclose(ReadTimes.OF_PROCESS);
     services.start(
         LoadCheck.start(world, services.peers(), services.ledger(), settings.founders(), shards));
     Tiling.labelOnceProved(world, services.ledger(), services.follower().tiles(), shards);

@@ -13,8 +13,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import skytile.world.DirectLinks;
 import skytile.world.Futures;
-import skytile.world.KnownBug;
 import skytile.world.ManualClock;
+import skytile.world.ReadTimes;
 
 /** Node 0 takes 20 s, and is the first choice for every shard. Nodes 2 and 3 are dead. */
 class ReplicaCallsTest {
@@ -84,10 +84,20 @@ class ReplicaCallsTest {
   }
 
   @Test
-  @KnownBug(value = "slow-reading-disk-delays-streams-on-sound-nodes", fails = "calls in a minute")
-  void aReplicaThatAnswersEachCallJustInTimeIsPassedOver() {
+  void aReplicaWhoseSlowDiskAnswersEachCallJustInTimeIsPassedOver() {
     ReplicaCalls replicas = replicas(0, 1);
-    peers(0).handle(Read.class, read -> answer(read, 1));
+    ReadTimes disk = new ReadTimes();
+    Peers slow = peers(0);
+    slow.health().disclose(disk);
+    slow.handle(
+        Read.class,
+        read -> {
+          Duration each = Duration.ofMillis(50);
+          for (int reads = 1; reads <= 20; reads++) {
+            clock.schedule(each.multipliedBy(reads), () -> disk.note(each.toNanos()));
+          }
+          return answer(read, 1);
+        });
     int calls = 0;
     var open = replicas.ask(List.of(0), Read::new);
     for (int tenth = 0; tenth < 600; tenth++) {
