@@ -113,7 +113,7 @@ public record AlertKeys(long[] objectIds, long[] alertIds, int[] curveBytes) {
     return exposureId(size() - 1);
   }
 
-  long allCurveBytes() {
+  public long allCurveBytes() {
     long sum = 0;
     for (int bytes : curveBytes) {
       sum += bytes;

@@ -35,7 +35,6 @@ import skytile.publish.stream.Selection.Bounds;
 import skytile.publish.stream.StreamLimits;
 import skytile.publish.stream.Subscriber;
 import skytile.world.Futures;
-import skytile.world.KnownBug;
 import skytile.world.SimulatedDisk;
 
 /**
@@ -65,6 +64,7 @@ class CatchingUpTest {
     Site.Machine machine;
     OpenStream stream;
     long completed;
+    long pauseNanos;
 
     Reader(int modulus, Site.Machine at) {
       this.modulus = modulus;
@@ -112,6 +112,10 @@ class CatchingUpTest {
           throw new AssertionError("alert " + chunk.alertId(row) + " has other bytes than before");
         }
         alertIds.add(chunk.alertId(row));
+      }
+      if (pauseNanos > 0) {
+        freeze();
+        site.timeline.after(pauseNanos * (to - from), this::wake);
       }
       return to;
     }
@@ -188,7 +192,6 @@ class CatchingUpTest {
   }
 
   @Test
-  @KnownBug(value = "overload-lowers-the-rate", fails = "share of the best rate")
   void itKeepsThatRateAlsoWhenItsFiltersTogetherTakeTwoFifths() {
     begin(1);
     IntStream.of(5, 7, 11, 13).forEach(modulus -> new Reader(modulus, site.machines.getFirst()));
@@ -202,6 +205,62 @@ class CatchingUpTest {
     expose(10);
     double got = 2 * deliveredIn(15) / best;
     assertThat(got).as("share of the best rate").isGreaterThan(0.8);
+  }
+
+  @Test
+  void streamsThatOnlyTheNodeHoldsUpStayLiveAndTogetherHoweverLateItGets() {
+    begin(1);
+    new Reader(5, site.machines.getFirst());
+    headNanos = 3_000_000;
+    historyNanos = 2_000_000;
+    IntStream.range(0, 24).forEach(_ -> save());
+    site.timeline.rest(Duration.ofSeconds(100));
+
+    assertThat(readers).allMatch(it -> it.completed < last && it.stream.isLive());
+    assertAllHaveEverything();
+    assertThat((double) heads / ROWS / last).isLessThan(1.01);
+    assertThat((double) histories / ROWS / last).isLessThan(1.1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"frozen", "slow", "far back"})
+  void aFilterInABacklogDoesNotWaitForAStrangersWholeStream(String how) {
+    start(1);
+    Reader stranger = new Reader(1, site.machines.getFirst());
+    Reader filter = new Reader(97, site.machines.getFirst());
+    if (how.equals("slow")) {
+      stranger.pauseNanos = 10 * Timeline.MILLI;
+    } else {
+      stranger.freeze();
+    }
+    if (how.equals("far back")) {
+      IntStream.range(0, 10).forEach(_ -> save());
+      site.timeline.rest(Duration.ofSeconds(40));
+      stranger.wake();
+    }
+    historyNanos = 1_500_000;
+    long startNanos = site.machines.getFirst().life.nanoTime();
+    IntStream.range(0, 20).forEach(_ -> save());
+    site.timeline.runUntil(() -> filter.completed == last, Duration.ofMinutes(5));
+
+    // Heads take twice their time while histories are being read.
+    assertThat(site.machines.getFirst().life.nanoTime() - startNanos)
+        .isLessThan(2 * 20 * ROWS * headNanos + 5 * Timeline.SECOND);
+  }
+
+  @Test
+  void lateFiltersHaveFewRowsWalkedAgainThoughTheirSheetsAreGone() {
+    start(1);
+    IntStream.of(3, 5, 7, 1009).forEach(modulus -> new Reader(modulus, site.machines.getFirst()));
+    site.timeline.rest(INTERVAL);
+    historyNanos = 10_000_000;
+    IntStream.range(0, 36).forEach(_ -> save());
+    site.timeline.runUntil(
+        () -> readers.stream().allMatch(it -> it.completed == last), Duration.ofMinutes(20));
+
+    assertThat(readers).allMatch(it -> it.completed == last);
+    // Those of the first seconds were dealt before the node was late.
+    assertThat((double) heads / ROWS / last).isLessThan(1.03);
   }
 
   /** The alerts that all readers get in an interval, as the mean of some. */
@@ -248,8 +307,7 @@ class CatchingUpTest {
         .toList();
   }
 
-  /** Gives the crowd. Two more readers stay on the first node. */
-  private List<Reader> begin(int nodes) {
+  private void start(int nodes) {
     site = Site.where(it -> it.machines.size() == nodes && it.first.members().size() == nodes);
     site.streams =
         new StreamLimits(
@@ -262,6 +320,11 @@ class CatchingUpTest {
     site.restartAll();
     site.timeline.rest(Duration.ofSeconds(30));
     site.machines.forEach(this::observe);
+  }
+
+  /** Gives the crowd. Two more readers stay on the first node. */
+  private List<Reader> begin(int nodes) {
+    start(nodes);
     new Reader(1, site.machines.getFirst());
     new Reader(97, site.machines.getFirst());
     List<Reader> crowd =
@@ -330,17 +393,21 @@ class CatchingUpTest {
     }
   }
 
+  private void save() {
+    Exposure exposure = Exposure.blank(++last, 61_000.0 + last, Band.R, ROWS);
+    for (int row = 0; row < ROWS; row++) {
+      exposure.keys()[row] = row;
+      exposure.ra()[row] = 10 + row * 0.02;
+      exposure.dec()[row] = last % 4;
+    }
+    CompletableFuture<Object> saved = new CompletableFuture<>();
+    site.insist(node -> node.ledger().save(exposure, exposure.id() - 1, false), saved::complete);
+    site.timeline.runUntil(saved::isDone, Duration.ofMinutes(1));
+  }
+
   private void expose(int exposures) {
     for (int each = 0; each < exposures; each++) {
-      Exposure exposure = Exposure.blank(++last, 61_000.0 + last, Band.R, ROWS);
-      for (int row = 0; row < ROWS; row++) {
-        exposure.keys()[row] = row;
-        exposure.ra()[row] = 10 + row * 0.02;
-        exposure.dec()[row] = last % 4;
-      }
-      CompletableFuture<Object> saved = new CompletableFuture<>();
-      site.insist(node -> node.ledger().save(exposure, exposure.id() - 1, false), saved::complete);
-      site.timeline.runUntil(saved::isDone, Duration.ofMinutes(1));
+      save();
       site.timeline.rest(INTERVAL);
       assertThat(readers.subList(0, 2))
           .as("those who read promptly keep the minute")

@@ -176,6 +176,18 @@ final class Convoy implements Requester {
         await(loaded, _ -> {});
         return;
       }
+      if (sheet != null && keepsPace(party, at, sheet)) {
+        CompletableFuture<?> clear =
+            streams
+                .pacing()
+                .clear(
+                    known.endOf(index),
+                    party.slackNanos(streams.ageOf(at.last().id()), streams.loop().nanoTime()));
+        if (!clear.isDone()) {
+          await(clear, _ -> {});
+          return;
+        }
+      }
     }
     if (!convoys.depart(this)) {
       resume();
@@ -184,7 +196,8 @@ final class Convoy implements Requester {
     if (sheet != null && sheet.hasHeads() && party.isLive()) {
       streams.front().reach(known.span().first(), known.span().last());
     }
-    position = new Deal(convoys, party, at, known, index, sheet, position).to(seats);
+    boolean isLate = streams.isLateAt(at.last().id());
+    position = new Deal(convoys, party, at, known, index, sheet, position, isLate).to(seats);
     if (position.exposureId() > at.last().id()) {
       ahead = after(at, ahead);
       span = null;
@@ -194,6 +207,15 @@ final class Convoy implements Requester {
       }
     }
     resume();
+  }
+
+  /** Whether it is late, and the whole streams could not use what it would have built alone. */
+  private boolean keepsPace(Party party, Span at, Sheet sheet) {
+    return party.isFiltered()
+        && party.isLive()
+        && at.exposures().size() == 1
+        && streams.isLateAt(at.last().id())
+        && sheet.keys().allCurveBytes() < (long) Stock.LONG_BYTES * sheet.keys().size();
   }
 
   /** Asks for the next sheets of this span, and of those that follow it. */

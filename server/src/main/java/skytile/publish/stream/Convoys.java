@@ -32,6 +32,7 @@ final class Convoys {
   private final Sheets sheets;
   private final long budgetBytes;
   private final AtomicLong heldBytes = new AtomicLong();
+  private final AtomicLong filtersBytes = new AtomicLong();
   private final Map<Stop, Convoy> boarding = new HashMap<>();
   private List<Seat> drowsy = new ArrayList<>();
   private long nextRousingNanos;
@@ -56,13 +57,23 @@ final class Convoys {
   /**
    * What one queue may hold: a little, and half of what is free. So a few slow readers may fall far
    * behind, and a crowd gets equal shares, without any account of who holds what.
+   *
+   * @param isLateFilter such a crowd is dealt more than it can send. It leaves half of the budget,
+   *     or the whole streams' picks would be cut into shreds
    */
-  long allowanceBytes() {
-    return LEAST_ALLOWANCE_BYTES + Math.max(0, budgetBytes - heldBytes.get()) / 2;
+  long allowanceBytes(boolean isLateFilter) {
+    long freeBytes = budgetBytes - heldBytes.get();
+    if (isLateFilter) {
+      freeBytes = Math.min(freeBytes, budgetBytes / 2 - filtersBytes.get());
+    }
+    return LEAST_ALLOWANCE_BYTES + Math.max(0, freeBytes) / 2;
   }
 
-  void hold(long moreBytes) {
+  void hold(long moreBytes, boolean isFilter) {
     heldBytes.addAndGet(moreBytes);
+    if (isFilter) {
+      filtersBytes.addAndGet(moreBytes);
+    }
   }
 
   /** Seats a stream in the convoy that waits at a stop, or else in a new one. */

@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import skytile.exposure.DecidedExposure;
 import skytile.owner.AlertKeys;
+import skytile.world.Futures;
 
 /**
  * Sends one stream, in short steps on its executor. It takes picks from its {@link PickQueue},
@@ -37,6 +38,7 @@ final class Cursor {
   private final Subscriber subscriber;
   private final SerialSteps steps;
   private final PickQueue queue;
+  private final @Nullable WholeStream whole;
   private final List<Pick> picks = new ArrayList<>();
   private final Deque<Stock.Order> orders = new ArrayDeque<>();
 
@@ -82,6 +84,10 @@ final class Cursor {
     position = stream.start().position();
     windowBytes = 2L * streams.chunkBytes();
     queue = new PickQueue(streams.convoys(), stream, () -> steps.run(this::step), steps::cut);
+    // Rendering slows one stream, and not the node.
+    boolean paces =
+        WholeStream.is(stream.selection()) && stream.start().isByIds() && !subscriber.isRendered();
+    whole = paces ? new WholeStream(streams, stream) : null;
   }
 
   void begin() {
@@ -117,6 +123,9 @@ final class Cursor {
     }
     stream.requireFit();
     stream.advanceTo(position.exposureId());
+    if (whole != null) {
+      whole.tick();
+    }
     if (!subscriber.room().isDone() && stream.nanoTime() - stepNanos > TICK.toNanos()) {
       dropOrders();
       if (queue.isHoarding()) {
@@ -210,11 +219,22 @@ final class Cursor {
         orders.add(order(pick));
         orderedBytes += orders.getLast().bytes();
         ordered = orders.getLast().to();
+        if (ordered == pick.size()) {
+          noteOrdered(pick, orders.getLast());
+        }
       }
       if (ordered == pick.size()) {
         orderedPicks++;
         ordered = 0;
       }
+    }
+  }
+
+  private void noteOrdered(Pick pick, Stock.Order last) {
+    WholeStream pacer = whole;
+    if (pacer != null) {
+      StreamPoint end = pick.end();
+      Futures.whenDone(last.ready(), () -> pacer.reach(end));
     }
   }
 
@@ -245,7 +265,9 @@ final class Cursor {
   private Stock.Order order(Pick pick) {
     Stock stock = stream.stockFor(pick, subscriber.isRendered());
     boolean history = stream.selection().history();
-    return stock.equals(streams.stock(false)) || stock.hasPassed(pick, history)
+    return stock.equals(streams.stock(false))
+            || stream.hasMissedTheMinute()
+            || stock.hasPassed(pick, history)
         ? stock.order(pick, ordered, history, windowBytes, stream.placeAt(pick))
         : stock.order(pick, ordered, history, windowBytes, isBroad(pick) ? YIELDING_WEIGHT : 1);
   }
@@ -416,9 +438,11 @@ final class Cursor {
       dropOrders();
     }
     long sinceNanos = stream.nanoTime();
+    stream.noteRoom(false);
     await(
         subscriber.room(),
         () -> {
+          stream.noteRoom(true);
           if (stream.nanoTime() - sinceNanos >= OpenStream.SLOW_NANOS) {
             shrinkWindow();
           }
@@ -447,6 +471,7 @@ final class Cursor {
     picks.clear();
     expected = List.of();
     awaited = null;
+    stream.noteRoom(true);
     queue.restart(position);
   }
 

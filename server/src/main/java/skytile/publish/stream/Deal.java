@@ -32,6 +32,9 @@ final class Deal {
   /** Such a sheet soon leaves the cache again. */
   private final boolean isFromDisk;
 
+  /** Late filters may wait until the sheet is gone, and to walk their few rows again is dear. */
+  private final boolean isLate;
+
   /**
    * Prepares to deal a sheet's alerts from a position on, or the first of them.
    *
@@ -44,7 +47,9 @@ final class Deal {
       Outline outline,
       int index,
       @Nullable Sheet sheet,
-      StreamPoint start) {
+      StreamPoint start,
+      boolean isLate) {
+    this.isLate = isLate;
     this.convoys = convoys;
     this.party = party;
     this.span = span;
@@ -80,7 +85,7 @@ final class Deal {
         if (pick == null) {
           pick = sheet == null ? nothing : pickOf(rowsOf(member, sheet), sheet);
         }
-        if (member.accept(seat, pick)) {
+        if (member.accept(seat, pick, isLate)) {
           drowsy.add(seat);
         }
       }
@@ -116,7 +121,7 @@ final class Deal {
     }
     AlertKeys some = rows.length == keys.size() ? keys : keys.select(rows);
     boolean areLong = some.hasLongHistories();
-    boolean keepsHeads = areLong || isFromDisk;
+    boolean keepsHeads = areLong || isFromDisk || (isLate && party.isFiltered());
     Heads kept = keepsHeads && of.hasHeads() ? of.heads().select(rows) : null;
     boolean isDense = isInScope && !party.isFiltered();
     return new Pick(

@@ -34,12 +34,14 @@ public final class OpenStream {
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
   private volatile boolean hasConnection;
   private final SubscriberLag lag;
+  private final Promptness promptness;
+  private final Recovery recovery;
   private final long openedNanos;
   private volatile long completeThrough;
   private volatile @Nullable Cursor cursor;
 
   /** Whether {@link Scopes} counts it. */
-  private boolean countsAsLive;
+  private volatile boolean countsAsLive;
 
   /**
    * Takes a slot, or throws {@link Unavailable}.
@@ -61,10 +63,15 @@ public final class OpenStream {
     this.patch = patch;
     this.start = start;
     openedNanos = nanoTime();
+    recovery = new Recovery(openedNanos);
+    promptness = new Promptness(openedNanos);
     completeThrough = start.from() - 1;
     this.lag = lag;
     slot = streams.slots().enter(selection, lag.startsAsReplay(), client);
     Futures.whenDone(closed, slot::leave);
+    if (keepsUpWithALateNode(start.position().exposureId())) {
+      lag.keepUpWithTheNode(openedNanos);
+    }
     screen =
         named.filter(_ -> !isLive()).flatMap(it -> streams.screens().use(it, start, isReplay()));
     screen.ifPresent(use -> whenStopped(use::end));
@@ -232,6 +239,9 @@ public final class OpenStream {
   /** Notes where its cursor is, which tells whether it keeps up. */
   void advanceTo(long exposureId) {
     lag.reach(exposureId, streams.ledger().lastWatermarks().lastPublished(), nanoTime());
+    if (keepsUpWithALateNode(exposureId)) {
+      lag.keepUpWithTheNode(nanoTime());
+    }
     boolean isLive = isLive();
     countAsLive(isLive);
     if (isLive) {
@@ -240,6 +250,44 @@ public final class OpenStream {
     } else {
       screen.ifPresent(use -> use.reach(exposureId));
     }
+  }
+
+  /**
+   * The foremost streams of a sort stay in the live lane while only the node holds them up. To move
+   * them would part them from their company, and make a late node later.
+   */
+  private boolean keepsUpWithALateNode(long exposureId) {
+    return streams.isLateAt(exposureId)
+        && !isReplay()
+        && isPrompt()
+        && (streams.wholeFront().isNear(exposureId)
+            || (!WholeStream.is(selection) && streams.front().isNear(exposureId)));
+  }
+
+  boolean hasMissedTheMinute() {
+    return !lag.isCurrent(nanoTime()) && lag().toNanos() > SubscriberLag.LIVE_FOR_NANOS;
+  }
+
+  Recovery recovery() {
+    return recovery;
+  }
+
+  /** Notes that its subscriber has run out of room, or has some again. */
+  void noteRoom(boolean hasRoom) {
+    promptness.note(hasRoom, nanoTime());
+  }
+
+  boolean hasSlowReader() {
+    return promptness.isSlow(nanoTime());
+  }
+
+  boolean isPrompt() {
+    return promptness.isPrompt(nanoTime());
+  }
+
+  /** Whether it was live when it last moved, and has not ended. */
+  boolean countsAsLive() {
+    return countsAsLive;
   }
 
   private synchronized void countAsLive(boolean isLive) {

@@ -1,5 +1,6 @@
 package skytile.publish.stream;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -127,6 +128,16 @@ record Party(
       }
     }
     return Optional.ofNullable(common).filter(_ -> !isLive);
+  }
+
+  /** The least {@linkplain Recovery#slackNanos slack} of any member, if they lag so much. */
+  long slackNanos(Duration lag, long nowNanos) {
+    return seats.stream()
+        .map(seat -> seat.queue)
+        .filter(Objects::nonNull)
+        .mapToLong(member -> member.stream().recovery().slackNanos(lag.toNanos(), nowNanos))
+        .min()
+        .orElse(0);
   }
 
   boolean isHungry() {

@@ -59,6 +59,9 @@ final class PickQueue {
 
   private boolean isDrowsy;
 
+  /** Whether its last pick was {@linkplain Streams#isLateAt late}. */
+  private boolean isLate;
+
   PickQueue(Convoys convoys, OpenStream stream, Runnable wake, Consumer<Throwable> fail) {
     this.convoys = convoys;
     this.stream = stream;
@@ -129,7 +132,7 @@ final class PickQueue {
 
   /** Whether it holds much more than it would now be allowed. */
   synchronized boolean isHoarding() {
-    return heldBytes > 2 * convoys.allowanceBytes();
+    return heldBytes > 2 * allowanceBytes();
   }
 
   /** Forgets all picks, also those that were taken, and goes on from a position. */
@@ -188,7 +191,7 @@ final class PickQueue {
     long sheetBytes =
         (long) convoys.sheets().sheetRows(stream.start().liveRecipe()) * Pick.ROW_BYTES;
     boolean isShort = picks.size() < (heldBytes < sheetBytes ? PICKS_AHEAD : 2);
-    wasSated = !(isShort || nextIsFleeting()) || heldBytes > convoys.allowanceBytes() / 4 * 3;
+    wasSated = !(isShort || nextIsFleeting()) || heldBytes > allowanceBytes() / 4 * 3;
     return !wasSated;
   }
 
@@ -203,7 +206,7 @@ final class PickQueue {
    *
    * @return whether the stream should be {@linkplain #rouse roused} before long
    */
-  boolean accept(Convoy.Seat from, Pick dealt) {
+  boolean accept(Convoy.Seat from, Pick dealt, boolean comesLate) {
     boolean stays;
     boolean wakes;
     boolean dozes;
@@ -211,14 +214,14 @@ final class PickQueue {
       if (!from.equals(seat)) {
         return false;
       }
+      isLate = comesLate;
       Pick wanted = withinRange(dealt);
       Pick pick = withinAllowance(wanted);
       boolean passesExposure = pick.end().exposureId() > next.exposureId();
       boolean isQuiet = pick.size() == 0 && filter() != null;
       add(pick);
       sequel = sequelOf(pick);
-      boolean isFull =
-          pick.size() < wanted.size() || (!isQuiet && heldBytes > convoys.allowanceBytes());
+      boolean isFull = pick.size() < wanted.size() || (!isQuiet && heldBytes > allowanceBytes());
       stays = sequel == Sequel.MORE && !isFull;
       seat = stays ? seat : null;
       wakes = isAwaited && (!isQuiet || !stays || (isAmidAlerts && passesExposure));
@@ -276,7 +279,7 @@ final class PickQueue {
   }
 
   private Pick withinAllowance(Pick pick) {
-    long room = Math.max(0, convoys.allowanceBytes() - heldBytes);
+    long room = Math.max(0, allowanceBytes() - heldBytes);
     long rows = Math.max(1, room * pick.size() / pick.heapBytes());
     return pick.size() <= rows
         ? pick
@@ -308,10 +311,14 @@ final class PickQueue {
         : Sequel.MORE;
   }
 
+  private long allowanceBytes() {
+    return convoys.allowanceBytes(isLate && filter() != null);
+  }
+
   private void hold(long more) {
     if (more != 0 && !isClosed) {
       heldBytes += more;
-      convoys.hold(more);
+      convoys.hold(more, filter() != null);
     }
   }
 }

@@ -27,7 +27,7 @@ final class Rota<T> {
   /** Whose work it is, and where in the survey. */
   record Place(Origin client, boolean isReplay, long exposureId, int sheet) {}
 
-  private record Ticket<T>(T work, Place place, long cost, long due, long number) {}
+  private record Ticket<T>(T work, Place place, boolean isLast, long cost, long due, long number) {}
 
   private final Map<T, Ticket<T>> tickets = new HashMap<>();
 
@@ -36,6 +36,7 @@ final class Rota<T> {
           comparing((Ticket<T> it) -> it.place.isReplay)
               .thenComparingLong(it -> it.place.exposureId)
               .thenComparingInt(it -> it.place.sheet)
+              .thenComparing(it -> it.isLast)
               .thenComparingLong(it -> it.number));
 
   private final NavigableSet<Ticket<T>> fairly =
@@ -50,6 +51,9 @@ final class Rota<T> {
   /** While this is positive, it is the clients' turn. */
   private long owedCost;
 
+  /** Whether the last turn was the clients'. */
+  private boolean wasShared;
+
   private long numbers;
 
   boolean isEmpty() {
@@ -62,12 +66,21 @@ final class Rota<T> {
    * @param cost in any unit in which the least work has thousands
    */
   void add(T work, Place place, long cost) {
+    add(work, place, false, cost);
+  }
+
+  /** The same for work that other work at its place may make needless. */
+  void addLast(T work, Place place, long cost) {
+    add(work, place, true, cost);
+  }
+
+  private void add(T work, Place place, boolean isLast, long cost) {
     if (tickets.containsKey(work)) {
       return;
     }
     var atAddress = waiting.computeIfAbsent(place.client.address(), _ -> new HashMap<>());
     long rivals = (long) atAddress.merge(place.client, 1, Integer::sum) * atAddress.size();
-    Ticket<T> ticket = new Ticket<>(work, place, cost, fairCost + cost * rivals, ++numbers);
+    Ticket<T> ticket = new Ticket<>(work, place, isLast, cost, fairCost + cost * rivals, ++numbers);
     tickets.put(work, ticket);
     fromTheRear.add(ticket);
     fairly.add(ticket);
@@ -89,16 +102,16 @@ final class Rota<T> {
 
   /** Takes out the work whose turn it is. Some must be waiting. */
   T next() {
-    Ticket<T> ticket;
-    if (owedCost > 0) {
-      ticket = fairly.first();
-      owedCost -= SHARES_OF_THE_REAR * ticket.cost;
-      fairCost += Math.ceilDiv(ticket.cost, waiting.size());
-    } else {
-      ticket = fromTheRear.first();
-      owedCost += ticket.cost;
-    }
+    wasShared = owedCost > 0;
+    Ticket<T> ticket = (wasShared ? fairly : fromTheRear).first();
+    fairCost += wasShared ? Math.ceilDiv(ticket.cost, waiting.size()) : 0;
+    charge(ticket.cost);
     remove(ticket.work);
     return ticket.work;
+  }
+
+  /** Adds to the cost of the last turn. */
+  void charge(long cost) {
+    owedCost += wasShared ? -SHARES_OF_THE_REAR * cost : cost;
   }
 }

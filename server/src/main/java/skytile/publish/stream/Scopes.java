@@ -3,6 +3,7 @@ package skytile.publish.stream;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import skytile.owner.ListScope;
 import skytile.owner.StreamPart;
 import skytile.save.access.LedgerClient;
@@ -18,6 +19,7 @@ final class Scopes {
   private final LedgerClient ledger;
   private final Map<StreamPart, Integer> liveParts = new HashMap<>();
   private int liveFilters;
+  private final AtomicInteger liveWithoutFilter = new AtomicInteger();
 
   /** That of the survey's first exposure; 0 until it is known. */
   private volatile int firstRecipe;
@@ -31,6 +33,7 @@ final class Scopes {
     liveParts.merge(selection.share(), change, Integer::sum);
     liveParts.remove(selection.share(), 0);
     liveFilters += selection.filter().isPresent() ? change : 0;
+    liveWithoutFilter.addAndGet(selection.filter().isEmpty() ? change : 0);
   }
 
   /** Whether {@link #inSurvey} can tell which objects a part has. */
@@ -52,6 +55,10 @@ final class Scopes {
     return party.isLive() && isAllListed
         ? ListScope.ALL
         : new ListScope(party.part(), party.patch());
+  }
+
+  boolean areAllLiveFiltered() {
+    return liveWithoutFilter.get() == 0;
   }
 
   synchronized boolean hasLiveFilters() {

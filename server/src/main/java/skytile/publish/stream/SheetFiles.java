@@ -2,16 +2,16 @@ package skytile.publish.stream;
 
 import java.time.Duration;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
-import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skytile.owner.Heads;
@@ -32,9 +32,6 @@ public final class SheetFiles {
 
   /** A subscriber that has lost its connection finds its sheets for at least this long. */
   private static final Duration REVIEW = Duration.ofSeconds(30);
-
-  /** The owners are asked if a read takes longer. */
-  private static final Duration PATIENCE = Duration.ofSeconds(10);
 
   /** About 18 million alerts. */
   private static final long MOST_BYTES = 4L << 30;
@@ -70,25 +67,20 @@ public final class SheetFiles {
     }
   }
 
-  private record Read(Sheet.Key key, long askedNanos, CompletableFuture<Optional<Heads>> heads) {}
-
   private final Room room;
   private final Scheduler loop;
   private final Executor inTurn;
+  private final FileRace race;
   private final Predicate<Span.Key> isWanted;
 
   /** The first written comes first. */
   private final SequencedMap<Span.Key, Bundle> bundles = new LinkedHashMap<>();
 
-  private final SequencedSet<Read> reads = new LinkedHashSet<>();
-
   private long numbers;
   private int unwritten;
   private boolean willSweep;
   private boolean willTidy;
-
-  /** Whether a read is overdue. Until it ends, no sheet counts as kept. */
-  private boolean isStuck;
+  private boolean isClosed;
 
   /** Only tasks in turn use it. */
   private long heldBytes;
@@ -97,6 +89,7 @@ public final class SheetFiles {
     this.room = room;
     this.loop = loop;
     this.isWanted = isWanted;
+    race = new FileRace(loop);
     inTurn = new SerialExecutor(pool, why -> LOG.warn("keeping sheets on disk failed", why));
     SheetFile.deleteAll(room.disk);
   }
@@ -107,7 +100,7 @@ public final class SheetFiles {
       return;
     }
     synchronized (this) {
-      if (unwritten == MOST_UNWRITTEN || isStuck || has(key)) {
+      if (unwritten == MOST_UNWRITTEN || isClosed || race.isLost() || has(key)) {
         return;
       }
       Bundle bundle =
@@ -127,7 +120,7 @@ public final class SheetFiles {
   }
 
   synchronized boolean isInUse() {
-    return !isStuck && !bundles.isEmpty();
+    return !race.isLost() && !bundles.isEmpty();
   }
 
   synchronized boolean has(Sheet.Key key) {
@@ -135,42 +128,38 @@ public final class SheetFiles {
   }
 
   private Optional<Bundle> bundle(Span.Key span) {
-    return Optional.ofNullable(isStuck ? null : bundles.get(span));
+    return Optional.ofNullable(race.isLost() ? null : bundles.get(span));
   }
 
   private synchronized Optional<SheetFile> file(Sheet.Key key) {
     return Optional.ofNullable(bundles.get(key.span())).map(it -> it.files.get(key));
   }
 
-  /** Empty if the sheet is not kept, or cannot be read in time. It never fails. */
-  CompletableFuture<Optional<Heads>> read(Sheet.Key key) {
-    if (!has(key)) {
-      return CompletableFuture.completedFuture(Optional.empty());
-    }
-    Read read = new Read(key, loop.nanoTime(), new CompletableFuture<>());
-    synchronized (this) {
-      reads.add(read);
-      sweepSoon();
-    }
-    inTurn.execute(() -> answer(read));
-    return read.heads;
+  /**
+   * Has the owners answer if the sheet is not kept, if it cannot be read, or if they are quicker.
+   */
+  <T> CompletableFuture<T> read(
+      Sheet.Key key, Function<Heads, T> use, Supplier<CompletableFuture<T>> owners) {
+    return has(key)
+        ? race.between(CompletableFuture.supplyAsync(() -> read(key).map(use), inTurn), owners)
+        : owners.get();
   }
 
-  private void answer(Read read) {
-    Sheet.Key key = read.key;
-    Optional<Heads> found = Optional.empty();
-    try {
-      found = file(key).flatMap(file -> file.read(key.span().recipe()));
-      if (found.isEmpty()) {
-        delete(key);
-      }
-    } finally {
-      synchronized (this) {
-        reads.remove(read);
-        isStuck = false;
-      }
-      read.heads.complete(found);
+  private Optional<Heads> read(Sheet.Key key) {
+    Optional<Heads> found = file(key).flatMap(file -> file.read(key.span().recipe()));
+    if (found.isEmpty()) {
+      delete(key);
     }
+    return found;
+  }
+
+  /** Deletes all files, and keeps no more. */
+  CompletableFuture<?> close() {
+    synchronized (this) {
+      isClosed = true;
+      bundles.clear();
+    }
+    return CompletableFuture.runAsync(() -> SheetFile.deleteAll(room.disk), inTurn);
   }
 
   private void write(Sheet.Key key, SheetFile file, Heads heads) {
@@ -226,28 +215,19 @@ public final class SheetFiles {
   }
 
   private synchronized void sweepSoon() {
-    if (!willSweep && !(bundles.isEmpty() && reads.isEmpty())) {
+    if (!willSweep && !bundles.isEmpty()) {
       willSweep = true;
       loop.schedule(SWEEP, this::sweep);
     }
   }
 
-  private void sweep() {
-    List<Read> overdue = List.of();
-    synchronized (this) {
-      if (!reads.isEmpty() && loop.hasPassed(PATIENCE, reads.getFirst().askedNanos)) {
-        isStuck = true;
-        overdue = List.copyOf(reads);
-        reads.clear();
-      }
-      if (!willTidy) {
-        willTidy = true;
-        inTurn.execute(this::tidy);
-      }
-      willSweep = false;
-      sweepSoon();
+  private synchronized void sweep() {
+    if (!willTidy) {
+      willTidy = true;
+      inTurn.execute(this::tidy);
     }
-    overdue.forEach(read -> read.heads.complete(Optional.empty()));
+    willSweep = false;
+    sweepSoon();
   }
 
   /** Looks at each span once in a while, and deletes it if nobody wanted it twice in a row. */

@@ -3,8 +3,11 @@ package skytile.publish.stream;
 import java.util.LinkedHashSet;
 import java.util.Optional;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.apache.commons.lang3.ArrayUtils;
@@ -73,6 +76,9 @@ final class Sheets {
   private final SequencedSet<Sheet.Key> loadedLive = new LinkedHashSet<>();
   private volatile long newestLive;
 
+  /** The sheets whose heads the owners are working out for the live lane. */
+  private final Set<Sheet.Key> coming = ConcurrentHashMap.newKeySet();
+
   Sheets(
       World world,
       TileOwners owners,
@@ -115,6 +121,14 @@ final class Sheets {
   /** The newest exposure whose heads live streams have asked for. */
   long newestLive() {
     return newestLive;
+  }
+
+  /**
+   * Whether live heads are queuing at the owners, from this exposure on. One sheet at a time shows
+   * only that they come as fast as somebody takes them.
+   */
+  boolean headsComeAfter(long exposureId) {
+    return coming.stream().filter(it -> it.span().last() >= exposureId).count() > 1;
   }
 
   /** Comes once the span is published. */
@@ -289,28 +303,31 @@ final class Sheets {
         return inTurn(sheets, kind, sheetCalls, 1, asker.requester, place, job);
       }
       LoadQueue calls = files.has(kind.sheet) ? fileReads : sheetCalls;
+      Function<Heads, Sheet> ofFile = heads -> new Sheet(outline, heads.keys(), heads, siftings);
       return inTurn(
-          sheets, kind, calls, 1, asker.requester, place, () -> read(outline, kind.sheet, job));
-    }
-
-    private CompletableFuture<Sheet> read(
-        Outline outline, Sheet.Key key, Supplier<CompletableFuture<Sheet>> otherwise) {
-      return files
-          .read(key)
-          .thenCompose(
-              found ->
-                  found
-                      .map(heads -> new Sheet(outline, heads.keys(), heads, siftings))
-                      .map(CompletableFuture::completedFuture)
-                      .orElseGet(otherwise));
+          sheets,
+          kind,
+          calls,
+          1,
+          asker.requester,
+          place,
+          () -> files.read(kind.sheet, ofFile, job));
     }
 
     private CompletableFuture<Sheet> sheet(Outline outline, AlertKeys keys, Kind kind) {
       return kind.hasHeads
-          ? owners
-              .heads(keys, kind.sheet.span().recipe(), isLive)
+          ? heads(keys, kind.sheet)
               .thenApplyAsync(heads -> sheet(outline, heads.measured()), executor)
           : CompletableFuture.completedFuture(new Sheet(outline, keys, null, siftings));
+    }
+
+    private CompletableFuture<Heads> heads(AlertKeys keys, Sheet.Key sheet) {
+      CompletableFuture<Heads> heads = owners.heads(keys, sheet.span().recipe(), isLive);
+      if (isLive) {
+        coming.add(sheet);
+        Futures.whenDone(heads, () -> coming.remove(sheet));
+      }
+      return heads;
     }
 
     /** Live sheets are sifted as they come, side by side, and not in their convoy's turn. */

@@ -19,6 +19,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -52,8 +53,11 @@ final class Stock {
   /** Asking for a chunk costs about as much as building so many bytes. */
   private static final int CALL_BYTES = 16 << 10;
 
+  /** So does finding a history whose neighbours are not wanted. */
+  private static final int SCATTERED_ROW_BYTES = 24 << 10;
+
   /** A longer alert is sent from where it lies, whatever lies beside it. */
-  private static final int LONG_BYTES = 16 << 10;
+  static final int LONG_BYTES = 16 << 10;
 
   private static final Comparator<Order> FAIRLY =
       comparingLong((Order it) -> it.rank).thenComparingLong(it -> it.number);
@@ -112,6 +116,9 @@ final class Stock {
 
   /** While this is positive, the rota goes before the queue. */
   private long owedToRotaBytes;
+
+  /** How much more than its budget it may keep of chunks that nobody pins; or how much less. */
+  private volatile LongSupplier borrowedBytes = () -> 0;
 
   private boolean willRetry;
 
@@ -276,10 +283,20 @@ final class Stock {
     private void lineUp() {
       if (place == null) {
         queue.add(this);
-      } else {
-        rota.add(this, place, CALL_BYTES + bytes);
-        shelf.behind.add(this);
+        return;
       }
+      if (pick.isDense()) {
+        rota.add(this, place, CALL_BYTES + bytes);
+      } else {
+        rota.addLast(this, place, CALL_BYTES + bytes + scatteringBytes(to - from));
+      }
+      shelf.behind.add(this);
+    }
+
+    private long scatteringBytes(int rows) {
+      return pick.isDense() || !shelf.kind.history()
+          ? 0
+          : (long) SCATTERED_ROW_BYTES * Math.min(rows, Sheet.NARROW_ROWS);
     }
 
     private void leaveLine() {
@@ -398,6 +415,19 @@ final class Stock {
     return chunk == null || !chunk.isDense ? -1 : chunk.rows[chunk.rows.length - 1];
   }
 
+  /** While this holds, another keeps its spare chunks in up to half of this one's memory. */
+  void lend(Stock borrower, BooleanSupplier isLent) {
+    LongSupplier lent = () -> isLent.getAsBoolean() ? budget.getAsLong() / 2 : 0;
+    borrowedBytes = () -> -lent.getAsLong();
+    borrower.borrowedBytes =
+        () -> Math.clamp(budget.getAsLong() - heldBytes(), 0, lent.getAsLong());
+  }
+
+  /** Frees what it may no longer keep. */
+  void trim() {
+    change(() -> {});
+  }
+
   /** Frees every chunk that no order pins. */
   void clear() {
     change(
@@ -425,7 +455,7 @@ final class Stock {
         owedToRotaBytes += owedToRotaBytes > 0 ? -serve(rota.next()) : serve(queue.first());
       }
     }
-    while (heldBytes() > budget.getAsLong() && !spare.isEmpty()) {
+    while (heldBytes() > budget.getAsLong() + borrowedBytes.getAsLong() && !spare.isEmpty()) {
       Chunk oldest = spare.removeFirst();
       horizon.noteDiscarded(oldest.shelf.kind, oldest.isDense);
       discard(oldest);
@@ -469,7 +499,10 @@ final class Stock {
     batch.forEach(Order::leaveLine);
     long bytes = batch.stream().mapToLong(Order::bytes).sum();
     fairBytes += Math.ceilDiv(bytes, queue.size() + batch.size());
-    build(batch, first.isSmall() && shelf.small.isEmpty());
+    int rows = build(batch, first.isSmall() && shelf.small.isEmpty());
+    if (first.isByRota()) {
+      rota.charge(first.scatteringBytes(rows) - first.scatteringBytes(first.to - first.from));
+    }
     batch.forEach(this::grant);
     // Those who wait for the same alerts need no turn, and the chunk might be gone by theirs.
     for (Order fellow : shelf.behind.stream().filter(Order::isInStock).toList()) {
@@ -480,8 +513,8 @@ final class Stock {
     return bytes;
   }
 
-  /** Has the rows built that these orders lack, in chunks of neighbours. */
-  private void build(List<Order> batch, boolean isBatched) {
+  /** Has the rows built that these orders lack, in chunks of neighbours. Gives how many. */
+  private int build(List<Order> batch, boolean isBatched) {
     Shelf shelf = batch.getFirst().shelf;
     var gathered = new AlertKeys.Builder(batch.getFirst().chunkOf.length);
     // A row of the sheet in the upper half, and its place among the gathered keys in the lower.
@@ -519,6 +552,7 @@ final class Stock {
       fetch(
           chunk, () -> maker.make(shelf.kind, rows, keys.select(chosen), picks), bytes, isBatched);
     }
+    return sorted.length;
   }
 
   private void fetch(

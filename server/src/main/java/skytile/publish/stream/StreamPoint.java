@@ -1,10 +1,17 @@
 package skytile.publish.stream;
 
+import java.util.Comparator;
 import skytile.exposure.Ids;
 import skytile.owner.AlertKeys;
 
 /** A place in the stream's order. What lies at it or after it is still to come. */
-record StreamPoint(long exposureId, long objectId, long alertId) {
+record StreamPoint(long exposureId, long objectId, long alertId)
+    implements Comparable<StreamPoint> {
+  private static final Comparator<StreamPoint> IN_ORDER =
+      Comparator.comparingLong(StreamPoint::exposureId)
+          .thenComparingLong(StreamPoint::objectId)
+          .thenComparingLong(StreamPoint::alertId);
+
   static StreamPoint startOf(long exposureId) {
     return new StreamPoint(exposureId, -1, -1);
   }
@@ -19,6 +26,11 @@ record StreamPoint(long exposureId, long objectId, long alertId) {
 
   static StreamPoint at(AlertKeys keys, int row) {
     return at(keys.objectIds()[row], keys.alertIds()[row]);
+  }
+
+  @Override
+  public int compareTo(StreamPoint other) {
+    return IN_ORDER.compare(this, other);
   }
 
   /** The first row that is still to come, or else the number of rows. */

@@ -16,7 +16,7 @@ import skytile.world.Scheduler;
  */
 final class StreamStarts {
   /** A subscriber may take this long to come over from a failed node, and still counts as live. */
-  private static final Duration MOVING = Duration.ofSeconds(20);
+  static final Duration MOVING = Duration.ofSeconds(20);
 
   record Start(StreamRange range, SubscriberLag lag) {}
 

@@ -40,6 +40,8 @@ public final class Streams implements AutoCloseable {
 
   private static final Duration HISTORIES_STAY_HOT = Duration.ofMinutes(2);
 
+  private static final Duration LATE = Duration.ofSeconds(5);
+
   private final World world;
   private final StreamLimits limits;
   private final LedgerClient ledger;
@@ -54,6 +56,9 @@ public final class Streams implements AutoCloseable {
   private final Convoys convoys;
   private final Stragglers stragglers = new Stragglers();
   private final Slipstream slipstream;
+  private final SheetFiles files;
+  private final Pacing pacing;
+  private final WholeFront wholeFront = new WholeFront();
   private final Loan loan;
   private final Lane live;
   private final Lane replay;
@@ -94,10 +99,11 @@ public final class Streams implements AutoCloseable {
     recipes = new Recipes(ledger);
     withdrawals = new KnownWithdrawals(ledger, replicas);
     outlooks = new SharedReads<>(world.loop(), LedgerClient::outlook);
-    SheetFiles files =
+    files =
         new SheetFiles(sheetRoom, world.loop(), world.delivery().shareOf(this), stragglers::want);
     Sheets sheets = new Sheets(world, owners, filters, scopes, limits, files);
     starts = new StreamStarts(ledger, owners, sheets, world.loop());
+    pacing = new Pacing(world.loop(), sheets::headsComeAfter);
     convoys = new Convoys(this, world.loop(), filters, sheets, limits.live().sheetCacheBytes());
     // Connections hold one quarter of the live lane's memory, and one is never lent.
     long quarter = limits.live().alertCacheBytes() / 4;
@@ -108,6 +114,8 @@ public final class Streams implements AutoCloseable {
     LongSupplier liveBytes = () -> Math.max(quarter, left.getAsLong() - loan.bytes());
     live = newLane(true, limits.live(), sheets, liveBytes);
     replay = newLane(false, limits.replay(), sheets, limits.replay()::alertCacheBytes);
+    // Whole streams that travel together drift by more than the second lane keeps by itself.
+    live.stock().lend(replay.stock(), () -> scopes.areAllLiveFiltered() && pacing.hasPacers());
   }
 
   private Lane newLane(
@@ -216,6 +224,11 @@ public final class Streams implements AutoCloseable {
     return slots.isUnderHalfFull();
   }
 
+  /** Deletes what it has cached on disk, before a planned stop. Streams go on without. */
+  public CompletableFuture<?> deleteFiles() {
+    return files.close();
+  }
+
   /** Frees its cached alerts, for a process that outlives its stream server. */
   @Override
   public void close() {
@@ -260,6 +273,29 @@ public final class Streams implements AutoCloseable {
 
   Front front() {
     return starts.front();
+  }
+
+  WholeFront wholeFront() {
+    return wholeFront;
+  }
+
+  /** Whether the exposure after this one has been waiting for some seconds. */
+  boolean isLateAt(long exposureId) {
+    return exposureId < ledger.lastWatermarks().lastPublished()
+        && ledger.arrivals().ageOfFirstAfter(exposureId).compareTo(LATE) > 0;
+  }
+
+  Duration ageOf(long exposureId) {
+    return ledger.arrivals().ageOfFirstAfter(exposureId - 1);
+  }
+
+  /** Whether more time lies between two exposures than a subscriber needs to change nodes. */
+  boolean cameLongAfter(long later, long earlier) {
+    return ageOf(earlier).minus(ageOf(later)).compareTo(StreamStarts.MOVING) > 0;
+  }
+
+  Pacing pacing() {
+    return pacing;
   }
 
   Slipstream slipstream() {

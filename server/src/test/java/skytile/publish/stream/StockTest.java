@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -136,6 +137,49 @@ class StockTest {
 
     assertThat(built)
         .containsExactly(List.of(0), range(10, 20), List.of(30), List.of(40), range(20, 22));
+  }
+
+  @Test
+  void atOnePlaceAWholeStreamGoesFirstAndAFilterNeedsNoChunkOfItsOwn() {
+    Stock stock = stock(100, 1);
+    order(stock, 0);
+    Stock.Order filter = straggle(stock, 1, 3, 7);
+    straggle(stock, 1, IntStream.range(0, ROWS).toArray());
+    deliver(0);
+
+    assertThat(filter.isGranted()).isTrue();
+    assertThat(built).containsExactly(List.of(0), range(0, 10));
+  }
+
+  @Test
+  void scatteredRowsCountForMoreThanTheirBytesAgainstTheRear() {
+    Stock stock = stock(1000, 1);
+    order(stock, 0);
+    IntStream.range(100, 200).forEach(sheet -> straggle(stock, sheet, 1, 100, 200, 300));
+    IntStream.range(1, 41).forEach(it -> straggle(stock, it, IntStream.range(0, ROWS).toArray()));
+    IntStream.range(0, 40).forEach(_ -> deliver(0));
+
+    assertThat(built).filteredOn(rows -> rows.size() == 4).hasSizeBetween(10, 12);
+  }
+
+  @Test
+  void aBorrowerKeepsMoreChunksOnlyWhileTheLenderDoesWithout() {
+    Stock lender = stock(8, 1);
+    Stock borrower = stock(2, 1);
+    AtomicBoolean isLent = new AtomicBoolean(true);
+    lender.lend(borrower, isLent::get);
+    for (int sheet = 0; sheet < 40; sheet++) {
+      Stock.Order order =
+          straggle(sheet < 20 ? lender : borrower, sheet, IntStream.range(0, 10).toArray());
+      deliver(0);
+      order.release();
+    }
+    assertThat(borrower.heldBytes()).isGreaterThan(4L * CHUNK_BYTES);
+    assertThat(borrower.heldBytes() + lender.heldBytes()).isLessThanOrEqualTo(10L * CHUNK_BYTES);
+
+    isLent.set(false);
+    borrower.trim();
+    assertThat(borrower.heldBytes()).isLessThanOrEqualTo(2L * CHUNK_BYTES);
   }
 
   @Test

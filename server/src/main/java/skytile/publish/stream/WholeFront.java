@@ -1,0 +1,24 @@
+package skytile.publish.stream;
+
+import org.jspecify.annotations.Nullable;
+
+/** The foremost of a node's live {@linkplain WholeStream whole streams}. Any thread may use it. */
+final class WholeFront {
+  private @Nullable WholeStream foremost;
+
+  /** Each calls it when it moves, and every second. */
+  synchronized void offer(WholeStream live) {
+    if (foremost == null || !foremost.isLive() || live.exposureId() > foremost.exposureId()) {
+      foremost = live;
+    }
+  }
+
+  /** Whether there is one, and it is not far past this exposure. */
+  boolean isNear(long exposureId) {
+    WholeStream known;
+    synchronized (this) {
+      known = foremost;
+    }
+    return known != null && known.isLive() && !known.isFarPast(exposureId);
+  }
+}
