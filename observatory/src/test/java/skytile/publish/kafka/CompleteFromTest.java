@@ -56,14 +56,14 @@ class CompleteFromTest extends FourAlertSurvey {
     Random random = new Random(seed);
     String topic = "forgotten-" + seed;
     String narrow = topic + ": snr >= 3";
-    long lost = 10 * random.nextInt(1, 4) + random.nextInt(3);
+    long lost = 10L * random.nextInt(1, 4) + random.nextInt(3);
     try (TestWriter old = begin(topic + ": snr >= 0")) {
       old.selects = without(lost);
       old.streamThrough(3);
       String id = Topic.parse(narrow).filterId();
       // Release 4.0 saw the change, or took over after it.
       long since = seed % 2 == 0 ? 4 : 1;
-      store(Release.values()[seed % 3], topic, old.position().withFilter(id, since));
+      store(List.of(Release.values()).get(seed % 3), topic, old.position().withFilter(id, since));
     }
     expire(topic, random.nextInt(3));
 
