@@ -6,7 +6,9 @@
 
 **Fix.** A position keeps the last exposure that an earlier release completed, and the topic is streamed by that release's reading up to there.
 
-**Cost.** Replicas cannot screen by that reading, so such a resend is slower if the two differ. Exposures from the time of a mixed cluster had either reading, and are sent again by today's.
-A second reader tried to give that time one reading. That fails, since a leader of 4.0.0 does not tell its replicas which it wants. So after such a resend the topic's `completeFrom` lies past that time.
+**That fell short** for the time of a mixed cluster, whose exposures had either reading. After a rolling upgrade and a loss, `mag > 24` lacked 140 alerts that it had had. That time is now sent again with all that either reading selects.
+Giving it one reading at first lost, since a leader of 4.0.0 does not tell its replicas which it wants. Only moving `completeFrom` past it lost, since the alerts can be had.
 
-**Test.** `PastTest.whatRelease4WroteIsSentAgainByItsReading` and `CompleteFromTest.norOneThatIsSentAgainAfterTwoReleasesChoseItsAlerts`.
+**Cost.** Replicas can screen only by today's reading, so such a resend is slower if the two differ. It can add alerts that only the other reading selects.
+
+**Tests.** `PastTest.whatRelease4WroteIsSentAgainByItsReading` and `whatTwoReleasesWroteIsSentAgainByEitherReading`.

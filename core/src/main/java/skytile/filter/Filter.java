@@ -141,6 +141,12 @@ public sealed class Filter permits Where, Watchlist, Exclusion, SkyRegion, Filte
     return new Both(this, other);
   }
 
+  /** Passes what either passes. It is not sent to other nodes, and tells no matches. */
+  public final Filter or(Filter other) {
+    return new Filter(
+        condition.or(other.condition), isCostly || other.isCostly, memoryBytes + other.memoryBytes);
+  }
+
   /**
    * Filters are equal if their conditions are made alike, and they tell the same list's matches.
    */

@@ -75,19 +75,6 @@ class CompleteFromTest extends FourAlertSurvey {
     }
   }
 
-  @Test
-  void norOneThatIsSentAgainAfterTwoReleasesChoseItsAlerts() throws Exception {
-    try (TestWriter first = begin("both: snr >= 2")) {
-      first.hasEarlierNodes = true;
-      first.streamThrough(2);
-    }
-    broker.restartWith("both", 0);
-
-    try (TestWriter next = ofSurvey(TestWriter.believing(settings("both: snr >= 2"))).begin()) {
-      assertThat(completeFrom(next)).isEqualTo(3);
-    }
-  }
-
   /** One partition had the earlier filter's alerts from there on, and the other had not. */
   @Test
   void norOneThatIsSentAgainPastARefusedAlert() throws Exception {

@@ -234,6 +234,22 @@ class PastTest extends FourAlertSurvey {
   }
 
   @Test
+  void whatTwoReleasesWroteIsSentAgainByEitherReading() throws Exception {
+    try (TestWriter first = begin("either: snr >= 2")) {
+      first.hasEarlierNodes = true;
+      first.streamThrough(2);
+    }
+    broker.restartWith("either", 0);
+
+    try (TestWriter next = ofSurvey(TestWriter.believing(settings("either: snr >= 2"))).begin()) {
+      next.selectedEarlier = without(12);
+      next.selectedToday = without(22).and(without(32));
+      next.streamThrough(3);
+    }
+    assertHolds("either", 12L, 13L, 22L, 23L, 33L);
+  }
+
+  @Test
   void aGapInTheExposureInWhichTheFilterChangesIsSeen() throws Exception {
     try (TestWriter writer = begin("within: snr >= 1")) {
       send(writer, 11);

@@ -29,12 +29,11 @@ record FilterHistory(List<Era> eras) {
    *
    * @param isKnown false in a mixed era, and before the first, whose condition then stands in
    * @param end empty in the last era
-   * @param isInherited an earlier release wrote it
    */
-  record Stretch(String condition, boolean isKnown, Optional<Place> end, boolean isInherited) {
-    Stretch inheritedUpTo(Place place) {
+  record Stretch(String condition, boolean isKnown, Optional<Place> end, Topic.Reading reading) {
+    Stretch upTo(Place place, Topic.Reading by) {
       return new Stretch(
-          condition, isKnown, Optional.of(end.filter(place::isPast).orElse(place)), true);
+          condition, isKnown, Optional.of(end.filter(place::isPast).orElse(place)), by);
     }
   }
 
@@ -88,7 +87,7 @@ record FilterHistory(List<Era> eras) {
         eras.get(Math.max(0, begun - 1)).condition(),
         begun > 0 && !eras.get(begun - 1).isMixed(),
         eras.stream().skip(begun).findFirst().map(Era::start),
-        false);
+        Topic.Reading.TODAYS);
   }
 
   private static int characters(List<Era> eras) {

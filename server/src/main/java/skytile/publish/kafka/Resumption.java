@@ -270,9 +270,6 @@ record Resumption(
   /** Where it is not known just what a topic had, what is sent again may not be all. */
   private TopicPosition afterLoss(TopicPosition earlier, TopicPosition last) {
     long exactFrom = last.filters() == null ? 0 : last.filters().exactFrom().nextWholeExposure();
-    if (topic.condition().isPresent()) {
-      exactFrom = Math.max(exactFrom, last.earlierThrough() + 1); // two releases may have chosen
-    }
     return pastExpired(earlier, last)
         .unsureBefore(earlier.completeThrough() + 1 < exactFrom ? exactFrom : 0);
   }

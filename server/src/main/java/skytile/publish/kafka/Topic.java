@@ -27,6 +27,14 @@ public record Topic(String name, Optional<String> condition) {
           "(?i)\\bband\"?\\s*(?:[=<>!]+\\s*\"\\w\"|(?:not\\s+)?in\\s*\\([^)]*)"
               + "|\"\\w\"\\s*[=<>!]+\\s*\"?band\\b");
 
+  /** Releases up to 4.0 read a few conditions in another way. */
+  enum Reading {
+    TODAYS,
+    EARLIER,
+    /** For what a cluster of both releases published: no other is sure to give all of it again. */
+    EITHER
+  }
+
   static Topic unfiltered(String name) {
     return of(name, "");
   }
@@ -103,11 +111,17 @@ public record Topic(String name, Optional<String> condition) {
     }
   }
 
-  /** The same as releases up to 4.0 read it. Only today's reading can be run by the replicas. */
-  Optional<Filter> earlierFilter(List<Column> declared) {
+  /** The same by any reading. Only today's can be run by the replicas. */
+  Optional<Filter> filter(List<Column> declared, Reading reading) {
     Optional<Filter> present = filter(declared);
+    if (reading == Reading.TODAYS) {
+      return present;
+    }
     Optional<Filter> earlier = condition.map(text -> Where.parseAsEarlier(text, declared));
-    return earlier.equals(present) ? present : earlier;
+    if (earlier.equals(present)) {
+      return present;
+    }
+    return reading == Reading.EARLIER ? earlier : earlier.map(present.orElseThrow()::or);
   }
 
   /** Its filter, less any alerts that it did not select under releases up to 4.0. */

@@ -1,5 +1,6 @@
 package skytile.publish.kafka;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
@@ -305,6 +306,20 @@ record TopicPosition(
     if (unchecked != null) {
       unchecked.requireNoHole(topic, owedFrom());
     }
+  }
+
+  /** What chooses its alerts after this place, and how far. */
+  FilterHistory.Stretch stretchAt(Place place) {
+    FilterHistory.Stretch rest = Objects.requireNonNull(filters).at(place);
+    Place upgrade = Place.afterExposure(inheritedThrough);
+    if (upgrade.isPast(place)) {
+      return rest.upTo(upgrade, Topic.Reading.EARLIER);
+    }
+    Place had = Objects.requireNonNullElse(furthest, place);
+    Place mixed = Collections.min(List.of(had, Place.afterExposure(earlierThrough)), Place.ORDER);
+    return mixed.isPast(place) && !rest.condition().isEmpty()
+        ? rest.upTo(mixed, Topic.Reading.EITHER)
+        : rest;
   }
 
   /** It takes no earlier release's word. */

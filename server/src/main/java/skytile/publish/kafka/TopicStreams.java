@@ -92,7 +92,7 @@ final class TopicStreams implements AutoCloseable {
     Optional<Filter> filter;
     try {
       Topic now = writer.writes(name) ? writer.asAtPosition(name) : topic;
-      filter = writer.isInInheritedPart(name) ? now.earlierFilter(declared) : now.filter(declared);
+      filter = now.filter(declared, writer.reading(name));
     } catch (BadInput mistake) {
       unusable.add(name);
       health.lacksFilter(name, mistake);

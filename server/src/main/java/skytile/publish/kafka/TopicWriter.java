@@ -180,9 +180,9 @@ final class TopicWriter implements AutoCloseable {
     return Topic.of(topic, stretch(topic).condition());
   }
 
-  /** Whether that filter is to be read as release 4.0 did. */
-  boolean isInInheritedPart(String topic) {
-    return writes(topic) && stretch(topic).isInherited();
+  /** How that filter is to be read. */
+  Topic.Reading reading(String topic) {
+    return writes(topic) ? stretch(topic).reading() : Topic.Reading.TODAYS;
   }
 
   /** Where the stream that it needs is to start. */
@@ -412,9 +412,7 @@ final class TopicWriter implements AutoCloseable {
   }
 
   private void enterStretch(String topic, TopicPosition position, Place place) {
-    FilterHistory.Stretch rest = Objects.requireNonNull(position.filters()).at(place);
-    Place upgrade = Place.afterExposure(position.inheritedThrough());
-    stretches.put(topic, upgrade.isPast(place) ? rest.inheritedUpTo(upgrade) : rest);
+    stretches.put(topic, position.stretchAt(place));
     streamless.add(topic);
   }
 

@@ -51,6 +51,9 @@ final class TestWriter implements SurveyView, AutoCloseable {
   /** False for an alert that the condition did not select under release 4.0, and now does. */
   BiPredicate<String, Long> selectedEarlier = (_, _) -> true;
 
+  /** False for one that it selected only then. */
+  BiPredicate<String, Long> selectedToday = (_, _) -> true;
+
   boolean hasEarlierNodes;
 
   /** Completes once the other nodes have told their copies. */
@@ -184,10 +187,13 @@ final class TestWriter implements SurveyView, AutoCloseable {
       Place start = Place.of(position(), this);
       List<Place> stream = new ArrayList<>();
       Topic by = writer.asAtPosition(topic);
-      if (writer.isInInheritedPart(topic)) {
+      if (writer.reading(topic) == Topic.Reading.EARLIER) {
         replay(by, start.completeThrough() + 1, exposureId, stream::add);
       } else {
         stream(by, start.completeThrough() + 1, exposureId, stream::add);
+      }
+      if (writer.reading(topic) == Topic.Reading.TODAYS) {
+        stream.removeIf(place -> !selectedToday.test(by.condition().orElse(""), place.alertId()));
       }
       for (Place next : stream) {
         if (!next.isPast(start) || writer.needsStream(topic)) {
