@@ -16,7 +16,7 @@ A fourth needs no uneven layout: a whole site stays away for `dead-after-seconds
 2. When most of each shard's replicas are reachable, the log has its majority. So a and b must be a majority, and there are three voters at most.
 3. Five nodes with tiles give five voters, so that any two may be away or lose their disks.
 
-**Fix.** Where the members have three or more zones, `Placement.voters` gives none a majority. If the usual choice would, dead voters keep their seats, and then the seats become fewer: 7, 5, 4, 3 or 2.
+**Fix.** Where the members have three or more zones, `Placement.voters` gives none a majority. If the usual choice would, dead voters keep their seats, and then the seats become fewer: 7, 5, 4 or [3](absent-third-zone-leaves-two-voters.md).
 A file counts once a majority of the map's voters has synced it, and those change in one entry, which needs every file on a majority of the new ones. So each file is in two zones before its 201.
 The log's voters follow one at a time, and `VoterSteps` searches for an order that keeps both the spread and a live majority. Where an earlier release left the votes in three zones and most of them in one, uploads wait until they have moved.
 The warning in `status` now looks at the votes alone. The refusal stays, since only even zones keep all three promises.
@@ -39,7 +39,7 @@ The warning in `status` now looks at the votes alone. The refusal stays, since o
 - A dead node that keeps its vote is one of the faults that the log survives, and voters that have all rebooted wait for it or for `go-on`.
 - Two of four voters hold every entry between them, but `go-on` still needs a third to run, if only with an empty folder.
 
-**What stays.** Votes that lie in one or two zones, as while a cluster grows or as an earlier release left them, move only once most of the new voters are up. `status` names the zone until then.
+**What stays.** Votes that lie in one or two zones, as while a cluster grows or as an earlier release left them, move only once [a third zone runs](late-node-keeps-the-votes-in-one-zone.md). `status` names the zone until then.
 From a, a, b, b to another set in those two zones, every order of single steps passes a majority of one zone. The files are in both meanwhile, and entries may be in one until the next step.
 
 **Tests.** `ZoneVotesTest` has the four ways in and the file. `PlacementTest.noDeathAdditionRemovalOrRaiseGivesOneOfThreeZonesMostVotes` and `VoterStepsTest` are seeded property tests.

@@ -81,14 +81,11 @@ public final class Placement {
    * zones. Within that the present ones stay, and of those the ones that are up.
    *
    * <p>Of three or more zones, none gets most of them. Rather than that, the dead keep their votes,
-   * or there are fewer. If only a dead newcomer would do, it is named, and the change waits for it.
+   * or there are fewer. But two would survive no fault, so a cluster whose third zone has neither a
+   * vote nor a running node may be treated as one of two zones.
    */
   public List<Integer> voters(List<Integer> current, int replicas, IntPredicate isUp) {
     List<Integer> usual = usualVoters(current, replicas, isUp);
-    // Uploads wait while the present votes are uneven, so that change must wait for no newcomer.
-    if (!zones.areThreeOrMore() || (zones.spread(usual) && !zones.oneOfThreeHasMost(current))) {
-      return usual;
-    }
     List<Member> all = zones.members();
     List<Member> atHand =
         all.stream()
@@ -97,10 +94,18 @@ public final class Placement {
                     current.contains(it.id())
                         || (holderIds.contains(it.id()) && isUp.test(it.id())))
             .toList();
+    // A change waits for all its newcomers, and one that ends a zone's majority must not.
+    boolean wouldWait =
+        !zones.spread(current)
+            && new Zones(atHand).areThreeOrMore()
+            && !usual.stream().map(byId::get).allMatch(atHand::contains);
+    if (!zones.areThreeOrMore() || (zones.spread(usual) && !wouldWait)) {
+      return usual;
+    }
     int most = usualCount(all, replicas);
     return spreadVoters(atHand, most, current, isUp)
-        .or(() -> spreadVoters(all, most, current, isUp))
-        .orElseThrow();
+        .or(() -> spreadVoters(holders, most, current, isUp))
+        .orElse(usual);
   }
 
   private List<Integer> usualVoters(List<Integer> current, int replicas, IntPredicate isUp) {
@@ -117,7 +122,7 @@ public final class Placement {
   /** As many as can be. Six would survive no more faults than five, and fewer losses of a zone. */
   private Optional<List<Integer>> spreadVoters(
       List<Member> candidates, int most, List<Integer> current, IntPredicate isUp) {
-    return Stream.of(7, 5, 4, 3, 2)
+    return Stream.of(7, 5, 4, 3)
         .filter(count -> count <= most)
         .flatMap(count -> choose(candidates, count, count / 2, current, isUp).stream())
         .findFirst();

@@ -148,17 +148,30 @@ class PlacementTest {
         List<String> votes =
             all.stream().filter(it -> next.contains(it.id())).map(Member::place).toList();
         assertThat(votes).as(what).hasSameSizeAs(next);
-        if (all.stream().map(Member::place).distinct().count() >= 3) {
+        assertThat(next).as(what).hasSizeGreaterThanOrEqualTo(Math.min(3, all.size()));
+        IntPredicate isAtHand = isUp.or(voters::contains);
+        if (new Zones(all.stream().filter(it -> isAtHand.test(it.id())).toList())
+            .areThreeOrMore()) {
           assertThat(votes)
               .as(what)
               .allMatch(it -> 2 * Collections.frequency(votes, it) <= votes.size());
+          if (!new Zones(all).spread(voters)) {
+            assertThat(next).as(what + ": it waits for no newcomer").allMatch(isAtHand::test);
+          }
         }
         if (holders.stream().map(Member::place).distinct().count() >= 2) {
           assertThat(2 * next.stream().filter(holderIds::contains).count())
               .as(what)
               .isGreaterThan(next.size());
         }
-        assertThat(placement.voters(next, replicas, isUp)).as(what).isEqualTo(next);
+        List<Integer> settled = placement.voters(next, replicas, isUp);
+        assertThat(placement.voters(settled, replicas, isUp)).as(what).isEqualTo(settled);
+        if (!settled.equals(next)) {
+          // A second step is only for the newcomers that the first did not wait for.
+          assertThat(new Zones(all).spread(voters)).as(what).isFalse();
+          assertThat(new Zones(all).spread(settled)).as(what).isTrue();
+          assertThat(settled).as(what).anyMatch(node -> !isAtHand.test(node));
+        }
         assertThat(
                 placement.replicas(
                     new Charter(10, 2, 10, replicas), next, Collections.nCopies(10, List.of())))
