@@ -6,16 +6,13 @@ Each file says how a bug was found, its cause, its fix and its test. [Some cause
 
 These are [the known issues](../../README.md#known-issues).
 
-- [kafka-old-loss-unseen](kafka-old-loss-unseen.md)
 - [second-restore-forgets-the-first](second-restore-forgets-the-first.md)
-- [kafka-filter-change-during-a-resend-rewrites-the-past](kafka-filter-change-during-a-resend-rewrites-the-past.md)
-- [regiven-withdrawals-split-a-receipts-bundle](regiven-withdrawals-split-a-receipts-bundle.md)
 - [unacknowledged-upload-counted-as-late](unacknowledged-upload-counted-as-late.md)
 - [overload-lowers-the-rate](overload-lowers-the-rate.md)
 - [slow-outward-link-starves-stock-readers](slow-outward-link-starves-stock-readers.md)
 - [slow-reading-disk-delays-streams-on-sound-nodes](slow-reading-disk-delays-streams-on-sound-nodes.md)
 - [kafka-halts-for-an-operator](kafka-halts-for-an-operator.md)
-- [mirror-past-the-slack-does-not-catch-up](mirror-past-the-slack-does-not-catch-up.md)
+- [regiven-withdrawals-split-a-receipts-bundle](regiven-withdrawals-split-a-receipts-bundle.md)
 - [deep-field-costs-grow-with-visits](deep-field-costs-grow-with-visits.md)
 - [slow-reader-evicted-in-its-first-pause](slow-reader-evicted-in-its-first-pause.md)
 - [tests-failed-on-a-starved-machine](tests-failed-on-a-starved-machine.md)
@@ -151,6 +148,7 @@ Each file says why no fix can go further.
 - [kafka-dead-standby-stops-a-sound-publisher](kafka-dead-standby-stops-a-sound-publisher.md)
 - [kafka-deleted-positions-halt-on-stock-brokers](kafka-deleted-positions-halt-on-stock-brokers.md)
 - [kafka-expired-batch-holds-the-writer](kafka-expired-batch-holds-the-writer.md)
+- [kafka-filter-change-during-a-resend-rewrites-the-past](kafka-filter-change-during-a-resend-rewrites-the-past.md)
 - [kafka-filter-change-gap](kafka-filter-change-gap.md)
 - [kafka-foreign-avro-taken-for-an-alert](kafka-foreign-avro-taken-for-an-alert.md)
 - [kafka-gap-unseen-on-an-unsynced-topic](kafka-gap-unseen-on-an-unsynced-topic.md)
@@ -161,6 +159,7 @@ Each file says why no fix can go further.
 - [kafka-lost-position-repeats](kafka-lost-position-repeats.md)
 - [kafka-new-reading-halts-a-sound-topic](kafka-new-reading-halts-a-sound-topic.md)
 - [kafka-old-end-repeats-batch](kafka-old-end-repeats-batch.md)
+- [kafka-old-loss-unseen](kafka-old-loss-unseen.md)
 - [kafka-one-topics-wait-holds-all](kafka-one-topics-wait-holds-all.md)
 - [kafka-quota-starves-the-writer](kafka-quota-starves-the-writer.md)
 - [kafka-resend-reads-4.0-filters-anew](kafka-resend-reads-4.0-filters-anew.md)
@@ -272,6 +271,7 @@ Each file says why no fix can go further.
 - [mirror-lists-both-reasons](mirror-lists-both-reasons.md)
 - [mirror-long-csv-has-no-as-of](mirror-long-csv-has-no-as-of.md)
 - [mirror-pair-never-ready](mirror-pair-never-ready.md)
+- [mirror-past-the-slack-does-not-catch-up](mirror-past-the-slack-does-not-catch-up.md)
 - [mirror-refuses-a-new-column](mirror-refuses-a-new-column.md)
 - [mirror-stuck-on-swapped-file](mirror-stuck-on-swapped-file.md)
 - [mirror-takes-another-historys-orders](mirror-takes-another-historys-orders.md)
@@ -331,6 +331,7 @@ Each file says why no fix can go further.
 - [shut-files-cost-a-handshake](shut-files-cost-a-handshake.md)
 - [slow-move-loses-its-room-to-files](slow-move-loses-its-room-to-files.md)
 - [slow-replica-delays-streams-on-sound-nodes](slow-replica-delays-streams-on-sound-nodes.md)
+- [slow-sheet-files-hold-streams-up](slow-sheet-files-hold-streams-up.md)
 - [small-nodes-exceed-their-memory](small-nodes-exceed-their-memory.md)
 - [stream-only-founder](stream-only-founder.md)
 - [two-nodes-cannot-lose-an-address](two-nodes-cannot-lose-an-address.md)
@@ -404,6 +405,7 @@ Each file says why no fix can go further.
 
 - [513-parts-get-400](513-parts-get-400.md)
 - [a-wide-long-alert-in-arrow-unpacked-every-column-for-each](a-wide-long-alert-in-arrow-unpacked-every-column-for-each.md)
+- [absent-third-zone-leaves-two-voters](absent-third-zone-leaves-two-voters.md)
 - [avro-header-stops-node](avro-header-stops-node.md)
 - [avro-watchlist-header-stops-node](avro-watchlist-header-stops-node.md)
 - [between-across-ra-zero](between-across-ra-zero.md)
@@ -426,6 +428,7 @@ Each file says why no fix can go further.
 - [large-avro-block-stops-node](large-avro-block-stops-node.md)
 - [large-matches-in-json-stop-node](large-matches-in-json-stop-node.md)
 - [late-measure-drops-what-a-newer-chain-needs](late-measure-drops-what-a-newer-chain-needs.md)
+- [late-node-keeps-the-votes-in-one-zone](late-node-keeps-the-votes-in-one-zone.md)
 - [least-long-is-null](least-long-is-null.md)
 - [light-curve-not-oldest-first](light-curve-not-oldest-first.md)
 - [light-curves-deny-known-object](light-curves-deny-known-object.md)
@@ -454,6 +457,7 @@ Each file says why no fix can go further.
 - [readers-starve-beside-stalled-ones](readers-starve-beside-stalled-ones.md)
 - [reconnecting-crowd-still-collapses](reconnecting-crowd-still-collapses.md)
 - [relay-waits-for-a-file-that-has-come](relay-waits-for-a-file-that-has-come.md)
+- [remark-holds-a-lost-exposure](remark-holds-a-lost-exposure.md)
 - [reno-refused-resets-every-connection](reno-refused-resets-every-connection.md)
 - [resume-in-other-history](resume-in-other-history.md)
 - [resume-races-the-replacing-exposure](resume-races-the-replacing-exposure.md)
@@ -479,6 +483,7 @@ Each file says why no fix can go further.
 - [streams-spill-into-memory](streams-spill-into-memory.md)
 - [streams-stay-on-a-node-cut-from-a-shard](streams-stay-on-a-node-cut-from-a-shard.md)
 - [streams-that-fall-behind-never-catch-up](streams-that-fall-behind-never-catch-up.md)
+- [suite-not-seen-to-pass-on-two-cores](suite-not-seen-to-pass-on-two-cores.md)
 - [tap-job-result-moves](tap-job-result-moves.md)
 - [tap-jobs-evicted-before-they-are-fetched](tap-jobs-evicted-before-they-are-fetched.md)
 - [text-on-a-boundary-line-ignored](text-on-a-boundary-line-ignored.md)
