@@ -408,6 +408,7 @@ Each file says why no fix can go further.
 - [absent-third-zone-leaves-two-voters](absent-third-zone-leaves-two-voters.md)
 - [avro-header-stops-node](avro-header-stops-node.md)
 - [avro-watchlist-header-stops-node](avro-watchlist-header-stops-node.md)
+- [band-or-target-in-a-name-hides-a-gap](band-or-target-in-a-name-hides-a-gap.md)
 - [between-across-ra-zero](between-across-ra-zero.md)
 - [chunk-of-a-night-saves-its-last-exposure-short](chunk-of-a-night-saves-its-last-exposure-short.md)
 - [comment-lines-hold-the-filters-turn](comment-lines-hold-the-filters-turn.md)
@@ -416,6 +417,7 @@ Each file says why no fix can go further.
 - [content-range-saves-a-fragment](content-range-saves-a-fragment.md)
 - [csv-cut-hidden-by-a-proxy](csv-cut-hidden-by-a-proxy.md)
 - [emptied-node-refuses-all-streams](emptied-node-refuses-all-streams.md)
+- [exposure-time-or-field-taken-for-a-gap](exposure-time-or-field-taken-for-a-gap.md)
 - [get-body-filter-ignored](get-body-filter-ignored.md)
 - [growing-cluster-names-no-problem](growing-cluster-names-no-problem.md)
 - [gzip-members-overflow-the-stack](gzip-members-overflow-the-stack.md)

@@ -24,6 +24,10 @@ final class CounterPlaces {
   private final int[] counted;
 
   private final BitSet stoodOrFell = new BitSet();
+
+  /** A counter may start again, but it does not stand while other numbers move. */
+  private final BitSet stoodAlone = new BitSet();
+
   private int pairs;
 
   CounterPlaces(List<String> sent, String name) {
@@ -41,6 +45,9 @@ final class CounterPlaces {
           if (later.get(place) <= earlier.get(place)) {
             stoodOrFell.set(place);
           }
+          if (later.get(place).equals(earlier.get(place)) && !later.equals(earlier)) {
+            stoodAlone.set(place);
+          }
         }
       }
     }
@@ -48,8 +55,13 @@ final class CounterPlaces {
 
   /** Those of these places that are equally likely, by their past, their words and their width. */
   List<Integer> likeliest(List<Integer> places) {
-    List<Integer> rising = best(places, at -> hasCounted(at) || !stoodOrFell.get(at) ? 1 : 0);
-    return best(best(rising, this::rankOfItsWord), at -> isPadded(at) ? 1 : 0);
+    List<Integer> rising = best(places, at -> mayCount(at) ? 1 : 0);
+    rising = best(rising, at -> stoodAlone.get(at) ? 0 : 1);
+    return best(best(rising, this::rankOfItsWord), at -> isPadded(numbers.get(at)) ? 1 : 0);
+  }
+
+  boolean mayCount(int place) {
+    return hasCounted(place) || !stoodOrFell.get(place);
   }
 
   boolean hasCounted(int place) {
@@ -71,8 +83,8 @@ final class CounterPlaces {
     return OF_AN_EXPOSURE.matcher(before).matches() ? 2 : 1;
   }
 
-  private boolean isPadded(int place) {
-    return numbers.get(place).group().matches("0.*|.{4,}");
+  static boolean isPadded(MatchResult number) {
+    return number.group().matches("0.*|.{4,}");
   }
 
   private static List<Integer> best(List<Integer> places, IntUnaryOperator rank) {

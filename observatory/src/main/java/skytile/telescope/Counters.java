@@ -45,8 +45,13 @@ final class Counters {
    *
    * @param prefix of the later name, up to the counter
    * @param earlierName if the names' times differ, so that those between have prefixes of their own
+   * @param runsOn whether the names differ in form, so that the counter has no fixed place
    */
-  record Rise(String prefix, long from, long to, Optional<String> earlierName) {
+  record Rise(String prefix, long from, long to, Optional<String> earlierName, boolean runsOn) {
+    Rise(String prefix, long from, long to, Optional<String> earlierName) {
+      this(prefix, from, to, earlierName, false);
+    }
+
     /** The first number after {@code from} that has no {@code .skip} of its own. */
     long expected(List<Path> skips) {
       return firstAfter(from, givenUp(skips));
@@ -63,7 +68,11 @@ final class Counters {
       }
       return earlierName.stream()
           .filter(earlier -> FileNames.isBefore(earlier, skip) && FileNames.isBefore(skip, prefix))
-          .flatMap(_ -> in(skip).stream().skip(in(prefix).size()).limit(1))
+          .flatMap(
+              _ ->
+                  runsOn
+                      ? lastPadded(skip).stream()
+                      : in(skip).stream().skip(in(prefix).size()).limit(1))
           .map(Counters::valueOf);
     }
   }
@@ -111,7 +120,30 @@ final class Counters {
                     prefix.apply(at),
                     valueOf(earlier.get(at)),
                     valueOf(later.get(at)),
-                    Optional.of(before).filter(_ -> !isFirstToDiffer.test(at))));
+                    Optional.of(before).filter(_ -> !isFirstToDiffer.test(at))))
+        .or(() -> isAlike ? Optional.empty() : runningOn(sent, name));
+  }
+
+  /** Through a change of band or target, as from g_0007 to r_0009, a counter keeps its width. */
+  private static Optional<Rise> runningOn(List<String> sent, String name) {
+    List<String> earlier =
+        sent.stream().map(it -> lastPadded(it).map(MatchResult::group).orElse("")).toList();
+    String from = earlier.getLast();
+    return lastPadded(name)
+        .filter(to -> to.group().length() == from.length() && to.group().compareTo(from) > 0)
+        .filter(to -> new CounterPlaces(earlier, to.group()).mayCount(0))
+        .map(
+            to ->
+                new Rise(
+                    name.substring(0, to.start()),
+                    Long.parseLong(from),
+                    valueOf(to),
+                    Optional.of(sent.getLast()),
+                    /* runsOn= */ true));
+  }
+
+  private static Optional<MatchResult> lastPadded(String name) {
+    return in(name).reversed().stream().filter(CounterPlaces::isPadded).findFirst();
   }
 
   /**
