@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import skytile.coverage.ChipPattern.Outline;
 import skytile.coverage.ChipPattern.Pose;
@@ -50,6 +51,58 @@ class ChipPatternTest {
     assertThat(ruledOut).isGreaterThan(outside * 95 / 100);
   }
 
+  /** A warp bends edges, so their middles are where a pose could be wrong. */
+  @Test
+  void soDoesThatOfACameraThatIsSmoothlyBentByTensOfArcsec() {
+    int outside = 0;
+    int ruledOut = 0;
+    for (int seed = 0; seed < 80; seed++) {
+      SplittableRandom random = new SplittableRandom(seed);
+      int across = random.nextInt(8, 15);
+      double pitch = 3.0 / across;
+      Coverage pattern = new Cameras(10, 20).mosaic(across, pitch, 0.95, 0, 0, 0, random);
+      ChipPattern camera = ChipPattern.of(pattern, Outline.allOf(pattern)).orElseThrow();
+      Cameras sky = new Cameras(0, new double[] {0, 90, -89.9, 50}[seed % 4]);
+      Coverage rigid = sky.mosaic(across, pitch, 0.95, 0, 0, random.nextDouble(7), random);
+      Coverage visit = bent(rigid, sky, random.nextDouble(3, 30), random);
+
+      Optional<Pose> pose = camera.fit(Outline.allOf(visit));
+
+      assertThat(pose).as("seed %d", seed).isPresent();
+      for (Coverage.Chip chip : visit.chips()) {
+        for (int at = 0; at < 4; at++) {
+          Vector corner = chip.corners().get(at).vector();
+          Vector edge = Vector.mean(List.of(corner, chip.corners().get((at + 1) % 4).vector()));
+          assertThat(pose.get().limitAt(corner)).as("seed %d", seed).isNaN();
+          assertThat(pose.get().limitAt(edge)).as("seed %d", seed).isNaN();
+        }
+        Vector any = sky.at(random.nextDouble(-1, 1), random.nextDouble(-1, 1)).vector();
+        if (visit.limitAt(any).isEmpty()) {
+          outside++;
+          ruledOut += pose.get().limitAt(any) == 0 ? 1 : 0;
+        }
+      }
+    }
+    assertThat(ruledOut).isGreaterThan(outside * 9 / 10);
+  }
+
+  /** By about so many arcsec at 2 degrees from the middle. */
+  private static Coverage bent(
+      Coverage rigid, Cameras sky, double arcsec, SplittableRandom random) {
+    double[] weights = random.doubles(4, -arcsec / 3600, arcsec / 3600).toArray();
+    return withCorners(
+        rigid,
+        place -> {
+          Vector at = place.vector();
+          double unit = Math.toRadians(2) * at.dot(sky.at(0, 0).vector());
+          double x = at.dot(Vector.of(sky.raDeg() + 90, 0)) / unit;
+          double y = at.dot(Vector.of(sky.raDeg(), sky.decDeg() + 90)) / unit;
+          return sky.at(
+              2 * x + weights[0] * y * y + weights[1] * x * (x * x + y * y),
+              2 * y + weights[2] * x * x + weights[3] * y * (x * x + y * y));
+        });
+  }
+
   @Test
   void chipsInOneLineMakeNoPattern() {
     Coverage one = new Cameras(10, 20).mosaic(1, 1, 0.9, 0, 0, 0, new SplittableRandom(1));
@@ -57,14 +110,17 @@ class ChipPatternTest {
   }
 
   private static Coverage warped(Coverage coverage, double degrees, SplittableRandom random) {
+    return withCorners(
+        coverage.without(_ -> random.nextInt(8) == 0), it -> moved(it, degrees, random));
+  }
+
+  private static Coverage withCorners(Coverage coverage, UnaryOperator<Position> move) {
     return Coverage.of(
-        coverage.without(_ -> random.nextInt(8) == 0).chips().stream()
+        coverage.chips().stream()
             .map(
                 chip ->
                     new Coverage.Chip(
-                        chip.chip(),
-                        chip.limitFlux(),
-                        chip.corners().stream().map(it -> moved(it, degrees, random)).toList()))
+                        chip.chip(), chip.limitFlux(), chip.corners().stream().map(move).toList()))
             .toList());
   }
 
