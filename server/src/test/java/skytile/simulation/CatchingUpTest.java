@@ -208,6 +208,20 @@ class CatchingUpTest {
   }
 
   @Test
+  void filtersThatHaveCreptAheadDoNotKeepABusyNodeBehind() {
+    begin(1);
+    IntStream.of(5, 7, 11, 13).forEach(modulus -> new Reader(modulus, site.machines.getFirst()));
+    headNanos = 600_000;
+    historyNanos = 2_500_000;
+    expose(9);
+    // The node could now keep up, but not with the filters' rows built twice.
+    historyNanos = 1_750_000;
+    expose(25);
+
+    assertThat(readers).allMatch(it -> it.completed >= last - 3);
+  }
+
+  @Test
   void streamsThatOnlyTheNodeHoldsUpStayLiveAndTogetherHoweverLateItGets() {
     begin(1);
     new Reader(5, site.machines.getFirst());

@@ -1,5 +1,6 @@
 package skytile.publish.stream;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -178,11 +179,7 @@ final class Convoy implements Requester {
       }
       if (sheet != null && keepsPace(party, at, sheet)) {
         CompletableFuture<?> clear =
-            streams
-                .pacing()
-                .clear(
-                    known.endOf(index),
-                    party.slackNanos(streams.ageOf(at.last().id()), streams.loop().nanoTime()));
+            streams.pacing().clear(known.endOf(index), standing(party, at));
         if (!clear.isDone()) {
           await(clear, _ -> {});
           return;
@@ -209,13 +206,21 @@ final class Convoy implements Requester {
     resume();
   }
 
-  /** Whether it is late, and the whole streams could not use what it would have built alone. */
+  /** Whether the whole streams are late, and could not use what it would have built alone. */
   private boolean keepsPace(Party party, Span at, Sheet sheet) {
     return party.isFiltered()
         && party.isLive()
         && at.exposures().size() == 1
-        && streams.isLateAt(at.last().id())
+        && streams.wholeFront().exposureId().filter(streams::isLateAt).isPresent()
         && sheet.keys().allCurveBytes() < (long) Stock.LONG_BYTES * sheet.keys().size();
+  }
+
+  private Pacing.Standing standing(Party party, Span at) {
+    Duration lag = streams.ageOf(at.last().id());
+    return new Pacing.Standing(
+        lag,
+        party.slackNanos(lag, streams.loop().nanoTime()),
+        streams.wholeFront().exposureId().map(streams::ageOf).orElse(lag));
   }
 
   /** Asks for the next sheets of this span, and of those that follow it. */

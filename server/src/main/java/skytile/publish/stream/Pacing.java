@@ -26,6 +26,9 @@ final class Pacing {
   /** The loss is forgotten once no filter has had a reason to wait for this long. */
   static final Duration CALM = Duration.ofMinutes(1);
 
+  /** Past this lag, filters that were keeping up by themselves lose all the time that they wait. */
+  static final Duration MOST_LAG = Duration.ofSeconds(30);
+
   private static final Duration TICK = Duration.ofMillis(50);
 
   /** A stream that takes every alert with its history. */
@@ -37,7 +40,16 @@ final class Pacing {
     boolean approaches(StreamPoint point);
   }
 
-  private record Wait(StreamPoint end, long dueNanos, CompletableFuture<Void> over) {}
+  /**
+   * Where some filters stand.
+   *
+   * @param slackNanos how long they can wait, and still {@linkplain Recovery be gaining}
+   * @param wholeLag that of the foremost whole stream
+   */
+  record Standing(Duration lag, long slackNanos, Duration wholeLag) {}
+
+  private record Wait(
+      StreamPoint end, long dueNanos, boolean isUrgent, CompletableFuture<Void> over) {}
 
   private final Scheduler loop;
   private final LongPredicate headsComeAfter;
@@ -45,11 +57,15 @@ final class Pacing {
   private final List<Wait> waits = new ArrayList<>();
   private long lostNanos;
   private long wantedNanos;
+
+  /** Whether the filters were far less late than the whole streams when they first had to wait. */
+  private boolean wereKeepingUp;
+
   private boolean willTick;
 
   Pacing(Scheduler loop, LongPredicate headsComeAfter) {
     this.loop = loop;
-    wantedNanos = loop.nanoTime();
+    wantedNanos = loop.nanoTime() - 2 * CALM.toNanos();
     this.headsComeAfter = headsComeAfter;
   }
 
@@ -70,22 +86,23 @@ final class Pacing {
     release(it -> it.end.compareTo(point) <= 0);
   }
 
-  /**
-   * Is done if late filters may take what lies before a point. If not, they ask again once it is.
-   *
-   * @param slackNanos how long they can wait, and still {@linkplain Recovery be gaining}
-   */
-  CompletableFuture<?> clear(StreamPoint end, long slackNanos) {
+  /** Is done if filters may take what lies before a point. If not, they ask again once it is. */
+  CompletableFuture<?> clear(StreamPoint end, Standing filters) {
     if (!isAwaited(end)) {
       return Slipstream.NOW;
     }
     synchronized (this) {
-      lostNanos = loop.hasPassed(CALM, wantedNanos) ? 0 : lostNanos;
+      if (loop.hasPassed(CALM, wantedNanos)) {
+        lostNanos = 0;
+        wereKeepingUp = filters.lag.multipliedBy(3).compareTo(filters.wholeLag.multipliedBy(2)) < 0;
+      }
       wantedNanos = loop.nanoTime();
-      if (isSpent() && slackNanos <= 0) {
+      if (isSpent() && filters.slackNanos <= 0) {
         return Slipstream.NOW;
       }
-      waits.add(new Wait(end, wantedNanos + slackNanos, new CompletableFuture<>()));
+      boolean isUrgent = wereKeepingUp && filters.lag.compareTo(MOST_LAG) > 0;
+      waits.add(
+          new Wait(end, wantedNanos + filters.slackNanos, isUrgent, new CompletableFuture<>()));
       tickSoon();
       return waits.getLast().over;
     }
@@ -112,7 +129,9 @@ final class Pacing {
     long nowNanos = loop.nanoTime();
     Predicate<Wait> isOverdue = it -> nowNanos - it.dueNanos > 0;
     synchronized (this) {
-      if (waits.stream().anyMatch(isOverdue.and(it -> !headsComeAfter.test(it.end.exposureId())))) {
+      if (waits.stream()
+          .anyMatch(
+              isOverdue.and(it -> it.isUrgent || !headsComeAfter.test(it.end.exposureId())))) {
         lostNanos += nowNanos - sinceNanos;
       }
       willTick = false;

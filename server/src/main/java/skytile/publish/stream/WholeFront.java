@@ -1,5 +1,6 @@
 package skytile.publish.stream;
 
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** The foremost of a node's live {@linkplain WholeStream whole streams}. Any thread may use it. */
@@ -15,10 +16,14 @@ final class WholeFront {
 
   /** Whether there is one, and it is not far past this exposure. */
   boolean isNear(long exposureId) {
-    WholeStream known;
-    synchronized (this) {
-      known = foremost;
-    }
-    return known != null && known.isLive() && !known.isFarPast(exposureId);
+    return ifLive().filter(it -> !it.isFarPast(exposureId)).isPresent();
+  }
+
+  Optional<Long> exposureId() {
+    return ifLive().map(WholeStream::exposureId);
+  }
+
+  private synchronized Optional<WholeStream> ifLive() {
+    return Optional.ofNullable(foremost).filter(WholeStream::isLive);
   }
 }

@@ -7,10 +7,12 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import skytile.publish.stream.Pacing.Standing;
 import skytile.world.ManualClock;
 
 class PacingTest {
   private static final Duration STEP = Duration.ofMillis(50);
+  private static final Duration LATE = Duration.ofSeconds(6);
 
   private final ManualClock clock = new ManualClock();
   private boolean headsCome;
@@ -87,6 +89,19 @@ class PacingTest {
     assertThat(timeOf(wait)).hasSeconds(30);
   }
 
+  @Test
+  void filtersThatWereKeepingUpAreLetGoWellInsideTheMinute() {
+    headsCome = true;
+    Duration lag = Duration.ZERO;
+    for (long exposureId = 2; exposureId < 100; exposureId++) {
+      long end = exposureId;
+      clock.schedule(Duration.ofSeconds(2), () -> whole.reach(end));
+      var standing = new Standing(lag, 0, lag.plus(LATE));
+      lag = lag.plus(timeOf(pacing.clear(StreamPoint.startOf(end), standing)));
+    }
+    assertThat(lag).isBetween(Pacing.MOST_LAG, Duration.ofSeconds(45));
+  }
+
   @ParameterizedTest
   @CsvSource({"800, true", "1000, false", "3000, false"})
   void theyStayWithAWholeStreamForGoodOnlyIfItIsCatchingUp(long millisEach, boolean stay) {
@@ -99,13 +114,15 @@ class PacingTest {
       long lagNanos = clock.nanoTime() - firstCameNanos - Duration.ofSeconds(end).toNanos();
       clock.schedule(each, () -> whole.reach(end));
       long slackNanos = filter.slackNanos(lagNanos, clock.nanoTime());
-      haveStayed = timeOf(pacing.clear(StreamPoint.startOf(end), slackNanos)).equals(each);
+      haveStayed =
+          timeOf(pacing.clear(StreamPoint.startOf(end), new Standing(LATE, slackNanos, LATE)))
+              .equals(each);
     }
     assertThat(haveStayed).isEqualTo(stay);
   }
 
   private CompletableFuture<?> clear(long exposureId) {
-    return pacing.clear(StreamPoint.startOf(exposureId), 0);
+    return pacing.clear(StreamPoint.startOf(exposureId), new Standing(LATE, 0, LATE));
   }
 
   private Duration timeOf(CompletableFuture<?> wait) {
