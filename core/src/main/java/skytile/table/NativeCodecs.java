@@ -1,6 +1,7 @@
 package skytile.table;
 
 import com.github.luben.zstd.util.Native;
+import java.io.File;
 import org.xerial.snappy.Snappy;
 import org.xerial.snappy.SnappyError;
 import org.xerial.snappy.SnappyLoader;
@@ -25,9 +26,18 @@ public final class NativeCodecs {
 
   /**
    * Unlike Zstandard, it would keep its unpacked file until the exit, and for ever after a kill.
+   * But its clean-up deletes whichever file it loaded, so one that was provided must be spared
+   * that.
    */
   static void requireSnappy() {
-    require("Snappy", Snappy::cleanUp);
+    require("Snappy", isSnappyProvided() ? Snappy::getNativeLibraryVersion : Snappy::cleanUp);
+  }
+
+  private static boolean isSnappyProvided() {
+    String folder = System.getProperty(SnappyLoader.KEY_SNAPPY_LIB_PATH);
+    String name =
+        System.getProperty(SnappyLoader.KEY_SNAPPY_LIB_NAME, System.mapLibraryName("snappyjava"));
+    return folder != null && new File(folder, name).exists();
   }
 
   /**

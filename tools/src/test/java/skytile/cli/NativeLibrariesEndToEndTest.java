@@ -7,7 +7,9 @@ import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -50,8 +52,10 @@ class NativeLibrariesEndToEndTest {
   @Test
   void aKillAtAnyMomentOfAStartLeavesNothingInTheTemporaryFolder() throws Exception {
     run("scripts/unpack-natives", release + "/lib");
+    List<Path> unpacked = natives();
 
     assertThat(startWritesATemporaryFile()).as("a file that a kill could have left").isFalse();
+    assertThat(natives()).as("what the next process finds").isEqualTo(unpacked);
   }
 
   /** As on another platform, or once a running node's build has been removed. */
@@ -66,6 +70,12 @@ class NativeLibrariesEndToEndTest {
       run(release + "/skytile", "cluster", "up", "--dir", cluster.toString());
     }
     return Files.getLastModifiedTime(temporary).toMillis() != 0;
+  }
+
+  private List<Path> natives() throws Exception {
+    try (Stream<Path> all = Files.walk(release.resolve("lib/native"))) {
+      return all.sorted().toList();
+    }
   }
 
   private void run(String... words) throws Exception {
