@@ -14,7 +14,28 @@ A search after a start then tests only the latest visits: in the test, under 10 
 The field in hand may borrow from the maps, up to half of the cache, and past that lists are dropped. Dropping them at their old share lost, since each batch of a stare would then have sorted its visits again from 90,000 on, or 12,000 at the least memory. By the test's ratio, that now starts past about 700,000, or 85,000.
 
 **What stays.** A node's cache holds 44,000 such ranges at the default memory.
-The first search that a node ever makes for an object, as after a load or a change of owner, still costs a test for each visit that missed it. A camera that warps by over 5 arcsec gets no poses, and a node holds 130,000 at the default memory. Past either, the old cost returns.
+The first search that a node ever makes for an object, as after a load or a change of owner, still costs a test for each visit that missed it. A camera that no smooth warp fits to within 5 arcsec gets no poses. A node holds 130,000 at the default memory, or 80,000 with warps. Past either, the old cost returns.
 We did not bound that search. It must look at each such visit, unless something was stored beforehand. Stored poses would spare the reading but not the tests, and a first alert walks a history as long as the visits anyway, so they were not built.
 
 **Test.** `VisitListsTest`. `CoverageIndexTest.afterAStartSteadyStarsTogetherReadEachVisitAboutOnceAndWithMarksNoOldOne`. `GapFilesTest.aSteadyStarIsNotSearchedAgainAfterAStartUnlessTheHistoryIsAnother`. For a first search, `CoverageIndexTest.norForItsFirstAlertAfterAStart` is expected to fail.
+
+## A camera that warps
+
+A second reader asked whether this can still break the minute, and it could. One node on two cores loaded 20,000 visits of a field, whose camera of 196 chips turned, dithered, and warped by up to 15 arcsec, differently each time.
+It had 1,000 stars that were detected whenever they lay on a chip. The next exposure had 899 alerts, of 659 MB in all. Each row is one run.
+
+| build | `memory-mib` | the first exposure's wait, s | its core-seconds | the third's wait, s | the most resident MiB |
+| --- | --- | --- | --- | --- | --- |
+| before | 1024 | 147 | 275 | 8.7 | 880 |
+| after | 1024 | 15 | 25 | 7.6 | 886 |
+| after | 512 | over 130 | over 218 | not run | 507 |
+
+**Fix.** A pose that is over 1 arcsec out also gets a cubic warp, in 120 bytes, if that halves its error. The error is still measured at every corner, and a bound on the bending of the edges is added, so no answer rests on the fit. All three exposures had the same checksums before and after.
+The first now costs about twice what its histories cost anyway.
+
+**What lost.** These were argued through and not built. A wider tolerance rules out too little of a gap of 40 arcsec. A shift for each chip takes 400 bytes, and leaves the error within a chip.
+
+**Still open.** At the least memory the minute is broken. By arithmetic such a node holds 8,000 poses with warps, or 13,000 without, and one of 1024 MiB holds 19,000 or 30,000. We take that for the cause, but had no time to profile it.
+The next things to try are to let poses borrow the maps' memory, and to stop making maps and poses that are dropped before they are used.
+
+**Tests.** The seeded `ChipPatternTest.soDoesThatOfACameraThatIsSmoothlyBentByTensOfArcsec`. It still passed with the bound left out, since the corners' error hid that, so `WarpTest` checks the bound itself.
