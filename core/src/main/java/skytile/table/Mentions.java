@@ -47,6 +47,12 @@ final class Mentions {
               "\\b(not|must|should|needs?)( yet| been| to| be){0,3} conver[st][a-z]*",
               "unconverted"),
           phrase("\\b[0-9][0-9.]{3,12} (subtracted|removed)|\\bcount(s|ed) from", "minus"),
+          phrase("\\bab( system)?(?=,? (in |\\()?njy\\b)", ""),
+          phrase("\\brelative to (the |a )?(template|reference image)\\b", "from the template"),
+          phrase("(?<=[0-9]) ?percent(?= floor| systematic)", ""),
+          phrase(
+              "(?<=errors )(are |were )?(re)?scaled(?= by 1\\.[0-9]{1,2}($|[;,]|\\.(?!\\S)))", ""),
+          phrase("\\boffsets(?= [^;.]{0,30}\\bare (below|under) 0?\\.[0-9]+ arcsec)", "errors"),
           phrase("\\bzero[-_ ]?point", "zeropoint"),
           phrase(
               "\\b(0 ?(to|-|\\.\\.)|runs over) ?24 ?h(ours|rs)?\\b|\\bas time\\b|\\btime +units",

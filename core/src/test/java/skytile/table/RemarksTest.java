@@ -118,6 +118,18 @@ class RemarksTest {
       ra, dec fitted with a Gaussian
       ra dec flux only, no shapes
       RA range covers the Galactic bulge
+      flux is the PSF flux on the difference image relative to the template
+      flux is measured relative to the reference image
+      Fluxes are on the AB system, in nJy
+      flux is calibrated to the AB system (nJy)
+      fluxErr includes a 2 percent floor
+      flux errors are scaled by 1.2
+      RA and Dec offsets from Gaia are below 0.1 arcsec
+      HA in hours
+      theta in radians
+      RON in electrons
+      fullwell in electrons
+      Increase in counts due to satellite trail
       """;
   private static final String DOUBTFUL =
       """
@@ -200,6 +212,12 @@ class RemarksTest {
       Fluss in Zaehlraten
       RA espressa in ore
       flux expressed as luminosity
+      flux is on the AB system, not in nJy
+      flux relative to the reference star
+      flux errors are scaled by 1000
+      flux errors are scaled by 1.2e3
+      fluxErr in percent
+      RA and Dec offsets from the host
       """;
 
   @TempDir Path dir;
