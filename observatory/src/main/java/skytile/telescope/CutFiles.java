@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import skytile.export.ParquetExport;
 import skytile.telescope.FileReading.Source;
 import skytile.telescope.Numbering.Step;
@@ -31,7 +32,12 @@ final class CutFiles {
               + "(aa?|(?i:batch|block|file|page|seg|segment|vol)[-_]?0*[01]|(?<bare>0*[01]))");
 
   private static final Pattern OF_NO_EXPOSURE =
-      Pattern.compile("(?i)(.*[^a-z])?(n|night|f|field|run|tile)[-_]?");
+      Pattern.compile(
+          "(?i)(.*[^a-z])?(n|night|f|field|run|tile|cam|camera|tel|m|ngc|ic|target)[-_]?");
+
+  /** The same after a chip's number, where {@code _01} is more likely a version. */
+  private static final Pattern FIRST_OF_A_CHIP =
+      Pattern.compile("(?:.*[^0-9])?([0-9]{1,4})(?:\\.0+|[-_.]aa?)");
 
   /** Arrow, Dask and Spark give this name to a partition's only file, too. */
   private static final Pattern OF_A_PARTITION = Pattern.compile("part[-.]0+(?![0-9]).*");
@@ -39,6 +45,7 @@ final class CutFiles {
   private final Staged staged;
   private final Provenance provenance;
   private final WholeCamera camera;
+  private final Map<Path, Boolean> isArchive = new HashMap<>();
 
   CutFiles(Staged staged, Provenance provenance, WholeCamera camera) {
     this.staged = staged;
@@ -74,10 +81,16 @@ final class CutFiles {
     if (ParquetExport.isShardFile(files.getFirst())) {
       return;
     }
-    Optional<Path> alone = vouchedForAlone(step.group(), files).filter(it -> isAPiece(it, step));
+    Optional<Path> alone =
+        vouchedForAlone(step.group(), files)
+            .filter(it -> isAPiece(it, step) && !isAnArchive(it))
+            .or(() -> countedFolderOfAll(files))
+            .or(
+                () ->
+                    Optional.of(files.getFirst()).filter(_ -> areFirstOfTheirChips(step.group())));
     if (alone.isPresent()) {
       throw new BadInput(
-          "%s: %s may be only a part of it, since it is named like one of several pieces. Have the writer put all of an exposure's files into one subfolder, and run 'skytile seal' on that. %s"
+          "%s: %s may be only a part of it, since it is named like one of several pieces. Have the writer put all of an exposure's files into one subfolder that is not named so, and run 'skytile seal' on that. %s"
               .formatted(step.group().stamp, alone.get(), Wholeness.OR_AS_IT_IS));
     } else if (step.group().spansFiles) {
       checkChipsFiles(step.group(), isListed || camera.mayBeOneChip(step.group()));
@@ -93,8 +106,62 @@ final class CutFiles {
       case GIVEN, WATCHED_PARTS ->
           Optional.of(file)
               .filter(it -> !spooled.spansFiles && sealsItself(it))
-              .filter(it -> !isInItsPartition(it));
+              .filter(it -> !isInItsPartition(it))
+              .or(
+                  () ->
+                      provenance.sealOfAll(files).map(FileNames::sealed).filter(Listing::isFolder));
     };
+  }
+
+  /** Folders with different counters may be those of workers, each of which has whole chips. */
+  private Optional<Path> countedFolderOfAll(List<Path> files) {
+    return countedFolderOf(files.getFirst())
+        .filter(
+            first ->
+                files.stream()
+                    .allMatch(
+                        it ->
+                            countedFolderOf(it)
+                                .flatMap(CutFiles::counterOf)
+                                .equals(counterOf(first))));
+  }
+
+  /** The writer's folder that is named as a piece, unless the file's seal reaches beyond it. */
+  private Optional<Path> countedFolderOf(Path file) {
+    return sealOf(file).map(FileNames::sealed).stream()
+        .flatMap(top -> Stream.iterate(top, this::isTheWriters, FileNames::folderOf))
+        .filter(it -> isCounted(it) && Listing.isFolder(it) && !isAnArchive(it))
+        .findFirst();
+  }
+
+  private boolean isTheWriters(Path path) {
+    Path above = path.getParent();
+    return above != null && (provenance.roots().contains(above) || isTheWriters(above));
+  }
+
+  /** Whether ingest was given several exposures' files in it, so that its counter is of those. */
+  private boolean isAnArchive(Path path) {
+    return !provenance.isWatched()
+        && isArchive.computeIfAbsent(
+            path,
+            _ ->
+                staged.groups().stream()
+                        .map(each -> FileNames.absolute(staged.firstSource(each).file()))
+                        .filter(file -> file.startsWith(path))
+                        .distinct()
+                        .count()
+                    > 1);
+  }
+
+  private boolean areFirstOfTheirChips(SpooledExposure spooled) {
+    return spooled.spansFiles && staged.tablesOf(spooled).stream().allMatch(this::isFirstOfItsChip);
+  }
+
+  private boolean isFirstOfItsChip(Source table) {
+    Matcher name = FIRST_OF_A_CHIP.matcher(FileNames.bare(table.file()));
+    return name.matches()
+        && table.chips().stream().allMatch(chip -> chip == Integer.parseInt(name.group(1)))
+        && sealsItself(table.file());
   }
 
   private static boolean isAPiece(Path path, Step step) {
@@ -110,9 +177,12 @@ final class CutFiles {
         bare != null
             && (Integer.parseInt(bare) == number
                 || step.group().chips.stream().allMatch(chip -> chip == Integer.parseInt(bare)));
+    boolean isAFoldersVersion =
+        bare != null && Integer.parseInt(bare) == 1 && step.group().spansFiles;
     return (number == step.id() || number == step.group().stamp.id())
         && !mayBeOfADate
         && !isItsIdOrChip
+        && !isAFoldersVersion
         && !OF_NO_EXPOSURE.matcher(before).matches();
   }
 

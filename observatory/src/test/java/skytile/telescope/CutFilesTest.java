@@ -53,6 +53,7 @@ class CutFilesTest extends WatchedCamera {
         "dia_%s_v1.csv",
         "dia_%s_cam0.csv",
         "field%s_0001.csv",
+        "cam%s_0000.csv",
         "2027-01-05_03-0%s-00.csv",
         "dia1_%s.csv",
         "batch%s.csv",
@@ -78,6 +79,60 @@ class CutFilesTest extends WatchedCamera {
     Sealer.seal(first.getParent());
     Sealer.seal(second.getParent());
     assertThat(rig.settle()).as(rig.output()).containsExactly(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "chunk0/%s.csv, true",
+    "chunk0/%s.csv, false",
+    "chip%s/chunk0/cat.csv, true",
+    "chunk0/chip%s/cat.csv, false",
+    "chip%s.000.csv, false",
+    "chip%s_a.csv, false"
+  })
+  void aCounterInAFolderOrAfterTheChipWaitsToo(String name, boolean sealsFolders) throws Exception {
+    watch("0-1");
+    for (int chip = 0; chip < 2; chip++) {
+      Path file = write(inbox, "e1/" + name.formatted(chip), table(1, chip));
+      Sealer.seal(sealsFolders ? file.getParent() : file);
+    }
+    waitsFor("named like one of several pieces");
+    Sealer.seal(inbox.resolve("e1"));
+    assertThat(rig.settle()).as(rig.output()).containsExactly(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"shard%2$s/%1$s.csv", "chip%s_01.csv", "chip%s_v0.csv"})
+  void workersFoldersAndVersionsOfChipsHoldNothing(String name) throws Exception {
+    watch("0-3");
+    for (int chip = 0; chip < 4; chip++) {
+      writeSealed(inbox, "e1/" + name.formatted(chip, chip / 2), table(1, chip));
+    }
+    assertThat(rig.settle()).as(rig.output()).containsExactly(1);
+  }
+
+  @Test
+  void aSealedFoldersVersionAndATargetsFrameAreNoPieces() throws Exception {
+    rig.allowsGaps = true;
+    watch("0-1");
+    sealEntry("M2_0001.csv", table(2, 0, 1));
+    assertThat(rig.settle()).as(rig.output()).containsExactly(2);
+    for (int chip = 0; chip < 2; chip++) {
+      sealEntry("visit3_01/" + chip + ".csv", table(3, chip));
+      sealEntry("visit4.000/" + chip + ".csv", table(4, chip));
+    }
+    assertThat(rig.settle()).as(rig.output()).containsExactly(2, 3);
+    assertThat(lastHold()).contains("visit4.000", "one of several pieces");
+  }
+
+  @Test
+  void ingestRefusesAPiecesFolderAndTakesAPartOfAnArchive() throws Exception {
+    sealEntry("archive_part1/dia_1.csv", table(1, 0, 1));
+    sealEntry("archive_part1/dia_2.csv", table(2, 0, 1));
+    rig.ingest();
+    sealEntry("e3_part1/cat.csv", table(3, 0, 1));
+    assertThatThrownBy(rig::ingest).hasMessageContaining("one of several pieces");
+    assertThat(rig.numbers()).containsExactly(1, 2);
   }
 
   @Test
