@@ -110,7 +110,7 @@ final class Deliveries {
   private static Staged peek(Arrival arrival, Parcel parcel, IngestSettings rules)
       throws IOException {
     Parcel tables = parcel.except(file -> FileNames.isCoverage(file) || !Files.isRegularFile(file));
-    return new Stager(tables, rules, arrival.isChips()).guess(List.of());
+    return new Stager(tables, rules.ignoringRemarks(), arrival.isChips()).guess(List.of());
   }
 
   /** The same for the valid rows of one that may be half written, if it has any. */
@@ -146,6 +146,12 @@ final class Deliveries {
 
   Delivery read(Arrival arrival, Parcel parcel) throws Hold, IOException, InterruptedException {
     return read(arrival, parcel, settings);
+  }
+
+  /** To see whether it is saved, with remarks that an earlier release may have let in. */
+  Delivery readToCompare(Arrival arrival, Parcel parcel)
+      throws Hold, IOException, InterruptedException {
+    return read(arrival, parcel, settings.ignoringRemarks());
   }
 
   /** To compare it with a lost exposure, which a person or an earlier release may have let in. */

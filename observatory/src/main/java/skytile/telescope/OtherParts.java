@@ -37,7 +37,7 @@ record OtherParts(Deliveries deliveries, EntryQueue entries, Mapping mapping, Fi
   }
 
   private boolean continuesIn(Arrival next, List<Step> fresh) throws IOException {
-    return FirstRow.of(next.tablesAndMissing(), mapping)
+    return FirstRow.of(next.tablesAndMissing(), mapping.ignoringRemarks())
         .filter(first -> fresh.stream().anyMatch(it -> it.group().isOfTheSameVisit(first)))
         .isPresent();
   }
@@ -70,7 +70,7 @@ record OtherParts(Deliveries deliveries, EntryQueue entries, Mapping mapping, Fi
       throws IOException, InterruptedException {
     try {
       return entries.hasDetections(arrival) && !entries.isWhatWasSent(arrival)
-          ? Optional.of(deliveries.read(arrival, finisher.of(arrival).parcel()))
+          ? Optional.of(deliveries.readToCompare(arrival, finisher.of(arrival).parcel()))
           : Optional.empty();
     } catch (Hold reportedAtItsTurn) {
       return Optional.empty();

@@ -45,7 +45,7 @@ final class PrecedentSearch {
     do {
       Arrival saved = unread.getLast();
       try (Delivery delivery =
-          deliveries.read(saved, saved.without(sent.choiceFor(saved).chips()))) {
+          deliveries.readToCompare(saved, saved.without(sent.choiceFor(saved).chips()))) {
         delivery.learn();
       } catch (Hold | IOException itShowsNothing) {
         // An earlier one may.

@@ -224,7 +224,7 @@ public final class Watcher {
   /** Logs an arrival if the cluster has it, but for what came too late. Nothing new is sent. */
   private boolean confirm(Arrival arrival) throws IOException, InterruptedException {
     for (Parcel form : deliveries.formsToLookUp(arrival)) {
-      try (Delivery delivery = deliveries.read(arrival, form)) {
+      try (Delivery delivery = deliveries.readToCompare(arrival, form)) {
         if (delivery.isNew()) {
           return false;
         }

@@ -66,6 +66,25 @@ class ResendingTest extends WatchedInbox {
     assertThat(lastHold()).contains("e2.csv", "state the true unit");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aRemarkInASavedEntryHoldsNothingWhenThatIsComparedAgain(boolean keepsItsLog)
+      throws Exception {
+    rig.chips.set(0);
+    rig.restart();
+    writeSealed(inbox, "e1/0.csv", table(1, 1, 0));
+    assertThat(rig.settle()).containsExactly(1);
+    writeSealed(inbox, "e1/0.csv", "# MAGZP = 26.3\n" + table(1, 1, 0));
+    writeSealed(inbox, "e2/0.csv", table(2, 2, 0));
+    writeSealed(inbox, "e3/0.csv", "# MAGZP = 26.3\n" + table(3, 3, 0));
+    if (!keepsItsLog) {
+      Files.delete(rig.log);
+    }
+    rig.restart();
+    assertThat(rig.settle()).as(rig.output()).containsExactly(1, 2);
+    assertThat(lastHold()).contains("e3", "state the true unit");
+  }
+
   @Test
   void neitherALinkToTheLatestNorARenameUpsetsThatOrder() throws Exception {
     for (int id = 1; id <= 4; id++) {
