@@ -80,7 +80,7 @@ final class ChipPattern {
     /** With its entry in the cache. */
     @Override
     public long bytes() {
-      return 200 + (warp == null ? 0 : Warp.BYTES);
+      return 200L + (warp == null ? 0 : Warp.BYTES);
     }
   }
 
