@@ -11,7 +11,7 @@ A machine that is lost gets its folder from the plan again, so `replan` leaves s
 
 **Cost.** A plan cannot see what became of a restore. So on a new machine every earlier `replan` counts, and a reader without a digest may get a 409 that it did not need.
 
-**What stays.** A cluster in a new folder or plan has no record. Nor has a new founding machine, of a loss that came without a `replan`. There, a reader must send its `digest`, or the backup must be from after the first loss.
+**What stays.** A cluster in a new folder or plan has no record. Nor is one heeded if [every machine that has it is down at the founding](restore-founder-drops-others-loss-records.md). There, a reader must send its `digest`, or the backup must be from after the first loss.
 
 **A second reader** tried the first proof, which said that only something outside the backup and the uploads could tell. That holds, but it had dropped the plan and the machines for not covering every case. For the rest:
 

@@ -83,6 +83,8 @@ public final class Controller {
   private Optional<LeaderDuties> duties = Optional.empty();
   private final IdentityHashMap<ClusterMap, byte[]> lastEncoded = new IdentityHashMap<>();
   private long foundingTerm;
+  private Function<Command.Found, CompletableFuture<Command.Found>> amendFounding =
+      CompletableFuture::completedFuture;
 
   /**
    * Prepares to lead.
@@ -154,6 +156,13 @@ public final class Controller {
    */
   public void onPublished(Consumer<ExposureRecord> listener) {
     publishListeners.add(listener);
+  }
+
+  /**
+   * Lets a step add to the first entry. It ends on the control thread, and is retried if it fails.
+   */
+  public void beforeFounding(Function<Command.Found, CompletableFuture<Command.Found>> step) {
+    amendFounding = step;
   }
 
   public void start() {
@@ -271,7 +280,9 @@ public final class Controller {
       Founding first = founding.get();
       Futures.listen(
           world.loop(),
-          stateMachine.found(first.entry(), first.loaded()),
+          amendFounding
+              .apply(first.entry())
+              .thenCompose(entry -> stateMachine.found(entry, first.loaded())),
           _ -> foundingTerm = 0,
           _ -> foundingTerm = 0);
     }

@@ -92,6 +92,7 @@ final class Node {
             _ -> log,
             Wiring.services(settings, shards));
     services.tellOfLosses(new LossRecord(settings)::hear);
+    services.foundWith(new FoundersLosses(world, services.peers(), log, settings));
     services.peers().health().disclose(ReadTimes.OF_PROCESS);
     services.start(
         LoadCheck.start(world, services.peers(), services.ledger(), settings.founders(), shards));

@@ -250,6 +250,11 @@ public final class Services {
     stateMachine.onChange(() -> listener.accept(stateMachine.ledger().lossesBeforeLast()));
   }
 
+  /** Has a founding add the other machines' losses. It comes before the start. */
+  void foundWith(FoundersLosses losses) {
+    controller.beforeFounding(losses::addTo);
+  }
+
   /** Hands over the lead, if this node has it, before a planned stop. */
   public CompletableFuture<Void> standDown() {
     return controller.standDown();

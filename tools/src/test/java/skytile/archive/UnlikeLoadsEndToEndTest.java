@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -38,9 +39,11 @@ import skytile.exposure.ExposureRecord;
 import skytile.exposure.Ids;
 import skytile.exposure.Rider;
 import skytile.node.DataFolder;
+import skytile.node.LossRecord;
 import skytile.node.Ports;
 import skytile.node.settings.Setting;
 import skytile.node.settings.Settings;
+import skytile.save.ledger.Loss;
 import skytile.save.ledger.Outlook;
 import skytile.serve.backup.BackupContents;
 import skytile.serve.backup.BackupRoutes;
@@ -187,6 +190,32 @@ class UnlikeLoadsEndToEndTest {
     saveAndResume(secondAt(20).with("jump", true), 409);
     wipeAndRestore(backup);
     saveAndResume(resent, 409);
+  }
+
+  /** Each voter has recorded a loss that no other bounds, so it does not matter which founds. */
+  @Test
+  void aFoundingHasTheLossesThatMostVotersRecorded() throws Exception {
+    Path backup = backup("backup", blank(1, Band.R));
+    create("missed", 4);
+    Loss common = new Loss(60_000.5, 0);
+    List<Loss> missed =
+        List.of(new Loss(60_001.5, 4), new Loss(60_002.5, 3), new Loss(60_003.5, 2));
+    Map<String, String> former = Map.of("cluster-id", new UUID(1, 1).toString());
+    for (int node = 0; node < 4; node++) {
+      LossRecord.keep(settings(node).with(former), common);
+      if (node < missed.size()) {
+        LossRecord.keep(settings(node).with(former), missed.get(node));
+      }
+      succeeds("restore", backup, "--settings", settings(node).file(), "--last-lost", 9);
+    }
+
+    List<Loss> losses = onceHandedOn().losses();
+    assertThat(losses.getFirst()).isEqualTo(common);
+    assertThat(losses.subList(1, losses.size() - 1))
+        .hasSizeGreaterThan(1)
+        .doesNotHaveDuplicates()
+        .isSubsetOf(missed);
+    assertThat(losses.getLast().lastLostId()).isEqualTo(9);
   }
 
   private static Upload secondAt(int ra) {

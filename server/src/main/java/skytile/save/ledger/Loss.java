@@ -2,6 +2,8 @@ package skytile.save.ledger;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import skytile.exposure.ExposureRecord;
 import skytile.table.TimeScale;
@@ -35,6 +37,15 @@ public record Loss(double mjd, long lastLostId, List<Forgotten> forgotten) {
     double utc = UNIX_EPOCH_MJD + (double) epochMillis / Duration.ofDays(1).toMillis();
     return new Loss(
         TimeScale.UTC.toTai(Math.max(utc, TimeScale.FIRST_LEAP_SECOND_ERA_MJD)), lastLostId);
+  }
+
+  /** The recorded losses that no known one bounds, each once and oldest first. */
+  public static List<Loss> beyond(List<Loss> known, List<Loss> recorded) {
+    SortedMap<Double, Loss> byTime = new TreeMap<>();
+    recorded.forEach(loss -> byTime.merge(loss.mjd(), loss, Loss::or));
+    return byTime.values().stream()
+        .filter(loss -> known.stream().noneMatch(own -> own.or(loss).equals(own)))
+        .toList();
   }
 
   /** Whether an exposure that is saved as new after this loss may stand in for a lost one. */

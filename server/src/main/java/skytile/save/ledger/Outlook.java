@@ -1,5 +1,6 @@
 package skytile.save.ledger;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -72,6 +73,14 @@ public record Outlook(
         declaredThrough(exposureId),
         again,
         losses.stream().map(it -> it.cutAfter(exposureId)).toList());
+  }
+
+  /** With these too, before its last loss. That is the restore itself, which no row counts yet. */
+  public Outlook knowingBeforeLast(List<Loss> recorded) {
+    List<Loss> all = new ArrayList<>(losses);
+    int last = losses.size() - 1;
+    all.addAll(last, Loss.beyond(losses.subList(0, last), recorded));
+    return new Outlook(lastSaved, edition, declared, waiting, List.copyOf(all));
   }
 
   public Outlook after(Loss loss) {

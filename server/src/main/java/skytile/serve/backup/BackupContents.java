@@ -5,8 +5,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.stream.Stream;
 import skytile.alert.Recipe;
 import skytile.cluster.Charter;
@@ -145,13 +143,9 @@ public record BackupContents(
 
   /** With those of these losses that none of its own bounds, since they came after the backup. */
   public BackupContents knowing(List<Loss> recorded) {
-    SortedMap<Double, Loss> byTime = new TreeMap<>();
-    recorded.forEach(loss -> byTime.merge(loss.mjd(), loss, Loss::or));
     BackupContents all = this;
-    for (Loss loss : byTime.values()) {
-      if (losses().stream().noneMatch(own -> own.or(loss).equals(own))) {
-        all = all.after(loss);
-      }
+    for (Loss loss : Loss.beyond(losses(), recorded)) {
+      all = all.after(loss);
     }
     return all;
   }
