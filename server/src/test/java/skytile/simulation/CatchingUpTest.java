@@ -17,6 +17,7 @@ import java.util.zip.CRC32C;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import skytile.cluster.Peers;
 import skytile.exposure.Band;
@@ -63,10 +64,16 @@ class CatchingUpTest {
     CompletableFuture<?> room = CompletableFuture.completedFuture(true);
     Site.Machine machine;
     OpenStream stream;
+    final boolean history;
     long completed;
     long pauseNanos;
 
     Reader(int modulus, Site.Machine at) {
+      this(modulus, true, at);
+    }
+
+    Reader(int modulus, boolean history, Site.Machine at) {
+      this.history = history;
       this.modulus = modulus;
       readers.add(this);
       connect(at);
@@ -78,7 +85,7 @@ class CatchingUpTest {
           alertIds.isEmpty() ? Bounds.between(1, Long.MAX_VALUE) : Bounds.after(alertIds.getLast());
       Optional<Filter> filter =
           Optional.of("alertId % " + modulus + " = 0").filter(_ -> modulus > 1).map(Where::parse);
-      var selection = new Selection(bounds, StreamPart.WHOLE, filter, true);
+      var selection = new Selection(bounds, StreamPart.WHOLE, filter, history);
       to.life.execute(
           () ->
               Futures.listen(
@@ -108,7 +115,9 @@ class CatchingUpTest {
       for (int row = from; row < to; row++) {
         CRC32C sum = new CRC32C();
         sum.update(chunk.alerts().view(row));
-        if (checksums.computeIfAbsent(chunk.alertId(row), _ -> sum.getValue()) != sum.getValue()) {
+        if (history
+            && checksums.computeIfAbsent(chunk.alertId(row), _ -> sum.getValue())
+                != sum.getValue()) {
           throw new AssertionError("alert " + chunk.alertId(row) + " has other bytes than before");
         }
         alertIds.add(chunk.alertId(row));
@@ -260,6 +269,24 @@ class CatchingUpTest {
     // Heads take twice their time while histories are being read.
     assertThat(site.machines.getFirst().life.nanoTime() - startNanos)
         .isLessThan(2 * 20 * ROWS * headNanos + 5 * Timeline.SECOND);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"250, 35", "7, 50"})
+  void aFilterKeepsTheMinuteBesideASlowWholeStreamAndALightOneThatRunsAhead(
+      int modulus, int mostSeconds) {
+    start(1);
+    Site.Machine node = site.machines.getFirst();
+    new Reader(1, node);
+    new Reader(1, false, node);
+    Reader filter = new Reader(modulus, node);
+    expose(4);
+    headNanos = 400_000;
+    historyNanos = 2_500_000;
+    IntStream.range(0, 30).forEach(_ -> save());
+    site.timeline.rest(Duration.ofSeconds(mostSeconds));
+
+    assertThat(filter.completed).isEqualTo(last);
   }
 
   @Test

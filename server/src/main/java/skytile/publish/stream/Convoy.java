@@ -26,7 +26,10 @@ import skytile.world.Futures;
  */
 final class Convoy implements Requester {
   /** How many sheets are loaded ahead. */
-  private static final int SHEETS_AHEAD = 4;
+  static final int SHEETS_AHEAD = 4;
+
+  /** Filters that together take under one alert in so many cost the whole streams little. */
+  private static final int LITTLE = 8;
 
   /** A convoy may rest for days, and keeps only this many exposures' records meanwhile. */
   private static final int KEPT_EXPOSURES = 32;
@@ -60,6 +63,9 @@ final class Convoy implements Requester {
 
   /** Decided exposures, from the span that holds the position on. */
   private List<DecidedExposure> ahead = List.of();
+
+  /** By its last sheet. */
+  private boolean takesLittle;
 
   private @Nullable Span span;
   private @Nullable Outline outline;
@@ -179,7 +185,7 @@ final class Convoy implements Requester {
       }
       if (sheet != null && keepsPace(party, at, sheet)) {
         CompletableFuture<?> clear =
-            streams.pacing().clear(known.endOf(index), standing(party, at));
+            streams.pacing().clear(known.endOf(index), standing(party, at, known.key(index)));
         if (!clear.isDone()) {
           await(clear, _ -> {});
           return;
@@ -194,7 +200,9 @@ final class Convoy implements Requester {
       streams.front().reach(known.span().first(), known.span().last());
     }
     boolean isLate = streams.isLateAt(at.last().id());
-    position = new Deal(convoys, party, at, known, index, sheet, position, isLate).to(seats);
+    Deal deal = new Deal(convoys, party, at, known, index, sheet, position, isLate);
+    position = deal.to(seats);
+    takesLittle = sheet == null ? takesLittle : deal.pickedRows() * LITTLE < sheet.keys().size();
     if (position.exposureId() > at.last().id()) {
       ahead = after(at, ahead);
       span = null;
@@ -210,17 +218,19 @@ final class Convoy implements Requester {
   private boolean keepsPace(Party party, Span at, Sheet sheet) {
     return party.isFiltered()
         && party.isLive()
+        && !takesLittle
         && at.exposures().size() == 1
         && streams.wholeFront().exposureId().filter(streams::isLateAt).isPresent()
         && sheet.keys().allCurveBytes() < (long) Stock.LONG_BYTES * sheet.keys().size();
   }
 
-  private Pacing.Standing standing(Party party, Span at) {
+  private Pacing.Standing standing(Party party, Span at, Sheet.Key sheet) {
     Duration lag = streams.ageOf(at.last().id());
     return new Pacing.Standing(
         lag,
         party.slackNanos(lag, streams.loop().nanoTime()),
-        streams.wholeFront().exposureId().map(streams::ageOf).orElse(lag));
+        streams.wholeFront().exposureId().map(streams::ageOf).orElse(lag),
+        () -> sheets.awaitsHeadsAfter(sheet));
   }
 
   /** Asks for the next sheets of this span, and of those that follow it. */

@@ -35,6 +35,8 @@ final class Deal {
   /** Late filters may wait until the sheet is gone, and to walk their few rows again is dear. */
   private final boolean isLate;
 
+  private long pickedRows;
+
   /**
    * Prepares to deal a sheet's alerts from a position on, or the first of them.
    *
@@ -84,6 +86,7 @@ final class Deal {
         }
         if (pick == null) {
           pick = sheet == null ? nothing : pickOf(rowsOf(member, sheet), sheet);
+          pickedRows += pick.size();
         }
         if (member.accept(seat, pick, isLate)) {
           drowsy.add(seat);
@@ -93,6 +96,11 @@ final class Deal {
     departures.forEach(Runnable::run);
     convoys.wakeSoon(drowsy);
     return nothing.end();
+  }
+
+  /** The sum over its different filters, once it has dealt. */
+  long pickedRows() {
+    return pickedRows;
   }
 
   private static Collection<List<Seat>> byFilter(List<Seat> seats) {

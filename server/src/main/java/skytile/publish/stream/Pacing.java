@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.LongPredicate;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import skytile.world.Scheduler;
 
@@ -15,9 +15,8 @@ import skytile.world.Scheduler;
  * have their rows built apart, which slows the whole streams, so the gap only grows. See
  * journal/bugs/overload-lowers-the-rate.md.
  *
- * <p>A wait costs the filters nothing while the owners are busy with the heads that follow, or
- * while they are still gaining on the present. All other waiting is lost, and has a bound. Any
- * thread may use it.
+ * <p>A wait costs the filters nothing while they are right behind the heads, or while they are
+ * still gaining on the present. All other waiting is lost, and has a bound. Any thread may use it.
  */
 final class Pacing {
   /** Filters that have lost this much go on alone. */
@@ -26,7 +25,7 @@ final class Pacing {
   /** The loss is forgotten once no filter has had a reason to wait for this long. */
   static final Duration CALM = Duration.ofMinutes(1);
 
-  /** Past this lag, filters that were keeping up by themselves lose all the time that they wait. */
+  /** Filters that were keeping up by themselves never wait past this lag. */
   static final Duration MOST_LAG = Duration.ofSeconds(30);
 
   private static final Duration TICK = Duration.ofMillis(50);
@@ -45,14 +44,14 @@ final class Pacing {
    *
    * @param slackNanos how long they can wait, and still {@linkplain Recovery be gaining}
    * @param wholeLag that of the foremost whole stream
+   * @param awaitHeads whether they would have to wait for heads within a few sheets anyway
    */
-  record Standing(Duration lag, long slackNanos, Duration wholeLag) {}
+  record Standing(Duration lag, long slackNanos, Duration wholeLag, BooleanSupplier awaitHeads) {}
 
   private record Wait(
-      StreamPoint end, long dueNanos, boolean isUrgent, CompletableFuture<Void> over) {}
+      StreamPoint end, Standing filters, long sinceNanos, CompletableFuture<Void> over) {}
 
   private final Scheduler loop;
-  private final LongPredicate headsComeAfter;
   private final Set<Pacer> pacers = ConcurrentHashMap.newKeySet();
   private final List<Wait> waits = new ArrayList<>();
   private long lostNanos;
@@ -63,10 +62,9 @@ final class Pacing {
 
   private boolean willTick;
 
-  Pacing(Scheduler loop, LongPredicate headsComeAfter) {
+  Pacing(Scheduler loop) {
     this.loop = loop;
     wantedNanos = loop.nanoTime() - 2 * CALM.toNanos();
-    this.headsComeAfter = headsComeAfter;
   }
 
   void add(Pacer pacer) {
@@ -97,14 +95,13 @@ final class Pacing {
         wereKeepingUp = filters.lag.multipliedBy(3).compareTo(filters.wholeLag.multipliedBy(2)) < 0;
       }
       wantedNanos = loop.nanoTime();
-      if (isSpent() && filters.slackNanos <= 0) {
+      Wait wait = new Wait(end, filters, wantedNanos, new CompletableFuture<>());
+      if (isTooDear(wait)) {
         return Slipstream.NOW;
       }
-      boolean isUrgent = wereKeepingUp && filters.lag.compareTo(MOST_LAG) > 0;
-      waits.add(
-          new Wait(end, wantedNanos + filters.slackNanos, isUrgent, new CompletableFuture<>()));
+      waits.add(wait);
       tickSoon();
-      return waits.getLast().over;
+      return wait.over;
     }
   }
 
@@ -113,8 +110,13 @@ final class Pacing {
         && pacers.stream().anyMatch(it -> it.approaches(end));
   }
 
-  private boolean isSpent() {
-    return lostNanos >= MOST_LOST.toNanos();
+  private boolean isTooDear(Wait wait) {
+    return (lostNanos >= MOST_LOST.toNanos() && !isGaining(wait))
+        || (wereKeepingUp && loop.hasPassed(MOST_LAG.minus(wait.filters.lag), wait.sinceNanos));
+  }
+
+  private boolean isGaining(Wait wait) {
+    return loop.nanoTime() - wait.sinceNanos < wait.filters.slackNanos;
   }
 
   private void tickSoon() {
@@ -126,18 +128,14 @@ final class Pacing {
   }
 
   private void tick(long sinceNanos) {
-    long nowNanos = loop.nanoTime();
-    Predicate<Wait> isOverdue = it -> nowNanos - it.dueNanos > 0;
     synchronized (this) {
-      if (waits.stream()
-          .anyMatch(
-              isOverdue.and(it -> it.isUrgent || !headsComeAfter.test(it.end.exposureId())))) {
-        lostNanos += nowNanos - sinceNanos;
+      if (waits.stream().anyMatch(it -> !isGaining(it) && !it.filters.awaitHeads.getAsBoolean())) {
+        lostNanos += loop.nanoTime() - sinceNanos;
       }
       willTick = false;
       tickSoon();
     }
-    release(it -> (isSpent() && isOverdue.test(it)) || !isAwaited(it.end));
+    release(it -> isTooDear(it) || !isAwaited(it.end));
   }
 
   private void release(Predicate<Wait> isOver) {

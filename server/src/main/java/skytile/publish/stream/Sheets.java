@@ -124,11 +124,12 @@ final class Sheets {
   }
 
   /**
-   * Whether live heads are queuing at the owners, from this exposure on. One sheet at a time shows
-   * only that they come as fast as somebody takes them.
+   * Whether a stream at this sheet is right behind the live heads, and more are queuing at the
+   * owners. One sheet at a time shows only that they come as fast as somebody takes them.
    */
-  boolean headsComeAfter(long exposureId) {
-    return coming.stream().filter(it -> it.span().last() >= exposureId).count() > 1;
+  synchronized boolean awaitsHeadsAfter(Sheet.Key sheet) {
+    return coming.stream().filter(it -> it.span().last() >= sheet.span().last()).count() > 1
+        && loadedLive.reversed().stream().limit(1 + Convoy.SHEETS_AHEAD).anyMatch(sheet::equals);
   }
 
   /** Comes once the span is published. */

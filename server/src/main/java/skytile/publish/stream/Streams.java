@@ -103,7 +103,7 @@ public final class Streams implements AutoCloseable {
         new SheetFiles(sheetRoom, world.loop(), world.delivery().shareOf(this), stragglers::want);
     Sheets sheets = new Sheets(world, owners, filters, scopes, limits, files);
     starts = new StreamStarts(ledger, owners, sheets, world.loop());
-    pacing = new Pacing(world.loop(), sheets::headsComeAfter);
+    pacing = new Pacing(world.loop());
     convoys = new Convoys(this, world.loop(), filters, sheets, limits.live().sheetCacheBytes());
     // Connections hold one quarter of the live lane's memory, and one is never lent.
     long quarter = limits.live().alertCacheBytes() / 4;

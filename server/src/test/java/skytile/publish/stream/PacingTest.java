@@ -16,7 +16,7 @@ class PacingTest {
 
   private final ManualClock clock = new ManualClock();
   private boolean headsCome;
-  private final Pacing pacing = new Pacing(clock, _ -> headsCome);
+  private final Pacing pacing = new Pacing(clock);
   private final Whole whole = new Whole();
 
   private final class Whole implements Pacing.Pacer {
@@ -96,10 +96,10 @@ class PacingTest {
     for (long exposureId = 2; exposureId < 100; exposureId++) {
       long end = exposureId;
       clock.schedule(Duration.ofSeconds(2), () -> whole.reach(end));
-      var standing = new Standing(lag, 0, lag.plus(LATE));
+      var standing = new Standing(lag, 0, lag.plus(LATE), () -> headsCome);
       lag = lag.plus(timeOf(pacing.clear(StreamPoint.startOf(end), standing)));
     }
-    assertThat(lag).isBetween(Pacing.MOST_LAG, Duration.ofSeconds(45));
+    assertThat(lag).isBetween(Pacing.MOST_LAG, Duration.ofSeconds(31));
   }
 
   @ParameterizedTest
@@ -115,14 +115,17 @@ class PacingTest {
       clock.schedule(each, () -> whole.reach(end));
       long slackNanos = filter.slackNanos(lagNanos, clock.nanoTime());
       haveStayed =
-          timeOf(pacing.clear(StreamPoint.startOf(end), new Standing(LATE, slackNanos, LATE)))
+          timeOf(
+                  pacing.clear(
+                      StreamPoint.startOf(end), new Standing(LATE, slackNanos, LATE, () -> false)))
               .equals(each);
     }
     assertThat(haveStayed).isEqualTo(stay);
   }
 
   private CompletableFuture<?> clear(long exposureId) {
-    return pacing.clear(StreamPoint.startOf(exposureId), new Standing(LATE, 0, LATE));
+    return pacing.clear(
+        StreamPoint.startOf(exposureId), new Standing(LATE, 0, LATE, () -> headsCome));
   }
 
   private Duration timeOf(CompletableFuture<?> wait) {
