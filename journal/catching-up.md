@@ -127,8 +127,7 @@ Only 64 replays are admitted at once, so for the second row we let the readers r
 
 ## What is left
 
-- **A survivor of two cores, with 200 streams and cold fields, only held its lag.** Its whole streams had gathered, but got 0.3 cores. The live filters took 0.4, and so did the collector. The full size is still to be run.
-- **[Filters run ahead of whole streams under overload](bugs/overload-lowers-the-rate.md).** Their rows are then built apart, at about twice the cost of the whole stream, which slows its catching up too.
+- **Filters ran ahead of whole streams,** which is why the survivor with 200 streams only held its lag. [That has its own entry](bugs/overload-lowers-the-rate.md), with later runs of this night.
 - **The collector** still takes up to 0.9 of three cores while a crowd's heads are worked out.
-- A narrow filter that lags past the cache has its own rows walked, if their histories are short. That was a tenth of an overloaded node.
+- A narrow filter whose reader lags past the cache has its own rows walked, if their histories are short. That was a tenth of an overloaded node.
 - Streams that reconnected behind are still written by the `http-query` threads after they have caught up. We saw no harm from it.

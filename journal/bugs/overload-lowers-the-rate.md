@@ -1,26 +1,76 @@
 # Overload lowers the rate of delivery
 
-**Open.** It costs time, and no data. **Found by** [the benchmark of uneven subscribers](../uneven-subscribers.md).
+**Fixed,** with the limits at the end. **Found by** [the benchmark of uneven subscribers](../uneven-subscribers.md).
 
-**How it shows.** When exposures come faster than a node can deliver them, its bytes a second fall. The aim is eight tenths of the best rate, through two minutes at twice the load. Twice the readers at the usual pace do not have this effect.
+**How it showed.** When exposures came faster than a node could deliver them, its bytes a second fell, in the end to a tenth. After a shortage of cores, whole streams stayed two or three minutes behind for as long as exposures came.
+The aim was eight tenths of the best rate, through two minutes at twice the load. [Lost heads, the collector and spare slabs](../catching-up.md#why-being-behind-was-still-dear) had been fixed before.
 
-**Several causes are fixed:** [lost heads, the collector and spare slabs](../catching-up.md#why-being-behind-was-still-dear). Each row is one run on one node, in GB/s, and was stopped before its streams could be checked.
+## Causes
 
-| load | best, while exposures came | at the overload's end | 10 to 30 s later |
-| --- | --- | --- | --- |
-| before; a stare on five cores, 16 a second for a minute | 1.7 | 0.3 | 0.5 to 0.7 |
-| now; the same at 8 a second for two minutes | 3.2 | 1.6, and 2.4 on average | 3.7 to 3.9 |
-| now; the night at a quarter of the size on three cores, 5 a second for two minutes | 2.0 | 0.4, and 1.3 on average | 0.6 to 0.8 |
+We profiled the nodes, and later counted the rows that each lane built.
 
-The first row has twice the pace of the second, so only their last column compares. The last two are about 1.4 times what the node can deliver, and already miss the aim.
+| cause | evidence | change |
+| --- | --- | --- |
+| Filters that are a little ahead have their rows built apart, from scattered reads. That slows the whole streams, so the gap grows | Filters were 146 exposures ahead after two minutes | `Pacing` keeps them with the foremost whole stream |
+| Late filters lost their heads, and walked their few rows again. A new object's search for its last limit is the dearest part | Half of the node's time, even after uploads had ended | Late picks keep their heads, within half of the picks' memory |
+| The rota counted scattered rows by their bytes, and served a filter before the whole stream at its place | Thirteen whole streams stood at one exposure for 100 s | Such a row counts 24 KiB more, and whole streams go first |
+| A late node's streams went to the second lane one by one, and so parted | Both lanes built the same rows | Prompt readers near the foremost whole stream stay live |
+| The second lane kept too few chunks for a group that drifts | 1.6 rows built for each that was sent | It borrows while no whole stream is live. Then about 1.1, and 1.9 at worst |
 
-**The cause that is left is the order of work.** Saving, heads and narrow filters go first, and run on at their own pace. Whole streams have most of the bytes, and get what is left.
-In the night the filters were 130 exposures ahead of them at the end. Their rows, two fifths of all, were then built from scattered reads, where they had come from the whole streams' chunks for nothing.
-After a minute the whole streams also move to threads that give way. In the stare, the histories outgrew the memory for hot ones as well.
+## How long may filters wait?
 
-The same order slows catching up. [A survivor with 200 streams on two cores](../catching-up.md#what-is-left) kept its filters prompt, while its whole streams only held their lag until the load fell.
+Bytes a second and the filters' delay pull against each other, since every head that is worked out ahead of the whole streams takes time from sending.
 
-**Next.** Keep the filters with the whole streams while the node itself is what holds those up. We did not build that, because narrow filters would then break the minute with them, and a stranger's whole streams could bring that about.
-It needs a bound on the filters' delay, or a fixed share of the threads for each kind.
+| option | verdict |
+| --- | --- |
+| Wait up to a fixed lag | Not enough alone. At twice the load any bound inside the minute is passed halfway, and the filters are no quicker alone: 1.9 exposures a second before, and 1.9 together |
+| Fixed shares of the threads | Not built. Rows are still built twice, and we estimated 0.6 to 0.7 of the best rate |
+| **Bound the time that waiting costs them** | Chosen. Filters cannot pass the heads, so waiting right behind those is free. So is waiting while they gain on the present. They lose at most 10 s otherwise. At twice the load they lost under 1 s in two minutes |
 
-**Test.** `CatchingUpTest.itKeepsThatRateAlsoWhenItsFiltersTogetherTakeTwoFifths` is expected to fail, with 0.64 of the best rate. With heads twice as dear as histories it gave 0.83, and so it makes them equal.
+They never wait for a stream that began far back, that is rendered, or whose reader has been slow.
+
+**Wrong guesses.**
+
+- At first filters waited only once they were late themselves. That cured twice the load, but at about 1.2 times they stayed on time, crept ahead, and the rate fell from 1,360 to 350 MB/s. They now wait once the whole streams are late, and it stayed between 975 and 1,290.
+- A stream that had woken 40 s back could cost a filter in a backlog all that it may lose. A test in the simulation showed it.
+- Streams that came over from a dead node became live only after they had been given the writing threads that give way. They fell behind their group, and everything was built three times. They are now live from their start.
+- [Any heads at all excused a wait](filter-waits-for-a-strangers-whole-stream.md).
+
+## Twice the load
+
+This is [the night at a quarter of its size](../catching-up.md#the-reproduction), with nobody absent, on one node that is pinned to two cores: `--interval 0.24 --exposures 500`, or 0.25 and 480 for the first two rows.
+Other work on the machine changed the cores' speed by up to half, so only rows that ran at the same time compare well. A node that just keeps up, at two exposures a second, sent 1,130 MB/s beside the second row.
+
+| build | MB/s from 10 to 120 s | in the last 10 s of those | just after the uploads | all 300 streams |
+| --- | --- | --- | --- | --- |
+| before | 400 | 110 | 140 to 270 | not checked |
+| pacing, kept heads and staying live | 1,150 | 900 | 1,120 to 1,960 | not checked |
+| all five changes, on a quieter machine | 1,400 | 970 | 1,940 to 2,230 | right |
+| the same on a very busy one, where the load was nearer 2.5 times | 870 | 480 | 1,380 | right |
+
+What still falls in the second minute is not built twice. Matching and merging take more as the fields' visits pile up.
+
+## After a shortage
+
+Three nodes have two cores each, and cold fields. From the 150th of 400 exposures they lose cores until a stream lags 65 s, and the leader is lost meanwhile. The cores are back 130 to 160 s before the last exposure.
+Each row is one run. The streams' lag is in exposures, which come each second.
+
+| build | whole streams' lag on the two survivors, at the last exposure | the longest wait |
+| --- | --- | --- |
+| before, stopped 18 exposures earlier | 87, and 181 and standing still | |
+| without borrowing, and a stall still ended staying live | 1 and 66, from about 100 | 106 s |
+| with borrowing | 1 and 106, from 117 | 119 s |
+| staying live through a stall; all twenty came to one node | 42 to 65, from 84 | |
+| and live from the start | 15 and 46, from 69 | 76 s |
+| the same on a very busy machine, where the filters crept ahead as the shortage began | 118 and 153, and not gaining | 155 s |
+
+All streams were right in each run but the first, which was not checked.
+
+## Cost and limits
+
+- A filter on a late node recovers with the whole streams, where it could have gone first. That may be as slowly as a second in ten.
+- A survivor of two cores with 200 streams needs most of them to keep up, and so gains slowly. While two nodes are far apart, the owners work out each head twice.
+- Once filters have gone on alone, their rows are built twice again. With 100 whole streams on a node that could just serve them, a backlog left the filters 25 s late, and the whole streams losing 0.3 s a second, at 0.7 of the best rate.
+- We did not time a node that keeps up, before and after. It takes a few more locks for each sheet.
+
+**Tests.** Four cases of `CatchingUpTest` fail without the fix, among them the former expected failure, unchanged. See also `PacingTest`, `PromptnessTest` and `StockTest`.
