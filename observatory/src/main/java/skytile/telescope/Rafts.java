@@ -32,11 +32,23 @@ record Rafts(Staged staged, ChipTables chipTables, Provenance provenance) {
   boolean areNamed(SpooledExposure spooled) {
     List<Path> files = staged.filesOf(spooled);
     if (hasAWideTable(spooled)) {
-      return files.stream().allMatch(file -> raftOf(file).isPresent());
+      return files.stream().allMatch(file -> raftOf(file).isPresent())
+          && !areNumberedInTheirEntry(files);
     }
     List<Path> rafts = files.stream().map(FileNames::raftOrFile).toList();
     return rafts.stream().allMatch(FileNames::isOnlyARaft)
         && Set.copyOf(rafts).size() == rafts.size();
+  }
+
+  /** A watched entry is a whole exposure, so in {@code e7_R1/2.csv} the raft is 2. */
+  private boolean areNumberedInTheirEntry(List<Path> files) {
+    return provenance.kind() == Provenance.Kind.WATCHED_PARTS
+        && files.stream()
+            .allMatch(
+                file ->
+                    FileNames.bare(file).matches("[0-9]+")
+                        && provenance.roots().stream()
+                            .anyMatch(root -> root.equals(FileNames.folderOf(file).getParent())));
   }
 
   private boolean hasAWideTable(SpooledExposure spooled) {

@@ -136,6 +136,18 @@ class CutFilesTest extends WatchedCamera {
   }
 
   @Test
+  void aRaftsNameOnTheEntryItselfLeavesItsFilesTheirNumbers() throws Exception {
+    watch("0-2");
+    for (int raft = 0; raft < 3; raft++) {
+      assertThat(rig.settle()).isEmpty();
+      writeSealed(inbox, "e1_R1/" + raft + ".csv", table(1, 2 * raft, 2 * raft + 1));
+      writeSealed(inbox, "e2/R1/" + raft + ".csv", table(2, 2 * raft, 2 * raft + 1));
+    }
+    assertThat(rig.settle()).as(rig.output()).containsExactly(1);
+    assertThat(lastHold()).contains("e2", "2 of the --chips have no file yet");
+  }
+
+  @Test
   void aChipWaitsForAFurtherPieceThatIsUnfinished() throws Exception {
     watch("0-1");
     sealPartitions(1);
