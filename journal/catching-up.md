@@ -125,6 +125,19 @@ Only 64 replays are admitted at once, so for the second row we let the readers r
 | reconnected | 2.7 | 1.4 |
 | one of three nodes dies; each node asks for every head | 4.6 | 3.3 |
 
+### One client beside another
+
+On one of three real nodes, a client held 260 streams from up to 200 exposures back, half of them with filters, and got about 1 GB/s. Another read four short ranges, first alone and then beside those, and got the same bytes both times. This is one run.
+
+| the other client's stream | alone, and cold | beside them |
+| --- | --- | --- |
+| whole, a replay | 1.8 s | 2.0 s |
+| filtered, a replay | 0.9 s | 0.6 s |
+| whole, 15 exposures behind | 0.7 s | 2.9 s |
+| filtered, 20 behind | 0.4 s | 0.4 s |
+
+New exposures reached it within 0.9 s.
+
 ## What is left
 
 - **Filters ran ahead of whole streams,** which is why the survivor with 200 streams only held its lag. [That has its own entry](bugs/overload-lowers-the-rate.md), with later runs of this night.

@@ -13,7 +13,8 @@ Nor had we asked whether the wait bought anything: so few rows cost the whole st
 - Filters that together take under an eighth of a sheet do not wait.
 - Filters that were keeping up by themselves never wait past a lag of 30 s.
 
-In both of the tester's cases the filter's worst wait is now that of the light stream: 10 s over the slow link.
+In both of the tester's cases the filter's worst wait is now that of the light stream: 10 s over the slow link, and 18 s on the slow disk, where a build without any pacing had 19 s beside it.
+Two earlier runs of the latter on fewer, busier cores gave 47 and 58 s for both streams.
 
 We did not end every wait at a lag of 30 s. Filters that were as late as the whole streams, and are right behind the heads, miss the minute anyway, and to release them brings the collapse back.
 

@@ -47,7 +47,9 @@ Other work on the machine changed the cores' speed by up to half, so only rows t
 | pacing, kept heads and staying live | 1,150 | 900 | 1,120 to 1,960 | not checked |
 | all five changes, on a quieter machine | 1,400 | 970 | 1,940 to 2,230 | right |
 | the same on a very busy one, where the load was nearer 2.5 times | 870 | 480 | 1,380 | right |
+| the final rules, on such a machine | 840 | 560 | 1,720 to 1,910 | right |
 
+So the mean is 0.74 to 0.84 of the same run's best ten seconds, where it was 0.41. The one run that had a reference beside it matched that.
 What still falls in the second minute is not built twice. Matching and merging take more as the fields' visits pile up.
 
 ## After a shortage
@@ -69,6 +71,7 @@ All streams were right in each run but the first, which was not checked.
 ## Cost and limits
 
 - A filter on a late node recovers with the whole streams, where it could have gone first. That may be as slowly as a second in ten.
+- Whole streams that stay live keep half of the bytes that are built, where they gave way after a minute. On a slow disk, a filter beside one took 20 s to gain 8, where it had gained 17.
 - A survivor of two cores with 200 streams needs most of them to keep up, and so gains slowly. While two nodes are far apart, the owners work out each head twice.
 - Once filters have gone on alone, their rows are built twice again. With 100 whole streams on a node that could just serve them, a backlog left the filters 25 s late, and the whole streams losing 0.3 s a second, at 0.7 of the best rate.
 - We did not time a node that keeps up, before and after. It takes a few more locks for each sheet.
