@@ -102,6 +102,43 @@ class PastTest extends FourAlertSurvey {
     assertHolds("whole", 12L, 13L, 22L, 23L, 33L);
   }
 
+  @Test
+  void aKafkaFromThatIsRaisedForAnotherTopicForgetsNoSoundFilter(@TempDir Path snapshot)
+      throws Exception {
+    publishAsRelease4("raised", 1);
+    broker.snapshot(snapshot);
+    publishAsRelease4("raised", 2);
+    KafkaSettings raised = settings("raised: snr >= 2", 3);
+    ofSurvey(new TestWriter(raised)).begin().close();
+    TestWriter upgraded = ofSurvey(new TestWriter(raised));
+    try (upgraded) {
+      upgraded.begin().streamThrough(3);
+      upgraded.awaitAudit();
+    }
+    broker.restore(snapshot);
+
+    try (TestWriter next = ofSurvey(new TestWriter(raised))) {
+      next.copies = upgraded.copies;
+      next.begin().streamThrough(3);
+    }
+    assertHolds("raised", 12L, 13L, 22L, 23L, 32L, 33L);
+  }
+
+  @Test
+  void aHoleThatKafkaFromExcusesInAdvanceNeverHaltsTheTopic() throws Exception {
+    String setting = "forgiven: snr >= 2";
+    store(Release.R4_0, "forgiven", writeWithout22(setting, 3));
+    try (TestWriter next = ofSurvey(new TestWriter(settings(setting, 3))).begin()) {
+      next.awaitAudit();
+      next.streamThrough(4);
+    }
+    storeJson("forgiven", null);
+    try (TestWriter compared = begin(setting)) {
+      compared.streamThrough(5);
+    }
+    assertHolds("forgiven", 12L, 13L, 23L, 32L, 33L, 42L, 43L, 52L, 53L);
+  }
+
   private static void publishAsRelease4(String topic, long through) throws Exception {
     try (TestWriter old = begin(topic + ": snr >= 2")) {
       old.streamThrough(through);

@@ -9,6 +9,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import skytile.exposure.Ids;
 
 /** Works out, at a take-over, what a topic was owed when, and which of that is still to check. */
 record TopicPast(KafkaSettings settings, SurveyView survey, Topic topic) {
@@ -40,7 +41,8 @@ record TopicPast(KafkaSettings settings, SurveyView survey, Topic topic) {
     if (copy.isPresent()) {
       whole = withFiltersOf(copy.get(), whole).havingReached(copy.get().furthest());
     }
-    return excused(last.filters() == null ? whole.withEarlierThrough(last.digestAsOf()) : whole);
+    return excused(
+        last.filters() == null ? whole.withEarlierThrough(last.digestAsOf()) : whole, settings);
   }
 
   /** The last position, with any later filters of a copy: a snapshot takes the positions back. */
@@ -124,28 +126,41 @@ record TopicPast(KafkaSettings settings, SurveyView survey, Topic topic) {
     long complete = last.map(TopicPosition::completeThrough).orElse(0L);
     long sureFrom =
         topic.condition().isPresent() ? sent + 1 : Math.min(sent + 1, records.wholeFrom());
-    return excused(
+    TopicPosition toCheck =
         position
             .unsureBefore(sureFrom)
             .withEarlierThrough(sent)
             .withInheritedThrough(topic.condition().isPresent() ? complete : 0)
             .havingReached(Place.afterExposure(complete))
             .withFilters(FilterHistory.from(knownFrom, condition()))
-            .withUnchecked(new Unchecked(from, through, condition(), zeros(position), from, null)));
+            .withUnchecked(new Unchecked(from, through, condition(), zeros(position), from, null));
+    return position.filter() == null && topic.condition().isPresent()
+        ? excusedBefore(Math.min(settings.fromExposure(), through + 1), toCheck)
+        : excused(toCheck, settings);
   }
 
   /**
    * By {@code kafka-from}, the operator says since when a topic is owed its filter's alerts. One
-   * with no filter is owed them at least since its first record.
+   * with no filter is owed them at least since its first record. The setting may be meant for
+   * another topic, so a known filter is forgotten only once the check finds a hole in its time.
    */
-  private TopicPosition excused(TopicPosition position) {
+  static TopicPosition excused(TopicPosition position, KafkaSettings settings) {
     Unchecked rest = position.unchecked();
     if (rest == null) {
       return position;
     }
-    long latest = rest.condition().isEmpty() ? position.owedFrom() : rest.through() + 1;
-    long from = Math.min(settings.fromExposure(), latest);
-    if (from <= rest.from()) {
+    long latest = position.owedFrom();
+    if (!rest.condition().isEmpty()) {
+      Unchecked.Hole hole = rest.hole();
+      boolean isInDoubt = hole != null && Ids.exposureOf(hole.alertId()) >= latest;
+      latest = isInDoubt ? rest.through() + 1 : Math.min(latest, rest.through() + 1);
+    }
+    return excusedBefore(Math.min(settings.fromExposure(), latest), position);
+  }
+
+  private static TopicPosition excusedBefore(long from, TopicPosition position) {
+    Unchecked rest = position.unchecked();
+    if (rest == null || from <= rest.from()) {
       return position;
     }
     FilterHistory filters = Objects.requireNonNull(position.filters());

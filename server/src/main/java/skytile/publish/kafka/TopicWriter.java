@@ -196,7 +196,8 @@ final class TopicWriter implements AutoCloseable {
     for (var news : audits.news(settings, positions).entrySet()) {
       String topic = news.getKey();
       checkpoint();
-      store(Map.of(topic, position(topic).withUnchecked(news.getValue())));
+      TopicPosition checked = position(topic).withUnchecked(news.getValue());
+      store(Map.of(topic, TopicPast.excused(checked, settings)));
       position(topic).requireNoGap(topic);
       health.resumed(Map.of(topic, position(topic)));
     }
