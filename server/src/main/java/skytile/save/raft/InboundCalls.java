@@ -181,6 +181,9 @@ final class InboundCalls {
           if (request.getPreVote() && session.candidacy().backsAnotherThan(candidate)) {
             return Futures.unavailable("this voter's disk is slow, and it backs another");
           }
+          if (request.getPreVote() && session.awaitsLeaderOtherThan(candidate)) {
+            return Futures.unavailable("this voter gives its leader more time");
+          }
           if (request.getPreVote()
               && !session.holdsBack()
               && session.timer().outranks(candidate, theirs, session.last())) {

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import skytile.cluster.GivenUp;
 import skytile.cluster.Member;
 import skytile.cluster.Peers;
+import skytile.cluster.Timeouts;
 import skytile.save.log.ReplicatedLog;
 import skytile.save.rejoin.Descent;
 import skytile.save.rejoin.Guard;
@@ -103,7 +104,17 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     LogLifecycle lifecycle =
         new LogLifecycle(
             new SessionContext(
-                settings, peers, folder, highWater, roster, deference, listenerCalls),
+                settings,
+                peers,
+                folder,
+                highWater,
+                roster,
+                deference,
+                new Forbearance(
+                    settings.self().id(),
+                    node -> peers.call(node, new Peers.Ping(), Timeouts.ANSWER),
+                    System::nanoTime),
+                listenerCalls),
             inquiry);
     Thread thread =
         Thread.ofPlatform().name("log-lifecycle").daemon().unstarted(() -> run(lifecycle));

@@ -1,6 +1,7 @@
 package skytile.save.raft;
 
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.RaftConfigKeys;
@@ -16,6 +17,9 @@ import org.apache.ratis.util.TimeDuration;
 
 /** Where Ratis's defaults do not suit this log. */
 final class RatisSettings {
+  /** No voter gives up on its leader sooner. */
+  static final Duration LEAST_SILENCE = Duration.ofMillis(600);
+
   /** An entry and its framing. */
   static final SizeInBytes MAX_RECORD = SizeInBytes.valueOf("2MB");
 
@@ -36,7 +40,7 @@ final class RatisSettings {
     RaftServerConfigKeys.setStorageDir(p, List.of(folder.toFile()));
     p.set(RaftConfigKeys.Rpc.TYPE_KEY, RatisRpc.Type.class.getName());
 
-    Rpc.setTimeoutMin(p, millis(600));
+    Rpc.setTimeoutMin(p, millis(LEAST_SILENCE.toMillis()));
     Rpc.setTimeoutMax(p, millis(patient ? PATIENT_MAX_MILLIS : 900));
     // Under a live leader an early pre-vote is simply refused, so the first timeout can be short.
     Rpc.setFirstElectionTimeoutMin(p, millis(200));

@@ -115,6 +115,7 @@ final class RatisStateMachine extends BaseStateMachine {
   @Override
   public void notifyLeaderChanged(RaftGroupMemberId self, RaftPeerId leader) {
     session.candidacy().leaderElected();
+    context.forbearance().elected(Protos.node(leader), session.term(), session.inbound().silence());
     if (leader.equals(self.getPeerId()) && session.isBelowCommitBound()) {
       session.end("this voter may not lead until it has caught up");
       try {

@@ -153,9 +153,14 @@ final class Session {
     }
   }
 
-  /** Whether this voter is behind, and gives the others a head start in an election. */
+  /** Whether this voter gives the others a head start in an election, or its leader more time. */
   boolean holdsBack() {
-    return context.deference().holdsBack(inbound.silence());
+    return context.deference().holdsBack(inbound.silence())
+        || awaitsLeaderOtherThan(context.settings().self().id());
+  }
+
+  boolean awaitsLeaderOtherThan(int candidate) {
+    return context.forbearance().bars(candidate, inbound.silence());
   }
 
   long term() {

@@ -10,4 +10,5 @@ record SessionContext(
     HighWaterFile highWater,
     Roster roster,
     Deference deference,
+    Forbearance forbearance,
     ListenerCalls listenerCalls) {}

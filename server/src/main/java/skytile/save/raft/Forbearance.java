@@ -1,0 +1,69 @@
+package skytile.save.raft;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.function.LongSupplier;
+import skytile.cluster.Timeouts;
+import skytile.world.Futures;
+
+/**
+ * How long a voter bears with a silent leader. On starved processors every leader falls silent for
+ * a second now and then, and each election throws its work away. So a voter learns from false
+ * alarms, which are elections for a silence after which the old leader still answers. Any thread
+ * may use it.
+ */
+final class Forbearance {
+  /** By the number of false alarms in a row. One may be a stray pause. */
+  private static final Duration[] LEEWAY = {
+    Duration.ZERO, Duration.ZERO, Timeouts.SILENT, Timeouts.ANSWER
+  };
+
+  /** A row of them ends after so long without one. */
+  private static final Duration MEMORY = Duration.ofMinutes(2);
+
+  private static final int NOBODY = -1;
+
+  private final int self;
+  private final IntFunction<CompletableFuture<?>> ping;
+  private final LongSupplier nanoTime;
+  private int leader = NOBODY;
+  private long term;
+  private int alarms;
+  private long lastAlarmNanos;
+
+  Forbearance(int self, IntFunction<CompletableFuture<?>> ping, LongSupplier nanoTime) {
+    this.self = self;
+    this.ping = ping;
+    this.nanoTime = nanoTime;
+  }
+
+  /** It does not block. A hand-over has too short a silence to count. */
+  void elected(int next, long nextTerm, Duration silence) {
+    int deposed = follow(next, nextTerm);
+    if (deposed != NOBODY && silence.compareTo(RatisSettings.LEAST_SILENCE) >= 0) {
+      Futures.listen(ping.apply(deposed), _ -> falseAlarm(), _ -> {});
+    }
+  }
+
+  private synchronized int follow(int next, long nextTerm) {
+    int deposed = nextTerm > term && leader != self ? leader : NOBODY;
+    leader = next;
+    term = nextTerm;
+    return deposed;
+  }
+
+  private synchronized void falseAlarm() {
+    alarms = Math.min(recentAlarms() + 1, LEEWAY.length - 1);
+    lastAlarmNanos = nanoTime.getAsLong();
+  }
+
+  /** Whether this candidate gets no pre-vote yet. A leader that has resigned knows that it has. */
+  synchronized boolean bars(int candidate, Duration silence) {
+    return candidate != leader && leader != self && silence.compareTo(LEEWAY[recentAlarms()]) < 0;
+  }
+
+  private int recentAlarms() {
+    return nanoTime.getAsLong() - lastAlarmNanos < MEMORY.toNanos() ? alarms : 0;
+  }
+}

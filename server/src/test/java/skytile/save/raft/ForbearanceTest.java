@@ -1,0 +1,80 @@
+package skytile.save.raft;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import skytile.world.Futures;
+
+class ForbearanceTest {
+  private long nanos;
+  private long term;
+  private boolean oldLeadersAnswer = true;
+  private final Forbearance voter =
+      new Forbearance(
+          0,
+          _ -> oldLeadersAnswer ? completedFuture(true) : Futures.unavailable("dead"),
+          () -> nanos);
+
+  @Test
+  void leadersThatKeepPausingSoonKeepTheLead() {
+    SplittableRandom random = new SplittableRandom(1);
+    elect(ofSeconds(1));
+    for (int pause = 0; pause < 100; pause++) {
+      Duration silence = ofMillis(random.nextInt(800, 3500));
+      nanos += ofSeconds(1).toNanos();
+      if (!voter.bars(0, silence)) {
+        elect(silence);
+      }
+    }
+    assertThat(term).isEqualTo(4);
+
+    assertThat(voter.bars(0, ofSeconds(4))).as("a dead leader").isFalse();
+    assertThat(voter.bars(leader(), ofSeconds(1))).as("one that has resigned").isFalse();
+    nanos += Duration.ofMinutes(2).toNanos();
+    assertThat(voter.bars(0, ofMillis(700))).as("after a calm").isFalse();
+  }
+
+  @Test
+  void neitherHandOversNorDeathsDelayTheNextElection() {
+    for (int round = 0; round < 10; round++) {
+      oldLeadersAnswer = round % 2 == 0;
+      elect(oldLeadersAnswer ? ofMillis(50) : ofSeconds(1));
+    }
+    assertThat(voter.bars(0, ofMillis(700))).isFalse();
+  }
+
+  /** A busy machine can only make the last election later. */
+  @Test
+  void realVotersWaitLongerAfterFalseAlarmsAndStillElect(@TempDir Path root) {
+    try (Voters voters = new Voters(root, 3)) {
+      Duration last = Duration.ZERO;
+      for (int round = 0; round < 6; round++) {
+        voters.assertNothingLost(0, 1, 2);
+        int old = voters.leader().id();
+        long startNanos = System.nanoTime();
+        voters.lose(call -> call.from() == old);
+        voters.await("another leader", () -> voters.leader().id() != old);
+        last = Duration.ofNanos(System.nanoTime() - startNanos);
+        voters.lose(_ -> false);
+      }
+      assertThat(last).isGreaterThan(ofSeconds(2));
+      voters.assertNothingLost(0, 1, 2);
+    }
+  }
+
+  private void elect(Duration silence) {
+    term++;
+    voter.elected(leader(), term, silence);
+  }
+
+  private int leader() {
+    return 1 + (int) (term % 2);
+  }
+}
