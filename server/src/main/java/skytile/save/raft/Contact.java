@@ -40,8 +40,13 @@ final class Contact {
     return Duration.ofNanos(nowNanos - heardNanos);
   }
 
-  synchronized boolean isInTouch(long nowNanos) {
+  boolean isInTouch(long nowNanos) {
+    return staysInTouch(nowNanos).isPositive();
+  }
+
+  /** For how much longer, without another reply. */
+  synchronized Duration staysInTouch(long nowNanos) {
     boolean wasSlow = heardNanos - slowUntilNanos < 0;
-    return silence(nowNanos).compareTo(wasSlow ? SLOWLY_IN_TOUCH : IN_TOUCH) < 0;
+    return (wasSlow ? SLOWLY_IN_TOUCH : IN_TOUCH).minus(silence(nowNanos));
   }
 }

@@ -169,7 +169,7 @@ final class Leadership {
             session.log().getFlushIndex(),
             ahead.get().getFollower().getMatchIndex(),
             session.log().getLastCommittedIndex());
-    if (!quorum.hasMajority(Replicator::isInTouch)) {
+    if (quorum.isLost()) {
       var _ = handOver(null);
     } else if (cause == SlowLeaderDetector.Cause.DISK) {
       LOG.warn("handing over, because this node's disk is slower than its followers'");

@@ -92,6 +92,16 @@ final class Quorum {
     return isMajority(Stream.concat(followers(agrees), Stream.of(division.getId())).toList());
   }
 
+  /** Whether too many voters are out of touch. One whose replicator has yet to start is not. */
+  boolean isLost() {
+    List<RaftPeerId> gone = followers(it -> !it.isInTouch()).toList();
+    return !isMajority(
+        division.getRaftConf().getAllPeers().stream()
+            .map(RaftPeer::getId)
+            .filter(voter -> !gone.contains(voter))
+            .toList());
+  }
+
   /** The last index that a majority of the newest voters has synced. */
   long heldByNewestVoters() {
     long[] held =

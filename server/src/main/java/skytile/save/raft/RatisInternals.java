@@ -2,12 +2,16 @@ package skytile.save.raft;
 
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
+import java.time.Duration;
 import java.util.concurrent.atomic.AtomicReference;
 import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.util.AwaitToRun;
+import org.apache.ratis.util.JvmPauseMonitor;
 import org.apache.ratis.util.MemoizedSupplier;
+import org.apache.ratis.util.Timestamp;
 
 /** What this log needs of Ratis, and Ratis has no public call for. */
 final class RatisInternals {
@@ -50,6 +54,26 @@ final class RatisInternals {
       ((AwaitToRun) field(log, "cacheEviction")).close();
     } catch (ReflectiveOperationException e) {
       throw new IllegalStateException("Raft's eviction cannot be stopped", e);
+    }
+  }
+
+  /** Dates the follower's last reply so long from now. */
+  @SuppressWarnings("unchecked") // The field's declared type.
+  static void countAsHeardFor(FollowerInfo follower, Duration time) {
+    try {
+      ((AtomicReference<Timestamp>) field(follower, "lastRpcResponseTime"))
+          .set(Timestamp.currentTime().addTimeMs(time.toMillis()));
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalStateException("Raft cannot be told of a follower", e);
+    }
+  }
+
+  /** It would make a leader resign after a pause of 1.5 s, even if its followers had waited. */
+  static void stopPauseMonitor(RaftServer server) {
+    try {
+      ((JvmPauseMonitor) field(server, "pauseMonitor")).stop();
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalStateException("Raft's watch for pauses cannot be stopped", e);
     }
   }
 

@@ -106,7 +106,7 @@ final class Replicator extends LogAppenderBase {
             .map(end -> end.index() + 1)
             .orElse(server.getRaftLog().getNextIndex());
     unpinCache();
-    info.updateLastRpcResponseTime(); // Ratis counts it silent for an election's timeout already
+    vouchForFollower();
     info.setAttemptedToInstallSnapshot(); // or Ratis never counts a new voter as caught up
   }
 
@@ -129,6 +129,14 @@ final class Replicator extends LogAppenderBase {
 
   boolean isInTouch() {
     return contact.isInTouch(System.nanoTime());
+  }
+
+  /**
+   * Ratis would resign after one election's timeout of silence. It is told in advance, since this
+   * thread may not run for that long.
+   */
+  private void vouchForFollower() {
+    RatisInternals.countAsHeardFor(follower, contact.staysInTouch(System.nanoTime()));
   }
 
   @Override
@@ -157,9 +165,7 @@ final class Replicator extends LogAppenderBase {
       for (; event != null; event = events.poll()) {
         event.run();
       }
-      if (isInTouch()) {
-        follower.updateLastRpcResponseTime(); // or Ratis resigns after one election's timeout
-      }
+      vouchForFollower();
       sendHeartbeat();
       long end = sendableEnd();
       boolean hasRoom = System.nanoTime() - resumeNanos >= 0;

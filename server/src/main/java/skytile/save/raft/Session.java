@@ -90,6 +90,7 @@ final class Session {
   void start(LogPosition logEnd) {
     try {
       server.start();
+      RatisInternals.stopPauseMonitor(server);
       if (last().isBelow(logEnd) || term() < entry.term() || voters().isEmpty()) {
         end("Raft read less than the log's folder holds");
       } else {

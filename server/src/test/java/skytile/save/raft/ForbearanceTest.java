@@ -69,6 +69,33 @@ class ForbearanceTest {
     }
   }
 
+  @Test
+  void aLeaderResignsNeitherForItsOwnPauseNorForReplicatorsThatHaveYetToStart(@TempDir Path root) {
+    try (Voters voters = new Voters(root, 5)) {
+      voters.await(
+          "Raft to count every follower as heard through a pause of two seconds",
+          () ->
+              quorumOf(voters).replicators().stream()
+                      .map(it -> it.getFollower().getLastRpcResponseTime())
+                      .filter(heard -> heard.elapsedTimeMs() < -2000)
+                      .count()
+                  == 4);
+      voters.await(
+          "Raft to stop watching for pauses",
+          () ->
+              Thread.getAllStackTraces().keySet().stream()
+                  .noneMatch(it -> it.getName().startsWith("JvmPauseMonitor")));
+
+      Quorum quorum = quorumOf(voters);
+      quorum.replicators().stream().skip(1).forEach(quorum::remove);
+      assertThat(quorum.isLost()).isFalse();
+    }
+  }
+
+  private static Quorum quorumOf(Voters voters) {
+    return voters.leader().log().session().orElseThrow().quorum();
+  }
+
   private void elect(Duration silence) {
     term++;
     voter.elected(leader(), term, silence);
