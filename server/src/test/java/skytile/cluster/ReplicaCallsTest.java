@@ -13,6 +13,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import skytile.world.DirectLinks;
 import skytile.world.Futures;
+import skytile.world.KnownBug;
 import skytile.world.ManualClock;
 import skytile.world.ReadTimes;
 
@@ -98,6 +99,18 @@ class ReplicaCallsTest {
           }
           return answer(read, 1);
         });
+    assertThatItIsPassedOver(replicas);
+  }
+
+  @Test
+  @KnownBug(value = "replica-slow-for-another-cause", fails = "calls in a minute")
+  void aReplicaThatAnswersEachCallJustInTimeIsPassedOver() {
+    ReplicaCalls replicas = replicas(0, 1);
+    peers(0).handle(Read.class, read -> answer(read, 1));
+    assertThatItIsPassedOver(replicas);
+  }
+
+  private void assertThatItIsPassedOver(ReplicaCalls replicas) {
     int calls = 0;
     var open = replicas.ask(List.of(0), Read::new);
     for (int tenth = 0; tenth < 600; tenth++) {
