@@ -1,6 +1,6 @@
 # Overload lowers the rate of delivery
 
-**Fixed,** with the limits at the end. **Found by** [the benchmark of uneven subscribers](../uneven-subscribers.md).
+**The rate is fixed. Recovery on few cores is [still open](#after-a-shortage).** **Found by** [the benchmark of uneven subscribers](../uneven-subscribers.md).
 
 **How it showed.** When exposures came faster than a node could deliver them, its bytes a second fell, in the end to a tenth. After a shortage of cores, whole streams stayed two or three minutes behind for as long as exposures came.
 The aim was eight tenths of the best rate, through two minutes at twice the load. [Lost heads, the collector and spare slabs](../catching-up.md#why-being-behind-was-still-dear) had been fixed before.
@@ -65,8 +65,15 @@ Each row is one run. The streams' lag is in exposures, which come each second.
 | staying live through a stall; all twenty came to one node | 42 to 65, from 84 | |
 | and live from the start | 15 and 46, from 69 | 76 s |
 | the same on a very busy machine, where the filters crept ahead as the shortage began | 118 and 153, and not gaining | 155 s |
+| the final rules, on such a machine | 102 and 129, and barely gaining | 132 s |
 
 All streams were right in each run but the first, which was not checked.
+
+**In no run had both survivors caught up by the last exposure.** In the last, the filters were 10 to 20 exposures ahead when the cores came back, so they had stopped waiting during the shortage.
+We did not find out which bound let them go. They then went on alone, and the whole streams made about 0.4 exposures a second for 80 s, and 1.1 after that.
+Even with no row built twice, the pace was 1.1 to 1.9. No test shows this, since the simulation has no cost for saving, sending or collecting.
+
+To try: let filters that have already missed the minute wait for whole streams that are further back.
 
 ## Cost and limits
 
