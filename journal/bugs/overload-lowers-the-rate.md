@@ -34,7 +34,7 @@ They never wait for a stream that began far back, that is rendered, or whose rea
 - At first filters waited only once they were late themselves. That cured twice the load, but at about 1.2 times they stayed on time, crept ahead, and the rate fell from 1,360 to 350 MB/s. They now wait once the whole streams are late, and it stayed between 975 and 1,290.
 - A stream that had woken 40 s back could cost a filter in a backlog all that it may lose. A test in the simulation showed it.
 - Streams that came over from a dead node became live only after they had been given the writing threads that give way. They fell behind their group, and everything was built three times. They are now live from their start.
-- [Any heads at all excused a wait](filter-waits-for-a-strangers-whole-stream.md).
+- [Any heads at all excused a wait](filter-waits-for-a-strangers-whole-stream.md), and so did [a lag that was long over](old-lag-lets-a-filter-wait-past-the-minute.md).
 
 ## Twice the load
 
