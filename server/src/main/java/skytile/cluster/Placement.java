@@ -81,8 +81,7 @@ public final class Placement {
    * zones. Within that the present ones stay, and of those the ones that are up.
    *
    * <p>Of three or more zones, none gets most of them. Rather than that, the dead keep their votes,
-   * or there are fewer. But two would survive no fault, so a cluster whose third zone has neither a
-   * vote nor a running node may be treated as one of two zones.
+   * or there are fewer. A zone whose nodes are all given up counts only while it has a vote.
    */
   public List<Integer> voters(List<Integer> current, int replicas, IntPredicate isUp) {
     List<Integer> usual = usualVoters(current, replicas, isUp);
@@ -94,12 +93,16 @@ public final class Placement {
                     current.contains(it.id())
                         || (holderIds.contains(it.id()) && isUp.test(it.id())))
             .toList();
+    boolean hasThreeZones = new Zones(atHand).areThreeOrMore();
+    if (!hasThreeZones && !new Zones(holders).areThreeOrMore()) {
+      return usual;
+    }
     // A change waits for all its newcomers, and one that ends a zone's majority must not.
     boolean wouldWait =
         !zones.spread(current)
-            && new Zones(atHand).areThreeOrMore()
+            && hasThreeZones
             && !usual.stream().map(byId::get).allMatch(atHand::contains);
-    if (!zones.areThreeOrMore() || (zones.spread(usual) && !wouldWait)) {
+    if (zones.spread(usual) && !wouldWait) {
       return usual;
     }
     int most = usualCount(all, replicas);

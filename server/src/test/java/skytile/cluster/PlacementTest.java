@@ -150,6 +150,13 @@ class PlacementTest {
         assertThat(votes).as(what).hasSameSizeAs(next);
         assertThat(next).as(what).hasSizeGreaterThanOrEqualTo(Math.min(3, all.size()));
         IntPredicate isAtHand = isUp.or(voters::contains);
+        if (!new Zones(
+                all.stream().filter(it -> holders.contains(it) || isAtHand.test(it.id())).toList())
+            .areThreeOrMore()) {
+          assertThat(next)
+              .as(what + ": an absent zone changes nothing")
+              .isEqualTo(new Placement(holders).voters(voters, replicas, isUp));
+        }
         if (new Zones(all.stream().filter(it -> isAtHand.test(it.id())).toList())
             .areThreeOrMore()) {
           assertThat(votes)
