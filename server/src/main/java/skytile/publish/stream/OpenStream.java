@@ -203,6 +203,11 @@ public final class OpenStream {
     return slot.isHeldUp();
   }
 
+  /** Unlike one that only reads slowly, it is then the first to be evicted. */
+  public boolean hasStoppedReading() {
+    return slot.state() == Holder.State.STALLED;
+  }
+
   void requireFit() {
     requireFit.accept(start.until());
   }

@@ -33,7 +33,8 @@ final class SubscriberMetrics implements MeterBinder {
         .description("Live subscribers that are reading, and over 60 s behind")
         .register(registry);
     Gauge.builder(
-            "skytile.streams.stalled", () -> streams.get().filter(OpenStream::isStalled).count())
+            "skytile.streams.stalled",
+            () -> streams.get().filter(OpenStream::hasStoppedReading).count())
         .description("Subscribers that have stopped reading")
         .register(registry);
   }
