@@ -10,14 +10,13 @@ These are [the known issues](../../README.md#known-issues).
 - [unacknowledged-upload-counted-as-late](unacknowledged-upload-counted-as-late.md)
 - [overload-lowers-the-rate](overload-lowers-the-rate.md)
 - [slow-outward-link-starves-stock-readers](slow-outward-link-starves-stock-readers.md)
-- [slow-reading-disk-delays-streams-on-sound-nodes](slow-reading-disk-delays-streams-on-sound-nodes.md)
+- [replica-slow-for-another-cause](replica-slow-for-another-cause.md)
 - [kafka-halts-for-an-operator](kafka-halts-for-an-operator.md)
 - [regiven-withdrawals-split-a-receipts-bundle](regiven-withdrawals-split-a-receipts-bundle.md)
 - [deep-field-costs-grow-with-visits](deep-field-costs-grow-with-visits.md)
 - [slow-reader-evicted-in-its-first-pause](slow-reader-evicted-in-its-first-pause.md)
 - [tests-failed-on-a-starved-machine](tests-failed-on-a-starved-machine.md)
 - [node-vanished-in-backup](node-vanished-in-backup.md)
-- [snappy-files-left](snappy-files-left.md)
 - [unexplained-stops](unexplained-stops.md)
 
 ## Closed, with a limit that stays
@@ -88,6 +87,7 @@ Each file says why no fix can go further.
 - [restore-counts-no-detections](restore-counts-no-detections.md)
 - [restore-fills-a-plan](restore-fills-a-plan.md)
 - [restore-forgets-added-node](restore-forgets-added-node.md)
+- [restore-founder-drops-others-loss-records](restore-founder-drops-others-loss-records.md)
 - [restore-founder-drops-others-waiting-orders](restore-founder-drops-others-waiting-orders.md)
 - [restore-from-read-only-image-fails](restore-from-read-only-image-fails.md)
 - [restore-hides-one-replica-of-a-grown-cluster](restore-hides-one-replica-of-a-grown-cluster.md)
@@ -162,12 +162,14 @@ Each file says why no fix can go further.
 - [kafka-old-loss-unseen](kafka-old-loss-unseen.md)
 - [kafka-one-topics-wait-holds-all](kafka-one-topics-wait-holds-all.md)
 - [kafka-quota-starves-the-writer](kafka-quota-starves-the-writer.md)
+- [kafka-raised-kafka-from-forgets-a-known-filter](kafka-raised-kafka-from-forgets-a-known-filter.md)
 - [kafka-resend-reads-4.0-filters-anew](kafka-resend-reads-4.0-filters-anew.md)
 - [kafka-restored-brokers-loss-unseen](kafka-restored-brokers-loss-unseen.md)
 - [kafka-second-change-of-filter-leaves-topic-halted](kafka-second-change-of-filter-leaves-topic-halted.md)
 - [kafka-settings-checked-only-at-take-over](kafka-settings-checked-only-at-take-over.md)
 - [kafka-snapshot-forgets-a-change-of-filter](kafka-snapshot-forgets-a-change-of-filter.md)
 - [kafka-snapshot-from-before-an-unknown-filter-is-resent-by-todays](kafka-snapshot-from-before-an-unknown-filter-is-resent-by-todays.md)
+- [kafka-sound-alerts-topic-that-began-later-halts-at-the-upgrade](kafka-sound-alerts-topic-that-began-later-halts-at-the-upgrade.md)
 - [kafka-spare-id-escapes-the-fence](kafka-spare-id-escapes-the-fence.md)
 - [kafka-standby-stays-halted-after-the-column-is-declared](kafka-standby-stays-halted-after-the-column-is-declared.md)
 - [kafka-stuck-for-good-after-brokers-power-cut](kafka-stuck-for-good-after-brokers-power-cut.md)
@@ -333,6 +335,7 @@ Each file says why no fix can go further.
 - [slow-replica-delays-streams-on-sound-nodes](slow-replica-delays-streams-on-sound-nodes.md)
 - [slow-sheet-files-hold-streams-up](slow-sheet-files-hold-streams-up.md)
 - [small-nodes-exceed-their-memory](small-nodes-exceed-their-memory.md)
+- [snappy-files-left](snappy-files-left.md)
 - [stream-only-founder](stream-only-founder.md)
 - [two-nodes-cannot-lose-an-address](two-nodes-cannot-lose-an-address.md)
 - [two-of-five-disks-lose-exposures](two-of-five-disks-lose-exposures.md)
@@ -418,6 +421,8 @@ Each file says why no fix can go further.
 - [csv-cut-hidden-by-a-proxy](csv-cut-hidden-by-a-proxy.md)
 - [emptied-node-refuses-all-streams](emptied-node-refuses-all-streams.md)
 - [exposure-time-or-field-taken-for-a-gap](exposure-time-or-field-taken-for-a-gap.md)
+- [filter-waits-for-a-strangers-whole-stream](filter-waits-for-a-strangers-whole-stream.md)
+- [first-process-deletes-the-builds-snappy](first-process-deletes-the-builds-snappy.md)
 - [get-body-filter-ignored](get-body-filter-ignored.md)
 - [growing-cluster-names-no-problem](growing-cluster-names-no-problem.md)
 - [gzip-members-overflow-the-stack](gzip-members-overflow-the-stack.md)
@@ -442,7 +447,9 @@ Each file says why no fix can go further.
 - [multipart-preamble-drops-a-part](multipart-preamble-drops-a-part.md)
 - [narrow-reader-hides-slow-inward-link](narrow-reader-hides-slow-inward-link.md)
 - [next-field-taken-for-the-counter](next-field-taken-for-the-counter.md)
+- [old-lag-lets-a-filter-wait-past-the-minute](old-lag-lets-a-filter-wait-past-the-minute.md)
 - [old-owner-reads-a-whole-sheet](old-owner-reads-a-whole-sheet.md)
+- [old-remark-in-a-saved-entry-stops-the-queue](old-remark-in-a-saved-entry-stops-the-queue.md)
 - [old-stream-keeps-histories-cold](old-stream-keeps-histories-cold.md)
 - [one-column-csv-drops-null-rows](one-column-csv-drops-null-rows.md)
 - [one-long-name-in-a-watchlist-ends-the-node](one-long-name-in-a-watchlist-ends-the-node.md)
@@ -472,13 +479,16 @@ Each file says why no fix can go further.
 - [slow-inward-link-starves-plain-readers](slow-inward-link-starves-plain-readers.md)
 - [slow-reader-at-a-far-site-shuts-out-subscribers](slow-reader-at-a-far-site-shuts-out-subscribers.md)
 - [slow-reader-evicted-as-stalled](slow-reader-evicted-as-stalled.md)
+- [slow-reading-disk-delays-streams-on-sound-nodes](slow-reading-disk-delays-streams-on-sound-nodes.md)
 - [small-queries-evict-a-large-one](small-queries-evict-a-large-one.md)
 - [snappy-watchlist-with-noexec-tmp](snappy-watchlist-with-noexec-tmp.md)
 - [sound-counter-is-called-none](sound-counter-is-called-none.md)
 - [spare-slabs-stop-the-node](spare-slabs-stop-the-node.md)
 - [stalled-finished-streams-shut-out-all-readers](stalled-finished-streams-shut-out-all-readers.md)
+- [stalled-metric-runs-ahead-of-eviction](stalled-metric-runs-ahead-of-eviction.md)
 - [stalled-reader-of-a-range-is-reset](stalled-reader-of-a-range-is-reset.md)
 - [stalled-readers-get-a-fast-one-cut](stalled-readers-get-a-fast-one-cut.md)
+- [starved-elections-go-round](starved-elections-go-round.md)
 - [steady-reader-sets-the-filters-pace](steady-reader-sets-the-filters-pace.md)
 - [strangers-slow-publishing](strangers-slow-publishing.md)
 - [streams-behind-wait-for-all-further-back](streams-behind-wait-for-all-further-back.md)
@@ -489,6 +499,7 @@ Each file says why no fix can go further.
 - [tap-job-result-moves](tap-job-result-moves.md)
 - [tap-jobs-evicted-before-they-are-fetched](tap-jobs-evicted-before-they-are-fetched.md)
 - [text-on-a-boundary-line-ignored](text-on-a-boundary-line-ignored.md)
+- [true-remark-about-a-flux-refuses-it](true-remark-about-a-flux-refuses-it.md)
 - [unfinished-blocks-fill-the-memory](unfinished-blocks-fill-the-memory.md)
 - [warm-up-cut-short-leaks-pages](warm-up-cut-short-leaks-pages.md)
 - [watchlist-table-not-as-of-one-exposure](watchlist-table-not-as-of-one-exposure.md)
@@ -589,10 +600,12 @@ Each file says why no fix can go further.
 - [numbered-part-passes-chips](numbered-part-passes-chips.md)
 - [old-listing-saves-a-sealed-entry-short](old-listing-saves-a-sealed-entry-short.md)
 - [other-exposure-passed-as-thinned](other-exposure-passed-as-thinned.md)
+- [piece-counted-in-a-folder-or-after-a-chip-is-saved](piece-counted-in-a-folder-or-after-a-chip-is-saved.md)
 - [precedent-passes-one-unsealed-part](precedent-passes-one-unsealed-part.md)
 - [proxys-retry-after-date-stops-the-watcher](proxys-retry-after-date-stops-the-watcher.md)
 - [quiet-chip-in-its-own-folder-gives-no-limits](quiet-chip-in-its-own-folder-gives-no-limits.md)
 - [quiet-chip-table-holds-whole-sealed-exposure](quiet-chip-table-holds-whole-sealed-exposure.md)
+- [r1-in-an-entrys-name-makes-all-its-files-one-raft](r1-in-an-entrys-name-makes-all-its-files-one-raft.md)
 - [raft-folders-are-not-counted](raft-folders-are-not-counted.md)
 - [raft-with-a-numbered-file-passes-as-whole](raft-with-a-numbered-file-passes-as-whole.md)
 - [rafts-folders-of-sealed-chips-wait-for-ever](rafts-folders-of-sealed-chips-wait-for-ever.md)
@@ -654,6 +667,7 @@ Each file says why no fix can go further.
 - [way-back-to-4.0-holds-the-watcher](way-back-to-4.0-holds-the-watcher.md)
 - [whole-exposure-held-as-numbered-part](whole-exposure-held-as-numbered-part.md)
 - [whole-exposure-taken-for-a-chip](whole-exposure-taken-for-a-chip.md)
+- [whole-sealed-folder-held-as-a-piece](whole-sealed-folder-held-as-a-piece.md)
 - [whole-sealed-rafts-held-by-quiet-chips](whole-sealed-rafts-held-by-quiet-chips.md)
 
 ### The web page

@@ -71,7 +71,7 @@ All streams were right in each run but the first, which was not checked.
 
 **In no run had both survivors caught up by the last exposure.** In the last, the filters were 10 to 20 exposures ahead when the cores came back, so they had stopped waiting during the shortage.
 We did not find out which bound let them go. They then went on alone, and the whole streams made about 0.4 exposures a second for 80 s, and 1.1 after that.
-Even with no row built twice, the pace was 1.1 to 1.9. No test shows this, since the simulation has no cost for saving, sending or collecting.
+Even with no row built twice, the pace was 1.1 to 1.9. `CatchingUpTest.norDoFiltersThatAreOverAMinuteAhead` shows the rows that are built twice, and is expected to fail.
 
 To try: let filters that have already missed the minute wait for whole streams that are further back.
 

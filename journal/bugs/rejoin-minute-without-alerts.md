@@ -18,5 +18,5 @@ The cluster's limits are unchanged: a minute for a majority, for an upload besid
 The operator's case then passed beside the ten busy loops, with an outage of over 66 s. The other was rerun only without them.
 An independent reading found the change justified but slightly loose. So the minute now starts before the last `go-on`, and alerts must flow just before that outage.
 
-**Not tried again:** the recorded fault runs on starved cores, in which a reader waited 675 s and a cluster did not heal in two minutes.
+**[Another matter](starved-elections-go-round.md):** the recorded fault runs on starved cores, in which a reader waited 675 s and a cluster did not heal in two minutes.
 [One cause of such stalls](site-loss-unexplained-lag.md) has since been found under another load.

@@ -13,7 +13,11 @@ Neither test was changed.
 
 **A recorded fault run** at e33b129e shared its six cores with other tests, at a load average of over 150. Nothing was lost or wrong, but one reader waited 675 s, and after a reboot of all nodes the cluster took over three minutes to heal. With the same seed on eight cores of its own, at cedbaaee, the worst wait was 26 s, or 54 s through faulty mirrors.
 
-**Since then** the long runs are left to `scripts/test --all`, which wants four cores ([the suite's time](../test-time.md)), and a failed test keeps its nodes' logs. The minute that `RejoinEndToEndTest` lost was [its own telescope's](rejoin-minute-without-alerts.md). The recorded run's waits have not been tried again.
+**Since then** the long runs are left to `scripts/test --all`, which wants four cores ([the suite's time](../test-time.md)), and a failed test keeps its nodes' logs. The minute that `RejoinEndToEndTest` lost was [its own telescope's](rejoin-minute-without-alerts.md).
+
+**The recorded run's stall has been reproduced,** as [a livelock of elections](starved-elections-go-round.md), whose known causes are fixed. The fully starved reboot has not been run again since.
+At half of the cores, one filtered reader also finished no exposure for 135 s after the cluster was well. That is not explained, and did not repeat alone. The suspects are a request for the register's rows, which has 4 s and waits among the queries,
+a screening that is dropped after 8 s, and the test's own reader, which left after 15 s.
 
 **A second reader** compared the recorded run with the causes that have been fixed since, and ran nothing. Each of these needs only full cores and a backlog:
 [the lead went round](site-loss-unexplained-lag.md), which fits the slow healing, and [a trailing stream stayed behind](lag-past-heads-is-a-trap.md) or [a slow mirror never served](slow-mirror-never-serves-again.md), which fit the one late reader. Without that run's logs, none is shown to be the cause.

@@ -156,6 +156,10 @@ class PlacementTest {
           assertThat(next)
               .as(what + ": an absent zone changes nothing")
               .isEqualTo(new Placement(holders).voters(voters, replicas, isUp));
+        } else {
+          // So no death alone can end the spread.
+          assertThat(Set.copyOf(votes)).as(what).hasSizeGreaterThanOrEqualTo(3);
+          assertThat(new Zones(all).spread(next)).as(what).isTrue();
         }
         if (new Zones(all.stream().filter(it -> isAtHand.test(it.id())).toList())
             .areThreeOrMore()) {

@@ -36,6 +36,7 @@ import skytile.publish.stream.Selection.Bounds;
 import skytile.publish.stream.StreamLimits;
 import skytile.publish.stream.Subscriber;
 import skytile.world.Futures;
+import skytile.world.KnownBug;
 import skytile.world.SimulatedDisk;
 
 /**
@@ -228,6 +229,26 @@ class CatchingUpTest {
     expose(25);
 
     assertThat(readers).allMatch(it -> it.completed >= last - 3);
+  }
+
+  @Test
+  @KnownBug(value = "overload-lowers-the-rate", fails = "exposures behind")
+  void norDoFiltersThatAreOverAMinuteAhead() {
+    start(1);
+    Reader whole = new Reader(1, site.machines.getFirst());
+    IntStream.of(3, 5, 7, 11).forEach(modulus -> new Reader(modulus, site.machines.getFirst()));
+    whole.freeze();
+    historyNanos = 1_750_000;
+
+    for (int each = 1; each <= 46; each++) {
+      save();
+      site.timeline.rest(INTERVAL);
+      if (each == 22) {
+        whole.wake();
+      }
+    }
+
+    assertThat(last - whole.completed).as("exposures behind").isLessThan(22);
   }
 
   @Test

@@ -124,6 +124,10 @@ class OwnLinkTest {
       drill.rest(25);
 
       assertThat(reader.wasCut).isEqualTo(isCut);
+      if (isCut) {
+        assertThatThrownBy(() -> slow.services.sender().requireRoom(new Origin("another", "")))
+            .hasMessageContaining("link is slow");
+      }
     }
   }
 

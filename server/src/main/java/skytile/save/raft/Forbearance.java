@@ -60,7 +60,12 @@ final class Forbearance {
 
   /** Whether this candidate gets no pre-vote yet. A leader that has resigned knows that it has. */
   synchronized boolean bars(int candidate, Duration silence) {
-    return candidate != leader && leader != self && silence.compareTo(LEEWAY[recentAlarms()]) < 0;
+    boolean bars =
+        candidate != leader && leader != self && silence.compareTo(LEEWAY[recentAlarms()]) < 0;
+    if (bars && silence.compareTo(RatisSettings.LEAST_SILENCE) >= 0) {
+      lastAlarmNanos = nanoTime.getAsLong(); // this would have been another
+    }
+    return bars;
   }
 
   private int recentAlarms() {

@@ -28,7 +28,7 @@ class ForbearanceTest {
     elect(ofSeconds(1));
     for (int pause = 0; pause < 100; pause++) {
       Duration silence = ofMillis(random.nextInt(800, 3500));
-      nanos += ofSeconds(1).toNanos();
+      nanos += ofSeconds(10).toNanos();
       if (!voter.bars(0, silence)) {
         elect(silence);
       }
