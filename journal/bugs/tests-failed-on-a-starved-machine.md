@@ -21,3 +21,25 @@ a screening that is dropped after 8 s, and the test's own reader, which left aft
 
 **A second reader** compared the recorded run with the causes that have been fixed since, and ran nothing. Each of these needs only full cores and a backlog:
 [the lead went round](site-loss-unexplained-lag.md), which fits the slow healing, and [a trailing stream stayed behind](lag-past-heads-is-a-trap.md) or [a slow mirror never served](slow-mirror-never-serves-again.md), which fit the one late reader. Without that run's logs, none is shown to be the cause.
+
+## The filtered reader's suspects, in the simulation
+
+The threads for queries give way the most, so we made each of their steps wait, on all three nodes. A reader then asked for 40 small exposures that were 90 s old. Times are simulated.
+
+| a step's wait, s | the whole stream, s | a filter, s |
+| --- | --- | --- |
+| 0.25 | 5 | 6 |
+| 1 | 18 | 117 |
+| 3.9 | 70 | 453 |
+| 4.1 | nothing in 600 | nothing in 600 |
+
+So the pace collapses in two places. **Neither is fixed.** Each has an expected failure in `StarvedQueriesTest`, beside a test that passes with a shorter wait. To check each cause, we changed it alone in a scratch build.
+
+| cause | check | expected failure |
+| --- | --- | --- |
+| A stream starts by asking the leader for the register's rows, within 4 s. `StoredRegisters` reads old ones among the queries. A late answer is dropped, so every try fails alike | With that read in another pool, a replay at 4.5 s a step ended in 68 s | `alsoIfAStepWaitsLongerThanASmallCallMay` |
+| `Strides` shortens a filter's spans until one takes 2 s. It takes waiting for work, so where even the shortest takes longer, the filter pays all the waits again for ever fewer exposures | With an aim of 200 s, the filter took 11 s for 116 | `alsoIfTheShortestScreeningTakesSeconds` |
+
+**A wrong guess.** We first blamed the second on the screening that is dropped after 8 s. With 800 s it was just as slow.
+
+**What this does not show.** Both fit the reader that waited 135 s, but nothing ties either to that run, and we did not measure how long a starved node's queries really wait. In the model, waiting steps do not compete, and a longer span costs no more time.

@@ -19,6 +19,7 @@ final class Life implements Scheduler {
   private long stalledUntilNanos;
   private long extraUpkeepNanos;
   private long extraFileNanos;
+  private long queryWaitNanos;
   private boolean areReadsStuck;
   private boolean areFilesStuck;
   private boolean isUpkeepStuck;
@@ -83,6 +84,11 @@ final class Life implements Scheduler {
     extraFileNanos = extraNanos;
   }
 
+  /** Each step of a look-up or a replay waits this long for a core, and other work does not. */
+  void starveQueries(Duration wait) {
+    queryWaitNanos = wait.toNanos();
+  }
+
   /** No flush or merge ends from now on. */
   void hangUpkeep() {
     isUpkeepStuck = true;
@@ -144,7 +150,7 @@ final class Life implements Scheduler {
 
   private void query(Runnable task) {
     if (!areQueriesStuck) {
-      pool(10 * MILLI).execute(task);
+      pool(queryWaitNanos, 10 * MILLI).execute(task);
     }
   }
 
@@ -160,11 +166,15 @@ final class Life implements Scheduler {
     }
   }
 
-  /** Tasks in a pool overtake each other. */
   private Executor pool(long delayNanos) {
+    return pool(0, delayNanos);
+  }
+
+  /** Tasks in a pool overtake each other. */
+  private Executor pool(long leastNanos, long delayNanos) {
     return task ->
         timeline.after(
-            Math.max(0, stalledUntilNanos - timeline.now())
+            Math.max(leastNanos, stalledUntilNanos - timeline.now())
                 + timeline.delay(delayNanos + extraDiskNanos),
             () -> execute(task));
   }
