@@ -20,3 +20,7 @@ Since Linux 6.15 a pidfd gives the status to anybody. An older kernel has it onl
 
 **A second reader** went through the ways in which a node ends itself. No cause that has been fixed since fits. An exhausted heap, a Raft that does not close and a crash of the JVM each leave a line or a file, and this end left neither.
 One end is silent by design: a node that was started for a test or a demo halts, with status 0, when the process that owns it ends. Its fellow nodes would have gone with it.
+
+**An attempt to show it.** The node had been in an upgraded cluster with one replica, after two exposures of 2,000,000 detections. `ArchiveEndToEndTest.noNodeEndsThroughRepeatedBackupsBesideItsLargestUploads` has two nodes with one replica and the least memory.
+It takes four backups, each beside a replay and the largest upload that such a node accepts. Each must succeed, and both nodes must still run. It passed on three shared cores, at a load average of about 200.
+So it is an ordinary test, and **this bug has no expected failure**. We did not try the upgrade or the full size again.

@@ -14,6 +14,9 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
@@ -31,8 +34,11 @@ import skytile.client.StreamEvent;
 import skytile.client.Subscription;
 import skytile.cluster.ClusterMap;
 import skytile.deployment.LocalCluster;
+import skytile.deployment.LocalNode;
 import skytile.deployment.LocalSetup;
+import skytile.exposure.Band;
 import skytile.exposure.Exposure;
+import skytile.limit.MemoryShare;
 import skytile.node.Ports;
 import skytile.node.TestCluster;
 import skytile.node.Wiring;
@@ -225,6 +231,47 @@ class ArchiveEndToEndTest {
       assertThat(stream(client, 21)).isEqualTo(expected);
     }
     checkDamageIsRefused(backup);
+  }
+
+  /** With one replica, each backup needs every node. */
+  @Test
+  void noNodeEndsThroughRepeatedBackupsBesideItsLargestUploads() throws Exception {
+    int memoryMib = 512;
+    int backups = 4;
+    int rows = MemoryShare.maxDetections(memoryMib);
+    Map<String, String> settings =
+        Map.of("shards", "4", "replicas", "1", "memory-mib", Integer.toString(memoryMib));
+    try (TestCluster cluster = TestCluster.start(folder.resolve("busy"), 2, settings);
+        Client client = cluster.client();
+        ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      Path dir = cluster.local().dir();
+      saveGrid(client, 1, rows);
+      for (int id = 1; id <= backups; id++) {
+        long saved = id;
+        stream(client, saved);
+        Path backup = folder.resolve("backup-" + id);
+        Future<?> replay = threads.submit(() -> stream(client, saved));
+        Future<?> copy = threads.submit(() -> succeeds("backup", backup, "--dir", dir));
+        saveGrid(client, saved + 1, rows);
+        copy.get();
+        replay.get();
+
+        assertThat(BackupContents.read(new FolderDisk(backup)).orElseThrow().through())
+            .isBetween(saved, saved + 1);
+        for (LocalNode node : cluster.local().nodes()) {
+          assertThat(node.process()).as(Files.readString(node.logFile())).isPresent();
+        }
+      }
+    }
+  }
+
+  private static void saveGrid(Client client, long id, int rows) throws InterruptedException {
+    Exposure exposure = Exposure.blank(id, 61_000.0 + id, Band.R, rows);
+    Arrays.setAll(exposure.keys(), row -> row);
+    Arrays.setAll(exposure.ra(), row -> 150 + 0.005 * (row % 500));
+    Arrays.setAll(exposure.dec(), row -> 0.005 * Math.floorDiv(row, 500));
+    Arrays.fill(exposure.fluxErr(), 1f);
+    assertThat(client.save(Uploads.avro(exposure), PATIENCE)).isInstanceOf(Outcome.Saved.class);
   }
 
   /** Between a backup's requests, saves seven more exposures and kills the node that answers. */
