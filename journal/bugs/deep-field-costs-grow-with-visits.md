@@ -39,3 +39,5 @@ The first now costs about twice what its histories cost anyway.
 The next things to try are to let poses borrow the maps' memory, and to stop making maps and poses that are dropped before they are used.
 
 **Tests.** The seeded `ChipPatternTest.soDoesThatOfACameraThatIsSmoothlyBentByTensOfArcsec`. It still passed with the bound left out, since the corners' error hid that, so `WarpTest` checks the bound itself.
+For the least memory, `CoverageIndexTest.soDoTheyWithMoreVisitsThanThereIsRoomForPoses` is expected to fail. With room for half of the poses, ten stars read 3,000 visits about 6,000 times, and with room for all, 3,015 times.
+It is a small model of the supposed cause, without warps, and does not show that nothing else slowed the real node.

@@ -419,24 +419,8 @@ class CoverageIndexTest {
   /** Each star falls between chips in a third of the visits, and few of their maps fit. */
   @Test
   void afterAStartSteadyStarsTogetherReadEachVisitAboutOnceAndWithMarksNoOldOne() {
-    SplittableRandom random = new SplittableRandom(1);
-    Cameras sky = new Cameras(150, 2);
     CoverageIndex index = index(4 << 20);
-    Map<Long, LongStream.Builder> seen = new LinkedHashMap<>();
-    while (seen.size() < 50) {
-      seen.put(sky.objectAt(random.nextDouble(0.2), random.nextDouble(0.2)), LongStream.builder());
-    }
-    for (long visit = 1; visit <= 3000; visit++) {
-      long id = visit;
-      double east = 0.1 * random.nextDouble();
-      add(index, id, 61_000, sky.mosaic(8, 0.1, 0.8, east, 0.06, random.nextDouble(7), random));
-      ChipMap chips = new ChipMap(coverages.get(id));
-      seen.keySet().stream()
-          .filter(star -> id == 2990 || chips.limitAt(Healpix.centreVector(star)) > 0)
-          .forEach(star -> seen.get(star).add(id));
-    }
-    Map<Long, long[]> histories = new LinkedHashMap<>();
-    seen.forEach((star, ids) -> histories.put(star, ids.build().toArray()));
+    Map<Long, long[]> histories = steadyStars(index, 50);
     LastLimits limits = index.lastLimits();
 
     LimitMark kept = new LimitMark(2990, 61_000, null);
@@ -451,6 +435,47 @@ class CoverageIndexTest {
 
     histories.forEach((star, all) -> assertThat(last(limits, star, 3001, 61_000, all)).isNull());
     assertThat(reads).isLessThan(3300);
+  }
+
+  /**
+   * A small model of 20,000 visits of a camera that warps, at the least memory. There too the cache
+   * has room for about half of the poses.
+   */
+  @Test
+  @KnownBug(value = "deep-field-costs-grow-with-visits", fails = "reads of 3000 visits")
+  void soDoTheyWithMoreVisitsThanThereIsRoomForPoses() {
+    CoverageIndex index = index(3 << 19);
+    Map<Long, long[]> histories = steadyStars(index, 10);
+    LastLimits limits = index.lastLimits();
+
+    histories.forEach(
+        (star, all) -> {
+          assertThat(last(limits, star, 3001, 61_000, all)).isNull();
+          System.gc(); // until a collection, even a pose that the cache has dropped still serves
+        });
+    assertThat(reads).as("reads of 3000 visits").isLessThan(3300);
+  }
+
+  /** Adds the visits, and gives those that detected each star. */
+  private Map<Long, long[]> steadyStars(CoverageIndex index, int stars) {
+    SplittableRandom random = new SplittableRandom(1);
+    Cameras sky = new Cameras(150, 2);
+    Map<Long, LongStream.Builder> seen = new LinkedHashMap<>();
+    while (seen.size() < stars) {
+      seen.put(sky.objectAt(random.nextDouble(0.2), random.nextDouble(0.2)), LongStream.builder());
+    }
+    for (long visit = 1; visit <= 3000; visit++) {
+      long id = visit;
+      double east = 0.1 * random.nextDouble();
+      add(index, id, 61_000, sky.mosaic(8, 0.1, 0.8, east, 0.06, random.nextDouble(7), random));
+      ChipMap chips = new ChipMap(coverages.get(id));
+      seen.keySet().stream()
+          .filter(star -> id == 2990 || chips.limitAt(Healpix.centreVector(star)) > 0)
+          .forEach(star -> seen.get(star).add(id));
+    }
+    Map<Long, long[]> histories = new LinkedHashMap<>();
+    seen.forEach((star, ids) -> histories.put(star, ids.build().toArray()));
+    return histories;
   }
 
   private List<Integer> readsForASteadyStarsAlerts() {
