@@ -17,3 +17,5 @@ Every loader looks there first, and unpacks its own copy if the file is missing.
 
 **Test.** `NativeLibrariesEndToEndTest` starts a node through the launcher, and requires that the temporary folder was never written to. Without the unpacked files it is.
 That replaces `NativeCodecsTest.norDoesAKillAtAnyMoment`, which made the same check of a JVM that no launcher had started.
+That one also read two Snappy files and one of Zstandard, which its successor at first did not. The node now reads all three, as watchlists.
+`ingest` cannot serve for this, since it makes a spool file in that folder, and unlinks it at once.
