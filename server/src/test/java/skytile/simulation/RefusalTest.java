@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import skytile.cluster.Peers;
 import skytile.save.ledger.Admission;
@@ -20,6 +21,15 @@ import skytile.world.Unavailable;
 /** A refused request saves nothing, so one whose outcome is open must not be refused. */
 class RefusalTest {
   private final Site site = Site.where(each -> each.machines.size() == 3 && each.maxBacklog > 10);
+  private int leader;
+  private Site.Machine other;
+
+  @BeforeEach
+  void elect() {
+    rest(20_000);
+    leader = site.log.leader().orElseThrow();
+    other = site.machines.get((leader + 1) % 3);
+  }
 
   @AfterEach
   void close() {
@@ -28,14 +38,12 @@ class RefusalTest {
 
   @Test
   void anUploadThatIsSentAgainBehindAnUncommittedOneIsNotCalledTooEarly() {
-    rest(20_000);
-    Site.Machine other = site.machines.get((site.log.leader().orElseThrow() + 1) % 3);
     site.log.stallsEntries = true;
-    send(other, 1);
-    List<Object> second = send(other, 2);
+    send(1);
+    List<Object> second = send(2);
     other.life.execute(site.links::breakLastSave);
     rest(300);
-    List<Object> sentOnce = send(other, 9);
+    List<Object> sentOnce = send(9);
     rest(3000);
     site.log.stallsEntries = false;
     rest(5000);
@@ -48,40 +56,21 @@ class RefusalTest {
   /** The leader keeps the first copy, which it may yet save, and then its backlog is full. */
   @Test
   void anUploadThatIsSentAgainIntoAFullBacklogIsNotRefused() {
-    rest(20_000);
-    int leader = site.log.leader().orElseThrow();
-    Site.Machine other = site.machines.get((leader + 1) % 3);
     Admission full = new Admission.Backlogged(site.maxBacklog, site.maxBacklog);
-    AtomicInteger copies = new AtomicInteger();
-    Peers peers = site.machines.get(leader).services.peers();
-    peers.handle(
-        SaveRequests.SaveExposure.class,
-        _ ->
-            copies.incrementAndGet() == 1
-                ? new CompletableFuture<>()
-                : completedFuture(Optional.of(full)));
-    List<Object> sentTwice = send(other, 1);
-    other.life.execute(site.links::breakLastSave);
-    rest(1000);
-
-    assertThat(copies).hasValue(2);
-    assertThat(sentTwice).singleElement().isInstanceOf(Unavailable.class);
-    assertThat(send(other, 1)).containsExactly(full);
+    assertInDoubtIfOnlyTheSecondCopyGets(full, 1);
+    assertThat(send(1)).containsExactly(full);
   }
 
   /** The leader commits the upload and dies, and its answer never arrives. */
   @Test
   void anUploadThatOutlivesItsLeaderIsNotCalledARepeat() {
-    rest(20_000);
-    int leader = site.log.leader().orElseThrow();
-    Site.Machine other = site.machines.get((leader + 1) % 3);
     site.links.onCall =
         (from, request) -> {
           if (Links.isNamed(request, "SaveExposure")) {
             site.links.cut(leader, from);
           }
         };
-    List<Object> only = send(other, 1);
+    List<Object> only = send(1);
     assertThat(only).isEmpty();
     site.machines.get(leader).life.kill();
     rest(10_000);
@@ -97,12 +86,9 @@ class RefusalTest {
 
   @Test
   void aRepeatThatOutlivesItsLeaderIsStillARepeat() {
-    rest(20_000);
-    int leader = site.log.leader().orElseThrow();
-    Site.Machine other = site.machines.get((leader + 1) % 3);
     site.log.stallsEntries = true;
-    List<Object> first = send(other, 1);
-    List<Object> second = send(other, 1);
+    List<Object> first = send(1);
+    List<Object> second = send(1);
     site.links.cut(leader, other.member.id());
     site.log.stallsEntries = false;
     rest(500);
@@ -117,11 +103,14 @@ class RefusalTest {
   /** A leader of release 4.0 does not know which request saved an exposure. */
   @Test
   void anUploadThatWasSentTwiceIsNotCalledARepeatOnAGuess() {
-    rest(20_000);
-    int leader = site.log.leader().orElseThrow();
-    Site.Machine other = site.machines.get((leader + 1) % 3);
-    Admission.Saved saved = (Admission.Saved) send(other, 1).getFirst();
+    Admission.Saved saved = (Admission.Saved) send(1).getFirst();
     Admission repeat = new Admission.AlreadySaved(saved.receipt(), RequestIds.UNKNOWN);
+    assertInDoubtIfOnlyTheSecondCopyGets(repeat, 2);
+    assertThat(send(2)).containsExactly(repeat);
+  }
+
+  /** The leader never answers the first copy, and gives this answer to every later one. */
+  private void assertInDoubtIfOnlyTheSecondCopyGets(Admission answer, long id) {
     AtomicInteger copies = new AtomicInteger();
     Peers peers = site.machines.get(leader).services.peers();
     peers.handle(
@@ -129,19 +118,19 @@ class RefusalTest {
         _ ->
             copies.incrementAndGet() == 1
                 ? new CompletableFuture<>()
-                : completedFuture(Optional.of(repeat)));
-    List<Object> sentTwice = send(other, 2);
+                : completedFuture(Optional.of(answer)));
+    List<Object> sentTwice = send(id);
     other.life.execute(site.links::breakLastSave);
     rest(1000);
 
+    assertThat(copies).hasValue(2);
     assertThat(sentTwice).singleElement().isInstanceOf(Unavailable.class);
-    assertThat(send(other, 2)).containsExactly(repeat);
   }
 
-  private List<Object> send(Site.Machine to, long id) {
+  private List<Object> send(long id) {
     List<Object> outcome = new ArrayList<>();
     site.ask(
-        to,
+        other,
         node -> node.ledger().save(Telescope.oneMebibyte(id), id - 1, false),
         outcome::add,
         outcome::add);

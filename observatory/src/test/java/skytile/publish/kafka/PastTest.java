@@ -33,23 +33,17 @@ class PastTest extends FourAlertSurvey {
     try (TestWriter writer = begin("across: snr >= 0")) {
       send(writer, 30, 31);
     }
-    try (TestWriter writer = begin("across: snr >= 3")) {
-      writer.streamThrough(4);
-    }
+    publish(begin("across: snr >= 3"), 4);
     broker.restartWith("across", synced);
 
-    try (TestWriter next = ofSurvey(TestWriter.believing(settings("across: snr >= 1"))).begin()) {
-      next.streamThrough(5);
-    }
+    publish(beginBelieving("across: snr >= 1"), 5);
     assertHolds("across", 12L, 13L, 22L, 23L, 30L, 31L, 33L, 43L, 51L, 52L, 53L);
   }
 
   @Test
   void filtersThatASnapshotOfTheBrokersLacksComeFromTheCopy(@TempDir Path snapshot)
       throws Exception {
-    try (TestWriter writer = begin("restored: snr >= 2")) {
-      writer.streamThrough(1);
-    }
+    publish(begin("restored: snr >= 2"), 1);
     broker.snapshot(snapshot);
     Map<PositionCopies.Key, TopicPosition> copies = new HashMap<>();
     for (String least : List.of("2", "1", "2")) {
@@ -128,14 +122,12 @@ class PastTest extends FourAlertSurvey {
   void aHoleThatKafkaFromExcusesInAdvanceNeverHaltsTheTopic() throws Exception {
     String setting = "forgiven: snr >= 2";
     store(Release.R4_0, "forgiven", writeWithout22(setting, 3));
-    try (TestWriter next = ofSurvey(new TestWriter(settings(setting, 3))).begin()) {
+    try (TestWriter next = beginFrom(setting, 3)) {
       next.awaitAudit();
       next.streamThrough(4);
     }
     storeJson("forgiven", null);
-    try (TestWriter compared = begin(setting)) {
-      compared.streamThrough(5);
-    }
+    publish(begin(setting), 5);
     assertHolds("forgiven", 12L, 13L, 23L, 32L, 33L, 42L, 43L, 52L, 53L);
   }
 
@@ -149,13 +141,9 @@ class PastTest extends FourAlertSurvey {
   /** The snapshot's position names an earlier process, which the leader first stands by for. */
   @Test
   void aStandbyKeepsItsCopyThroughASnapshot(@TempDir Path snapshot) throws Exception {
-    try (TestWriter writer = begin("followed: snr >= 2")) {
-      writer.streamThrough(1);
-    }
+    publish(begin("followed: snr >= 2"), 1);
     broker.snapshot(snapshot);
-    try (TestWriter writer = begin("followed: snr >= 2")) {
-      writer.streamThrough(2);
-    }
+    publish(begin("followed: snr >= 2"), 2);
     KafkaSettings narrow = settings("followed: snr >= 3");
     AtomicLong nanos = new AtomicLong();
     TestWriter leader = ofSurvey(new TestWriter(narrow, TestWriter.tenure(narrow, nanos::get)));
@@ -169,9 +157,7 @@ class PastTest extends FourAlertSurvey {
       assertThat(standby.writer.writes("followed")).isFalse();
     }
     nanos.set(Rivals.SILENCE.toNanos());
-    try (TestWriter next = leader.next().begin()) {
-      next.streamThrough(3);
-    }
+    publish(leader.next().begin(), 3);
     assertHolds("followed", 12L, 13L, 22L, 23L, 33L);
   }
 
@@ -185,42 +171,30 @@ class PastTest extends FourAlertSurvey {
     ObjectNode json = Positions.JSON.valueToTree(early.withEpochs(List.of(1000)));
     storeJson("early", json.put("seen", 1_000_000).toString());
 
-    try (TestWriter next = ofSurvey(TestWriter.believing(settings("early: snr >= 3"))).begin()) {
-      next.streamThrough(2);
-    }
+    publish(beginBelieving("early: snr >= 3"), 2);
     assertHolds("early", 13L, 23L);
   }
 
   @Test
   void aFilterThatIsChangedDuringAResendAppliesOnlyAfterIt() throws Exception {
-    try (TestWriter writer = begin("resent: snr >= 2")) {
-      writer.streamThrough(2);
-    }
+    publish(begin("resent: snr >= 2"), 2);
     broker.restartWith("resent", 0);
-    try (TestWriter next = ofSurvey(TestWriter.believing(settings("resent: snr >= 2"))).begin()) {
-      next.streamThrough(1);
-    }
+    publish(beginBelieving("resent: snr >= 2"), 1);
 
-    try (TestWriter changed = begin("resent: snr >= 3")) {
-      changed.streamThrough(3);
-    }
+    publish(begin("resent: snr >= 3"), 3);
     assertHolds("resent", 12L, 13L, 22L, 23L, 33L);
   }
 
   @Test
   void norDoesItApplySoonerIfTheBrokersRefuseTheResend() throws Exception {
     makeForSmallAlerts("refused", 1);
-    try (TestWriter writer = begin("refused: snr >= 2")) {
-      writer.streamThrough(2);
-    }
+    publish(begin("refused: snr >= 2"), 2);
     broker.restartWith("refused", 0);
-    try (TestWriter next = ofSurvey(TestWriter.believing(settings("refused: snr >= 2"))).begin()) {
+    try (TestWriter next = beginBelieving("refused: snr >= 2")) {
       refuse(next, "refused", 12);
     }
 
-    try (TestWriter changed = begin("refused: snr >= 3")) {
-      changed.streamThrough(3);
-    }
+    publish(begin("refused: snr >= 3"), 3);
     assertHolds("refused", 12L, 13L, 22L, 23L, 33L);
   }
 
@@ -263,7 +237,7 @@ class PastTest extends FourAlertSurvey {
     begin(setting).close();
     broker.restartWith("inherited", 0);
 
-    try (TestWriter next = ofSurvey(TestWriter.believing(settings(setting))).begin()) {
+    try (TestWriter next = beginBelieving(setting)) {
       next.selectedEarlier = without(22).and(without(42));
       next.streamThrough(4);
     }
@@ -278,7 +252,7 @@ class PastTest extends FourAlertSurvey {
     }
     broker.restartWith("either", 0);
 
-    try (TestWriter next = ofSurvey(TestWriter.believing(settings("either: snr >= 2"))).begin()) {
+    try (TestWriter next = beginBelieving("either: snr >= 2")) {
       next.selectedEarlier = without(12);
       next.selectedToday = without(22).and(without(32));
       next.streamThrough(3);
@@ -316,9 +290,7 @@ class PastTest extends FourAlertSurvey {
       begin(topic + ": snr >= -" + change).close();
     }
 
-    try (TestWriter next = begin(topic + ": snr >= 1")) {
-      next.streamThrough(1);
-    }
+    publish(begin(topic + ": snr >= 1"), 1);
     assertHolds(topic, 11L, 12L, 13L);
   }
 
@@ -331,9 +303,7 @@ class PastTest extends FourAlertSurvey {
     }
     storeJson("quiet", null);
 
-    try (TestWriter next = begin("quiet: snr >= 0")) {
-      next.streamThrough(3);
-    }
+    publish(begin("quiet: snr >= 0"), 3);
     assertHolds("quiet", 10L, 30L, 31L, 32L, 33L);
   }
 
@@ -393,13 +363,11 @@ class PastTest extends FourAlertSurvey {
     }
     assertThat(TestWriter.refusal(new TestWriter(settings(setting, 2)))).contains("kafka-from");
 
-    try (TestWriter excused = ofSurvey(new TestWriter(settings(setting, 3))).begin()) {
+    try (TestWriter excused = beginFrom(setting, 3)) {
       excused.awaitAudit();
     }
     storeJson(topic, null);
-    try (TestWriter compared = begin(setting)) {
-      compared.streamThrough(4);
-    }
+    publish(begin(setting), 4);
     assertHolds(topic, 12L, 13L, 23L, 32L, 33L, 42L, 43L);
   }
 
@@ -415,7 +383,7 @@ class PastTest extends FourAlertSurvey {
   void aLostStartHaltsTheTopicUntilKafkaFromSaysThatItBeganLater(Release release, String filter)
       throws Exception {
     String topic = "headless-" + release + filter.length();
-    try (TestWriter old = ofSurvey(new TestWriter(settings(topic + filter, 3))).begin()) {
+    try (TestWriter old = beginFrom(topic + filter, 3)) {
       old.streamThrough(3);
       store(release, topic, old.position());
     }
@@ -423,10 +391,10 @@ class PastTest extends FourAlertSurvey {
       next.streamThrough(3);
       assertThatThrownBy(next::awaitAudit).hasMessageContaining("lacks alert " + alertOf(10));
     }
-    try (TestWriter next = ofSurvey(new TestWriter(settings(topic + filter, 2))).begin()) {
+    try (TestWriter next = beginFrom(topic + filter, 2)) {
       assertThatThrownBy(next::awaitAudit).hasMessageContaining("lacks alert " + alertOf(20));
     }
-    try (TestWriter excused = ofSurvey(new TestWriter(settings(topic + filter, 3))).begin()) {
+    try (TestWriter excused = beginFrom(topic + filter, 3)) {
       excused.awaitAudit();
       excused.streamThrough(4);
     }
@@ -439,9 +407,7 @@ class PastTest extends FourAlertSurvey {
       throws Exception {
     String topic = "sound-" + release;
     String setting = topic + ": snr >= 1";
-    try (TestWriter old = begin(setting)) {
-      old.streamThrough(2);
-    }
+    publish(begin(setting), 2);
     append(topic, 22);
     try (TestWriter old = begin(setting)) {
       old.streamThrough(3);
@@ -480,7 +446,7 @@ class PastTest extends FourAlertSurvey {
       assertThatThrownBy(next::awaitAudit).hasMessageContaining("lacks alert " + alertOf(22));
     }
     assertThat(TestWriter.refusal(new TestWriter(settings(narrow)))).contains("at most 4");
-    try (TestWriter excused = ofSurvey(new TestWriter(settings(narrow, 4))).begin()) {
+    try (TestWriter excused = beginFrom(narrow, 4)) {
       excused.awaitAudit();
       excused.streamThrough(4);
     }
@@ -563,9 +529,7 @@ class PastTest extends FourAlertSurvey {
 
   @Test
   void theClustersCopyStandsInForPositionsThatAreLostWithoutATrace() throws Exception {
-    try (TestWriter narrow = begin("widened: snr >= 3")) {
-      narrow.streamThrough(1);
-    }
+    publish(begin("widened: snr >= 3"), 1);
     TestWriter wide = begin("widened: snr >= 2");
     TestWriter emptied = begin("emptied: snr >= 3");
     try (wide;
@@ -585,6 +549,21 @@ class PastTest extends FourAlertSurvey {
     }
     assertHolds("widened", 13L, 22L, 23L, 32L, 33L);
     assertHolds("emptied", 33L);
+  }
+
+  /** Closes the writer afterwards. */
+  private static void publish(TestWriter writer, long through) throws Exception {
+    try (writer) {
+      writer.streamThrough(through);
+    }
+  }
+
+  private static TestWriter beginBelieving(String setting) throws Exception {
+    return ofSurvey(TestWriter.believing(settings(setting))).begin();
+  }
+
+  private static TestWriter beginFrom(String setting, long kafkaFrom) throws Exception {
+    return ofSurvey(new TestWriter(settings(setting, kafkaFrom))).begin();
   }
 
   private static void assertFindsGap(TestWriter writer, boolean isExpected) throws Exception {
