@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -82,6 +83,11 @@ record Inputs(
         inputs.take(seal, given);
       }
     }
+    for (Path seal : sealsAbove(given)) {
+      if (!found.contains(seal)) {
+        inputs.takeFromAbove(seal, given);
+      }
+    }
     return inputs;
   }
 
@@ -130,20 +136,60 @@ record Inputs(
         .toList();
   }
 
-  private void take(Path file, Set<Path> given) throws IOException {
+  /** Those of all the folders that these lie in, the deepest first. */
+  private static List<Path> sealsAbove(Set<Path> files) {
+    return files.stream()
+        .map(FileNames::folderOf)
+        .flatMap(
+            folder -> Stream.iterate(folder, it -> it.getParent() != null, FileNames::folderOf))
+        .distinct()
+        .sorted(Comparator.comparingInt(Path::getNameCount).reversed())
+        .map(FileNames::sealOf)
+        .toList();
+  }
+
+  /**
+   * A seal further up may be a whole night's, whose other exposures need not be given, or kept. So
+   * it speaks only for the given files that no nearer seal lists, and the folder that those share.
+   */
+  private void takeFromAbove(Path file, Set<Path> given) throws IOException {
+    Map<Path, String> listed = readUncut(file).map(Seal::hashes).orElse(Map.of());
+    Map<Path, String> own = new HashMap<>(listed);
+    own.keySet().removeIf(each -> !given.contains(each) || hashes.containsKey(each));
+    hashes.putAll(own);
+    Optional<Path> shared = own.keySet().stream().reduce(Inputs::sharedPath);
+    for (Path each : listed.keySet()) {
+      if (FileNames.isTable(each) && shared.filter(each::startsWith).isPresent()) {
+        checkIsThere(each, file);
+      }
+    }
+  }
+
+  private static Path sharedPath(Path one, Path other) {
+    return other.startsWith(one) ? one : sharedPath(FileNames.folderOf(one), other);
+  }
+
+  private static Optional<Seal> readUncut(Path file) throws IOException {
     Optional<Seal> seal = Seal.read(file);
+    BadInput.require(
+        seal.isPresent() || !Seal.isCut(file),
+        file + " is a seal that lacks its last line, 'end'; copy it again, or delete it");
+    return seal;
+  }
+
+  private static void checkIsThere(Path listed, Path seal) {
+    BadInput.require(
+        Files.isRegularFile(listed), "%s, which is in %s, is not there".formatted(listed, seal));
+  }
+
+  private void take(Path file, Set<Path> given) throws IOException {
+    Optional<Seal> seal = readUncut(file);
     if (seal.isEmpty()) {
-      BadInput.require(
-          !Seal.isCut(file),
-          file + " is a seal that lacks its last line, 'end'; copy it again, or delete it");
       return;
     }
     Map<Path, String> listed = seal.get().hashes();
     Path sealed = FileNames.sealed(file);
-    for (Path each : listed.keySet()) {
-      BadInput.require(
-          Files.isRegularFile(each), "%s, which is in %s, is not there".formatted(each, file));
-    }
+    listed.keySet().forEach(each -> checkIsThere(each, file));
     List<Path> inside = Files.exists(sealed) ? Listing.below(sealed).named() : List.of();
     for (Path each : inside) {
       BadInput.require(

@@ -87,24 +87,37 @@ final class WatchRig implements AutoCloseable {
         new Watcher(
             inbox,
             log,
-            new IngestSettings(
-                Mapping.NONE,
-                false,
-                allowsGaps,
-                allowsJumps,
-                false,
-                Optional.of(chips).filter(_ -> statesChips)),
+            settings(),
             new Promises(markers, trustsRenames, settle, chipDeadline, coverage),
             nanos::get,
             connection,
             new IngestOutput(new PrintWriter(output), new PrintWriter(output)));
   }
 
+  private IngestSettings settings() {
+    return new IngestSettings(
+        Mapping.NONE,
+        false,
+        allowsGaps,
+        allowsJumps,
+        false,
+        Optional.of(chips).filter(_ -> statesChips));
+  }
+
   /** Runs plain ingest on the folder, with the watcher's log. */
   void ingest() throws Exception {
+    ingest(List.of(inbox), IngestSettings.DEFAULT);
+  }
+
+  /** The same on these paths, with the watcher's settings. */
+  void ingest(List<Path> paths) throws Exception {
+    ingest(paths, settings());
+  }
+
+  private void ingest(List<Path> paths, IngestSettings settings) throws Exception {
     Ingest.run(
-        List.of(inbox),
-        IngestSettings.DEFAULT,
+        paths,
+        settings,
         () -> new Client(connection.get().endpoints()),
         Duration.ofMinutes(1),
         Optional.of(log),
