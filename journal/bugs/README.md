@@ -607,6 +607,7 @@ Each file says why no fix can go further.
 - [quiet-chip-in-its-own-folder-gives-no-limits](quiet-chip-in-its-own-folder-gives-no-limits.md)
 - [quiet-chip-table-holds-whole-sealed-exposure](quiet-chip-table-holds-whole-sealed-exposure.md)
 - [r1-in-an-entrys-name-makes-all-its-files-one-raft](r1-in-an-entrys-name-makes-all-its-files-one-raft.md)
+- [r1-entry-with-named-rafts-stops](r1-entry-with-named-rafts-stops.md)
 - [raft-folders-are-not-counted](raft-folders-are-not-counted.md)
 - [raft-with-a-numbered-file-passes-as-whole](raft-with-a-numbered-file-passes-as-whole.md)
 - [rafts-folders-of-sealed-chips-wait-for-ever](rafts-folders-of-sealed-chips-wait-for-ever.md)
