@@ -577,6 +577,7 @@ Each file says why no fix can go further.
 - [extensions-without-chips-wait](extensions-without-chips-wait.md)
 - [file-saved-twice-after-its-long-time-key-is-read](file-saved-twice-after-its-long-time-key-is-read.md)
 - [first-exposure-lacks-chips-unseen](first-exposure-lacks-chips-unseen.md)
+- [first-piece-saved-unless-its-number-is-the-id](first-piece-saved-unless-its-number-is-the-id.md)
 - [ingest-of-nested-files-ignores-the-seal](ingest-of-nested-files-ignores-the-seal.md)
 - [four-digit-chip-passes-as-exposure](four-digit-chip-passes-as-exposure.md)
 - [half-tidied-entry-with-a-late-chip-holds](half-tidied-entry-with-a-late-chip-holds.md)

@@ -31,6 +31,10 @@ final class CutFiles {
           "(?<before>.*[^0-9]|)(?<number>[0-9]{1,18})[-_.]"
               + "(aa?|(?i:batch|block|file|page|seg|segment|vol)[-_]?0*[01]|(?<bare>0*[01]))");
 
+  /** The endings that are no chip, version or frame. A longer number with zeros may be a time. */
+  private static final Pattern PLAINLY_FIRST =
+      Pattern.compile("(?<stem>.*[0-9])([-_.]aa?|(?<![0-9]{5})\\.00+)");
+
   private static final Pattern OF_NO_EXPOSURE =
       Pattern.compile(
           "(?i)(.*[^a-z])?(n|night|f|field|run|tile|cam|camera|tel|m|ngc|ic|target)[-_]?");
@@ -134,9 +138,13 @@ final class CutFiles {
         .findFirst();
   }
 
+  /** So is all below an exposure's folder, however deep the paths that ingest is given. */
   private boolean isTheWriters(Path path) {
     Path above = path.getParent();
-    return above != null && (provenance.roots().contains(above) || isTheWriters(above));
+    return above != null
+        && (provenance.roots().contains(above)
+            || (!provenance.isWatched() && FileNames.countsExposures(above))
+            || isTheWriters(above));
   }
 
   /** Whether ingest was given several exposures' files in it, so that its counter is of those. */
@@ -165,9 +173,29 @@ final class CutFiles {
   }
 
   private static boolean isAPiece(Path path, Step step) {
+    return isCounted(path)
+        || isFirstAfterItsCounter(path, step.group())
+        || isFirstAfterItsId(path, step);
+  }
+
+  /** A name's only counter is the exposure's, whatever id that has or gets. */
+  private static boolean isFirstAfterItsCounter(Path path, SpooledExposure spooled) {
+    Matcher name = PLAINLY_FIRST.matcher(WholeCamera.withoutBand(spooled, FileNames.bare(path)));
+    if (!name.matches()) {
+      return false;
+    }
+    String stem = name.group("stem");
+    return Counters.in(stem).stream()
+        .filter(it -> !OF_NO_EXPOSURE.matcher(stem.substring(0, it.start())).matches())
+        .findFirst()
+        .filter(it -> it.end() == stem.length())
+        .isPresent();
+  }
+
+  private static boolean isFirstAfterItsId(Path path, Step step) {
     Matcher name = FIRST.matcher(FileNames.bare(path));
-    if (isCounted(path) || !name.matches()) {
-      return isCounted(path);
+    if (!name.matches()) {
+      return false;
     }
     long number = Long.parseLong(name.group("number"));
     String before = name.group("before");

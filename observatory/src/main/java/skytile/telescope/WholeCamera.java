@@ -243,7 +243,7 @@ final class WholeCamera {
         .replaceAll("[0-9]+", "0");
   }
 
-  private static String withoutBand(SpooledExposure spooled, String name) {
+  static String withoutBand(SpooledExposure spooled, String name) {
     return name.replaceAll("(?i)[-_.]" + spooled.stamp.band().letter() + "(?=[-_./]|$)", "");
   }
 

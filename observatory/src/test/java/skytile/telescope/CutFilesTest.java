@@ -70,6 +70,62 @@ class CutFilesTest extends WatchedCamera {
   }
 
   @ParameterizedTest
+  @ValueSource(
+      strings = {"e7_a", "dia_7.000", "dia_7_r.000", "e7_aa_r", "dia_20270105_7_a", "f12_7.00"})
+  void aFirstPieceWaitsWhateverItsIdAndChips(String name) throws Exception {
+    rig.allowsGaps = true;
+    for (int id : List.of(0, 7, 1007)) {
+      Files.deleteIfExists(inbox.resolve(name + ".csv.done"));
+      sealEntry(name + ".csv", WatchRig.table(id, 7, 0));
+      watch("0-0");
+      waitsFor("named like one of several pieces");
+      assertThatThrownBy(() -> rig.ingest(List.of(inbox))).hasMessageContaining("several pieces");
+    }
+    rig.chips.clear();
+    watch("any");
+    assertThat(rig.settle()).containsExactly(7);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "20270105_0000",
+        "20270105.000",
+        "20270105_a",
+        "20270105_file0001",
+        "obs5_0000",
+        "obs1_r_0000",
+        "night3.000",
+        "field12_a",
+        "dia_7_r",
+        "dia_7_r_01",
+        "dia_7_000",
+        "dia_7_v1.0",
+        "dia_7_exp30.00",
+        "dia_60007.000",
+        "20270105T031507_v2.0",
+        "20270105T031507.000",
+        "2027-01-05_031507.000",
+        "2027-01-05T03:15:07.000"
+      })
+  void aTimeAVersionOrAFirstFrameIsNoPiece(String name) throws Exception {
+    rig.allowsGaps = true;
+    watch("0-0");
+    sealEntry(name + ".csv", WatchRig.table(0, 7, 0));
+    assertThat(rig.settle()).as(rig.output()).containsExactly(7);
+  }
+
+  @Test
+  void ingestReadsAPiecesFolderAboveTheFilesThatItIsGiven() throws Exception {
+    watch("0-1");
+    rig.ingest(List.of(writeSealed(inbox, "archive_part1/dia_1.csv", table(1, 0, 1))));
+    rig.ingest(sealChips("shard0/e2", 2));
+    List<Path> piece = sealChips("e3/chunk0", 3);
+    assertThatThrownBy(() -> rig.ingest(piece)).hasMessageContaining("one of several pieces");
+    assertThat(rig.numbers()).containsExactly(1, 2);
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"%s_part0", "chip%s/chunk-1", "chip%s/1of2"})
   void theChipsFirstFilesWaitForASealOfAll(String name) throws Exception {
     watch("0-1");
@@ -135,12 +191,13 @@ class CutFilesTest extends WatchedCamera {
     assertThat(rig.numbers()).containsExactly(1, 2);
   }
 
-  @Test
-  void aRaftsNameOnTheEntryItselfLeavesItsFilesTheirNumbers() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"%s.csv", "cat_%s.csv", "dia_v2_0%s_src.csv", "R%s_v2.csv"})
+  void aRaftsNameOnTheEntryItselfLeavesItsFilesTheirNumbers(String name) throws Exception {
     watch("0-2");
     for (int raft = 0; raft < 3; raft++) {
       assertThat(rig.settle()).isEmpty();
-      writeSealed(inbox, "e1_R1/" + raft + ".csv", table(1, 2 * raft, 2 * raft + 1));
+      writeSealed(inbox, "e1_R1/" + name.formatted(raft), table(1, 2 * raft, 2 * raft + 1));
       writeSealed(inbox, "e2/R1/" + raft + ".csv", table(2, 2 * raft, 2 * raft + 1));
     }
     assertThat(rig.settle()).as(rig.output()).containsExactly(1);
@@ -282,6 +339,12 @@ class CutFilesTest extends WatchedCamera {
     assertThat(lastHold())
         .containsPattern(before.isEmpty() ? "only a part|holds other (rows|chips)" : LATE);
     assertThat(inbox.resolve(name.formatted(1, "wz"))).exists();
+  }
+
+  private List<Path> sealChips(String folder, int id) throws Exception {
+    return List.of(
+        writeSealed(inbox, folder + "/0.csv", table(id, 0)),
+        writeSealed(inbox, folder + "/1.csv", table(id, 1)));
   }
 
   private void sealPartitions(int id) throws Exception {
