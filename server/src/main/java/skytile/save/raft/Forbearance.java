@@ -22,6 +22,9 @@ final class Forbearance {
   /** A row of them ends after so long without one. */
   private static final Duration MEMORY = Duration.ofMinutes(2);
 
+  /** A leader that has paused for so much longer than it worked costs more than an election. */
+  private static final Duration MAX_EXCESS = Timeouts.SLOW;
+
   private static final int NOBODY = -1;
 
   private final int self;
@@ -31,6 +34,9 @@ final class Forbearance {
   private long term;
   private int alarms;
   private long lastAlarmNanos;
+
+  /** How much longer this leader has lately paused than worked. */
+  private long excessNanos;
 
   Forbearance(int self, IntFunction<CompletableFuture<?>> ping, LongSupplier nanoTime) {
     this.self = self;
@@ -50,6 +56,7 @@ final class Forbearance {
     int deposed = nextTerm > term && leader != self ? leader : NOBODY;
     leader = next;
     term = nextTerm;
+    excessNanos = 0;
     return deposed;
   }
 
@@ -58,10 +65,20 @@ final class Forbearance {
     lastAlarmNanos = nanoTime.getAsLong();
   }
 
+  /** Notes a message from the leader. */
+  synchronized void heardAfter(Duration silence) {
+    long nanos = silence.toNanos();
+    boolean paused = silence.compareTo(RatisSettings.LEAST_SILENCE) >= 0;
+    excessNanos = Math.max(0, excessNanos + (paused ? nanos : -nanos));
+  }
+
   /** Whether this candidate gets no pre-vote yet. A leader that has resigned knows that it has. */
   synchronized boolean bars(int candidate, Duration silence) {
     boolean bars =
-        candidate != leader && leader != self && silence.compareTo(LEEWAY[recentAlarms()]) < 0;
+        candidate != leader
+            && leader != self
+            && excessNanos < MAX_EXCESS.toNanos()
+            && silence.compareTo(LEEWAY[recentAlarms()]) < 0;
     if (bars && silence.compareTo(RatisSettings.LEAST_SILENCE) >= 0) {
       lastAlarmNanos = nanoTime.getAsLong(); // this would have been another
     }

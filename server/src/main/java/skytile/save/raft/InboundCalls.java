@@ -47,6 +47,7 @@ final class InboundCalls {
 
   void leaderSeen() {
     granted.forget();
+    session.context().forbearance().heardAfter(silence());
     heardNanos = System.nanoTime();
   }
 

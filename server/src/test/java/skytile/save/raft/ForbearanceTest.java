@@ -42,6 +42,34 @@ class ForbearanceTest {
   }
 
   @Test
+  void aLeaderThatIsSilentForMostOfTheTimeIsNotBorneWith() {
+    SplittableRandom random = new SplittableRandom(2);
+    for (int alarm = 0; alarm < 4; alarm++) {
+      elect(ofSeconds(1));
+    }
+    for (int round = 0; round < 100; round++) {
+      Duration silence = ofMillis(random.nextInt(900, 3500));
+      assertThat(keepsTheLeadFor(ofSeconds(300), silence, silence.multipliedBy(2))).isTrue();
+      assertThat(keepsTheLeadFor(ofSeconds(20), silence, ofMillis(random.nextInt(200)))).isFalse();
+      elect(silence);
+    }
+  }
+
+  private boolean keepsTheLeadFor(Duration time, Duration silence, Duration awake) {
+    Duration beat = ofMillis(20);
+    for (long end = nanos + time.toNanos(); nanos < end; nanos += silence.plus(awake).toNanos()) {
+      if (!voter.bars(0, silence)) {
+        return false;
+      }
+      voter.heardAfter(silence);
+      for (int beats = 0; beats < awake.dividedBy(beat); beats++) {
+        voter.heardAfter(beat);
+      }
+    }
+    return true;
+  }
+
+  @Test
   void neitherHandOversNorDeathsDelayTheNextElection() {
     for (int round = 0; round < 10; round++) {
       oldLeadersAnswer = round % 2 == 0;
