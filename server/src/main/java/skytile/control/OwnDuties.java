@@ -14,6 +14,7 @@ import skytile.save.ledger.LedgerStateMachine;
 
 /** The duties that a leader can judge at a glance. The control thread owns this. */
 final class OwnDuties {
+  private static final String STAY_IN_TOUCH = "stay in touch with a majority";
   private static final String DECIDE = "decide";
   private static final String KEEP_UP = "keep up";
   private static final String SEND = "send fast enough";
@@ -35,13 +36,18 @@ final class OwnDuties {
       Supplier<Optional<String>> tooDense) {
     this.tooDense = tooDense;
     this.stateMachine = stateMachine;
-    inTouch = duties.add(Duty.Kind.LEAD, "stay in touch with a majority", reachesMajority);
+    inTouch = duties.add(Duty.Kind.LEAD, STAY_IN_TOUCH, reachesMajority);
     fits = duties.add(Duty.Kind.LEAD, DECIDE, () -> completedFuture(lackOfMemory().isEmpty()));
     // It has no trial, since a voter that is behind is a better heir than none.
     keepsUp = duties.add(Duty.Kind.LEAD, KEEP_UP);
     sends = duties.add(Duty.Kind.LEAD, SEND);
     // It comes last, since any other that fails says more of the cause.
     publishes = duties.add(Duty.Kind.LEAD, PUBLISH);
+  }
+
+  /** Whether it may be unable to learn which node could do better. */
+  static boolean isForTouch(Duty.Failure failure) {
+    return failure.job().equals(STAY_IN_TOUCH);
   }
 
   /** Whether only a node that has caught up could do better. */

@@ -25,7 +25,7 @@ import skytile.world.Scheduler;
 /**
  * When a leader gives way, and to whom. It hands over only to a voter that has or can do what it
  * cannot, or that is in the {@link LeadZone} and can do everything, so the lead does not go round
- * in a circle. The control thread owns it.
+ * in a circle. Only one that can ask nobody hands over unasked. The control thread owns it.
  */
 final class Succession {
   private static final Logger LOG = LoggerFactory.getLogger(Succession.class);
@@ -37,6 +37,7 @@ final class Succession {
   private final NodeReports reports;
   private final Due longDue;
   private final LeadZone leadZone;
+  private int blindOffers;
 
   Succession(
       Scheduler loop,
@@ -92,6 +93,7 @@ final class Succession {
         .findFirst()
         .map(failure -> giveWay(map, failure))
         .orElse(completedFuture(false))
+        .thenComposeAsync(done -> done ? completedFuture(true) : giveWayBlindly(map), loop)
         .thenComposeAsync(
             done -> done || lacks.isEmpty() ? completedFuture(done) : offer(map, lacks.get()), loop)
         .thenComposeAsync(done -> done ? completedFuture(null) : returnToLeadZone(map), loop);
@@ -141,6 +143,28 @@ final class Succession {
               return log.handOver(heir.get()).thenApply(_ -> true);
             },
             loop);
+  }
+
+  /**
+   * A leader that only the log connects learns of no heir, so it tries the voters in turn. It does
+   * not begin during a rest, so the lead settles where all nodes are cut off alike.
+   */
+  private CompletableFuture<Boolean> giveWayBlindly(ClusterMap map) {
+    List<Integer> unheard = others(map).filter(it -> reports.silentFor(it, Timeouts.LOST)).toList();
+    if (unheard.isEmpty()
+        || peers.duties().failing().stream()
+            .noneMatch(it -> OwnDuties.isForTouch(it) && it.millis() >= Timeouts.LOST.toMillis())) {
+      blindOffers = 0;
+      return completedFuture(false);
+    }
+    if (blindOffers == 0 && peers.duties().leftToPeers().stream().anyMatch(OwnDuties::isForTouch)) {
+      return completedFuture(false);
+    }
+    int heir = unheard.get(blindOffers++ % unheard.size());
+    LOG.warn(
+        "handing over to node {}, since only the log connects this one with most voters", heir);
+    peers.duties().giveUp();
+    return log.handOver(heir).thenApply(_ -> true);
   }
 
   private CompletableFuture<Optional<Integer>> heirFor(

@@ -40,6 +40,33 @@ class GivingWayTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void aLeaderThatOnlyItsLogConnectsHandsOver(int nodes) {
+    try (Drill drill = new Drill(nodes)) {
+      int cutOff = drill.leader.member.id();
+      drill.site.links.dropsCalls = (from, to) -> from == cutOff || to == cutOff;
+      drill.rest(25);
+      assertGoesOnWithoutTheLeader(drill);
+    }
+  }
+
+  @Test
+  void theLeadSettlesIfOnlyTheLogConnectsAnyNode() {
+    try (Drill drill = new Drill(3)) {
+      drill.site.links.dropsCalls = (_, _) -> true;
+      drill.rest(600);
+      long terms = drill.site.log.terms();
+      drill.rest(300);
+      assertThat(drill.site.log.terms()).isLessThanOrEqualTo(terms + 3);
+
+      drill.site.links.dropsCalls = (_, _) -> false;
+      drill.rest(5);
+      drill.save(1);
+      assertThat(drill.publishesWithin(1, 10)).isTrue();
+    }
+  }
+
   @Test
   void aLeaderWhoseDecisionsDoNotGetOutHandsOver() {
     try (Drill drill = new Drill(3)) {
