@@ -120,6 +120,29 @@ def test_metadata_that_bears_on_the_cones_is_still_heeded(matches, meta):
     assert (table["fit"].info.description, len(table.meta)) == ("kept", 2)
 
 
+@pytest.mark.parametrize(
+    "remark",
+    [
+        "R.A. in hours",
+        "RAJ2000 in hours",
+        "Units: hours, degrees, arcsec",
+        "alpha in hours",
+        "Rektaszension in Stunden",
+        "search cones in arcmin",
+    ],
+)
+@pytest.mark.parametrize("place", ["comments", "a long history", "description", "keywords"])
+def test_a_remark_in_any_words_reaches_the_cluster(matches, remark, place):
+    meta = {
+        "comments": {"comments": [remark]},
+        "a long history": {"comments": [*(f"line {n}" for n in range(5000)), remark]},
+        "description": {"description": remark},
+        "keywords": {"keywords": {"note": {"value": remark}}},
+    }[place]
+    with pytest.raises(skytile.Refused, match="the remark"):
+        matches(Table({"RAJ2000": [10.0], "DEJ2000": [2.0], "radius": [5.0]}, meta=meta))
+
+
 def test_rows_that_disagree_in_kind_or_unit_are_refused(matches):
     with pytest.raises(TypeError, match="rows 0 and 1"):
         matches([namedtuple("Star", "dec ra")(1, 2), (3, 4)])

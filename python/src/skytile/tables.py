@@ -66,8 +66,9 @@ _OF_A_CONE = re.compile(
     r"(?<![a-z])(ra|dec)(?![a-z])|ascens|declin|coord|position|angle|radi|equinox|frame|multipl",
     re.IGNORECASE,
 )
-"""Is in every remark that could put a cone's unit in doubt."""
+"""Is in the remarks whose numbers matter, as an equinox does."""
 
+_MANY_COMMENTS = 100
 _MAX_REMARK = 1024
 """The cluster reads no longer one."""
 
@@ -261,22 +262,29 @@ def _ecsv(table: Any) -> bytes:
 
 def _what_is_read(meta: Mapping[Any, Any]) -> dict[Any, Any]:
     """The metadata that may bear on a cone. A pipeline's history would pass the header's limit."""
-
-    def is_of_a_cone(key: Any, text: Any) -> bool:
-        return len(str(text)) <= _MAX_REMARK and _OF_A_CONE.search(f"{key} {text}") is not None
-
     kept: dict[Any, Any] = {}
     for key, value in meta.items():
         name = re.sub(r"[\W_]", "", str(key).lower())
         if key == "keywords" and isinstance(value, Mapping):
             kept[key] = _what_is_read(value)
         elif name == "comments" and isinstance(value, list | tuple):
-            kept[key] = list(dict.fromkeys(str(it) for it in value if is_of_a_cone(key, it)))
+            kept[key] = _without_repeats([it for it in map(str, value) if len(it) <= _MAX_REMARK])
         elif _FRAME_KEY.fullmatch(name) or (
-            _REMARK_KEY.fullmatch(name) and (name.startswith("ra") or is_of_a_cone(key, value))
+            _REMARK_KEY.fullmatch(name)
+            and (name.startswith("ra") or len(str(value)) <= _MAX_REMARK)
         ):
             kept[key] = value
     return kept
+
+
+def _without_repeats(comments: list[str]) -> list[str]:
+    """A long history repeats its lines with other numbers. The cluster judges every wording."""
+    if len(comments) <= _MANY_COMMENTS:
+        return comments
+    by_wording: dict[str, str] = {}
+    for line in comments:
+        by_wording.setdefault(line if _OF_A_CONE.search(line) else re.sub(r"\d+", "0", line), line)
+    return list(by_wording.values())
 
 
 def _parquet(table: Any) -> bytes:
