@@ -115,6 +115,7 @@ Each file says why no fix can go further.
 - [python-batch-recipe-skips-alerts-when-read-again](python-batch-recipe-skips-alerts-when-read-again.md)
 - [python-batches-abort-at-exit](python-batches-abort-at-exit.md)
 - [python-cone-takes-its-own-pages-for-stale](python-cone-takes-its-own-pages-for-stale.md)
+- [python-drops-a-remark-on-units](python-drops-a-remark-on-units.md)
 - [python-local-trusts-the-old-folder](python-local-trusts-the-old-folder.md)
 - [python-look-ups-after-fork-swap-answers](python-look-ups-after-fork-swap-answers.md)
 - [python-look-ups-hide-a-stale-mirror](python-look-ups-hide-a-stale-mirror.md)
@@ -418,9 +419,12 @@ Each file says why no fix can go further.
 - [cone-list-and-count-differ-at-the-rim](cone-list-and-count-differ-at-the-rim.md)
 - [constant-number-stands-in-for-a-counter](constant-number-stands-in-for-a-counter.md)
 - [content-range-saves-a-fragment](content-range-saves-a-fragment.md)
+- [counter-gap-still-hidden](counter-gap-still-hidden.md)
+- [counter-per-band-stops-after-upgrade](counter-per-band-stops-after-upgrade.md)
 - [csv-cut-hidden-by-a-proxy](csv-cut-hidden-by-a-proxy.md)
 - [emptied-node-refuses-all-streams](emptied-node-refuses-all-streams.md)
 - [exposure-time-or-field-taken-for-a-gap](exposure-time-or-field-taken-for-a-gap.md)
+- [field-number-first-waits](field-number-first-waits.md)
 - [filter-waits-for-a-strangers-whole-stream](filter-waits-for-a-strangers-whole-stream.md)
 - [first-process-deletes-the-builds-snappy](first-process-deletes-the-builds-snappy.md)
 - [get-body-filter-ignored](get-body-filter-ignored.md)

@@ -9,12 +9,14 @@ import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
+import java.util.function.Predicate;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.commons.lang3.StringUtils;
 
 /** The numbers in names that count exposures, as times, dates and chips do not. */
 final class Counters {
@@ -68,12 +70,28 @@ final class Counters {
       }
       return earlierName.stream()
           .filter(earlier -> FileNames.isBefore(earlier, skip) && FileNames.isBefore(skip, prefix))
-          .flatMap(
-              _ ->
-                  runsOn
-                      ? lastPadded(skip).stream()
-                      : in(skip).stream().skip(in(prefix).size()).limit(1))
+          .flatMap(_ -> counterIn(skip).stream())
           .map(Counters::valueOf);
+    }
+
+    private Optional<MatchResult> counterIn(String name) {
+      return runsOn
+          ? CounterPlaces.byItsLooks(name)
+          : in(name).stream().skip(in(prefix).size()).findFirst();
+    }
+
+    /** A name that only takes up its own series shows no gap, nor that it is next among all. */
+    private Optional<Rise> withinItsSeries(List<String> sent, String name) {
+      if (earlierName.isEmpty() || to - from == 1) {
+        return Optional.of(this);
+      }
+      boolean looksIt =
+          CounterPlaces.byItsLooks(name).filter(it -> it.start() == prefix.length()).isPresent();
+      long end =
+          Series.endBetween(
+                  from, to, sent, name, looksIt ? CounterPlaces::byItsLooks : this::counterIn)
+              .orElse(from);
+      return Optional.of(new Rise(prefix, end, to, earlierName, runsOn)).filter(_ -> to - end > 1);
     }
   }
 
@@ -100,18 +118,32 @@ final class Counters {
     boolean isTimed = differInTime(before, name);
     boolean isAlike =
         earlier.size() == later.size() && (isTimed || later.isEmpty() || isFirstToDiffer.test(0));
-    List<Integer> changed =
+    List<Integer> moved =
         IntStream.range(0, Math.min(earlier.size(), later.size()))
             .filter(at -> step.applyAsLong(at) != 0)
-            .filter(
-                at -> isFirstToDiffer.test(at) || (isAlike && (isTimed || places.hasCounted(at))))
             .boxed()
+            .toList();
+    boolean hasNoRival = !isAlike || moved.stream().limit(1).allMatch(places::isMarkedAsAnother);
+    Optional<Rise> running = runningOn(CounterPlaces.recent(sent), name, hasNoRival);
+    IntPredicate counts =
+        at ->
+            places.hasCounted(at)
+                || running.filter(rise -> rise.prefix.equals(prefix.apply(at))).isPresent();
+    List<Integer> changed =
+        moved.stream()
+            .filter(at -> isFirstToDiffer.test(at) || (isAlike && (isTimed || counts.test(at))))
             .toList();
     List<Integer> likeliest = places.likeliest(changed);
     boolean oneFollows = likeliest.stream().anyMatch(at -> step.applyAsLong(at) == 1);
     IntPredicate leaps = at -> oneFollows && !places.hasCounted(at) && step.applyAsLong(at) > LEAP;
+    IntPredicate yields =
+        at ->
+            !likeliest.contains(at)
+                && likeliest.stream()
+                    .anyMatch(it -> step.applyAsLong(it) > 0 && places.yieldsTo(at, it));
+    IntPredicate leads = isFirstToDiffer.and(yields.negate());
     return changed.stream()
-        .filter(at -> isFirstToDiffer.test(at) || (likeliest.contains(at) && !leaps.test(at)))
+        .filter(at -> leads.test(at) || (likeliest.contains(at) && !leaps.test(at)))
         .filter(at -> step.applyAsLong(at) > 0)
         .max(Comparator.comparingLong(step::applyAsLong))
         .map(
@@ -121,17 +153,35 @@ final class Counters {
                     valueOf(earlier.get(at)),
                     valueOf(later.get(at)),
                     Optional.of(before).filter(_ -> !isFirstToDiffer.test(at))))
-        .or(() -> isAlike ? Optional.empty() : runningOn(sent, name));
+        .or(() -> isAlike ? Optional.empty() : running)
+        .flatMap(rise -> isAlike && isTimed ? Optional.of(rise) : rise.withinItsSeries(sent, name));
   }
 
-  /** Through a change of band or target, as from g_0007 to r_0009, a counter keeps its width. */
-  private static Optional<Rise> runningOn(List<String> sent, String name) {
+  /**
+   * The counter through a change of band or target, as from g_0007 to r_0009.
+   *
+   * @param trustsPadding whether a number that keeps its padded width need not have counted yet
+   */
+  private static Optional<Rise> runningOn(List<String> sent, String name, boolean trustsPadding) {
     List<String> earlier =
-        sent.stream().map(it -> lastPadded(it).map(MatchResult::group).orElse("")).toList();
+        sent.stream()
+            .map(it -> CounterPlaces.byItsLooks(it).map(MatchResult::group).orElse(""))
+            .toList();
     String from = earlier.getLast();
-    return lastPadded(name)
-        .filter(to -> to.group().length() == from.length() && to.group().compareTo(from) > 0)
-        .filter(to -> new CounterPlaces(earlier, to.group()).mayCount(0))
+    CounterPlaces past = new CounterPlaces(earlier, from);
+    Predicate<MatchResult> isPaddedAlike =
+        to -> CounterPlaces.isPadded(to) && to.group().length() == from.length();
+    return CounterPlaces.byItsLooks(name)
+        .filter(to -> !from.isEmpty() && valueOf(to) > Long.parseLong(from))
+        .filter(
+            to ->
+                to.group()
+                    .equals(StringUtils.leftPad(Long.toString(valueOf(to)), from.length(), '0')))
+        .filter(
+            to ->
+                to.group().length() == from.length() || valueOf(to) - Long.parseLong(from) <= LEAP)
+        .filter(
+            to -> trustsPadding && isPaddedAlike.test(to) ? past.mayCount(0) : past.hasCounted(0))
         .map(
             to ->
                 new Rise(
@@ -140,10 +190,6 @@ final class Counters {
                     valueOf(to),
                     Optional.of(sent.getLast()),
                     /* runsOn= */ true));
-  }
-
-  private static Optional<MatchResult> lastPadded(String name) {
-    return in(name).reversed().stream().filter(CounterPlaces::isPadded).findFirst();
   }
 
   /**
@@ -217,7 +263,7 @@ final class Counters {
             .anyMatch(each -> each.group(1) == null && !DATE.matcher(each.group()).matches());
   }
 
-  private static long valueOf(MatchResult counter) {
+  static long valueOf(MatchResult counter) {
     return Long.parseLong(counter.group());
   }
 

@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import skytile.world.BadInput;
 
 /**
@@ -55,6 +56,9 @@ final class EntryQueue {
   /** Retired arrivals that may have subfolders. The one longest without a look is first. */
   private final SequencedMap<String, Arrival> nested = new LinkedHashMap<>();
 
+  /** They are next by their counters, though others' names sort before theirs. */
+  private final Set<String> first = new HashSet<>();
+
   private long lastSaved;
 
   EntryQueue(
@@ -81,6 +85,7 @@ final class EntryQueue {
     thinned.clear();
     unconfirmed.clear();
     remnants.clear();
+    first.clear();
     nested.clear();
     index.reopenAll();
     return Arrival.among(index.listing().named());
@@ -124,6 +129,7 @@ final class EntryQueue {
     List<Arrival> unsent = all.stream().filter(each -> !sent.has(each)).toList();
     Set<String> names = unsent.stream().map(Arrival::name).collect(Collectors.toSet());
     remnants.retainAll(names);
+    first.retainAll(names);
     thinned.keySet().retainAll(names);
     return new Inbox(
         unsent,
@@ -234,9 +240,18 @@ final class EntryQueue {
             inbox.unsent().stream().map(Arrival::name).collect(Collectors.toSet()));
     return inbox.unsent().stream()
         .filter(arrival -> !unconfirmed.contains(arrival.name()))
+        .sorted(Comparator.comparing(each -> !first.contains(each.name())))
         .sorted(Comparator.comparingLong(each -> lostIds.getOrDefault(each.name(), Long.MAX_VALUE)))
         .limit(LOOK_AHEAD + remnants.size())
         .toList();
+  }
+
+  boolean mayBePutFirst(Arrival arrival) {
+    return Stream.of(first, remnants, unconfirmed).noneMatch(it -> it.contains(arrival.name()));
+  }
+
+  void putFirst(Arrival arrival) {
+    first.add(arrival.name());
   }
 
   boolean isNext(Arrival arrival, Numbering plan, Inbox inbox) throws Hold, IOException {

@@ -71,12 +71,31 @@ record Inbox(
       return Optional.of(Numbering.overtaking(first, missing))
           .filter(_ -> missing < first.group().stamp.id());
     }
-    return Counters.rise(lastNames, arrival.name())
-        .filter(rise -> rise.expected(skips) < rise.to())
+    return leapTo(arrival)
         .map(
             rise ->
                 "it would overtake %s%s, which has not come since %s. If that never will, create %1$s%2$s.skip in the folder, or allow all gaps with --gaps"
                     .formatted(rise.prefix(), rise.expected(skips), lastSent()));
+  }
+
+  /** Those that are next by their names, and have the number that is missing before this one. */
+  List<Arrival> awaitedBy(Arrival arrival) {
+    return leapTo(arrival)
+        .map(rise -> rise.expected(skips))
+        .map(missing -> unsent.stream().filter(it -> isNextWith(missing, it.name())).toList())
+        .orElse(List.of());
+  }
+
+  private Optional<Counters.Rise> leapTo(Arrival arrival) {
+    return Counters.rise(lastNames, arrival.name())
+        .filter(rise -> rise.expected(skips) < rise.to());
+  }
+
+  private boolean isNextWith(long number, String name) {
+    return Counters.valuesIn(name).contains(number)
+        && Counters.rise(lastNames, name)
+            .filter(rise -> rise.to() == number && rise.expected(skips) == number)
+            .isPresent();
   }
 
   /** Whether a gap before it would show. None does before a survey's first id, unless that is 1. */

@@ -9,11 +9,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import skytile.table.ExposureStamp;
 import skytile.table.Mapping;
 import skytile.telescope.Deliveries.Delivery;
 import skytile.telescope.Numbering.Step;
 
-/** Looks in a watched folder's other arrivals for more rows of an exposure, new or saved. */
+/**
+ * Looks in a watched folder's other arrivals for more rows of an exposure, new or saved, and for
+ * the exposure before it.
+ */
 record OtherParts(Deliveries deliveries, EntryQueue entries, Mapping mapping, Finisher finisher) {
   interface Finisher {
     Readiness.Finished of(Arrival arrival) throws Hold, IOException;
@@ -58,6 +62,30 @@ record OtherParts(Deliveries deliveries, EntryQueue entries, Mapping mapping, Fi
         try (Delivery delivery = read.get()) {
           if (!delivery.isNew()) {
             delivery.send(Optional.empty());
+            return true;
+          }
+        }
+      }
+    }
+    return false;
+  }
+
+  /**
+   * The r_0008 for which g_0009 waits sorts behind it, and would never have its turn. Its time must
+   * agree, since each band may have a counter of its own.
+   */
+  boolean putAnEarlierOneFirst(Arrival head, Numbering plan, Inbox inbox) throws IOException {
+    ExposureStamp own = plan.fresh().getFirst().group().stamp;
+    if (own.id() != ExposureStamp.NO_ID) {
+      return false;
+    }
+    for (Arrival other : inbox.awaitedBy(head)) {
+      Optional<Staged> read =
+          entries.mayBePutFirst(other) ? deliveries.glimpse(other) : Optional.empty();
+      if (read.isPresent()) {
+        try (Staged staged = read.get()) {
+          if (staged.groups().stream().anyMatch(it -> it.stamp.mjd() <= own.mjd())) {
+            entries.putFirst(other);
             return true;
           }
         }

@@ -71,7 +71,7 @@ final class SentLog {
   }
 
   /** Enough to show which of their numbers counts. */
-  private static final int EARLIER_NAMES = 8;
+  private static final int EARLIER_NAMES = 5000;
 
   final Receipts receipts;
   final WidestTables precedents = new WidestTables();
@@ -190,7 +190,7 @@ final class SentLog {
     return Optional.ofNullable(namesByLastId.ceilingEntry(id)).map(Map.Entry::getValue);
   }
 
-  /** Of a few arrivals, in the order in which they were saved. They end with the {@link #last}. */
+  /** Of the latest arrivals, in the order of their saving. They end with the {@link #last}. */
   List<String> lastNames() {
     Stream<String> earlier = namesByLastId.headMap(last().id, false).reversed().values().stream();
     return Stream.concat(Stream.of(last().name), earlier.limit(EARLIER_NAMES)).toList().reversed();

@@ -365,7 +365,8 @@ public final class Watcher {
       if (lost.isPresent()) {
         throw Hold.forAPerson(arrival, sent.receipts.describe(lost.get()));
       } else if (delivery.isNew() && !delivery.wasLost()) {
-        if (otherParts.loggedALateCopy(arrival, attempt.inbox)) {
+        if (otherParts.loggedALateCopy(arrival, attempt.inbox)
+            || otherParts.putAnEarlierOneFirst(arrival, delivery.plan, attempt.inbox)) {
           return false;
         }
         try {

@@ -6,12 +6,16 @@ import static skytile.telescope.TestFiles.writeSealed;
 import static skytile.telescope.WatchRig.table;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Entries with no ids, whose names have other numbers beside their counter. */
 class CountersTest extends WatchedInbox {
@@ -26,7 +30,10 @@ class CountersTest extends WatchedInbox {
     "20270105_%s, g_0006 g_0007 g_0008 r_0009",
     "20270105_%s, M31_0006 M31_0007 NGC253_0008 NGC253_0009",
     "20270105T03%s, 1400_M31_0006 1500_M31_0007 1600_M31_0008 1700_COSMOS_0009",
-    "f%s, 0123_0006 0123_0007 0123_0008 0124_0009"
+    "f%s, 0123_0006 0123_0007 0123_0008 0124_0009",
+    "%s, g_106 g_107 g_108 r_109",
+    "%s, g_e8 g_e9 g_e10 r_e11",
+    "%s_v01, g_0006 g_0007 g_0008 r_0009"
   })
   void theFourthWaitsUntilTheThirdIsGivenUp(String form, String parts) throws Exception {
     String[] names = parts.split(" ", -1);
@@ -43,6 +50,9 @@ class CountersTest extends WatchedInbox {
   @CsvSource({
     "20270105T%s, 055000_0299 055100_0300 195000_0012 195100_0013, 4",
     "%s, a1 a2 e8 e9, 4",
+    "%s, g_0001 g_0002 g_0003 r_0001 g_0004, 5",
+    "%s, g_020 r_001 r_002 r_003 r_004 r_005 r_006 r_007 r_008 r_009 g_021, 11",
+    "f%s, 0123_0006 0123_0007 0130_0008, 3",
     "20270105_%s, g_0006 g_0007 r_0008 z_0001, 4",
     "20270105T03%s, 1000_0678_0006 1100_0678_0007 1200_0679_0008 1300_0682_0009, 4",
     "cam1_%s, 12345678 12345680, 1",
@@ -58,6 +68,29 @@ class CountersTest extends WatchedInbox {
       rig.settle();
     }
     assertThat(rig.numbers()).as(rig.output()).hasSize(saved);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"%2$s_%1$04d", "%3$s_%1$04d", "f%4$d_%1$04d"})
+  void aBacklogGoesInTheOrderOfItsCounterHoweverItsNamesSort(String form) throws Exception {
+    SplittableRandom random = new SplittableRandom(5);
+    for (int counter = 1; counter <= 9; counter++) {
+      writeSealed(
+          inbox, Pointing.any(random).name(form, counter, 0) + ".csv", table(0, counter, 0));
+      if (counter <= 2) {
+        rig.settle();
+      }
+    }
+    assertThat(rig.settle()).as(rig.output()).containsExactly(1, 2, 3, 4, 5, 6, 7, 8, 9);
+  }
+
+  @Test
+  void aLaterExposureOfAnotherSeriesDoesNotFillAGap() throws Exception {
+    writeSealed(inbox, "r_0003.csv", table(0, 1, 0));
+    rig.settle();
+    writeSealed(inbox, "g_0005.csv", table(0, 2, 0));
+    writeSealed(inbox, "r_0004.csv", table(0, 3, 0));
+    assertThat(rig.settle()).as(rig.output()).containsExactly(1);
   }
 
   @Test
@@ -105,6 +138,122 @@ class CountersTest extends WatchedInbox {
         }
         sent.add(name);
       }
+    }
+  }
+
+  /** The arguments of each form are the counter, the band, the target, the field and the date. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "e%d",
+        "%d_%s_%s",
+        "%04d_f%4$04d",
+        "%2$s_%1$03d",
+        "%2$s_%1$03d_%3$s",
+        "%2$s%1$05d",
+        "%2$s_e%1$d",
+        "%2$s_%1$04d_v01",
+        "%2$s_%1$04d_300s",
+        "%2$s_%1$04d_f%4$04d",
+        "%3$s_%2$s_%1$04d",
+        "cam1_%2$s_%1$04d",
+        "f%4$04d_%1$04d",
+        "%2$s_f%4$d_%1$03d",
+        "%5$d_%3$s_%1$03d",
+        "%5$d_field%4$d_exp%1$04d"
+      })
+  void oneCounterWaitsAtEachGapAndNowhereElse(String form) {
+    SplittableRandom random = new SplittableRandom(3);
+    for (int run = 0; run < 20; run++) {
+      List<String> sent = new ArrayList<>();
+      int counter = List.of(0, 90, 500).get(run % 3);
+      for (int at = 0; at < 45; at++) {
+        int date = 20270105 + at / 30;
+        boolean startsAgain = at == 30 && run % 2 == 0 && form.startsWith("%5");
+        counter = startsAgain ? 1 : counter + 1;
+        Pointing pointing = Pointing.any(random);
+        if (at > 1 && !startsAgain) {
+          assertAwaits(sent, pointing.name(form, counter + random.nextInt(1, 9), date), counter);
+        }
+        assertGoes(sent, pointing.name(form, counter, date));
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "%2$s_%1$04d, %2$s",
+    "%2$s%1$03d, %2$s",
+    "%2$s_e%1$d, %2$s",
+    "%2$s_%1$d, %2$s",
+    "%2$s_%1$04d_v01, %2$s",
+    "%2$s_%1$04d_%3$s, %2$s",
+    "cam1_%2$s_%1$04d, %2$s",
+    "%5$d_%3$s_%1$03d, %3$s",
+    "%3$s_%2$s_%1$04d, %2$s",
+    "%3$s_%2$s_%1$04d, %3$s",
+    "%3$s_%2$s_%1$04d, %2$s%3$s"
+  })
+  void aCounterForEachSeriesNeverWaits(String form, String series) {
+    SplittableRandom random = new SplittableRandom(4);
+    for (int run = 0; run < 20; run++) {
+      List<String> sent = new ArrayList<>();
+      Map<String, Integer> counters = new HashMap<>();
+      while (sent.size() < 100) {
+        Pointing pointing = Pointing.any(random);
+        for (int left = random.nextInt(1 + run); left >= 0; left--) {
+          int counter = counters.merge(pointing.name(series, 0, 0), 1, Integer::sum);
+          assertGoes(sent, pointing.name(form, counter, 20270105));
+        }
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "g_0001 g_0002 g_0003 r_0001, g_0005, 4",
+    "g_0002 g_0003 r_0004 r_0005 r_0001 r_0002, g_0004, 3",
+    "g_0001 g_0002 g_0003 g_0001 r_0002, g_0004, 3",
+    "COSMOS_0005 COSMOS_0006 M33_0007, M31_0009, 8",
+    "f123_0007, f124_0009, 8",
+    "f6 f7, f9, 8",
+    "v0006_0123 v0007_0123, v0009_0124, 8",
+    "0006_1 0006_2 0007_1, 0009_2, 8"
+  })
+  void theMissingNumberIsNamed(String sent, String name, long missing) {
+    assertAwaits(List.of(sent.split(" ", -1)), name, missing);
+  }
+
+  private static void assertAwaits(List<String> sent, String name, long missing) {
+    assertThat(awaited(sent, name)).as("%s after %s", name, sent).contains(missing);
+  }
+
+  private static void assertGoes(List<String> sent, String name) {
+    if (!sent.isEmpty()) {
+      assertThat(awaited(sent, name)).as("%s after %s", name, sent).isEmpty();
+      assertThat(Counters.rise(sent, name).isPresent() || Counters.mayCount(sent, name))
+          .as("%s has a counter after %s", name, sent)
+          .isTrue();
+    }
+    sent.add(name);
+  }
+
+  private static Optional<Long> awaited(List<String> sent, String name) {
+    return Counters.rise(sent, name)
+        .filter(rise -> rise.expected(List.of()) < rise.to())
+        .map(rise -> rise.expected(List.of()));
+  }
+
+  private record Pointing(char band, String target, int field) {
+    static Pointing any(SplittableRandom random) {
+      return new Pointing(
+          "gri".charAt(random.nextInt(3)),
+          List.of("COSMOS", "ELAIS", "M31", "3C273", "NGC1300").get(random.nextInt(5)),
+          random.nextInt(120, 130));
+    }
+
+    String name(String form, int counter, int date) {
+      return String.format(Locale.ROOT, form, counter, band, target, field, date);
     }
   }
 }
