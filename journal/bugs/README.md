@@ -183,6 +183,7 @@ Each file says why no fix can go further.
 - [leader-that-is-behind-stops-kafka](leader-that-is-behind-stops-kafka.md)
 - [mirror-planned-stop-repeats-kafka-alerts](mirror-planned-stop-repeats-kafka-alerts.md)
 - [old-cluster-takes-its-topics-back](old-cluster-takes-its-topics-back.md)
+- [old-leader-halts-kafka-in-upgrade](old-leader-halts-kafka-in-upgrade.md)
 - [one-large-alert-halts-all-topics](one-large-alert-halts-all-topics.md)
 - [release-1-topic-refused-after-restore](release-1-topic-refused-after-restore.md)
 - [remove-node-of-the-leader-repeats-kafka-alerts](remove-node-of-the-leader-repeats-kafka-alerts.md)

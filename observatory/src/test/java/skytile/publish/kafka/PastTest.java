@@ -260,6 +260,52 @@ class PastTest extends FourAlertSurvey {
     assertHolds("either", 12L, 13L, 22L, 23L, 33L);
   }
 
+  /** A leader of release 4.0 takes any alert that it selects, and does not find, for a gap. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aWriterThatBeganInAnUpgradeLeavesOutNothingThatRelease4Selects(boolean isLost)
+      throws Exception {
+    String topic = "rolling-" + isLost;
+    String setting = topic + ": snr >= 2";
+    try (TestWriter first = beginInUpgrade(setting)) {
+      first.selectedEarlier = without(13);
+      first.selectedToday = without(12).and(without(22));
+      first.streamThrough(1);
+      assertHolds(topic, 12L, 13L);
+      assertThat(first.writer.isOutdated()).isFalse();
+      first.hasEarlierNodes = false;
+      first.streamThrough(2);
+      assertThat(first.writer.isOutdated()).isTrue();
+    }
+    if (isLost) {
+      broker.restartWith(topic, 0);
+    }
+
+    try (TestWriter next = beginBelieving(setting)) {
+      next.selectedToday = without(12).and(without(22)).and(without(32));
+      next.streamThrough(3);
+      assertThat(next.writer.isOutdated()).isFalse();
+    }
+    assertHolds(topic, 12L, 13L, 22L, 23L, 33L);
+  }
+
+  @Test
+  void aLeaderThatHasNotHeardOfTheUpgradesEndFindsNoGapInWhatWasSentSince() throws Exception {
+    String setting = "unheard: snr >= 2";
+    try (TestWriter killed = begin(setting)) {
+      killed.lastDecided = 2;
+      killed.streamThrough(1);
+    }
+    append("unheard", 23);
+
+    try (TestWriter next = beginInUpgrade(setting)) {
+      next.selectedToday = without(22);
+      next.selectedEarlier = without(22); // a replay has only what both readings select
+      next.streamThrough(3);
+    }
+    assertHolds("unheard", 12L, 13L, 23L, 32L, 33L);
+  }
+
   @Test
   void aGapInTheExposureInWhichTheFilterChangesIsSeen() throws Exception {
     try (TestWriter writer = begin("within: snr >= 1")) {
@@ -564,6 +610,12 @@ class PastTest extends FourAlertSurvey {
 
   private static TestWriter beginFrom(String setting, long kafkaFrom) throws Exception {
     return ofSurvey(new TestWriter(settings(setting, kafkaFrom))).begin();
+  }
+
+  private static TestWriter beginInUpgrade(String setting) throws Exception {
+    TestWriter writer = ofSurvey(new TestWriter(settings(setting)));
+    writer.hasEarlierNodes = true;
+    return writer.begin();
   }
 
   private static void assertFindsGap(TestWriter writer, boolean isExpected) throws Exception {

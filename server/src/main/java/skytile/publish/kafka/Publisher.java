@@ -188,7 +188,7 @@ public final class Publisher {
     }
   }
 
-  /** Ends with a checkpoint: at a stop, with the lead, or to take a silent publisher's topic. */
+  /** Ends with a checkpoint: at a stop, with the lead, or to make way for the next writer. */
   private void publish(TopicWriter writer, TopicStreams open)
       throws ExecutionException, InterruptedException {
     open.subscribe();
@@ -203,7 +203,7 @@ public final class Publisher {
       view.requireLead();
       open.deliver();
       writer.checkpointIfDue(!steps.isEmpty() || writer.isOnItsWayTo(view.lastDecided()));
-      if (writer.findsAnotherSilent()) {
+      if (writer.findsAnotherSilent() || writer.isOutdated()) {
         break;
       }
       if (System.nanoTime() - triedNanos > RETRY_WHEN_HALTED.toNanos()) {
