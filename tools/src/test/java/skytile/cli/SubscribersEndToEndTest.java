@@ -186,6 +186,25 @@ class SubscribersEndToEndTest {
   }
 
   @Test
+  void aSlowReaderEitherLagsOrIsStalled() throws Exception {
+    openMany(1, GOOD, "");
+    for (int exposure = 0; exposure < 3; exposure++) {
+      save("90,10,300,40\n".repeat(600));
+    }
+    until(() -> metric("skytile_stream_lag_seconds") > 0);
+    int unseen = 0;
+    for (int read = 0; read < 80; read++) {
+      open.getFirst().socket.getInputStream().skipNBytes(10_000);
+      Thread.sleep(100);
+      boolean isSeen =
+          metric("skytile_stream_lag_seconds") > 0 || metric("skytile_streams_stalled") > 0;
+      unseen = isSeen ? 0 : unseen + 1;
+      // Its state may change between the two scrapes of one look.
+      assertThat(unseen).as("looks in a row that found it in no metric").isLessThan(2);
+    }
+  }
+
+  @Test
   void subscribersLeaveDescriptorsForStorage() throws Exception {
     assertThat(openMany(600, CARELESS, "")).containsOnly(200);
     double before = metric("process_files_max_files");

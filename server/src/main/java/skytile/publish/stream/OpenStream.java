@@ -199,10 +199,6 @@ public final class OpenStream {
     return slot.isReplay();
   }
 
-  public boolean isStalled() {
-    return slot.isHeldUp();
-  }
-
   /** Unlike one that only reads slowly, it is then the first to be evicted. */
   public boolean hasStoppedReading() {
     return slot.state() == Holder.State.STALLED;

@@ -1,6 +1,5 @@
 package skytile.publish.stream;
 
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -14,7 +13,6 @@ import skytile.world.Unavailable;
 
 /** Counts a node's open streams against its limits. Any thread may use it. */
 final class StreamSlots {
-  private static final long HELD_UP_NANOS = Duration.ofSeconds(3).toNanos();
 
   private final StreamLimits limits;
   private final Limiter streams;
@@ -83,12 +81,6 @@ final class StreamSlots {
     public void evict() {
       leave();
       client.evict();
-    }
-
-    /** Whether it has stalled, or reads so slowly that one write takes as long. */
-    boolean isHeldUp() {
-      State state = state();
-      return state == State.STALLED || (state == State.ACTIVE && waitedNanos() >= HELD_UP_NANOS);
     }
 
     boolean isReplay() {

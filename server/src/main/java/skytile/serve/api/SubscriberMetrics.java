@@ -40,6 +40,6 @@ final class SubscriberMetrics implements MeterBinder {
   }
 
   private Stream<Duration> lags() {
-    return streams.get().filter(s -> !s.isReplay() && !s.isStalled()).map(OpenStream::lag);
+    return streams.get().filter(s -> !s.isReplay() && !s.hasStoppedReading()).map(OpenStream::lag);
   }
 }

@@ -43,7 +43,7 @@ public final class Subscribers {
   private record Alerts(OpenStream stream) implements Reading {
     @Override
     public String state() {
-      return stream.isStalled()
+      return stream.hasStoppedReading()
           ? "stalled"
           : stream.isReplay() ? "replay" : stream.isLive() ? "live" : "behind";
     }
