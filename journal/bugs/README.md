@@ -484,6 +484,7 @@ Each file says why no fix can go further.
 - [slow-inward-link-starves-plain-readers](slow-inward-link-starves-plain-readers.md)
 - [slow-reader-at-a-far-site-shuts-out-subscribers](slow-reader-at-a-far-site-shuts-out-subscribers.md)
 - [slow-reader-evicted-as-stalled](slow-reader-evicted-as-stalled.md)
+- [slow-readers-in-no-metric](slow-readers-in-no-metric.md)
 - [slow-reading-disk-delays-streams-on-sound-nodes](slow-reading-disk-delays-streams-on-sound-nodes.md)
 - [small-queries-evict-a-large-one](small-queries-evict-a-large-one.md)
 - [snappy-watchlist-with-noexec-tmp](snappy-watchlist-with-noexec-tmp.md)
@@ -618,6 +619,7 @@ Each file says why no fix can go further.
 - [raft-with-a-numbered-file-passes-as-whole](raft-with-a-numbered-file-passes-as-whole.md)
 - [rafts-folders-of-sealed-chips-wait-for-ever](rafts-folders-of-sealed-chips-wait-for-ever.md)
 - [release-2-file-saved-twice](release-2-file-saved-twice.md)
+- [resend-meets-a-twin-without-columns](resend-meets-a-twin-without-columns.md)
 - [resend-refuses-an-unsure-marker](resend-refuses-an-unsure-marker.md)
 - [resend-says-200-and-writes-nothing](resend-says-200-and-writes-nothing.md)
 - [rsync-doubted-e9-waits-for-e90](rsync-doubted-e9-waits-for-e90.md)

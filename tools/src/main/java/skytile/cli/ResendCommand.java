@@ -22,6 +22,7 @@ import skytile.exposure.Column;
 import skytile.exposure.ContentHash;
 import skytile.exposure.Exposure;
 import skytile.exposure.ExposureFile;
+import skytile.exposure.Extras;
 import skytile.save.files.UnsureNames;
 import skytile.save.ledger.EarlierRelease;
 import skytile.telescope.Receipts;
@@ -78,10 +79,9 @@ final class ResendCommand extends Subcommand implements Callable<Integer> {
       Exposure rows = read(file);
       Checked next = new Checked(file, ContentHash.of(rows));
       Checked first = byId.computeIfAbsent(rows.id(), _ -> next);
-      BadInput.require(
-          first.hash().equals(next.hash()),
-          "%s and %s are different uploads of exposure %s; give only the right one"
-              .formatted(first.file(), file, rows.id()));
+      if (!first.hash().equals(next.hash())) {
+        throw rivalry(first.file(), file, rows);
+      }
     }
     Receipts receipts = Receipts.in(Optional.ofNullable(sentLog));
     try (Client client = cluster.client()) {
@@ -96,6 +96,24 @@ final class ResendCommand extends Subcommand implements Callable<Integer> {
       }
     }
     return 0;
+  }
+
+  /** The files do not say which was saved, so the choice stays the operator's. */
+  private static BadInput rivalry(Path first, Path second, Exposure ofSecond) throws IOException {
+    Exposure ofFirst = read(first);
+    String refusal =
+        "%s and %s are different uploads of exposure %s; give only the right one"
+            .formatted(first, second, ofFirst.id());
+    int surplus = ofFirst.extras().size() - ofSecond.extras().size();
+    if (surplus != 0
+        && ContentHash.of(ofFirst.with(Extras.NONE))
+            .equals(ContentHash.of(ofSecond.with(Extras.NONE)))) {
+      refusal +=
+          (". They differ only in declared columns, where %s has more values. If the exposure was"
+                  + " sent once, soon after a declaration, give that one")
+              .formatted(surplus > 0 ? first : second);
+    }
+    return new BadInput(refusal);
   }
 
   private Outcome.Saved send(Client client, Exposure rows, Receipts receipts)

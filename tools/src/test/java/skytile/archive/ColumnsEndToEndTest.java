@@ -31,6 +31,7 @@ import skytile.exposure.Band;
 import skytile.exposure.Column;
 import skytile.exposure.Exposure;
 import skytile.exposure.ExposureFile;
+import skytile.exposure.Extras;
 import skytile.exposure.ExtrasBuffer;
 import skytile.exposure.Ids;
 import skytile.node.TestCluster;
@@ -159,8 +160,31 @@ class ColumnsEndToEndTest {
       assertThat(fails("resend", folder, "--dir", dir)).contains("is a folder");
       assertThat(fails("resend", file, "--dir", dir)).contains("declare the lost columns again");
       succeeds("columns", "add", "late:int", "--dir", dir);
+      Path twin =
+          Files.write(folder.resolve("twin-4"), ExposureFile.encode(rows.with(Extras.NONE)));
+      assertThat(fails("resend", file, twin, "--dir", dir)).contains(file + " has more");
+      assertThat(fails("resend", twin, file, "--dir", dir)).contains(file + " has more");
+      Files.write(twin, ExposureFile.encode(Exposure.blank(4, 61_004, Band.G, 1)));
+      assertThat(fails("resend", twin, file, "--dir", dir))
+          .contains("different uploads")
+          .doesNotContain("has more");
       succeeds("resend", file, "--dir", dir);
       assertThat(detection(client, 4).get("late").intValue()).isEqualTo(7);
+    }
+  }
+
+  @Test
+  void aBurstAfterADeclarationLeavesOneFileOfEachExposure() throws Exception {
+    Path dir = folder.resolve("cluster");
+    try (TestCluster _ = TestCluster.start(dir, 1, SMALL)) {
+      succeeds("columns", "add", "reliability:float", "--dir", dir);
+      succeeds("simulate", "--exposures=6", "--detections=300", "--crowded-fields=0", "--dir", dir);
+      try (Stream<Path> files = Files.list(dir.resolve("node-0/data/exposures"))) {
+        Object[] rows =
+            files.filter(it -> it.getFileName().toString().matches("rows-.*\\d")).toArray();
+        assertThat(rows).hasSize(6);
+        assertThat(succeeds("resend", rows, "--dir", dir)).contains("6 was saved already");
+      }
     }
   }
 

@@ -80,6 +80,17 @@ final class Editions {
                     .map(Admission.Conflict::new));
   }
 
+  /**
+   * Whether an upload that is not yet next was read as it will have to be. A receipt does not name
+   * the columns that unsaved predecessors bring, but it names the content.
+   */
+  boolean isReadAsForeseen(Command.Save save, int recipe) {
+    Terms terms = save.given();
+    return terms.receipt().isPresent()
+        ? terms.otherContent(save.exposure()).isEmpty()
+        : terms.columns().equals(riders.edition(recipe, ridersOf(save)).columns());
+  }
+
   /** No history has a recipe that falls, and nothing in a receipt of 4.0 covers its recipe. */
   private Optional<String> fallingRecipe(UploadReceipt receipt) {
     return register

@@ -324,6 +324,10 @@ public final class Ledger {
                                 .or(() -> editions.otherBytes(save, past, recipe()))));
   }
 
+  boolean isReadAsForeseen(Command.Save save) {
+    return !has(FeatureLevel.EDITIONS) || editions.isReadAsForeseen(save, recipe());
+  }
+
   private Admission repeat(ExposureRecord sent, ExposureRecord saved) {
     return saved.hash().equals(sent.hash())
         ? new Admission.AlreadySaved(UploadReceipt.of(saved), requests.of(saved.id()))

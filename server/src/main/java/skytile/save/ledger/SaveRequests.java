@@ -128,7 +128,7 @@ public final class SaveRequests {
     }
     return stateMachine
         .watch()
-        .until(() -> !isTooEarly(save) || isOnItsWay(save.previous()), WAIT_FOR_PREVIOUS)
+        .until(() -> !isTooEarly(save) || mayGoAhead(save), WAIT_FOR_PREVIOUS)
         .thenCompose(
             _ ->
                 refusalOfFile(save).isEmpty()
@@ -141,8 +141,7 @@ public final class SaveRequests {
     return stateMachine
         .watch()
         .until(
-            () -> !stateMachine.leads() || !isTooEarly(save) || isOnItsWay(save.previous()),
-            WAIT_FOR_PREVIOUS)
+            () -> !stateMachine.leads() || !isTooEarly(save) || mayGoAhead(save), WAIT_FOR_PREVIOUS)
         .thenCompose(
             _ ->
                 stateMachine.leads() && refusalOfFile(save).isEmpty()
@@ -215,8 +214,7 @@ public final class SaveRequests {
   }
 
   private Optional<Admission> refusalOfFile(Command.Save save) {
-    return refusalNow(save)
-        .filter(why -> !(why instanceof Admission.TooEarly && isOnItsWay(save.previous())));
+    return refusalNow(save).filter(why -> !(why instanceof Admission.TooEarly && mayGoAhead(save)));
   }
 
   private boolean isTooEarly(Command.Save save) {
@@ -227,8 +225,14 @@ public final class SaveRequests {
         .isPresent();
   }
 
-  private boolean isOnItsWay(long id) {
-    return cleared.contains(id) || inFlight.containsKey(id);
+  /**
+   * Whether its file may be written before its predecessor is saved. One that must be read again
+   * waits, or it would leave a second file, which nobody could tell from the saved one after a
+   * loss.
+   */
+  private boolean mayGoAhead(Command.Save save) {
+    return (cleared.contains(save.previous()) || inFlight.containsKey(save.previous()))
+        && stateMachine.ledger().isReadAsForeseen(save);
   }
 
   private boolean isResendOfFile(Command.Save save) {

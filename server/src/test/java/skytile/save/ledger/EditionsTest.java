@@ -20,6 +20,7 @@ import skytile.exposure.Band;
 import skytile.exposure.Column;
 import skytile.exposure.ContentHash;
 import skytile.exposure.DecisionHash;
+import skytile.exposure.Exposure;
 import skytile.exposure.ExposureRecord;
 import skytile.exposure.Footprint;
 import skytile.exposure.Rider;
@@ -121,6 +122,26 @@ class EditionsTest {
     Column changed = new Column(columns.getFirst().name(), Column.Type.INT, true);
     assertThat(ledger.riders().objection(List.of(new Rider.NewColumn(changed))).orElseThrow())
         .contains("cannot be changed");
+  }
+
+  @Test
+  void anEarlyUploadIsForeseenByItsReceiptOrByTheWaitingColumns() {
+    Terms wide = new Terms(List.of(WIDTH), Optional.empty(), Optional.empty());
+    ledger.riders().add(List.of(new Rider.NewColumn(WIDTH)));
+    save(1, wide);
+    save(2, wide);
+    Terms again = new Terms(List.of(WIDTH), UploadReceipt.of(row(2)), Optional.empty());
+
+    ledger = founded(FeatureLevel.EDITIONS);
+    assertThat(ledger.isReadAsForeseen(command(sent(2), Terms.NONE))).isTrue();
+    assertThat(ledger.isReadAsForeseen(command(sent(2), wide))).isFalse();
+    ledger.riders().add(List.of(new Rider.NewColumn(WIDTH)));
+    assertThat(ledger.isReadAsForeseen(command(sent(2), Terms.NONE))).isFalse();
+    assertThat(ledger.isReadAsForeseen(command(sent(2), wide))).isTrue();
+    assertThat(ledger.isReadAsForeseen(command(sent(2), again))).isTrue();
+    ExposureRecord misread =
+        ExposureRecord.of(Exposure.blank(2, 61_000, Band.R, 9), EarlierRelease.LAST_RECIPE);
+    assertThat(ledger.isReadAsForeseen(command(misread, again))).isFalse();
   }
 
   @Test
