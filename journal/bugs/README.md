@@ -41,6 +41,8 @@ Each file says why no fix can go further.
 - [chain-outlives-the-overlay](chain-outlives-the-overlay.md)
 - [cut-at-a-new-recipe-drops-the-last-block](cut-at-a-new-recipe-drops-the-last-block.md)
 - [dense-field-kills-every-leader](dense-field-kills-every-leader.md)
+- [forbearance-keeps-a-stuttering-leader](forbearance-keeps-a-stuttering-leader.md)
+- [leader-cut-on-one-port-keeps-the-lead](leader-cut-on-one-port-keeps-the-lead.md)
 - [lone-owner-is-never-blamed](lone-owner-is-never-blamed.md)
 - [matching-memory-wait](matching-memory-wait.md)
 - [old-recipe-resent-with-other-bytes](old-recipe-resent-with-other-bytes.md)

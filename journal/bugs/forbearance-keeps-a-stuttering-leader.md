@@ -8,6 +8,8 @@
 
 **Fix.** A voter adds up the leader's pauses, and takes off the time in which it was heard. Once the pauses are 10 s ahead, it bears with that leader no more. One that works for half of the time still keeps the lead.
 
+**The first fix did nothing on real nodes,** as the rerun of the script showed. It cleared the sum whenever Ratis named a leader, and Ratis names the same one again after each pause. Our test had not done so. Only a new term clears it now.
+
 | option | why not |
 | --- | --- |
 | Forbear only if the voter has been held up itself | A follower does little, and may run on time on cores that starve a leader. Not tried |

@@ -6,7 +6,10 @@
 
 **Cause.** Raft saw a majority. The leader knew that it failed at staying in touch, but it finds an heir by a call or by a heartbeat, and both use the closed port. [The earlier fix](leader-nobody-can-call-stops-cluster.md) covered each direction alone.
 
-**Fix.** After 15 s of that, it hands over to the unheard voters in turn, unasked (`Succession.giveWayBlindly`). Raft gives the lead only to one that holds every entry. The leader then rests as after any hand-over, so the lead settles if all nodes are cut off alike.
+**Fix.** After 15 s of that, it hands over to the unheard voters after itself in turn, unasked (`Succession.giveWayBlindly`). Raft gives the lead only to one that holds every entry.
+
+**The first fix had two faults,** which another independent test found. Each leader began with the lowest id, so the lead went to and fro between two nodes that were cut off.
+And it rested after such a hand-over, so that the lead would settle if all were cut off alike. That left the lead on a cut-off node for 91 s after the others had mended, and the rests double.
 
 | option | why not |
 | --- | --- |
@@ -14,6 +17,6 @@
 | Hand over as soon as the duty fails, at 4 s | On starved processors heartbeats are that late, and [elections went round](starved-elections-go-round.md) before |
 | Ask over the log's connections | A new message needs a feature level, and would not help in a mixed cluster |
 
-**Cost.** About 20 s without uploads, once.
+**Cost.** About 20 s without uploads for each cut-off node that gets the lead. While no majority is connected, the lead moves on that often.
 
-**Tests.** `GivingWayTest.aLeaderThatOnlyItsLogConnectsHandsOver` fails without the fix. `theLeadSettlesIfOnlyTheLogConnectsAnyNode` guards the rest.
+**Tests.** `GivingWayTest.aLeaderThatOnlyItsLogConnectsHandsOver` fails without the fix. `theLeadFindsAnyMajorityThatMendsAfterOnlyTheLogConnectedAll` is for the first fix's faults.

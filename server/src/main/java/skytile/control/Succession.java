@@ -1,5 +1,6 @@
 package skytile.control;
 
+import static java.util.Comparator.comparing;
 import static java.util.Comparator.naturalOrder;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -146,24 +147,23 @@ final class Succession {
   }
 
   /**
-   * A leader that only the log connects learns of no heir, so it tries the voters in turn. It does
-   * not begin during a rest, so the lead settles where all nodes are cut off alike.
+   * A leader that only the log connects learns of no heir, so it tries the voters after itself in
+   * turn. It takes no rest for that, since nothing would tell it that the others have mended.
    */
   private CompletableFuture<Boolean> giveWayBlindly(ClusterMap map) {
-    List<Integer> unheard = others(map).filter(it -> reports.silentFor(it, Timeouts.LOST)).toList();
+    List<Integer> unheard =
+        others(map)
+            .filter(it -> reports.silentFor(it, Timeouts.LOST))
+            .sorted(comparing((Integer it) -> it < peers.self()).thenComparing(naturalOrder()))
+            .toList();
     if (unheard.isEmpty()
         || peers.duties().failing().stream()
             .noneMatch(it -> OwnDuties.isForTouch(it) && it.millis() >= Timeouts.LOST.toMillis())) {
-      blindOffers = 0;
-      return completedFuture(false);
-    }
-    if (blindOffers == 0 && peers.duties().leftToPeers().stream().anyMatch(OwnDuties::isForTouch)) {
       return completedFuture(false);
     }
     int heir = unheard.get(blindOffers++ % unheard.size());
     LOG.warn(
         "handing over to node {}, since only the log connects this one with most voters", heir);
-    peers.duties().giveUp();
     return log.handOver(heir).thenApply(_ -> true);
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
@@ -51,19 +52,22 @@ class GivingWayTest {
     }
   }
 
-  @Test
-  void theLeadSettlesIfOnlyTheLogConnectsAnyNode() {
-    try (Drill drill = new Drill(3)) {
-      drill.site.links.dropsCalls = (_, _) -> true;
-      drill.rest(600);
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4})
+  void theLeadFindsAnyMajorityThatMendsAfterOnlyTheLogConnectedAll(int first) {
+    try (Drill drill = new Drill(5)) {
       long terms = drill.site.log.terms();
+      drill.site.links.dropsCalls = (_, _) -> true;
       drill.rest(300);
-      assertThat(drill.site.log.terms()).isLessThanOrEqualTo(terms + 3);
+      assertThat(drill.site.log.terms()).isLessThanOrEqualTo(terms + 300 / 15);
 
-      drill.site.links.dropsCalls = (_, _) -> false;
-      drill.rest(5);
-      drill.save(1);
-      assertThat(drill.publishesWithin(1, 10)).isTrue();
+      List<Integer> cutOff = List.of(first, (first + 1) % 5);
+      drill.site.links.dropsCalls = (from, to) -> cutOff.contains(from) || cutOff.contains(to);
+      drill.rest(45);
+      assertThat(drill.site.log.leader().orElseThrow()).isNotIn(cutOff);
+      terms = drill.site.log.terms();
+      drill.rest(120);
+      assertThat(drill.site.log.terms()).isEqualTo(terms);
     }
   }
 

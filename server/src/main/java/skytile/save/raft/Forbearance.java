@@ -55,8 +55,8 @@ final class Forbearance {
   private synchronized int follow(int next, long nextTerm) {
     int deposed = nextTerm > term && leader != self ? leader : NOBODY;
     leader = next;
+    excessNanos = nextTerm > term ? 0 : excessNanos; // Ratis names a leader anew after each pause
     term = nextTerm;
-    excessNanos = 0;
     return deposed;
   }
 

@@ -49,7 +49,7 @@ class ForbearanceTest {
     }
     for (int round = 0; round < 100; round++) {
       Duration silence = ofMillis(random.nextInt(900, 3500));
-      assertThat(keepsTheLeadFor(ofSeconds(300), silence, silence.multipliedBy(2))).isTrue();
+      assertThat(keepsTheLeadFor(Duration.ofMinutes(5), silence, silence.multipliedBy(2))).isTrue();
       assertThat(keepsTheLeadFor(ofSeconds(20), silence, ofMillis(random.nextInt(200)))).isFalse();
       elect(silence);
     }
@@ -61,6 +61,7 @@ class ForbearanceTest {
       if (!voter.bars(0, silence)) {
         return false;
       }
+      voter.elected(leader(), term, silence);
       voter.heardAfter(silence);
       for (int beats = 0; beats < awake.dividedBy(beat); beats++) {
         voter.heardAfter(beat);
