@@ -562,6 +562,7 @@ Each file says why no fix can go further.
 - [founding-of-release-1-unreadable](founding-of-release-1-unreadable.md)
 - [migration-lists-all-pairs](migration-lists-all-pairs.md)
 - [mixed-cluster-saves-but-503](mixed-cluster-saves-but-503.md)
+- [mixed-screening-outlasts-the-upgrade](mixed-screening-outlasts-the-upgrade.md)
 - [old-clients-stop](old-clients-stop.md)
 - [one-wrong-folder-of-release-1-stops-five-nodes](one-wrong-folder-of-release-1-stops-five-nodes.md)
 - [other-tile-order-passes](other-tile-order-passes.md)

@@ -108,9 +108,9 @@ public final class TileOwners {
                     .toList());
   }
 
-  /** Whether every replica can {@link #screen}. */
+  /** Whether every replica can {@link #screen}, and reads a filter as this node does. */
   public boolean canScreen() {
-    return replicas.allHave(FeatureLevel.EDITIONS);
+    return replicas.allHave(FeatureLevel.RECOVERY);
   }
 
   /**

@@ -79,9 +79,13 @@ final class EditionSimulation {
   }
 
   static ClusterMap withOldNode(ClusterMap map) {
+    return withOldNode(map, 1);
+  }
+
+  static ClusterMap withOldNode(ClusterMap map, int level) {
     List<Member> members = Stream.concat(map.members().stream(), Stream.of(OLD_NODE)).toList();
     return new ClusterMap(
-        1, map.charter(), members, map.voters(), map.replicas(), 1, map.leastMemoryMib());
+        1, map.charter(), members, map.voters(), map.replicas(), level, map.leastMemoryMib());
   }
 
   static Outcome run(long seed, boolean readsAlerts) {

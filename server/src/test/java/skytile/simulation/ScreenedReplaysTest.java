@@ -14,11 +14,12 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import skytile.alert.AlertColumns;
 import skytile.alert.AlertField;
+import skytile.cluster.FeatureLevel;
 import skytile.cluster.Peers;
 import skytile.exposure.Exposure;
 import skytile.exposure.ExposureRecord;
@@ -63,10 +64,13 @@ class ScreenedReplaysTest {
     survey.site.close();
   }
 
-  @Test
-  void nothingIsScreenedUntilTheLastNodeOfRelease3HasGone() {
-    Survey survey = new Survey(new Site(new Timeline(1), EditionSimulation::withOldNode), 40);
-    survey.takesRiders = false;
+  /** Release 3 cannot screen, and 4.0 reads some filters in another way. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, FeatureLevel.EDITIONS})
+  void nothingIsScreenedUntilTheLastNodeOfAnEarlierReleaseHasGone(int level) {
+    Site site = new Site(new Timeline(1), map -> EditionSimulation.withOldNode(map, level));
+    Survey survey = new Survey(site, 40);
+    survey.takesRiders = level >= FeatureLevel.EDITIONS;
     survey.observe(30);
     survey.replay(2);
     assertThat(survey.screened).isZero();
