@@ -11,4 +11,4 @@
 **Beyond this fix.** A node of 4.0.0 still asks, and upgraded replicas leave out what only its reading selects: it gave 1,019 of 1,645 for `log10(flux) < 0`. That ends with its upgrade, and the manual says to read from an upgraded node.
 Upgraded replicas could screen by the earlier reading for it. That has not been tried.
 
-**Test.** `ScreenedReplaysTest.nothingIsScreenedUntilTheLastNodeOfAnEarlierReleaseHasGone`, which saw 110 requests to screen at the level of 4.0 before the fix.
+**Test.** `ScreenedReplaysTest.nothingIsScreenedUntilTheLastNodeOfAnEarlierReleaseHasGone`, which saw 110 requests to screen at the level of 4.0 before the fix. In a rerun of the finder's script, upgraded nodes gave 1,645 at every step.

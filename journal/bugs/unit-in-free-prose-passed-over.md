@@ -24,6 +24,9 @@ The fixer wrote sets of remarks, and tried each before tuning the words to it. T
 
 Four of those five were then mended. **A wrong guess** was that any word may pass if English follows it. That let 11 of 24 through, such as `flux is really a magnitude`.
 
+**Fourth fix.** A review before the release found two short forms that still passed. A watchlist under `# Units: rad` or `# all values in rad` was read as degrees, since `UnnamedUnits` knew only the whole word. It now knows `rad`, unless that begins another unit, such as `rad/m2`.
+A table under `# flux calibrated e-/s` was read as nJy, since `Mentions` split the unit into letters. It now takes `e-` and `e/s` for electrons, unless they follow a number or come before "to nJy".
+
 **Cost.** A harmless word in a unit's place, as in `# RA drifts`, is still refused, with the word and the remedy.
 
 **What has no fix.** Prose can redefine a column in words that no list holds, as `# dec measured from the pole` does, or in an unknown language. The only refusal that catches all of it is of every comment above a bare column, which most catalogues have. The manual says to declare such units.

@@ -127,6 +127,13 @@ class RemarksTest {
       RA and Dec offsets from Gaia are below 0.1 arcsec
       HA in hours
       theta in radians
+      position angle in rad
+      RM in rad/m2
+      RM in rad m-2
+      detected in radio
+      flux converted from e-/s to nJy
+      flux from images with a dark current of 0.02 e-/s
+      fluxes from Anna's e-mail
       RON in electrons
       fullwell in electrons
       Increase in counts due to satellite trail
@@ -140,6 +147,14 @@ class RemarksTest {
       \u0443\u0433\u043b\u044b \u0432 \u0447\u0430\u0441\u0430\u0445
       \u89d2\u5ea6\u5355\u4f4d\u4e3a\u5f27\u5ea6
       everything is in radians
+      Units: rad
+      all values in rad
+      flux integrated e-/s
+      flux calibrated e-/s
+      flux: background-subtracted e-/s
+      flux calibrated e/s
+      flux integrated e- / sec
+      flux integrated e-
       all values in ADU
       Einheit: ADU
       Zeiten in UTC
@@ -256,6 +271,18 @@ class RemarksTest {
             .as(remark)
             .containsExactly(3.0);
       }
+    }
+  }
+
+  @Test
+  void aWatchlistIsRefusedUnderARemarkThatGivesRadiansToNoColumn() {
+    for (String remark : List.of("Units: rad", "all values in rad", "unit = RAD", "in rads.")) {
+      byte[] list = ("# " + remark + "\nname,ra,dec\na,1,0.5\n").getBytes(UTF_8);
+      assertThatThrownBy(
+              () -> WatchlistReader.read(list, OptionalDouble.of(1), true, 9, (_, _, _, _) -> {}),
+              "%s",
+              remark)
+          .hasMessageContaining("state the true unit");
     }
   }
 
