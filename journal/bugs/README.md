@@ -7,6 +7,7 @@ Each file says how a bug was found, its cause, its fix and its test. [Some cause
 These are [the known issues](../../README.md#known-issues).
 
 - [second-restore-forgets-the-first](second-restore-forgets-the-first.md)
+- [seal-above-misses-an-absent-half](seal-above-misses-an-absent-half.md)
 - [unacknowledged-upload-counted-as-late](unacknowledged-upload-counted-as-late.md)
 - [overload-lowers-the-rate](overload-lowers-the-rate.md)
 - [slow-outward-link-starves-stock-readers](slow-outward-link-starves-stock-readers.md)

@@ -32,6 +32,7 @@ record Inputs(
     List<Path> missingChips,
     Map<Path, String> hashes,
     Map<Path, Seal> seals,
+    List<SealAbove> above,
     Map<String, Path> sealedCoverage,
     long fingerprint) {
   /** Time for a writer to show that it goes on. */
@@ -72,6 +73,7 @@ record Inputs(
             missingChips,
             new HashMap<>(),
             new HashMap<>(),
+            new ArrayList<>(),
             sealedCoverageBeside(paths),
             Arrival.fingerprint(all));
     Set<Path> given = all.stream().map(FileNames::absolute).collect(Collectors.toSet());
@@ -145,51 +147,58 @@ record Inputs(
         .distinct()
         .sorted(Comparator.comparingInt(Path::getNameCount).reversed())
         .map(FileNames::sealOf)
+        .filter(Files::isRegularFile)
         .toList();
   }
 
-  /**
-   * A seal further up may be a whole night's, whose other exposures need not be given, or kept. So
-   * it speaks only for the given files that no nearer seal lists, and the folder that those share.
-   */
+  /** A seal further up speaks only for the given files that no nearer seal lists. */
   private void takeFromAbove(Path file, Set<Path> given) throws IOException {
-    Map<Path, String> listed = readUncut(file).map(Seal::hashes).orElse(Map.of());
-    Map<Path, String> own = new HashMap<>(listed);
-    own.keySet().removeIf(each -> !given.contains(each) || hashes.containsKey(each));
-    hashes.putAll(own);
-    Optional<Path> shared = own.keySet().stream().reduce(Inputs::sharedPath);
-    for (Path each : listed.keySet()) {
-      if (FileNames.isTable(each) && shared.filter(each::startsWith).isPresent()) {
-        checkIsThere(each, file);
-      }
+    Path sealed = FileNames.sealed(file);
+    if (given.stream().allMatch(it -> hashes.containsKey(it) || !it.startsWith(sealed))) {
+      return;
+    }
+    Optional<Seal> seal = uncut(Seal.parse(file), file);
+    if (seal.isPresent()) {
+      Map<Path, String> own = new HashMap<>(seal.get().hashes());
+      own.keySet().removeIf(each -> !given.contains(each) || hashes.containsKey(each));
+      hashes.putAll(own);
+      above.add(SealAbove.of(seal.get(), own.keySet()));
     }
   }
 
-  private static Path sharedPath(Path one, Path other) {
-    return other.startsWith(one) ? one : sharedPath(FileNames.folderOf(one), other);
+  void checkNoSealedPartIsAbsent(List<Path> filesOfAnExposure) {
+    for (SealAbove seal : above) {
+      seal.absentPartOf(filesOfAnExposure)
+          .ifPresent(
+              part -> {
+                throw notThere(part, seal.file());
+              });
+    }
   }
 
-  private static Optional<Seal> readUncut(Path file) throws IOException {
-    Optional<Seal> seal = Seal.read(file);
+  private static Optional<Seal> uncut(Optional<Seal> seal, Path file) throws IOException {
     BadInput.require(
         seal.isPresent() || !Seal.isCut(file),
         file + " is a seal that lacks its last line, 'end'; copy it again, or delete it");
     return seal;
   }
 
-  private static void checkIsThere(Path listed, Path seal) {
-    BadInput.require(
-        Files.isRegularFile(listed), "%s, which is in %s, is not there".formatted(listed, seal));
+  private static BadInput notThere(Path listed, Path seal) {
+    return new BadInput("%s, which is in %s, is not there".formatted(listed, seal));
   }
 
   private void take(Path file, Set<Path> given) throws IOException {
-    Optional<Seal> seal = readUncut(file);
+    Optional<Seal> seal = uncut(Seal.read(file), file);
     if (seal.isEmpty()) {
       return;
     }
     Map<Path, String> listed = seal.get().hashes();
     Path sealed = FileNames.sealed(file);
-    listed.keySet().forEach(each -> checkIsThere(each, file));
+    for (Path each : listed.keySet()) {
+      if (!Files.isRegularFile(each)) {
+        throw notThere(each, file);
+      }
+    }
     List<Path> inside = Files.exists(sealed) ? Listing.below(sealed).named() : List.of();
     for (Path each : inside) {
       BadInput.require(

@@ -56,6 +56,13 @@ record Seal(Path file, Map<Path, String> hashes) {
    * @throws BadInput if it has its end, and is still no seal
    */
   static Optional<Seal> read(Path file) throws IOException {
+    Optional<Seal> seal = parse(file);
+    seal.ifPresent(it -> checkLists(file, it.hashes.keySet()));
+    return seal;
+  }
+
+  /** As {@link #read}, whatever kinds of file it lists. */
+  static Optional<Seal> parse(Path file) throws IOException {
     List<String> lines = linesOf(file).orElse(List.of());
     if (lines.isEmpty() || !lines.getLast().strip().equals(END)) {
       return Optional.empty();
@@ -77,7 +84,6 @@ record Seal(Path file, Map<Path, String> hashes) {
     // The shell has made the seal's own file by the time that it expands e7*.
     hashes.remove(own);
     BadInput.require(!hashes.isEmpty(), file + " lists no file");
-    checkLists(file, hashes.keySet());
     return Optional.of(new Seal(file, hashes));
   }
 

@@ -11,7 +11,9 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import skytile.world.KnownBug;
 
 /** Ingest of files that lie deep in a sealed folder, under {@code --chips any}. */
 class SealsAboveTest extends WatchedCamera {
@@ -60,6 +62,73 @@ class SealsAboveTest extends WatchedCamera {
     Sealer.seal(inbox.resolve("night/e1"));
     rig.ingest(files.subList(0, 2));
     assertThat(rig.saved.get(1L).size()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 250_000})
+  void aNightsManifestIsNotReadForFilesWithANearerSeal(int lines) throws Exception {
+    List<Path> files = writeChips("night/e%s/chip%s", 1);
+    Sealer.seal(inbox.resolve("night/e1"));
+    write(inbox, "night.done", Seal.lineFor(inbox, files.getFirst()).repeat(lines));
+    rig.ingest(files);
+    assertThat(rig.numbers()).containsExactly(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"e%s/chip%s", "obs%s/%s/sources", "cat/e%s_%s", "chip%2$s/dia_%1$s"})
+  void theRestOfATidiedNightMayBeSentAtOnce(String name) throws Exception {
+    List<Path> files = new ArrayList<>();
+    for (int id = 1; id <= 3; id++) {
+      files.addAll(writeChips("night/" + name, id));
+    }
+    Sealer.seal(inbox.resolve("night"));
+    rig.ingest(files.subList(0, 3));
+    for (Path file : files.subList(0, 3)) {
+      Files.delete(file);
+    }
+    rig.ingest(files.subList(3, 9));
+    assertThat(rig.numbers()).containsExactly(1, 2, 3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"raw/e1.fits.fz", "e1/img/diff.fits", "e1/chip0.fits", "e1/stars.csv"})
+  void aNightsOtherProductsNeedNotBeKept(String other) throws Exception {
+    List<Path> files = writeChips("night/e%s/chip%s", 1);
+    sealNightWithAnAbsentFile(files, other);
+    rig.ingest(files);
+    assertThat(rig.numbers()).containsExactly(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "e1/north/sources.csv, e1/south/sources.csv",
+    "e1/chip0.csv, e1/chip1.csv",
+    "e1/R0_S0.csv e1/R0_S1.csv, e1/R1_S0.csv",
+    "obs1/north.csv obs1/south.csv, obs1/west.csv"
+  })
+  void anAbsentPartRefusesTheOthers(String there, String absent) throws Exception {
+    List<Path> files = new ArrayList<>();
+    for (String name : there.split(" ", -1)) {
+      files.add(write(inbox, "night/" + name, table(1, files.size())));
+    }
+    sealNightWithAnAbsentFile(files, absent);
+    assertThatThrownBy(() -> rig.ingest(files)).hasMessageContaining("is not there");
+  }
+
+  @Test
+  @KnownBug(value = "seal-above-misses-an-absent-half", fails = "to raise a throwable")
+  void soDoesAHalfWhoseNameIsUnlikeTheOthers() throws Exception {
+    anAbsentPartRefusesTheOthers("e1/north.csv", "e1/south.csv");
+  }
+
+  private void sealNightWithAnAbsentFile(List<Path> files, String name) throws IOException {
+    Path absent = write(inbox, "night/" + name, table(1, 9));
+    StringBuilder lines = new StringBuilder(Seal.lineFor(inbox, absent));
+    for (Path file : files) {
+      lines.append(Seal.lineFor(inbox, file));
+    }
+    write(inbox, "night.done", lines + Seal.END);
+    Files.delete(absent);
   }
 
   private List<Path> writeChips(String name, int id) throws IOException {
