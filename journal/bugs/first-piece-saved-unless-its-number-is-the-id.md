@@ -11,3 +11,16 @@ Dropping the id for every ending lost: `obs5_0000.csv` is a night's first frame,
 **Cost.** Whole exposures with such names, as dithers `obj12_a.csv` and `obj12_b.csv`, need `--chips any`. A piece with one of the other endings is still saved if its number is not its id, as in 4.0.0.
 
 **Tests.** `CutFilesTest.aFirstPieceWaitsWhateverItsIdAndChips` and `ingestReadsAPiecesFolderAboveTheFilesThatItIsGiven`. `aTimeAVersionOrAFirstFrameIsNoPiece` guards the other side.
+
+## The fix took whole exposures for pieces
+
+**Found by** an independent test of the fix (`whole-exposure-taken-for-a-piece`). The watcher held `dia_2027010500001_v1.00.csv` and `dia_20270105T031501_r_30.00.csv`, and `ingest` refused `20270105_221500/part1/dia_1.csv`.
+
+**Cause.** After a time or a long number, a version or the seconds exposed were the name's only counter. And a date with a time looks like a date with a counter.
+
+**Fix.** The new rule leaves out a version after another number, and an unpadded number with `.00` after a time. A folder whose six last digits are a time from 01:00 on is no exposure's.
+Excusing every `v` lost, since `v7.000` may be a visit's first piece.
+
+**Cost.** Real pieces with those very names are saved, as in 4.0.0. Seconds with three decimals, and a `part1` in the folder of a run that began in the hour after midnight, still need `--chips any`.
+
+**Tests.** `CutFilesTest.aTimeAVersionOrAFirstFrameIsNoPiece` and `aRunsFolderThatIsNamedByItsStartIsNoExposures`.

@@ -7,6 +7,6 @@
 **Fix.** Files that lie straight in a watched entry, are finished one by one and have only a number for a name keep that number.
 Ignoring any raft's name that all files share lost, since `e7/R1/0.csv` to `2.csv` would go as the whole exposure.
 
-**Cost.** Other names in such an entry, as `cat_2.csv`, [still waited](r1-entry-with-named-rafts-stops.md).
+**Cost.** Other names in such an entry, as `cat_2.csv`, [still wait](r1-entry-with-named-rafts-stops.md).
 
 **Test.** `CutFilesTest.aRaftsNameOnTheEntryItselfLeavesItsFilesTheirNumbers`.

@@ -256,11 +256,15 @@ final class Counters {
 
   /** Whether a new time of day comes before the number, so that no other name begins alike. */
   private static boolean hasItsOwnTime(String before, String name, int numberAt) {
-    return differInTime(before, name)
-        && TIME_OR_COUNTER
-            .matcher(name.substring(0, numberAt))
-            .results()
-            .anyMatch(each -> each.group(1) == null && !DATE.matcher(each.group()).matches());
+    return differInTime(before, name) && hasATime(name.substring(0, numberAt));
+  }
+
+  /** A date alone is none. */
+  static boolean hasATime(String name) {
+    return TIME_OR_COUNTER
+        .matcher(name)
+        .results()
+        .anyMatch(each -> each.group(1) == null && !DATE.matcher(each.group()).matches());
   }
 
   static long valueOf(MatchResult counter) {

@@ -35,6 +35,17 @@ final class CutFiles {
   private static final Pattern PLAINLY_FIRST =
       Pattern.compile("(?<stem>.*[0-9])([-_.]aa?|(?<![0-9]{5})\\.00+)");
 
+  /** With no number before it, {@code v7} may be a visit. */
+  private static final Pattern VERSION =
+      Pattern.compile("(?i).*[0-9].*(?<![a-z])(v|ver|version)[-_]?[0-9]{1,2}\\.0+");
+
+  /** After a time, which names the exposure, this is how long it took. */
+  private static final Pattern SECONDS = Pattern.compile("(?<before>.*[^0-9])[1-9][0-9]*\\.00");
+
+  /** As a run's folder is named. With 00 for the hour, it is more likely a padded counter. */
+  private static final Pattern DATE_AND_TIME =
+      Pattern.compile("[0-9]{8}[-_.](0[1-9]|1[0-9]|2[0-3])([0-5][0-9]){2}");
+
   private static final Pattern OF_NO_EXPOSURE =
       Pattern.compile(
           "(?i)(.*[^a-z])?(n|night|f|field|run|tile|cam|camera|tel|m|ngc|ic|target)[-_]?");
@@ -143,7 +154,9 @@ final class CutFiles {
     Path above = path.getParent();
     return above != null
         && (provenance.roots().contains(above)
-            || (!provenance.isWatched() && FileNames.countsExposures(above))
+            || (!provenance.isWatched()
+                && FileNames.countsExposures(above)
+                && !DATE_AND_TIME.matcher(FileNames.nameOf(above)).matches())
             || isTheWriters(above));
   }
 
@@ -181,7 +194,7 @@ final class CutFiles {
   /** A name's only counter is the exposure's, whatever id that has or gets. */
   private static boolean isFirstAfterItsCounter(Path path, SpooledExposure spooled) {
     Matcher name = PLAINLY_FIRST.matcher(WholeCamera.withoutBand(spooled, FileNames.bare(path)));
-    if (!name.matches()) {
+    if (!name.matches() || endsInADecimal(name.group())) {
       return false;
     }
     String stem = name.group("stem");
@@ -190,6 +203,12 @@ final class CutFiles {
         .findFirst()
         .filter(it -> it.end() == stem.length())
         .isPresent();
+  }
+
+  private static boolean endsInADecimal(String name) {
+    Matcher seconds = SECONDS.matcher(name);
+    return VERSION.matcher(name).matches()
+        || (seconds.matches() && Counters.hasATime(seconds.group("before")));
   }
 
   private static boolean isFirstAfterItsId(Path path, Step step) {

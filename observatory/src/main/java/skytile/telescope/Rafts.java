@@ -40,14 +40,13 @@ record Rafts(Staged staged, ChipTables chipTables, Provenance provenance) {
         && Set.copyOf(rafts).size() == rafts.size();
   }
 
-  /** A watched entry is a whole exposure, so in {@code e7_R1/cat_2.csv} the raft is 2. */
+  /** A watched entry is a whole exposure, so in {@code e7_R1/2.csv} the raft is 2. */
   private boolean areNumberedInTheirEntry(List<Path> files) {
     return provenance.kind() == Provenance.Kind.WATCHED_PARTS
         && files.stream()
             .allMatch(
                 file ->
-                    !FileNames.isRaft(file)
-                        && FileNames.chip(file).isPresent()
+                    FileNames.bare(file).matches("[0-9]+")
                         && provenance.roots().stream()
                             .anyMatch(root -> root.equals(FileNames.folderOf(file).getParent())));
   }

@@ -100,7 +100,12 @@ final class Wholeness {
       if (absentRafts.isEmpty()) {
         return;
       } else if (mustBe) {
-        throw lacking(spooled, describe(absentRafts, "--chips"));
+        String wayOut =
+            spooled.spansFiles && numbers.cardinality() == 1 && rafts.areNamed(spooled)
+                ? ". Its files all count as raft %s, by their path. If they are the whole exposure, run 'skytile seal' on their folder, and list the camera's chips with --chips, not its rafts"
+                    .formatted(numbers.nextSetBit(0))
+                : "";
+        throw lacking(spooled, describe(absentRafts, "--chips") + wayOut);
       }
     }
     if (!absent.isEmpty() && !wholeCamera.isShown(step, listed, count.marked())) {

@@ -71,7 +71,18 @@ class CutFilesTest extends WatchedCamera {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"e7_a", "dia_7.000", "dia_7_r.000", "e7_aa_r", "dia_20270105_7_a", "f12_7.00"})
+      strings = {
+        "e7_a",
+        "dia_7.000",
+        "dia_7_r.000",
+        "e7_aa_r",
+        "dia_20270105_7_a",
+        "f12_7.00",
+        "v7.00",
+        "20270105T031507_7.000",
+        "20270105T031507_007.00",
+        "20270105T031507_7_a"
+      })
   void aFirstPieceWaitsWhateverItsIdAndChips(String name) throws Exception {
     rig.allowsGaps = true;
     for (int id : List.of(0, 7, 1007)) {
@@ -104,6 +115,10 @@ class CutFilesTest extends WatchedCamera {
         "dia_7_exp30.00",
         "dia_60007.000",
         "20270105T031507_v2.0",
+        "dia_2027010500007_v1.00",
+        "dia_20270105_v1.000",
+        "dia_20270105T031507_r_30.00",
+        "2027-01-05T03:15:07_7.00",
         "20270105T031507.000",
         "2027-01-05_031507.000",
         "2027-01-05T03:15:07.000"
@@ -192,7 +207,7 @@ class CutFilesTest extends WatchedCamera {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"%s.csv", "cat_%s.csv", "dia_v2_0%s_src.csv", "R%s_v2.csv"})
+  @ValueSource(strings = {"%s.csv", "R%s_v2.csv"})
   void aRaftsNameOnTheEntryItselfLeavesItsFilesTheirNumbers(String name) throws Exception {
     watch("0-2");
     for (int raft = 0; raft < 3; raft++) {
@@ -339,6 +354,32 @@ class CutFilesTest extends WatchedCamera {
     assertThat(lastHold())
         .containsPattern(before.isEmpty() ? "only a part|holds other (rows|chips)" : LATE);
     assertThat(inbox.resolve(name.formatted(1, "wz"))).exists();
+  }
+
+  @Test
+  void aRunsFolderThatIsNamedByItsStartIsNoExposures() throws Exception {
+    watch("0-1");
+    rig.ingest(List.of(writeSealed(inbox, "20270105_221500/part1/dia_1.csv", table(1, 0, 1))));
+    rig.ingest(sealChips("20270105_031500/part1/e2", 2));
+    List<Path> piece = sealChips("20270105_000003/chunk0", 3);
+    assertThatThrownBy(() -> rig.ingest(piece)).hasMessageContaining("one of several pieces");
+    assertThat(rig.numbers()).containsExactly(1, 2);
+  }
+
+  @Test
+  void anEntryThatMayBeOneRaftWaitsForASealAndAListOfChips() throws Exception {
+    watch("0-2");
+    for (int file = 0; file < 3; file++) {
+      writeSealed(inbox, "e1_R1/cat_" + file + ".csv", table(1, 2 * file, 2 * file + 1));
+    }
+    waitsFor("run 'skytile seal' on their folder, and list the camera's chips");
+    Sealer.seal(inbox.resolve("e1_R1"));
+    assertThat(rig.settle()).isEmpty();
+    watch("0-17");
+    assertThat(rig.settle()).isEmpty();
+    watch("0-5");
+    assertThat(rig.settle()).as(rig.output()).containsExactly(1);
+    assertThat(rig.saved.get(1L).size()).isEqualTo(6);
   }
 
   private List<Path> sealChips(String folder, int id) throws Exception {
