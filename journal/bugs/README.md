@@ -6,6 +6,7 @@ Each file says how a bug was found, its cause, its fix and its test. [Some cause
 
 These are [the known issues](../../README.md#known-issues).
 
+- [late-entry-overtaken-at-a-hidden-gap](late-entry-overtaken-at-a-hidden-gap.md)
 - [second-restore-forgets-the-first](second-restore-forgets-the-first.md)
 - [seal-above-misses-an-absent-half](seal-above-misses-an-absent-half.md)
 - [unacknowledged-upload-counted-as-late](unacknowledged-upload-counted-as-late.md)
@@ -454,6 +455,7 @@ Each file says why no fix can go further.
 - [many-narrow-filters-run-the-heap-out](many-narrow-filters-run-the-heap-out.md)
 - [multipart-preamble-drops-a-part](multipart-preamble-drops-a-part.md)
 - [narrow-reader-hides-slow-inward-link](narrow-reader-hides-slow-inward-link.md)
+- [marked-counter-yields-to-a-field](marked-counter-yields-to-a-field.md)
 - [next-field-taken-for-the-counter](next-field-taken-for-the-counter.md)
 - [old-lag-lets-a-filter-wait-past-the-minute](old-lag-lets-a-filter-wait-past-the-minute.md)
 - [old-owner-reads-a-whole-sheet](old-owner-reads-a-whole-sheet.md)
@@ -656,6 +658,7 @@ Each file says why no fix can go further.
 - [watcher-ends-on-parquet-without-a-usable-tmp](watcher-ends-on-parquet-without-a-usable-tmp.md)
 - [watcher-folder-of-parquet](watcher-folder-of-parquet.md)
 - [watcher-forgets-folder-whose-coverage-came-first](watcher-forgets-folder-whose-coverage-came-first.md)
+- [visit-counter-gap-newly-hidden](visit-counter-gap-newly-hidden.md)
 - [watcher-gaps-waits-for-a-field-number](watcher-gaps-waits-for-a-field-number.md)
 - [watcher-hangs-on-a-deleted-file](watcher-hangs-on-a-deleted-file.md)
 - [watcher-holds-at-a-half-tidied-entry](watcher-holds-at-a-half-tidied-entry.md)

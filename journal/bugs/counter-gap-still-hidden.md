@@ -12,6 +12,6 @@
 
 **Cost.** Such an entry is read once more.
 
-**What counters cannot show.** A bare number under 100 after other letters, as in `a1`, `a2`, `e8`, begins a new series, as in 4.0.0. So does an unpadded one that has not counted yet.
+**[Still open](late-entry-overtaken-at-a-hidden-gap.md).** `f124_0009` after a first entry `f123_0007` goes again, since its fix stopped sound names. A bare number under 100 after other letters, as in `a1`, `a2`, `e8`, begins a new series, as in 4.0.0. So does an unpadded one that has not counted yet.
 
 **Tests.** In `CountersTest`, the seeded `oneCounterWaitsAtEachGapAndNowhereElse` and `aBacklogGoesInTheOrderOfItsCounterHoweverItsNamesSort`, and `aLaterExposureOfAnotherSeriesDoesNotFillAGap`.

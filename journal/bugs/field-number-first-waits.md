@@ -6,6 +6,6 @@
 
 **Fix.** It yields to a likelier counter that has risen, if it is marked as another thing's, or has stood still while that one only rose. With no such counter it still counts, so `f9` waits after `f7`.
 
-**Cost.** Where `v0007` means a visit, and an unmarked padded number beside it rises too, that one is taken for the counter, as it already was in names with a time.
+**Cost.** Where `v0007` means a visit, this [hid gaps](visit-counter-gap-newly-hidden.md) and [stopped sound names](marked-counter-yields-to-a-field.md), until it was narrowed.
 
 **Tests.** In `CountersTest`, the seeded `oneCounterWaitsAtEachGapAndNowhereElse`, and `theMissingNumberIsNamed`.

@@ -97,6 +97,9 @@ final class CounterPlaces {
 
   /** Whether a number is so plainly not the counter, beside that one, that it may leap. */
   boolean yieldsTo(int place, int counter) {
+    if (hasCounted(place) && counted[place] >= counted[counter]) {
+      return false;
+    }
     return isMarkedAsAnother(place)
         || (rankOfItsWord(place) == 1 && stoodAlone.get(place) && !stoodOrFell.get(counter));
   }

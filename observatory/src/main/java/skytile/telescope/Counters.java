@@ -123,7 +123,9 @@ final class Counters {
             .filter(at -> step.applyAsLong(at) != 0)
             .boxed()
             .toList();
-    boolean hasNoRival = !isAlike || moved.stream().limit(1).allMatch(places::isMarkedAsAnother);
+    IntPredicate isRival =
+        at -> !places.isMarkedAsAnother(at) || places.hasCounted(at) || step.applyAsLong(at) == 1;
+    boolean hasNoRival = !isAlike || moved.stream().limit(1).noneMatch(isRival::test);
     Optional<Rise> running = runningOn(CounterPlaces.recent(sent), name, hasNoRival);
     IntPredicate counts =
         at ->

@@ -12,10 +12,12 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import skytile.world.KnownBug;
 
 /** Entries with no ids, whose names have other numbers beside their counter. */
 class CountersTest extends WatchedInbox {
@@ -53,6 +55,10 @@ class CountersTest extends WatchedInbox {
     "%s, g_0001 g_0002 g_0003 r_0001 g_0004, 5",
     "%s, g_020 r_001 r_002 r_003 r_004 r_005 r_006 r_007 r_008 r_009 g_021, 11",
     "f%s, 0123_0006 0123_0007 0130_0008, 3",
+    "v%s, 0001_f0123 0002_f0130 0003_f0090, 3",
+    "v%s, 0001_2213 0002_2215 0003_2217, 3",
+    "tile%s, 0001_030s 0002_060s 0003_030s, 3",
+    "field%s, 001_exp030 002_exp060 003_exp030, 3",
     "20270105_%s, g_0006 g_0007 r_0008 z_0001, 4",
     "20270105T03%s, 1000_0678_0006 1100_0678_0007 1200_0679_0008 1300_0682_0009, 4",
     "cam1_%s, 12345678 12345680, 1",
@@ -167,6 +173,8 @@ class CountersTest extends WatchedInbox {
     for (int run = 0; run < 20; run++) {
       List<String> sent = new ArrayList<>();
       int counter = List.of(0, 90, 500).get(run % 3);
+      int field = 0;
+      boolean fieldCounts = form.startsWith("f") || form.contains("_field");
       for (int at = 0; at < 45; at++) {
         int date = 20270105 + at / 30;
         boolean startsAgain = at == 30 && run % 2 == 0 && form.startsWith("%5");
@@ -175,7 +183,16 @@ class CountersTest extends WatchedInbox {
         if (at > 1 && !startsAgain) {
           assertAwaits(sent, pointing.name(form, counter + random.nextInt(1, 9), date), counter);
         }
-        assertGoes(sent, pointing.name(form, counter, date));
+        String name = pointing.name(form, counter, date);
+        if (at > 1 && fieldCounts && pointing.field > field + 1) {
+          // A leading field that has only ever risen by 1 looks just like a count of visits.
+          assertAwaits(sent, name, field + 1L);
+          sent.add(name);
+        } else {
+          assertGoes(sent, name);
+        }
+        fieldCounts &= at == 0 || pointing.field == field + 1;
+        field = pointing.field;
       }
     }
   }
@@ -215,13 +232,43 @@ class CountersTest extends WatchedInbox {
     "g_0002 g_0003 r_0004 r_0005 r_0001 r_0002, g_0004, 3",
     "g_0001 g_0002 g_0003 g_0001 r_0002, g_0004, 3",
     "COSMOS_0005 COSMOS_0006 M33_0007, M31_0009, 8",
-    "f123_0007, f124_0009, 8",
+    "f122_0006 f123_0007, f124_0009, 8",
+    "f123_0007, f130_0009, 8",
+    "v1_f0101 v2_f0102 v3_f0103, v5_f0104, 4",
+    "v0001_p1 v0002_p2, v0004_p3, 3",
+    "v0001_p1 v0002_p2 v0003_p3, v0005_p4, 4",
+    "v0001_2213 v0002_2214 v0003_2215, v0005_2216, 4",
     "f6 f7, f9, 8",
     "v0006_0123 v0007_0123, v0009_0124, 8",
     "0006_1 0006_2 0007_1, 0009_2, 8"
   })
   void theMissingNumberIsNamed(String sent, String name, long missing) {
     assertAwaits(List.of(sent.split(" ", -1)), name, missing);
+  }
+
+  @Test
+  @KnownBug(value = "late-entry-overtaken-at-a-hidden-gap", fails = "5 gaps are hidden")
+  void aGapShowsWhereItsNameCouldAlsoBeSound() {
+    List<List<String>> hidden =
+        Stream.of(
+                "g_5 g_6 g_7 r_9",
+                "g_107 r_109",
+                "f123_0007 f124_0009",
+                "v0001_2213 v0003_2214",
+                "20270105_g_0001 20270105_g_0002 20270105_r_0003"
+                    + " 20270106_g_0001 20270106_g_0002 20270106_r_0004")
+            .map(names -> List.of(names.split(" ", -1)))
+            .filter(names -> goes(names.subList(0, names.size() - 1), names.getLast()))
+            .toList();
+    assertThat(hidden).as("%d gaps are hidden", hidden.size()).isEmpty();
+  }
+
+  private static boolean goes(List<String> sent, String name) {
+    return awaited(sent, name).isEmpty() && hasCounter(sent, name);
+  }
+
+  private static boolean hasCounter(List<String> sent, String name) {
+    return Counters.rise(sent, name).isPresent() || Counters.mayCount(sent, name);
   }
 
   private static void assertAwaits(List<String> sent, String name, long missing) {
@@ -231,9 +278,7 @@ class CountersTest extends WatchedInbox {
   private static void assertGoes(List<String> sent, String name) {
     if (!sent.isEmpty()) {
       assertThat(awaited(sent, name)).as("%s after %s", name, sent).isEmpty();
-      assertThat(Counters.rise(sent, name).isPresent() || Counters.mayCount(sent, name))
-          .as("%s has a counter after %s", name, sent)
-          .isTrue();
+      assertThat(hasCounter(sent, name)).as("%s has a counter after %s", name, sent).isTrue();
     }
     sent.add(name);
   }
