@@ -9,6 +9,7 @@
 **Fix.** A voter adds up the leader's pauses, and takes off the time in which it was heard. Once the pauses are 10 s ahead, it bears with that leader no more. One that works for half of the time still keeps the lead.
 
 **The first fix did nothing on real nodes,** as the rerun of the script showed. It cleared the sum whenever Ratis named a leader, and Ratis names the same one again after each pause. Our test had not done so. Only a new term clears it now.
+One silence counts for 4 s at most, or a new leader would be charged with the whole time before its election.
 
 | option | why not |
 | --- | --- |

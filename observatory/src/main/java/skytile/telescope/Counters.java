@@ -183,7 +183,7 @@ final class Counters {
             to ->
                 to.group().length() == from.length() || valueOf(to) - Long.parseLong(from) <= LEAP)
         .filter(
-            to -> trustsPadding && isPaddedAlike.test(to) ? past.mayCount(0) : past.hasCounted(0))
+            to -> (trustsPadding && isPaddedAlike.test(to)) ? past.mayCount(0) : past.hasCounted(0))
         .map(
             to ->
                 new Rise(

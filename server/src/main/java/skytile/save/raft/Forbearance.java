@@ -65,9 +65,9 @@ final class Forbearance {
     lastAlarmNanos = nanoTime.getAsLong();
   }
 
-  /** Notes a message from the leader. */
+  /** Notes a message from the leader. Its first may end a long silence that was not its own. */
   synchronized void heardAfter(Duration silence) {
-    long nanos = silence.toNanos();
+    long nanos = Math.min(silence.toNanos(), Timeouts.ANSWER.toNanos());
     boolean paused = silence.compareTo(RatisSettings.LEAST_SILENCE) >= 0;
     excessNanos = Math.max(0, excessNanos + (paused ? nanos : -nanos));
   }

@@ -48,6 +48,7 @@ class ForbearanceTest {
       elect(ofSeconds(1));
     }
     for (int round = 0; round < 100; round++) {
+      voter.heardAfter(ofSeconds(random.nextInt(60)));
       Duration silence = ofMillis(random.nextInt(900, 3500));
       assertThat(keepsTheLeadFor(Duration.ofMinutes(5), silence, silence.multipliedBy(2))).isTrue();
       assertThat(keepsTheLeadFor(ofSeconds(20), silence, ofMillis(random.nextInt(200)))).isFalse();
