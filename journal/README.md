@@ -235,7 +235,7 @@ These are the newest, and overtake what other entries say of the resolver, of ch
 | [The figures of release 2.0](figures-of-release-2.0.md) | The night, 100 machines, the peer and the other cases that have not been timed since |
 | [What format 2 and recipe 2 cost](cost-of-format-2-and-recipe-2.md) | The crowded case takes 80% more CPU than before, and its profile is flat, so small changes do not win that back. **Overtaken** by [the read path](read-path.md) |
 | [Release 3 against 2](release-3-against-2.md) | Each target beside its floor and both releases: the main job is 7% to 25% faster, and nearly every target is missed |
-| [What the fixes cost in speed](cost-of-the-fixes.md) | Nothing that shows in 3.1, and about 4% of the delivered rate in release 4 |
+| [What the fixes cost in speed](cost-of-the-fixes.md) | Nothing that shows in 3.1, about 4% of the delivered rate in release 4, and 0.06 s of a crowded exposure in 4.1 |
 | [The first whole night](first-whole-night.md) | What a night's volume showed that single exposures had hidden |
 
 ### Checks and reviews
@@ -244,6 +244,7 @@ These are the newest, and overtake what other entries say of the resolver, of ch
 | --- | --- |
 | [Fault tests](fault-tests.md) | Every run on real machines, with its waits and findings, and each review of a changed test |
 | [Checking the promises of release 4](promises-of-release-4.md) | An independent record of 200 faults, the faults that were planted to try it, and what it does not judge |
+| [Checking the promises of release 4.1](promises-of-release-4.1.md) | Independent records with sites, Kafka and a promotion. Nothing was lost or wrong, and Kafka missed the minute |
 | [Checking passing errors](passing-errors-check.md) | Three faults that injected disk errors found on real processes, and what held |
 | [Checking exposure files](exposure-files-check.md) | No loss under 123 faults and an upgrade; five faults at the edges, all mended since |
 | [Checking the upgrade](upgrade-check.md) | Old alerts kept their bytes and every client went on, through kills in the migration; four faults beside that path |

@@ -29,3 +29,18 @@ sent as fast as three nodes of eight cores take them, and read in twelve parts; 
 
 Publishing is unchanged. Delivery is about 4% slower in every run, and the crowded exposure takes about 15% more processor time in two pairs of three. We have not profiled that. The suspects are recipe 3's search for twins
 and the reader's provision for [a survey's own columns](one-kind-of-row.md), which both lie in the code that running states at the owners are to replace.
+
+## Release 4.1
+
+0d0db00b and a late build of 4.1 ran in turn on a quiet machine of 32 cores, three times each. Cells are as in the first table, but the steady load's brackets hold the 99th percentile. We tuned nothing.
+
+| case | 4.0.0 | 4.1 | its commit |
+| --- | --- | --- | --- |
+| the README's steady load | 0.70 (2.00); 0.66 (0.95); 0.60 (0.71) | 0.62 (0.93); 0.60 (0.70); 0.58 (0.70) | eb026872 |
+| the same, earlier | 0.60 (0.78); 0.59 (0.69); 0.62 (0.76) | 0.59 (0.68); 0.58 (0.69); 0.62 (1.10) | 92329bf4 |
+| `bench crowded --announce 4` | 0.72 (0.76); 0.71 (0.79); 0.74 (0.76) | 0.84 (0.86); 0.79 (0.85); 0.74 (0.82) | eb026872 |
+| `bench crowded --kill leader --exposures 3` | 1.80 (2.06); 1.94 (2.02); 1.78 (1.83) | 1.85 (2.06); 1.96 (2.12); 1.92 (2.14) | 0534ff56 |
+
+The steady load shows no cost. Its readers only counted, and every run of `bench` passed its check.
+A crowded exposure waits about 0.06 s longer between the medians, and its nodes take 5.8 to 6.3 core-seconds for 5.3 to 5.6. The host also held 4.1's runs up more.
+With the leader's death it waits about 0.1 s longer, which is within the spread. We did not look for a cause.

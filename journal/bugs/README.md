@@ -10,6 +10,7 @@ These are [the known issues](../../README.md#known-issues).
 - [second-restore-forgets-the-first](second-restore-forgets-the-first.md)
 - [seal-above-misses-an-absent-half](seal-above-misses-an-absent-half.md)
 - [unacknowledged-upload-counted-as-late](unacknowledged-upload-counted-as-late.md)
+- [mixed-screening-outlasts-the-upgrade](mixed-screening-outlasts-the-upgrade.md)
 - [overload-lowers-the-rate](overload-lowers-the-rate.md)
 - [slow-outward-link-starves-stock-readers](slow-outward-link-starves-stock-readers.md)
 - [replica-slow-for-another-cause](replica-slow-for-another-cause.md)
@@ -565,7 +566,6 @@ Each file says why no fix can go further.
 - [founding-of-release-1-unreadable](founding-of-release-1-unreadable.md)
 - [migration-lists-all-pairs](migration-lists-all-pairs.md)
 - [mixed-cluster-saves-but-503](mixed-cluster-saves-but-503.md)
-- [mixed-screening-outlasts-the-upgrade](mixed-screening-outlasts-the-upgrade.md)
 - [old-clients-stop](old-clients-stop.md)
 - [one-wrong-folder-of-release-1-stops-five-nodes](one-wrong-folder-of-release-1-stops-five-nodes.md)
 - [other-tile-order-passes](other-tile-order-passes.md)

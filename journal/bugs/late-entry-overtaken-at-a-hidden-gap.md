@@ -2,7 +2,7 @@
 
 **Open. Found by** independent tests of the watcher, and while fixing [other hidden gaps](counter-gap-still-hidden.md).
 
-**How it shows.** With no `exposureId`, these go at once. The late entry then holds the queue until it is given up or sent out of order.
+**How it shows.** With no `exposureId`, these go at once. The late entry then holds the queue until it is given up.
 
 | sent | goes | taken for |
 | --- | --- | --- |

@@ -1,6 +1,6 @@
 # Overload lowers the rate of delivery
 
-**The rate is fixed. Recovery on few cores is [still open](#after-a-shortage).** **Found by** [the benchmark of uneven subscribers](../uneven-subscribers.md).
+**Open.** The rate holds at twice the load, but not [after a shortage](#after-a-shortage), and [a night at full size collapsed](#at-full-size). **Found by** [the benchmark of uneven subscribers](../uneven-subscribers.md).
 
 **How it showed.** When exposures came faster than a node could deliver them, its bytes a second fell, in the end to a tenth. After a shortage of cores, whole streams stayed two or three minutes behind for as long as exposures came.
 The aim was eight tenths of the best rate, through two minutes at twice the load. [Lost heads, the collector and spare slabs](../catching-up.md#why-being-behind-was-still-dear) had been fixed before.
@@ -74,6 +74,23 @@ We did not find out which bound let them go. They then went on alone, and the wh
 Even with no row built twice, the pace was 1.1 to 1.9. `CatchingUpTest.norDoFiltersThatAreOverAMinuteAhead` shows the rows that are built twice, and is expected to fail.
 
 To try: let filters that have already missed the minute wait for whole streams that are further back.
+
+## At full size
+
+[The whole night](../whole-night.md) ran once on eb026872, on three nodes of eight cores, and **did not recover**. The shortage was not the planned one. Other tests shared the cores and the disk, at a load average of 50 to 250, and the host was taking over 40% of the processor time when we looked. It lasted to the end.
+
+| when | whole streams, in exposures a second | cores that a node used |
+| --- | --- | --- |
+| the first 300 exposures | 1, on time | about 2 |
+| the outage's backlog, at its best | 1.3 to 2.3 | 3 to 4.7 |
+| from two minutes later until the last upload, 18 minutes in all | about 0.1 | 1 to 3 |
+| after the last upload | about 0.3 | 1 to 2 |
+
+At the last upload the rear was 733 exposures behind. Uploads kept their pace throughout. We stopped there, so the streams' content was not checked.
+
+The shortage does not explain it all, since the same processor time delivered a tenth as much. In eight dumps, 49 of the 64 threads for delivery were reading from the disk, as the night empties the page cache each 19 s.
+In 12 s one node worked out 156,000 heads by walking histories, and 157 from running states, while its whole streams gained about one exposure of 40,000 rows. Filters stood at scattered places, up to 260 exposures ahead of the rear.
+That fits the rows that are built twice above, on a disk that makes each dearer. We do not know whether it recovers once cores and disk are free again.
 
 ## Cost and limits
 

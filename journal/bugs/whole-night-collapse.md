@@ -1,6 +1,6 @@
 # whole-night-collapse
 
-**Fixed at a quarter of the size. Found by** an independent reading of [the first night's record](../whole-night.md), which saw that [its fix](streams-that-fall-behind-never-catch-up.md) did not explain the idle cores.
+**This cause is fixed, as shown at a quarter of the size.** At full size, a night on a starved machine [collapsed again](overload-lowers-the-rate.md#at-full-size). **Found by** an independent reading of [the first night's record](../whole-night.md), which saw that [its fix](streams-that-fall-behind-never-catch-up.md) did not explain the idle cores.
 
 **How it showed.** On 4.0.0, 298 streams froze at scattered places and woke while exposures kept coming. The node sent as little as 7% of its usual rate, beside idle cores, and the rear fell from 116 s behind to 199.
 
