@@ -12,6 +12,7 @@ These are [the known issues](../../README.md#known-issues).
 - [unacknowledged-upload-counted-as-late](unacknowledged-upload-counted-as-late.md)
 - [mixed-screening-outlasts-the-upgrade](mixed-screening-outlasts-the-upgrade.md)
 - [overload-lowers-the-rate](overload-lowers-the-rate.md)
+- [kafka-far-take-over-outlasts-leaders](kafka-far-take-over-outlasts-leaders.md)
 - [slow-outward-link-starves-stock-readers](slow-outward-link-starves-stock-readers.md)
 - [replica-slow-for-another-cause](replica-slow-for-another-cause.md)
 - [kafka-halts-for-an-operator](kafka-halts-for-an-operator.md)

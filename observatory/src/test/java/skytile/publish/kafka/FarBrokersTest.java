@@ -15,12 +15,16 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import skytile.exposure.Ids;
+import skytile.world.KnownBug;
 
 /** Each fetch of a take-over is a round trip that new alerts wait for. */
 @Timeout(120)
 class FarBrokersTest extends FourAlertSurvey {
   private static final int TOPICS = 16;
   private static final int PARTITIONS = 2;
+
+  /** What a leader that lasts 6 s has time for, with brokers 150 ms away. */
+  private static final int ROUND_TRIPS_OF_A_SHORT_LEAD = 40;
 
   enum Predecessor {
     STOPPED,
@@ -62,6 +66,26 @@ class FarBrokersTest extends FourAlertSurvey {
           .allMatch(end -> end.offset() == 2);
     }
     assertThat(broker.fetchesOfAlerts() - before).isBetween(1, sound.size() - 1);
+  }
+
+  /** Most of them wait for the one before. A slow machine can only add some. */
+  @Test
+  @KnownBug(value = "kafka-far-take-over-outlasts-leaders", fails = "requests of a new leader")
+  void aShortLivedLeaderPublishesAnExposure() throws Exception {
+    List<Topic> topics = List.of(Topic.unfiltered("brief-0"), Topic.unfiltered("brief-1"));
+    var settings = new KafkaSettings(CLUSTER, broker.address(), Map.of(), topics, PARTITIONS, 1);
+    try (TestWriter first = new TestWriter(settings).begin()) {
+      publish(first, topics, 1);
+    }
+
+    int before = broker.requests();
+    try (TestWriter next = new TestWriter(settings).begin()) {
+      publish(next, topics, 2);
+      assertThat(next.position().completeThrough()).isEqualTo(2);
+      assertThat(broker.requests() - before)
+          .as("requests of a new leader")
+          .isLessThanOrEqualTo(ROUND_TRIPS_OF_A_SHORT_LEAD);
+    }
   }
 
   @Test

@@ -63,6 +63,7 @@ final class StaleBroker implements AutoCloseable {
   private final Properties properties = new Properties();
   private final AtomicInteger emptyListings = new AtomicInteger();
   private final AtomicInteger deniedDescriptions = new AtomicInteger();
+  private final AtomicInteger requests = new AtomicInteger();
   private final AtomicInteger writes = new AtomicInteger();
   private final AtomicInteger fetches = new AtomicInteger();
   private final AtomicInteger fetchesOfAlerts = new AtomicInteger();
@@ -165,6 +166,11 @@ final class StaleBroker implements AutoCloseable {
       out.write(write);
       new DataInputStream(server.getInputStream()).readInt();
     }
+  }
+
+  /** Of every kind, from all clients. */
+  int requests() {
+    return requests.get();
   }
 
   int fetches() {
@@ -321,6 +327,7 @@ final class StaleBroker implements AutoCloseable {
   private ByteBuffer noted(ByteBuffer request, Map<Integer, RequestHeader> asked) {
     ByteBuffer body = request.duplicate();
     RequestHeader header = RequestHeader.parse(body);
+    requests.incrementAndGet();
     if (header.apiKey() == ApiKeys.FETCH
         && FetchRequest.parse(new ByteBufferAccessor(body), header.apiVersion()).isolationLevel()
             == IsolationLevel.READ_COMMITTED) {
