@@ -53,7 +53,10 @@ final class Mentions {
           phrase(
               "(?<=errors )(are |were )?(re)?scaled(?= by 1\\.[0-9]{1,2}($|[;,]|\\.(?!\\S)))", ""),
           phrase("\\boffsets(?= [^;.]{0,30}\\bare (below|under) 0?\\.[0-9]+ arcsec)", "errors"),
-          phrase("(?<![0-9] )\\be(-(?![a-z0-9])|(?=/s(ec)?\\b))(?!\\S{0,9} to njy)", "electrons"),
+          phrase(
+              "(?<![0-9] |calibrated from )\\be(-(?![a-z0-9])|(?=/s(ec)?\\b))(?!\\S{0,9} (in)?to"
+                  + " njy)",
+              "electrons"),
           phrase("\\bzero[-_ ]?point", "zeropoint"),
           phrase(
               "\\b(0 ?(to|-|\\.\\.)|runs over) ?24 ?h(ours|rs)?\\b|\\bas time\\b|\\btime +units",

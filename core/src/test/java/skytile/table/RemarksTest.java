@@ -132,6 +132,10 @@ class RemarksTest {
       RM in rad m-2
       detected in radio
       flux converted from e-/s to nJy
+      flux converted from e-/s into nJy
+      flux calibrated from e-/s against Gaia
+      altitude and azimuth in rad
+      PSF orientation in rad
       flux from images with a dark current of 0.02 e-/s
       fluxes from Anna's e-mail
       RON in electrons
