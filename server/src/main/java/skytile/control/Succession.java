@@ -94,7 +94,6 @@ final class Succession {
         .findFirst()
         .map(failure -> giveWay(map, failure))
         .orElse(completedFuture(false))
-        .thenComposeAsync(done -> done ? completedFuture(true) : giveWayBlindly(map), loop)
         .thenComposeAsync(
             done -> done || lacks.isEmpty() ? completedFuture(done) : offer(map, lacks.get()), loop)
         .thenComposeAsync(done -> done ? completedFuture(null) : returnToLeadZone(map), loop);
@@ -136,7 +135,10 @@ final class Succession {
             loop)
         .thenComposeAsync(
             heir -> {
-              if (heir.isEmpty() || peers.duties().failing().isEmpty()) {
+              if (heir.isEmpty()) {
+                return giveWayBlindly(map);
+              }
+              if (peers.duties().failing().isEmpty()) {
                 return completedFuture(false);
               }
               LOG.warn("handing over to node {}, since this one {}", heir.get(), failure.words());
