@@ -17,6 +17,7 @@ These are [the known issues](../../README.md#known-issues).
 - [replica-slow-for-another-cause](replica-slow-for-another-cause.md)
 - [kafka-halts-for-an-operator](kafka-halts-for-an-operator.md)
 - [regiven-withdrawals-split-a-receipts-bundle](regiven-withdrawals-split-a-receipts-bundle.md)
+- [tidied-night-with-serial-names-refused](tidied-night-with-serial-names-refused.md)
 - [deep-field-costs-grow-with-visits](deep-field-costs-grow-with-visits.md)
 - [slow-reader-evicted-in-its-first-pause](slow-reader-evicted-in-its-first-pause.md)
 - [tests-failed-on-a-starved-machine](tests-failed-on-a-starved-machine.md)

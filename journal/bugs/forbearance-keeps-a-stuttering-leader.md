@@ -16,6 +16,9 @@ One silence counts for 4 s at most, or a new leader would be charged with the wh
 | Forbear only if the voter has been held up itself | A follower does little, and may run on time on cores that starve a leader. Not tried |
 | Stop renewing | The stutterer would keep the lead for two minutes |
 
+In an independent rerun on a busy machine, the stutterer was replaced, and the worst upload was 17 and 26 s late.
+Beside 24 busy loops on two cores, four runs had 0, 0, 4 and 7 elections, and two before this fix had none. Saves kept pace in all.
+
 **Cost.** Where every leader is silent for over half of the time, there is an election after each such 10 s.
 
 **Test.** `ForbearanceTest.aLeaderThatIsSilentForMostOfTheTimeIsNotBorneWith`, with seeded pauses, fails without the fix.

@@ -1,6 +1,7 @@
 package skytile.telescope;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static skytile.telescope.TestFiles.write;
 
@@ -119,6 +120,14 @@ class SealsAboveTest extends WatchedCamera {
   @KnownBug(value = "seal-above-misses-an-absent-half", fails = "to raise a throwable")
   void soDoesAHalfWhoseNameIsUnlikeTheOthers() throws Exception {
     anAbsentPartRefusesTheOthers("e1/north.csv", "e1/south.csv");
+  }
+
+  @Test
+  @KnownBug(value = "tidied-night-with-serial-names-refused", fails = "is not there")
+  void anotherExposuresSerialNamesNeedNotBeKept() throws Exception {
+    List<Path> files = writeChips("night/out/cat_000%d%d", 1);
+    sealNightWithAnAbsentFile(files, "out/cat_00009.csv");
+    assertThatCode(() -> rig.ingest(files)).doesNotThrowAnyException();
   }
 
   private void sealNightWithAnAbsentFile(List<Path> files, String name) throws IOException {
