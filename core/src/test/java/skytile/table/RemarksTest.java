@@ -136,6 +136,11 @@ class RemarksTest {
       flux calibrated from e-/s against Gaia
       altitude and azimuth in rad
       PSF orientation in rad
+      PSF flux from difference images, gain 1.6 e-/ADU
+      PSF flux from difference images, gain = 1.6 [e-/ADU]
+      flux from PSF fit, gain (e-/ADU) = 1.6
+      fluxes computed with a gain of 1.6 electrons per ADU
+      flux errors assume gain=1.6e-/DN
       flux from images with a dark current of 0.02 e-/s
       fluxes from Anna's e-mail
       RON in electrons
@@ -159,6 +164,10 @@ class RemarksTest {
       flux calibrated e/s
       flux integrated e- / sec
       flux integrated e-
+      raw flux, gain 1.6 e-/ADU
+      flux from PSF fit, gain 1.6 e-/ADU, counts
+      flux from PSF fit, gain 1.6 e-/ADU not applied
+      flux from PSF fit, use gain 1.6 e-/ADU to convert
       all values in ADU
       Einheit: ADU
       Zeiten in UTC
