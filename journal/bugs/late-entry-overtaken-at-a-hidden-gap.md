@@ -8,13 +8,14 @@
 | --- | --- | --- |
 | `g_5` to `g_7` | `r_9` | a new series, as any bare number under 100 is |
 | only `g_107` | `r_109` | a new series, since nothing has counted yet |
-| only `f123_0007` | `f124_0009` | the next in the leading number |
-| only `v0001_2213` | `v0003_2214` | the next in the second number; 4.0.0 waited |
+| only `f123_0007`, or `f0138_v0281` | `f124_0009`, or `f0139_v0283` | the next in the leading number |
 | a night that ends at `r_0003`, then `g_0001` and `g_0002` | `r_0004` | the next in that band's own count |
 
 **Cause.** Each looks just like a sound name of another scheme.
 
-**Tried.** Waiting in the third case [stopped sound visits](marked-counter-yields-to-a-field.md), in the fourth [leading fields](field-number-first-waits.md), and in the fifth [counters for each band](counter-per-band-stops-after-upgrade.md).
+**Tried.** Waiting in the third case [stopped sound visits](marked-counter-yields-to-a-field.md), and in the fourth [counters for each band](counter-per-band-stops-after-upgrade.md).
+
+A fifth case, `v0003_2214` after a first entry `v0001_2213`, [is fixed](visit-counter-gap-newly-hidden.md#the-first-gap-and-a-fields-leap).
 
 **To avoid it,** give tables an `exposureId`, or begin each name with its counter.
 

@@ -11,3 +11,27 @@
 **Cost.** A leading field that has always risen by 1 waits when it leaps, as in 4.0.0.
 
 **Test.** `CountersTest.theMissingNumberIsNamed`. The seeded `oneCounterWaitsAtEachGapAndNowhereElse` keeps its names, and now expects that wait.
+
+## The first gap, and a field's leap
+
+**Found by** an independent test of that fix. After a first entry `v0001_2213`, `v0003_2214` still overtook. And after `v0001_f0123` to `v0004_f0126`, the sound `v0005_f0140` waited for field 127. Release 4.0.0 got both right.
+
+**Cause.** A `v` marked its number as a version, as surely as an `f` marks a field.
+
+**Fix.** A number after `v` that has never stood or fallen does not yield. If it also has four digits, or has counted twice, it ranks as one with no mark.
+
+Each build was asked about 64,350 sound steps and as many gaps, in 39 seeded forms of name:
+
+| | 4.0.0 | before | after |
+| --- | --- | --- | --- |
+| gaps missed | 9,440 | 920 | 556 |
+| of those, seen by 4.0.0 | | 326 | 0 |
+| sound names held | 2,606 | 1,716 | 459 |
+| of those, sent by 4.0.0 | | 1,381 | 312 |
+
+Most of the 312 have two rising numbers of which the second has no mark, which the changelog's upgrade step covers. The rest are second or third entries, such as `r_v0099_f0135` after `g_v0098_f0121`, and changes of band in that form.
+Preferring `v` only among marked numbers lost: it still missed 243 gaps that 4.0.0 saw, in names that begin with a time.
+
+**Cost.** A leading version that leaps before it has ever stood still waits, as in 4.0.0: `v3_1202` after a first entry `v1_1201`. Those 22 steps were the only ones that got worse.
+
+**Tests.** `CountersTest.aCountOfVisitsWaitsAtItsOwnGapsAndNotAtAFields` and `theMissingNumberIsNamed`.

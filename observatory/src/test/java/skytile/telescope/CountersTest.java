@@ -57,6 +57,7 @@ class CountersTest extends WatchedInbox {
     "f%s, 0123_0006 0123_0007 0130_0008, 3",
     "v%s, 0001_f0123 0002_f0130 0003_f0090, 3",
     "v%s, 0001_2213 0002_2215 0003_2217, 3",
+    "v%s, 01_0007 01_0008 03_0009, 3",
     "tile%s, 0001_030s 0002_060s 0003_030s, 3",
     "field%s, 001_exp030 002_exp060 003_exp030, 3",
     "20270105_%s, g_0006 g_0007 r_0008 z_0001, 4",
@@ -143,6 +144,30 @@ class CountersTest extends WatchedInbox {
               .contains((long) step);
         }
         sent.add(name);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "v%04d_f%04d",
+        "20270105T03%3$02d00_f%2$04d_v%1$04d",
+        "20270105T03%3$02d00_v%1$04d_tile%2$d"
+      })
+  void aCountOfVisitsWaitsAtItsOwnGapsAndNotAtAFields(String form) {
+    SplittableRandom random = new SplittableRandom(6);
+    for (int run = 0; run < 50; run++) {
+      int visit = random.nextInt(1, 2000);
+      int field = random.nextInt(100, 3000);
+      List<String> sent = new ArrayList<>();
+      for (int minute = 0; minute < 10; minute++) {
+        visit++;
+        field += random.nextInt(4) == 0 ? random.nextInt(2, 40) : 1;
+        if (minute > 0) {
+          assertAwaits(sent, String.format(Locale.ROOT, form, visit + 1, field, minute), visit);
+        }
+        assertGoes(sent, String.format(Locale.ROOT, form, visit, field, minute));
       }
     }
   }
@@ -238,6 +263,9 @@ class CountersTest extends WatchedInbox {
     "v0001_p1 v0002_p2, v0004_p3, 3",
     "v0001_p1 v0002_p2 v0003_p3, v0005_p4, 4",
     "v0001_2213 v0002_2214 v0003_2215, v0005_2216, 4",
+    "v0001_2213, v0003_2214, 2",
+    "v1_f0121, v3_f0122, 2",
+    "20270105T030000_v1201_2179, 20270105T030100_v1207_2028, 1202",
     "f6 f7, f9, 8",
     "v0006_0123 v0007_0123, v0009_0124, 8",
     "0006_1 0006_2 0007_1, 0009_2, 8"
@@ -254,7 +282,7 @@ class CountersTest extends WatchedInbox {
                 "g_5 g_6 g_7 r_9",
                 "g_107 r_109",
                 "f123_0007 f124_0009",
-                "v0001_2213 v0003_2214",
+                "f0138_v0281 f0139_v0283",
                 "20270105_g_0001 20270105_g_0002 20270105_r_0003"
                     + " 20270106_g_0001 20270106_g_0002 20270106_r_0004")
             .map(names -> List.of(names.split(" ", -1)))
