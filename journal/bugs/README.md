@@ -17,7 +17,6 @@ These are [the known issues](../../README.md#known-issues).
 - [replica-slow-for-another-cause](replica-slow-for-another-cause.md)
 - [kafka-halts-for-an-operator](kafka-halts-for-an-operator.md)
 - [regiven-withdrawals-split-a-receipts-bundle](regiven-withdrawals-split-a-receipts-bundle.md)
-- [tidied-night-with-serial-names-refused](tidied-night-with-serial-names-refused.md)
 - [deep-field-costs-grow-with-visits](deep-field-costs-grow-with-visits.md)
 - [slow-reader-evicted-in-its-first-pause](slow-reader-evicted-in-its-first-pause.md)
 - [tests-failed-on-a-starved-machine](tests-failed-on-a-starved-machine.md)
@@ -592,9 +591,9 @@ Each file says why no fix can go further.
 - [file-saved-twice-after-its-long-time-key-is-read](file-saved-twice-after-its-long-time-key-is-read.md)
 - [first-exposure-lacks-chips-unseen](first-exposure-lacks-chips-unseen.md)
 - [first-piece-saved-unless-its-number-is-the-id](first-piece-saved-unless-its-number-is-the-id.md)
-- [ingest-of-nested-files-ignores-the-seal](ingest-of-nested-files-ignores-the-seal.md)
 - [four-digit-chip-passes-as-exposure](four-digit-chip-passes-as-exposure.md)
 - [half-tidied-entry-with-a-late-chip-holds](half-tidied-entry-with-a-late-chip-holds.md)
+- [ingest-of-nested-files-ignores-the-seal](ingest-of-nested-files-ignores-the-seal.md)
 - [ingest-refuses-a-lost-exposure-with-a-late-chip](ingest-refuses-a-lost-exposure-with-a-late-chip.md)
 - [ingest-saves-a-lone-part-file](ingest-saves-a-lone-part-file.md)
 - [ingest-saves-one-chip-of-many-despite-chips](ingest-saves-one-chip-of-many-despite-chips.md)
@@ -621,8 +620,8 @@ Each file says why no fix can go further.
 - [proxys-retry-after-date-stops-the-watcher](proxys-retry-after-date-stops-the-watcher.md)
 - [quiet-chip-in-its-own-folder-gives-no-limits](quiet-chip-in-its-own-folder-gives-no-limits.md)
 - [quiet-chip-table-holds-whole-sealed-exposure](quiet-chip-table-holds-whole-sealed-exposure.md)
-- [r1-in-an-entrys-name-makes-all-its-files-one-raft](r1-in-an-entrys-name-makes-all-its-files-one-raft.md)
 - [r1-entry-with-named-rafts-stops](r1-entry-with-named-rafts-stops.md)
+- [r1-in-an-entrys-name-makes-all-its-files-one-raft](r1-in-an-entrys-name-makes-all-its-files-one-raft.md)
 - [raft-folders-are-not-counted](raft-folders-are-not-counted.md)
 - [raft-with-a-numbered-file-passes-as-whole](raft-with-a-numbered-file-passes-as-whole.md)
 - [rafts-folders-of-sealed-chips-wait-for-ever](rafts-folders-of-sealed-chips-wait-for-ever.md)
@@ -649,8 +648,10 @@ Each file says why no fix can go further.
 - [spark-temporary-folder-is-read](spark-temporary-folder-is-read.md)
 - [standby-watcher-has-no-precedents](standby-watcher-has-no-precedents.md)
 - [thin-chips-stall-alerts](thin-chips-stall-alerts.md)
+- [tidied-night-with-serial-names-refused](tidied-night-with-serial-names-refused.md)
 - [unlisted-empty-table-stands-for-a-lost-chip](unlisted-empty-table-stands-for-a-lost-chip.md)
 - [upgraded-watcher-stops-under-clouds](upgraded-watcher-stops-under-clouds.md)
+- [visit-counter-gap-newly-hidden](visit-counter-gap-newly-hidden.md)
 - [visit-saved-twice-when-its-time-moves-later](visit-saved-twice-when-its-time-moves-later.md)
 - [watcher-appended-parquet](watcher-appended-parquet.md)
 - [watcher-blind-to-renames-after-folder-is-replaced](watcher-blind-to-renames-after-folder-is-replaced.md)
@@ -660,7 +661,6 @@ Each file says why no fix can go further.
 - [watcher-ends-on-parquet-without-a-usable-tmp](watcher-ends-on-parquet-without-a-usable-tmp.md)
 - [watcher-folder-of-parquet](watcher-folder-of-parquet.md)
 - [watcher-forgets-folder-whose-coverage-came-first](watcher-forgets-folder-whose-coverage-came-first.md)
-- [visit-counter-gap-newly-hidden](visit-counter-gap-newly-hidden.md)
 - [watcher-gaps-waits-for-a-field-number](watcher-gaps-waits-for-a-field-number.md)
 - [watcher-hangs-on-a-deleted-file](watcher-hangs-on-a-deleted-file.md)
 - [watcher-holds-at-a-half-tidied-entry](watcher-holds-at-a-half-tidied-entry.md)

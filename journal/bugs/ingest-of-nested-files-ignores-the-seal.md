@@ -19,6 +19,6 @@ Treating it as a near seal lost: that demands all of its files, so a sealed nigh
 
 **Fix.** A seal further up is not read unless a given file below it lacks a hash, and it may list files of any kind. Absent tables are judged once the rows show which files make each exposure: one counts if its path differs only in the words in which theirs do. Grouping by folders' names could not tell `obs2/` from a raft's folder.
 
-**Cost.** A part with an unlike name [is missed](seal-above-misses-an-absent-half.md). A seal that is cut or too long still refuses files that have no other.
+**Cost.** A part with an unlike name [was missed](seal-above-misses-an-absent-half.md). A seal that is cut or too long still refuses files that have no other.
 
 **Tests.** In `SealsAboveTest`: `aNightsManifestIsNotReadForFilesWithANearerSeal`, `theRestOfATidiedNightMayBeSentAtOnce` and `aNightsOtherProductsNeedNotBeKept`.

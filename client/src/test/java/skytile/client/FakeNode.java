@@ -77,7 +77,7 @@ public final class FakeNode implements AutoCloseable {
     return progress(through, "", false);
   }
 
-  static GenericRecord last(long through) {
+  public static GenericRecord last(long through) {
     return progress(through, "", true);
   }
 

@@ -230,11 +230,12 @@ public final class Ingest {
     }
     // What was saved and lost can only go again as it was, and the log's hash sees to that.
     List<Step> news = plan.fresh().stream().filter(step -> !receipts.has(step.id())).toList();
+    Wholeness wholeness = new Wholeness(staged, inputs.provenance());
+    wholeness.checkNoSealedPartIsAbsent(inputs.above(), news, settings.chips(), client);
     for (Step step : news) {
-      inputs.checkNoSealedPartIsAbsent(staged.filesOf(step.group()));
       inputs.checkLeavesNoCoverageBehind(step.group(), staged.firstSource(step.group()).file());
     }
-    new Wholeness(staged, inputs.provenance()).check(news, settings.chips(), client);
+    wholeness.check(news, settings.chips(), client);
     return plan;
   }
 

@@ -166,16 +166,6 @@ record Inputs(
     }
   }
 
-  void checkNoSealedPartIsAbsent(List<Path> filesOfAnExposure) {
-    for (SealAbove seal : above) {
-      seal.absentPartOf(filesOfAnExposure)
-          .ifPresent(
-              part -> {
-                throw notThere(part, seal.file());
-              });
-    }
-  }
-
   private static Optional<Seal> uncut(Optional<Seal> seal, Path file) throws IOException {
     BadInput.require(
         seal.isPresent() || !Seal.isCut(file),
@@ -183,8 +173,8 @@ record Inputs(
     return seal;
   }
 
-  private static BadInput notThere(Path listed, Path seal) {
-    return new BadInput("%s, which is in %s, is not there".formatted(listed, seal));
+  static String notThere(Path listed, Path seal) {
+    return "%s, which is in %s, is not there".formatted(listed, seal);
   }
 
   private void take(Path file, Set<Path> given) throws IOException {
@@ -196,7 +186,7 @@ record Inputs(
     Path sealed = FileNames.sealed(file);
     for (Path each : listed.keySet()) {
       if (!Files.isRegularFile(each)) {
-        throw notThere(each, file);
+        throw new BadInput(notThere(each, file));
       }
     }
     List<Path> inside = Files.exists(sealed) ? Listing.below(sealed).named() : List.of();

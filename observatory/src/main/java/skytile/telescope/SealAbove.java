@@ -1,9 +1,13 @@
 package skytile.telescope;
 
+import static java.util.stream.Collectors.toSet;
+
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.MatchResult;
@@ -13,7 +17,8 @@ import java.util.stream.Stream;
 
 /**
  * The seal of a folder further above the files that ingest is given. It may be a whole night's,
- * whose other exposures and products need not be given, or kept.
+ * whose other exposures and products need not be given. It does not say whose its absent tables
+ * are.
  *
  * @param vouchedFor the given files that it lists, and no nearer seal does
  * @param absent the tables that it lists, and that are not there
@@ -22,7 +27,7 @@ record SealAbove(Path file, Set<Path> vouchedFor, List<Absent> absent) {
   private static final Pattern WORD = Pattern.compile("[0-9]+|\\p{L}+|/");
   private static final Pattern MAY_BE_AN_IMAGE = Pattern.compile("(?i).*\\.fits?(\\.gz)?");
 
-  record Absent(Path path, List<String> words) {}
+  record Absent(Path path, String format, List<String> words) {}
 
   static SealAbove of(Seal seal, Set<Path> vouchedFor) {
     return new SealAbove(
@@ -30,23 +35,40 @@ record SealAbove(Path file, Set<Path> vouchedFor, List<Absent> absent) {
         vouchedFor,
         seal.hashes().keySet().stream()
             .filter(it -> FileNames.isTable(it) && !Files.isRegularFile(it))
-            .map(it -> new Absent(it, wordsOf(it)))
+            .map(it -> new Absent(it, formatOf(it), wordsOf(it)))
             .toList());
   }
 
-  /** An absent table whose path shows that it belongs with these files of one exposure. */
-  Optional<Path> absentPartOf(List<Path> files) {
-    if (absent.isEmpty()) {
-      return Optional.empty();
-    }
-    List<Path> own = files.stream().map(FileNames::absolute).filter(vouchedFor::contains).toList();
-    if (own.isEmpty()) {
-      return Optional.empty();
-    }
+  /** An absent table in the format of these files of one exposure, which so may be its part. */
+  Optional<Path> absentBeside(List<Path> files) {
+    Set<String> formats = ownAmong(files).stream().map(SealAbove::formatOf).collect(toSet());
+    return absent.stream().filter(it -> formats.contains(it.format)).map(Absent::path).findFirst();
+  }
+
+  /**
+   * Where there is one, an absent table whose path shows that it belongs with these files.
+   *
+   * @param tables how many the exposure has, if they fill the camera. Further sets of as many are
+   *     then other exposures, though their names may run on from these
+   */
+  Optional<Path> absentPartOf(List<Path> files, OptionalInt tables) {
+    List<Path> own = ownAmong(files);
+    Predicate<Absent> isAlike = differsOnlyAsTheyDo(own);
+    boolean areOthers =
+        tables.isPresent() && absent.stream().filter(isAlike).count() % tables.getAsInt() == 0;
     return absent.stream()
-        .filter(differsOnlyAsTheyDo(own).or(isANamesakeInItsExposure(own.getFirst())))
+        .filter(isAlike.and(_ -> !areOthers).or(isANamesakeInItsExposure(own.getFirst())))
         .map(Absent::path)
         .findFirst();
+  }
+
+  private List<Path> ownAmong(List<Path> files) {
+    return files.stream().map(FileNames::absolute).filter(vouchedFor::contains).toList();
+  }
+
+  private static String formatOf(Path table) {
+    String ending = FileNames.nameOf(table).substring(FileNames.bare(table).length());
+    return ending.toLowerCase(Locale.ROOT).replace(".gz", "");
   }
 
   /** Such as {@code cat/e7_2.csv} for {@code cat/e7_0.csv} and {@code cat/e7_1.csv}. */

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.stream.Stream;
 import skytile.client.Client;
 import skytile.export.ParquetExport;
@@ -73,6 +74,52 @@ final class Wholeness {
     }
     fresh.forEach(step -> cutFiles.checkNoneFollows(step, listed.isPresent()));
     fresh.forEach(step -> checkLimits(step, listed.isPresent()));
+  }
+
+  /**
+   * Throws if an absent table of these seals may be a part of one of these exposures. Only the
+   * camera's chips can show that it is none: a list's, which {@link #check} demands, or else those
+   * of the last exposures, even under {@code any}.
+   */
+  void checkNoSealedPartIsAbsent(
+      List<SealAbove> seals, List<Step> fresh, Optional<BitSet> listed, Optional<Client> client)
+      throws InterruptedException {
+    boolean isListed = listed.filter(chips -> !chips.isEmpty()).isPresent();
+    BitSet camera = isListed ? listed.orElseThrow() : null;
+    for (SealAbove seal : seals) {
+      for (Step step : fresh) {
+        SpooledExposure spooled = step.group();
+        List<Path> files = staged.filesOf(spooled);
+        Optional<Path> absent = seal.absentBeside(files);
+        if (absent.isEmpty()) {
+          continue;
+        }
+        camera = camera == null ? recent(client) : camera;
+        boolean hasItsChips = isListed || hasNearlyAll(spooled, camera);
+        Optional<Path> part =
+            seal.absentPartOf(files, tablesIfItFills(spooled, camera))
+                .or(() -> absent.filter(_ -> !hasItsChips));
+        if (part.isPresent()) {
+          throw new BadInput(
+              "%s, and may be a part of %s. If that is whole as it is, run 'skytile seal' on its own folder, or on each of its files"
+                  .formatted(Inputs.notThere(part.get(), seal.file()), spooled.stamp));
+        }
+      }
+    }
+  }
+
+  /** Wider tables will not do: the chips of half the rafts can have the numbers of all of them. */
+  private OptionalInt tablesIfItFills(SpooledExposure spooled, BitSet camera) {
+    boolean hasOneForEachChip =
+        wholeCamera.mayBeOneChip(spooled)
+            && staged.filesOf(spooled).size() <= camera.cardinality()
+            && count(spooled, camera).held().equals(camera);
+    return hasOneForEachChip ? OptionalInt.of(camera.cardinality()) : OptionalInt.empty();
+  }
+
+  private boolean hasNearlyAll(SpooledExposure spooled, BitSet camera) {
+    return !camera.isEmpty()
+        && count(spooled, camera).absent(camera).cardinality() <= camera.cardinality() / 10;
   }
 
   /** What these files show of later ones that are named alike. */
@@ -178,7 +225,7 @@ final class Wholeness {
   private BitSet usual(
       List<SpooledExposure> sets, List<SpooledExposure> unclear, Optional<Client> client)
       throws InterruptedException {
-    BitSet usual = client.isPresent() ? recent(client.get()) : new BitSet();
+    BitSet usual = recent(client);
     staged.groups().stream()
         .filter(each -> each.spansFiles && isSealedAsOne(each))
         .forEach(each -> usual.or(each.chips));
@@ -330,6 +377,10 @@ final class Wholeness {
   private static String describe(BitSet absent, String which, String missingName) {
     return "%s of the %s have no file yet, such as chip %s. For a chip that will not come, create an empty file named %s"
         .formatted(absent.cardinality(), which, absent.nextSetBit(0), missingName);
+  }
+
+  private static BitSet recent(Optional<Client> client) throws InterruptedException {
+    return client.isPresent() ? recent(client.get()) : new BitSet();
   }
 
   private static BitSet recent(Client client) throws InterruptedException {

@@ -1,7 +1,6 @@
 package skytile.telescope;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static skytile.telescope.TestFiles.write;
 
@@ -14,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import skytile.world.BadInput;
 import skytile.world.KnownBug;
 
 /** Ingest of files that lie deep in a sealed folder, under {@code --chips any}. */
@@ -92,7 +92,7 @@ class SealsAboveTest extends WatchedCamera {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"raw/e1.fits.fz", "e1/img/diff.fits", "e1/chip0.fits", "e1/stars.csv"})
+  @ValueSource(strings = {"raw/e1.fits.fz", "e1/img/diff.fits", "e1/chip0.fits"})
   void aNightsOtherProductsNeedNotBeKept(String other) throws Exception {
     List<Path> files = writeChips("night/e%s/chip%s", 1);
     sealNightWithAnAbsentFile(files, other);
@@ -104,6 +104,10 @@ class SealsAboveTest extends WatchedCamera {
   @CsvSource({
     "e1/north/sources.csv, e1/south/sources.csv",
     "e1/chip0.csv, e1/chip1.csv",
+    "e1/north.csv, e1/south.csv",
+    "e1/north.csv, e1/south.CSV.gz",
+    "e1/north.csv e1/south.csv, e1/far_west.csv",
+    "obs1/north/sources.csv, obs1/south/sources.csv",
     "e1/R0_S0.csv e1/R0_S1.csv, e1/R1_S0.csv",
     "obs1/north.csv obs1/south.csv, obs1/west.csv"
   })
@@ -116,18 +120,91 @@ class SealsAboveTest extends WatchedCamera {
     assertThatThrownBy(() -> rig.ingest(files)).hasMessageContaining("is not there");
   }
 
-  @Test
-  @KnownBug(value = "seal-above-misses-an-absent-half", fails = "to raise a throwable")
-  void soDoesAHalfWhoseNameIsUnlikeTheOthers() throws Exception {
-    anAbsentPartRefusesTheOthers("e1/north.csv", "e1/south.csv");
+  @ParameterizedTest
+  @ValueSource(strings = {"", "any", "0-2"})
+  void onlyTheCamerasChipsClearAnAbsentTableHoweverItIsNamed(String chips) throws Exception {
+    rig.ingest(writeChips("past/e%s/chip%s", 1));
+    watch(chips);
+    Path half = write(inbox, "night/obs2/north.csv", table(2, 0, 1));
+    sealNightWithAnAbsentFile(List.of(half), "obs2/south.csv");
+    assertThatThrownBy(() -> rig.ingest(List.of(half))).isInstanceOf(BadInput.class);
+    assertThat(rig.numbers()).containsExactly(1);
+
+    List<Path> files = writeChips("night/e%s/chip%s", 2);
+    sealNightWithAnAbsentFile(files, "e2/stars.csv");
+    rig.ingest(files);
+    assertThat(rig.numbers()).containsExactly(1, 2);
   }
 
   @Test
-  @KnownBug(value = "tidied-night-with-serial-names-refused", fails = "is not there")
-  void anotherExposuresSerialNamesNeedNotBeKept() throws Exception {
-    List<Path> files = writeChips("night/out/cat_000%d%d", 1);
-    sealNightWithAnAbsentFile(files, "out/cat_00009.csv");
-    assertThatCode(() -> rig.ingest(files)).doesNotThrowAnyException();
+  void anExposureWithAQuietChipGoesOnceItIsSealedAsTheRefusalSays() throws Exception {
+    rig.ingest(writeChips("past/e%s/chip%s", 1));
+    List<Path> cloudy = List.of(write(inbox, "night/out/dia_2.csv", table(2, 0, 1)));
+    sealNightWithAnAbsentFile(cloudy, "out/dia_1.csv");
+    assertThatThrownBy(() -> rig.ingest(cloudy)).hasMessageContaining("run 'skytile seal'");
+    Sealer.seal(cloudy.getFirst());
+    rig.ingest(cloudy);
+    assertThat(rig.numbers()).containsExactly(1, 2);
+  }
+
+  @Test
+  @KnownBug(value = "seal-above-misses-an-absent-half", fails = "to raise a throwable")
+  void aHalfIsRefusedThoughItsRowsStateNoChips() throws Exception {
+    rig.ingest(List.of(write(inbox, "past/e1.csv", WatchRig.table(1, 1, 0))));
+    List<Path> half = List.of(write(inbox, "night/e2/north.csv", WatchRig.table(2, 2, 0)));
+    sealNightWithAnAbsentFile(half, "e2/south.csv");
+    assertThatThrownBy(() -> rig.ingest(half)).hasMessageContaining("is not there");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"cat_%05d, 0-2", "job%d_ccd%d, 0-2", "cat_%05d, any", "job%d_ccd%d, ''"})
+  void anotherExposuresSerialNamesNeedNotBeKept(String name, String chips) throws Exception {
+    List<Path> files = new ArrayList<>();
+    for (int at = 0; at < 10; at++) {
+      String table = table(Math.min(3, 1 + at / 3), at < 9 ? at % 3 : 2);
+      files.add(write(inbox, "night/out/" + name.formatted(at, at % 3) + ".csv", table));
+    }
+    Path secondPiece = files.getLast();
+    Sealer.seal(inbox.resolve("night"));
+    for (List<Path> exposure : List.of(files.subList(0, 3), files.subList(3, 6))) {
+      rig.ingest(exposure);
+      for (Path file : exposure) {
+        Files.delete(file);
+      }
+      watch(chips);
+    }
+    Files.delete(secondPiece);
+    assertThatThrownBy(() -> rig.ingest(files.subList(6, 9))).hasMessageContaining("is not there");
+    assertThat(rig.numbers()).containsExactly(1, 2);
+  }
+
+  @Test
+  void aQuietChipsTableCountsAmongThoseOfItsExposure() throws Exception {
+    watch("0-2");
+    List<Path> earlier = writeChips("night/out/job%s_ccd%s", 1);
+    List<Path> files = writeChips("night/out/job%s_ccd%s", 2);
+    files.set(0, Files.move(files.getFirst(), inbox.resolve("night/out/job3_ccd0.csv")));
+    Files.writeString(files.getLast(), table(2));
+    Sealer.seal(inbox.resolve("night"));
+    rig.ingest(earlier);
+    for (Path file : earlier) {
+      Files.delete(file);
+    }
+    rig.ingest(files);
+    assertThat(rig.numbers()).containsExactly(1, 2);
+  }
+
+  @Test
+  void halfTheRaftsAreRefusedThoughTheirChipsHaveTheListedNumbers() throws Exception {
+    watch("0-3");
+    List<Path> files = new ArrayList<>();
+    for (int raft = 0; raft < 4; raft++) {
+      files.add(write(inbox, "night/obs1/R" + raft + ".csv", table(1, 2 * raft, 2 * raft + 1)));
+    }
+    Sealer.seal(inbox.resolve("night"));
+    Files.delete(files.removeLast());
+    Files.delete(files.removeLast());
+    assertThatThrownBy(() -> rig.ingest(files)).hasMessageContaining("is not there");
   }
 
   private void sealNightWithAnAbsentFile(List<Path> files, String name) throws IOException {

@@ -12,6 +12,7 @@ import java.io.StringWriter;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.apache.avro.generic.GenericRecord;
 import skytile.client.Client;
 import skytile.client.Endpoints;
 import skytile.client.FakeNode;
@@ -30,6 +32,7 @@ import skytile.exposure.Chips;
 import skytile.exposure.ContentHash;
 import skytile.exposure.Exposure;
 import skytile.exposure.Heading;
+import skytile.exposure.Ids;
 import skytile.table.Mapping;
 import skytile.table.UploadFormat;
 import skytile.table.UploadReader;
@@ -168,6 +171,8 @@ final class WatchRig implements AutoCloseable {
     } else if (path.equals("/v1/exposures")) {
       var tail = saved.tailMap(Long.valueOf(query.get("from"))).values();
       reply(exchange, 200, Map.of("exposures", tail.stream().map(WatchRig::entry).toList()));
+    } else if (path.equals("/v1/alerts")) {
+      stream(exchange, Long.parseLong(query.get("from")), Long.parseLong(query.get("until")));
     } else if (path.equals("/v1/columns")) {
       reply(exchange, isOfRelease3 ? 404 : 200, Map.of("columns", List.of()));
     } else if (refusesUploads) {
@@ -200,6 +205,18 @@ final class WatchRig implements AutoCloseable {
         reply(exchange, 409, Map.of("error", "other content"));
       }
     }
+  }
+
+  private void stream(HttpExchange exchange, long from, long until) throws IOException {
+    List<GenericRecord> records = new ArrayList<>();
+    for (Exposure each : saved.subMap(from, true, until, true).values()) {
+      for (int key : each.keys()) {
+        records.add(FakeNode.alert(Ids.alertId(each.id(), key)));
+      }
+    }
+    records.add(FakeNode.last(until));
+    FakeNode.answering(200, Map.of(), FakeNode.container(FakeNode.EITHER, records, 1))
+        .handle(exchange);
   }
 
   private void stall(String command) throws IOException {
