@@ -9,18 +9,22 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Optional;
-import java.util.regex.Pattern;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 import org.apache.avro.Schema;
 import org.apache.avro.file.DataFileWriter;
 import org.apache.avro.generic.GenericDatumWriter;
 import org.jspecify.annotations.Nullable;
+import skytile.alert.Recipe;
+import skytile.exposure.Column;
 
 /**
  * Saves alerts, byte for byte, in a new Avro container. A container has one schema, so when that
  * changes they go on in {@code FILE.1}, {@code FILE.2} and so on.
  */
 public final class AlertFile implements Closeable {
+  /** Only a new recipe or a new column changes the schema. */
+  private static final int MOST_VOLUMES = Recipe.NEWEST + Column.MAX_COUNT;
+
   private final Path first;
   private int volumes;
   private @Nullable Schema schema;
@@ -35,17 +39,11 @@ public final class AlertFile implements Closeable {
   }
 
   /** One that exists, and so would stop a new file of this name, now or at a new schema. */
-  public static Optional<Path> anyVolume(Path file) throws IOException {
-    if (Files.exists(file)) {
-      return Optional.of(file);
-    }
-    String later = Pattern.quote(file.getFileName() + ".") + "[1-9]\\d*";
-    try (Stream<Path> beside = Files.list(file.resolveSibling("."))) {
-      return beside
-          .filter(it -> it.getFileName().toString().matches(later))
-          .map(Path::normalize)
-          .findAny();
-    }
+  public static Optional<Path> anyVolume(Path file) {
+    return IntStream.range(0, MOST_VOLUMES)
+        .mapToObj(index -> volume(file, index))
+        .filter(Files::exists)
+        .findFirst();
   }
 
   /** Makes sure that there is a container for this schema, even if no alert follows. */
