@@ -47,6 +47,7 @@ Each file says why no fix can go further.
 - [dense-field-kills-every-leader](dense-field-kills-every-leader.md)
 - [forbearance-keeps-a-stuttering-leader](forbearance-keeps-a-stuttering-leader.md)
 - [leader-cut-on-one-port-keeps-the-lead](leader-cut-on-one-port-keeps-the-lead.md)
+- [listen-refuses-beside-a-dated-file](listen-refuses-beside-a-dated-file.md)
 - [lone-owner-is-never-blamed](lone-owner-is-never-blamed.md)
 - [matching-memory-wait](matching-memory-wait.md)
 - [old-recipe-resent-with-other-bytes](old-recipe-resent-with-other-bytes.md)
@@ -60,6 +61,7 @@ Each file says why no fix can go further.
 - [resend-jumps-past-the-earlier-release-check](resend-jumps-past-the-earlier-release-check.md)
 - [resend-without-receipt-changes-bytes](resend-without-receipt-changes-bytes.md)
 - [rise-rate-from-a-twin](rise-rate-from-a-twin.md)
+- [scs-gives-other-last-digits](scs-gives-other-last-digits.md)
 - [skipped-row-of-another-chip-leaves-limits](skipped-row-of-another-chip-leaves-limits.md)
 - [swapped-sky-file-changes-limits](swapped-sky-file-changes-limits.md)
 - [upload-of-coverage-alone-gives-false-limits](upload-of-coverage-alone-gives-false-limits.md)

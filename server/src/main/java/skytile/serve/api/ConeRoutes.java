@@ -49,9 +49,8 @@ final class ConeRoutes {
 
   record Found(String objectId, double ra, double dec, double separationArcsec) {
     static Found of(long id, Vector centre) {
-      Vector direction = Healpix.shownCentre(id);
-      Position anchor = direction.position();
-      double separationArcsec = centre.separationArcsec(direction);
+      Position anchor = Healpix.centre(id);
+      double separationArcsec = centre.separationArcsec(Healpix.shownCentre(id));
       return new Found(Long.toString(id), anchor.raDeg(), anchor.decDeg(), separationArcsec);
     }
 

@@ -144,6 +144,9 @@ class RoutesEndToEndTest {
       List<Object> listed = new ArrayList<>();
       for (int row = 0; row < table.getRowCount(); row++) {
         listed.add(table.getCell(row, 0));
+        JsonNode object = get(2, "/v1/objects/" + listed.getLast()).json();
+        assertThat(table.getRow(row))
+            .containsSequence(object.get("ra").doubleValue(), object.get("dec").doubleValue());
       }
       assertThat(listed).isEqualTo(expected);
     }
