@@ -32,4 +32,4 @@ It also forgot its lesson after two minutes of success. A silence that it bears 
 
 **Cost.** For two minutes after such a spell, a leader's death takes up to 3 s longer to mend. Two more private fields of Ratis are used.
 
-**Tests.** `ForbearanceTest`, with seeded pauses, and on real logs.
+**Tests.** `ForbearanceTest`, with seeded pauses, and on real logs. An independent reader found that it still passes with any one of three pieces undone: the call of `Quorum.isLost` in `Leadership.tick`, the voter's not asking for a pre-vote, or its not granting one.
