@@ -17,6 +17,10 @@ COLUMNS = (ROOT / "docs/reference/columns.md").read_text(encoding="utf-8")
 DECLARE = [ROOT / "skytile", *re.search(r"(columns add .*) --dir", COLUMNS)[1].split()]
 TABLE = re.findall(r"\| ([\d,]+) \| (\d+)% \| (\d+)% \|$", PAGE, re.MULTILINE)
 
+# The first test's set-up plays both surveys, which takes a minute on two idle cores.
+# The limit is only there to end a hang, so it leaves room for a machine that is far slower.
+pytestmark = pytest.mark.timeout(1200)
+
 
 def observed(simulate, folder):
     started = Cluster(folder, nodes=1, settings=())
