@@ -381,6 +381,7 @@ Each file says why no fix can go further.
 - [name-words-refused](name-words-refused.md)
 - [one-column-comment-header](one-column-comment-header.md)
 - [ordinary-files-newly-refused](ordinary-files-newly-refused.md)
+- [orientation-hides-a-remark-on-radians](orientation-hides-a-remark-on-radians.md)
 - [pandas-range-index](pandas-range-index.md)
 - [parquet-long-name](parquet-long-name.md)
 - [parquet-recipe-fails-across-recipes](parquet-recipe-fails-across-recipes.md)

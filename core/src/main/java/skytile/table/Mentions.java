@@ -61,6 +61,8 @@ final class Mentions {
           phrase("\\boffsets(?= [^;.]{0,30}\\bare (below|under) 0?\\.[0-9]+ arcsec)", "errors"),
           phrase(GAIN, "the value"),
           phrase(
+              "\\b(to|must|should|will) be (calibrated|converted)(?= from e[-/])", "unconverted"),
+          phrase(
               "(?<![0-9] |calibrated from )\\be(-(?![a-z0-9])|(?=/s(ec)?\\b))(?!\\S{0,9} (in)?to"
                   + " njy)",
               "electrons"),

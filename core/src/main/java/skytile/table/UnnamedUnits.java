@@ -16,12 +16,20 @@ final class UnnamedUnits {
       "(?<!\\p{L})(?:in|en|em|w|\u0432|units?|unit\u00e9s?|unidad(?:es?)?|einheit(?:en)?)(?: of)?["
           + " :=]{1,9}";
 
+  /** As in "position and orientation", where another subject only shares the unit. */
+  private static final String WITH_THE_POSITION =
+      "\\ball (the )?angles|\\b(positions?|coord[a-z]*|everything) (and|&|including) "
+          + "|(\\band|&) (the )?(positions?|coord[a-z]*)\\b(?![- ]angle)";
+
   private static final UnnamedUnits ANGLE =
       new UnnamedUnits(
           RemarkWords.OTHER_ANGLES + "|rads?(?! ?/| [ms]\\b)", // But rad/m2 is no angle.
           "|\u5355\u4f4d.{0,3}(?:\u5c0f\u65f6|\u5f27\u5ea6)",
-          "time|dura|dur\u00e9e|dauer|p[e\u00e9]riod|cadence|\\bage|delay|temp[so]|tiempo|zeit|expos|lst|(?:position|hour|rotator|parallactic)"
-              + " angle|\\b[hp]a\\b|theta|phase|rotation|orientation|azimuth|\u0432\u0440\u0435\u043c|\u65f6\u95f4");
+          "^(?!.*(?:"
+              + WITH_THE_POSITION
+              + ")).*(?:"
+              + "time|dura|dur\u00e9e|dauer|p[e\u00e9]riod|cadence|\\bage|delay|temp[so]|tiempo|zeit|expos|lst|(?:position|hour|rotator|parallactic)"
+              + " angle|\\b[hp]a\\b|theta|phase|rotation|orientation|azimuth|\u0432\u0440\u0435\u043c|\u65f6\u95f4)");
   private static final UnnamedUnits FLUX =
       new UnnamedUnits(
           RemarkWords.OTHER_FLUXES,

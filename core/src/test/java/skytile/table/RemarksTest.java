@@ -136,6 +136,9 @@ class RemarksTest {
       flux calibrated from e-/s against Gaia
       altitude and azimuth in rad
       PSF orientation in rad
+      orientation and position angle in rad
+      all exposure times in hours
+      time spent on each position in hours
       PSF flux from difference images, gain 1.6 e-/ADU
       PSF flux from difference images, gain = 1.6 [e-/ADU]
       flux from PSF fit, gain (e-/ADU) = 1.6
@@ -164,6 +167,12 @@ class RemarksTest {
       flux calibrated e/s
       flux integrated e- / sec
       flux integrated e-
+      position and orientation in radians
+      rotation and coordinates in rad
+      coordinates and position angle in radians
+      all angles including azimuth in radians
+      flux still needs to be calibrated from e-/s
+      flux to be converted from e-/s into nJy
       raw flux, gain 1.6 e-/ADU
       flux from PSF fit, gain 1.6 e-/ADU, counts
       flux from PSF fit, gain 1.6 e-/ADU not applied
