@@ -47,6 +47,7 @@ class TopicsTest {
   @Test
   void aTopicThatIsLeftOutOfTheListIsFoundThoughItCannotBeMadeAgain() throws Exception {
     provide("old");
+    broker.denyTopics(3);
     broker.listNoTopics(3);
     assertThat(provide("old")).containsExactly("old");
   }

@@ -137,8 +137,7 @@ final class TopicWatch implements AutoCloseable {
 
   private void requireSound() throws ExecutionException, InterruptedException {
     List<TopicDescription> described = requireSame(ids);
-    topics.requireLossless(described);
-    topics.requireLastingPositions();
+    topics.requireSafe(described);
     topics.requireServed(described, 1); // if all must wait, the same producer repeats nothing
     Map<String, List<Long>> before = new HashMap<>();
     described.forEach(topic -> before.put(topic.name(), ends.next(topic.name())));

@@ -13,6 +13,7 @@ import java.util.UUID;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.commons.lang3.Strings;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
@@ -104,6 +105,26 @@ final class Topics implements AutoCloseable {
 
   private Map<String, TopicDescription> provideOnce(List<String> names)
       throws ExecutionException, InterruptedException {
+    Map<String, TopicDescription> described;
+    try {
+      described = describeAll(names);
+    } catch (ExecutionException failure) {
+      if (!(failure.getCause() instanceof UnknownTopicOrPartitionException)) {
+        throw failure;
+      }
+      makeMissing(names);
+      described = describeAll(names);
+    }
+    if (names.contains(Positions.TOPIC)) {
+      requireLastingPositions(configs(names));
+    } else {
+      requireLossless(described.values(), configs(names));
+      requireServed(described.values(), 0);
+    }
+    return described;
+  }
+
+  private void makeMissing(List<String> names) throws ExecutionException, InterruptedException {
     Set<String> existing = admin.listTopics().names().get();
     Collection<Node> brokers = brokers();
     int replicas = isEmbedded(brokers) ? 1 : Math.min(REPLICAS, brokers.size());
@@ -114,15 +135,13 @@ final class Topics implements AutoCloseable {
             .toList();
     admin.createTopics(missing).all().get();
     missing.forEach(made -> LOG.info("made Kafka topic {}, replicas: {}", made.name(), replicas));
+  }
+
+  private Map<String, TopicDescription> describeAll(List<String> names)
+      throws ExecutionException, InterruptedException {
     Map<String, TopicDescription> described = new HashMap<>();
     for (var topic : describe(names).entrySet()) {
       described.put(topic.getKey(), topic.getValue().get());
-    }
-    if (names.contains(Positions.TOPIC)) {
-      requireLastingPositions();
-    } else {
-      requireLossless(described.values());
-      requireServed(described.values(), 0);
     }
     return described;
   }
@@ -211,12 +230,24 @@ final class Topics implements AutoCloseable {
         .collect(Collectors.toMap(ConfigEntry::name, each -> String.valueOf(each.value())));
   }
 
+  /** Checks the settings of these topics and of the positions, which one request tells. */
+  void requireSafe(Collection<TopicDescription> topics)
+      throws ExecutionException, InterruptedException {
+    var configs =
+        configs(
+            Stream.concat(topics.stream().map(TopicDescription::name), Stream.of(Positions.TOPIC))
+                .toList());
+    requireLossless(topics, configs);
+    requireLastingPositions(configs);
+  }
+
   /** Earlier releases did not ask for the permission to see this, so it is not required. */
-  void requireLastingPositions() throws ExecutionException, InterruptedException {
+  private static void requireLastingPositions(Map<ConfigResource, KafkaFuture<Config>> configs)
+      throws ExecutionException, InterruptedException {
     try {
       BadInput.require(
           !says(
-              config(Positions.TOPIC),
+              Objects.requireNonNull(configs.get(resource(Positions.TOPIC))).get(),
               TopicConfig.CLEANUP_POLICY_CONFIG,
               TopicConfig.CLEANUP_POLICY_DELETE),
           ("topic '%s' forgets old positions, as it does if brokers make it by themselves. Set its"
@@ -230,9 +261,9 @@ final class Topics implements AutoCloseable {
   }
 
   /** Refuses a topic whose settings let the brokers drop alerts that they have acknowledged. */
-  void requireLossless(Collection<TopicDescription> topics)
+  private static void requireLossless(
+      Collection<TopicDescription> topics, Map<ConfigResource, KafkaFuture<Config>> configs)
       throws ExecutionException, InterruptedException {
-    var configs = configs(topics.stream().map(TopicDescription::name).toList());
     for (TopicDescription topic : topics) {
       TopicRefused.unless(
           topic.authorizedOperations() == null
