@@ -255,7 +255,7 @@ class ResumptionTest extends OneBroker {
     removePosition(settings);
     try (Positions positions =
         new Positions(settings, new BrokerTime(InstantSource.system()), () -> {}, (_, _) -> {})) {
-      positions.read();
+      positions.read(_ -> {});
       positions.write(Map.of(topicOf(settings), position));
     }
   }

@@ -200,11 +200,11 @@ class TopicWatchTest extends OneBroker {
         Positions late = positions(settings);
         Positions reader = positions(settings)) {
       TopicPosition early = writer.position();
-      late.read();
+      late.read(_ -> {});
       writer.publishNext();
       assertThatThrownBy(() -> late.write(Map.of("buried", early)))
           .isInstanceOf(Positions.Displaced.class);
-      reader.read();
+      reader.read(_ -> {});
       assertThat(reader.isBuried("buried")).isTrue();
       while (reader.isBuried("buried")) {
         assertThat(writer.writer.findsAnotherSilent()).isFalse();
@@ -328,7 +328,7 @@ class TopicWatchTest extends OneBroker {
     try (first) {
       first.send(1, Ids.alertId(1, 0), TestWriter.SMALL);
       try (Positions other = positions(settings)) {
-        other.read();
+        other.read(_ -> {});
         other.write(Map.of(topic, first.position()));
       }
       assertThatThrownBy(
@@ -368,7 +368,7 @@ class TopicWatchTest extends OneBroker {
   private static KafkaSettings afterTheMark(KafkaSettings settings) throws Exception {
     while (true) {
       try (Positions positions = positions(settings)) {
-        return positions.read();
+        return positions.read(_ -> {});
       } catch (Unavailable failure) {
         assertThat(failure).hasMessageContaining("take no record");
       }

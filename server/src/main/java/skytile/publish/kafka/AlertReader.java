@@ -34,8 +34,10 @@ final class AlertReader implements AutoCloseable {
     log = new LogReader(settings.alertConsumer(), STALL, requireLead);
   }
 
+  /** Goes on with a new consumer, which connects meanwhile. The positions' topic must exist. */
   void reconnect(KafkaSettings settings) {
     log.reconnect(settings.alertConsumer());
+    log.connectAhead(Positions.PARTITION);
   }
 
   /** From now on it gives so few alerts at a time that this many partitions can hold theirs. */

@@ -4,6 +4,7 @@ import java.lang.reflect.Constructor;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
@@ -17,6 +18,7 @@ import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.clients.producer.internals.ProducerInterceptors;
 import org.apache.kafka.clients.producer.internals.ProducerMetadata;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.internals.ClusterResourceListeners;
 import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.requests.MetadataRequest;
@@ -41,6 +43,22 @@ final class GuardedProducers {
 
   static Producer<byte[], byte[]> ofPositions(ProducerConfig config) {
     return of(config, "positions", network -> network);
+  }
+
+  /** Asks who leads these topics, or the first record of each would wait for that in its turn. */
+  static void connectAhead(Producer<byte[], byte[]> producer, Collection<String> topics) {
+    for (String topic : topics) {
+      Thread.ofVirtual()
+          .name("kafka-connect")
+          .start(
+              () -> {
+                try {
+                  var _ = producer.partitionsFor(topic);
+                } catch (KafkaException _) {
+                  // Its first record meets the same trouble, if that lasts.
+                }
+              });
+    }
   }
 
   private static Producer<byte[], byte[]> of(

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.Consumer;
@@ -24,6 +25,9 @@ final class LogReader implements AutoCloseable {
   private final Runnable requireLead;
   private Consumer<byte[], byte[]> consumer;
 
+  /** Until it is done, the consumer is another thread's. */
+  private CompletableFuture<?> connecting = CompletableFuture.completedFuture(null);
+
   /**
    * Takes over the consumer, and closes it.
    *
@@ -42,24 +46,34 @@ final class LogReader implements AutoCloseable {
     consumer = other;
   }
 
+  /** Connects to a partition's leader from another thread. Its next use waits for that. */
+  void connectAhead(TopicPartition partition) {
+    Consumer<byte[], byte[]> unused = consumer();
+    connecting =
+        CompletableFuture.runAsync(
+                () -> unused.beginningOffsets(List.of(partition), CALL),
+                Thread.ofVirtual().name("kafka-connect")::start)
+            .exceptionally(_ -> null); // a reading meets the same trouble, if that lasts
+  }
+
   void seek(TopicPartition partition, long offset) {
-    consumer.assign(List.of(partition));
-    consumer.seek(partition, offset);
+    consumer().assign(List.of(partition));
+    consumer().seek(partition, offset);
   }
 
   void seekToBeginning(TopicPartition partition) {
-    consumer.assign(List.of(partition));
-    consumer.seekToBeginning(List.of(partition));
+    consumer().assign(List.of(partition));
+    consumer().seekToBeginning(List.of(partition));
   }
 
   /** The offset that is read next. */
   long position() {
-    return consumer.position(partition(), CALL);
+    return consumer().position(partition(), CALL);
   }
 
   /** The partition's next offset, as the last fetch told it. */
   long end() {
-    return position() + consumer.currentLag(partition()).orElse(0);
+    return position() + consumer().currentLag(partition()).orElse(0);
   }
 
   /** Whether a quota has emptied one of its fetches in the last few seconds. */
@@ -93,14 +107,14 @@ final class LogReader implements AutoCloseable {
     List<Span> left = new ArrayList<>(spans);
     left.removeIf(span -> span.from() >= span.end());
     assign(left);
-    left.forEach(span -> consumer.seek(span.partition(), span.from()));
+    left.forEach(span -> consumer().seek(span.partition(), span.from()));
     long deadline = System.nanoTime() + stall.toNanos();
     while (!left.isEmpty()) {
-      ConsumerRecords<byte[], byte[]> records = consumer.poll(POLL);
+      ConsumerRecords<byte[], byte[]> records = consumer().poll(POLL);
       if (left.removeIf(
           span ->
               isEnough.test(span, records.records(span.partition()))
-                  || consumer.position(span.partition(), CALL) >= span.end())) {
+                  || consumer().position(span.partition(), CALL) >= span.end())) {
         assign(left);
       } else if (records.isEmpty()) {
         requirePatience(deadline, left.getFirst().partition());
@@ -112,12 +126,20 @@ final class LogReader implements AutoCloseable {
 
   @Override
   public void close() {
-    consumer.close(CloseOptions.timeout(Duration.ZERO));
+    if (!connecting.isDone()) {
+      consumer.wakeup();
+    }
+    consumer().close(CloseOptions.timeout(Duration.ZERO));
+  }
+
+  private Consumer<byte[], byte[]> consumer() {
+    connecting.join();
+    return consumer;
   }
 
   private void assign(List<Span> spans) {
     if (!spans.isEmpty()) {
-      consumer.assign(spans.stream().map(Span::partition).toList());
+      consumer().assign(spans.stream().map(Span::partition).toList());
     }
   }
 
@@ -129,10 +151,10 @@ final class LogReader implements AutoCloseable {
   }
 
   private TopicPartition partition() {
-    return consumer.assignment().iterator().next();
+    return consumer().assignment().iterator().next();
   }
 
   private List<ConsumerRecord<byte[], byte[]>> poll(Duration patience) {
-    return consumer.poll(patience).records(partition());
+    return consumer().poll(patience).records(partition());
   }
 }

@@ -19,6 +19,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -99,17 +100,25 @@ final class Positions implements AutoCloseable {
     }
   }
 
+  /** Has its producer find the brokers meanwhile. It does not wait. */
+  void connectAhead() {
+    GuardedProducers.connectAhead(producer, List.of(TOPIC));
+  }
+
   /**
    * Reads the topic to its end, which it finds by writing a mark there. A broker that has lost its
    * partition without knowing it still tells an old end, but cannot take a record.
    *
+   * @param onMarked is given the result before the reading, so that other clients connect meanwhile
    * @return settings for clients that begin at the broker that took the mark, and so meet no such
    *     broker
    */
-  KafkaSettings read() throws ExecutionException, InterruptedException {
+  KafkaSettings read(Consumer<KafkaSettings> onMarked)
+      throws ExecutionException, InterruptedException {
     // Each new producer may begin at such a broker, so a few tries must fit in one request's time.
     long mark = await(send(MARK, "{}"), settings.requestLimit().dividedBy(3));
     KafkaSettings sound = settings.through(leader());
+    onMarked.accept(sound);
     reader.reconnect(sound.positionConsumer());
     reader.seekToBeginning(PARTITION);
     readThrough(mark);

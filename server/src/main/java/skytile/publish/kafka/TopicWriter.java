@@ -129,11 +129,15 @@ final class TopicWriter implements AutoCloseable {
   /** Takes over from whoever published before. */
   void begin() throws ExecutionException, InterruptedException {
     survey.confirmLead();
+    stored.connectAhead();
     topics.providePositions();
     topics.nowMillis().ifPresent(time::set);
-    settings = stored.read();
-    topics.reconnect(settings);
-    reader.reconnect(settings);
+    settings =
+        stored.read(
+            sound -> {
+              topics.reconnect(sound);
+              reader.reconnect(sound);
+            });
     List<String> names = settings.topics().stream().map(Topic::name).toList();
     survey.askForCopies().get();
     isInUpgrade = survey.hasEarlierNodes();
@@ -528,12 +532,9 @@ final class TopicWriter implements AutoCloseable {
 
   private void openProducer() {
     sizedPartitions = Math.max(sizedPartitions, partitions());
-    producer =
-        new AlertProducer(
-            settings.alertProducer(sizedPartitions, ends, health.throttling::note),
-            ends,
-            this::whileWaiting,
-            health::advanced);
+    var client = settings.alertProducer(sizedPartitions, ends, health.throttling::note);
+    GuardedProducers.connectAhead(client, positions.keySet());
+    producer = new AlertProducer(client, ends, this::whileWaiting, health::advanced);
     watch.check();
   }
 

@@ -66,11 +66,12 @@ final class Topics implements AutoCloseable {
     admin = settings.admin();
   }
 
-  /** Goes on with a new client. No other thread may be using this yet. */
+  /** Goes on with a new client, which connects meanwhile. No other thread may be using this yet. */
   void reconnect(KafkaSettings other) {
     close();
     settings = other;
     admin = other.admin();
+    var _ = admin.describeCluster(new DescribeClusterOptions().timeoutMs(KafkaSettings.CALL_MILLIS));
   }
 
   EndProbe probe() {
