@@ -2,8 +2,9 @@ package skytile.publish.kafka;
 
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -11,6 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import skytile.publish.kafka.LogReader.Span;
@@ -56,7 +58,7 @@ final class AlertReader implements AutoCloseable {
             .collect(
                 Collectors.groupingBy(
                     span -> leaderOf(span.partition(), topics),
-                    Collectors.toCollection(LinkedHashSet::new)));
+                    Collectors.toCollection(HashSet::new)));
     for (Set<Span> left : byBroker.values()) {
       while (!left.isEmpty()) {
         ahead.putAll(readOneOfEachPartition(left));
@@ -105,24 +107,35 @@ final class AlertReader implements AutoCloseable {
     log.close();
   }
 
+  /** Reads each partition's earliest span. The same fetch answers all others that it reaches. */
   private Map<Span, List<HeldAlert>> readOneOfEachPartition(Set<Span> spans) {
-    Map<TopicPartition, Span> chosen = new HashMap<>();
-    spans.forEach(span -> chosen.putIfAbsent(span.partition(), span));
+    Map<TopicPartition, List<Span>> byPartition =
+        spans.stream()
+            .sorted(Comparator.comparingLong(Span::from))
+            .collect(Collectors.groupingBy(Span::partition));
+    List<Span> chosen = byPartition.values().stream().map(List::getFirst).toList();
     Map<Span, List<HeldAlert>> found = new HashMap<>();
-    chosen.values().forEach(span -> found.put(span, List.of()));
     log.readEach(
-        chosen.values(),
-        (span, records) -> {
-          List<HeldAlert> alerts =
-              records.stream()
-                  .filter(record -> record.offset() < span.end())
-                  .flatMap(record -> HeldAlert.of(record).stream())
-                  .limit(share)
-                  .toList();
-          found.put(span, alerts);
-          return !alerts.isEmpty();
+        chosen,
+        (read, records) -> {
+          for (Span span : Objects.requireNonNull(byPartition.get(read.partition()))) {
+            List<HeldAlert> alerts = alertsIn(span, records);
+            if (!alerts.isEmpty()) {
+              found.putIfAbsent(span, alerts);
+            }
+          }
+          return found.containsKey(read);
         });
+    chosen.forEach(span -> found.putIfAbsent(span, List.of()));
     return found;
+  }
+
+  private List<HeldAlert> alertsIn(Span span, List<ConsumerRecord<byte[], byte[]>> records) {
+    return records.stream()
+        .filter(record -> record.offset() >= span.from() && record.offset() < span.end())
+        .flatMap(record -> HeldAlert.of(record).stream())
+        .limit(share)
+        .toList();
   }
 
   private static Node leaderOf(TopicPartition partition, Map<String, TopicDescription> topics) {
