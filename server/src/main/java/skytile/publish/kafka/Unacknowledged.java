@@ -28,6 +28,10 @@ final class Unacknowledged {
     }
   }
 
+  long added() {
+    return added;
+  }
+
   long bytes() {
     return added - settled.get();
   }

@@ -17,7 +17,7 @@ class AlertProducerTest {
   private final MockProducer<byte[], byte[]> brokers =
       new MockProducer<>(false, null, new ByteArraySerializer(), new ByteArraySerializer());
   private final KnownEnds ends = new KnownEnds();
-  private final AlertProducer producer = new AlertProducer(brokers, ends, () -> {}, _ -> {});
+  private final AlertProducer producer = new AlertProducer(brokers, 1, ends, () -> {}, _ -> {});
 
   @Test
   void aPositionIsWrittenOnceItsLastAlertIsAcknowledged() throws InterruptedException {
