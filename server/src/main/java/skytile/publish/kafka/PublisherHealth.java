@@ -6,6 +6,7 @@ import io.micrometer.core.instrument.Metrics;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -42,7 +43,8 @@ import skytile.world.Unavailable;
  *
  * <ul>
  *   <li>From the start or a failure, it is {@code waiting}, or {@code halted} for a refusal, until
- *       every topic that it befell has got past that: by a checkpoint, or by being up to date.
+ *       every topic that it befell has got past that: by a checkpoint, or by being up to date. A
+ *       take-over's refusal gives way to {@code waiting} as soon as a take-over passes.
  *   <li>After that it is {@code publishing} while every topic has advanced, or was seen to be up to
  *       date, within {@link #STALL}; and otherwise {@code waiting}.
  * </ul>
@@ -78,6 +80,12 @@ final class PublisherHealth {
 
   /** By topic, the last setback, until it has got past that. */
   private final SortedMap<String, Condition> setbacks = new TreeMap<>();
+
+  /** The topics that a take-over has passed since their last setback. */
+  private final Set<String> taken = new HashSet<>();
+
+  /** The topics whose setback is a take-over's refusal, and so ends once a take-over passes. */
+  private final Set<String> refusedAtTakeOver = new HashSet<>();
 
   /** The topics that are left to other publishers. */
   private final Set<String> others = new TreeSet<>();
@@ -127,6 +135,7 @@ final class PublisherHealth {
   synchronized void offDuty() {
     positions.clear();
     others.clear();
+    taken.clear();
     topics.forEach(topic -> setbacks.put(topic, STARTING));
     logged = STARTING;
     failedAlerts.clear();
@@ -142,6 +151,12 @@ final class PublisherHealth {
   synchronized void resumed(Map<String, TopicPosition> stored) {
     positions.putAll(stored);
     others.removeAll(stored.keySet());
+    taken.addAll(stored.keySet());
+    for (String topic : stored.keySet()) {
+      if (refusedAtTakeOver.remove(topic)) {
+        setbacks.replace(topic, STARTING);
+      }
+    }
   }
 
   /** Another publisher's progress counts as ours. */
@@ -227,6 +242,11 @@ final class PublisherHealth {
     for (String topic : stopped) {
       setbacks.put(topic, setback);
       others.remove(topic);
+      if (!taken.remove(topic) && refusal.isPresent()) {
+        refusedAtTakeOver.add(topic);
+      } else {
+        refusedAtTakeOver.remove(topic);
+      }
     }
     log(condition(), failure);
   }

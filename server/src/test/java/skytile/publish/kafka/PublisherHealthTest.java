@@ -73,6 +73,28 @@ class PublisherHealthTest {
     assertThat(health.status().state()).isEqualTo(PUBLISHING);
   }
 
+  @Test
+  void aTakeOversRefusalEndsWithTheFirstThatPasses() {
+    health.offDuty();
+    health.failed(new OwnHistory.Foreign("the survey has not reached it"));
+    health.resumed(Map.of("alerts", AT_5));
+    assertThat(health.status().state()).isEqualTo(HALTED);
+    health.resumed(Map.of("rare", AT_5));
+    assertThat(health.status().state()).isEqualTo(WAITING);
+    assertThat(health.status().problem()).doesNotContain("not reached");
+  }
+
+  @Test
+  void aRefusalThatComesAfterEachTakeOverOutlastsThem() {
+    health.offDuty();
+    health.failed(new OwnHistory.Foreign("the survey has not reached it"));
+    health.resumed(Map.of("alerts", AT_5, "rare", AT_5));
+    health.failed(new OwnHistory.Foreign("its tail is another survey's"));
+    health.resumed(Map.of("alerts", AT_5, "rare", AT_5));
+    assertThat(health.status().state()).isEqualTo(HALTED);
+    assertThat(health.status().problem()).contains("its tail");
+  }
+
   private void stall() {
     nanos += PublisherHealth.STALL.toNanos() + 1;
   }
