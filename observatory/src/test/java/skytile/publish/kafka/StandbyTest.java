@@ -117,10 +117,28 @@ class StandbyTest extends OneBroker {
       dead.checkpoint();
     }
     try (TestWriter reborn = ofNodeZero(settings).begin()) {
+      assertThat(reborn.health.status().problem())
+          .contains("an earlier process of this node", "after 2 s");
       assertThat(isSilentAfter(reborn, Rivals.SILENCE_OF_SAME_FOLDER)).isTrue();
       try (TestWriter next = reborn.next().begin()) {
         assertThat(next.position().lastAlert()).isEqualTo(Ids.alertId(1, 0));
       }
+    }
+  }
+
+  @Test
+  void aFormerSelfThatShowsLifeIsCalledAnotherPublisher() throws Exception {
+    KafkaSettings settings = settings("undead");
+    try (TestWriter first = ofNodeZero(settings).begin();
+        TestWriter copy = ofNodeZero(settings)) {
+      first.send(1, Ids.alertId(1, 0), TestWriter.SMALL);
+      copy.lastDecided = 0; // so that it cannot count the other's progress as its own
+      copy.begin();
+      first.checkpoint();
+      while (copy.health.status().problem().contains("an earlier process")) {
+        assertThat(copy.writer.findsAnotherSilent()).isFalse();
+      }
+      assertThat(copy.health.status().problem()).contains("another cluster", "after 20 s");
     }
   }
 

@@ -18,6 +18,7 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.apache.commons.lang3.exception.ExceptionUtils;
 import org.apache.kafka.common.config.ConfigException;
 import org.apache.kafka.common.errors.ApiException;
@@ -87,8 +88,8 @@ final class PublisherHealth {
   /** The topics whose setback is a take-over's refusal, and so ends once a take-over passes. */
   private final Set<String> refusedAtTakeOver = new HashSet<>();
 
-  /** The topics that are left to other publishers. */
-  private final Set<String> others = new TreeSet<>();
+  /** For each topic that is left to another publisher, what to say while that one is behind. */
+  private final Map<String, Condition> others = new HashMap<>();
 
   /** By topic, why its filter cannot be used yet. The other topics go on meanwhile. */
   private final SortedMap<String, String> filterMistakes = new TreeMap<>();
@@ -150,7 +151,7 @@ final class PublisherHealth {
   /** Taking over is not progress, since an attempt may get that far and fail every time. */
   synchronized void resumed(Map<String, TopicPosition> stored) {
     positions.putAll(stored);
-    others.removeAll(stored.keySet());
+    others.keySet().removeAll(stored.keySet());
     taken.addAll(stored.keySet());
     for (String topic : stored.keySet()) {
       if (refusedAtTakeOver.remove(topic)) {
@@ -160,10 +161,10 @@ final class PublisherHealth {
   }
 
   /** Another publisher's progress counts as ours. */
-  synchronized void standsBy(Map<String, TopicPosition> theirs) {
-    others.addAll(theirs.keySet());
+  synchronized void standsBy(Map<String, TopicPosition> theirs, Predicate<String> isFormerSelf) {
     theirs.forEach(
         (topic, position) -> {
+          others.put(topic, isFormerSelf.test(topic) ? formerSelfMayRun(topic) : rivalIsBehind(topic));
           TopicPosition before = positions.put(topic, position);
           if (before != null && position.isPast(before)) {
             progressed(topic, position);
@@ -268,7 +269,7 @@ final class PublisherHealth {
     filterMistakes.values().forEach(mistake -> own.add(new Condition(State.HALTED, mistake)));
     setbacks.forEach(
         (topic, setback) -> {
-          if (!others.contains(topic)) {
+          if (!others.containsKey(topic)) {
             own.add(setback);
           }
         });
@@ -280,10 +281,10 @@ final class PublisherHealth {
             behind.add(topic);
           }
         });
-    if (own.isEmpty() && !others.containsAll(behind)) {
+    if (own.isEmpty() && !others.keySet().containsAll(behind)) {
       own.add(stalled());
     }
-    behind.stream().filter(others::contains).map(PublisherHealth::rivalIsBehind).forEach(own::add);
+    behind.stream().filter(others::containsKey).map(others::get).forEach(own::add);
     return own.isEmpty() ? new Condition(State.PUBLISHING, "") : together(own);
   }
 
@@ -292,6 +293,13 @@ final class PublisherHealth {
         State.WAITING,
         "another cluster or mirror publishes topic '%s', and is behind. This one takes over after %s s of silence"
             .formatted(topic, Rivals.SILENCE.toSeconds()));
+  }
+
+  private static Condition formerSelfMayRun(String topic) {
+    return new Condition(
+        State.WAITING,
+        "an earlier process of this node last wrote topic '%s'. This one takes over after %s s of silence"
+            .formatted(topic, Rivals.SILENCE_OF_SAME_FOLDER.toSeconds()));
   }
 
   private Condition stalled() {

@@ -86,9 +86,14 @@ final class Rivals {
     if (known.owedSinceNanos.isEmpty()) {
       known.owedSinceNanos = OptionalLong.of(nanoTime.getAsLong());
     }
-    boolean isProbablyDead = known.last.cluster().equals(cluster) && known.first.equals(known.last);
     return nanoTime.getAsLong() - known.owedSinceNanos.getAsLong()
-        >= (isProbablyDead ? SILENCE_OF_SAME_FOLDER : SILENCE).toNanos();
+        >= (isFormerSelf(topic) ? SILENCE_OF_SAME_FOLDER : SILENCE).toNanos();
+  }
+
+  /** Whether its writer is an earlier process of this node that has shown no sign of life. */
+  boolean isFormerSelf(String topic) {
+    Seen known = of(topic);
+    return known.last.cluster().equals(cluster) && known.first.equals(known.last);
   }
 
   private static TopicPosition progressOf(TopicPosition position) {

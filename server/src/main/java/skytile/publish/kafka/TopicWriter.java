@@ -225,7 +225,7 @@ final class TopicWriter implements AutoCloseable {
     if (!buried.isEmpty()) {
       store(buried);
     }
-    health.standsBy(standby.positions());
+    health.standsBy(standby.positions(), tenure.rivals::isFormerSelf);
     return standby.hasTopicToTake();
   }
 
@@ -400,7 +400,7 @@ final class TopicWriter implements AutoCloseable {
     positions.putAll(taken);
     names.forEach(refused::remove);
     health.resumed(taken);
-    health.standsBy(standby.positions());
+    health.standsBy(standby.positions(), tenure.rivals::isFormerSelf);
   }
 
   /** Nothing of it may be on its way, or wait for a checkpoint. */
