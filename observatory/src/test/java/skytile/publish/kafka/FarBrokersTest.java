@@ -2,10 +2,14 @@ package skytile.publish.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -86,6 +90,65 @@ class FarBrokersTest extends FourAlertSurvey {
           .as("requests of a new leader")
           .isLessThanOrEqualTo(ROUND_TRIPS_OF_A_SHORT_LEAD);
     }
+  }
+
+  /** A stock broker's buffer lets a connection carry about 100 KB in each round trip. */
+  @Test
+  @KnownBug(value = "kafka-far-take-over-outlasts-leaders", fails = "time for a large exposure")
+  void aShortLivedLeaderPublishesALargeExposure() throws Exception {
+    try (TestWriter writer =
+        new TestWriter(TestWriter.settings(broker.address(), "bulky", 3)).begin()) {
+      broker.setNanosPerByte(Duration.ofMillis(150).toNanos() / 100_000);
+      long began = System.nanoTime();
+      for (int row = 0; row < 5000; row++) {
+        writer.send(row + 1, Ids.alertId(1, row), 1000);
+      }
+      writer.complete(1);
+      assertThat(Duration.ofNanos(System.nanoTime() - began))
+          .as("time for a large exposure")
+          .isLessThan(Duration.ofSeconds(6));
+    } finally {
+      broker.setNanosPerByte(0);
+    }
+  }
+
+  /** Each of its first five clients has a connection to find the brokers, and one to use. */
+  @Test
+  void theOtherClientsConnectWhileThePositionsAreRead() throws Exception {
+    begin("early").close();
+    int before = broker.connections();
+    try (TestWriter next = new TestWriter(settings("early"));
+        ExecutorService leader = Executors.newSingleThreadExecutor()) {
+      broker.holdFetches(true);
+      Future<TestWriter> begun = leader.submit(next::begin);
+      while (broker.connections() - before < 10 && !begun.isDone()) {
+        Thread.sleep(10);
+      }
+      broker.holdFetches(false);
+      assertThat(begun.get().writer.writes("early")).isTrue();
+    }
+  }
+
+  @Test
+  void aTailIsReadBackOnce() throws Exception {
+    int alertBytes = 200_000;
+    try (TestWriter first = begin("tailed")) {
+      send(first, 10);
+    }
+    for (long id : List.of(11L, 12L, 13L)) {
+      byte[] value = TestWriter.value(id, alertOf(id), alertBytes);
+      produce(new ProducerRecord<>("tailed", TestWriter.key(id), value));
+    }
+
+    long before = broker.answeredBytes();
+    try (TestWriter next = begin("tailed")) {
+      for (long id : List.of(11L, 12L, 13L)) {
+        next.send(id, alertOf(id), alertBytes);
+      }
+      next.complete(1);
+    }
+    assertThat(broker.answeredBytes() - before).isBetween(3L * alertBytes, 5L * alertBytes);
+    assertHolds("tailed", 10L, 11L, 12L, 13L);
   }
 
   @Test

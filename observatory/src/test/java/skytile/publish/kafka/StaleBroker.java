@@ -19,6 +19,7 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -64,6 +65,8 @@ final class StaleBroker implements AutoCloseable {
   private final AtomicInteger emptyListings = new AtomicInteger();
   private final AtomicInteger deniedDescriptions = new AtomicInteger();
   private final AtomicInteger requests = new AtomicInteger();
+  private final AtomicInteger connections = new AtomicInteger();
+  private final AtomicLong answeredBytes = new AtomicLong();
   private final AtomicInteger writes = new AtomicInteger();
   private final AtomicInteger fetches = new AtomicInteger();
   private final AtomicInteger fetchesOfAlerts = new AtomicInteger();
@@ -71,6 +74,8 @@ final class StaleBroker implements AutoCloseable {
   private volatile boolean isStale;
   private volatile Uuid lackedTopic = Uuid.ONE_UUID;
   private volatile boolean holdsWrites;
+  private volatile boolean holdsFetches;
+  private volatile long nanosPerByte;
   private volatile byte[] lastWrite = {};
   private volatile boolean hasQuota;
   private volatile long describedNanos;
@@ -142,6 +147,15 @@ final class StaleBroker implements AutoCloseable {
     holdsWrites = holds;
   }
 
+  void holdFetches(boolean holds) {
+    holdsFetches = holds;
+  }
+
+  /** Slows what each connection brings it, as its socket's buffer does on a long link. */
+  void setNanosPerByte(long nanos) {
+    nanosPerByte = nanos;
+  }
+
   /** Empties every fetch for a second after each description of topics, as a tight quota does. */
   void setQuota(boolean isOn) {
     hasQuota = isOn;
@@ -171,6 +185,15 @@ final class StaleBroker implements AutoCloseable {
   /** Of every kind, from all clients. */
   int requests() {
     return requests.get();
+  }
+
+  int connections() {
+    return connections.get();
+  }
+
+  /** Of all its answers. */
+  long answeredBytes() {
+    return answeredBytes.get();
   }
 
   int fetches() {
@@ -306,6 +329,7 @@ final class StaleBroker implements AutoCloseable {
       try {
         Socket client = relay.accept();
         Socket server = connectFor(client);
+        connections.incrementAndGet();
         Map<Integer, RequestHeader> asked = new ConcurrentHashMap<>();
         Thread.startVirtualThread(() -> pass(client, server, request -> noted(request, asked)));
         Thread.startVirtualThread(() -> pass(server, client, answer -> aged(answer, asked)));
@@ -338,8 +362,12 @@ final class StaleBroker implements AutoCloseable {
       writes.incrementAndGet();
     }
     fetches.addAndGet(header.apiKey() == ApiKeys.FETCH ? 1 : 0);
-    while (holdsWrites && header.apiKey() == ApiKeys.PRODUCE) {
+    while ((holdsWrites && header.apiKey() == ApiKeys.PRODUCE)
+        || (holdsFetches && header.apiKey() == ApiKeys.FETCH)) {
       LockSupport.parkNanos(10_000_000);
+    }
+    if (nanosPerByte > 0) {
+      Utils.sleep(request.remaining() * nanosPerByte / 1_000_000);
     }
     if (header.apiKey() == ApiKeys.DESCRIBE_TOPIC_PARTITIONS) {
       describedNanos = System.nanoTime();
@@ -351,6 +379,7 @@ final class StaleBroker implements AutoCloseable {
   }
 
   private ByteBuffer aged(ByteBuffer answer, Map<Integer, RequestHeader> asked) {
+    answeredBytes.addAndGet(answer.remaining());
     RequestHeader question = asked.remove(answer.getInt(0));
     if (question == null
         || (question.apiKey() == ApiKeys.FETCH && !isStale && !hasQuota && staleTopics.isEmpty())) {

@@ -52,6 +52,21 @@ class TopicsTest {
     assertThat(provide("old")).containsExactly("old");
   }
 
+  /**
+   * Kafka's client describes a topic in two requests, and its settings in one. It may renew its
+   * metadata.
+   */
+  @Test
+  void aTopicThatExistsIsNotLookedForInTheList() throws Exception {
+    List<String> names = provide("there");
+    try (Topics topics = new Topics(TestWriter.settings(broker.address(), "there", 1))) {
+      topics.provide(names);
+      int before = broker.requests();
+      topics.provide(names);
+      assertThat(broker.requests() - before).isBetween(3, 4);
+    }
+  }
+
   @Test
   void theWaitEndsWithTheBrokersOwnReason() {
     broker.denyTopics(Integer.MAX_VALUE);

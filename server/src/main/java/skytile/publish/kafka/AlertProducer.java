@@ -90,7 +90,8 @@ final class AlertProducer implements AutoCloseable {
     int bytes = alert.value().length;
     if (unacknowledged.bytes() + bytes > window.bytes()) {
       window.noteFull(unacknowledged.added(), unacknowledged.added() - unacknowledged.bytes());
-      awaitAtMost(window.bytes() - Math.clamp(bytes, window.bytes() / WINDOW_PARTS, window.bytes()));
+      awaitAtMost(
+          window.bytes() - Math.clamp(bytes, window.bytes() / WINDOW_PARTS, window.bytes()));
     }
     requireNoFailure();
     unacknowledged.add(bytes);

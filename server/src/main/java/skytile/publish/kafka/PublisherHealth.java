@@ -164,7 +164,8 @@ final class PublisherHealth {
   synchronized void standsBy(Map<String, TopicPosition> theirs, Predicate<String> isFormerSelf) {
     theirs.forEach(
         (topic, position) -> {
-          others.put(topic, isFormerSelf.test(topic) ? formerSelfMayRun(topic) : rivalIsBehind(topic));
+          others.put(
+              topic, isFormerSelf.test(topic) ? formerSelfMayRun(topic) : rivalIsBehind(topic));
           TopicPosition before = positions.put(topic, position);
           if (before != null && position.isPast(before)) {
             progressed(topic, position);

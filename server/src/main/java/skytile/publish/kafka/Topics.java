@@ -71,7 +71,8 @@ final class Topics implements AutoCloseable {
     close();
     settings = other;
     admin = other.admin();
-    var _ = admin.describeCluster(new DescribeClusterOptions().timeoutMs(KafkaSettings.CALL_MILLIS));
+    var _ =
+        admin.describeCluster(new DescribeClusterOptions().timeoutMs(KafkaSettings.CALL_MILLIS));
   }
 
   EndProbe probe() {

@@ -9,6 +9,7 @@ import java.util.UUID;
 import org.apache.kafka.clients.producer.MockProducer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.junit.jupiter.api.Test;
+import skytile.world.Unavailable;
 
 /** The partition is empty, whatever the writer believes of it. */
 class AlertProducerTest {
@@ -40,6 +41,29 @@ class AlertProducerTest {
     assertThatThrownBy(producer::flush).isInstanceOf(InDoubt.class);
     assertThatThrownBy(() -> send(54)).isInstanceOf(InDoubt.class);
     assertThat(brokers.closed()).isTrue();
+  }
+
+  @Test
+  void brokersThatHaveTakenNothingYetAreSentLittle() {
+    AlertProducer brief =
+        new AlertProducer(
+            brokers,
+            1,
+            ends,
+            () -> {
+              throw new Unavailable("its lead has ended");
+            },
+            _ -> {});
+    ends.begin(TOPIC, List.of(new PartitionEnd(0, 0)), List.of(0L));
+    byte[] value = new byte[SendWindow.LEAST_BYTES_OF_PARTITION / 4];
+    assertThatThrownBy(
+            () -> {
+              for (long alertId = 1; ; alertId++) {
+                brief.send(new TopicSubscriber.Alert(TOPIC, alertId, new byte[1], value), 0, 0);
+              }
+            })
+        .hasMessage("its lead has ended");
+    assertThat(brokers.history().size()).isEqualTo(4);
   }
 
   private Map<String, TopicPosition> sendTwoFrom(long knownEnd) throws InterruptedException {
