@@ -100,7 +100,10 @@ final class Positions implements AutoCloseable {
     }
   }
 
-  /** Has its producer find the brokers meanwhile. It does not wait. */
+  /**
+   * Has its producer find the topic's leader meanwhile. A producer that is brand new would ask the
+   * broker that it began at, so every writer might get the same stale answer.
+   */
   void connectAhead() {
     GuardedProducers.connectAhead(producer, List.of(TOPIC));
   }

@@ -129,8 +129,8 @@ final class TopicWriter implements AutoCloseable {
   /** Takes over from whoever published before. */
   void begin() throws ExecutionException, InterruptedException {
     survey.confirmLead();
-    stored.connectAhead();
     topics.providePositions();
+    stored.connectAhead();
     topics.nowMillis().ifPresent(time::set);
     settings =
         stored.read(
