@@ -189,6 +189,7 @@ Each file says why no fix can go further.
 - [kafka-whole-comparison-begins-wrongly](kafka-whole-comparison-begins-wrongly.md)
 - [leader-cut-from-brokers-stops-kafka](leader-cut-from-brokers-stops-kafka.md)
 - [leader-that-is-behind-stops-kafka](leader-that-is-behind-stops-kafka.md)
+- [mid-upgrade-snapshot-loses-kafka-alerts](mid-upgrade-snapshot-loses-kafka-alerts.md)
 - [mirror-planned-stop-repeats-kafka-alerts](mirror-planned-stop-repeats-kafka-alerts.md)
 - [old-cluster-takes-its-topics-back](old-cluster-takes-its-topics-back.md)
 - [old-leader-halts-kafka-in-upgrade](old-leader-halts-kafka-in-upgrade.md)

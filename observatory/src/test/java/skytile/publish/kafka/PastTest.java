@@ -260,6 +260,60 @@ class PastTest extends FourAlertSurvey {
     assertHolds("either", 12L, 13L, 22L, 23L, 33L);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"upgraded", "release-4", "tombstone"})
+  void soIsAllOfAnUpgradeThatASnapshotCutsShort(String lastInSnapshot, @TempDir Path snapshot)
+      throws Exception {
+    String topic = "midway-" + lastInSnapshot;
+    String setting = topic + ": snr >= 2";
+    try (TestWriter first = beginInUpgrade(setting)) {
+      first.streamThrough(1);
+      switch (lastInSnapshot) {
+        case "release-4" -> storeAsRelease4(topic, first.position());
+        case "tombstone" -> storeJson(topic, null);
+        default -> {}
+      }
+    }
+    broker.snapshot(snapshot);
+    publish(beginInUpgrade(setting), 2);
+    TestWriter upgraded = begin(setting);
+    upgraded.selectedToday = without(32);
+    publish(upgraded, 3);
+    assertHolds(topic, 12L, 13L, 22L, 23L, 33L);
+    broker.restore(snapshot);
+
+    try (TestWriter next = ofSurvey(new TestWriter(settings(setting)))) {
+      next.copies = upgraded.copies;
+      next.selectedToday = without(22).and(without(32));
+      next.begin().streamThrough(3);
+    }
+    assertHolds(topic, 12L, 13L, 22L, 23L, 33L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void andWhatAStandbySawRelease4SendAfterTheSnapshot(boolean wasUpgraded, @TempDir Path snapshot)
+      throws Exception {
+    String topic = "seen-" + wasUpgraded;
+    String setting = topic + ": snr >= 2";
+    publishAsRelease4(topic, 1);
+    if (wasUpgraded) {
+      beginInUpgrade(setting).close();
+    }
+    broker.snapshot(snapshot);
+    TestWriter old = begin(setting);
+    publish(old, 2);
+    old.copies.replaceAll((_, last) -> last.withFilter(last.filter(), last.filterFrom()));
+    broker.restore(snapshot);
+
+    try (TestWriter next = ofSurvey(new TestWriter(settings(setting)))) {
+      next.copies = old.copies;
+      next.selectedToday = without(22).and(without(32));
+      next.begin().streamThrough(3);
+    }
+    assertHolds(topic, 12L, 13L, 22L, 23L, 33L);
+  }
+
   /** A leader of release 4.0 takes any alert that it selects, and does not find, for a gap. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})

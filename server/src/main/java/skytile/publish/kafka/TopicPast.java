@@ -39,10 +39,18 @@ record TopicPast(KafkaSettings settings, SurveyView survey, Topic topic) {
             .map(last::withPastOf)
             .orElse(last);
     if (copy.isPresent()) {
-      whole = withFiltersOf(copy.get(), whole).havingReached(copy.get().furthest());
+      whole =
+          withFiltersOf(copy.get(), whole)
+              .havingReached(copy.get().furthest())
+              .havingReached(Place.afterExposure(copy.get().completeThrough()))
+              .withEarlierThrough(earlierThrough(copy.get()));
     }
-    return excused(
-        last.filters() == null ? whole.withEarlierThrough(last.digestAsOf()) : whole, settings);
+    return excused(whole.withEarlierThrough(earlierThrough(last)), settings);
+  }
+
+  /** A position without filters is an earlier release's, which may have sent all that it covers. */
+  private static long earlierThrough(TopicPosition position) {
+    return position.filters() == null ? position.digestAsOf() : position.earlierThrough();
   }
 
   /** The last position, with any later filters of a copy: a snapshot takes the positions back. */
