@@ -63,6 +63,14 @@ final class WholeStream implements Pacing.Pacer {
     return built.exposureId();
   }
 
+  boolean isShortOf(StreamPoint point) {
+    return built.compareTo(point) < 0;
+  }
+
+  boolean hasSlowReader() {
+    return stream.hasSlowReader();
+  }
+
   boolean isFarPast(long exposureId) {
     return streams.cameLongAfter(exposureId(), exposureId);
   }
@@ -77,7 +85,7 @@ final class WholeStream implements Pacing.Pacer {
   @Override
   public boolean approaches(StreamPoint point) {
     return isLive()
-        && built.compareTo(point) < 0
+        && isShortOf(point)
         && isBlameless
         && stream.isPrompt()
         && !streams.cameLongAfter(point.exposureId(), exposureId());
