@@ -73,7 +73,7 @@ All streams were right in each run but the first, which was not checked.
 We did not find out which bound let them go. They then went on alone, and the whole streams made about 0.4 exposures a second for 80 s, and 1.1 after that.
 Even with no row built twice, the pace was 1.1 to 1.9. `CatchingUpTest.norDoFiltersThatAreOverAMinuteAhead` shows the rows that are built twice, and is expected to fail.
 
-To try: let filters that have already missed the minute wait for whole streams that are further back.
+Filters that have missed the minute now [wait for them again](../filters-in-tow.md). That helps a little on a slow disk, and does not reach this case.
 
 ## At full size
 

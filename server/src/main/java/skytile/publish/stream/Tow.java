@@ -7,7 +7,7 @@ import skytile.world.Futures;
 /**
  * Keeps a filter behind the foremost whole stream, once it has missed the minute and is not gaining
  * by itself. However few its rows are, on a cold disk they cost nearly as much as all, and a crowd
- * of such filters leaves the node no time to recover. See journal/bugs/overload-lowers-the-rate.md.
+ * of such filters leaves the node no time to recover. See journal/filters-in-tow.md.
  *
  * <p>Its cursor moves it. Any thread may ask whether it {@link #wants} picks.
  */
