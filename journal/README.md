@@ -163,7 +163,7 @@ These are the newest, and overtake what other entries say of the resolver, of ch
 | [Kafka without transactions](kafka-without-transactions.md) | Transactions went, since stock consumers lost alerts at their markers. An alert may repeat after a failure |
 | [One writer for a partition](kafka-one-writer.md) | The lock is a compare-and-set on the positions' own order, and a take-over reads the partitions |
 | [Catching up](catching-up.md) | Why cores stood idle beside streams that were behind, and the one rota that orders their work |
-| [Filters that have missed the minute go in tow](filters-in-tow.md) | Late filters follow the whole streams; what that gains on a slow disk |
+| [Filters in tow](filters-in-tow.md) | Making late filters follow the whole streams gained little, and was taken back |
 | [A mirror's outlook](mirror-outlook.md) | Waiting orders are kept twice, and taken only from the mirror's own history |
 | [No batch after a gap](kafka-no-batch-after-a-gap.md) | A broker shows, on a batch's own connection, that it holds all before it |
 | [What a topic is owed](kafka-what-a-topic-is-owed.md) | Each Kafka topic has its own filters' history, checks and halts |

@@ -1,4 +1,7 @@
-# Filters that have missed the minute go in tow
+# Filters in tow: an attempt that was taken back
+
+Commit 1a2a9bba made filters that have missed the minute follow the whole streams. **We undid it.** On real nodes it gained a sixth at best, and in one case only made the filters 40 s later.
+No set-up of ours that it ran on showed the collapse, and no independent test had tried it. The rest of this entry describes that commit.
 
 ## The problem
 
@@ -23,7 +26,7 @@ The node whose filters were near its whole streams made 1.8 exposures a second a
 | Any filter waits for a prompt whole stream that has missed the minute, if it expects to be reached by a lag of 50 s | Built, and not kept. It passes `norDoFiltersThatAreOverAMinuteAhead`, whose filters are on time. But in the simulation a filter that was otherwise at most 6 s late stayed 51 s late for a stranger's frozen stream, which never caught up. In an earlier form and with other costs, one missed the minute where it had been 21 s late at worst |
 | Hold only the convoy, as `Pacing` does | Not built. The filters have picks for several exposures queued, and would go on ordering those |
 | Late filters always wait | Not built. One that could recover alone would stay with a whole stream that never can |
-| **A filter waits once it has missed the minute and is losing** | Chosen. No filter that keeps the minute is touched. All that do not gain in tow try alone together each minute |
+| **A filter waits once it has missed the minute and is losing** | Built. No filter that keeps the minute is touched. All that do not gain in tow try alone together each minute |
 
 The expected failure stays. Its node cannot build both the filters' rows and the whole stream's, and the gap takes over 40 s to close. We found no way to pass it but to make prompt filters that late.
 
@@ -52,4 +55,4 @@ Its pace also swings with the lag, since an announced field is read ahead, and c
 - Beside a whole stream that the node can never keep on time, late filters did not get away in the simulation, with the tow or without.
 - A filter that keeps the minute costs one more check a second, and one for each order.
 
-**Tests.** That case fails without the tow. See also `TowTest`, and `CatchingUpTest.lateFiltersRecoverAloneIfTheWholeStreamThatTheyWaitFor`.
+**Tests,** which went with it. That case fails without the tow. See also `TowTest`, and `CatchingUpTest.lateFiltersRecoverAloneIfTheWholeStreamThatTheyWaitFor`.

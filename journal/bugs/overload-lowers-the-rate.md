@@ -1,6 +1,6 @@
 # Overload lowers the rate of delivery
 
-**Open.** The rate holds at twice the load, but not [after a shortage](#after-a-shortage), and [a night at full size collapsed](#at-full-size). **Found by** [the benchmark of uneven subscribers](../uneven-subscribers.md).
+**Open.** The rate holds at twice the load, but not [after a shortage](#after-a-shortage), and [two nights at full size collapsed](#at-full-size), one of them for three minutes. **Found by** [the benchmark of uneven subscribers](../uneven-subscribers.md).
 
 **How it showed.** When exposures came faster than a node could deliver them, its bytes a second fell, in the end to a tenth. After a shortage of cores, whole streams stayed two or three minutes behind for as long as exposures came.
 The aim was eight tenths of the best rate, through two minutes at twice the load. [Lost heads, the collector and spare slabs](../catching-up.md#why-being-behind-was-still-dear) had been fixed before.
@@ -73,7 +73,7 @@ All streams were right in each run but the first, which was not checked.
 We did not find out which bound let them go. They then went on alone, and the whole streams made about 0.4 exposures a second for 80 s, and 1.1 after that.
 Even with no row built twice, the pace was 1.1 to 1.9. `CatchingUpTest.norDoFiltersThatAreOverAMinuteAhead` shows the rows that are built twice, and is expected to fail.
 
-Filters that have missed the minute now [wait for them again](../filters-in-tow.md). That helps a little on a slow disk, and does not reach this case.
+Making filters that have missed the minute [wait for them again](../filters-in-tow.md) helped little, and did not reach this case.
 
 ## At full size
 
@@ -90,7 +90,19 @@ At the last upload the rear was 733 exposures behind. Uploads kept their pace th
 
 The shortage does not explain it all, since the same processor time delivered a tenth as much. In eight dumps, 49 of the 64 threads for delivery were reading from the disk, as the night empties the page cache each 19 s.
 In 12 s one node worked out 156,000 heads by walking histories, and 157 from running states, while its whole streams gained about one exposure of 40,000 rows. Filters stood at scattered places, up to 260 exposures ahead of the rear.
-That fits the rows that are built twice above, on a disk that makes each dearer. We do not know whether it recovers once cores and disk are free again.
+That fits the rows that are built twice above, on a disk that makes each dearer.
+
+It ran again on e46fd64a, beside only a few builds and unit tests. **It recovered by itself, but slowly.** All 300 streams were right, and the verifier found nothing in its sample.
+
+| when | whole streams, in exposures a second | the rear's lag, in exposures |
+| --- | --- | --- |
+| the outage's backlog, and the leader's loss | kept up after two minutes | the longest wait was 43 s |
+| the two survivors have four cores each for 60 s, and then one for 40 s | 0.4, and then none | 80 |
+| the next three minutes, with their cores back | 0.04 on one node and 0.2 on the other | 270 |
+| the last four minutes of uploads | 1.3 on one and 1.4 on the other, on average | 160 |
+| after the last upload | about 1.8 | none after 90 s |
+
+The median wait was 27 s, and the worst 305 s. In the three slow minutes the nodes' threads [waited for the one disk that they share](../filters-in-tow.md#the-problem), and the host was taking 27% of the processor time. We do not know what ended them.
 
 ## Cost and limits
 

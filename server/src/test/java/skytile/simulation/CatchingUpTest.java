@@ -13,7 +13,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -23,7 +22,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 import skytile.cluster.Peers;
 import skytile.exposure.Band;
 import skytile.exposure.Exposure;
-import skytile.exposure.Ids;
 import skytile.filter.Filter;
 import skytile.filter.Where;
 import skytile.limit.Holder;
@@ -53,17 +51,12 @@ class CatchingUpTest {
   private final Map<Long, Long> checksums = new HashMap<>();
   private Site site;
   private long last;
-  private int fields = 4;
 
   private long headNanos = 600_000;
   private long historyNanos = 300_000;
 
-  /** What a history costs besides, once it is cold, if only filters' rows are read with it. */
-  private long seekNanos;
-
   private long heads;
   private long histories;
-  private long seeks;
 
   private final class Reader implements Subscriber {
     final int modulus;
@@ -259,50 +252,6 @@ class CatchingUpTest {
   }
 
   @Test
-  void lateFiltersWhoseRowsLieColdDoNotKeepTheNodeFromRecovering() {
-    beginAShortage();
-    historyNanos = 800_000;
-    keepExposing(55);
-
-    assertThat(readers).allMatch(it -> it.completed >= last - 3);
-    assertAllHaveEverything();
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"freezes", "leaves"})
-  void lateFiltersRecoverAloneIfTheWholeStreamThatTheyWaitFor(String stops) {
-    beginAShortage();
-    seekNanos = 0;
-    if (stops.equals("freezes")) {
-      readers.getFirst().freeze();
-    } else {
-      readers.getFirst().stream.close();
-    }
-    keepExposing(20);
-
-    assertThat(readers.subList(1, readers.size())).allMatch(it -> it.completed >= last - 1);
-  }
-
-  /** It leaves narrow filters ahead of a whole stream, and all past the minute. */
-  private void beginAShortage() {
-    start(1);
-    fields = 12;
-    IntStream.of(1, 53, 59, 61).forEach(modulus -> new Reader(modulus, site.machines.getFirst()));
-    headNanos = 300_000;
-    historyNanos = 4_000_000;
-    keepExposing(30);
-    seekNanos = 250_000_000;
-    keepExposing(42);
-  }
-
-  private void keepExposing(int exposures) {
-    for (int each = 0; each < exposures; each++) {
-      save();
-      site.timeline.rest(INTERVAL);
-    }
-  }
-
-  @Test
   void streamsThatOnlyTheNodeHoldsUpStayLiveAndTogetherHoweverLateItGets() {
     begin(1);
     new Reader(5, site.machines.getFirst());
@@ -461,7 +410,6 @@ class CatchingUpTest {
           for (AlertSource.Order order : request.orders()) {
             heads += order.rows().size() - order.headEnds().length;
             histories += request.history() ? order.rows().size() : 0;
-            seeks += request.history() && isScatteredAndCold(request) ? order.rows().size() : 0;
           }
           long nowNanos = machine.life.nanoTime();
           int own = request.history() ? 1 : 0;
@@ -475,17 +423,8 @@ class CatchingUpTest {
         });
   }
 
-  private boolean isScatteredAndCold(BuildAlerts request) {
-    return request.orders().stream()
-        .flatMapToLong(order -> LongStream.of(order.rows().alertIds()))
-        .allMatch(
-            id ->
-                Ids.exposureOf(id) < last - 1
-                    && readers.stream().anyMatch(it -> it.modulus > 1 && id % it.modulus == 0));
-  }
-
   private long workNanos() {
-    return heads * headNanos + histories * historyNanos + seeks * seekNanos;
+    return heads * headNanos + histories * historyNanos;
   }
 
   /** At its end some are over a minute behind, and the others are still live. */
@@ -521,7 +460,7 @@ class CatchingUpTest {
     for (int row = 0; row < ROWS; row++) {
       exposure.keys()[row] = row;
       exposure.ra()[row] = 10 + row * 0.02;
-      exposure.dec()[row] = last % fields;
+      exposure.dec()[row] = last % 4;
     }
     CompletableFuture<Object> saved = new CompletableFuture<>();
     site.insist(node -> node.ledger().save(exposure, exposure.id() - 1, false), saved::complete);
@@ -530,7 +469,8 @@ class CatchingUpTest {
 
   private void expose(int exposures) {
     for (int each = 0; each < exposures; each++) {
-      keepExposing(1);
+      save();
+      site.timeline.rest(INTERVAL);
       assertThat(readers.subList(0, 2))
           .as("those who read promptly keep the minute")
           .allMatch(it -> INTERVAL.multipliedBy(last - it.completed).toSeconds() < 60);

@@ -126,9 +126,6 @@ final class Cursor {
     if (whole != null) {
       whole.tick();
     }
-    if (queue.filter() != null && (!stream.tow().isIdle() || stream.hasMissedTheMinute())) {
-      tickTow(stream.tow());
-    }
     if (!subscriber.room().isDone() && stream.nanoTime() - stepNanos > TICK.toNanos()) {
       dropOrders();
       if (queue.isHoarding()) {
@@ -142,15 +139,6 @@ final class Cursor {
     if (++ticks % TICKS_A_HEARTBEAT == 0) {
       subscriber.heartbeat();
     }
-  }
-
-  private void tickTow(Tow tow) {
-    boolean wasOn = tow.isOn();
-    tow.tick(stream.lag(), stream.isLive(), stream.nanoTime());
-    if (tow.isOn() && !wasOn) {
-      dropOrders(); // A crowd's waiting orders alone can take a minute to build.
-    }
-    queue.replenish();
   }
 
   private void step() {
@@ -303,10 +291,6 @@ final class Cursor {
   }
 
   private CompletableFuture<?> clearToOrder(Pick pick) {
-    CompletableFuture<?> towed = stream.tow().clear(pick.end());
-    if (!towed.isDone()) {
-      return towed;
-    }
     return !pick.isDense() && pick.size() >= Slipstream.LEAST_ROWS && takesLiveHistories()
         ? streams.slipstream().clear(pick.sheetKey())
         : Slipstream.NOW;

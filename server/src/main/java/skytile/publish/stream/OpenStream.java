@@ -36,7 +36,6 @@ public final class OpenStream {
   private final SubscriberLag lag;
   private final Promptness promptness;
   private final Recovery recovery;
-  private final Tow tow;
   private final long openedNanos;
   private volatile long completeThrough;
   private volatile @Nullable Cursor cursor;
@@ -65,7 +64,6 @@ public final class OpenStream {
     this.start = start;
     openedNanos = nanoTime();
     recovery = new Recovery(openedNanos);
-    tow = new Tow(streams.wholeFront(), openedNanos);
     promptness = new Promptness(openedNanos);
     completeThrough = start.from() - 1;
     this.lag = lag;
@@ -273,10 +271,6 @@ public final class OpenStream {
 
   Recovery recovery() {
     return recovery;
-  }
-
-  Tow tow() {
-    return tow;
   }
 
   /** Notes that its subscriber has run out of room, or has some again. */

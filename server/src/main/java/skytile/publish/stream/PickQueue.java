@@ -191,10 +191,7 @@ final class PickQueue {
     long sheetBytes =
         (long) convoys.sheets().sheetRows(stream.start().liveRecipe()) * Pick.ROW_BYTES;
     boolean isShort = picks.size() < (heldBytes < sheetBytes ? PICKS_AHEAD : 2);
-    wasSated =
-        !(isShort || nextIsFleeting())
-            || heldBytes > allowanceBytes() / 4 * 3
-            || !stream.tow().wants(next);
+    wasSated = !(isShort || nextIsFleeting()) || heldBytes > allowanceBytes() / 4 * 3;
     return !wasSated;
   }
 

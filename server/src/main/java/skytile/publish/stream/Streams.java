@@ -40,7 +40,7 @@ public final class Streams implements AutoCloseable {
 
   private static final Duration HISTORIES_STAY_HOT = Duration.ofMinutes(2);
 
-  static final Duration LATE = Duration.ofSeconds(5);
+  private static final Duration LATE = Duration.ofSeconds(5);
 
   private final World world;
   private final StreamLimits limits;

@@ -63,14 +63,6 @@ final class WholeStream implements Pacing.Pacer {
     return built.exposureId();
   }
 
-  boolean isShortOf(StreamPoint point) {
-    return built.compareTo(point) < 0;
-  }
-
-  boolean hasSlowReader() {
-    return stream.hasSlowReader();
-  }
-
   boolean isFarPast(long exposureId) {
     return streams.cameLongAfter(exposureId(), exposureId);
   }
@@ -85,7 +77,7 @@ final class WholeStream implements Pacing.Pacer {
   @Override
   public boolean approaches(StreamPoint point) {
     return isLive()
-        && isShortOf(point)
+        && built.compareTo(point) < 0
         && isBlameless
         && stream.isPrompt()
         && !streams.cameLongAfter(point.exposureId(), exposureId());
