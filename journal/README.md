@@ -163,7 +163,6 @@ These are the newest, and overtake what other entries say of the resolver, of ch
 | [Kafka without transactions](kafka-without-transactions.md) | Transactions went, since stock consumers lost alerts at their markers. An alert may repeat after a failure |
 | [One writer for a partition](kafka-one-writer.md) | The lock is a compare-and-set on the positions' own order, and a take-over reads the partitions |
 | [Catching up](catching-up.md) | Why cores stood idle beside streams that were behind, and the one rota that orders their work |
-| [Filters in tow](filters-in-tow.md) | Making late filters follow the whole streams gained little, and was taken back |
 | [A mirror's outlook](mirror-outlook.md) | Waiting orders are kept twice, and taken only from the mirror's own history |
 | [No batch after a gap](kafka-no-batch-after-a-gap.md) | A broker shows, on a batch's own connection, that it holds all before it |
 | [What a topic is owed](kafka-what-a-topic-is-owed.md) | Each Kafka topic has its own filters' history, checks and halts |
@@ -226,6 +225,7 @@ These are the newest, and overtake what other entries say of the resolver, of ch
 | [What a copied marker proves](copied-markers.md) | A marker that rsync brings counts only once rsync has been through its subfolder. **Overtaken** by [seals](seals.md) |
 | [The Kafka publisher](kafka-publisher.md) | The first design, which wrote alerts and their position in transactions. Its delivery is **overtaken** by [Kafka without transactions](kafka-without-transactions.md) |
 | [A position that describes the topic](kafka-ends.md) | Kafka's position holds each partition's end, so that a loss on the brokers shows. **Overtaken** by [one writer](kafka-one-writer.md) |
+| [Filters in tow](filters-in-tow.md) | Making late filters follow the whole streams gained little, and was taken back |
 
 ### Figures of earlier code
 

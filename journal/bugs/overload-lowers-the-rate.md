@@ -98,7 +98,7 @@ It ran again on e46fd64a, beside only a few builds and unit tests. **It recovere
 | --- | --- | --- |
 | the outage's backlog, and the leader's loss | kept up after two minutes | the longest wait was 43 s |
 | the two survivors have four cores each for 60 s, and then one for 40 s | 0.4, and then none | 80 |
-| the next three minutes, with their cores back | 0.04 on one node and 0.2 on the other | 270 |
+| the next three minutes, with their cores back | 0.04 on one node and 0.2 on the other | 264 |
 | the last four minutes of uploads | 1.3 on one and 1.4 on the other, on average | 160 |
 | after the last upload | about 1.8 | none after 90 s |
 
