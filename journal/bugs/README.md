@@ -10,7 +10,6 @@ These are [the known issues](../../README.md#known-issues).
 - [second-restore-forgets-the-first](second-restore-forgets-the-first.md)
 - [seal-above-misses-an-absent-half](seal-above-misses-an-absent-half.md)
 - [unacknowledged-upload-counted-as-late](unacknowledged-upload-counted-as-late.md)
-- [mixed-screening-outlasts-the-upgrade](mixed-screening-outlasts-the-upgrade.md)
 - [overload-lowers-the-rate](overload-lowers-the-rate.md)
 - [kafka-far-take-over-outlasts-leaders](kafka-far-take-over-outlasts-leaders.md)
 - [slow-outward-link-starves-stock-readers](slow-outward-link-starves-stock-readers.md)
@@ -50,6 +49,7 @@ Each file says why no fix can go further.
 - [listen-refuses-beside-a-dated-file](listen-refuses-beside-a-dated-file.md)
 - [lone-owner-is-never-blamed](lone-owner-is-never-blamed.md)
 - [matching-memory-wait](matching-memory-wait.md)
+- [mixed-screening-outlasts-the-upgrade](mixed-screening-outlasts-the-upgrade.md)
 - [old-recipe-resent-with-other-bytes](old-recipe-resent-with-other-bytes.md)
 - [orders-after-a-loss-overflow-a-receipt](orders-after-a-loss-overflow-a-receipt.md)
 - [outbursts-count-only-primary-alerts](outbursts-count-only-primary-alerts.md)

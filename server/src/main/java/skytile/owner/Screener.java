@@ -8,6 +8,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import skytile.alert.Recipe;
 import skytile.cluster.ByShard;
+import skytile.cluster.FeatureLevel;
 import skytile.cluster.Peers;
 import skytile.cluster.Request;
 import skytile.cluster.Requester;
@@ -16,6 +17,7 @@ import skytile.exposure.Edition;
 import skytile.filter.Filter;
 import skytile.filter.Screen;
 import skytile.limit.Limiter;
+import skytile.save.access.LedgerClient;
 import skytile.store.replica.Shards;
 import skytile.store.shard.ShardStore;
 import skytile.world.Futures;
@@ -24,7 +26,9 @@ import skytile.world.World;
 
 /**
  * A replica's side of a filter over the past: it lists just the alerts that pass a {@link Screen}.
- * They depend on nothing but the request, so any replica lists the same ones.
+ * Any replica must list the same ones, whatever its release, so the screen is read as its asker
+ * reads it. Later releases ask only once all members have {@link FeatureLevel#RECOVERY}, and until
+ * then the asker runs 4.0.
  */
 public final class Screener {
   /**
@@ -53,12 +57,13 @@ public final class Screener {
   public record Screened(Optional<AlertKeys> alerts) {}
 
   /** Well within the time after which a stream server asks another replica as well. */
-  private static final Duration PATIENCE = Duration.ofSeconds(8);
+  public static final Duration PATIENCE = Duration.ofSeconds(8);
 
   /** Each may wait for the disk, and holds a few megabytes. */
   private static final int SHARDS_AT_ONCE = 6;
 
   private final Scheduler loop;
+  private final LedgerClient ledger;
   private final Shards shards;
   private final LongCurves longCurves;
   private final Executor queries;
@@ -66,7 +71,9 @@ public final class Screener {
   /** All screening has one share of the threads, beside look-ups and the building of alerts. */
   private final Executor pool;
 
-  public Screener(World world, Peers peers, Shards shards, LongCurves longCurves) {
+  public Screener(
+      World world, Peers peers, LedgerClient ledger, Shards shards, LongCurves longCurves) {
+    this.ledger = ledger;
     this.longCurves = longCurves;
     queries = world.queries();
     this.shards = shards;
@@ -76,7 +83,9 @@ public final class Screener {
   }
 
   private CompletableFuture<ByShard<Screened>> screen(ScreenAlerts request, Requester asker) {
-    return CompletableFuture.supplyAsync(() -> new Work(request, asker), pool)
+    return ledger
+        .allHave(FeatureLevel.RECOVERY)
+        .thenApplyAsync(isUpgraded -> new Work(request, asker, isUpgraded), pool)
         .thenCompose(work -> ByShard.of(request.shards(), shard -> shard, work::screen));
   }
 
@@ -90,11 +99,11 @@ public final class Screener {
     private final AtomicLong passed = new AtomicLong();
     private final Limiter turns = new Limiter("screened shards", SHARDS_AT_ONCE);
 
-    Work(ScreenAlerts request, Requester asker) {
+    Work(ScreenAlerts request, Requester asker, boolean isAskerUpgraded) {
       this.request = request;
       this.asker = asker;
       recipe = Recipe.of(new Edition(request.recipe(), request.columns()));
-      filter = request.screen().compile();
+      filter = isAskerUpgraded ? request.screen().compile() : request.screen().compileAsEarlier();
     }
 
     CompletableFuture<Screened> screen(int shard) {

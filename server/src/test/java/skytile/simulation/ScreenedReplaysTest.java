@@ -110,7 +110,12 @@ class ScreenedReplaysTest {
     private void countScreenings(Site.Machine machine) {
       Peers peers = machine.services.peers();
       Peers inner = new Peers(peers.self(), List.of(), machine.life, new Unplugged());
-      new Screener(machine.life.world(), inner, machine.services.shards(), new LongCurves());
+      new Screener(
+          machine.life.world(),
+          inner,
+          machine.services.ledger(),
+          machine.services.shards(),
+          new LongCurves());
       peers.handle(
           Screener.ScreenAlerts.class,
           request -> {

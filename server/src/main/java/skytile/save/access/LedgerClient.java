@@ -155,11 +155,19 @@ public interface LedgerClient {
     return knowsEditions();
   }
 
-  /** Whether all members do. This node's map may be older than the leader's. */
+  /** Whether all members do. */
   default CompletableFuture<Boolean> knowsEditions() {
-    return map().filter(it -> it.has(FeatureLevel.EDITIONS)).isPresent()
+    return allHave(FeatureLevel.EDITIONS);
+  }
+
+  /**
+   * Whether all members have this {@link FeatureLevel}. This node's map may be older than the
+   * leader's, so a no takes a quorum read.
+   */
+  default CompletableFuture<Boolean> allHave(int level) {
+    return map().filter(it -> it.has(level)).isPresent()
         ? CompletableFuture.completedFuture(true)
-        : freshMap().thenApply(map -> map.has(FeatureLevel.EDITIONS));
+        : freshMap().thenApply(map -> map.has(level));
   }
 
   /**
