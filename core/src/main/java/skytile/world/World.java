@@ -17,7 +17,8 @@ import java.util.random.RandomGenerator;
  *     a worker
  * @param files writes and reads of exposure files, so that an acknowledgment waits behind no tile
  * @param background a few threads for the node's upkeep: flushes, merges, scrubs and repairs
- * @param delivery reads and builds what live subscribers and mirrors wait for
+ * @param delivery reads and builds what live subscribers and mirrors wait for, and where streams
+ *     start
  * @param queries all else that anyone may ask for: look-ups, replays and copies
  * @param senders filters, renders and writes streams. They never wait for a disk, so a node whose
  *     disk is stuck can still serve or cut its streams

@@ -136,7 +136,9 @@ class RegisterTest {
   @Test
   void aLeaderWhoseReadsHangGivesOldExposuresFromAnothersDisk() {
     List<ExposureRecord> listed = saveAll();
-    site.machines.get(site.log.leader().orElseThrow()).life.hangQueries();
+    Life leader = site.machines.get(site.log.leader().orElseThrow()).life;
+    leader.hangQueries();
+    leader.hangReads();
 
     for (int times = 0; times < 3; times++) {
       long start = site.timeline.now();

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import skytile.cluster.Member;
 import skytile.cluster.Peers;
@@ -51,19 +52,28 @@ public final class StoredRegisters implements Register.OnDisk, RegisterSource {
     this.peers = peers;
     this.store = store;
     this.slowNanos = world.loop().nanoTime() - Timeouts.SLOW.toNanos();
+    // Streams start with heads, in a small call that cannot wait as long as a query may.
+    Executor prompt = world.delivery().shareOf(this);
     peers.handle(
         ReadHeads.class,
-        ask -> answer(ask.within(), store.publishedThrough(), () -> store.exposures(ask.query())));
+        ask ->
+            answer(
+                ask.within(),
+                store.publishedThrough(),
+                () -> store.exposures(ask.query()),
+                prompt));
     peers.handle(
         ReadRegisterRows.class,
         ask ->
             answer(
                 ask.within(),
                 store.end().exposureId(),
-                () -> store.rows(ask.after(), ask.within().exposureId())));
+                () -> store.rows(ask.after(), ask.within().exposureId()),
+                world.queries()));
   }
 
-  private <T> CompletableFuture<T> answer(Lineage within, long reached, Supplier<T> reader) {
+  private <T> CompletableFuture<T> answer(
+      Lineage within, long reached, Supplier<T> reader, Executor pool) {
     if (reached < within.exposureId()) {
       return Futures.unavailable("no node's register has reached exposure " + within.exposureId());
     }
@@ -74,7 +84,7 @@ public final class StoredRegisters implements Register.OnDisk, RegisterSource {
           }
           return reader.get();
         },
-        world.queries());
+        pool);
   }
 
   @Override
