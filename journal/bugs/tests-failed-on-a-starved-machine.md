@@ -33,9 +33,9 @@ The threads for queries give way the most, so we made each of their steps wait, 
 | 3.9 | 70 | 453 |
 | 4.1 | nothing in 600 | nothing in 600 |
 
-So the pace collapses in two places. **Neither is fixed.** Each has an expected failure in `StarvedQueriesTest`, beside a test that passes with a shorter wait. To check each cause, we changed it alone in a scratch build.
+So the pace collapses in two places. Each had an expected failure in `StarvedQueriesTest`, which now passes, beside a test with a shorter wait. To check each cause, we changed it alone in a scratch build.
 
-| cause | check | expected failure |
+| cause | check | test |
 | --- | --- | --- |
 | A stream starts by asking the leader for the register's rows, within 4 s. `StoredRegisters` reads old ones among the queries. A late answer is dropped, so every try fails alike | With that read in another pool, a replay at 4.5 s a step ended in 68 s | `alsoIfAStepWaitsLongerThanASmallCallMay` |
 | `Strides` shortens a filter's spans until one takes 2 s. It takes waiting for work, so where even the shortest takes longer, the filter pays all the waits again for ever fewer exposures | With an aim of 200 s, the filter took 11 s for 116 | `alsoIfTheShortestScreeningTakesSeconds` |
@@ -43,3 +43,23 @@ So the pace collapses in two places. **Neither is fixed.** Each has an expected 
 **A wrong guess.** We first blamed the second on the screening that is dropped after 8 s. With 800 s it was just as slow.
 
 **What this does not show.** Both fit the reader that waited 135 s, but nothing ties either to that run, and we did not measure how long a starved node's queries really wait. In the model, waiting steps do not compete, and a longer span costs no more time.
+
+## Their fixes
+
+**The register's heads** are read on the threads for delivery, in one share of their time. Whole rows, which only copies want, stay among the queries. The cost is that look-ups of old exposures use that share too.
+`RegisterTest` hung a leader's queries to make it ask another disk, and now hangs its live reads as well.
+
+**`SpanTimes`** aims at 2 s of work. If a single exposure takes over a second, it takes that time for a wait, and tries two. What a longer span takes beyond the wait is its work. A span that is too slow is at least halved.
+Where the time was all work, spans can be twice as long as the aim, and the replicas may give one up. `SpanTimesTest` has both kinds.
+
+| a step's wait, s | the whole stream, s | a filter, s |
+| --- | --- | --- |
+| 0.25 | 4 | 5 |
+| 1 | 15 | 34 |
+| 3.9 | 59 | 133 |
+| 4.5 | 68 | 545 |
+
+**What lost.** With at most a doubling for each span, the filter took 45 s at a wait of 1 s. Without the halving it took 32 s for 24 at 0.7 s, where the shortest span is just past the aim.
+
+**What is left.** A replica gives up on several exposures after 8 s, waits included. Where even the shortest screening takes it that long, a filter still goes one exposure at a time: `alsoIfTheReplicasRunOutOfPatience` is expected to fail.
+That limit keeps a screening within the 15 s after which a second replica is asked, so it cannot simply count work. Neither fix has been tried on starved real nodes.

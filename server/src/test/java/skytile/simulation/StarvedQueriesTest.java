@@ -11,6 +11,8 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import skytile.filter.Filter;
 import skytile.filter.Where;
 import skytile.owner.StreamPart;
@@ -52,7 +54,6 @@ class StarvedQueriesTest {
   }
 
   @Test
-  @KnownBug(value = "tests-failed-on-a-starved-machine", fails = "expected: 1200 but was: 0")
   void alsoIfAStepWaitsLongerThanASmallCallMay() {
     starve(4500);
     assertThat(replay(Optional.empty()).alerts()).isEqualTo(EXPOSURES * ROWS);
@@ -65,9 +66,22 @@ class StarvedQueriesTest {
   }
 
   @Test
-  @KnownBug(value = "tests-failed-on-a-starved-machine", fails = "the filter's time")
   void alsoIfTheShortestScreeningTakesSeconds() {
     starve(1000);
+    assertFilterKeepsPace();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {400, 600, 700, 1500, 2500, 3900})
+  void alsoAtOtherWaitsThatTheReplicasPutUpWith(long waitMillis) {
+    starve(waitMillis);
+    assertFilterKeepsPace();
+  }
+
+  @Test
+  @KnownBug(value = "tests-failed-on-a-starved-machine", fails = "the filter's time")
+  void alsoIfTheReplicasRunOutOfPatience() {
+    starve(4500);
     assertFilterKeepsPace();
   }
 

@@ -1,7 +1,6 @@
 package skytile.publish.stream;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.time.Duration;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
@@ -28,7 +27,6 @@ final class Strides {
     }
   }
 
-  private static final long AIMED_NANOS = Duration.ofSeconds(2).toNanos();
   private static final int FIRST_GROWTH = 8;
 
   /** Once a span has been too long. */
@@ -41,6 +39,7 @@ final class Strides {
   private static final int PAUSE = 8;
 
   private final int mostAlerts;
+  private final SpanTimes times = new SpanTimes();
 
   /** Spans that have been asked for ahead, by their first exposure. */
   private final NavigableMap<Long, Span> planned = new TreeMap<>();
@@ -117,7 +116,7 @@ final class Strides {
     double growth =
         Math.min(
             (double) mostAlerts / SLACK / Math.max(1, outline.rows()),
-            (double) AIMED_NANOS / Math.max(1, outline.listingNanos()));
+            times.growthAfter(span.exposures().size(), outline.listingNanos()));
     // A span that something else cut short is no reason for shorter ones.
     rows = (long) Math.min(growth * read, Math.max((double) rows, (double) mostGrowth * read));
     if (2L * outline.rows() * span.scope().part().count() > read) {
@@ -136,6 +135,7 @@ final class Strides {
       forgetPlans();
       rows = Math.min(rows, failed / FIRST_GROWTH);
       mostGrowth = WARY_GROWTH;
+      times.noteGivenUp();
     }
   }
 
