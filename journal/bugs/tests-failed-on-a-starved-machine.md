@@ -46,7 +46,8 @@ So the pace collapses in two places. Each had an expected failure in `StarvedQue
 
 ## Their fixes
 
-**The register's heads** are read on the threads for delivery, in one share of their time. Whole rows, which only copies want, stay among the queries. The cost is that look-ups of old exposures use that share too.
+**The register's heads** are also read on the threads for delivery, in one share of their time, if the queries have not given them within 200 ms. The cost is that a slow read is made twice. Whole rows, which only copies want, stay among the queries.
+At first only delivery read them. Seed 20 of `LossSimulationTest`, which hangs every node's live reads, then got no answer from the register.
 `RegisterTest` hung a leader's queries to make it ask another disk, and now hangs its live reads as well.
 
 **`SpanTimes`** aims at 2 s of work. If a single exposure takes over a second, it takes that time for a wait, and tries two. What a longer span takes beyond the wait is its work. A span that is too slow is at least halved.

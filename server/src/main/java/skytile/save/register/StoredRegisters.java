@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import skytile.cluster.Member;
 import skytile.cluster.Peers;
@@ -52,16 +53,7 @@ public final class StoredRegisters implements Register.OnDisk, RegisterSource {
     this.peers = peers;
     this.store = store;
     this.slowNanos = world.loop().nanoTime() - Timeouts.SLOW.toNanos();
-    // Streams start with heads, in a small call that cannot wait as long as a query may.
-    Executor prompt = world.delivery().shareOf(this);
-    peers.handle(
-        ReadHeads.class,
-        ask ->
-            answer(
-                ask.within(),
-                store.publishedThrough(),
-                () -> store.exposures(ask.query()),
-                prompt));
+    peers.handle(ReadHeads.class, this::heads);
     peers.handle(
         ReadRegisterRows.class,
         ask ->
@@ -70,6 +62,31 @@ public final class StoredRegisters implements Register.OnDisk, RegisterSource {
                 store.end().exposureId(),
                 () -> store.rows(ask.after(), ask.within().exposureId()),
                 world.queries()));
+  }
+
+  /**
+   * Streams start with heads, in a small call that cannot wait as long as a query may. So a read
+   * that is late among the queries is also made on the threads for delivery.
+   */
+  private CompletableFuture<List<DecidedExposure>> heads(ReadHeads ask) {
+    CompletableFuture<List<DecidedExposure>> heads = new CompletableFuture<>();
+    Consumer<Executor> readIn =
+        pool ->
+            Futures.listen(
+                answer(
+                    ask.within(),
+                    store.publishedThrough(),
+                    () -> store.exposures(ask.query()),
+                    pool),
+                heads::complete,
+                heads::completeExceptionally);
+    readIn.accept(world.queries());
+    Futures.unlessDone(
+        world.loop(),
+        Timeouts.HEARTBEAT,
+        heads,
+        () -> readIn.accept(world.delivery().shareOf(this)));
+    return heads;
   }
 
   private <T> CompletableFuture<T> answer(
