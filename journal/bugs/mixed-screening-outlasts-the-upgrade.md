@@ -26,3 +26,6 @@ An upgraded node can hear of the level before the replica that it asks. So a rep
 **Cost.** Until the last node is upgraded, each screening by an upgraded replica takes a quorum read, and waits while there is no leader. The answers are as large as 4.0.0's own.
 
 **Test.** `MixedScreeningTest`, whose three cases of an old asker failed before the fix. Its other three ask a replica that has not yet heard of the level.
+
+On three real nodes and a mirror, we compared replays of eight filters with short ones, which are never screened, at each step of an upgrade from 4.0.0. All agreed, as did 257 that ran across the rise of the level.
+With a build that had neither fix, old nodes gave 1,019 and then 469 of the 1,645.
