@@ -24,9 +24,15 @@ The faults were kills, pauses, reboots, cuts of one way, one port or one zone, s
 Answers were held against a lone node with other tiles and no faults, and one alert in 400 against the uploads and the manual. Every exposure had to reach eight subscribers and Kafka without waiting through 60 s in which a majority was there.
 The checker planted 67 errors in each cluster's record. It caught all but one, which Kafka's unfinished exposure hid.
 
-The load was sized on a run without faults, and not changed after a failure. No such control ran at full length. Five corrections to the test's programs have had no second reader.
+The first load fell behind in a run without faults, so the two clusters' loads were cut 4.7 and 3.3 times. They were not changed after a fault run. No such control ran at full length.
+A second reader found four of five later corrections to the test's programs as strict or stricter. The fifth took any checksum in a receipt after the loss. The reader's stricter rule passed all 104 such receipts of the two records on eb026872.
 
-## What they do not judge
+## Other faults
+
+That reader also recorded runs on e46fd64a with power cuts that lose unsynced writes, nodes added and removed under faults, jumps of the clocks, and lost packets. Of 76 power cuts, 36 were seen to lose unsynced changes.
+With 74 faults on five or six nodes, and 45 on three or four, every rule was kept and every planted error caught. A run of 28 faults on one node broke no promise, but tested too little to pass. None had far sites, faults of brokers or a promotion.
+
+## What the long records do not judge
 
 - A mistake that the lone node makes too, outside the sample.
 - Stalls of under a minute, and a mirror's delay.

@@ -1,6 +1,6 @@
 # With far brokers, Kafka's take-over outlasts short-lived leaders
 
-**Open, and partly fixed.** The take-over is shorter, and leaves a short tail. With large exposures and a leader that dies every 12 s, Kafka still misses the minute.
+**Open, and partly fixed.** The take-over is shorter. With large exposures and a leader that dies every 12 s, Kafka still misses the minute.
 
 **Found by** an independent fault run of the core, in both of its seeds. A promoted mirror, grown to three nodes, published two topics of three partitions to a stock broker 150 ms away.
 Its leader met a fault every 6 to 22 s, on cores that were 80 to 85% busy. HTTP streams stayed within seconds, and alerts on Kafka waited up to 137 s and 103 s. None was seen lost, repeated or wrong, though seed 1's record ends before its consumer had all of the last exposure.
@@ -44,7 +44,7 @@ In the second case its predecessor was ended 9 s into an exposure of 24 MB.
 | topics and brokers are listed only to make a topic, and one request gets all settings | 6.5 s; 9.5 s | 23.5 s; 31.5 s | 17.1 MB |
 | the clients connect side by side | 4.8 s; 6.9 s | 22.0 s; 23.6 s | 12.1 MB |
 | one fetch answers every question that it reaches | 4.9 s; 6.9 s | 13.3 s; 15.0 s | 6.1 MB |
-| `SendWindow`: about a second of the link is on its way | 4.8 s; 6.8 s | 5.5 s; 7.2 s | 0.6 MB |
+| a window, since [taken back](send-window-starves-late-brokers.md): about a second of the link is on its way | 4.8 s; 6.8 s | 5.5 s; 7.2 s | 0.6 MB |
 
 So the long take-overs were mostly bytes, and not round trips. A broker answers with whole batches, here of 1 MB, and the take-over asked three times in each partition: at the position, at the end, and for the tail. Kafka's consumer also fetched ahead, in vain.
 And 32 MiB on their way meant that the first leader stored no checkpoint in 9 s. The last row's tail happened to be short, at 0.2 MB; it can be about three seconds of the link. No check was dropped, and those that depend on each other keep their order.
@@ -52,7 +52,7 @@ And 32 MiB on their way meant that the first leader stored no checkpoint in 9 s.
 One mistake was caught by reading. The positions' producer at first asked for its leader as soon as it was made, which is of the address in the settings. Had that broker been cut off, every try would have been sent back to it.
 
 Then three nodes and a stock broker 150 ms away, all on four busy cores. Each figure is the worst wait of one run, and no run that counted repeats had any. The heavy load has 20,000 rows every 8 s, and six kills of the leader at least 12 s apart.
-Its runs differ in length, since each kill waits for the cluster to be well.
+The runs "after" had the window too. The runs differ in length, since each kill waits for the cluster to be well.
 
 | | before | after |
 | --- | --- | --- |
@@ -63,18 +63,16 @@ Its runs differ in length, since each kill waits for the cluster to be well.
 | no fault, 20 MB at once, beside that suite | 29 s | 36 s |
 | no fault, 20 MB at once, buffers at -1 | 10 s | 11 s |
 
-The whole fault run has not been repeated.
-
-**Cost.** With no fault, a backlog crosses such a link about a fifth more slowly, since requests are smaller and the link rests at checkpoints. Brokers that need over half a second for any request get smaller batches too, which was not timed.
-With a near broker, 100 MB took 0.58 to 0.72 s, and 0.66 to 0.81 s with the window held open.
+The last two rows are the window's cost.
 
 ## What remains
 
 - **A new leader still needs about 45 round trips** until its first checkpoint, and makes over 60 requests. Connecting side by side saves time, but no request. Followers could keep their clients open, but those must begin at the broker that took the new leader's mark.
 - **One connection carries all of a broker's partitions,** each way, and a stock broker's buffers hold it to 0.7 MB/s. A producer for each partition would multiply that. It was not built: each needs a buffer of its own and must stop at any one's failure, and the tails would grow unless they were read side by side too.
+- **The tail is still up to 32 MiB.** A bound by time must go by what the link carries, and not by how late the brokers answer.
 - Compression was not tried. As a default it would ask a codec of every consumer.
 
-**Tests.** `FarBrokersTest.theOtherClientsConnectWhileThePositionsAreRead` and `aTailIsReadBackOnce`, `TopicsTest.aTopicThatExistsIsNotLookedForInTheList`, `AlertProducerTest.brokersThatHaveTakenNothingYetAreSentLittle` and `SendWindowTest`.
+**Tests.** `FarBrokersTest.theOtherClientsConnectWhileThePositionsAreRead` and `aTailIsReadBackOnce`, and `TopicsTest.aTopicThatExistsIsNotLookedForInTheList`.
 The messages have `StandbyTest.aNodeThatDiedHalfwayWaitsOnlyBrieflyForItsFormerSelf` and `PublisherHealthTest.aTakeOversRefusalEndsWithTheFirstThatPasses`.
 
 Two in `FarBrokersTest` are expected to fail. `aShortLivedLeaderPublishesAnExposure` counts a new leader's requests until its first exposure is checkpointed, and allows the 40 round trips that fit in 6 s. `aShortLivedLeaderPublishesALargeExposure` allows 6 s for 5 MB, through connections as slow as a far stock broker's.

@@ -11,6 +11,6 @@ The earlier reading alone lost, since that time is [sent again by either](kafka-
 
 **Cost.** During the upgrade such a topic can have more alerts than a stream with its filter. Replicas cannot screen for it, so it catches up more slowly. The upgrade's end costs one take-over.
 
-**Beyond this fix.** A leader of 4.0.0 that is behind has replicas screen its alerts, and those of 4.1.0 leave out what only the earlier reading selects. By the code, if it dies before its checkpoint, another leader of 4.0.0 could halt likewise until one of 4.1.0 leads. No run has tried that.
+**Beyond this fix.** A leader of 4.0.0 that was behind had replicas screen its alerts, and those of 4.1.0 left out what only the earlier reading selects, up to 7,006 alerts in an independent test. They now [screen by its reading](mixed-screening-outlasts-the-upgrade.md).
 
 **Tests.** In `PastTest`: `aWriterThatBeganInAnUpgradeLeavesOutNothingThatRelease4Selects`, and for the fix's own risk `aLeaderThatHasNotHeardOfTheUpgradesEndFindsNoGapInWhatWasSentSince`.

@@ -117,7 +117,7 @@ class GapGuardTest extends OneBroker {
     KnownEnds ends = new KnownEnds();
     ends.begin(topic, PartitionEnd.at(List.of(knownEnd)), List.of(knownEnd));
     return new AlertProducer(
-        settings(topic).alertProducer(1, ends, () -> {}), 1, ends, () -> {}, _ -> {});
+        settings(topic).alertProducer(1, ends, () -> {}), ends, () -> {}, _ -> {});
   }
 
   private static AlertProducer send(AlertProducer producer, String topic, long id)

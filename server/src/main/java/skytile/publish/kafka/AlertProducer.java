@@ -23,8 +23,11 @@ import org.jspecify.annotations.Nullable;
  * <p>A record that lands anywhere but at its partition's known end is a failure too.
  */
 final class AlertProducer implements AutoCloseable {
-  /** A wait for room lasts until one such part of the window is free, to serve many records. */
-  private static final int WINDOW_PARTS = 32;
+  /** Half the producer's buffer, so that backpressure waits here and no send times out there. */
+  private static final int MAX_UNACKNOWLEDGED_BYTES = KafkaSettings.MAX_RECORD_BYTES / 2;
+
+  /** A wait for room lasts until there is this much, so that it serves many records. */
+  private static final int LEAST_ROOM_BYTES = 1 << 20;
 
   private static final Duration LEAD_CHECK = Duration.ofMillis(200);
 
@@ -45,7 +48,6 @@ final class AlertProducer implements AutoCloseable {
   private final Runnable requireLead;
   private final Consumer<String> onAcknowledged;
   private final Unacknowledged unacknowledged = new Unacknowledged();
-  private final SendWindow window;
   private final AtomicReference<RuntimeException> failure = new AtomicReference<>();
 
   /** The last that {@link #onAcknowledged} was told of. Only the producer's thread uses it. */
@@ -54,19 +56,16 @@ final class AlertProducer implements AutoCloseable {
   /**
    * Takes over the producer, and closes it.
    *
-   * @param partitions how many are written to, in all topics
    * @param requireLead runs throughout each wait, and ends it by throwing
    * @param onAcknowledged is given the topic of records that were sent together, on the producer's
    *     thread
    */
   AlertProducer(
       Producer<byte[], byte[]> producer,
-      int partitions,
       KnownEnds ends,
       Runnable requireLead,
       Consumer<String> onAcknowledged) {
     this.producer = producer;
-    window = new SendWindow(partitions, System::nanoTime);
     this.ends = ends;
     this.requireLead = requireLead;
     this.onAcknowledged = onAcknowledged;
@@ -87,11 +86,9 @@ final class AlertProducer implements AutoCloseable {
 
   /** It waits for room. */
   void send(TopicSubscriber.Alert alert, int partition, long millis) throws InterruptedException {
-    int bytes = alert.value().length;
-    if (unacknowledged.bytes() + bytes > window.bytes()) {
-      window.noteFull(unacknowledged.added(), unacknowledged.added() - unacknowledged.bytes());
-      awaitAtMost(
-          window.bytes() - Math.clamp(bytes, window.bytes() / WINDOW_PARTS, window.bytes()));
+    int bytes = Math.min(alert.value().length, MAX_UNACKNOWLEDGED_BYTES);
+    if (unacknowledged.bytes() + bytes > MAX_UNACKNOWLEDGED_BYTES) {
+      awaitRoom(Math.max(bytes, LEAST_ROOM_BYTES));
     }
     requireNoFailure();
     unacknowledged.add(bytes);
@@ -118,7 +115,7 @@ final class AlertProducer implements AutoCloseable {
 
   /** Returns once all that was sent is acknowledged. */
   void flush() throws InterruptedException {
-    awaitAtMost(0);
+    awaitRoom(MAX_UNACKNOWLEDGED_BYTES);
   }
 
   /** Whether all that these positions cover is acknowledged. It does not wait. */
@@ -161,8 +158,8 @@ final class AlertProducer implements AutoCloseable {
         && one.topic().equals(other.topic());
   }
 
-  private void awaitAtMost(int bytes) throws InterruptedException {
-    while (!unacknowledged.awaitAtMost(bytes, LEAD_CHECK)) {
+  private void awaitRoom(int bytes) throws InterruptedException {
+    while (!unacknowledged.awaitAtMost(MAX_UNACKNOWLEDGED_BYTES - bytes, LEAD_CHECK)) {
       requireNoFailure();
       requireLead.run();
     }

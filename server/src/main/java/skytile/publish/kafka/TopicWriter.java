@@ -534,8 +534,7 @@ final class TopicWriter implements AutoCloseable {
     sizedPartitions = Math.max(sizedPartitions, partitions());
     var client = settings.alertProducer(sizedPartitions, ends, health.throttling::note);
     GuardedProducers.connectAhead(client, positions.keySet());
-    producer =
-        new AlertProducer(client, sizedPartitions, ends, this::whileWaiting, health::advanced);
+    producer = new AlertProducer(client, ends, this::whileWaiting, health::advanced);
     watch.check();
   }
 

@@ -28,10 +28,6 @@ final class Unacknowledged {
     }
   }
 
-  long added() {
-    return added;
-  }
-
   long bytes() {
     return added - settled.get();
   }

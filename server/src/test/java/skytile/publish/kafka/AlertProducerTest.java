@@ -18,7 +18,7 @@ class AlertProducerTest {
   private final MockProducer<byte[], byte[]> brokers =
       new MockProducer<>(false, null, new ByteArraySerializer(), new ByteArraySerializer());
   private final KnownEnds ends = new KnownEnds();
-  private final AlertProducer producer = new AlertProducer(brokers, 1, ends, () -> {}, _ -> {});
+  private final AlertProducer producer = new AlertProducer(brokers, ends, () -> {}, _ -> {});
 
   @Test
   void aPositionIsWrittenOnceItsLastAlertIsAcknowledged() throws InterruptedException {
@@ -43,19 +43,19 @@ class AlertProducerTest {
     assertThat(brokers.closed()).isTrue();
   }
 
+  /** Brokers that answer late take only what is on its way in each round trip. */
   @Test
-  void brokersThatHaveTakenNothingYetAreSentLittle() {
+  void brokersThatHaveNotAnsweredYetAreSentManyMegabytes() {
     AlertProducer brief =
         new AlertProducer(
             brokers,
-            1,
             ends,
             () -> {
               throw new Unavailable("its lead has ended");
             },
             _ -> {});
     ends.begin(TOPIC, List.of(new PartitionEnd(0, 0)), List.of(0L));
-    byte[] value = new byte[SendWindow.LEAST_BYTES_OF_PARTITION / 4];
+    byte[] value = new byte[1 << 20];
     assertThatThrownBy(
             () -> {
               for (long alertId = 1; ; alertId++) {
@@ -63,7 +63,7 @@ class AlertProducerTest {
               }
             })
         .hasMessage("its lead has ended");
-    assertThat(brokers.history().size()).isEqualTo(4);
+    assertThat(brokers.history().size()).isEqualTo(32);
   }
 
   private Map<String, TopicPosition> sendTwoFrom(long knownEnd) throws InterruptedException {
