@@ -10,6 +10,7 @@ These are [the known issues](../../README.md#known-issues).
 - [second-restore-forgets-the-first](second-restore-forgets-the-first.md)
 - [seal-above-misses-an-absent-half](seal-above-misses-an-absent-half.md)
 - [unacknowledged-upload-counted-as-late](unacknowledged-upload-counted-as-late.md)
+- [old-leader-refills-kafka-short](old-leader-refills-kafka-short.md)
 - [overload-lowers-the-rate](overload-lowers-the-rate.md)
 - [kafka-far-take-over-outlasts-leaders](kafka-far-take-over-outlasts-leaders.md)
 - [slow-outward-link-starves-stock-readers](slow-outward-link-starves-stock-readers.md)

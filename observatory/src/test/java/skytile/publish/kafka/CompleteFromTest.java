@@ -3,6 +3,7 @@ package skytile.publish.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -10,6 +11,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import skytile.world.KnownBug;
 
 /** The status calls a topic complete only for exposures of which that is known. */
 @Timeout(120)
@@ -73,6 +75,59 @@ class CompleteFromTest extends FourAlertSurvey {
       next.awaitAudit();
       assertThat(completeFrom(next)).isEqualTo(4);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false,false,1", "true,false,3", "true,true,3"})
+  void norOneOfAFilteredTopicThatRelease4MayHaveSentAgain(
+      boolean isFiltered, boolean hasTombstone, long from) throws Exception {
+    String topic = "refilled-" + isFiltered + hasTombstone;
+    String setting = topic + (isFiltered ? ": snr >= 2" : "");
+    var copies = refilledByRelease4(topic, setting);
+    if (hasTombstone) {
+      storeJson(topic, null);
+    }
+
+    for (long through = 3; through <= 4; through++) {
+      try (TestWriter next = ofSurvey(new TestWriter(settings(setting)))) {
+        next.copies = copies;
+        next.selectedEarlier = without(22);
+        next.begin().streamThrough(through);
+        assertThat(completeFrom(next)).isEqualTo(from);
+      }
+    }
+  }
+
+  @Test
+  @KnownBug(value = "old-leader-refills-kafka-short", fails = "following keys: [22L]")
+  void whatRelease4SendsAgainIsAllThatTheTopicHad() throws Exception {
+    var copies = refilledByRelease4("short", "short: snr >= 2");
+    try (TestWriter next = ofSurvey(new TestWriter(settings("short: snr >= 2")))) {
+      next.copies = copies;
+      next.selectedEarlier = without(22);
+      next.begin().streamThrough(3);
+    }
+    assertHolds("short", 12L, 13L, 22L, 23L, 32L, 33L);
+  }
+
+  /** Only today's reading selects the alert of object 22. Returns the upgraded leader's copies. */
+  private static Map<PositionCopies.Key, TopicPosition> refilledByRelease4(
+      String topic, String setting) throws Exception {
+    TestWriter upgraded = ofSurvey(new TestWriter(settings(setting)));
+    upgraded.hasEarlierNodes = true;
+    long synced;
+    try (upgraded) {
+      upgraded.begin().streamThrough(1);
+      synced = broker.size(topic);
+      upgraded.streamThrough(2);
+    }
+    broker.restartWith(topic, synced);
+    try (TestWriter old = ofSurvey(TestWriter.believing(settings(setting))).begin()) {
+      old.selects = old.selects.and(without(22).or((condition, _) -> condition.isEmpty()));
+      old.streamThrough(2);
+      storeAsRelease4(topic, old.position());
+    }
+    return upgraded.copies;
   }
 
   /** One partition had the earlier filter's alerts from there on, and the other had not. */

@@ -52,6 +52,10 @@ record FilterHistory(List<Era> eras) {
     return endingWith(new Era(begins, condition, false));
   }
 
+  boolean hasACondition() {
+    return characters(eras) > 0;
+  }
+
   Place lastStart() {
     return eras.getLast().start();
   }

@@ -45,6 +45,10 @@ record TopicPast(KafkaSettings settings, SurveyView survey, Topic topic) {
               .havingReached(Place.afterExposure(copy.get().completeThrough()))
               .withEarlierThrough(earlierThrough(copy.get()));
     }
+    if (last.filters() == null && whole.filters() != null && whole.filters().hasACondition()) {
+      // That release may have filled a loss by its own reading, which leaves no trace.
+      whole = whole.unsureBefore(last.digestAsOf() + 1);
+    }
     return excused(whole.withEarlierThrough(earlierThrough(last)), settings);
   }
 
