@@ -308,6 +308,7 @@ Each file says why no fix can go further.
 - [slow-mirror-never-serves-again](slow-mirror-never-serves-again.md)
 - [stale-mirror-answer-unmarked-as-it-catches-up](stale-mirror-answer-unmarked-as-it-catches-up.md)
 - [stale-upstream-takes-a-mirrors-column](stale-upstream-takes-a-mirrors-column.md)
+- [upgraded-mirror-halts-old-clusters-kafka](upgraded-mirror-halts-old-clusters-kafka.md)
 - [upgraded-mirrors-next-fails-at-an-old-node](upgraded-mirrors-next-fails-at-an-old-node.md)
 
 ### Nodes, disks and replicas

@@ -27,6 +27,7 @@ import skytile.save.access.Lapse;
 import skytile.save.access.LedgerClient;
 import skytile.save.access.NodeReport;
 import skytile.save.access.QuorumContact;
+import skytile.save.access.SurveyLevel;
 import skytile.save.ledger.EarlierRelease;
 import skytile.save.ledger.Lineage;
 import skytile.save.ledger.LoggedWithdrawal;
@@ -263,6 +264,16 @@ final class MirrorLedger implements LedgerClient {
   @Override
   public Optional<QuorumContact> lastWord() {
     return freshness.wordToPassOn();
+  }
+
+  @Override
+  public Optional<SurveyLevel> surveyLevel() {
+    return freshness.levelToPassOn();
+  }
+
+  @Override
+  public boolean hasEarlierNodes() {
+    return freshness.hasEarlierNodes();
   }
 
   @Override

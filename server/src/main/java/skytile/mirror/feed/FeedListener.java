@@ -27,7 +27,7 @@ public interface FeedListener {
   /** Takes an upstream's word from a quorum, which is at most as old as it says. */
   void hear(QuorumContact word);
 
-  /** Takes the outlook of news that was sent no earlier than that. */
+  /** Takes the outlook and the level of news that was sent no earlier than that. */
   void expect(FeedNews news, long sentNanos);
 
   /** Hears what is wrong with an upstream. Others may be well. */

@@ -4,8 +4,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import skytile.cluster.Charter;
+import skytile.cluster.FeatureLevel;
 import skytile.exposure.DecidedExposure;
 import skytile.save.access.QuorumContact;
+import skytile.save.access.SurveyLevel;
 import skytile.save.ledger.Lineage;
 import skytile.save.ledger.Outlook;
 import skytile.sky.Pointing;
@@ -43,14 +45,16 @@ public record FeedNews(
   public static final int MAX_CONNECTIONS = 32;
 
   /**
-   * What the sender's outlook rests on.
+   * What the sender's outlook rests on, and its cluster's level.
    *
    * @param decided its history, up to {@link #last}
    * @param outlookAgeMillis the outlook has all that the cluster had acknowledged so long before
    *     this answer. It is empty if the sender cannot tell
+   * @param level empty if the sender has not heard it
    */
   @Tag("FeedStanding")
-  public record Standing(Lineage decided, Optional<Long> outlookAgeMillis) {}
+  public record Standing(
+      Lineage decided, Optional<Long> outlookAgeMillis, Optional<SurveyLevel> level) {}
 
   /** Such a survey has no orders and no record of losses. */
   public boolean isOfRelease3() {
@@ -71,6 +75,19 @@ public record FeedNews(
                 word.map(
                     it -> Math.max(it.ageMillis(), heldMillis + NewsDesk.WAITS_LAST.toMillis())))
         .map(Duration::ofMillis);
+  }
+
+  /**
+   * An earlier release does not say. Its node keeps its cluster at release 4.0's level at most, but
+   * its mirror may follow a cluster of any level.
+   */
+  public Optional<SurveyLevel> level() {
+    return standing
+        .map(Standing::level)
+        .orElseGet(
+            () ->
+                word.filter(_ -> !addresses.isEmpty())
+                    .map(it -> new SurveyLevel(FeatureLevel.EDITIONS, it.ageMillis())));
   }
 
   /**

@@ -101,7 +101,8 @@ final class NewsDesk {
                   new FeedNews.Standing(
                       ledger.decided().lineage(),
                       told.flatMap(DatedOutlook::asOfNanos)
-                          .map(nanos -> NANOSECONDS.toMillis(loop.nanoTime() - nanos) + 1))));
+                          .map(nanos -> NANOSECONDS.toMillis(loop.nanoTime() - nanos) + 1),
+                      ledger.surveyLevel())));
         },
         loop);
   }

@@ -11,7 +11,6 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
-import skytile.cluster.FeatureLevel;
 import skytile.cluster.Peers;
 import skytile.cluster.Timeouts;
 import skytile.exposure.HistoryDigest;
@@ -291,7 +290,7 @@ public final class Publisher {
 
     @Override
     public boolean hasEarlierNodes() {
-      return ledger.map().filter(map -> !map.has(FeatureLevel.RECOVERY)).isPresent();
+      return ledger.hasEarlierNodes();
     }
 
     @Override
