@@ -31,9 +31,10 @@ final class Mentions {
 
   /** A clause that only states the gain. Beside a raw flux, that hints at counts. */
   private static final String GAIN =
-      "gain(?<=(, ?| with | using | assumes? )(an? |the )?gain)(?<!\\braw\\b.{0,99})( of| in)?["
-          + " :=0-9.(\\[]{1,20}(e-?|electrons?) ?(/|per) ?(adu|dn|count)["
-          + " =0-9.)\\]]{0,20}(?=[,;]|$)";
+      "gain(?<=(, ?| with | using | assumes? )(an? |the )?gain)"
+          + "(?<!\\b(raw|before|convert|be calibrated|image {1,2}units)\\b.{0,99})( of| in)?"
+          + "[ :=0-9.(\\[]{1,20}(e-?|electrons?) ?(/|per) ?(adu|dn|count)"
+          + "[ =0-9.)\\]]{0,20}(?=[,;]|$)";
 
   /** Those that their words would misrepresent, each with a plainer form. */
   private static final List<Map.Entry<Pattern, String>> PHRASES =

@@ -18,8 +18,9 @@ final class UnnamedUnits {
 
   /** As in "position and orientation", where another subject only shares the unit. */
   private static final String WITH_THE_POSITION =
-      "\\ball (the )?angles|\\b(positions?|coord[a-z]*|everything) (and|&|including) "
-          + "|(\\band|&) (the )?(positions?|coord[a-z]*)\\b(?![- ]angle)";
+      "\\b(positions?|coord[a-z]*|everything) (and|&|including) "
+          + "|(\\ball (the )?angles|(\\band|&) (the )?(positions?|coord[a-z]*)\\b(?![- ]angle))"
+          + "(?!( are)? in deg)";
 
   private static final UnnamedUnits ANGLE =
       new UnnamedUnits(

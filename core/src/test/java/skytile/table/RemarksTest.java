@@ -139,6 +139,13 @@ class RemarksTest {
       orientation and position angle in rad
       all exposure times in hours
       time spent on each position in hours
+      exposure time in hours and coordinates in degrees
+      time in hours and positions in degrees
+      time in hours & coords in deg
+      all angles in degrees (LST in hours)
+      all angles in degrees but PA in rad
+      PA in radians and position in degrees
+      PA in radians and the positions are in degrees
       PSF flux from difference images, gain 1.6 e-/ADU
       PSF flux from difference images, gain = 1.6 [e-/ADU]
       flux from PSF fit, gain (e-/ADU) = 1.6
@@ -169,11 +176,17 @@ class RemarksTest {
       flux integrated e-
       position and orientation in radians
       rotation and coordinates in rad
+      rotation in degrees and coordinates in rad
+      all angles in rad but PA in degrees
       coordinates and position angle in radians
       all angles including azimuth in radians
       flux still needs to be calibrated from e-/s
       flux to be converted from e-/s into nJy
       raw flux, gain 1.6 e-/ADU
+      flux to be calibrated with gain 1.6 e-/ADU
+      flux before calibration, gain 1.6 e-/ADU
+      convert flux using the gain 1.6 e-/ADU
+      fluxes in image units, gain 1.6 e-/ADU
       flux from PSF fit, gain 1.6 e-/ADU, counts
       flux from PSF fit, gain 1.6 e-/ADU not applied
       flux from PSF fit, use gain 1.6 e-/ADU to convert
