@@ -18,7 +18,7 @@
 
 **Cause.** A `v` marked its number as a version, as surely as an `f` marks a field.
 
-**Fix.** A number after `v` that has never stood or fallen does not yield. If it also has four digits, or has counted twice, it ranks as one with no mark.
+**Tried, and undone.** A number after `v` that had never stood or fallen did not yield. If it also had four digits, or had counted twice, it ranked as one with no mark.
 
 Each build was asked about 64,350 sound steps and as many gaps, in 39 seeded forms of name:
 
@@ -32,6 +32,6 @@ Each build was asked about 64,350 sound steps and as many gaps, in 39 seeded for
 Most of the 312 have two rising numbers of which the second has no mark, which the changelog's upgrade step covers. The rest are second or third entries, such as `r_v0099_f0135` after `g_v0098_f0121`, and changes of band in that form.
 Preferring `v` only among marked numbers lost: it still missed 243 gaps that 4.0.0 saw, in names that begin with a time.
 
-**Cost.** A leading version that leaps before it has ever stood still waits, as in 4.0.0: `v3_1202` after a first entry `v1_1201`. Those 22 steps were the only ones that got worse.
+Only 22 of those steps got worse, but the forms had no visit with a second frame. There [the true counter was dropped](visit-outranks-the-true-counter.md), so the change was undone, and the column "before" holds.
 
-**Tests.** `CountersTest.aCountOfVisitsWaitsAtItsOwnGapsAndNotAtAFields` and `theMissingNumberIsNamed`.
+**Open.** [The hidden gap](late-entry-overtaken-at-a-hidden-gap.md) and [the field's leap](fields-leap-holds-a-count-of-visits.md) each have an expected failure.

@@ -18,11 +18,7 @@ final class CounterPlaces {
   private static final Pattern OF_SOMETHING_ELSE =
       Pattern.compile("(?is)(.*[^a-z])?(f|v|cam|(field|fld|tile|ptg|pointing|target)[-_=]?)");
 
-  /** A version's, which seldom moves, or a visit's, which is a counter. */
-  private static final Pattern OF_A_VERSION_OR_VISIT = Pattern.compile("(?is)(.*[^a-z])?v");
-
   private static final int RECENT_NAMES = 9;
-  private static final int LOOKS_PADDED = 4;
 
   private final String name;
   private final List<MatchResult> numbers;
@@ -88,7 +84,7 @@ final class CounterPlaces {
         return 2;
       }
     }
-    return isPadded(number) ? LOOKS_PADDED : 3;
+    return isPadded(number) ? 4 : 3;
   }
 
   private boolean isLetter(int at) {
@@ -101,30 +97,20 @@ final class CounterPlaces {
 
   /** Whether a number is so plainly not the counter, beside that one, that it may leap. */
   boolean yieldsTo(int place, int counter) {
-    if (mayCountVisits(place) || (hasCounted(place) && counted[place] >= counted[counter])) {
+    if (hasCounted(place) && counted[place] >= counted[counter]) {
       return false;
     }
     return isMarkedAsAnother(place)
         || (rankOfItsWord(place) == 1 && stoodAlone.get(place) && !stoodOrFell.get(counter));
   }
 
-  private boolean mayCountVisits(int place) {
-    return !stoodOrFell.get(place)
-        && OF_A_VERSION_OR_VISIT.matcher(name.substring(0, numbers.get(place).start())).matches();
-  }
-
-  /** A version has few digits, and does not rise with every name. */
-  private boolean isNoVersion(int place) {
-    return mayCountVisits(place) && (numbers.get(place).group().length() > 3 || counted[place] > 1);
-  }
-
   /** Those of these places that are equally likely, by their past, their words and their width. */
   List<Integer> likeliest(List<Integer> places) {
     List<Integer> rising = best(places, at -> mayCount(at) ? 1 : 0);
     rising = best(rising, at -> stoodAlone.get(at) ? 0 : 1);
-    rising = best(rising, at -> isNoVersion(at) ? 1 : rankOfItsWord(at));
-    IntUnaryOperator looks = at -> isNoVersion(at) ? LOOKS_PADDED : rankOfItsLooks(at);
-    return best(rising, at -> isPadded(numbers.get(at)) ? looks.applyAsInt(at) : 0);
+    return best(
+        best(rising, this::rankOfItsWord),
+        at -> isPadded(numbers.get(at)) ? rankOfItsLooks(at) : 0);
   }
 
   boolean mayCount(int place) {
