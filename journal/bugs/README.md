@@ -17,6 +17,8 @@ These are [the known issues](../../README.md#known-issues).
 - [replica-slow-for-another-cause](replica-slow-for-another-cause.md)
 - [kafka-halts-for-an-operator](kafka-halts-for-an-operator.md)
 - [regiven-withdrawals-split-a-receipts-bundle](regiven-withdrawals-split-a-receipts-bundle.md)
+- [tidied-night-with-serial-names-refused](tidied-night-with-serial-names-refused.md)
+- [fields-leap-holds-a-count-of-visits](fields-leap-holds-a-count-of-visits.md)
 - [deep-field-costs-grow-with-visits](deep-field-costs-grow-with-visits.md)
 - [slow-reader-evicted-in-its-first-pause](slow-reader-evicted-in-its-first-pause.md)
 - [tests-failed-on-a-starved-machine](tests-failed-on-a-starved-machine.md)
@@ -396,6 +398,7 @@ Each file says why no fix can go further.
 - [ra-and-dec-from-two-catalogues](ra-and-dec-from-two-catalogues.md)
 - [radius-arc-minutes-read-as-arcsec](radius-arc-minutes-read-as-arcsec.md)
 - [radius-in-words-passed-over](radius-in-words-passed-over.md)
+- [remark-on-degrees-and-hours-refused](remark-on-degrees-and-hours-refused.md)
 - [repeated-header-drops-rows](repeated-header-drops-rows.md)
 - [repeated-header-taken-for-a-row](repeated-header-taken-for-a-row.md)
 - [rounded-id-not-refused](rounded-id-not-refused.md)
@@ -595,6 +598,8 @@ Each file says why no fix can go further.
 - [ecsv-chips-refused](ecsv-chips-refused.md)
 - [empty-file-turns-an-exposure-into-a-chip](empty-file-turns-an-exposure-into-a-chip.md)
 - [extensions-without-chips-wait](extensions-without-chips-wait.md)
+- [far-seal-refuses-whole-files-under-any](far-seal-refuses-whole-files-under-any.md)
+- [far-seal-takes-absent-parts-for-other-exposures](far-seal-takes-absent-parts-for-other-exposures.md)
 - [file-saved-twice-after-its-long-time-key-is-read](file-saved-twice-after-its-long-time-key-is-read.md)
 - [first-exposure-lacks-chips-unseen](first-exposure-lacks-chips-unseen.md)
 - [first-piece-saved-unless-its-number-is-the-id](first-piece-saved-unless-its-number-is-the-id.md)
@@ -655,10 +660,10 @@ Each file says why no fix can go further.
 - [spark-temporary-folder-is-read](spark-temporary-folder-is-read.md)
 - [standby-watcher-has-no-precedents](standby-watcher-has-no-precedents.md)
 - [thin-chips-stall-alerts](thin-chips-stall-alerts.md)
-- [tidied-night-with-serial-names-refused](tidied-night-with-serial-names-refused.md)
 - [unlisted-empty-table-stands-for-a-lost-chip](unlisted-empty-table-stands-for-a-lost-chip.md)
 - [upgraded-watcher-stops-under-clouds](upgraded-watcher-stops-under-clouds.md)
 - [visit-counter-gap-newly-hidden](visit-counter-gap-newly-hidden.md)
+- [visit-outranks-the-true-counter](visit-outranks-the-true-counter.md)
 - [visit-saved-twice-when-its-time-moves-later](visit-saved-twice-when-its-time-moves-later.md)
 - [watcher-appended-parquet](watcher-appended-parquet.md)
 - [watcher-blind-to-renames-after-folder-is-replaced](watcher-blind-to-renames-after-folder-is-replaced.md)

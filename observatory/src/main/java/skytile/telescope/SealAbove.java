@@ -7,7 +7,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.MatchResult;
@@ -45,19 +44,17 @@ record SealAbove(Path file, Set<Path> vouchedFor, List<Absent> absent) {
     return absent.stream().filter(it -> formats.contains(it.format)).map(Absent::path).findFirst();
   }
 
-  /**
-   * Where there is one, an absent table whose path shows that it belongs with these files.
-   *
-   * @param tables how many the exposure has, if they fill the camera. Further sets of as many are
-   *     then other exposures, though their names may run on from these
-   */
-  Optional<Path> absentPartOf(List<Path> files, OptionalInt tables) {
+  /** An absent table whose path shows that it belongs with these files of one exposure. */
+  Optional<Path> absentPartOf(List<Path> files) {
+    if (absent.isEmpty()) {
+      return Optional.empty();
+    }
     List<Path> own = ownAmong(files);
-    Predicate<Absent> isAlike = differsOnlyAsTheyDo(own);
-    boolean areOthers =
-        tables.isPresent() && absent.stream().filter(isAlike).count() % tables.getAsInt() == 0;
+    if (own.isEmpty()) {
+      return Optional.empty();
+    }
     return absent.stream()
-        .filter(isAlike.and(_ -> !areOthers).or(isANamesakeInItsExposure(own.getFirst())))
+        .filter(differsOnlyAsTheyDo(own).or(isANamesakeInItsExposure(own.getFirst())))
         .map(Absent::path)
         .findFirst();
   }
@@ -66,9 +63,12 @@ record SealAbove(Path file, Set<Path> vouchedFor, List<Absent> absent) {
     return files.stream().map(FileNames::absolute).filter(vouchedFor::contains).toList();
   }
 
+  /** That of a FITS file includes its folder, since one in another folder may well be an image. */
   private static String formatOf(Path table) {
-    String ending = FileNames.nameOf(table).substring(FileNames.bare(table).length());
-    return ending.toLowerCase(Locale.ROOT).replace(".gz", "");
+    String name = FileNames.nameOf(table);
+    String ending = name.substring(FileNames.bare(table).length());
+    String folder = MAY_BE_AN_IMAGE.matcher(name).matches() ? FileNames.folderOf(table) + "/" : "";
+    return folder + ending.toLowerCase(Locale.ROOT).replace(".gz", "");
   }
 
   /** Such as {@code cat/e7_2.csv} for {@code cat/e7_0.csv} and {@code cat/e7_1.csv}. */

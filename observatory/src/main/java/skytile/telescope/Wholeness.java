@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.stream.Stream;
 import skytile.client.Client;
 import skytile.export.ParquetExport;
@@ -77,28 +76,25 @@ final class Wholeness {
   }
 
   /**
-   * Throws if an absent table of these seals may be a part of one of these exposures. Only the
-   * camera's chips can show that it is none: a list's, which {@link #check} demands, or else those
-   * of the last exposures, even under {@code any}.
+   * Throws if an absent table of these seals may be a part of one of these exposures. Unless its
+   * path shows that it is, the camera's chips can show that it is none: a list's, which {@link
+   * #check} demands, or else those of the last exposures, even under {@code any}.
    */
   void checkNoSealedPartIsAbsent(
       List<SealAbove> seals, List<Step> fresh, Optional<BitSet> listed, Optional<Client> client)
       throws InterruptedException {
     boolean isListed = listed.filter(chips -> !chips.isEmpty()).isPresent();
-    BitSet camera = isListed ? listed.orElseThrow() : null;
+    BitSet camera = null;
     for (SealAbove seal : seals) {
       for (Step step : fresh) {
         SpooledExposure spooled = step.group();
         List<Path> files = staged.filesOf(spooled);
-        Optional<Path> absent = seal.absentBeside(files);
-        if (absent.isEmpty()) {
-          continue;
+        Optional<Path> part = seal.absentPartOf(files);
+        Optional<Path> beside = seal.absentBeside(files);
+        if (part.isEmpty() && beside.isPresent() && !isListed) {
+          camera = camera == null ? recent(client) : camera;
+          part = hasNearlyAll(spooled, camera) ? Optional.empty() : beside;
         }
-        camera = camera == null ? recent(client) : camera;
-        boolean hasItsChips = isListed || hasNearlyAll(spooled, camera);
-        Optional<Path> part =
-            seal.absentPartOf(files, tablesIfItFills(spooled, camera))
-                .or(() -> absent.filter(_ -> !hasItsChips));
         if (part.isPresent()) {
           throw new BadInput(
               "%s, and may be a part of %s. If that is whole as it is, run 'skytile seal' on its own folder, or on each of its files"
@@ -106,15 +102,6 @@ final class Wholeness {
         }
       }
     }
-  }
-
-  /** Wider tables will not do: the chips of half the rafts can have the numbers of all of them. */
-  private OptionalInt tablesIfItFills(SpooledExposure spooled, BitSet camera) {
-    boolean hasOneForEachChip =
-        wholeCamera.mayBeOneChip(spooled)
-            && staged.filesOf(spooled).size() <= camera.cardinality()
-            && count(spooled, camera).held().equals(camera);
-    return hasOneForEachChip ? OptionalInt.of(camera.cardinality()) : OptionalInt.empty();
   }
 
   private boolean hasNearlyAll(SpooledExposure spooled, BitSet camera) {

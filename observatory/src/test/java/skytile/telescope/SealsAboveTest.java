@@ -1,6 +1,8 @@
 package skytile.telescope;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static skytile.telescope.TestFiles.write;
 
@@ -13,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import skytile.table.FitsText;
 import skytile.world.BadInput;
 import skytile.world.KnownBug;
 
@@ -156,42 +159,72 @@ class SealsAboveTest extends WatchedCamera {
     assertThatThrownBy(() -> rig.ingest(half)).hasMessageContaining("is not there");
   }
 
-  @ParameterizedTest
-  @CsvSource({"cat_%05d, 0-2", "job%d_ccd%d, 0-2", "cat_%05d, any", "job%d_ccd%d, ''"})
-  void anotherExposuresSerialNamesNeedNotBeKept(String name, String chips) throws Exception {
+  @Test
+  @KnownBug(value = "tidied-night-with-serial-names-refused", fails = "is not there")
+  void anotherExposuresSerialNamesNeedNotBeKept() throws Exception {
+    watch("0-2");
     List<Path> files = new ArrayList<>();
-    for (int at = 0; at < 10; at++) {
-      String table = table(Math.min(3, 1 + at / 3), at < 9 ? at % 3 : 2);
-      files.add(write(inbox, "night/out/" + name.formatted(at, at % 3) + ".csv", table));
+    for (int at = 0; at < 6; at++) {
+      files.add(write(inbox, "night/out/cat_0000" + at + ".csv", table(1 + at / 3, at % 3)));
     }
-    Path secondPiece = files.getLast();
     Sealer.seal(inbox.resolve("night"));
-    for (List<Path> exposure : List.of(files.subList(0, 3), files.subList(3, 6))) {
-      rig.ingest(exposure);
-      for (Path file : exposure) {
-        Files.delete(file);
-      }
-      watch(chips);
+    rig.ingest(files.subList(0, 3));
+    for (Path file : files.subList(0, 3)) {
+      Files.delete(file);
     }
-    Files.delete(secondPiece);
-    assertThatThrownBy(() -> rig.ingest(files.subList(6, 9))).hasMessageContaining("is not there");
-    assertThat(rig.numbers()).containsExactly(1, 2);
+    assertThatCode(() -> rig.ingest(files.subList(3, 6))).doesNotThrowAnyException();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"out/cat_%05d", "obs1/job%d_ccd%d", "exposureId=1/part-%05d"})
+  void anAbsentSecondPieceOfEveryChipRefusesTheFirst(String name) throws Exception {
+    watch("0-3");
+    List<Path> files = new ArrayList<>();
+    for (int at = 0; at < 8; at++) {
+      files.add(write(inbox, "night/" + name.formatted(at, at % 4) + ".csv", table(1, at % 4)));
+    }
+    assertTheFirstHalfIsRefused(files);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"cat/e3_chip%d, ''", "cat/e3_chip%d, any", "obs3/chip%d, ''", "obs3/chip%d, any"})
+  void absentChipsRefuseTheOthersThoughTheLastExposuresLackedThem(String name, String chips)
+      throws Exception {
+    for (int id = 1; id <= 2; id++) {
+      rig.ingest(List.of(write(inbox, "past/e" + id + ".csv", table(id, 0, 1))));
+    }
+    watch(chips);
+    List<Path> files = new ArrayList<>();
+    for (int chip = 0; chip < 4; chip++) {
+      files.add(write(inbox, "night/" + name.formatted(chip) + ".csv", table(3, chip)));
+    }
+    assertTheFirstHalfIsRefused(files);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"img/diff_1.fits", "dia/img/dia_1.fits", "dia/diff.FITS.gz"})
+  void imagesInAnotherFolderNeedNotBeKeptBesideFitsTables(String image) throws Exception {
+    List<Path> files = List.of(writeFits("night/dia/cat/dia_1.fits"));
+    sealNightWithAnAbsentFile(files, image);
+    rig.ingest(files);
+    assertThat(rig.numbers()).containsExactly(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"e1/north.fits, e1/south.fits", "e1/chip0/cat.fits, e1/chip1/cat.fits"})
+  void anAbsentFitsTableRefusesOneBesideItOrNamedLikeIt(String there, String absent)
+      throws Exception {
+    List<Path> files = List.of(writeFits("night/" + there));
+    sealNightWithAnAbsentFile(files, absent);
+    assertThatThrownBy(() -> rig.ingest(files)).hasMessageContaining("is not there");
   }
 
   @Test
-  void aQuietChipsTableCountsAmongThoseOfItsExposure() throws Exception {
-    watch("0-2");
-    List<Path> earlier = writeChips("night/out/job%s_ccd%s", 1);
-    List<Path> files = writeChips("night/out/job%s_ccd%s", 2);
-    files.set(0, Files.move(files.getFirst(), inbox.resolve("night/out/job3_ccd0.csv")));
-    Files.writeString(files.getLast(), table(2));
-    Sealer.seal(inbox.resolve("night"));
-    rig.ingest(earlier);
-    for (Path file : earlier) {
-      Files.delete(file);
-    }
-    rig.ingest(files);
-    assertThat(rig.numbers()).containsExactly(1, 2);
+  @KnownBug(value = "seal-above-misses-an-absent-half", fails = "to raise a throwable")
+  void aHalfIsRefusedThoughTheOtherIsFitsInAnotherFolder() throws Exception {
+    List<Path> half = List.of(writeFits("night/e1/north/cat.fits"));
+    sealNightWithAnAbsentFile(half, "e1/south/cat.fits");
+    assertThatThrownBy(() -> rig.ingest(half)).hasMessageContaining("is not there");
   }
 
   @Test
@@ -201,10 +234,17 @@ class SealsAboveTest extends WatchedCamera {
     for (int raft = 0; raft < 4; raft++) {
       files.add(write(inbox, "night/obs1/R" + raft + ".csv", table(1, 2 * raft, 2 * raft + 1)));
     }
+    assertTheFirstHalfIsRefused(files);
+  }
+
+  private void assertTheFirstHalfIsRefused(List<Path> files) throws IOException {
     Sealer.seal(inbox.resolve("night"));
-    Files.delete(files.removeLast());
-    Files.delete(files.removeLast());
-    assertThatThrownBy(() -> rig.ingest(files)).hasMessageContaining("is not there");
+    int half = files.size() / 2;
+    for (Path file : files.subList(half, files.size())) {
+      Files.delete(file);
+    }
+    assertThatThrownBy(() -> rig.ingest(files.subList(0, half)))
+        .hasMessageContaining("is not there");
   }
 
   private void sealNightWithAnAbsentFile(List<Path> files, String name) throws IOException {
@@ -215,6 +255,12 @@ class SealsAboveTest extends WatchedCamera {
     }
     write(inbox, "night.done", lines + Seal.END);
     Files.delete(absent);
+  }
+
+  private Path writeFits(String name) throws IOException {
+    String cards = "EXPID   = 1|FILTER  = 'r'";
+    String table = FitsText.table("mjd,ra,dec,flux,fluxErr", cards, 60_001, 1, 1, 1, 1);
+    return Files.writeString(write(inbox, name, ""), FitsText.primary("") + table, ISO_8859_1);
   }
 
   private List<Path> writeChips(String name, int id) throws IOException {
