@@ -29,9 +29,9 @@ final class Freshness {
 
   private record Level(int featureLevel, long atNanos) {
     boolean outranks(Level other) {
-      return featureLevel == other.featureLevel
-          ? atNanos - other.atNanos > 0
-          : featureLevel > other.featureLevel;
+      long headStart =
+          Integer.signum(featureLevel - other.featureLevel) * LedgerClient.IN_TOUCH.toNanos();
+      return atNanos - other.atNanos + headStart > 0;
     }
   }
 
@@ -85,7 +85,10 @@ final class Freshness {
     }
   }
 
-  /** A cluster's level never falls, so a lower one is from an upstream that is behind. */
+  /**
+   * A lower level may be from an upstream that is behind, so it counts only if it is much newer.
+   * Then the cluster has been restored with an earlier release.
+   */
   void hear(SurveyLevel told, long sentNanos) {
     Level theirs =
         new Level(told.featureLevel(), sentNanos - TimeUnit.MILLISECONDS.toNanos(told.ageMillis()));
