@@ -19,6 +19,7 @@ These are [the known issues](../../README.md#known-issues).
 - [regiven-withdrawals-split-a-receipts-bundle](regiven-withdrawals-split-a-receipts-bundle.md)
 - [tidied-night-with-serial-names-refused](tidied-night-with-serial-names-refused.md)
 - [fields-leap-holds-a-count-of-visits](fields-leap-holds-a-count-of-visits.md)
+- [remark-on-the-gain-refused](remark-on-the-gain-refused.md)
 - [deep-field-costs-grow-with-visits](deep-field-costs-grow-with-visits.md)
 - [slow-reader-evicted-in-its-first-pause](slow-reader-evicted-in-its-first-pause.md)
 - [tests-failed-on-a-starved-machine](tests-failed-on-a-starved-machine.md)

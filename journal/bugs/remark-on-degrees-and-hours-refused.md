@@ -8,9 +8,6 @@
 
 **Fix.** They do not if "in degrees" follows them.
 
-**Beside it,** the same test found that [passing over a stated gain](unit-in-free-prose-passed-over.md) let four doubtful remarks through, such as `# flux before calibration, gain 1.6 e-/ADU`.
-The gain is no longer passed over after "before", "convert", "be calibrated" or "image units".
-
-**Cost.** A sound remark with such words before a gain is refused, until the flux states its unit. `# position, orientation in radians` and `# values in counts with gain 1.6 e-/ADU` still pass, as in 4.0.0.
+**What stays.** Another test wrote 45 sound remarks of this kind, and 17 are refused until the columns state their units, such as `# time in hours and coordinates in decimal degrees`. `# position, orientation in radians` still passes, as in 4.0.0.
 
 **Test.** `RemarksTest`, with remarks of both kinds.

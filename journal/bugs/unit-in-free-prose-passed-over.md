@@ -26,8 +26,7 @@ Four of those five were then mended. **A wrong guess** was that any word may pas
 
 **Fourth fix.** A review before the release found two short forms that still passed. A watchlist under `# Units: rad` or `# all values in rad` was read as degrees, since `UnnamedUnits` knew only the whole word. It now knows `rad`, unless that begins another unit, such as `rad/m2`.
 A table under `# flux calibrated e-/s` was read as nJy, since `Mentions` split the unit into letters. It now takes `e-` and `e/s` for electrons, unless they follow a number or come before "to nJy".
-An independent test found four sound remarks that this refused, such as `# PSF orientation in rad`, and they pass again. So does `# PSF flux from difference images, gain 1.6 e-/ADU`, which 4.0.0 took: a clause that only states the gain is passed over, unless the flux is called raw.
-Of 90 sound remarks on a gain, 55 were refused, and now 2 are, as in 4.0.0. Of 200 doubtful ones, the same 5 pass as before. Dropping `e-/ADU` wherever it follows "gain" lost, since 41 then passed, such as `gain 1.6 e-/ADU not applied`.
+An independent test found four sound remarks that this refused, such as `# PSF orientation in rad`, and they pass again. One on the gain is [still refused](remark-on-the-gain-refused.md).
 
 **Cost.** A harmless word in a unit's place, as in `# RA drifts`, is still refused, with the word and the remedy.
 

@@ -29,13 +29,6 @@ final class Mentions {
               + "|\\p{IsLatin}[\\p{IsLatin}0-9_]*+(?:\\.[a-z]{2,7}\\b)?|[\\p{L}&&\\P{IsLatin}]++"
               + "|\\.(?!\\S)|[;,:=()\\[\\]*/^\u00d7\u00f7\u00b0]");
 
-  /** A clause that only states the gain. Beside a raw flux, that hints at counts. */
-  private static final String GAIN =
-      "gain(?<=(, ?| with | using | assumes? )(an? |the )?gain)"
-          + "(?<!\\b(raw|before|convert|be calibrated|image {1,2}units)\\b.{0,99})( of| in)?"
-          + "[ :=0-9.(\\[]{1,20}(e-?|electrons?) ?(/|per) ?(adu|dn|count)"
-          + "[ =0-9.)\\]]{0,20}(?=[,;]|$)";
-
   /** Those that their words would misrepresent, each with a plainer form. */
   private static final List<Map.Entry<Pattern, String>> PHRASES =
       List.of(
@@ -60,7 +53,6 @@ final class Mentions {
           phrase(
               "(?<=errors )(are |were )?(re)?scaled(?= by 1\\.[0-9]{1,2}($|[;,]|\\.(?!\\S)))", ""),
           phrase("\\boffsets(?= [^;.]{0,30}\\bare (below|under) 0?\\.[0-9]+ arcsec)", "errors"),
-          phrase(GAIN, "the value"),
           phrase(
               "\\b(to|must|should|will) be (calibrated|converted)(?= from e[-/])", "unconverted"),
           phrase(

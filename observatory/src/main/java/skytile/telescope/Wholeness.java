@@ -385,7 +385,7 @@ final class Wholeness {
               alert -> chips.set(Ids.chipOf(Ids.keyOf(alert.alertId()))));
     } catch (Unavailable e) {
       throw new Unavailable(
-          "cannot learn the last exposures' chips, so give --chips: " + e.getMessage());
+          "cannot learn the last exposures' chips, so give --chips LIST: " + e.getMessage());
     }
     return chips;
   }
