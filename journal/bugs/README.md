@@ -10,11 +10,14 @@ These are [the known issues](../../README.md#known-issues).
 - [second-restore-forgets-the-first](second-restore-forgets-the-first.md)
 - [seal-above-misses-an-absent-half](seal-above-misses-an-absent-half.md)
 - [unacknowledged-upload-counted-as-late](unacknowledged-upload-counted-as-late.md)
+- [compaction-forgets-upgraded-mirrors-alerts](compaction-forgets-upgraded-mirrors-alerts.md)
 - [old-leader-refills-kafka-short](old-leader-refills-kafka-short.md)
 - [overload-lowers-the-rate](overload-lowers-the-rate.md)
+- [kafka-silent-broker-outlasts-take-over](kafka-silent-broker-outlasts-take-over.md)
 - [kafka-far-take-over-outlasts-leaders](kafka-far-take-over-outlasts-leaders.md)
 - [slow-outward-link-starves-stock-readers](slow-outward-link-starves-stock-readers.md)
 - [replica-slow-for-another-cause](replica-slow-for-another-cause.md)
+- [kafka-unfit-mirror-promises-take-over](kafka-unfit-mirror-promises-take-over.md)
 - [kafka-halts-for-an-operator](kafka-halts-for-an-operator.md)
 - [regiven-withdrawals-split-a-receipts-bundle](regiven-withdrawals-split-a-receipts-bundle.md)
 - [tidied-night-with-serial-names-refused](tidied-night-with-serial-names-refused.md)
