@@ -57,6 +57,7 @@ Each file says why no fix can go further.
 - [lone-owner-is-never-blamed](lone-owner-is-never-blamed.md)
 - [matching-memory-wait](matching-memory-wait.md)
 - [mirror-keeps-level-after-going-back](mirror-keeps-level-after-going-back.md)
+- [mirror-takes-level-from-another-cluster](mirror-takes-level-from-another-cluster.md)
 - [mixed-screening-outlasts-the-upgrade](mixed-screening-outlasts-the-upgrade.md)
 - [old-recipe-resent-with-other-bytes](old-recipe-resent-with-other-bytes.md)
 - [orders-after-a-loss-overflow-a-receipt](orders-after-a-loss-overflow-a-receipt.md)

@@ -12,6 +12,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import skytile.cluster.FeatureLevel;
 import skytile.publish.feed.FeedNews;
+import skytile.save.access.SurveyLevel;
+import skytile.save.ledger.Lineage;
 
 /** Whether a mirror allows for nodes of release 4.0, which may take over its Kafka topics. */
 class MirrorInUpgradeTest {
@@ -78,6 +80,20 @@ class MirrorInUpgradeTest {
     endUpgrade();
     site.timeline.rest(PATIENCE);
     assertWhileTheyLead(false, one, other);
+  }
+
+  @Test
+  void theLevelOfAnotherHistoryCountsForNothing() {
+    new Telescope(site, 3).observeUpTo(3, Timeline.SECOND);
+    SimulatedMirror near = ofCluster();
+    endUpgrade();
+    site.timeline.rest(Duration.ofSeconds(5));
+    assertWhileTheyLead(false, near);
+
+    var low = Optional.of(new SurveyLevel(FeatureLevel.EDITIONS, 0));
+    var ofAStranger = Optional.of(new FeedNews.Standing(Lineage.NONE, Optional.empty(), low));
+    near.path.tamperNews = news -> withStanding(news, ofAStranger);
+    assertThat(site.timeline.runUntil(() -> allowsForThem(near), PATIENCE)).isFalse();
   }
 
   private SimulatedMirror ofCluster() {
