@@ -1,7 +1,12 @@
-# Compaction forgets upgraded mirrors alerts
+# After a compaction, a refill lacks alerts that an upgraded mirror had sent
 
-**Open.** No fix has been tried, and there is no test.
+**Open.** No fix has been tried. **Found by** an independent test of the upgrade from 4.0.0.
 
-**Found by** an independent test of Kafka: if an upgraded mirror published for a 4.0.0 node, and `skytile-positions` was then compacted, a refill after the brokers' loss can lack alerts that only today's reading selects. Let the mirror retake the topics before you upgrade the node.
+**How it shows.** An upgraded mirror published exposures 3 and 4, and a node of 4.0.0 then 5 to 8. `skytile-positions` was compacted, the node was upgraded, and the brokers went back to exposure 2.
+`mag IS NULL` then lacked 78 of its 124 alerts. They lie before its `completeFrom`, so the status is true. Without the compaction, or if the mirror retook the topics first, all came back.
 
-**Cause, and what to try.** `TopicPast.inherited` finds no position of 4.1, and sets `inheritedThrough` too high. Try publishing by the earlier reading until the level rises.
+**Cause.** The node finds no position of 4.1, so `TopicPast.inherited` concludes that only earlier releases ran the filter. All is then sent again by their reading alone.
+
+To try: keep the lesser `inheritedThrough` of the position and a copy, which helps only where the mirror's copy is seen. [The fix for an old leader's refill](old-leader-refills-kafka-short.md) should cure this too.
+
+**Test.** `CompleteFromTest.whatAnUpgradedMirrorSentComesAgainThoughItsPositionsAreCompacted` is expected to fail.

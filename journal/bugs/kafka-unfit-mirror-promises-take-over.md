@@ -1,7 +1,10 @@
-# Kafka unfit mirror promises take over
+# A standby mirror without an upstream promises a take-over that does not come
 
-**Open.** No fix has been tried, and there is no test.
+**Open.** No fix has been tried. **Found by** an independent test of Kafka's take-over.
 
-**Found by** an independent test of Kafka: a standby mirror without an upstream says that it will take over Kafka, but does not. Bring its upstream back.
+**How it shows.** A node published, and its mirror stood by. The node was killed within an exposure. In three runs of three, the mirror's `kafka.problem` went on saying that it "takes over after 20 s of silence", for the 53 to 73 s that it was watched.
+The topic kept half an exposure until the node was back. Then nothing was missing or repeated.
 
-**Cause, and what to try.** Probably it publishes only while fit, and keeps its last status. Try stating that it is unfit.
+**Cause.** A mirror publishes only while it is ready, which the manual now says. Why its status keeps the standby's words is not known.
+
+**Test.** None yet.

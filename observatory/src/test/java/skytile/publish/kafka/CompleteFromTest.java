@@ -110,6 +110,29 @@ class CompleteFromTest extends FourAlertSurvey {
     assertHolds("short", 12L, 13L, 22L, 23L, 32L, 33L);
   }
 
+  /** The tombstone before the last position stands in for the compaction. */
+  @Test
+  @KnownBug(value = "compaction-forgets-upgraded-mirrors-alerts", fails = "following keys: [22L]")
+  void whatAnUpgradedMirrorSentComesAgainThoughItsPositionsAreCompacted() throws Exception {
+    String setting = "compacted: snr >= 2";
+    TestWriter mirror = ofSurvey(new TestWriter(settings(setting)));
+    mirror.hasEarlierNodes = true;
+    try (mirror) {
+      mirror.begin().streamThrough(2);
+      store(Release.R4_0, "compacted", mirror.position());
+    }
+    assertHolds("compacted", 12L, 13L, 22L, 23L);
+    begin(setting).close();
+    broker.restartWith("compacted", 0);
+
+    try (TestWriter next = ofSurvey(TestWriter.believing(settings(setting)))) {
+      next.copies = mirror.copies;
+      next.selectedEarlier = without(22);
+      next.begin().streamThrough(3);
+    }
+    assertHolds("compacted", 12L, 13L, 22L, 23L, 32L, 33L);
+  }
+
   /** Only today's reading selects the alert of object 22. Returns the upgraded leader's copies. */
   private static Map<PositionCopies.Key, TopicPosition> refilledByRelease4(
       String topic, String setting) throws Exception {

@@ -2,7 +2,11 @@ package skytile.publish.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -109,6 +113,24 @@ class FarBrokersTest extends FourAlertSurvey {
           .isLessThan(Duration.ofSeconds(6));
     } finally {
       broker.setNanosPerByte(0);
+    }
+  }
+
+  /** The next try waits for that. A slow machine can only make it longer. */
+  @Test
+  @KnownBug(value = "kafka-silent-broker-outlasts-take-over", fails = "time to end a try")
+  void aTryThatMeetsASilentBrokerEndsAtOnce() throws Exception {
+    try (ServerSocket silent = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
+      var settings = TestWriter.settings("127.0.0.1:" + silent.getLocalPort(), "unheard", 1);
+      Positions positions =
+          new Positions(settings, new BrokerTime(InstantSource.system()), () -> {}, (_, _) -> {});
+      try (Socket _ = silent.accept()) {
+        long began = System.nanoTime();
+        positions.close();
+        assertThat(Duration.ofNanos(System.nanoTime() - began))
+            .as("time to end a try")
+            .isLessThan(Duration.ofMillis(500));
+      }
     }
   }
 
