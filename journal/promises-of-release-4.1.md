@@ -12,10 +12,11 @@ They include exposures that are large enough to be matched at the owners, the wa
 | eb026872 | 298 | Kafka waited 137 s, and had not finished the last exposure. One healing took 95 s on starved cores. Two other alarms were the checker's own |
 | eb026872 | 317 | Kafka waited 103 s. Streams from nodes waited at most 14 s beside a majority |
 | cd2700f1 | 321 | Kafka waited 128 s, and 59 s in the cluster whose brokers were near. Streams from nodes waited at most 16 s |
+| 4df7b2c4 | 364 | With the shorter take-over and the stricter rule on receipts, Kafka waited 98 s, and 54 s with near brokers. Streams from nodes waited at most 14 s |
 
-The last three are [an open bug](bugs/kafka-far-take-over-outlasts-leaders.md). The two on eb026872 overlapped each other, on cores that were 80 to 89% busy.
+The last four are [an open bug](bugs/kafka-far-take-over-outlasts-leaders.md). The two on eb026872 overlapped each other, on cores that were 80 to 89% busy.
 
-## The method of the last three
+## The method of the last four
 
 Another author wrote their programs. Two clusters ran side by side for under half an hour: five nodes that were fed over HTTP each 0.8 s, and six in three zones, 30 to 150 ms apart, that the watcher fed each 5 s.
 At the end all three sites were lost, and a mirror that was behind was promoted, grown to three nodes, and given faults.

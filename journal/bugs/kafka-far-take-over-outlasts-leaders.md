@@ -63,7 +63,7 @@ The runs "after" had the window too. The runs differ in length, since each kill 
 | no fault, 20 MB at once, beside that suite | 29 s | 36 s |
 | no fault, 20 MB at once, buffers at -1 | 10 s | 11 s |
 
-The last two rows are the window's cost.
+The last two rows are the window's cost. Without the window, [the whole fault run](../promises-of-release-4.1.md) still waited 98 s, on cores that were less busy than before.
 
 ## What remains
 
