@@ -14,8 +14,11 @@ public final class FeatureLevel {
   /** Release 4.1: what keeps the answers right after a retry, a loss and a resend. */
   public static final int RECOVERY = 3;
 
+  /** Release 5: timelines, declarations, and all else that a member of 4.1 must not skip. */
+  public static final int TIMELINES = 4;
+
   /** That of this release. */
-  public static final int OWN = RECOVERY;
+  public static final int OWN = TIMELINES;
 
   private FeatureLevel() {}
 
