@@ -10,7 +10,7 @@ import socket
 import subprocess
 import time
 import zipfile
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import fastavro
@@ -28,15 +28,14 @@ def free_ports(count):
     """Holds each node's spare port until the tests end, as Java's Ports.freeBase does."""
     while True:
         base = random.randrange(10_000, 32_000, 10)
-        with ExitStack() as held:
-            try:
-                for port in range(base, base + math.ceil(count / 10) * 10):
-                    taken = held.enter_context(socket.create_server(("127.0.0.1", port)))
-                    if port % 10 == SPARE_PORT:
-                        CLAIMS.append(taken.dup())
-            except OSError:
-                continue
-        return base
+        ports = range(base, base + math.ceil(count / 10) * 10)
+        with suppress(OSError):
+            # The spare ones first, so that no port of another's cluster is ever tried.
+            CLAIMS.extend(socket.create_server(("127.0.0.1", it)) for it in ports[SPARE_PORT::10])
+            for port in ports:
+                if port % 10 != SPARE_PORT:
+                    socket.create_server(("127.0.0.1", port)).close()
+            return base
 
 
 class Cluster:

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import skytile.node.TestCluster;
+import skytile.world.Await;
 
 class ExitStatusTest {
   @Test
@@ -20,9 +21,8 @@ class ExitStatusTest {
     try (TestCluster cluster = TestCluster.start(dir, 1, Map.of("shards", "4"))) {
       LocalNode node = cluster.local().node(0);
       node.process().orElseThrow().destroyForcibly();
-      while (!Files.readString(node.logFile()).contains("ended with")) {
-        Thread.sleep(10);
-      }
+      Await.until(
+          "the status in the log", () -> Files.readString(node.logFile()).contains("ended with"));
 
       String last = Files.readAllLines(node.logFile()).getLast();
       assertThat(new ObjectMapper().readTree(last).get("formattedMessage").asText())
@@ -46,14 +46,10 @@ class ExitStatusTest {
             .start();
     try {
       ExitWatch.leaveBehind(Long.parseLong(parent.inputReader().readLine()), "node 0", log);
-      while (!parent.info().command().orElse("").endsWith("sleep")) {
-        Thread.sleep(10);
-      }
+      Await.until("the parent's exec", () -> parent.info().command().orElse("").endsWith("sleep"));
       assertThat(log).isEmptyFile();
       Files.createFile(dir.resolve("end"));
-      while (Files.size(log) == 0) {
-        Thread.sleep(10);
-      }
+      Await.until("the status in the log", () -> Files.size(log) != 0);
 
       assertThat(log).content().contains("node 0 ended with status " + status);
     } finally {

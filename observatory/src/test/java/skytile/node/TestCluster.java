@@ -17,6 +17,7 @@ import skytile.deployment.LocalProcess;
 import skytile.deployment.LocalSetup;
 import skytile.node.settings.Setting;
 import skytile.node.settings.Settings;
+import skytile.world.Await;
 
 /** Real node processes on free ports, and the faults that a test can deal them. */
 public final class TestCluster implements AutoCloseable {
@@ -106,9 +107,7 @@ public final class TestCluster implements AutoCloseable {
   public static void pause(LocalProcess process) throws IOException, InterruptedException {
     signal("STOP", process);
     Path threads = Path.of("/proc/" + process.process().orElseThrow().pid() + "/task");
-    while (!allStopped(threads)) {
-      Thread.sleep(1);
-    }
+    Await.until("every thread to stop", () -> allStopped(threads));
   }
 
   private static boolean allStopped(Path threads) throws IOException {

@@ -39,11 +39,16 @@ public final class Ports {
     return ThreadLocalRandom.current()
         .ints(100, LOWEST / Address.PORTS_APART, (HIGHEST - span) / Address.PORTS_APART)
         .map(slot -> slot * Address.PORTS_APART)
-        .filter(base -> IntStream.range(base, base + span).allMatch(Ports::isFreeOnLoopback))
         .filter(
             base ->
                 IntStream.range(0, nodes)
                     .allMatch(id -> claim(base + id * Address.PORTS_APART + SPARE)))
+        // Only now, since trying a port of another's cluster could take it from a starting node.
+        .filter(
+            base ->
+                IntStream.range(base, base + span)
+                    .filter(port -> port % Address.PORTS_APART != SPARE)
+                    .allMatch(Ports::isFreeOnLoopback))
         .findFirst()
         .orElseThrow(() -> new BadInput("found no " + span + " free ports in a row"));
   }

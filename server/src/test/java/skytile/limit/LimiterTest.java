@@ -18,6 +18,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import skytile.limit.Holder.State;
+import skytile.world.Await;
 import skytile.world.Unavailable;
 
 @Timeout(60)
@@ -312,9 +313,8 @@ class LimiterTest {
             }
           };
       waiters.add(Thread.ofPlatform().start(turn));
-      while (waiters.getLast().getState() != Thread.State.TIMED_WAITING) {
-        Thread.sleep(1);
-      }
+      Await.until(
+          "the waiter to queue", () -> waiters.getLast().getState() == Thread.State.TIMED_WAITING);
     }
     assertThat(order).isEmpty();
     first.close();

@@ -32,6 +32,7 @@ import skytile.node.TestMirror;
 import skytile.table.ExposureWriter;
 import skytile.table.UploadFormat;
 import skytile.telescope.SurveyColumns;
+import skytile.world.Await;
 import skytile.world.LongRun;
 
 /**
@@ -153,12 +154,8 @@ class ColumnsAtRestEndToEndTest {
     }
     assertThat(alerts).isEqualTo(sent.size());
     // A mirror hears of a waiting column a moment after the cluster has it.
-    long deadlineNanos = System.nanoTime() + PATIENCE.toNanos();
-    while (!SurveyColumns.of(client).all().equals(columns.declared())
-        && System.nanoTime() - deadlineNanos < 0) {
-      Thread.sleep(200);
-    }
-    assertThat(SurveyColumns.of(client).all()).isEqualTo(columns.declared());
+    Await.passing(
+        PATIENCE, () -> assertThat(SurveyColumns.of(client).all()).isEqualTo(columns.declared()));
     return stream(client, last);
   }
 

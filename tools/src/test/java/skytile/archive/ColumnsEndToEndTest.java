@@ -36,6 +36,7 @@ import skytile.exposure.ExtrasBuffer;
 import skytile.exposure.Ids;
 import skytile.node.TestCluster;
 import skytile.node.TestMirror;
+import skytile.world.Await;
 
 /** Declaring columns, and the ways in for their values, by the commands and on real nodes. */
 @Timeout(300)
@@ -311,11 +312,7 @@ class ColumnsEndToEndTest {
   }
 
   private static void awaitSaying(Path dir, String words) throws Exception {
-    long deadlineNanos = System.nanoTime() + PATIENCE.toNanos();
     Path said = dir.resolve("watcher.txt");
-    while (!Files.readString(said).contains(words) && System.nanoTime() - deadlineNanos < 0) {
-      Thread.sleep(50);
-    }
-    assertThat(said).content(UTF_8).contains(words);
+    Await.passing(PATIENCE, () -> assertThat(said).content(UTF_8).contains(words));
   }
 }

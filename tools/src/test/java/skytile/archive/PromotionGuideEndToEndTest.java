@@ -37,6 +37,7 @@ import skytile.exposure.Ids;
 import skytile.node.Ports;
 import skytile.node.TestCluster;
 import skytile.node.TestMirror;
+import skytile.world.Await;
 import skytile.world.LongRun;
 
 /**
@@ -123,9 +124,9 @@ class PromotionGuideEndToEndTest {
     succeeds((Object) command("cluster add-node"));
     succeeds((Object) command("cluster add-node"));
     PrintWriter unread = new PrintWriter(Writer.nullWriter());
-    while (Main.commandLine().setOut(unread).execute("status", "--dir=" + phoenix()) != 0) {
-      Thread.sleep(500);
-    }
+    Await.until(
+        "a status of all well",
+        () -> Main.commandLine().setOut(unread).execute("status", "--dir=" + phoenix()) == 0);
     LocalCluster.open(phoenix(), LocalCluster.Lifetime.THIS_PROCESS).node(0).kill();
     try (Client client = clientOf(phoenix())) {
       save(client, 6, 100);

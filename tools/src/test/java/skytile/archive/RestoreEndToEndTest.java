@@ -41,6 +41,7 @@ import skytile.node.settings.Settings;
 import skytile.serve.backup.BackupContents;
 import skytile.serve.backup.BackupRoutes;
 import skytile.serve.backup.SurveySnapshot;
+import skytile.world.Await;
 import skytile.world.Disk;
 import skytile.world.FolderDisk;
 import skytile.world.Folders;
@@ -118,9 +119,7 @@ class RestoreEndToEndTest {
       try (LocalCluster _ = start(dir)) {
         FutureTask<List<StreamEvent.Alert>> rest = new FutureTask<>(stream::nextAlerts);
         Thread.ofVirtual().start(rest);
-        while (stream.failures() < 3 && !rest.isDone()) {
-          Thread.sleep(20);
-        }
+        Await.until("three refusals", () -> stream.failures() >= 3 || rest.isDone());
         saveFourth(client, 10);
         byte[] table = "ra,dec,flux,fluxErr\n10,0,200,10\n".getBytes(UTF_8);
         client.save(new Upload(5, 61_005, "r", Upload.CSV, table), PATIENCE);

@@ -50,6 +50,7 @@ import skytile.serve.backup.BackupRoutes;
 import skytile.store.shard.SegmentStore;
 import skytile.store.shard.ShardStore;
 import skytile.store.shard.Store;
+import skytile.world.Await;
 import skytile.world.Disk;
 import skytile.world.FolderDisk;
 import skytile.world.KnownBug;
@@ -298,9 +299,8 @@ class UnlikeLoadsEndToEndTest {
     try (var _ = start(dir);
         Client client = clientOf(dir)) {
       assertThat(client.status().lastSaved()).isOne();
-      while (Files.notExists(shards(0).resolve("tile-order-10-shards-2"))) {
-        Thread.sleep(50);
-      }
+      Await.until(
+          "the shards to open", () -> Files.exists(shards(0).resolve("tile-order-10-shards-2")));
     }
     Files.move(
         shards(0).resolve("tile-order-10-shards-2"), shards(0).resolve("tile-order-10-shards-4"));
@@ -313,9 +313,8 @@ class UnlikeLoadsEndToEndTest {
     try (LocalCluster cluster = start(dir);
         Client client = clientOf(dir);
         Client admin = new Client(client.endpoints().withToken(cluster.adminToken()))) {
-      while (Files.exists(shards(3).resolve(BackupContents.FILE))) {
-        Thread.sleep(50);
-      }
+      Await.until(
+          "the load to be handed on", () -> !Files.exists(shards(3).resolve(BackupContents.FILE)));
       return BackupRoutes.snapshot(new AdminPost(admin)).contents();
     }
   }

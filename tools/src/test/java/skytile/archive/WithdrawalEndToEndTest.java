@@ -35,6 +35,7 @@ import skytile.verify.Audit;
 import skytile.verify.Findings;
 import skytile.verify.Promise;
 import skytile.verify.Recorder;
+import skytile.world.Await;
 import skytile.world.LongRun;
 
 /** Each of three chips has two stars. The second of each is missed by exposure 3 alone. */
@@ -130,9 +131,9 @@ class WithdrawalEndToEndTest {
         save(client, upload(BAD));
         succeeds((Object) runbooksOrder(cluster.local().dir()));
         assertThat(stream(mirror.client(), BAD)).isEqualTo(stream(client, BAD));
-        while (mirror.client().json("/v1/exposures/3").get("withdrawn").isNull()) {
-          Thread.sleep(50);
-        }
+        Await.until(
+            "the mirror to hear of it",
+            () -> !mirror.client().json("/v1/exposures/3").get("withdrawn").isNull());
         mirror.process().destroy();
         mirror.awaitExit();
       }

@@ -18,6 +18,7 @@ import skytile.client.StreamEvent;
 import skytile.client.Subscription;
 import skytile.node.SteadyLoad;
 import skytile.node.TestCluster;
+import skytile.world.Await;
 
 /** A real node loses the rows of a published exposure that its tiles have not synced. */
 class LostFilesEndToEndTest {
@@ -37,9 +38,9 @@ class LostFilesEndToEndTest {
       cluster.kill(0);
       Files.delete(rows(cluster, 2));
       cluster.restart(0);
-      while (!client.status().json().toString().contains("has the file rows-2-")) {
-        Thread.sleep(100);
-      }
+      Await.until(
+          "the lost file in the status",
+          () -> client.status().json().toString().contains("has the file rows-2-"));
 
       assertThat(CommandRun.of("go-on --accept-loss --wait 60", dir).succeeds())
           .contains("exposure 2 and all later", "the last saved exposure is 1");

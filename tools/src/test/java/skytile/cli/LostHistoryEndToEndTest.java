@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.Callable;
 import org.apache.avro.generic.GenericRecord;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Test;
@@ -25,6 +24,7 @@ import skytile.exposure.Ids;
 import skytile.node.TestCluster;
 import skytile.save.access.LedgerClient;
 import skytile.store.shard.SegmentStore;
+import skytile.world.Await;
 import skytile.world.BadInput;
 import skytile.world.Disk;
 import skytile.world.FolderDisk;
@@ -110,8 +110,9 @@ class LostHistoryEndToEndTest {
       try (Client admin =
           new Client(cluster.endpoints().only(2).withToken(cluster.local().adminToken()))) {
         long beganNanos = System.nanoTime();
-        await(
+        Await.until(
             "an order that outlasts its caller's patience",
+            PATIENCE,
             () -> admin.post("/v1/admin/go-on?without=0", Duration.ofSeconds(8)).status() == 0);
         assertThat(admin.post("/v1/admin/go-on?without=0", PATIENCE).status()).isEqualTo(200);
         assertThat(Duration.ofNanos(System.nanoTime() - beganNanos))
@@ -122,7 +123,8 @@ class LostHistoryEndToEndTest {
       assertThat(positions(cluster, 2, 2)).containsExactly(30.0);
 
       cluster.resume(0);
-      await("the running node to stop", () -> cluster.local().node(0).process().isEmpty());
+      Await.until(
+          "the running node to stop", PATIENCE, () -> cluster.local().node(0).process().isEmpty());
       startAndAwaitRefusal(cluster, 0);
       assertThat(positions(cluster, 2, 2)).containsExactly(30.0);
 
@@ -148,8 +150,9 @@ class LostHistoryEndToEndTest {
       CommandRun.of("go-on --accept-loss --without 0", dir).succeeds();
 
       save(cluster, 2, 2, 30);
-      await(
+      Await.until(
           "its restart",
+          PATIENCE,
           () -> Files.readString(cluster.local().node(3).logFile()).contains("starting again"));
       assertThat(positions(cluster, 3, 2)).containsExactly(30.0);
     }
@@ -204,8 +207,9 @@ class LostHistoryEndToEndTest {
                     .postToOne("/v1/admin/go-on?without=0&lastLost=9", PATIENCE, PATIENCE)
                     .status())
             .isEqualTo(200);
-        await(
+        Await.until(
             "the record",
+            PATIENCE,
             () ->
                 admin.post("/v1/admin/last-lost/1", PATIENCE).json().path("lastLost").asLong()
                     == 9);
@@ -231,8 +235,9 @@ class LostHistoryEndToEndTest {
       for (int node = 0; node < 3; node++) {
         cluster.restart(node);
       }
-      await(
+      Await.until(
           "the wait",
+          PATIENCE,
           () -> Files.readString(cluster.local().node(1).logFile()).contains("without a log"));
 
       CommandRun.of("go-on --accept-loss", dir).failsSaying("node 1 holds exposures up to 2");
@@ -276,7 +281,7 @@ class LostHistoryEndToEndTest {
 
   private static void awaitFlushOf(long id, TestCluster cluster, int node) throws Exception {
     Disk shards = new FolderDisk(cluster.dataDir(node).resolve("shards"));
-    await("a flush", () -> new SegmentStore(shards).history().furthest() == id);
+    Await.until("a flush", PATIENCE, () -> new SegmentStore(shards).history().furthest() == id);
   }
 
   private static void startAndAwaitRefusal(TestCluster cluster, int id) throws Exception {
@@ -287,15 +292,7 @@ class LostHistoryEndToEndTest {
     } catch (BadInput _) {
       // It may stop before it is seen to listen.
     }
-    await("the node to stop", () -> node.process().isEmpty());
+    Await.until("the node to stop", PATIENCE, () -> node.process().isEmpty());
     assertThat(node.logFile()).content().contains("up to 2, that the log has lost");
-  }
-
-  private static void await(String what, Callable<Boolean> done) throws Exception {
-    long deadline = System.nanoTime() + PATIENCE.toNanos();
-    while (!done.call()) {
-      assertThat(deadline - System.nanoTime()).as("time left to wait for " + what).isPositive();
-      Thread.sleep(100);
-    }
   }
 }

@@ -29,6 +29,7 @@ import skytile.deployment.LocalMirror;
 import skytile.exposure.Ids;
 import skytile.node.TestCluster;
 import skytile.node.TestMirror;
+import skytile.world.Await;
 import skytile.world.LongRun;
 
 /** A real mirror that holds the first exposure, and has too little memory for the second. */
@@ -66,9 +67,9 @@ class MirrorBehindEndToEndTest {
 
   @Test
   void itWaitsForMoreMemoryAndSaysSo() throws Exception {
-    while (!get("/readyz").body().contains("exposure 2 has 460001 detections")) {
-      Thread.sleep(100);
-    }
+    Await.until(
+        "the mirror to name the cause",
+        () -> get("/readyz").body().contains("exposure 2 has 460001 detections"));
     assertThat(get("/v1/objects/" + objectOf(1)).statusCode()).isEqualTo(200);
   }
 
@@ -142,9 +143,7 @@ class MirrorBehindEndToEndTest {
     byte[] body = ("ra,dec,flux,fluxErr\n" + rows).getBytes(UTF_8);
     assertThat(client.save(new Upload(id, 61_000 + id, "r", Upload.CSV, body), PATIENCE))
         .isInstanceOf(Outcome.Saved.class);
-    while (client.status().lastPublished() < id) {
-      Thread.sleep(50);
-    }
+    Await.until("the publication", () -> client.status().lastPublished() >= id);
   }
 
   private static HttpResponse<String> get(String target) throws Exception {

@@ -35,6 +35,7 @@ import skytile.exposure.Ids;
 import skytile.node.TestCluster;
 import skytile.node.TestMirror;
 import skytile.publish.kafka.TopicReader;
+import skytile.world.Await;
 import skytile.world.LongRun;
 
 /** Real mirrors through the life of a survey, which loses its cluster and is restored. */
@@ -237,11 +238,11 @@ class MirrorEndToEndTest {
       save(id, 100 * id);
       assertThat(get(second.client(), "/v1/exposures/" + id).status()).isEqualTo(200);
     }
-    long deadline = System.nanoTime() + PATIENCE.toNanos();
-    while (!second.client().json("/v1/exposures").equals(client.json("/v1/exposures"))) {
-      assertThat(deadline - System.nanoTime()).as("the waits reach the mirror").isPositive();
-      Thread.sleep(100);
-    }
+    Await.passing(
+        PATIENCE,
+        () ->
+            assertThat(second.client().json("/v1/exposures"))
+                .isEqualTo(client.json("/v1/exposures")));
   }
 
   @Test

@@ -12,7 +12,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -25,6 +24,7 @@ import skytile.node.Health;
 import skytile.node.SteadyLoad;
 import skytile.node.TestCluster;
 import skytile.node.Version;
+import skytile.world.Await;
 import skytile.world.LongRun;
 
 /** What an operator sees of the promise, on real processes. */
@@ -43,19 +43,22 @@ class MonitoringEndToEndTest {
     try (TestCluster cluster = TestCluster.start(dir.resolve("old"), 3, Map.of("replicas", "1"));
         Client client = cluster.client()) {
       save(client, SteadyLoad.exposure(1));
-      await(() -> sum(cluster, "skytile_alerts_published_total") == ALERTS_EACH);
+      Await.until(
+          "the alerts to be counted",
+          () -> sum(cluster, "skytile_alerts_published_total") == ALERTS_EACH);
       refusesALeapOfOverAYear(client);
 
       cluster.kill(2); // with the only replica of some shards
       long sentNanos = System.nanoTime();
       save(client, SteadyLoad.exposure(2));
-      await(
+      Await.until(
+          "the metrics",
           () ->
               value(cluster.local().node(0), "skytile_oldest_unpublished_seconds") > HELD_SECONDS);
       assertThat(client.json("/v1/exposures/2").get("waitSeconds").isNull()).isTrue();
       cluster.local().kill();
       cluster.local().start();
-      await(() -> client.status().lastPublished() == 2);
+      Await.until("the publication", () -> client.status().lastPublished() == 2);
 
       exposures = client.json("/v1/exposures");
       double wait = exposures.at("/exposures/1/waitSeconds").asDouble();
@@ -63,7 +66,9 @@ class MonitoringEndToEndTest {
       assertThat(exposures.at("/exposures/0/newObjects").asInt()).isEqualTo(ALERTS_EACH);
       assertThat(wait).isBetween((double) HELD_SECONDS, (System.nanoTime() - sentNanos) / 1e9);
       assertThat(client.json("/v1/waits").at("/waits/1/seconds").asDouble()).isEqualTo(wait);
-      await(() -> sum(cluster, "skytile_survey_alerts_total") == 3 * 2 * ALERTS_EACH);
+      Await.until(
+          "the survey's totals",
+          () -> sum(cluster, "skytile_survey_alerts_total") == 3 * 2 * ALERTS_EACH);
       assertThat(sum(cluster, "skytile_alerts_published_total")).isEqualTo(ALERTS_EACH);
       assertThat(client.status().json().findValuesAsText("version"))
           .containsExactly(Version.NUMBER, Version.NUMBER, Version.NUMBER);
@@ -89,7 +94,7 @@ class MonitoringEndToEndTest {
       Path exposures = cluster.dataDir(0).resolve("exposures");
       Path away =
           Files.move(exposures, dir.resolve("away")); // bytes are free, and no file can be made
-      await(() -> value(node, "skytile_uploads_refused") == 1);
+      Await.until("the refusal to be counted", () -> value(node, "skytile_uploads_refused") == 1);
       CommandRun status = CommandRun.of("status", dir);
       assertThat(status.status()).isEqualTo(3);
       assertThat(status.text()).contains("PROBLEM: Uploads are refused", "its disk fails to write");
@@ -113,12 +118,12 @@ class MonitoringEndToEndTest {
         }
         save(client, new Upload(id, 61_000, "r", Upload.CSV, rows.toString().getBytes(UTF_8)));
       }
-      await(() -> sum(cluster, "skytile_new_objects_leap_exposure") == 5);
+      Await.until("the leap", () -> sum(cluster, "skytile_new_objects_leap_exposure") == 5);
       assertThat(client.json("/v1/exposures").findValuesAsText("newObjects"))
           .containsExactly("201", "1", "1", "1", "205");
       cluster.local().kill();
       cluster.local().start();
-      await(() -> sum(cluster, "skytile_new_objects_leap_exposure") == 5);
+      Await.until("the leap", () -> sum(cluster, "skytile_new_objects_leap_exposure") == 5);
     }
   }
 
@@ -135,12 +140,6 @@ class MonitoringEndToEndTest {
 
   private static void save(Client client, Upload upload) throws InterruptedException {
     assertThat(client.save(upload, PATIENCE)).isInstanceOf(Outcome.Saved.class);
-  }
-
-  private static void await(Callable<Boolean> condition) throws Exception {
-    while (!condition.call()) {
-      Thread.sleep(50);
-    }
   }
 
   private static double sum(TestCluster cluster, String metric) throws IOException {

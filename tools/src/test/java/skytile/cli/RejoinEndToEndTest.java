@@ -14,7 +14,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -26,6 +25,7 @@ import skytile.node.SteadyLoad;
 import skytile.node.TestCluster;
 import skytile.node.settings.Setting;
 import skytile.node.settings.Settings;
+import skytile.world.Await;
 import skytile.world.LongRun;
 
 /**
@@ -146,12 +146,14 @@ class RejoinEndToEndTest {
     int second = (first + 1) % 3;
     cluster.limitFiles(first, "0");
     cluster.limitFiles(second, "0");
-    await("the disk's fault", () -> waitingFor(first).contains("disk"));
-    await("the disk's fault", () -> waitingFor(second).contains("disk"));
+    Await.until("the disk's fault", PATIENCE, () -> waitingFor(first).contains("disk"));
+    Await.until("the disk's fault", PATIENCE, () -> waitingFor(second).contains("disk"));
     assertNoNodeSaves();
     offerAnEntry((first + 2) % 3);
-    await("the log's fault", () -> waitingFor(first).contains("the log's disk fails"));
-    await("the log's fault", () -> waitingFor(second).contains("the log's disk fails"));
+    Await.until(
+        "the log's fault", PATIENCE, () -> waitingFor(first).contains("the log's disk fails"));
+    Await.until(
+        "the log's fault", PATIENCE, () -> waitingFor(second).contains("the log's disk fails"));
     assertThat(status((first + 2) % 3).status()).isEqualTo(503);
     cluster.limitFiles(first, "unlimited");
     cluster.limitFiles(second, "unlimited");
@@ -163,7 +165,7 @@ class RejoinEndToEndTest {
     Path obstacle = termFile(stuck).resolveSibling("raft-meta.tmp").resolve("undeletable");
     Files.createDirectories(obstacle);
     cluster.restart(deposed);
-    await("the report", () -> waitingFor(stuck).contains("raft-meta.tmp"));
+    Await.until("the report", PATIENCE, () -> waitingFor(stuck).contains("raft-meta.tmp"));
     assertThat(get(stuck, "/readyz").status()).isEqualTo(503);
     Files.delete(obstacle);
     cluster.local().awaitReady(stuck);
@@ -229,18 +231,20 @@ class RejoinEndToEndTest {
 
   /** It says so, and several elections' time later there is still no majority. */
   private void assertWaitsFor(int missing, int waiting) throws Exception {
-    await(
+    Await.until(
         "the wait",
+        PATIENCE,
         () -> waitingFor(waiting).startsWith("waiting for node " + missing + " (127.0.0.1),"));
     Thread.sleep(2000);
     assertThat(status(waiting).status()).isEqualTo(503);
   }
 
   private void awaitProgress(int node) throws Exception {
-    await("a majority", () -> status(node).status() == 200);
+    Await.until("a majority", PATIENCE, () -> status(node).status() == 200);
     long saved = status(node).json().path("lastSaved").asLong();
-    await(
+    Await.until(
         "new alerts",
+        PATIENCE,
         () -> {
           load.requireRunning();
           return status(node).json().path("lastPublished").asLong() > saved + 1;
@@ -274,14 +278,6 @@ class RejoinEndToEndTest {
           http.send(
               HttpRequest.newBuilder(url).timeout(PATIENCE).build(), BodyHandlers.ofByteArray());
       return new Reply(url, reply.statusCode(), reply.headers(), reply.body());
-    }
-  }
-
-  private static void await(String what, Callable<Boolean> done) throws Exception {
-    long deadline = System.nanoTime() + PATIENCE.toNanos();
-    while (!done.call()) {
-      assertThat(deadline - System.nanoTime()).as("time left to wait for " + what).isPositive();
-      Thread.sleep(100);
     }
   }
 }

@@ -27,6 +27,7 @@ import skytile.cluster.security.NodeIdentity;
 import skytile.node.Ports;
 import skytile.node.TestCluster;
 import skytile.node.TestMirror;
+import skytile.world.Await;
 import skytile.world.LongRun;
 
 /** Mirrors behind the shipped configuration of a relay, in nginx and Varnish. */
@@ -162,15 +163,16 @@ class RelayEndToEndTest {
   }
 
   private static void awaitFeedFrom(Client relay, int node) throws InterruptedException {
-    long deadlineNanos = System.nanoTime() + PATIENCE.toNanos();
-    for (String path : List.of("/v1/feed/news", "/v1/feed/slices")) {
-      while (!new String(relay.get(path, "*/*", PATIENCE).body(), UTF_8).equals("node" + node)) {
-        assertThat(System.nanoTime() - deadlineNanos)
-            .as("%s from node %s", path, node)
-            .isNegative();
-        Thread.sleep(20);
-      }
-    }
+    Await.passing(
+        PATIENCE,
+        () -> {
+          for (String path : List.of("/v1/feed/news", "/v1/feed/slices")) {
+            assertThat(relay.get(path, "*/*", PATIENCE).body())
+                .as(path)
+                .asString(UTF_8)
+                .isEqualTo("node" + node);
+          }
+        });
   }
 
   private ServerProgram varnish(int port) throws IOException, InterruptedException {

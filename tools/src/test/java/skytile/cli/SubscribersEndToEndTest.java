@@ -10,7 +10,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -25,6 +24,7 @@ import skytile.client.Upload;
 import skytile.node.TestCluster;
 import skytile.serve.http.Json;
 import skytile.serve.http.RawClient;
+import skytile.world.Await;
 import skytile.world.LongRun;
 
 /** Careless subscribers beside good ones on one real node, and the operator who looks on. */
@@ -55,7 +55,7 @@ class SubscribersEndToEndTest {
     for (int exposure = 0; exposure < 125; exposure++) {
       save(exposure < 2 ? "10,20,300,40\n".repeat(600) : "50,60,300,40\n");
     }
-    until(() -> client.status().lastPublished() == last);
+    Await.until("the publication", () -> client.status().lastPublished() == last);
   }
 
   @AfterEach
@@ -63,7 +63,7 @@ class SubscribersEndToEndTest {
     for (RawClient each : open) {
       each.close();
     }
-    until(() -> subscribers().isEmpty());
+    Await.until("all streams to close", () -> subscribers().isEmpty());
   }
 
   @AfterAll
@@ -78,7 +78,7 @@ class SubscribersEndToEndTest {
     assertThat(openMany(2948, CARELESS, "")).filteredOn(status -> status == 200).hasSize(2922);
     assertThat(openMany(150, GOOD, "")).containsOnly(200);
     assertThat(openMany(1, CARELESS, "")).containsOnly(503);
-    until(() -> subscribers().size() == 3072);
+    Await.until("a full node", () -> subscribers().size() == 3072);
     assertThat(subscribers()).filteredOn(s -> s.get("address").asText().equals(GOOD)).hasSize(300);
     assertThat(metric("skytile_streams_refused_total")).isGreaterThanOrEqualTo(27);
     assertThat(metric("skytile_limit_evicted_total{limit=\"open streams\"}"))
@@ -100,7 +100,7 @@ class SubscribersEndToEndTest {
     assertThat(subscribers()).filteredOn(SubscribersEndToEndTest::isAtStart).hasSize(63);
 
     assertThat(openMany(1, CARELESS, "from=1")).containsOnly(200);
-    until(() -> metric("skytile_streams_stalled") == 64);
+    Await.until("the stalls", () -> metric("skytile_streams_stalled") == 64);
     assertThat(openMany(1, CARELESS, "from=1")).containsOnly(200);
     assertThat(subscribers()).filteredOn(SubscribersEndToEndTest::isAtStart).hasSize(64);
   }
@@ -124,7 +124,7 @@ class SubscribersEndToEndTest {
     openMany(3, CARELESS, "where=flux%3E7");
     RawClient good = stream(GOOD, "");
     assertThat(good.answer().status()).isEqualTo(200);
-    until(() -> subscribers().getLast().get("sentBytes").asLong() > 0);
+    Await.until("the first bytes", () -> subscribers().getLast().get("sentBytes").asLong() > 0);
     assertThat(CommandRun.of("subscribers list", dir).succeeds())
         .containsPattern("127.0.0.2 +live +[1-9][0-9]+ +0.0 +where=flux>7");
 
@@ -176,12 +176,15 @@ class SubscribersEndToEndTest {
   void lagIsHowLongAnExposureHasWaitedForASubscriber() throws Exception {
     openMany(1, GOOD, "");
     save("70,10,300,40\n".repeat(600));
-    until(() -> subscribers().getFirst().get("completeThrough").asLong() == last);
+    Await.until(
+        "the reader to catch up",
+        () -> subscribers().getFirst().get("completeThrough").asLong() == last);
     assertThat(metric("skytile_stream_lag_seconds")).isZero();
     save("70,10,300,40\n".repeat(600));
-    until(() -> metric("skytile_stream_lag_seconds") > 0);
-    until(() -> subscribers().getFirst().get("lagSeconds").asDouble() > 3);
-    until(() -> subscribers().getFirst().get("state").asText().equals("stalled"));
+    Await.until("a lag", () -> metric("skytile_stream_lag_seconds") > 0);
+    Await.until("a lag of 3 s", () -> subscribers().getFirst().get("lagSeconds").asDouble() > 3);
+    Await.until(
+        "the stall", () -> subscribers().getFirst().get("state").asText().equals("stalled"));
     assertThat(metric("skytile_stream_lag_seconds")).isZero();
   }
 
@@ -191,7 +194,7 @@ class SubscribersEndToEndTest {
     for (int exposure = 0; exposure < 3; exposure++) {
       save("90,10,300,40\n".repeat(600));
     }
-    until(() -> metric("skytile_stream_lag_seconds") > 0);
+    Await.until("a lag", () -> metric("skytile_stream_lag_seconds") > 0);
     int unseen = 0;
     for (int read = 0; read < 80; read++) {
       open.getFirst().socket.getInputStream().skipNBytes(10_000);
@@ -211,7 +214,7 @@ class SubscribersEndToEndTest {
     // As if storage had taken nearly all that were free.
     limitDescriptors((long) metric("process_files_open_files") + 40);
     try {
-      until(() -> subscribers().size() < 480);
+      Await.until("evictions", () -> subscribers().size() < 480);
       for (int more = 0; more < 250; more++) {
         assertThat(openMany(1, "127.0.1." + (more + 1), "")).containsOnly(200);
       }
@@ -221,7 +224,7 @@ class SubscribersEndToEndTest {
     } finally {
       limitDescriptors((long) before);
     }
-    until(() -> openMany(1, CARELESS, "").contains(200));
+    Await.until("a free slot", () -> openMany(1, CARELESS, "").contains(200));
   }
 
   private static void limitDescriptors(long count) throws Exception {
@@ -297,11 +300,5 @@ class SubscribersEndToEndTest {
     Upload upload = new Upload(last + STEP, 61_000, "g", Upload.CSV, csv).with("previous", last);
     assertThat(client.save(upload, Duration.ofSeconds(60))).isInstanceOf(Outcome.Saved.class);
     last += STEP;
-  }
-
-  private static void until(Callable<Boolean> condition) throws Exception {
-    while (!condition.call()) {
-      Thread.sleep(50);
-    }
   }
 }

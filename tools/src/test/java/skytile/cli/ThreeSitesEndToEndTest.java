@@ -29,6 +29,7 @@ import skytile.client.StreamEvent;
 import skytile.client.Subscription;
 import skytile.client.Upload;
 import skytile.node.settings.Settings;
+import skytile.world.Await;
 import skytile.world.LongRun;
 
 /** Follows the operators' page on three sites, with its own commands and host names. */
@@ -145,15 +146,19 @@ class ThreeSitesEndToEndTest {
   }
 
   private void await(String what, Callable<Boolean> condition) throws Exception {
-    long endNanos = System.nanoTime() + PATIENCE.toNanos();
-    while (!condition.call()) {
-      for (int id : nodes.keySet()) {
-        String log = Files.readString(dir.resolve("node-" + id + ".log"));
-        assertThat(nodes.get(id).isAlive()).as("%s", log).isTrue();
-      }
-      assertThat(endNanos - System.nanoTime()).as("time left until " + what).isPositive();
-      Thread.sleep(500);
-    }
+    Await.until(
+        what,
+        PATIENCE,
+        () -> {
+          if (condition.call()) {
+            return true;
+          }
+          for (int id : nodes.keySet()) {
+            String log = Files.readString(dir.resolve("node-" + id + ".log"));
+            assertThat(nodes.get(id).isAlive()).as("%s", log).isTrue();
+          }
+          return false;
+        });
   }
 
   /** Every exposure sees the same stars. */

@@ -8,7 +8,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Callable;
 import java.util.zip.CRC32C;
 import skytile.client.AlertStream;
 import skytile.client.Client;
@@ -21,6 +20,7 @@ import skytile.node.TestCluster;
 import skytile.survey.SimulatedSurvey;
 import skytile.survey.SurveyPlan;
 import skytile.telescope.Uploads;
+import skytile.world.Await;
 
 /** For {@code scripts/check-full-disk}, which gives it a folder and mounts of its own. */
 public final class FullDisks {
@@ -77,24 +77,28 @@ public final class FullDisks {
     report("uploads are refused with " + outcome);
     assertThat(outcome.toString()).contains("503", "is full");
     assertThat(waitingFor(0) + waitingFor(1)).contains("reserve-mib");
-    await(() -> client.status().lastPublished() == saved);
+    Await.until(
+        "the publication", Duration.ofMinutes(2), () -> client.status().lastPublished() == saved);
     assertThat(List.of(0, 1)).allMatch(this::isReady);
     long sum = checksumAt(0);
 
     cluster.restart(AWAY);
-    await(() -> isReady(AWAY));
+    Await.until("the absent node", Duration.ofMinutes(2), () -> isReady(AWAY));
     report("the absent node is back");
     cluster.kill(0);
     assertThat(checksumAt(AWAY)).isEqualTo(sum);
     cluster.restart(0);
-    await(() -> isReady(0));
+    Await.until("the restarted node", Duration.ofMinutes(2), () -> isReady(0));
     report("a full node has restarted");
 
     for (int node = 0; node < 3; node++) {
       run("mount", "-o", "remount,size=500m", cluster.dataDir(node).toString());
     }
     assertThat(saveNext()).isInstanceOf(Outcome.Saved.class);
-    await(() -> (waitingFor(0) + waitingFor(1) + waitingFor(2)).isEmpty());
+    Await.until(
+        "all waits to end",
+        Duration.ofMinutes(2),
+        () -> (waitingFor(0) + waitingFor(1) + waitingFor(2)).isEmpty());
     report("the disks have grown");
   }
 
@@ -136,13 +140,6 @@ public final class FullDisks {
     for (int node = 0; node < 3; node++) {
       long freeMib = Files.getFileStore(cluster.dataDir(node)).getUsableSpace() >> 20;
       System.out.printf("  node %d: %d MiB free; %s%n", node, freeMib, waitingFor(node));
-    }
-  }
-
-  private static void await(Callable<Boolean> done) throws Exception {
-    for (int polls = 0; !done.call(); polls++) {
-      assertThat(polls).as("polls").isLessThan(240);
-      Thread.sleep(500);
     }
   }
 

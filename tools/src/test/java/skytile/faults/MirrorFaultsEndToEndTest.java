@@ -19,6 +19,7 @@ import skytile.node.TestMirror;
 import skytile.survey.SimulatedSurvey;
 import skytile.survey.SurveyPlan;
 import skytile.telescope.Uploads;
+import skytile.world.Await;
 import skytile.world.LongRun;
 
 /**
@@ -90,14 +91,15 @@ class MirrorFaultsEndToEndTest {
                 Duration.ofMillis(400))) {
       mirror.start(List.of(one.url(), two.url()));
       observatory.listenTo("mirror", mirror.client());
-      long deadline = System.nanoTime() + Duration.ofMinutes(3).toNanos();
       // One of the observatory's filters passes nothing before a field's seventh visit.
-      while (Stream.of(one, two).flatMap(it -> it.dealt().keySet().stream()).distinct().count()
-              < FaultyRelay.Fault.values().length
-          || observatory.acknowledged() < 7L * SURVEY.fieldCount()) {
-        assertThat(deadline - System.nanoTime()).as(mirror.log()).isPositive();
-        Thread.sleep(100);
-      }
+      Await.passing(
+          Duration.ofMinutes(3),
+          () -> {
+            assertThat(Stream.of(one, two).flatMap(it -> it.dealt().keySet().stream()))
+                .as(mirror.log())
+                .contains(FaultyRelay.Fault.values());
+            assertThat(observatory.acknowledged()).isGreaterThanOrEqualTo(7L * SURVEY.fieldCount());
+          });
       Observatory.Verdict verdict = observatory.finish();
 
       assertThat(verdict.broken()).as("%s%n%s", verdict.audit(), mirror.log()).isEmpty();

@@ -2,7 +2,6 @@ package skytile.faults;
 
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
-import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.io.InputStream;
@@ -21,6 +20,7 @@ import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import skytile.client.Client;
 import skytile.node.TestCluster;
+import skytile.world.Await;
 import skytile.world.Folders;
 
 /** Deals a fault to a cluster of three under load, mends it, and waits until all are well again. */
@@ -188,12 +188,7 @@ final class Mishaps {
   }
 
   private void await(String what, Callable<Boolean> done) throws Exception {
-    long deadlineNanos = System.nanoTime() + PATIENCE.toNanos();
-    while (!done.call()) {
-      assertThat(deadlineNanos - System.nanoTime())
-          .as("time left for %s, in %s, after %s", what, cluster.local().dir(), dealt)
-          .isPositive();
-      Thread.sleep(20);
-    }
+    Await.until(
+        "%s, in %s, after %s".formatted(what, cluster.local().dir(), dealt), PATIENCE, done::call);
   }
 }

@@ -32,6 +32,7 @@ import skytile.node.TestCluster;
 import skytile.survey.SimulatedSurvey;
 import skytile.survey.SurveyPlan;
 import skytile.telescope.Uploads;
+import skytile.world.Await;
 import skytile.world.BadInput;
 import skytile.world.LongRun;
 
@@ -168,12 +169,6 @@ class PassingErrorsEndToEndTest {
   }
 
   private void await(String what, Callable<Boolean> done) throws Exception {
-    long deadlineNanos = System.nanoTime() + PATIENCE.toNanos();
-    while (!done.call()) {
-      assertThat(deadlineNanos - System.nanoTime())
-          .as("time left for %s, in %s", what, cluster.local().dir())
-          .isPositive();
-      Thread.sleep(50);
-    }
+    Await.until("%s, in %s".formatted(what, cluster.local().dir()), PATIENCE, done::call);
   }
 }

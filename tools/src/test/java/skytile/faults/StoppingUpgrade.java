@@ -23,6 +23,7 @@ import skytile.node.Ports;
 import skytile.survey.SimulatedSurvey;
 import skytile.survey.SurveyPlan;
 import skytile.telescope.Uploads;
+import skytile.world.Await;
 
 /**
  * For {@code scripts/check-upgrade}: WORK OLD NEW, where OLD is the launcher of release 1 or 2. A
@@ -74,9 +75,7 @@ public final class StoppingUpgrade {
     try (Observatory observatory =
         new Observatory(
             Endpoints.ofDirectory(dir), record, StoppingUpgrade::upload, Duration.ofMillis(200))) {
-      while (observatory.acknowledged() < 2 * OLD_EXPOSURES) {
-        Thread.sleep(100);
-      }
+      Await.until("the new exposures", () -> observatory.acknowledged() >= 2 * OLD_EXPOSURES);
       Observatory.Verdict verdict = observatory.finish();
       System.out.println(verdict.audit());
       assertThat(verdict.broken()).isEmpty();

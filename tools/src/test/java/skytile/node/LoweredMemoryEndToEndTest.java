@@ -16,6 +16,7 @@ import skytile.client.Client;
 import skytile.client.Outcome;
 import skytile.client.Upload;
 import skytile.deployment.LocalCluster;
+import skytile.world.Await;
 import skytile.world.LongRun;
 
 @Timeout(180)
@@ -40,9 +41,9 @@ class LoweredMemoryEndToEndTest {
     try (TestCluster cluster = withUndecided(460_000, 2048);
         Client client = cluster.client()) {
       restartWith(cluster, 512);
-      while (!logs().contains("exposure 1 has 460000 detections, and memory-mib=")) {
-        Thread.sleep(100);
-      }
+      Await.until(
+          "the log to name the cause",
+          () -> logs().contains("exposure 1 has 460000 detections, and memory-mib="));
       assertThat(client.get("/v1/status", "*/*", PATIENCE).json().path("backlog").asInt()).isOne();
       for (int node = 0; node < 3; node++) {
         assertThat(cluster.local().node(node).process()).isPresent();
@@ -52,9 +53,9 @@ class LoweredMemoryEndToEndTest {
       cluster.kill(roomy);
       setMemory(roomy, 1024);
       LocalCluster.open(dir, LocalCluster.Lifetime.THIS_PROCESS).startNode(roomy);
-      while (client.get("/v1/status", "*/*", PATIENCE).json().path("lastDecided").asInt() < 1) {
-        Thread.sleep(100);
-      }
+      Await.until(
+          "the decision",
+          () -> client.get("/v1/status", "*/*", PATIENCE).json().path("lastDecided").asInt() >= 1);
 
       restartWith(cluster, 1024);
       awaitPublished(client);
@@ -92,9 +93,9 @@ class LoweredMemoryEndToEndTest {
   }
 
   private void awaitPublished(Client client) throws Exception {
-    while (client.get("/v1/status", "*/*", PATIENCE).json().path("lastPublished").asInt() < 1) {
-      Thread.sleep(100);
-    }
+    Await.until(
+        "the publication",
+        () -> client.get("/v1/status", "*/*", PATIENCE).json().path("lastPublished").asInt() >= 1);
     assertThat(logs()).doesNotContain("OutOfMemoryError");
   }
 

@@ -17,6 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import skytile.buffer.SlabRanges;
 import skytile.limit.Holder;
 import skytile.limit.Origin;
+import skytile.world.Await;
 
 class OutboxTest {
   private static final Duration PATIENCE = Duration.ofSeconds(20);
@@ -101,9 +102,9 @@ class OutboxTest {
         outbox.flush();
         assertThat(socket.isWriting).succeedsWithin(PATIENCE);
         other.start();
-        while (other.isAlive() && other.getState() != Thread.State.BLOCKED) {
-          Thread.sleep(1);
-        }
+        Await.until(
+            "the other thread to block or end",
+            () -> !other.isAlive() || other.getState() == Thread.State.BLOCKED);
 
         assertThat(memory.unsentBytes()).isPositive();
       } finally {

@@ -36,6 +36,7 @@ import org.junit.jupiter.api.io.TempDir;
 import skytile.cluster.security.Tokens;
 import skytile.limit.Holder;
 import skytile.limit.Limiter;
+import skytile.world.Await;
 import skytile.world.BadInput;
 import skytile.world.KnownBug;
 
@@ -181,9 +182,7 @@ class HttpLimitsTest {
     Thread.sleep(SHORT.multipliedBy(4));
     readUntilActive(client, caller);
     assertActiveFor(SHORT.multipliedBy(4), caller);
-    while (caller.state() != Holder.State.STALLED) {
-      Thread.sleep(5);
-    }
+    Await.until("the stall", () -> caller.state() == Holder.State.STALLED);
   }
 
   @Test
@@ -211,9 +210,7 @@ class HttpLimitsTest {
   }
 
   private static void readUntilActive(RawClient client, Caller caller) throws Exception {
-    while (caller.state() != Holder.State.STALLED) {
-      Thread.sleep(5);
-    }
+    Await.until("the stall", () -> caller.state() == Holder.State.STALLED);
     while (caller.state() == Holder.State.STALLED) {
       client.in.skipNBytes(64 << 10);
       Thread.sleep(5);
@@ -282,10 +279,7 @@ class HttpLimitsTest {
         clients.add(new RawClient(https.port()).write(hello.array()));
       }
       Counter evictions = metrics.counter("skytile.limit.evicted", "limit", "bytes of requests");
-      for (int wait = 0; wait < 3000 && evictions.count() == 0; wait++) {
-        Thread.sleep(10);
-      }
-      assertThat(evictions.count()).isPositive();
+      Await.until("an eviction", Duration.ofSeconds(30), () -> evictions.count() > 0);
     } finally {
       Metrics.removeRegistry(metrics);
     }

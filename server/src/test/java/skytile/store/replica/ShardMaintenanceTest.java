@@ -25,6 +25,7 @@ import skytile.save.register.Registers;
 import skytile.store.shard.SegmentStore;
 import skytile.store.shard.ShardStore;
 import skytile.store.shard.Store;
+import skytile.world.Await;
 import skytile.world.ManualClock;
 import skytile.world.SimulatedDisk;
 import skytile.world.World;
@@ -327,9 +328,7 @@ class ShardMaintenanceTest {
   }
 
   private static void awaitSynced(ShardStore store, long id) throws InterruptedException {
-    for (int waited = 0; store.synced() < id && waited < 3000; waited++) {
-      Thread.sleep(10);
-    }
+    Await.until("the flush", Duration.ofSeconds(30), () -> store.synced() >= id);
     assertThat(store.synced()).isEqualTo(id);
   }
 }
