@@ -10,6 +10,9 @@ public final class StoredFormat {
   /** The same, for a value with a component that release 3 would skip, and must not. */
   public static final byte NOT_FOR_RELEASE_3 = 5;
 
+  /** The same for release 4. */
+  public static final byte NOT_FOR_RELEASE_4 = 7;
+
   private StoredFormat() {}
 
   /**
@@ -20,11 +23,12 @@ public final class StoredFormat {
   public static <T> T decode(byte format, Class<T> type, byte[] bytes, int offset, String name) {
     return switch (format) {
       case 1 -> Format1.decode(type, bytes, offset);
-      case CURRENT, NOT_FOR_RELEASE_3 -> type.cast(Wire.decode(type, bytes, offset));
+      case CURRENT, NOT_FOR_RELEASE_3, NOT_FOR_RELEASE_4 ->
+          type.cast(Wire.decode(type, bytes, offset));
       default ->
           throw new BadInput(
-              "%s is in format %s, and this release reads formats 1, %s and %s"
-                  .formatted(name, format, CURRENT, NOT_FOR_RELEASE_3));
+              "%s is in format %s, and this release reads formats 1, %s, %s and %s"
+                  .formatted(name, format, CURRENT, NOT_FOR_RELEASE_3, NOT_FOR_RELEASE_4));
     };
   }
 }

@@ -19,6 +19,7 @@ import skytile.save.access.DatedOutlook;
 import skytile.save.ledger.EarlierRelease;
 import skytile.save.ledger.Loss;
 import skytile.save.ledger.Outlook;
+import skytile.save.ledger.SurveyDeclarations;
 import skytile.save.register.RegisterStore;
 import skytile.world.Disk;
 import skytile.world.Scheduler;
@@ -57,6 +58,8 @@ final class MirrorOutlook {
   /** The time of the last loss of which it knows what orders it took, or 0. */
   private double ordersAfterMjd;
 
+  private SurveyDeclarations declarations;
+
   /** It had heard of all its columns by then. */
   private long columnsHeardNanos;
 
@@ -86,9 +89,11 @@ final class MirrorOutlook {
                         it.declared(),
                         it.waiting(),
                         cutAfter(end, it.losses()),
-                        it.ordersAfterMjd()));
+                        it.ordersAfterMjd(),
+                        it.declarations()));
     settledThrough = latest.map(Outlook::lastSaved).orElse(0L);
     ordersAfterMjd = latest.map(MirrorOutlook::ordersAfterMjd).orElse(0.0);
+    declarations = new SurveyDeclarations(latest.map(Outlook::declarations).orElse(List.of()));
     stored = latest;
     isKeptTwice = latest.filter(it -> OutlookFiles.bothHold(disk, it)).isPresent();
   }
@@ -103,7 +108,8 @@ final class MirrorOutlook {
                 it.declared(),
                 it.waiting(),
                 it.losses(),
-                it.ordersAfterMjd()));
+                it.ordersAfterMjd(),
+                it.declarations()));
   }
 
   /** Completes once both files have all that it has heard, if it has an outlook at all. */
@@ -144,6 +150,7 @@ final class MirrorOutlook {
       // Columns that are declared again may come in another order.
       waiting = waiting.filter(it -> !(it instanceof Rider.NewColumn));
     }
+    hearDeclarations(current);
     Outlook newer = isNews ? current : own;
     ordersAfterMjd = Math.max(ordersAfterMjd, ordersAfterMjd(newer));
     keep(
@@ -152,6 +159,15 @@ final class MirrorOutlook {
         union(waiting, current),
         sum(latest.map(Outlook::losses).orElse(List.of()), cutAfter(lastHeld, theirs.losses())));
     return hasColumnsOf(newer, current);
+  }
+
+  /** Their numbers are used again after a loss, so those from after the later loss count. */
+  private void hearDeclarations(Outlook theirs) {
+    SurveyDeclarations told = new SurveyDeclarations(theirs.declarations());
+    if (ordersAfterMjd(theirs) > ordersAfterMjd
+        || (!predatesALoss(theirs) && told.last() > declarations.last())) {
+      declarations = told;
+    }
   }
 
   /** A loss since an outlook's orders may have taken a column back before this process began. */
@@ -278,7 +294,8 @@ final class MirrorOutlook {
             declared,
             waiting,
             losses,
-            Optional.of(ordersAfterMjd).filter(it -> it < lastMjd(losses))));
+            Optional.of(ordersAfterMjd).filter(it -> it < lastMjd(losses)),
+            declarations.changes()));
   }
 
   private void write(Outlook next) {

@@ -43,6 +43,7 @@ import skytile.save.files.FileSettings;
 import skytile.save.files.LocalFiles;
 import skytile.save.files.QuorumWrites;
 import skytile.save.ledger.BacklogBound;
+import skytile.save.ledger.DeclarationService;
 import skytile.save.ledger.LedgerStateMachine;
 import skytile.save.ledger.Loss;
 import skytile.save.ledger.OutlookService;
@@ -157,6 +158,7 @@ public final class Services {
             config.matching());
     resolver = new Resolver(world, stateMachine, venues, proposals, payloads);
     files.onArrival(resolver::foresee);
+    DeclarationService _ = new DeclarationService(stateMachine, peers);
     OutlookService outlook = new OutlookService(world.loop(), stateMachine, peers, log);
     saves =
         new SaveRequests(

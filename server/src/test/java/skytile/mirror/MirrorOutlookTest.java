@@ -25,6 +25,7 @@ import skytile.exposure.Premises;
 import skytile.exposure.RegisterRow;
 import skytile.exposure.Rider;
 import skytile.save.access.DatedOutlook;
+import skytile.save.ledger.LoggedDeclaration;
 import skytile.save.ledger.Loss;
 import skytile.save.ledger.Outlook;
 import skytile.save.register.RegisterStore;
@@ -258,6 +259,29 @@ class MirrorOutlookTest {
 
   private static ExposureRecord row(long id, double mjd) {
     return ExposureRecord.of(Exposure.blank(id, mjd, Band.R, 0), 3);
+  }
+
+  @Test
+  void anUpstreamThatLagsTakesNoDeclarationBackButALossDoes() {
+    hear(declaring(2), 0);
+    hear(declaring(1), 0);
+    assertThat(synced(0).declarations()).isEqualTo(declaring(2).declarations());
+
+    hear(declaring(1).after(Loss.at(clock.currentTimeMillis(), 0)), 0);
+    hear(declaring(2), 0);
+    assertThat(synced(0).declarations()).isEqualTo(declaring(1).declarations());
+  }
+
+  private static Outlook declaring(long number) {
+    LoggedDeclaration camera = new LoggedDeclaration(number, 0, "camera", "", Optional.of("{}"));
+    return new Outlook(
+        0,
+        new Edition(3, List.of()),
+        List.of(),
+        List.of(),
+        List.of(),
+        Optional.empty(),
+        List.of(camera));
   }
 
   private Outlook synced(long lastHeld) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -26,8 +27,11 @@ import skytile.exposure.RegisterRow;
 import skytile.exposure.Rider;
 import skytile.mirror.Settlement;
 import skytile.save.access.LedgerClient;
+import skytile.save.ledger.DeclarationService.Declare;
+import skytile.save.ledger.LoggedDeclaration;
 import skytile.save.ledger.Outlook;
 import skytile.save.ledger.RowQuery;
+import skytile.save.ledger.SurveyDeclarations;
 import skytile.save.register.RegisterStore;
 import skytile.store.shard.SegmentStore;
 import skytile.store.shard.ShardStore;
@@ -165,6 +169,27 @@ class MirrorOrdersTest {
       }
     }
     second.close();
+  }
+
+  @Test
+  void declarationsThatRaceGetOneOrderWhichAMirrorKeepsAndPromotes() {
+    List<CompletableFuture<SurveyDeclarations>> answers = new ArrayList<>();
+    for (String document : List.of("1", "2", "3")) {
+      for (String name : List.of("same", "own" + document)) {
+        Declare order = new Declare("topic", name, Optional.of(document), Optional.of(0L));
+        CompletableFuture<SurveyDeclarations> done = new CompletableFuture<>();
+        site.insist(node -> node.ledger().declare(order), done::complete);
+        answers.add(done);
+      }
+    }
+    assertThat(answers.stream().flatMap(it -> answer(it).find("topic", "same").stream()).distinct())
+        .hasSize(1);
+    site.timeline.rest(PATIENCE);
+    List<LoggedDeclaration> logged = new LossOperator(site).outlook().declarations();
+    assertThat(logged).extracting(LoggedDeclaration::number).containsExactly(1L, 2L, 3L, 4L);
+
+    restartAlone();
+    assertThat(promoted().declarations()).isEqualTo(logged);
   }
 
   @Test

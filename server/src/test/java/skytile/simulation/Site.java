@@ -252,6 +252,7 @@ final class Site {
             0,
             List.of(),
             Optional.empty(),
+            List.of(),
             List.of());
     log.replaceWith(
         Wire.encode(new byte[] {StoredFormat.CURRENT}, Ledger.Snapshot.class, snapshot));

@@ -64,6 +64,7 @@ class StuckVotersTest {
             0,
             List.of(),
             Optional.empty(),
+            List.of(),
             List.of());
     site.machines.forEach(it -> it.life.kill());
     site.log.replaceWith(

@@ -7,12 +7,14 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Option;
 import skytile.client.Client;
 import skytile.client.Endpoints;
+import skytile.client.QueryString;
 import skytile.client.Reply;
 import skytile.cluster.security.Tokens;
 import skytile.deployment.ClusterFolder;
@@ -114,10 +116,15 @@ final class ClusterOptions {
       Reply reply = admin.post(target, ORDER_PATIENCE);
       BadInput.require(
           reply.status() != 404 || !reply.json().path("error").asText().startsWith("no route"),
-          "this needs release 4 on every node, and one does not know the order; give it again once"
-              + " all have it");
+          "this needs this release on every node, and one does not know the order; give it again"
+              + " once all have it");
       return reply.succeeded().json();
     }
+  }
+
+  /** Sets the only declaration of a kind, and gives it as it then stands, or a null node. */
+  JsonNode declare(String kind, Map<String, String> parameters) throws InterruptedException {
+    return order("/v1/admin/" + kind + "?" + QueryString.encode(parameters)).required(kind);
   }
 
   Client client() {

@@ -22,11 +22,13 @@ import skytile.exposure.Rider;
 import skytile.save.access.NodeReport.Timeliness;
 import skytile.save.files.QuorumWrites;
 import skytile.save.ledger.Admission;
+import skytile.save.ledger.DeclarationService;
 import skytile.save.ledger.Lineage;
 import skytile.save.ledger.LoggedWithdrawal;
 import skytile.save.ledger.Outlook;
 import skytile.save.ledger.OutlookService;
 import skytile.save.ledger.Payload;
+import skytile.save.ledger.SurveyDeclarations;
 import skytile.save.ledger.Terms;
 import skytile.save.ledger.Watermarks;
 import skytile.world.Futures;
@@ -113,6 +115,18 @@ public final class ClusterLedger implements LedgerClient {
   /** Logs the operator's word that the last loss took the exposures up to this one. */
   public CompletableFuture<Outlook> stateLastLost(long exposureId) {
     return order(new OutlookService.StateLastLost(exposureId));
+  }
+
+  /** Logs a declaration or its removal, and gives all that there are then. */
+  public CompletableFuture<SurveyDeclarations> declare(DeclarationService.Declare order) {
+    return allHave(FeatureLevel.TIMELINES)
+        .thenCompose(
+            have ->
+                have
+                    ? leader.call(order, Timeouts.SLOW)
+                    : Futures.unavailable(
+                        "this needs release 5 on every node; give the order again once all have"
+                            + " it"));
   }
 
   private CompletableFuture<Outlook> order(Request<Outlook> request) {

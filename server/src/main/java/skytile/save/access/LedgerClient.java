@@ -16,6 +16,7 @@ import skytile.save.ledger.Lineage;
 import skytile.save.ledger.LoggedWithdrawal;
 import skytile.save.ledger.Loss;
 import skytile.save.ledger.Outlook;
+import skytile.save.ledger.SurveyDeclarations;
 import skytile.save.ledger.Watermarks;
 import skytile.world.Unavailable;
 
@@ -142,7 +143,12 @@ public interface LedgerClient {
   /** The outlook, after a quorum read. */
   CompletableFuture<Outlook> outlook();
 
-  /** A mirror's copy of that, which needs no read. A node keeps none. */
+  /** All that was declared before this call, by a quorum read. A mirror gives what it has heard. */
+  default CompletableFuture<SurveyDeclarations> declarations() {
+    return outlook().thenApply(it -> new SurveyDeclarations(it.declarations()));
+  }
+
+  /** A mirror's copy of the outlook, which needs no read. A node keeps none. */
   default Optional<DatedOutlook> heardOutlook() {
     return Optional.empty();
   }

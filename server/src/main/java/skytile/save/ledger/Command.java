@@ -225,4 +225,7 @@ public sealed interface Command {
 
   /** Adds riders to those that await the next exposure: all that are not logged yet, or none. */
   record Ride(List<Rider> riders) implements Command {}
+
+  /** Takes effect if its number is the next. It needs the feature level of timelines. */
+  record Declare(LoggedDeclaration declaration) implements Command {}
 }

@@ -42,7 +42,8 @@ public final class Ledger {
       int cuts,
       List<Rider> waiting,
       Optional<Losses.State> losses,
-      List<RequestIds.SavedBy> requests) {}
+      List<RequestIds.SavedBy> requests,
+      List<LoggedDeclaration> declarations) {}
 
   /** When a leader put an unpublished exposure into the log. */
   public record Appended(long exposureId, Timestamp time) {}
@@ -65,6 +66,7 @@ public final class Ledger {
   private final NavigableMap<Long, Timestamp> appendedAt = new TreeMap<>();
 
   private Optional<ClusterMap> map = Optional.empty();
+  private SurveyDeclarations declarations = SurveyDeclarations.NONE;
   private long lastPublished;
   private int cuts;
   private AlertCounts alertCounts = AlertCounts.NONE;
@@ -82,6 +84,7 @@ public final class Ledger {
     riders.putBack(snapshot.waiting());
     snapshot.losses().ifPresent(losses::restore);
     snapshot.requests().forEach(requests::put);
+    declarations = new SurveyDeclarations(snapshot.declarations());
   }
 
   /** Empty while rows of format 1 are held, since those are read from the log's entries. */
@@ -103,7 +106,8 @@ public final class Ledger {
             cuts,
             riders.all(),
             Optional.of(losses.state()),
-            requests.all()));
+            requests.all(),
+            declarations.changes()));
   }
 
   private void begin(ClusterMap founded, Optional<Register.Base> base, List<ExposureRecord> later) {
@@ -147,7 +151,13 @@ public final class Ledger {
         riders.edition(recipe(), riders.all()),
         register.riders().stream().filter(Rider.Carried::isColumn).toList(),
         riders.all(),
-        losses.known());
+        losses.known(),
+        Optional.empty(),
+        declarations.changes());
+  }
+
+  public SurveyDeclarations declarations() {
+    return declarations;
   }
 
   WaitingRiders riders() {
@@ -353,6 +363,7 @@ public final class Ledger {
       if (has(FeatureLevel.EDITIONS)) {
         Outlook restored = first.restored().orElse(Outlook.EARLIER);
         riders.putBack(restored.waiting());
+        declarations = new SurveyDeclarations(restored.declarations());
         losses.restore(new Losses.State(restored.losses(), OptionalInt.of(0), 0, List.of(), false));
       }
       for (Rider rider : riders.all()) {
@@ -368,6 +379,12 @@ public final class Ledger {
   void remap(ClusterMap next) {
     if (map.isPresent() && next.version() == map.get().version() + 1) {
       map = Optional.of(next);
+    }
+  }
+
+  void declare(LoggedDeclaration next) {
+    if (next.number() == declarations.last() + 1) {
+      declarations = declarations.plus(next);
     }
   }
 

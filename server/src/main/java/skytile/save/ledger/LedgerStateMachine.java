@@ -178,6 +178,7 @@ public final class LedgerStateMachine {
       case Command.NoteLoss note -> ledger.losses().note(note);
       case Command.LostThrough lost -> ledger.losses().lostThrough(lost.exposureId());
       case Command.Ride ride -> ledger.riders().add(ride.riders());
+      case Command.Declare declare -> ledger.declare(declare.declaration());
     }
     // The log is compacted well behind its end. So a follower that is a little late needs no
     // snapshot, and one that installs a snapshot finds the entries that follow it.

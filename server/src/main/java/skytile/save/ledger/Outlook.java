@@ -7,6 +7,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import skytile.exposure.Edition;
 import skytile.exposure.Rider;
+import skytile.wire.StoredFormat;
 
 /**
  * What bears on a survey's next exposures, and is in no row of the register. Backups and the feed
@@ -19,6 +20,7 @@ import skytile.exposure.Rider;
  * @param losses oldest first. An exposure's premises count them, so the list only grows
  * @param ordersAfterMjd only on a mirror that knows of a loss, but not yet which orders it took:
  *     the time of the last loss of which it knows that, or 0
+ * @param declarations the changes of {@link SurveyDeclarations}
  */
 public record Outlook(
     long lastSaved,
@@ -26,7 +28,8 @@ public record Outlook(
     List<Rider.Carried> declared,
     List<Rider> waiting,
     List<Loss> losses,
-    Optional<Double> ordersAfterMjd) {
+    Optional<Double> ordersAfterMjd,
+    List<LoggedDeclaration> declarations) {
   /** That of every survey below the feature level of editions. */
   public static final Outlook EARLIER =
       new Outlook(
@@ -38,7 +41,7 @@ public record Outlook(
       List<Rider.Carried> declared,
       List<Rider> waiting,
       List<Loss> losses) {
-    this(lastSaved, edition, declared, waiting, losses, Optional.empty());
+    this(lastSaved, edition, declared, waiting, losses, Optional.empty(), List.of());
   }
 
   public List<Rider.Carried> declaredThrough(long exposureId) {
@@ -72,7 +75,9 @@ public record Outlook(
         edition,
         declaredThrough(exposureId),
         again,
-        losses.stream().map(it -> it.cutAfter(exposureId)).toList());
+        losses.stream().map(it -> it.cutAfter(exposureId)).toList(),
+        Optional.empty(),
+        declarations);
   }
 
   /** With these too, before its last loss. That is the restore itself, which no row counts yet. */
@@ -80,7 +85,8 @@ public record Outlook(
     List<Loss> all = new ArrayList<>(losses);
     int last = losses.size() - 1;
     all.addAll(last, Loss.beyond(losses.subList(0, last), recorded));
-    return new Outlook(lastSaved, edition, declared, waiting, List.copyOf(all));
+    return new Outlook(
+        lastSaved, edition, declared, waiting, List.copyOf(all), Optional.empty(), declarations);
   }
 
   public Outlook after(Loss loss) {
@@ -89,6 +95,13 @@ public record Outlook(
         edition,
         declared,
         waiting,
-        Stream.concat(losses.stream(), Stream.of(loss)).toList());
+        Stream.concat(losses.stream(), Stream.of(loss)).toList(),
+        Optional.empty(),
+        declarations);
+  }
+
+  /** The format in which to store or send it: the given one, unless release 4 must refuse it. */
+  public byte formatOr(byte earlier) {
+    return declarations.isEmpty() ? earlier : StoredFormat.NOT_FOR_RELEASE_4;
   }
 }

@@ -19,6 +19,7 @@ import skytile.save.ledger.Lineage;
 import skytile.save.ledger.Loss;
 import skytile.save.ledger.Outlook;
 import skytile.save.ledger.Register;
+import skytile.save.ledger.SurveyDeclarations;
 import skytile.store.shard.CorruptData;
 import skytile.wire.Envelope;
 import skytile.wire.StoredFormat;
@@ -67,7 +68,8 @@ public record BackupContents(
   }
 
   public void write(Disk folder) {
-    folder.write(FILE, Envelope.encode(this, StoredFormat.NOT_FOR_RELEASE_3));
+    byte format = outlook.orElse(Outlook.EARLIER).formatOr(StoredFormat.NOT_FOR_RELEASE_3);
+    folder.write(FILE, Envelope.encode(this, format));
   }
 
   public long through() {
@@ -150,7 +152,7 @@ public record BackupContents(
     return all;
   }
 
-  /** An order, in words, that awaits an exposure here and is unknown there. */
+  /** An order, in words, that is declared or awaits an exposure here, and is unknown there. */
   public Optional<String> orderLackedBy(BackupContents other) {
     Set<String> known = new HashSet<>();
     other.waiting().forEach(it -> known.add(it.label()));
@@ -159,7 +161,16 @@ public record BackupContents(
         .map(Rider::label)
         .filter(it -> !known.contains(it))
         .findFirst()
-        .map(Rider::describe);
+        .map(Rider::describe)
+        .or(
+            () ->
+                declarations().after(other.declarations().last()).stream()
+                    .findFirst()
+                    .map(it -> "a declaration of the " + it.describe()));
+  }
+
+  SurveyDeclarations declarations() {
+    return new SurveyDeclarations(outlook.map(Outlook::declarations).orElse(List.of()));
   }
 
   List<Rider> waiting() {

@@ -187,8 +187,10 @@ public final class BackupRoutes {
                   .isPresent();
           default -> false;
         };
+    byte format = isTooNew ? StoredFormat.NOT_FOR_RELEASE_3 : StoredFormat.CURRENT;
     return Envelope.encode(
-        answer, isTooNew ? StoredFormat.NOT_FOR_RELEASE_3 : StoredFormat.CURRENT);
+        answer,
+        answer instanceof Head it ? it.outlook().orElse(Outlook.EARLIER).formatOr(format) : format);
   }
 
   static Charter charter(LedgerClient ledger) {

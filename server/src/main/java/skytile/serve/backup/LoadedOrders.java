@@ -4,13 +4,17 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import skytile.cluster.ClusterMap;
 import skytile.cluster.FeatureLevel;
 import skytile.exposure.Rider;
 import skytile.save.access.ClusterLedger;
+import skytile.save.ledger.DeclarationService.Declare;
+import skytile.save.ledger.LoggedDeclaration;
 import skytile.save.ledger.Loss;
 import skytile.save.ledger.Outlook;
+import skytile.save.ledger.SurveyDeclarations;
 
 /**
  * The orders and the last lost id that one machine was loaded with. Backups of the same exposures
@@ -24,11 +28,22 @@ record LoadedOrders(ClusterLedger ledger, BackupContents loaded) {
     }
     return standing(loaded.waiting())
         .thenCompose(this::add)
+        .thenCompose(theirs -> declareAfter(theirs).thenApply(_ -> theirs))
         .thenCompose(
             theirs ->
                 lastLostId() > lastLostId(theirs.losses())
                     ? ledger.stateLastLost(lastLostId())
                     : completedFuture(theirs));
+  }
+
+  private CompletableFuture<?> declareAfter(Outlook theirs) {
+    CompletableFuture<?> done = completedFuture(null);
+    for (LoggedDeclaration it :
+        loaded.declarations().after(new SurveyDeclarations(theirs.declarations()).last())) {
+      var order = new Declare(it.kind(), it.name(), it.document(), Optional.empty());
+      done = done.thenCompose(_ -> ledger.declare(order));
+    }
+    return done;
   }
 
   /** An exposure may be replaced between its look-up and the order. */

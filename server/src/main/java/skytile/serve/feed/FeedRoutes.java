@@ -14,6 +14,7 @@ import skytile.publish.feed.Feed;
 import skytile.publish.feed.FeedNews;
 import skytile.publish.feed.SliceRange;
 import skytile.save.access.LedgerClient;
+import skytile.save.ledger.Outlook;
 import skytile.serve.api.Subscribers;
 import skytile.serve.backup.BackupRoutes;
 import skytile.serve.http.Call;
@@ -93,11 +94,11 @@ public final class FeedRoutes {
             query.flag("atOnce").orElse(false));
     followers.polled(call.caller(), poll.held());
     FeedNews news = Call.await(feed.news(poll, followers.count()));
-    // A mirror of release 3 would stay ready without these orders, so it must refuse.
-    boolean hasOrders = news.outlook().filter(it -> !it.waiting().isEmpty()).isPresent();
-    return Response.of(
-        MEDIA_TYPE,
-        Envelope.encode(news, hasOrders ? StoredFormat.NOT_FOR_RELEASE_3 : StoredFormat.CURRENT));
+    // A mirror of an earlier release would stay ready without these orders, so it must refuse.
+    Outlook outlook = news.outlook().orElse(Outlook.EARLIER);
+    byte format =
+        outlook.waiting().isEmpty() ? StoredFormat.CURRENT : StoredFormat.NOT_FOR_RELEASE_3;
+    return Response.of(MEDIA_TYPE, Envelope.encode(news, outlook.formatOr(format)));
   }
 
   private Response slices(Call call) {
