@@ -17,6 +17,8 @@ import skytile.publish.feed.Feed;
 import skytile.publish.feed.LastSaved;
 import skytile.publish.lookup.TileLookups;
 import skytile.publish.objects.ObjectScans;
+import skytile.publish.pull.StreamSubscriptions;
+import skytile.publish.pull.Subscriptions;
 import skytile.publish.send.OwnLink;
 import skytile.publish.send.StreamSender;
 import skytile.publish.stream.KnownWithdrawals;
@@ -174,6 +176,10 @@ public final class SurveyFollower {
 
   public Streams streams() {
     return streams;
+  }
+
+  public Subscriptions subscriptions() {
+    return new StreamSubscriptions(streams);
   }
 
   public Feed feed() {

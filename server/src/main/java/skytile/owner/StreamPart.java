@@ -40,11 +40,15 @@ public record StreamPart(int index, int count, boolean isByPlace) {
   }
 
   public boolean holds(long objectId) {
-    return index
-        == indexOf(
-            isByPlace
-                ? spreadOf(Charter.hashOf(Healpix.parent(objectId, CELL_ORDER)))
-                : HashCommon.murmurHash3(objectId));
+    return index == partOf(objectId);
+  }
+
+  /** The index of the one that holds an object, among this part and its fellows. */
+  public int partOf(long objectId) {
+    return indexOf(
+        isByPlace
+            ? spreadOf(Charter.hashOf(Healpix.parent(objectId, CELL_ORDER)))
+            : HashCommon.murmurHash3(objectId));
   }
 
   /** False only if none of a shard's objects is in this part. */

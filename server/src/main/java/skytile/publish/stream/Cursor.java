@@ -184,6 +184,8 @@ final class Cursor {
     }
     if (isSent) {
       finish(pick);
+    } else if (subscriber instanceof KeySubscriber counter) {
+      name(pick, counter);
     } else if (orders.isEmpty()) {
       await(clearToOrder(pick), () -> {});
     } else {
@@ -202,7 +204,9 @@ final class Cursor {
         picks.add(next);
       }
       Pick pick = picks.get(orderedPicks);
-      if (ordered < pick.size()) {
+      if (subscriber instanceof KeySubscriber) {
+        ordered = pick.size();
+      } else if (ordered < pick.size()) {
         if (hasLostItsHeads(pick)) {
           if (orderedPicks > 0 || !orders.isEmpty()) {
             return;
@@ -323,6 +327,19 @@ final class Cursor {
         orders.remove().release();
         orderedBytes -= order.bytes();
       }
+    }
+  }
+
+  /** Gives the keys of a pick's next exposure. */
+  private void name(Pick pick, KeySubscriber counter) {
+    AlertKeys keys = pick.keys();
+    long exposureId = keys.exposureId(sent);
+    if (completeBefore(pick.span(), exposureId)) {
+      lastBegun = exposureId;
+      int end = StreamPoint.startOf(exposureId + 1).rowIn(keys);
+      counter.take(keys, sent, end);
+      sent = end;
+      position = StreamPoint.after(keys.objectIds()[sent - 1], keys.alertIds()[sent - 1]);
     }
   }
 

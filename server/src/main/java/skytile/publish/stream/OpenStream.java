@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import skytile.limit.Holder;
 import skytile.limit.Origin;
 import skytile.owner.ListScope;
+import skytile.owner.StreamPart;
 import skytile.world.Futures;
 import skytile.world.Scheduler;
 import skytile.world.Unavailable;
@@ -127,6 +128,21 @@ public final class OpenStream {
   /** Streams that are behind give way. */
   Executor senders() {
     return streams.senders(isLive()).shareOf(origin());
+  }
+
+  /** A part as this survey divides its objects, which shows once it has an exposure. */
+  public CompletableFuture<StreamPart> inSurvey(StreamPart named) {
+    Scopes scopes = streams.scopes();
+    if (scopes.knowsParts() || isStopped()) {
+      return CompletableFuture.completedFuture(scopes.inSurvey(named));
+    }
+    return streams
+        .ledger()
+        .awaitDecided(1)
+        .thenCompose(
+            first ->
+                first.isEmpty() ? CompletableFuture.completedFuture(null) : scopes.learnParts())
+        .thenCompose(_ -> inSurvey(named));
   }
 
   public Origin origin() {

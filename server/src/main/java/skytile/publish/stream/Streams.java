@@ -154,7 +154,12 @@ public final class Streams implements AutoCloseable {
    * The same for the node's own use, which no client can evict, and which checks its own history.
    */
   public CompletableFuture<OpenStream> open(Selection selection) {
-    return open(selection, true, Holder.NODE, ledger::requireFitToStream);
+    return openTrusted(selection, Holder.NODE);
+  }
+
+  /** The same for a client of a front that checks which history the client's positions are of. */
+  public CompletableFuture<OpenStream> openTrusted(Selection selection, Holder client) {
+    return open(selection, true, client, ledger::requireFitToStream);
   }
 
   private CompletableFuture<OpenStream> open(

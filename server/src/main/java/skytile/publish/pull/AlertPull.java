@@ -1,0 +1,52 @@
+package skytile.publish.pull;
+
+import skytile.exposure.Ids;
+import skytile.publish.stream.ChunkBytes;
+import skytile.publish.stream.LongAlert;
+import skytile.publish.stream.OpenStream;
+
+/** Copies a stream's alerts to the heap, so that a slow caller pins nothing that is shared. */
+final class AlertPull extends PullBuffer<PulledAlert> {
+  /** The heap that one pull may hold, but for its last alert. */
+  private static final int AHEAD_BYTES = 256 << 10;
+
+  private final OpenStream stream;
+
+  AlertPull(OpenStream stream) {
+    super(stream, AHEAD_BYTES);
+    this.stream = stream;
+  }
+
+  @Override
+  public int take(ChunkBytes alerts, int from, int to) {
+    int row = from;
+    boolean hasRoom = true;
+    for (; hasRoom && row < to; row++) {
+      hasRoom =
+          add(
+              new PulledAlert.InMemory(
+                  alerts.objectId(row), alerts.alertId(row), alerts.schema(), alerts.bytes(row)));
+    }
+    return row;
+  }
+
+  @Override
+  public void take(LongAlert alert) {
+    add(
+        new PulledAlert.InParts(
+            alert.objectId(),
+            alert.alertId(),
+            alert.schema(),
+            alert.length(),
+            stream.longHistories().parts(alert)));
+  }
+
+  @Override
+  public void pause() {
+    announce();
+  }
+
+  private boolean add(PulledAlert alert) {
+    return add(alert, Ids.exposureOf(alert.alertId()), alert.length());
+  }
+}

@@ -1,0 +1,98 @@
+package skytile.publish.pull;
+
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import skytile.filter.Filter;
+import skytile.limit.Holder;
+import skytile.owner.AlertKeys;
+import skytile.owner.StreamPart;
+import skytile.publish.stream.KeySubscriber;
+import skytile.publish.stream.OpenStream;
+import skytile.publish.stream.Selection;
+import skytile.publish.stream.Selection.Bounds;
+import skytile.publish.stream.Streams;
+import skytile.world.BadInput;
+import skytile.world.Futures;
+import skytile.world.Unavailable;
+
+/** Serves subscriptions with the streams that HTTP has, so that both share all their work. */
+public final class StreamSubscriptions implements Subscriptions {
+  private final Streams streams;
+
+  public StreamSubscriptions(Streams streams) {
+    this.streams = streams;
+  }
+
+  @Override
+  public CompletableFuture<Pull<PulledAlert>> alerts(
+      WantedAlerts subscription, long exposureId, int skipped, Holder client) {
+    CompletableFuture<Bounds> start =
+        skipped == 0
+            ? CompletableFuture.completedFuture(Bounds.between(exposureId, Long.MAX_VALUE))
+            : open(
+                    new WantedAlerts(subscription.filter(), subscription.part(), false),
+                    Bounds.between(exposureId, exposureId),
+                    client)
+                .thenCompose(stream -> new Skipping(stream, skipped).lastAlertId)
+                .thenApply(Bounds::after);
+    return start
+        .thenCompose(bounds -> open(subscription, bounds, client))
+        .thenApply(stream -> new AlertPull(stream).start());
+  }
+
+  @Override
+  public CompletableFuture<Pull<PartCounts>> counts(
+      Optional<Filter> filter, int parts, long exposureId, Holder client) {
+    var light = new WantedAlerts(filter, StreamPart.WHOLE, false);
+    StreamPart first = new StreamPart(0, parts);
+    return open(light, Bounds.between(exposureId, Long.MAX_VALUE), client)
+        .thenApply(stream -> new CountPull(stream, first).start());
+  }
+
+  private CompletableFuture<OpenStream> open(WantedAlerts of, Bounds bounds, Holder client) {
+    return streams.openTrusted(new Selection(bounds, of.part(), of.filter(), of.history()), client);
+  }
+
+  /** Finds the last of so many alerts at the start of a stream, and closes that. */
+  private static final class Skipping implements KeySubscriber {
+    final CompletableFuture<Long> lastAlertId = new CompletableFuture<>();
+    private final int skipped;
+    private int seen;
+
+    Skipping(OpenStream stream, int skipped) {
+      this.skipped = skipped;
+      Futures.whenDone(lastAlertId, stream::close);
+      stream.keepUntil(lastAlertId);
+      Futures.whenDone(stream.closed(), () -> failed(new Unavailable("this node is stopping")));
+      stream.deliverTo(this, stream.newExecutor(() -> false, this::failed));
+    }
+
+    @Override
+    public CompletableFuture<?> room() {
+      return CompletableFuture.completedFuture(null);
+    }
+
+    @Override
+    public void take(AlertKeys alerts, int from, int to) {
+      if (seen < skipped && skipped - seen <= to - from) {
+        lastAlertId.complete(alerts.alertIds()[from + skipped - seen - 1]);
+      }
+      seen += to - from;
+    }
+
+    @Override
+    public void completed(long exposureId) {}
+
+    @Override
+    public void ended() {
+      failed(
+          new BadInput(
+              "%s alerts cannot be skipped in an exposure that has %s".formatted(skipped, seen)));
+    }
+
+    @Override
+    public void failed(Throwable why) {
+      lastAlertId.completeExceptionally(why);
+    }
+  }
+}
