@@ -10,8 +10,6 @@ These are [the known issues](../../README.md#known-issues).
 - [second-restore-forgets-the-first](second-restore-forgets-the-first.md)
 - [seal-above-misses-an-absent-half](seal-above-misses-an-absent-half.md)
 - [unacknowledged-upload-counted-as-late](unacknowledged-upload-counted-as-late.md)
-- [compaction-forgets-upgraded-mirrors-alerts](compaction-forgets-upgraded-mirrors-alerts.md)
-- [old-leader-refills-kafka-short](old-leader-refills-kafka-short.md)
 - [overload-lowers-the-rate](overload-lowers-the-rate.md)
 - [kafka-silent-broker-outlasts-take-over](kafka-silent-broker-outlasts-take-over.md)
 - [kafka-far-take-over-outlasts-leaders](kafka-far-take-over-outlasts-leaders.md)
@@ -578,12 +576,14 @@ Each file says why no fix can go further.
 
 ### Upgrades
 
+- [compaction-forgets-upgraded-mirrors-alerts](compaction-forgets-upgraded-mirrors-alerts.md)
 - [earlier-release-check-missing-on-a-refilled-node](earlier-release-check-missing-on-a-refilled-node.md)
 - [format-1-shard-proved-by-counts](format-1-shard-proved-by-counts.md)
 - [founding-of-release-1-unreadable](founding-of-release-1-unreadable.md)
 - [migration-lists-all-pairs](migration-lists-all-pairs.md)
 - [mixed-cluster-saves-but-503](mixed-cluster-saves-but-503.md)
 - [old-clients-stop](old-clients-stop.md)
+- [old-leader-refills-kafka-short](old-leader-refills-kafka-short.md)
 - [one-wrong-folder-of-release-1-stops-five-nodes](one-wrong-folder-of-release-1-stops-five-nodes.md)
 - [other-tile-order-passes](other-tile-order-passes.md)
 - [release-3.0.0-opens-a-later-folder](release-3.0.0-opens-a-later-folder.md)

@@ -10,4 +10,4 @@
 
 **Cost.** After any restore or `go-on`, release 3 cannot back the cluster up. It could not after the next exposure anyway.
 
-**Test.** `BackupHeadTest`.
+**Test.** Since 5.0.0 every answer is in a format that release 3 refuses, as `CurvePagesTest` shows.

@@ -1,6 +1,6 @@
 # A leader of 4.0.0 filled a topic again without alerts that it had had, and 4.1 called it complete
 
-**Open.** The status is now true, but those alerts stay lost from the topic.
+**Closed in 5.0.0,** which [neither runs beside a node of 4.0 nor follows one](../oldest-release-served.md), so the scene cannot arise. A topic that suffered it under 4.1 stays as it is.
 
 **Found by** an independent test of the rolling upgrade, before 4.1.0's release. The topic was `mag IS NULL`, with fluxes of 0. An upgraded node published exposures 3 to 6. Then a node of 4.0.0 led, and the brokers went back to exposure 4. After the upgrade the topic lacked 94 of its 172 alerts, and its `completeFrom` was 3.
 
@@ -20,4 +20,4 @@
 
 **Cost.** `completeFrom` moves at each such take-over, also if nothing was lost or both readings of the filter agree. For a topic from before the upgrade it already lay within the upgrade.
 
-**Tests.** In `CompleteFromTest`: `norOneOfAFilteredTopicThatRelease4MayHaveSentAgain` for the status, and `whatRelease4SendsAgainIsAllThatTheTopicHad`, which is expected to fail.
+**Tests.** In `CompleteFromTest`: `norOneOfAFilteredTopicThatRelease4MayHaveSentAgain` for the status. `EarlierClusterTest` shows the refusals.

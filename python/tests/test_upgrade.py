@@ -3,9 +3,7 @@
 import re
 import subprocess
 import sys
-import threading
 import zipfile
-from http.server import BaseHTTPRequestHandler, HTTPServer
 
 import fastavro
 import pyarrow.parquet
@@ -48,30 +46,6 @@ def test_our_client_and_fastavro_cross_with_no_gap_or_repeat(upgraded):
     with requests.get(f"{url}&after={stock[-1]}", stream=True) as answer:
         stock.extend(alert["alertId"] for alert in fastavro.reader(answer.raw))
     assert stock == ids
-
-
-def test_a_cone_needs_no_server_that_can_choose_columns(upgraded):
-    cluster, _ = upgraded
-
-    class WithoutColumns(BaseHTTPRequestHandler):
-        def do_GET(self):
-            is_refused = "columns=" in self.path
-            self.send_response(400 if is_refused else 200)
-            self.send_header("Content-Type", "application/" + ("json" if is_refused else "avro"))
-            self.end_headers()
-            self.wfile.write(
-                b"""{"error":"unknown parameter 'columns'; this route takes ra, dec, radius"}"""
-                if is_refused
-                else requests.get(cluster.urls[0] + self.path).content
-            )
-
-    expected = list(skytile.Client(cluster.urls).cone(15, 0, 20_000))
-    assert len(expected) >= 2
-    with HTTPServer(("127.0.0.1", 0), WithoutColumns) as server:
-        threading.Thread(target=server.serve_forever, daemon=True).start()
-        found = list(skytile.Client(f"http://127.0.0.1:{server.server_port}").cone(15, 0, 20_000))
-        server.shutdown()
-    assert found == expected
 
 
 def test_one_night_into_parquet_crosses_a_change_of_recipe(upgraded, tmp_path):

@@ -13,7 +13,6 @@ import fastavro
 from . import arguments
 from .arguments import Angle, Mjd
 from .connection import Connection, Node
-from .errors import Refused
 from .formats import Arrow
 from .look_ups import Headers, LookUps
 from .nodes import Nodes, Streamed, target_of
@@ -281,13 +280,7 @@ class Client:
         names = SkyObject.__annotations__
         get = partial(self._get, "/v1/objects", fastavro.reader, format="avro", limit=10_000)
         while True:
-            try:
-                page: Any = get(columns=",".join(names), **query)
-            except Refused as refusal:
-                # Release 3 has just these columns, and refuses a choice of them.
-                if "unknown parameter 'columns'" not in str(refusal):
-                    raise
-                page = get(**query)
+            page: Any = get(columns=",".join(names), **query)
             yield from (cast(SkyObject, {name: row[name] for name in names}) for row in page)
             if "skytile.next" not in page.metadata:
                 return

@@ -58,26 +58,7 @@ public final class Client implements AutoCloseable {
   /** The same, telling a witness how each single request ended. */
   public Outcome save(Upload upload, Duration patience, Consumer<Reply> witness)
       throws InterruptedException {
-    Outcome outcome = put(upload, patience, witness);
-    if (!(outcome instanceof Outcome.Refused(int status, String message))
-        || status != 400
-        || !message.matches("(?s)unknown parameter '(previousReceipt|receipt|columns)'.*")) {
-      return outcome;
-    }
-    // A node of release 3 cannot check receipts, and must not stop the survey during an upgrade.
-    // Only an exposure that was lost could get other alerts without its own. No column is declared.
-    long id = upload.exposureId();
-    if (upload.parameters().containsKey(Upload.RECEIPT)
-        && exposures(id).stream().noneMatch(saved -> saved.exposureId() == id)) {
-      return new Outcome.Refused(
-          status,
-          "it was lost, and a node of release 3 cannot check its receipt; upgrade them all");
-    }
-    return put(upload.forRelease3(), patience, witness);
-  }
 
-  private Outcome put(Upload upload, Duration patience, Consumer<Reply> witness)
-      throws InterruptedException {
     long deadlineNanos = System.nanoTime() + patience.toNanos();
     Duration silence = SILENCE.plusMillis(upload.body().length / SLOW_UPLOAD_BYTES_PER_MILLI);
     Function<URI, HttpRequest> put =

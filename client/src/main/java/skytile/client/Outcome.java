@@ -8,7 +8,7 @@ import java.util.Optional;
 public sealed interface Outcome {
   /** On the disks of a majority: just now (201), or before, if this was a {@code repeat} (200). */
   record Saved(boolean repeat, JsonNode answer) implements Outcome {
-    /** For {@link Upload#withReceipts}. A node of release 3 gives none. */
+    /** For {@link Upload#withReceipts}. */
     public Optional<String> receipt() {
       return Optional.ofNullable(answer.path(Upload.RECEIPT).textValue());
     }

@@ -54,13 +54,6 @@ public record Upload(
     return new Upload(exposureId, mjd, band, contentType, body, more);
   }
 
-  Upload forRelease3() {
-    Map<String, String> known =
-        new TreeMap<>(withReceipts(Optional.empty(), Optional.empty()).parameters);
-    known.remove("columns", "");
-    return new Upload(exposureId, mjd, band, contentType, body, known);
-  }
-
   /** Whether a reply is what a node says once it has saved this exposure. */
   boolean isAcknowledgment(Reply reply) {
     JsonNode json = reply.json();

@@ -14,8 +14,7 @@ import skytile.wire.ByteSink;
  * @param bytes as Avro records
  * @param unmeasuredFluxes how many of its fluxes are NaN
  * @param unmeasuredColumns for each of its entries' declared columns, how many are null or NaN
- * @param withdrawn how many ids are left out of the alert's list of those, to be read likewise.
- *     Release 4.0 leaves out none
+ * @param withdrawn how many ids are left out of the alert's list of those, to be read likewise
  * @param withdrawnBytes of those, in Avro
  */
 public record LongHistory(

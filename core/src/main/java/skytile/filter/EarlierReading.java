@@ -9,9 +9,9 @@ import skytile.filter.Term.Text;
 import skytile.filter.Term.Whole;
 
 /**
- * How releases up to 4.0 read a filter, which tells what they chose for a Kafka topic, and what
- * their nodes expect of a {@link Screen}. Where zero now gives a null they had an infinity. The
- * least long was a null in whole arithmetic, and a real number where it was written out.
+ * How releases up to 4.0 read a filter, which tells what they chose for a Kafka topic. Where zero
+ * now gives a null they had an infinity. The least long was a null in whole arithmetic, and a real
+ * number where it was written out.
  */
 final class EarlierReading implements FilterReading {
   private static final BigDecimal LEAST_LONG = BigDecimal.valueOf(Long.MIN_VALUE);

@@ -60,10 +60,6 @@ public final class ObjectNames {
     return Optional.ofNullable(columnOfForm.get(value.form()));
   }
 
-  static boolean isColumn(Form form) {
-    return form.operator() instanceof Integer;
-  }
-
   static boolean readsPlace(Form form) {
     return (form.fields & OF_PLACE) != 0;
   }

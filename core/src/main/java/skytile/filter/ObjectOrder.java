@@ -33,7 +33,6 @@ public final class ObjectOrder {
   private record Key(Numeric value, int sign, Optional<Integer> column) {}
 
   private final List<Key> keys = new ArrayList<>();
-  private boolean hasKeysOfRelease40 = true;
 
   /** Without a text it has no key. A mistake is thrown as {@link BadInput}. */
   public ObjectOrder(ObjectNames names, Optional<String> orderBy) {
@@ -55,18 +54,12 @@ public final class ObjectOrder {
       if (value instanceof Whole whole && whole.mayBeLeast()) {
         keys.add(
             keys.size() - (isDescending ? 0 : 1), new Key(ifLeast(whole), 1, Optional.empty()));
-        hasKeysOfRelease40 &= ObjectNames.isColumn(whole.form());
       }
     }
   }
 
   public int keyCount() {
     return keys.size();
-  }
-
-  /** Release 4.0 gave only a plain column two keys. Ranks with other keys cannot be merged. */
-  public boolean hasKeysOfRelease40() {
-    return hasKeysOfRelease40;
   }
 
   /** Tells the least long from a null, which share the other key. */

@@ -2,7 +2,6 @@ package skytile.filter;
 
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Function;
 import skytile.exposure.Column;
 
 /**
@@ -18,11 +17,6 @@ public record Screen(List<Clause> clauses) {
   /** What one kind of filter is made from. */
   public sealed interface Clause {
     Filter compile();
-
-    /** As releases up to 4.0 read it. */
-    default Filter compileAsEarlier() {
-      return compile();
-    }
   }
 
   /** A condition, with the declared columns that it names. */
@@ -30,11 +24,6 @@ public record Screen(List<Clause> clauses) {
     @Override
     public Filter compile() {
       return Where.parse(text, columns);
-    }
-
-    @Override
-    public Filter compileAsEarlier() {
-      return Where.parseAsEarlier(text, columns);
     }
   }
 
@@ -62,15 +51,6 @@ public record Screen(List<Clause> clauses) {
   }
 
   public Filter compile() {
-    return compile(Clause::compile);
-  }
-
-  /** As releases up to 4.0 read it. */
-  public Filter compileAsEarlier() {
-    return compile(Clause::compileAsEarlier);
-  }
-
-  private Filter compile(Function<Clause, Filter> reading) {
-    return clauses.stream().map(reading).reduce(Filter::and).orElseThrow();
+    return clauses.stream().map(Clause::compile).reduce(Filter::and).orElseThrow();
   }
 }

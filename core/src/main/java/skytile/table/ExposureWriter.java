@@ -16,7 +16,6 @@ import org.apache.avro.file.DataFileConstants;
 import org.apache.avro.file.DataFileWriter;
 import org.apache.avro.io.DatumWriter;
 import org.apache.avro.io.Encoder;
-import skytile.exposure.Band;
 import skytile.exposure.Column;
 import skytile.exposure.Coverage;
 import skytile.exposure.Exposure;
@@ -55,13 +54,10 @@ public final class ExposureWriter {
     };
   }
 
-  /**
-   * Whether this class wrote a table, in Avro and with no declared column, as every release can.
-   */
-  public static boolean isOwnPlainAvro(ByteBuffer table) {
-    byte[] header = write(UploadFormat.AVRO, Exposure.blank(1, 0, Band.R, 0));
-    return table.remaining() >= header.length
-        && table.slice().limit(header.length).equals(ByteBuffer.wrap(header));
+  /** Whether this class wrote a table in Avro, which then ends with its marker in every release. */
+  public static boolean isOwnAvro(ByteBuffer table) {
+    return table.remaining() >= SYNC.length
+        && table.slice(table.limit() - SYNC.length, SYNC.length).equals(ByteBuffer.wrap(SYNC));
   }
 
   /** A row's values by their columns' numbers. */

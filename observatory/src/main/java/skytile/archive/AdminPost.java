@@ -22,7 +22,7 @@ public record AdminPost(Client admin) implements Function<String, byte[]> {
       if (reply.status() == 410) {
         throw new RunRoutes.OfferLapsed(reply.message());
       }
-      return RunRoutes.isUnknown(target, reply.status()) ? new byte[0] : reply.succeeded().body();
+      return reply.succeeded().body();
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new Unavailable("interrupted");

@@ -136,9 +136,9 @@ public final class LocalCluster implements AutoCloseable {
     }
     polling.await(others, Health.READY);
     for (LocalNode other : others) {
-      int release = other.release();
+      Runtime.Version release = other.release();
       BadInput.require(
-          release >= Protocol.FIRST_RELEASE,
+          release.compareTo(Runtime.Version.parse("4.1")) >= 0,
           "node %s runs release %s, which cannot share a cluster with this one. %s: run 'cluster down' and 'cluster up'"
               .formatted(other.settings().nodeId(), release, Protocol.REMEDY));
     }

@@ -19,7 +19,7 @@ import skytile.world.Unavailable;
 public final class LocalNode extends LocalProcess {
   private static final Duration PROBE = Duration.ofSeconds(3);
   private static final Pattern BUILD_INFO =
-      Pattern.compile("skytile_build_info\\{version=\"(\\d+)");
+      Pattern.compile("skytile_build_info\\{version=\"(\\d+\\.\\d+)");
 
   private final Settings settings;
 
@@ -50,15 +50,15 @@ public final class LocalNode extends LocalProcess {
     }
   }
 
-  /** The first number of the release that it runs. The earliest did not tell theirs. */
-  int release() throws IOException, InterruptedException {
+  /** The release that it runs, such as 4.1. The earliest did not tell theirs. */
+  Runtime.Version release() throws IOException, InterruptedException {
     HttpResponse<String> metrics = get("/metrics");
     if (metrics.statusCode() != 200) {
       throw new Unavailable(
           "node " + settings.nodeId() + " does not tell its release: " + metrics.body());
     }
     Matcher version = BUILD_INFO.matcher(metrics.body());
-    return version.find() ? Integer.parseInt(version.group(1)) : 1;
+    return Runtime.Version.parse(version.find() ? version.group(1).replaceFirst("\\.0$", "") : "1");
   }
 
   private HttpResponse<String> get(String path) throws IOException, InterruptedException {

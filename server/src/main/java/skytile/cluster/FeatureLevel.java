@@ -17,6 +17,14 @@ public final class FeatureLevel {
   /** Release 5: timelines, declarations, and all else that a member of 4.1 must not skip. */
   public static final int TIMELINES = 4;
 
+  /**
+   * The lowest level at which this release serves. Below it only the log and the heartbeats run, so
+   * that a cluster which was stopped under any release can replay its log and rise. The leader
+   * raises the map to this level once most voters have it, and any earlier member then stops
+   * itself.
+   */
+  public static final int OLDEST_SERVED = RECOVERY;
+
   /** That of this release. */
   public static final int OWN = TIMELINES;
 

@@ -41,21 +41,18 @@ public final class LinkTrials {
    * to the other, it gives the most that either took. It is empty without two peers that can tell.
    */
   public CompletableFuture<Optional<Integer>> shortfall(ClusterMap map, int bytes) {
-    return shortfall(map, others(map), bytes, peer -> to(peer, bytes));
+    return shortfall(others(map), bytes, peer -> to(peer, bytes));
   }
 
   /** The same for what this node gets from two peers whose replies have lately trickled. */
   public CompletableFuture<Optional<Integer>> inwardShortfall(ClusterMap map, int bytes) {
     List<Integer> narrow = others(map).stream().filter(peers.health()::isNarrow).toList();
-    return shortfall(map, narrow, bytes, peer -> between(peer, peers.self(), bytes));
+    return shortfall(narrow, bytes, peer -> between(peer, peers.self(), bytes));
   }
 
   private CompletableFuture<Optional<Integer>> shortfall(
-      ClusterMap map,
-      List<Integer> others,
-      int bytes,
-      IntFunction<CompletableFuture<Integer>> trial) {
-    if (others.size() < 2 || !map.has(FeatureLevel.RECOVERY)) {
+      List<Integer> others, int bytes, IntFunction<CompletableFuture<Integer>> trial) {
+    if (others.size() < 2) {
       return completedFuture(Optional.empty());
     }
     int one = others.get(0);

@@ -42,8 +42,7 @@ public final class Peers {
   /**
    * Asks for a sign of life.
    *
-   * @param asksOfDisk to have false for an answer if the node's disk reads slowly. Release 4.0
-   *     skips this, and answers true
+   * @param asksOfDisk to have false for an answer if the node's disk reads slowly
    */
   public record Ping(boolean asksOfDisk) implements Request<Boolean> {
     public Ping() {
@@ -367,7 +366,10 @@ public final class Peers {
   }
 
   private Unavailable outOfEpoch() {
-    return new Unavailable("node " + self + " has yet to hear from the log's present leader");
+    return new Unavailable(
+        protocol
+            .whyNotServing()
+            .orElse("node " + self + " has yet to hear from the log's present leader"));
   }
 
   private Unavailable starting() {

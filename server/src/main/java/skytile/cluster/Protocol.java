@@ -17,11 +17,9 @@ import skytile.world.Unavailable;
 public final class Protocol {
   private record Meeting(String words, long nanos) {}
 
-  /** The first release that speaks this version. */
-  public static final int FIRST_RELEASE = 3;
-
   public static final String REMEDY =
-      "Stop all nodes, and then start them all on the later release, as its changelog says";
+      "A rolling upgrade starts from release 4.1. From an earlier one, stop all nodes, and then"
+          + " start them all on this release";
 
   static final byte VERSION = 5;
 
@@ -33,6 +31,7 @@ public final class Protocol {
   private final int self;
   private final Scheduler clock;
   private volatile @Nullable Meeting last;
+  private volatile boolean isMapTooOld;
 
   Protocol(int self, Scheduler clock) {
     this.self = self;
@@ -44,6 +43,17 @@ public final class Protocol {
     return Optional.ofNullable(last)
         .filter(meeting -> !clock.hasPassed(Timeouts.SLOW, meeting.nanos()))
         .map(Meeting::words);
+  }
+
+  /** Hears whether the cluster's map is below {@link FeatureLevel#OLDEST_SERVED}. */
+  public void noteMap(boolean isTooOld) {
+    isMapTooOld = isTooOld;
+  }
+
+  /** What an operator should know while it is. */
+  public Optional<String> whyNotServing() {
+    return Optional.of("most voters have yet to run release 4.1 or later. " + REMEDY)
+        .filter(_ -> isMapTooOld);
   }
 
   /** The answer to a request that begins with another version. */
@@ -64,9 +74,7 @@ public final class Protocol {
   }
 
   private Unavailable meet(String other) {
-    String words =
-        "node %s runs release %s, which cannot share a cluster with %s. %s"
-            .formatted(self, FIRST_RELEASE, other, REMEDY);
+    String words = "node %s cannot share a cluster with %s. %s".formatted(self, other, REMEDY);
     if (mismatch().isEmpty()) {
       LOG.warn("{}", words);
     }

@@ -99,11 +99,6 @@ public final class ReplicaCalls {
     return peers.call(node, request, limit);
   }
 
-  /** Whether every member is known to have this {@link FeatureLevel}. */
-  public boolean allHave(int level) {
-    return map.get().filter(known -> known.has(level)).isPresent();
-  }
-
   /** Whether the node is this one, or in its site. */
   public boolean isNear(int node) {
     return peers.distances().isNear(node);

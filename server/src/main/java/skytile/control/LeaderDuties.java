@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skytile.cluster.ClusterMap;
+import skytile.cluster.FeatureLevel;
 import skytile.cluster.GivenUp;
 import skytile.cluster.Member;
 import skytile.cluster.PeerHealth;
@@ -222,6 +223,10 @@ final class LeaderDuties {
 
   void tick() {
     ClusterMap map = map();
+    if (!map.has(FeatureLevel.OLDEST_SERVED)) {
+      giveWayToEarlierVoter();
+      return;
+    }
     absences = reports.noteAbsences(map);
     deadShardsAbsences = ShardReach.ofDeadShards(map, absences);
     leastMemoryMib = reports.leastMemoryMib(map);
@@ -349,9 +354,19 @@ final class LeaderDuties {
   }
 
   private void raiseFeatureLevel(ClusterMap map) {
-    int level = reports.commonFeatureLevel(map);
+    int level = reports.dueFeatureLevel(map, log.voters());
     if (level > map.featureLevel()) {
       start(Task.REMAP, () -> stateMachine.record(new Command.Remap(map.withFeatureLevel(level))));
+    }
+  }
+
+  /** A node that was upgraded too early must not stop the cluster by leading it. */
+  private void giveWayToEarlierVoter() {
+    if (reports.hasListenedFor(Timeouts.ANSWER)) {
+      log.voters().stream()
+          .filter(node -> reports.isReady(node) && node != self)
+          .findFirst()
+          .ifPresent(heir -> start(Task.HAND_OVER, () -> log.handOver(heir)));
     }
   }
 

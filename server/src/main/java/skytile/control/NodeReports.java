@@ -12,6 +12,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import skytile.cluster.ClusterMap;
 import skytile.cluster.Duty;
+import skytile.cluster.FeatureLevel;
 import skytile.cluster.Member;
 import skytile.cluster.PeerHealth;
 import skytile.cluster.Peers;
@@ -208,9 +209,19 @@ final class NodeReports {
     return new TileReceipts(map.version(), through, holders);
   }
 
-  /** The lowest feature level among the members. One that has not just reported counts as 0. */
-  int commonFeatureLevel(ClusterMap map) {
-    return leastOf(map.members().stream(), NodeReport::featureLevel);
+  /**
+   * The lowest feature level among the members, of which one that has not just reported counts as
+   * 0. But it is at least the oldest that is served, if most voters have that: they can go on
+   * alone.
+   */
+  int dueFeatureLevel(ClusterMap map, List<Integer> voters) {
+    long served =
+        voters.stream()
+            .flatMap(node -> fresh(node).stream())
+            .filter(last -> last.report().featureLevel() >= FeatureLevel.OLDEST_SERVED)
+            .count();
+    int common = leastOf(map.members().stream(), NodeReport::featureLevel);
+    return 2 * served > voters.size() ? Math.max(common, FeatureLevel.OLDEST_SERVED) : common;
   }
 
   /**
@@ -271,15 +282,7 @@ final class NodeReports {
 
   /** What a node has just said that more shards may take of its disk. */
   long spareBytes(int node) {
-    return fresh(node).map(last -> spareBytes(last.report())).orElse(0L);
-  }
-
-  /** Release 3.0.0 reports no room, and wants 0 replicas. Only refused rows show its disk full. */
-  private static long spareBytes(NodeReport report) {
-    if (report.replicasWanted() > 0) {
-      return report.files().spareBytes();
-    }
-    return report.files().refusesRows() ? 0 : Long.MAX_VALUE;
+    return fresh(node).map(last -> last.report().files().spareBytes()).orElse(0L);
   }
 
   /** What a node has just reported of a shard. */

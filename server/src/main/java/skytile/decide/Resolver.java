@@ -160,7 +160,7 @@ public final class Resolver {
     if (stateMachine.leads()) {
       retire(ledger);
       confirm(ledger);
-      append(ledger);
+      append();
       fill(ledger);
     }
   }
@@ -212,10 +212,9 @@ public final class Resolver {
     batch.saved.complete(held.stream().map(HeldExposure::exposure).toList());
   }
 
-  /** In order. A voter of release 3 would not check the digest, so with one it is one at a time. */
-  private void append(Ledger ledger) {
+  /** In order. */
+  private void append() {
     pipeline.stream()
-        .limit(ledger.has(FeatureLevel.EDITIONS) ? pipeline.size() : 1)
         .takeWhile(batch -> batch.entry.state() == Future.State.SUCCESS)
         .filter(batch -> !batch.isAppended)
         .forEachOrdered(
@@ -234,12 +233,8 @@ public final class Resolver {
 
   private void fill(Ledger ledger) {
     offers.headMap(ledger.lastSaved(), true).clear();
-    boolean goesOn = !isPaused;
-    // Where entries go one at a time, exposures must gather, or each would wait for its own commit.
-    int maxBatches = ledger.has(FeatureLevel.EDITIONS) ? Integer.MAX_VALUE : 2;
-    while (goesOn
-        && pipeline.size() < maxBatches
-        && matching() < (isAtOwners() ? MAX_MATCHING_AT_OWNERS : MAX_MATCHING_HERE)) {
+    boolean goesOn = !isPaused && ledger.has(FeatureLevel.OLDEST_SERVED);
+    while (goesOn && matching() < (isAtOwners() ? MAX_MATCHING_AT_OWNERS : MAX_MATCHING_HERE)) {
       long after = pipeline.isEmpty() ? ledger.lastDecided() : pipeline.getLast().through;
       goesOn = after < ledger.lastSaved() ? beginSaved(ledger, after) : beginOffered(ledger, after);
     }

@@ -110,7 +110,7 @@ public final class SurveyFollower {
     KnownWithdrawals.serve(peers, disks.register());
     TileLookups.serve(peers, tiles.shards(), world.queries());
     AlertSource alerts = new AlertSource(world, peers, tiles.shards());
-    new Screener(world, peers, ledger, tiles.shards(), alerts.longCurves());
+    new Screener(world, peers, tiles.shards(), alerts.longCurves());
     objectTables =
         new TableRoom(disks.shards().scratch(), disks.shards()::spareBytes, TableRoom.Sizes.USUAL);
     serveObjects(world);

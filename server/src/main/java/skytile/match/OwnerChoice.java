@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import skytile.cluster.ClusterMap;
-import skytile.cluster.FeatureLevel;
 import skytile.cluster.PeerHealth;
 import skytile.cluster.ReplicaCalls;
 import skytile.cluster.Timeouts;
@@ -33,11 +32,9 @@ final class OwnerChoice {
     this.replicas = replicas;
   }
 
-  /** Empty unless every shard has a replica in this site that is well, and that knows the calls. */
+  /** Empty unless every shard has a replica in this site that is well. */
   Optional<Owners> of(ClusterMap map, int pieceRows) {
-    if (!map.has(FeatureLevel.EDITIONS)) {
-      return Optional.empty();
-    }
+
     Map<Integer, Boolean> isFit = new HashMap<>();
     List<Integer> ofShard = new ArrayList<>();
     for (int shard : map.allShards()) {

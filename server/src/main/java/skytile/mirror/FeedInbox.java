@@ -63,9 +63,9 @@ record FeedInbox(
   /** Another history's orders and losses must not reach this mirror's backups or its promotion. */
   @Override
   public void expect(FeedNews news, long sentNanos) {
-    Optional<Outlook> told = news.isOfRelease3() ? Optional.of(Outlook.EARLIER) : news.outlook();
+    Optional<Outlook> told = news.outlook();
     boolean hasAll = kinship.hasAllOfRegister(news);
-    news.level().filter(_ -> hasAll).ifPresent(level -> freshness.hear(level, sentNanos));
+
     if (told.isEmpty()) {
       return;
     }

@@ -7,12 +7,10 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
-import skytile.cluster.FeatureLevel;
 import skytile.save.access.Lapse;
 import skytile.save.access.LedgerClient;
 import skytile.save.access.NodeReport;
 import skytile.save.access.QuorumContact;
-import skytile.save.access.SurveyLevel;
 import skytile.save.ledger.Lineage;
 import skytile.world.Scheduler;
 
@@ -26,14 +24,6 @@ import skytile.world.Scheduler;
  */
 final class Freshness {
   private record Heard(Lineage decided, long atNanos) {}
-
-  private record Level(int featureLevel, long atNanos) {
-    boolean outranks(Level other) {
-      long headStart =
-          Integer.signum(featureLevel - other.featureLevel) * LedgerClient.IN_TOUCH.toNanos();
-      return atNanos - other.atNanos + headStart > 0;
-    }
-  }
 
   /**
    * Added to a heartbeat's age as it is passed on, for its time on the link. Without it, two
@@ -55,7 +45,6 @@ final class Freshness {
   private final NavigableMap<Long, Long> askedNanosBySaved = new ConcurrentSkipListMap<>();
 
   private volatile Optional<Heard> heard = Optional.empty();
-  private volatile Optional<Level> level = Optional.empty();
   private volatile OptionalLong answeredNanos = OptionalLong.empty();
 
   /** The mirror holds all exposures that the cluster had at this time. */
@@ -83,31 +72,6 @@ final class Freshness {
     if (heard.filter(before -> before.atNanos() - atNanos > 0).isEmpty()) {
       heard = Optional.of(new Heard(word.decided(), atNanos));
     }
-  }
-
-  /**
-   * A lower level may be from an upstream that is behind, so it counts only if it is much newer.
-   * Then the cluster has been restored with an earlier release.
-   */
-  void hear(SurveyLevel told, long sentNanos) {
-    Level theirs =
-        new Level(told.featureLevel(), sentNanos - TimeUnit.MILLISECONDS.toNanos(told.ageMillis()));
-    level = level.filter(own -> own.outranks(theirs)).or(() -> Optional.of(theirs));
-  }
-
-  Optional<SurveyLevel> levelToPassOn() {
-    return level.map(
-        it ->
-            new SurveyLevel(
-                it.featureLevel(),
-                TimeUnit.NANOSECONDS.toMillis(loop.nanoTime() - it.atNanos()) + 1));
-  }
-
-  /** Only recent news counts: a mirror of release 4.0 feeds this one past the upgrade's end. */
-  boolean hasEarlierNodes() {
-    return level
-        .filter(it -> it.featureLevel() < FeatureLevel.RECOVERY && isRecent(it.atNanos()))
-        .isPresent();
   }
 
   /** Takes the answer to a quorum read. Reads are made one at a time. */

@@ -27,8 +27,6 @@ import skytile.save.access.Lapse;
 import skytile.save.access.LedgerClient;
 import skytile.save.access.NodeReport;
 import skytile.save.access.QuorumContact;
-import skytile.save.access.SurveyLevel;
-import skytile.save.ledger.EarlierRelease;
 import skytile.save.ledger.Lineage;
 import skytile.save.ledger.LoggedWithdrawal;
 import skytile.save.ledger.Loss;
@@ -267,16 +265,6 @@ final class MirrorLedger implements LedgerClient {
   }
 
   @Override
-  public Optional<SurveyLevel> surveyLevel() {
-    return freshness.levelToPassOn();
-  }
-
-  @Override
-  public boolean hasEarlierNodes() {
-    return freshness.hasEarlierNodes();
-  }
-
-  @Override
   public void requireFitToStream(long until) {
     if (until > freshness.published() && !freshness.isFit()) {
       throw new Unavailable(freshness.whyBehind());
@@ -339,11 +327,6 @@ final class MirrorLedger implements LedgerClient {
   public Optional<DatedOutlook> heardOutlook() {
     Optional<Long> asOfNanos = freshness.ordersNanos();
     return register.outlook().map(it -> new DatedOutlook(it, asOfNanos));
-  }
-
-  @Override
-  public CompletableFuture<Boolean> clusterKnowsEditions() {
-    return outlook().thenApply(it -> it.edition().recipe() > EarlierRelease.LAST_RECIPE);
   }
 
   @Override

@@ -36,7 +36,6 @@ import skytile.save.access.HistoryCheck;
 import skytile.save.access.LoggedExposures;
 import skytile.save.access.RegisterFollower;
 import skytile.save.access.RegisterService;
-import skytile.save.access.RestoreNote;
 import skytile.save.files.FileReads;
 import skytile.save.files.FileRelay;
 import skytile.save.files.FileSettings;
@@ -137,7 +136,7 @@ public final class Services {
     StoredHistory history = store.history();
     ledger = new ClusterLedger(world, peers, heartbeat, writes, config.files().inlineBytes());
     replicas = new ReplicaCalls(world.loop(), peers, heartbeat::map);
-    RestoreNote.deny(peers);
+
     new RegisterService(world, stateMachine, peers, registers);
     RegisterSource rows = RegisterSource.from(replicas);
     RegisterKeeper registerKeeper = new RegisterKeeper(world, register, rows);

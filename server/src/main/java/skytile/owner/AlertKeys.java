@@ -121,15 +121,6 @@ public record AlertKeys(long[] objectIds, long[] alertIds, int[] curveBytes) {
     return sum;
   }
 
-  /** What a walk reads at most, leaving out pages. An object's twins share one light curve. */
-  long walkedBytes(AlertSchema schema) {
-    long sum = 0;
-    for (int row = 0; row < size(); row++) {
-      sum += row > 0 && objectIds[row - 1] == objectIds[row] ? 0 : cost(row, schema);
-    }
-    return sum;
-  }
-
   public boolean hasLongHistories() {
     return allCurveBytes() >= (long) size() * LONG_MEAN_BYTES;
   }

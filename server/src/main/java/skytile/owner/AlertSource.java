@@ -64,8 +64,8 @@ public final class AlertSource {
    *
    * @param onlyIfCached shards that the reply leaves out if their curves are not in the page cache
    * @param columns those of their edition
-   * @param pagesIds whether the asker reads a long alert's {@code withdrawnIds} itself. Release 4.0
-   *     does not
+   * @param pagesIds always true. Release 4.1 otherwise puts a long alert's {@code withdrawnIds}
+   *     into its head
    */
   public record BuildAlerts(
       List<Order> orders,
@@ -109,8 +109,7 @@ public final class AlertSource {
   /**
    * Some alerts of one shard.
    *
-   * @param heads if their owner has worked them out, as in {@link Heads#bytes}. Release 3 skips
-   *     them
+   * @param heads if their owner has worked them out, as in {@link Heads#bytes}
    */
   public record Order(int shard, AlertKeys rows, byte[] heads, int[] headEnds) {
     public Order(int shard, AlertKeys rows) {
@@ -351,9 +350,6 @@ public final class AlertSource {
               () ->
                   reading.walk(
                       order.rows(), request.history(), onlyIfCached.contains(order.shard())))
-          .map(
-              alerts ->
-                  request.pagesIds() ? alerts : WholeLists.into(alerts, order.rows(), reading))
           .map(alerts -> new Built(order.shard(), alerts));
     }
 

@@ -4,7 +4,6 @@ import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Collections;
-import org.apache.commons.lang3.ArrayUtils;
 import skytile.alert.LightAlert;
 import skytile.alert.Recipe;
 import skytile.buffer.AlertBytes;
@@ -22,17 +21,6 @@ import skytile.wire.ByteSink;
  */
 public record Heads(AlertKeys keys, Recipe recipe, byte[] bytes, int[] ends) {
   private static final int ROW_BYTES = 24;
-
-  /** Those of some keys, from those of their first rows and of the rest. */
-  static Heads of(AlertKeys keys, Heads first, Heads rest) {
-    int length = first.start(first.size());
-    int[] laterEnds = Arrays.stream(rest.ends).map(end -> length + end).toArray();
-    return new Heads(
-        keys,
-        first.recipe,
-        ArrayUtils.addAll(Arrays.copyOf(first.bytes, length), rest.bytes),
-        ArrayUtils.addAll(first.ends, laterEnds));
-  }
 
   public int size() {
     return ends.length;

@@ -8,7 +8,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import skytile.alert.Recipe;
 import skytile.cluster.ByShard;
-import skytile.cluster.FeatureLevel;
 import skytile.cluster.Peers;
 import skytile.cluster.Request;
 import skytile.cluster.Requester;
@@ -17,7 +16,6 @@ import skytile.exposure.Edition;
 import skytile.filter.Filter;
 import skytile.filter.Screen;
 import skytile.limit.Limiter;
-import skytile.save.access.LedgerClient;
 import skytile.store.replica.Shards;
 import skytile.store.shard.ShardStore;
 import skytile.world.Futures;
@@ -26,13 +24,10 @@ import skytile.world.World;
 
 /**
  * A replica's side of a filter over the past: it lists just the alerts that pass a {@link Screen}.
- * Any replica must list the same ones, whatever its release, so the screen is read as its asker
- * reads it. Later releases ask only once all members have {@link FeatureLevel#RECOVERY}, and until
- * then the asker runs 4.0.
  */
 public final class Screener {
   /**
-   * Lists each shard's passing alerts. Release 3 does not know it.
+   * Lists each shard's passing alerts.
    *
    * @param exposures {@link Ranges} of published ones, all of one edition, and not empty
    * @param columns those of that edition
@@ -63,7 +58,7 @@ public final class Screener {
   private static final int SHARDS_AT_ONCE = 6;
 
   private final Scheduler loop;
-  private final LedgerClient ledger;
+
   private final Shards shards;
   private final LongCurves longCurves;
   private final Executor queries;
@@ -71,9 +66,8 @@ public final class Screener {
   /** All screening has one share of the threads, beside look-ups and the building of alerts. */
   private final Executor pool;
 
-  public Screener(
-      World world, Peers peers, LedgerClient ledger, Shards shards, LongCurves longCurves) {
-    this.ledger = ledger;
+  public Screener(World world, Peers peers, Shards shards, LongCurves longCurves) {
+
     this.longCurves = longCurves;
     queries = world.queries();
     this.shards = shards;
@@ -83,9 +77,7 @@ public final class Screener {
   }
 
   private CompletableFuture<ByShard<Screened>> screen(ScreenAlerts request, Requester asker) {
-    return ledger
-        .allHave(FeatureLevel.RECOVERY)
-        .thenApplyAsync(isUpgraded -> new Work(request, asker, isUpgraded), pool)
+    return CompletableFuture.supplyAsync(() -> new Work(request, asker), pool)
         .thenCompose(work -> ByShard.of(request.shards(), shard -> shard, work::screen));
   }
 
@@ -99,11 +91,11 @@ public final class Screener {
     private final AtomicLong passed = new AtomicLong();
     private final Limiter turns = new Limiter("screened shards", SHARDS_AT_ONCE);
 
-    Work(ScreenAlerts request, Requester asker, boolean isAskerUpgraded) {
+    Work(ScreenAlerts request, Requester asker) {
       this.request = request;
       this.asker = asker;
       recipe = Recipe.of(new Edition(request.recipe(), request.columns()));
-      filter = isAskerUpgraded ? request.screen().compile() : request.screen().compileAsEarlier();
+      filter = request.screen().compile();
     }
 
     CompletableFuture<Screened> screen(int shard) {

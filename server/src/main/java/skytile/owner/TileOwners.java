@@ -18,7 +18,6 @@ import skytile.alert.Alerts;
 import skytile.alert.Recipe;
 import skytile.cluster.ByShard;
 import skytile.cluster.ClusterMap;
-import skytile.cluster.FeatureLevel;
 import skytile.cluster.ReplicaCalls;
 import skytile.cluster.ReplicaCalls.Patience;
 import skytile.cluster.Request;
@@ -47,9 +46,6 @@ public final class TileOwners {
 
   /** An alert takes a millisecond or so, and asking a second replica costs little. */
   private static final Patience LOOK_UP = new Patience(Duration.ofMillis(250), LIMIT);
-
-  /** A replica of release 3 reads all the light curves of an order into its heap at once. */
-  private static final long RELEASE_3_BYTES = 8 << 20;
 
   private final ReplicaCalls replicas;
   private final Supplier<Optional<ClusterMap>> map;
@@ -93,24 +89,19 @@ public final class TileOwners {
                 asked.removeAll(Set.copyOf(empty));
                 empty.clear();
               }
-              boolean skipsLengths = unmeasured && known.has(FeatureLevel.EDITIONS);
+
               return replicas.ask(
                   asked,
                   patience(live),
                   shards ->
                       new ListAlerts(
-                          shards, first, last, recipe.version(), scope, live, empty, skipsLengths));
+                          shards, first, last, recipe.version(), scope, live, empty, unmeasured));
             })
         .thenApply(
             replies ->
                 ByShard.join(replies).stream()
                     .map(it -> it.measuredAs(recipe.schema().history()))
                     .toList());
-  }
-
-  /** Whether every replica can {@link #screen}, and reads a filter as this node does. */
-  public boolean canScreen() {
-    return replicas.allHave(FeatureLevel.RECOVERY);
   }
 
   /**
@@ -161,10 +152,6 @@ public final class TileOwners {
     return withMap(
         live,
         known -> {
-          if (!known.has(FeatureLevel.EDITIONS)
-              && keys.walkedBytes(recipe.schema()) > RELEASE_3_BYTES) {
-            return headsByHalves(keys, recipe, live);
-          }
           Fetch fetch = new Fetch(known, keys, null, recipe, false, live);
           return fetch
               .fromOwners(fetch.orders.shards())
@@ -172,15 +159,6 @@ public final class TileOwners {
                   built -> fetch.orders.heads(keys, recipe, built),
                   live ? liveHeadsFinisher : finisher);
         });
-  }
-
-  private CompletableFuture<Heads> headsByHalves(AlertKeys keys, Recipe recipe, boolean live) {
-    int middle = keys.size() / 2;
-    return heads(keys.where(row -> row < middle), recipe, live)
-        .thenCompose(
-            first ->
-                heads(keys.where(row -> row >= middle), recipe, live)
-                    .thenApply(second -> Heads.of(keys, first, second)));
   }
 
   /** Brings hot histories up to date, also where nobody takes these heads' alerts. */

@@ -22,7 +22,7 @@ class ProtocolTest {
 
   @Test
   void aCallOfReleaseTwoIsRefusedByNameAndRemembered() {
-    assertThat(protocol.refuse(4)).hasMessageContainingAll("release 3", "release 2", "Stop all");
+    assertThat(protocol.refuse(4)).hasMessageContainingAll("release 4.1", "release 2", "stop all");
     assertThat(protocol.mismatch()).get().asString().contains("release 2");
   }
 

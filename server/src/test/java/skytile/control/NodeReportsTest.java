@@ -127,7 +127,7 @@ class NodeReportsTest {
             true,
             3,
             false));
-    assertThat(nodeReports.commonFeatureLevel(map)).isZero();
+    assertThat(nodeReports.dueFeatureLevel(map, map.voters())).isZero();
     nodeReports.add(
         new NodeReport(
             2,
@@ -145,9 +145,47 @@ class NodeReportsTest {
             true,
             3,
             false));
-    assertThat(nodeReports.commonFeatureLevel(map)).isEqualTo(1);
+    assertThat(nodeReports.dueFeatureLevel(map, map.voters())).isEqualTo(1);
     assertThatThrownBy(() -> map.withFeatureLevel(FeatureLevel.OWN + 1))
         .hasMessageContaining("Upgrade this node");
+  }
+
+  @Test
+  void theLevelLeavesEarlierMembersBehindOnlyOnceMostVotersCanGoOnAlone() {
+    ClusterMap map =
+        map(3, 1)
+            .withMembers(
+                IntStream.range(0, 4).mapToObj(id -> new Member(id, "", 0, "", true)).toList());
+    List<Integer> voters = List.of(0, 1, 2);
+    reportLevel(0, FeatureLevel.OWN);
+    reportLevel(1, FeatureLevel.EDITIONS);
+    reportLevel(2, FeatureLevel.EDITIONS);
+    reportLevel(3, FeatureLevel.OWN);
+    assertThat(nodeReports.dueFeatureLevel(map, voters)).isEqualTo(FeatureLevel.EDITIONS);
+    reportLevel(1, FeatureLevel.OWN);
+    assertThat(nodeReports.dueFeatureLevel(map, voters)).isEqualTo(FeatureLevel.OLDEST_SERVED);
+    reportLevel(2, FeatureLevel.OWN);
+    assertThat(nodeReports.dueFeatureLevel(map, voters)).isEqualTo(FeatureLevel.OWN);
+  }
+
+  private void reportLevel(int node, int level) {
+    nodeReports.add(
+        new NodeReport(
+            node,
+            1,
+            "",
+            0,
+            NodeReport.Files.WELL,
+            List.of(),
+            level,
+            "",
+            0,
+            0,
+            0,
+            List.of(),
+            true,
+            3,
+            false));
   }
 
   @Test
@@ -241,28 +279,6 @@ class NodeReportsTest {
     for (int node = 0; node < 3; node++) {
       assertThat(map.shardsOf(node)).hasSize(first.shardsOf(node).size() + 5);
     }
-  }
-
-  /** Release 3.0.0 sends neither its spare bytes nor the replicas that it wants. */
-  @Test
-  void aNodeThatCannotReportItsRoomTakesShardsUnlessItRefusesRows() {
-    assertThat(takesAShard(0, false)).isTrue();
-    assertThat(takesAShard(0, true)).isFalse();
-    assertThat(takesAShard(3, false)).isFalse();
-  }
-
-  private boolean takesAShard(int replicasWanted, boolean refusesRows) {
-    ClusterMap map =
-        new ClusterMap(1, new Charter(10, 2, 1, 1), List.of(), List.of(), List.of(List.of(0)), 0);
-    var files = new NodeReport.Files("", false, false, refusesRows, List.of(), 0, 0, 0);
-    var held = List.of(new NodeReport.Replica(0, 0, 0, true, 100));
-    nodeReports.add(
-        new NodeReport(
-            0, 1, "", 0, NodeReport.Files.WELL, held, 1, "", 0, 0, 0, List.of(), true, 3, false));
-    nodeReports.add(
-        new NodeReport(
-            1, 1, "", 0, files, List.of(), 1, "", 0, 0, 0, List.of(), true, replicasWanted, false));
-    return new MoveRoom(map, nodeReports).take(0, List.of(1));
   }
 
   private long best(ClusterMap map, int shard) {

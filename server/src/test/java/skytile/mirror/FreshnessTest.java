@@ -8,12 +8,10 @@ import java.util.NavigableMap;
 import java.util.Random;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
-import skytile.cluster.FeatureLevel;
 import skytile.save.access.Lapse;
 import skytile.save.access.LedgerClient;
 import skytile.save.access.NodeReport;
 import skytile.save.access.QuorumContact;
-import skytile.save.access.SurveyLevel;
 import skytile.save.ledger.Lineage;
 import skytile.world.ManualClock;
 
@@ -35,27 +33,6 @@ class FreshnessTest {
     assertThat(freshness.isReady()).isTrue();
     assertThat(freshness.wasLatelyAll(1)).isFalse();
     assertThat(freshness.wasLatelyAll(2)).isTrue();
-  }
-
-  @Test
-  void aLowerLevelCountsOnlyOnceNewsOfTheHigherHasLongCeased() {
-    hear(FeatureLevel.RECOVERY, 0);
-    clock.advance(Duration.ofSeconds(5));
-    hear(FeatureLevel.EDITIONS, 0);
-    assertThat(freshness.hasEarlierNodes()).as("from a node that is behind").isFalse();
-
-    clock.advance(Duration.ofSeconds(15));
-    hear(FeatureLevel.EDITIONS, 0);
-    assertThat(freshness.hasEarlierNodes()).as("after going back").isTrue();
-    hear(FeatureLevel.RECOVERY, 20_000);
-    assertThat(freshness.hasEarlierNodes()).as("against old news that is passed on").isTrue();
-
-    hear(FeatureLevel.RECOVERY, 1000);
-    assertThat(freshness.hasEarlierNodes()).as("after the next upgrade").isFalse();
-  }
-
-  private void hear(int level, long ageMillis) {
-    freshness.hear(new SurveyLevel(level, ageMillis), clock.nanoTime());
   }
 
   @Test

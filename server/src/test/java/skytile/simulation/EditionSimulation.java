@@ -38,16 +38,9 @@ import skytile.world.SimulatedDisk;
  */
 final class EditionSimulation {
   /** What a run met, to show that the seeds reach what they are meant to. */
-  record Outcome(
-      boolean wasCut,
-      long lostOfRecipe2,
-      long lostRiders,
-      int lacks,
-      long terms,
-      int trims,
-      long marked) {}
+  record Outcome(boolean wasCut, long lostRiders, int lacks, long terms, int trims, long marked) {}
 
-  /** It never reports, and so holds the level back as a node of release 3 would. */
+  /** It never reports, and so holds the level back as a node of release 4.1 would. */
   static final Member OLD_NODE = new Member(90, "0", 8090, "", false);
 
   private static final int KEPT = 7;
@@ -79,7 +72,7 @@ final class EditionSimulation {
   }
 
   static ClusterMap withOldNode(ClusterMap map) {
-    return withOldNode(map, 1);
+    return withOldNode(map, FeatureLevel.RECOVERY);
   }
 
   static ClusterMap withOldNode(ClusterMap map, int level) {
@@ -128,7 +121,6 @@ final class EditionSimulation {
     List<ExposureRecord> lost = before.subList(KEPT, ALL);
     return new Outcome(
         isCut,
-        lost.stream().filter(it -> it.recipe() == 2).count(),
         lost.stream().mapToLong(it -> it.riders().size()).sum(),
         sender.lacks.size(),
         site.log.terms() % ReplicatedLog.TERMS_A_GO_ON,
@@ -270,7 +262,7 @@ final class EditionSimulation {
   /** The operator gives the lost orders again, late and in any order, and one more. */
   private void sendAgain(List<Rider> kept) {
     storm(++stormNumber);
-    if (!operator.answer(node -> node.ledger().freshMap()).has(FeatureLevel.EDITIONS)) {
+    if (!operator.answer(node -> node.ledger().freshMap()).has(FeatureLevel.OWN)) {
       timeline.after(random.nextLong(10 * SECOND), this::dropOldNode);
     }
     List<Rider> again =

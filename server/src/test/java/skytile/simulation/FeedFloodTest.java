@@ -52,7 +52,7 @@ class FeedFloodTest {
                   switch (method.getName()) {
                     case "decided" -> decided;
                     case "map" -> Optional.of(site.first);
-                    case "lastWord", "surveyLevel" -> Optional.empty();
+                    case "lastWord" -> Optional.empty();
                     case "nextRecipe" -> Recipe.NEWEST;
                     case "heardOutlook" -> Optional.empty();
                     case "outlook" -> new CompletableFuture<>();

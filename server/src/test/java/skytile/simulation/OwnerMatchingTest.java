@@ -22,7 +22,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 import skytile.association.Association;
 import skytile.association.KnownObjects;
 import skytile.cluster.Charter;
-import skytile.cluster.FeatureLevel;
 import skytile.cluster.Placement;
 import skytile.cluster.Request;
 import skytile.exposure.Band;
@@ -59,7 +58,7 @@ class OwnerMatchingTest {
   @Test
   void decisionsStayExactThroughAFaultBetweenAnyTwoCalls() {
     List<Boolean> hadSeveral =
-        sites(FeatureLevel.OWN).limit(90).toList().parallelStream()
+        sites().limit(90).toList().parallelStream()
             .map(site -> Backlog.of(site, OwnerMatchingTest::strike))
             .toList();
 
@@ -97,7 +96,7 @@ class OwnerMatchingTest {
 
   @Test
   void withoutAFaultEveryOwnerCoordinatesAndNoObjectsAreProposed() {
-    sites(FeatureLevel.OWN)
+    sites()
         .limit(6)
         .forEach(
             site ->
@@ -126,7 +125,7 @@ class OwnerMatchingTest {
             (_, owner) -> owner.life.slowDisk(20 * SECOND),
             (site, owner) -> site.links.slow(owner.member.id(), 5 * SECOND));
     for (var fault : faults) {
-      assertThat(sites(FeatureLevel.OWN).limit(5).map(site -> longestStall(site, fault)))
+      assertThat(sites().limit(5).map(site -> longestStall(site, fault)))
           .as("fault %s", faults.indexOf(fault))
           .allMatch(nanos -> nanos < 1500 * MILLI);
     }
@@ -196,8 +195,7 @@ class OwnerMatchingTest {
   /** One of them may have all the rows. */
   @Test
   void manyOwnersHaveNoMoreRowsUnderWayThanOneHasMemoryFor() {
-    Site site =
-        sites(FeatureLevel.OWN).filter(it -> it.machines.size() >= 7).findFirst().orElseThrow();
+    Site site = sites().filter(it -> it.machines.size() >= 7).findFirst().orElseThrow();
     site.memoryMib.put(2, mibForTwoExposures());
     Backlog.of(
         site,
@@ -262,25 +260,12 @@ class OwnerMatchingTest {
   }
 
   private static Site threeNodes() {
-    return sites(FeatureLevel.OWN).filter(it -> it.machines.size() == 3).findFirst().orElseThrow();
-  }
-
-  @Test
-  void besideAMemberOfAnEarlierReleaseTheLeaderMatches() {
-    Site old = sites(1).filter(site -> site.machines.size() == 3).findFirst().orElseThrow();
-    old.machines.getFirst().life.kill(); // so it never reports the new level
-    Backlog.of(
-        old,
-        backlog -> {
-          backlog.send();
-          backlog.verify();
-          return assertThat(backlog.calls).noneMatch(call -> CALLS.contains(call.name()));
-        });
+    return sites().filter(it -> it.machines.size() == 3).findFirst().orElseThrow();
   }
 
   @Test
   void anOwnerRefusesAHistoryThatItDoesNotHold() {
-    Site site = sites(FeatureLevel.OWN).findFirst().orElseThrow();
+    Site site = sites().findFirst().orElseThrow();
     Charter charter = site.first.charter();
     Mandate mandate =
         new Mandate(
@@ -308,11 +293,7 @@ class OwnerMatchingTest {
   /** The newer chain gives node 0 shards that it lacks, and so is behind on. */
   @Test
   void aLateCallOfEarlierOwnersLeavesNoLaterOneWaiting() {
-    Site site =
-        sites(FeatureLevel.OWN)
-            .filter(it -> it.first.members().size() > 3)
-            .findFirst()
-            .orElseThrow();
+    Site site = sites().filter(it -> it.first.members().size() > 3).findFirst().orElseThrow();
     Charter charter = site.first.charter();
     Owners earlier =
         new Owners(charter, site.first.replicas().stream().map(List::getFirst).toList(), 1);
@@ -340,7 +321,7 @@ class OwnerMatchingTest {
   }
 
   /** With tiles of 26 arcsec, so that a small field has many edges. */
-  private static Stream<Site> sites(int level) {
+  private static Stream<Site> sites() {
     return LongStream.iterate(1, seed -> seed + 1)
         .mapToObj(
             seed ->
@@ -348,8 +329,7 @@ class OwnerMatchingTest {
                     new Timeline(seed),
                     map ->
                         Placement.found(
-                                new Charter(13, 2, 12, map.charter().replicas()), map.members())
-                            .withFeatureLevel(level)))
+                            new Charter(13, 2, 12, map.charter().replicas()), map.members())))
         .filter(site -> site.first.voters().size() >= 3 && site.maxBacklog > EXPOSURES);
   }
 

@@ -105,46 +105,6 @@ class OwnersSimulationTest {
   }
 
   @Test
-  void besideRelease3NoOwnerIsAskedForManyLongHistoriesAtOnce() {
-    site = Site.where(it -> it.machines.size() == 1);
-    expose(1);
-    var node = site.machines.getFirst().services;
-    Life life = site.machines.getFirst().life;
-    Peers owner = new Peers(node.peers().self(), List.of(), life, new Unplugged());
-    new AlertSource(life.world(), owner, node.shards());
-    List<Integer> asked = new ArrayList<>();
-    node.peers()
-        .handle(
-            AlertSource.BuildAlerts.class,
-            request -> {
-              asked.add(request.orders().stream().mapToInt(it -> it.rows().size()).sum());
-              return owner.call(owner.self(), request);
-            });
-    var owners =
-        new TileOwners(
-            life.world(),
-            node.replicas(),
-            () -> node.ledger().map().map(it -> it.withFeatureLevel(1)),
-            () -> 0,
-            new LiveWaits(life::nanoTime, life),
-            new HotHistories(0));
-    var listed = owners.list(1, 1, RECIPE, ListScope.ALL, true, /* unmeasured= */ true);
-    site.timeline.rest(Duration.ofSeconds(30));
-    AlertKeys keys = merged(listed.resultNow());
-    assertThat(keys.curveBytes()).hasSizeGreaterThan(16).doesNotContain(0);
-    var together = owners.heads(keys, RECIPE, true);
-    site.timeline.rest(LONGEST_WAIT);
-    asked.clear();
-
-    Arrays.fill(keys.curveBytes(), 1 << 20);
-    var inPieces = owners.heads(keys, RECIPE, true);
-    site.timeline.rest(Duration.ofSeconds(30));
-
-    assertThat(asked).isNotEmpty().allMatch(rows -> rows <= 8);
-    assertThat(bytes(inPieces.resultNow().light())).isEqualTo(bytes(together.resultNow().light()));
-  }
-
-  @Test
   void shardsOutsideAScopeAreAskedOnlyUntilTheExposureIsKnownToBePublished() {
     site = Site.where(it -> it.machines.size() == 1 && it.first.charter().shards() > 1);
     expose(1);

@@ -103,29 +103,6 @@ class PipelineTest {
   }
 
   @Test
-  void besideAVoterThatWouldSkipTheDigestEntriesGoOneAtATimeAndKeepUp() {
-    Site old =
-        LongStream.iterate(1, seed -> seed + 1)
-            .mapToObj(seed -> new Site(new Timeline(seed), map -> map.withFeatureLevel(1)))
-            .filter(site -> site.first.members().size() == 3 && site.maxBacklog > EXPOSURES)
-            .findFirst()
-            .orElseThrow();
-    old.machines.getFirst().life.kill(); // so it never reports the new level
-    Night.of(
-        old,
-        night -> {
-          night.delay(ROUND_TRIP);
-          night.observe(1);
-          Duration twiceTheNight = Duration.ofNanos(2 * EXPOSURES * GAP);
-          assertThat(old.timeline.runUntil(() -> night.uncommitted().size() > 1, twiceTheNight))
-              .isFalse();
-          assertThat(old.machines.get(1).services.ledger().lastWatermarks().lastPublished())
-              .isEqualTo(EXPOSURES);
-          return true;
-        });
-  }
-
-  @Test
   void atTwentyASecondFarVotersAddAtMostTwoRoundTripsToTheWait() {
     for (int inlineBytes : List.of(0, 2048)) {
       Predicate<Site> fits =

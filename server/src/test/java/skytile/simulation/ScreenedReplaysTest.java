@@ -16,10 +16,8 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.provider.ValueSource;
 import skytile.alert.AlertColumns;
 import skytile.alert.AlertField;
-import skytile.cluster.FeatureLevel;
 import skytile.cluster.Peers;
 import skytile.exposure.Exposure;
 import skytile.exposure.ExposureRecord;
@@ -64,24 +62,6 @@ class ScreenedReplaysTest {
     survey.site.close();
   }
 
-  /** Release 3 cannot screen, and 4.0 reads some filters in another way. */
-  @ParameterizedTest
-  @ValueSource(ints = {1, FeatureLevel.EDITIONS})
-  void nothingIsScreenedUntilTheLastNodeOfAnEarlierReleaseHasGone(int level) {
-    Site site = new Site(new Timeline(1), map -> EditionSimulation.withOldNode(map, level));
-    Survey survey = new Survey(site, 40);
-    survey.takesRiders = level >= FeatureLevel.EDITIONS;
-    survey.observe(30);
-    survey.replay(2);
-    assertThat(survey.screened).isZero();
-
-    survey.await(node -> node.ledger().dropMember(EditionSimulation.OLD_NODE.id()));
-    survey.replay(4);
-    survey.replay(4);
-    assertThat(survey.screened).isPositive();
-    survey.site.close();
-  }
-
   private static final class Survey {
     final Site site;
     final SplittableRandom random;
@@ -91,7 +71,7 @@ class ScreenedReplaysTest {
     final Reader light = new Reader();
     final List<AlertColumns> fields = new ArrayList<>();
     final List<Throwable> failures = new ArrayList<>();
-    boolean takesRiders = true;
+
     int saved;
     int screened;
 
@@ -110,12 +90,7 @@ class ScreenedReplaysTest {
     private void countScreenings(Site.Machine machine) {
       Peers peers = machine.services.peers();
       Peers inner = new Peers(peers.self(), List.of(), machine.life, new Unplugged());
-      new Screener(
-          machine.life.world(),
-          inner,
-          machine.services.ledger(),
-          machine.services.shards(),
-          new LongCurves());
+      new Screener(machine.life.world(), inner, machine.services.shards(), new LongCurves());
       peers.handle(
           Screener.ScreenAlerts.class,
           request -> {
@@ -128,7 +103,7 @@ class ScreenedReplaysTest {
       for (int end = saved + count; saved < end; saved++) {
         Exposure plain = exposures.get(saved);
         Arrays.setAll(plain.flags(), _ -> random.nextInt(4) == 0 ? random.nextInt() : 0);
-        Exposure next = takesRiders ? withRiders(plain) : plain;
+        Exposure next = withRiders(plain);
         long previous = saved == 0 ? 0 : exposures.get(saved - 1).id();
         Terms terms = new Terms(columns.declared(), Optional.empty(), Optional.empty());
         Admission answer;
@@ -284,7 +259,7 @@ class ScreenedReplaysTest {
             && exposure <= until
             && mjd >= fromMjd
             && mjd <= untilMjd
-            && part.inSurveyFrom(takesRiders ? 3 : 2).holds(alert.longs(AlertField.OBJECT_ID)[0])
+            && part.inSurveyFrom(3).holds(alert.longs(AlertField.OBJECT_ID)[0])
             && filter.orElseThrow().filter().passing(alert).get(0);
       }
 

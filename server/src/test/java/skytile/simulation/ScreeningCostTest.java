@@ -55,12 +55,7 @@ class ScreeningCostTest {
     Peers peers = machine.services.peers();
     Peers owner = new Peers(peers.self(), List.of(), machine.life, new Unplugged());
     new AlertSource(machine.life.world(), owner, machine.services.shards());
-    new Screener(
-        machine.life.world(),
-        owner,
-        machine.services.ledger(),
-        machine.services.shards(),
-        new LongCurves());
+    new Screener(machine.life.world(), owner, machine.services.shards(), new LongCurves());
     peers.handle(
         Screener.ScreenAlerts.class,
         request -> owner.call(owner.self(), request).thenApply(this::note));

@@ -109,7 +109,7 @@ class MirrorEndToEndTest {
     assertThat(reply.body())
         .hasSizeLessThan(300)
         .asString(UTF_8)
-        .contains("Upgrade it to skytile 3.0");
+        .contains("Upgrade it to skytile 4.1");
   }
 
   /** A replica that was asked would answer that it is catching up, and count itself as behind. */

@@ -26,10 +26,10 @@ import skytile.telescope.Uploads;
 import skytile.world.Await;
 
 /**
- * For {@code scripts/check-upgrade}: WORK OLD NEW, where OLD is the launcher of release 1 or 2. A
- * rolling restart must be refused, and so must one new node among old ones. All are then killed and
- * started on the new build. The old alerts must be unchanged, and the fault tests' clients, which
- * read from the first exposure on, must find every promise kept.
+ * For {@code scripts/check-upgrade}: WORK OLD NEW, where OLD is the launcher of a release before
+ * 4.1. A rolling restart must be refused, and so must one new node among old ones. All are then
+ * killed and started on the new build. The old alerts must be unchanged, and the fault tests'
+ * clients, which read from the first exposure on, must find every promise kept.
  */
 public final class StoppingUpgrade {
   private static final SimulatedSurvey SURVEY =
@@ -55,9 +55,11 @@ public final class StoppingUpgrade {
 
       cluster.node(0).stop();
       run(next, "start-node 0", dir, 0);
-      assertThat(first.get(Health.READY, "*/*", Duration.ofSeconds(10)).message())
-          .contains("runs release 3", "Stop all nodes");
-      assertThat(cluster.node(0).logFile()).content().contains("cannot share a cluster");
+      Await.passing(
+          PATIENCE,
+          () ->
+              assertThat(first.get(Health.READY, "*/*", Duration.ofSeconds(10)).message())
+                  .contains("A rolling upgrade starts from release 4.1"));
       save(client, OLD_EXPOSURES / 2 + 1, OLD_EXPOSURES);
       List<GenericRecord> before = alerts(cluster.urls().get(1));
 

@@ -11,7 +11,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import skytile.world.KnownBug;
 
 /** The status calls a topic complete only for exposures of which that is known. */
 @Timeout(120)
@@ -98,46 +97,11 @@ class CompleteFromTest extends FourAlertSurvey {
     }
   }
 
-  @Test
-  @KnownBug(value = "old-leader-refills-kafka-short", fails = "following keys: [22L]")
-  void whatRelease4SendsAgainIsAllThatTheTopicHad() throws Exception {
-    var copies = refilledByRelease4("short", "short: snr >= 2");
-    try (TestWriter next = ofSurvey(new TestWriter(settings("short: snr >= 2")))) {
-      next.copies = copies;
-      next.selectedEarlier = without(22);
-      next.begin().streamThrough(3);
-    }
-    assertHolds("short", 12L, 13L, 22L, 23L, 32L, 33L);
-  }
-
-  /** The tombstone before the last position stands in for the compaction. */
-  @Test
-  @KnownBug(value = "compaction-forgets-upgraded-mirrors-alerts", fails = "following keys: [22L]")
-  void whatAnUpgradedMirrorSentComesAgainThoughItsPositionsAreCompacted() throws Exception {
-    String setting = "compacted: snr >= 2";
-    TestWriter mirror = ofSurvey(new TestWriter(settings(setting)));
-    mirror.hasEarlierNodes = true;
-    try (mirror) {
-      mirror.begin().streamThrough(2);
-      store(Release.R4_0, "compacted", mirror.position());
-    }
-    assertHolds("compacted", 12L, 13L, 22L, 23L);
-    begin(setting).close();
-    broker.restartWith("compacted", 0);
-
-    try (TestWriter next = ofSurvey(TestWriter.believing(settings(setting)))) {
-      next.copies = mirror.copies;
-      next.selectedEarlier = without(22);
-      next.begin().streamThrough(3);
-    }
-    assertHolds("compacted", 12L, 13L, 22L, 23L, 32L, 33L);
-  }
-
   /** Only today's reading selects the alert of object 22. Returns the upgraded leader's copies. */
   private static Map<PositionCopies.Key, TopicPosition> refilledByRelease4(
       String topic, String setting) throws Exception {
     TestWriter upgraded = ofSurvey(new TestWriter(settings(setting)));
-    upgraded.hasEarlierNodes = true;
+
     long synced;
     try (upgraded) {
       upgraded.begin().streamThrough(1);

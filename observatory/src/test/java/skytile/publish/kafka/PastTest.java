@@ -247,8 +247,8 @@ class PastTest extends FourAlertSurvey {
   @Test
   void whatTwoReleasesWroteIsSentAgainByEitherReading() throws Exception {
     try (TestWriter first = begin("either: snr >= 2")) {
-      first.hasEarlierNodes = true;
       first.streamThrough(2);
+      storeAsOfMixedCluster("either", first.position());
     }
     broker.restartWith("either", 0);
 
@@ -261,36 +261,6 @@ class PastTest extends FourAlertSurvey {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"upgraded", "release-4", "tombstone"})
-  void soIsAllOfAnUpgradeThatASnapshotCutsShort(String lastInSnapshot, @TempDir Path snapshot)
-      throws Exception {
-    String topic = "midway-" + lastInSnapshot;
-    String setting = topic + ": snr >= 2";
-    try (TestWriter first = beginInUpgrade(setting)) {
-      first.streamThrough(1);
-      switch (lastInSnapshot) {
-        case "release-4" -> storeAsRelease4(topic, first.position());
-        case "tombstone" -> storeJson(topic, null);
-        default -> {}
-      }
-    }
-    broker.snapshot(snapshot);
-    publish(beginInUpgrade(setting), 2);
-    TestWriter upgraded = begin(setting);
-    upgraded.selectedToday = without(32);
-    publish(upgraded, 3);
-    assertHolds(topic, 12L, 13L, 22L, 23L, 33L);
-    broker.restore(snapshot);
-
-    try (TestWriter next = ofSurvey(new TestWriter(settings(setting)))) {
-      next.copies = upgraded.copies;
-      next.selectedToday = without(22).and(without(32));
-      next.begin().streamThrough(3);
-    }
-    assertHolds(topic, 12L, 13L, 22L, 23L, 33L);
-  }
-
-  @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void andWhatAStandbySawRelease4SendAfterTheSnapshot(boolean wasUpgraded, @TempDir Path snapshot)
       throws Exception {
@@ -298,7 +268,7 @@ class PastTest extends FourAlertSurvey {
     String setting = topic + ": snr >= 2";
     publishAsRelease4(topic, 1);
     if (wasUpgraded) {
-      beginInUpgrade(setting).close();
+      begin(setting).close();
     }
     broker.snapshot(snapshot);
     TestWriter old = begin(setting);
@@ -312,52 +282,6 @@ class PastTest extends FourAlertSurvey {
       next.begin().streamThrough(3);
     }
     assertHolds(topic, 12L, 13L, 22L, 23L, 33L);
-  }
-
-  /** A leader of release 4.0 takes any alert that it selects, and does not find, for a gap. */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aWriterThatBeganInAnUpgradeLeavesOutNothingThatRelease4Selects(boolean isLost)
-      throws Exception {
-    String topic = "rolling-" + isLost;
-    String setting = topic + ": snr >= 2";
-    try (TestWriter first = beginInUpgrade(setting)) {
-      first.selectedEarlier = without(13);
-      first.selectedToday = without(12).and(without(22));
-      first.streamThrough(1);
-      assertHolds(topic, 12L, 13L);
-      assertThat(first.writer.isOutdated()).isFalse();
-      first.hasEarlierNodes = false;
-      first.streamThrough(2);
-      assertThat(first.writer.isOutdated()).isTrue();
-    }
-    if (isLost) {
-      broker.restartWith(topic, 0);
-    }
-
-    try (TestWriter next = beginBelieving(setting)) {
-      next.selectedToday = without(12).and(without(22)).and(without(32));
-      next.streamThrough(3);
-      assertThat(next.writer.isOutdated()).isFalse();
-    }
-    assertHolds(topic, 12L, 13L, 22L, 23L, 33L);
-  }
-
-  @Test
-  void aLeaderThatHasNotHeardOfTheUpgradesEndFindsNoGapInWhatWasSentSince() throws Exception {
-    String setting = "unheard: snr >= 2";
-    try (TestWriter killed = begin(setting)) {
-      killed.lastDecided = 2;
-      killed.streamThrough(1);
-    }
-    append("unheard", 23);
-
-    try (TestWriter next = beginInUpgrade(setting)) {
-      next.selectedToday = without(22);
-      next.selectedEarlier = without(22); // a replay has only what both readings select
-      next.streamThrough(3);
-    }
-    assertHolds("unheard", 12L, 13L, 23L, 32L, 33L);
   }
 
   @Test
@@ -601,9 +525,11 @@ class PastTest extends FourAlertSurvey {
       throws Exception {
     String topic = "mixed-" + isMixed;
     try (TestWriter first = begin(topic + ": snr >= 2")) {
-      first.hasEarlierNodes = isMixed;
       first.selects = first.selects.and(without(22));
       first.streamThrough(3);
+      if (isMixed) {
+        storeAsOfMixedCluster(topic, first.position());
+      }
     }
     storeJson(topic, null);
 
@@ -658,18 +584,19 @@ class PastTest extends FourAlertSurvey {
     }
   }
 
+  /** As release 4.1 stored it beside a node of 4.0. */
+  private static void storeAsOfMixedCluster(String topic, TopicPosition position) throws Exception {
+    storeJson(
+        topic,
+        Positions.JSON.writeValueAsString(position.withEarlierThrough(position.digestAsOf())));
+  }
+
   private static TestWriter beginBelieving(String setting) throws Exception {
     return ofSurvey(TestWriter.believing(settings(setting))).begin();
   }
 
   private static TestWriter beginFrom(String setting, long kafkaFrom) throws Exception {
     return ofSurvey(new TestWriter(settings(setting, kafkaFrom))).begin();
-  }
-
-  private static TestWriter beginInUpgrade(String setting) throws Exception {
-    TestWriter writer = ofSurvey(new TestWriter(settings(setting)));
-    writer.hasEarlierNodes = true;
-    return writer.begin();
   }
 
   private static void assertFindsGap(TestWriter writer, boolean isExpected) throws Exception {

@@ -21,7 +21,7 @@ record Frame(Kind kind, long call, int messageBytes, int pieceBytes) {
     CANCEL,
     /** There will be no reply. Its message is the reason. */
     REFUSAL,
-    /** {@link EnclosedAlerts}, of the reply that follows. Release 3 asks for none. */
+    /** {@link EnclosedAlerts}, of the reply that follows. */
     ENCLOSURE
   }
 

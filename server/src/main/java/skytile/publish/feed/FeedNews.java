@@ -7,11 +7,11 @@ import skytile.cluster.Charter;
 import skytile.cluster.FeatureLevel;
 import skytile.exposure.DecidedExposure;
 import skytile.save.access.QuorumContact;
-import skytile.save.access.SurveyLevel;
 import skytile.save.ledger.Lineage;
 import skytile.save.ledger.Outlook;
 import skytile.sky.Pointing;
 import skytile.wire.Tag;
+import skytile.world.Unavailable;
 
 /**
  * The answer to a mirror's long poll. It alone says what was decided, and is never cached.
@@ -24,9 +24,9 @@ import skytile.wire.Tag;
  * @param decided the next exposures past the one that the poll named
  * @param pointings of the last few seconds, so a mirror may hear one several times
  * @param connections how many data connections a mirror may keep to this sender
- * @param nextRecipe that of the next new exposure; 0 from release 3
+ * @param nextRecipe that of the next new exposure
  * @param outlook up to a few seconds old. It is left out while it is being read
- * @param standing from release 4.1 on
+ * @param standing absent from what a release before 4.1 sends
  */
 public record FeedNews(
     Charter charter,
@@ -45,49 +45,38 @@ public record FeedNews(
   public static final int MAX_CONNECTIONS = 32;
 
   /**
-   * What the sender's outlook rests on, and its cluster's level.
+   * What the sender's outlook rests on.
    *
    * @param decided its history, up to {@link #last}
    * @param outlookAgeMillis the outlook has all that the cluster had acknowledged so long before
    *     this answer. It is empty if the sender cannot tell
-   * @param level empty if the sender has not heard it
+   * @param level that of its cluster, which only release 4.1 tells
    */
   @Tag("FeedStanding")
   public record Standing(
       Lineage decided, Optional<Long> outlookAgeMillis, Optional<SurveyLevel> level) {}
 
-  /** Such a survey has no orders and no record of losses. */
-  public boolean isOfRelease3() {
-    return nextRecipe == 0;
+  /** A {@link FeatureLevel}. */
+  public record SurveyLevel(int featureLevel) {}
+
+  /** Throws {@link Unavailable} if the sender, or a member of its cluster, is from before 4.1. */
+  public FeedNews requireServedRelease() {
+    if (standing.isEmpty()
+        || standing.get().level().stream()
+            .anyMatch(it -> it.featureLevel() < FeatureLevel.OLDEST_SERVED)) {
+      throw new Unavailable(
+          "it or its cluster runs a release before 4.1. Upgrade that, and this mirror goes on");
+    }
+    return this;
   }
 
-  /** A position of the sender's history. An earlier release names only its cluster's. */
+  /** A position of the sender's history. */
   public Optional<Lineage> position() {
-    return standing.map(Standing::decided).or(() -> word.map(QuorumContact::decided));
+    return standing.map(Standing::decided);
   }
 
-  /** An earlier release does not say, but read its outlook about as the poll came. */
   public Optional<Duration> outlookAge() {
-    return standing
-        .map(Standing::outlookAgeMillis)
-        .orElseGet(
-            () ->
-                word.map(
-                    it -> Math.max(it.ageMillis(), heldMillis + NewsDesk.WAITS_LAST.toMillis())))
-        .map(Duration::ofMillis);
-  }
-
-  /**
-   * An earlier release does not say. Its node keeps its cluster at release 4.0's level at most, but
-   * its mirror may follow a cluster of any level.
-   */
-  public Optional<SurveyLevel> level() {
-    return standing
-        .map(Standing::level)
-        .orElseGet(
-            () ->
-                word.filter(_ -> !addresses.isEmpty())
-                    .map(it -> new SurveyLevel(FeatureLevel.EDITIONS, it.ageMillis())));
+    return standing.flatMap(Standing::outlookAgeMillis).map(Duration::ofMillis);
   }
 
   /**

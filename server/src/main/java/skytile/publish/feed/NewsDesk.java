@@ -36,7 +36,7 @@ final class NewsDesk {
   private static final int ENOUGH_RIDERS = 1000;
 
   /** All mirrors that ask within this time share one read of the waits, and of the outlook. */
-  static final Duration WAITS_LAST = Duration.ofSeconds(1);
+  private static final Duration WAITS_LAST = Duration.ofSeconds(1);
 
   /** An exposure that has no wait by the time that this many follow it will never have one. */
   private static final int WAITS_AWAITED = 64;
@@ -102,7 +102,7 @@ final class NewsDesk {
                       ledger.decided().lineage(),
                       told.flatMap(DatedOutlook::asOfNanos)
                           .map(nanos -> NANOSECONDS.toMillis(loop.nanoTime() - nanos) + 1),
-                      ledger.surveyLevel())));
+                      Optional.empty())));
         },
         loop);
   }

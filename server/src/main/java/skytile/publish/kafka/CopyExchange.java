@@ -8,7 +8,6 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import skytile.cluster.FeatureLevel;
 import skytile.cluster.Member;
 import skytile.cluster.Peers;
 import skytile.cluster.Request;
@@ -65,7 +64,7 @@ public final class CopyExchange {
   }
 
   private void ask(IntPredicate nodes) {
-    ledger.map().filter(map -> map.has(FeatureLevel.RECOVERY)).stream()
+    ledger.map().stream()
         .flatMap(map -> map.members().stream())
         .map(Member::id)
         .filter(node -> node != peers.self() && nodes.test(node))

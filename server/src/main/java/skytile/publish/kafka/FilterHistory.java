@@ -35,10 +35,6 @@ record FilterHistory(List<Era> eras) {
       return new Stretch(
           condition, isKnown, Optional.of(end.filter(place::isPast).orElse(place)), by);
     }
-
-    Stretch readBy(Topic.Reading by) {
-      return new Stretch(condition, isKnown, end, by);
-    }
   }
 
   static FilterHistory from(long exposureId, String condition) {

@@ -202,7 +202,7 @@ public final class Publisher {
       view.requireLead();
       open.deliver();
       writer.checkpointIfDue(!steps.isEmpty() || writer.isOnItsWayTo(view.lastDecided()));
-      if (writer.findsAnotherSilent() || writer.isOutdated()) {
+      if (writer.findsAnotherSilent()) {
         break;
       }
       if (System.nanoTime() - triedNanos > RETRY_WHEN_HALTED.toNanos()) {
@@ -286,11 +286,6 @@ public final class Publisher {
     @Override
     public Map<PositionCopies.Key, TopicPosition> copies() {
       return copies.byTopic();
-    }
-
-    @Override
-    public boolean hasEarlierNodes() {
-      return ledger.hasEarlierNodes();
     }
 
     @Override

@@ -41,9 +41,6 @@ interface SurveyView {
   /** The furthest copies that this node has heard of. */
   Map<PositionCopies.Key, TopicPosition> copies();
 
-  /** Whether a node of release 4.0 or earlier may still have a part in running filters. */
-  boolean hasEarlierNodes();
-
   /** As last heard, so it may be behind. */
   long lastDecided();
 

@@ -308,20 +308,14 @@ record TopicPosition(
     }
   }
 
-  /**
-   * What chooses its alerts after this place, and how far.
-   *
-   * @param isInUpgrade release 4.0 may lead next, and halts if it misses an alert that it selects
-   */
-  FilterHistory.Stretch stretchAt(Place place, boolean isInUpgrade) {
+  /** What chooses its alerts after this place, and how far. */
+  FilterHistory.Stretch stretchAt(Place place) {
     FilterHistory.Stretch rest = Objects.requireNonNull(filters).at(place);
     Place upgrade = Place.afterExposure(inheritedThrough);
     if (upgrade.isPast(place)) {
       return rest.upTo(upgrade, Topic.Reading.EARLIER);
     }
-    if (isInUpgrade) {
-      return rest.readBy(Topic.Reading.EITHER);
-    }
+
     Place had = Objects.requireNonNullElse(furthest, place);
     Place mixed = Collections.min(List.of(had, Place.afterExposure(earlierThrough)), Place.ORDER);
     return mixed.isPast(place) && !rest.condition().isEmpty()

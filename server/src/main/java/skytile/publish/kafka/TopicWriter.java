@@ -92,9 +92,6 @@ final class TopicWriter implements AutoCloseable {
 
   private int sizedPartitions;
 
-  /** Whether it began beside a node of release 4.0 or earlier, which may be the next to lead. */
-  private boolean isInUpgrade;
-
   private long pendingSinceNanos;
   private int pendingAlerts;
   private long begunNanos;
@@ -140,7 +137,7 @@ final class TopicWriter implements AutoCloseable {
             });
     List<String> names = settings.topics().stream().map(Topic::name).toList();
     survey.askForCopies().get();
-    isInUpgrade = survey.hasEarlierNodes();
+
     List<Exception> refusals = takeEach(names);
     tenure.endDoubt(refused);
     if (refusals.size() == names.size()) {
@@ -227,11 +224,6 @@ final class TopicWriter implements AutoCloseable {
     }
     health.standsBy(standby.positions(), tenure.rivals::isFormerSelf);
     return standby.hasTopicToTake();
-  }
-
-  /** Whether the next writer would read filters in another way, as after an upgrade's end. */
-  boolean isOutdated() {
-    return isInUpgrade != survey.hasEarlierNodes();
   }
 
   /** As it is stored. */
@@ -389,7 +381,7 @@ final class TopicWriter implements AutoCloseable {
         .claim(topics.provide(names))
         .forEach(
             (name, claim) -> {
-              TopicPosition position = notingUpgrade(claim.position());
+              TopicPosition position = claim.position();
               taken.put(name, position);
               tails.put(name, claim.tails());
               enterStretch(name, position, claim.place());
@@ -426,7 +418,7 @@ final class TopicWriter implements AutoCloseable {
   }
 
   private void enterStretch(String topic, TopicPosition position, Place place) {
-    stretches.put(topic, position.stretchAt(place, isInUpgrade));
+    stretches.put(topic, position.stretchAt(place));
     streamless.add(topic);
   }
 
@@ -577,17 +569,10 @@ final class TopicWriter implements AutoCloseable {
     }
     Map<String, TopicPosition> extended = new HashMap<>(positions);
     extended.values().removeIf(position -> position.digestAsOf() >= asOf);
-    extended.replaceAll((_, position) -> notingUpgrade(position.withDigest(asOf, digest)));
+    extended.replaceAll((_, position) -> position.withDigest(asOf, digest));
     store(extended);
     health.advanced(topic);
     survey.requireLead();
-  }
-
-  /** So that later writers allow for either reading in all that this one may send. */
-  private TopicPosition notingUpgrade(TopicPosition position) {
-    return isInUpgrade || survey.hasEarlierNodes()
-        ? position.withEarlierThrough(position.digestAsOf())
-        : position;
   }
 
   private void store(Map<String, TopicPosition> moved)

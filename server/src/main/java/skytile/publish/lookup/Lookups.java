@@ -10,7 +10,6 @@ import skytile.alert.LongHistory;
 import skytile.alert.Recipe;
 import skytile.cluster.ByShard;
 import skytile.cluster.Charter;
-import skytile.cluster.FeatureLevel;
 import skytile.cluster.ReplicaCalls;
 import skytile.coverage.UpperLimit;
 import skytile.coverage.VisitPage;
@@ -194,9 +193,7 @@ public final class Lookups {
 
   /** The visits to a place among so many exposures. A node without shards has no register. */
   public CompletableFuture<VisitPage> visits(VisitsWanted wanted, int count) {
-    if (!replicas.allHave(FeatureLevel.EDITIONS)) {
-      throw new Unavailable("coverage is answered once every node is known to run release 4");
-    }
+
     int shard =
         charter().shardOf(Healpix.index(Healpix.MAX_ORDER, wanted.raDeg(), wanted.decDeg()));
     return replicas

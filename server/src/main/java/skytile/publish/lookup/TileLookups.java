@@ -34,7 +34,7 @@ public final class TileLookups {
   /**
    * The first page of the object's detections up to that exposure; none if it is unknown.
    *
-   * @param rows of a full page. Release 3 names none
+   * @param rows of a full page
    */
   public record ReadLightCurve(int shard, long exposureId, long objectId, int rows)
       implements Request.Query<LightCurves> {}
@@ -144,8 +144,7 @@ public final class TileLookups {
   }
 
   private static LightCurves lightCurve(ShardStore store, ReadLightCurve read) {
-    int rows = read.rows() > 0 ? read.rows() : LongHistory.PAGE_DETECTIONS;
-    return store.detections(read.objectId(), 0, read.exposureId(), rows);
+    return store.detections(read.objectId(), 0, read.exposureId(), read.rows());
   }
 
   private static long[] chips(ShardStore store, SkyIndex sky, long exposureId) {

@@ -47,7 +47,7 @@ public final class ObjectScans {
    * @param ranges for the shards that have none of their own
    * @param after as in {@link FirstRanks}
    * @param limit 0 asks for a count
-   * @param keys how many the asker's order has. Release 4.0 does not say
+   * @param keys how many the asker's order has, without which release 4.1 refuses some orders
    */
   public record ScanObjects(
       List<ShardStart> starts,

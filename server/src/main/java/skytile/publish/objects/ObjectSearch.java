@@ -129,11 +129,7 @@ public final class ObjectSearch {
               List<Scanned> turns = ByShard.join(replies);
               turns.stream()
                   .filter(it -> !it.ranks().isEmpty())
-                  .forEach(
-                      it -> {
-                        Question.requireSameKeys(it.ranks().size() == keys + 1);
-                        first.offer(it.ranks().toArray(long[][]::new));
-                      });
+                  .forEach(it -> first.offer(it.ranks().toArray(long[][]::new)));
               long counted = count + turns.stream().mapToLong(Scanned::count).sum();
               List<ShardStart> left =
                   turns.stream().flatMap(it -> it.unfinished().stream()).toList();

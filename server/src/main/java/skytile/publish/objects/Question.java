@@ -10,7 +10,6 @@ import skytile.filter.ObjectNames;
 import skytile.filter.ObjectOrder;
 import skytile.sky.Cone;
 import skytile.sky.Position;
-import skytile.world.Unavailable;
 
 /** What is asked of the objects, in words that each owner compiles for itself. */
 public record Question(Optional<String> where, Optional<String> orderBy, Optional<Circle> circle) {
@@ -32,21 +31,10 @@ public record Question(Optional<String> where, Optional<String> orderBy, Optiona
   /** A row must pass all the filters. */
   record Compiled(List<ObjectFilter> filters, ObjectOrder order) {}
 
-  /** Whether release 3 could be asked the same. */
-  public boolean isPlainCone() {
-    return circle.isPresent() && where.isEmpty() && orderBy.isEmpty();
-  }
-
-  /** Whether release 4.0, which had an infinity for some of today's nulls, may answer otherwise. */
+  /** Whether release 4.1 marks its pages of this question, which a client may bring here. */
   public boolean wasReadOtherwise() {
     return Stream.concat(where.stream(), orderBy.stream())
         .anyMatch(Pattern.compile("(?i)\\b(log10|power)\\b").asPredicate());
-  }
-
-  static void requireSameKeys(boolean areSame) {
-    if (!areSame) {
-      throw new Unavailable("this order is answered once every node runs release 4.1");
-    }
   }
 
   Compiled compile(ObjectSchema schema) {

@@ -68,7 +68,7 @@ final class Sifting {
     Ready now = ready;
     if (now == null) {
       Question.Compiled compiled = asked.question().compile(pass.schema());
-      Question.requireSameKeys(asked.keys() > 0 || compiled.order().hasKeysOfRelease40());
+
       now =
           new Ready(
               compiled.filters(),

@@ -10,7 +10,6 @@ import skytile.cluster.ReplicaCalls;
 import skytile.cluster.Request;
 import skytile.exposure.Rider;
 import skytile.exposure.Withdrawals;
-import skytile.save.access.LedgerClient;
 import skytile.save.register.RegisterKeeper;
 
 /**
@@ -37,12 +36,11 @@ public final class KnownWithdrawals {
 
   private record Copy(long mark, Withdrawals withdrawals) {}
 
-  private final LedgerClient ledger;
   private final ReplicaCalls voters;
   private volatile Copy copy = new Copy(0, Withdrawals.NONE);
 
-  KnownWithdrawals(LedgerClient ledger, ReplicaCalls voters) {
-    this.ledger = ledger;
+  KnownWithdrawals(ReplicaCalls voters) {
+
     this.voters = voters;
   }
 
@@ -64,13 +62,8 @@ public final class KnownWithdrawals {
   /** Those that hold for a decided exposure. */
   public CompletableFuture<Withdrawals> asOf(long exposureId, ReplicaCalls.Patience patience) {
     Copy known = copy;
-    return ledger
-        .knowsEditions()
-        .thenCompose(
-            does ->
-                does
-                    ? voters.askVoter(patience, new ReadRiders(exposureId, known.mark()))
-                    : CompletableFuture.completedFuture(Optional.<MarkedRiders>empty()))
+    return voters
+        .askVoter(patience, new ReadRiders(exposureId, known.mark()))
         .thenApply(other -> other.map(this::keep).orElse(known).withdrawals());
   }
 

@@ -97,7 +97,7 @@ public final class Streams implements AutoCloseable {
     FilterIndex filters = new FilterIndex();
     scopes = new Scopes(ledger);
     recipes = new Recipes(ledger);
-    withdrawals = new KnownWithdrawals(ledger, replicas);
+    withdrawals = new KnownWithdrawals(replicas);
     outlooks = new SharedReads<>(world.loop(), LedgerClient::outlook);
     files =
         new SheetFiles(sheetRoom, world.loop(), world.delivery().shareOf(this), stragglers::want);
@@ -245,7 +245,7 @@ public final class Streams implements AutoCloseable {
 
   /** The last exposure whose alerts replicas can screen, or 0. */
   long lastScreenable() {
-    return owners.canScreen() ? ledger.lastWatermarks().lastPublished() : 0;
+    return ledger.lastWatermarks().lastPublished();
   }
 
   Scheduler loop() {

@@ -79,6 +79,7 @@ public final class Heartbeat implements Supervision {
   private volatile Optional<Timeliness> timeliness = Optional.empty();
   private volatile Optional<Acknowledged> acknowledged = Optional.empty();
   private volatile boolean behind;
+
   private volatile int leastMemoryMib = MemoryShare.PROCESS_MIB;
   private volatile long answeredNanos;
   private volatile int leader = NOBODY;
@@ -285,7 +286,7 @@ public final class Heartbeat implements Supervision {
   }
 
   String logWaitingFor() {
-    return log.waitingFor();
+    return peers.protocol().whyNotServing().orElseGet(log::waitingFor);
   }
 
   private void tick(LocalTiles local) {
@@ -330,7 +331,7 @@ public final class Heartbeat implements Supervision {
         new NodeReport(
             peers.self(),
             known,
-            log.waitingFor(),
+            logWaitingFor(),
             epoch() == Peers.UNSURE ? -1 : incarnation,
             files.apply(replicas),
             replicas,
@@ -340,7 +341,7 @@ public final class Heartbeat implements Supervision {
             alertWait.get().toMillis() / 1e3,
             lateness.get().toMillis() / 1e3,
             peers.duties().leftToPeers(),
-            log.waitingFor().isEmpty() && peers.duties().isClearOf(Duty.Kind.LEAD, false),
+            logWaitingFor().isEmpty() && peers.duties().isClearOf(Duty.Kind.LEAD, false),
             replicasWanted,
             isInLeadZone);
     CompletableFuture<NodeReport.Bulletin> call = peers.call(node, report, Timeouts.ANSWER);
@@ -391,9 +392,16 @@ public final class Heartbeat implements Supervision {
 
   /**
    * Once this node is in an epoch, it takes a map only from that epoch's leaders. Other maps still
-   * give it addresses.
+   * give it addresses. So does a map that is too old to be served, and without a map the node
+   * neither makes nor answers any call that needs an epoch.
    */
   private void consider(ClusterMap next, long fromTerm) {
+    boolean isTooOld = map.isEmpty() && !next.has(FeatureLevel.OLDEST_SERVED);
+    peers.protocol().noteMap(isTooOld);
+    if (isTooOld) {
+      peers.learn(next.members());
+      return;
+    }
     boolean isFromLeader = standing.includes(fromTerm);
     if (isFromLeader && standing.is(Stage.CONFIRMED)) {
       peers.learn(next.members());

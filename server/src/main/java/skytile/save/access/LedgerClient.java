@@ -156,22 +156,6 @@ public interface LedgerClient {
   /** The withdrawals of the exposures in a range of ids, in order. A quorum read. */
   CompletableFuture<List<LoggedWithdrawal>> withdrawals(long first, long last);
 
-  /** As last heard, even if this is a mirror. */
-  default Optional<SurveyLevel> surveyLevel() {
-    return lastWord()
-        .flatMap(word -> map().map(it -> new SurveyLevel(it.featureLevel(), word.ageMillis())));
-  }
-
-  /** Whether the survey's cluster is known to have a node of release 4.0 or earlier. */
-  default boolean hasEarlierNodes() {
-    return map().filter(it -> !it.has(FeatureLevel.RECOVERY)).isPresent();
-  }
-
-  /** Whether all nodes of the survey's cluster know editions, even if this is a mirror. */
-  default CompletableFuture<Boolean> clusterKnowsEditions() {
-    return knowsEditions();
-  }
-
   /** Whether all members do. */
   default CompletableFuture<Boolean> knowsEditions() {
     return allHave(FeatureLevel.EDITIONS);

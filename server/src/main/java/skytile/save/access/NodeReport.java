@@ -18,10 +18,10 @@ import skytile.save.ledger.Watermarks;
  * @param incarnation the count of its rejoinings that it last heard of, which makes its replicas'
  *     positions receipts; -1 while it is unsure of the epoch
  * @param alertWaitSeconds how long it has been waiting for alerts that its live subscribers want
- * @param lateSeconds as in {@link ClusterStatus.Node}; 0 before release 4
+ * @param lateSeconds as in {@link ClusterStatus.Node}
  * @param failing the duties that it leaves to its peers
  * @param couldLead whether its log runs, and it has not lately failed as the leader
- * @param replicasWanted by its settings; 0 from release 3.0.0
+ * @param replicasWanted by its settings
  * @param isInLeadZone by its settings
  */
 public record NodeReport(
@@ -56,7 +56,7 @@ public record NodeReport(
    * @param unobtainable the first files that no node has given it for a long time
    * @param spareBytes how much of its disk further shards may take
    * @param firstMissing the number of the first logged file that it lacks or has not heard of; 0
-   *     from a node that is no voter, and before release 4
+   *     from a node that is no voter
    * @param missing how many of those that it has heard of it lacks
    */
   public record Files(

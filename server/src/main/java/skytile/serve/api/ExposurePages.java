@@ -2,7 +2,6 @@ package skytile.serve.api;
 
 import java.util.ArrayList;
 import java.util.List;
-import skytile.cluster.FeatureLevel;
 import skytile.exposure.ExposureRecord;
 import skytile.save.access.LedgerClient;
 import skytile.serve.http.Call;
@@ -19,7 +18,7 @@ record ExposurePages(LedgerClient ledger, double fromMjd, double untilMjd) {
   /** The ids that a page may have. */
   record Ids(long first, long last) {}
 
-  /** Release 4.0 goes on from an id, and its nodes may be serving the same client's pages. */
+  /** A number is the id to go on from. */
   Ids asked(Query query) {
     String text = query.text("next").orElse("0");
     if (text.matches("-?\\d+")) {
@@ -36,11 +35,7 @@ record ExposurePages(LedgerClient ledger, double fromMjd, double untilMjd) {
     return ids;
   }
 
-  /** A text, or a number while some nodes know no other way. */
-  Object next(Ids rest) {
-    if (ledger.map().filter(map -> !map.has(FeatureLevel.RECOVERY)).isPresent()) {
-      return rest.first();
-    }
+  String next(Ids rest) {
     long decided = Math.min(rest.last(), Call.await(ledger.freshDecided()));
     List<ExposureRecord> backlog = saved(decided, rest.last());
     long last = backlog.isEmpty() ? decided : backlog.getLast().id();

@@ -149,8 +149,8 @@ final class IngestRoute {
    */
   private Response save(
       Call call, IngestParameters parameters, Tables tables, BodyReader.Body body) {
-    boolean knowsNoColumns = EarlierSender.sent(call, tables.detections());
-    List<Column> columns = parameters.columns().orElse(knowsNoColumns ? List.of() : usualColumns);
+    EarlierSender.refuse(call, tables.detections());
+    List<Column> columns = parameters.columns().orElse(usualColumns);
     boolean isGuess = parameters.columns().isEmpty();
     for (int reading = 0; reading < MAX_READINGS; reading++) {
       CheckedExposure checked;
@@ -176,9 +176,7 @@ final class IngestRoute {
           || parameters.columns().isPresent()) {
         return answer(admission, parameters, exposure, checked);
       }
-      if (knowsNoColumns && Call.await(finder.from(exposure.id())).isEmpty()) {
-        throw EarlierSender.refusal(other.columns());
-      }
+
       columns = other.columns();
       isGuess = false;
       body.hold(tables.heapBytes());

@@ -63,11 +63,6 @@ final class ObjectAnswers {
         Call.await(lookups.batches()), asOf, lookups.threads().shareOf(Call.holder().origin()));
   }
 
-  /** A node of release 3 can only list the ids in a cone. */
-  boolean hasRows() {
-    return Call.await(ledger.knowsEditions());
-  }
-
   /**
    * Waits for the client's turn, and checks the question.
    *
@@ -206,7 +201,7 @@ final class ObjectAnswers {
     }
 
     private ObjectSearch prepare(long[] place) {
-      requireRows();
+
       return compilings.pass(() -> new ObjectSearch(view, question, place, this::betweenTurns));
     }
 
@@ -253,13 +248,6 @@ final class ObjectAnswers {
       if (client instanceof Caller caller && caller.gone().isDone()) {
         throw new Unavailable("the client has left");
       }
-    }
-  }
-
-  void requireRows() {
-    if (!hasRows()) {
-      throw new Unavailable(
-          "until every node runs release 4, a query can only list the objects in a cone");
     }
   }
 

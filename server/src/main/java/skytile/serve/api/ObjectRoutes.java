@@ -52,8 +52,6 @@ final class ObjectRoutes {
   /** A page that may be longer is sent as it is made. A failure then cuts it, and has no status. */
   private static final long WHOLE_PAGE_BYTES = MemoryShare.OBJECT_ANSWERS.statedBytes() / 6;
 
-  private static final String RELEASE_3_COLUMNS = "objectId,ra,dec,separationArcsec";
-
   private final ObjectAnswers answers;
   private final ObjectPlaces places = new ObjectPlaces();
 
@@ -87,16 +85,8 @@ final class ObjectRoutes {
   private Response answer(Call call, Question question, Sent sent) {
     Query query = call.query();
     String wording = question + sent.fingerprint() + (question.wasReadOtherwise() ? " 4.1" : "");
-    // Release 3 goes on from an id, and its nodes may be serving the same client's pages.
-    boolean isFromId =
-        question.isPlainCone()
-            && query.text("next").filter(text -> text.matches("-?\\d+")).isPresent();
-    Optional<NextPage> next =
-        query.text("next").filter(_ -> !isFromId).map(text -> NextPage.parse(text, wording));
-    long[] after =
-        isFromId
-            ? new long[] {query.whole("next", 0, Long.MAX_VALUE).orElseThrow() - 1}
-            : next.map(NextPage::rank).orElse(new long[0]);
+    Optional<NextPage> next = query.text("next").map(text -> NextPage.parse(text, wording));
+    long[] after = next.map(NextPage::rank).orElse(new long[0]);
     ObjectView view = answers.view(next.map(it -> it.asOf().idIn(answers.ledger)));
     return places.within(
         sent,
@@ -131,19 +121,11 @@ final class ObjectRoutes {
   }
 
   private ObjectFormats columns(Query query, ObjectView view, Question question, Place place) {
-    Optional<String> names =
-        query
-            .text("columns")
-            .or(
-                () ->
-                    question.circle().filter(_ -> !answers.hasRows()).map(_ -> RELEASE_3_COLUMNS));
-    var columns =
-        new ObjectFormats(
-            view.schema(), question.circle().map(it -> it.centre().vector()), place, names);
-    if (columns.hasValues()) {
-      answers.requireRows();
-    }
-    return columns;
+    return new ObjectFormats(
+        view.schema(),
+        question.circle().map(it -> it.centre().vector()),
+        place,
+        query.text("columns"));
   }
 
   private Answer open(Asked asked, long limit, LongUnaryOperator ownBytes) {
@@ -227,11 +209,8 @@ final class ObjectRoutes {
   }
 
   private String next(Asked asked, long[] last) {
-    // Mirrors are upgraded first, and a client may take its next page to a node of release 3.
-    return !asked.question.isPlainCone() || Call.await(answers.ledger.clusterKnowsEditions())
-        ? new NextPage(FixedExposure.of(asked.view.asOf(), answers.ledger), last)
-            .text(asked.wording)
-        : Long.toString(last[0] + 1);
+    return new NextPage(FixedExposure.of(asked.view.asOf(), answers.ledger), last)
+        .text(asked.wording);
   }
 
   /** A table has no pages. One that would be too long is refused before it starts. */

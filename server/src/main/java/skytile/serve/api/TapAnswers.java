@@ -25,7 +25,7 @@ final class TapAnswers {
   }
 
   TapSchema tables() {
-    objects.requireRows();
+
     return new TapSchema(objects.view().schema());
   }
 

@@ -16,7 +16,6 @@ import skytile.exposure.Ids;
 import skytile.exposure.RegisterRow;
 import skytile.exposure.Rider;
 import skytile.save.access.LedgerClient;
-import skytile.save.ledger.EarlierRelease;
 import skytile.save.ledger.Lineage;
 import skytile.save.ledger.Outlook;
 import skytile.save.ledger.Register;
@@ -62,6 +61,10 @@ public final class BackupRoutes {
 
   public static final String PATH = "/v1/admin/backup/";
   private static final int REGISTER_PAGE = 1000;
+
+  private static final String EARLIER_CLUSTER =
+      "this cluster runs a release before 4, so back it up with that release's skytile. This"
+          + " release can restore that backup, and export it with --backup.";
 
   private BackupRoutes() {}
 
@@ -123,14 +126,8 @@ public final class BackupRoutes {
     return new Head(charter, Optional.of(outlook.cutAfter(last, later, isHeld)), last);
   }
 
-  /** Release 3 would leave the premises out of its backup, in silence. */
   private static Register.Rows heads(Call call, LedgerClient ledger) {
-    List<ExposureRecord> page = Call.await(ledger.exposures(from(call), 0, REGISTER_PAGE));
-    BadInput.require(
-        call.query().flag("premises").orElse(false)
-            || page.stream().allMatch(it -> it.premises().isEmpty()),
-        "this survey has exposures of release 4, so read it with skytile 4.0 or later");
-    return new Register.Rows(page);
+    return new Register.Rows(Call.await(ledger.exposures(from(call), 0, REGISTER_PAGE)));
   }
 
   private static RegisterRows rows(Call call, LedgerClient ledger, RegisterSource source) {
@@ -178,16 +175,7 @@ public final class BackupRoutes {
 
   /** A mirror or a backup of release 3 would leave out what it does not know, so it must refuse. */
   static byte[] encode(Record answer) {
-    boolean isTooNew =
-        switch (answer) {
-          case Curves it -> it.page().curves().anyExtras().isPresent();
-          case Head it ->
-              it.outlook()
-                  .filter(next -> !next.waiting().isEmpty() || !next.losses().isEmpty())
-                  .isPresent();
-          default -> false;
-        };
-    byte format = isTooNew ? StoredFormat.NOT_FOR_RELEASE_3 : StoredFormat.CURRENT;
+    byte format = StoredFormat.NOT_FOR_RELEASE_3;
     return Envelope.encode(
         answer,
         answer instanceof Head it ? it.outlook().orElse(Outlook.EARLIER).formatOr(format) : format);
@@ -224,23 +212,20 @@ public final class BackupRoutes {
    */
   public static SurveySnapshot snapshot(Function<String, byte[]> post) {
     byte[] first = post.apply(PATH + "head");
-    BadInput.require(
-        !Envelope.isInFormat(first, 1),
-        "this cluster runs release 1, so back it up with that release's skytile. This release"
-            + " can restore that backup, and export it with --backup.");
+    BadInput.require(!Envelope.isInFormat(first, 1), EARLIER_CLUSTER);
     Head head = ask(_ -> first, Head.class, "head");
+    Outlook outlook = head.outlook().orElseThrow(() -> new BadInput(EARLIER_CLUSTER));
     long last = head.lastSaved();
     // The answer waits for that exposure's decision, so all that is listed next is decided.
     Lineage lineage =
         last == 0 ? Lineage.NONE : Lineage.of(last, rows(post, last - 1, last).history());
-    Outlook outlook = head.outlook().orElse(Outlook.EARLIER);
+
     BackupContents contents = BackupContents.empty(head.charter()).with(outlook);
-    // A node of release 3, which a cluster may have until its recipe rises, refuses this parameter.
-    String query = outlook.edition().recipe() > EarlierRelease.LAST_RECIPE ? "premises=true&" : "";
+    // Release 4.1 refuses a caller that does not ask for the premises.
+    String query = "register?premises=true&from=";
     while (contents.through() < last) {
       List<ExposureRecord> page =
-          ask(post, Register.Rows.class, "register?" + query + "from=" + (contents.through() + 1))
-              .exposures();
+          ask(post, Register.Rows.class, query + (contents.through() + 1)).exposures();
       if (page.isEmpty() || page.getFirst().id() > last) {
         throw rolledBack();
       }
@@ -319,9 +304,6 @@ public final class BackupRoutes {
       return CompletableFuture.supplyAsync(
           () -> {
             byte[] body = post.apply(PATH + RunRoutes.target(wanted));
-            if (body.length == 0) {
-              return Optional.empty();
-            }
             var reply = ask(_ -> body, RunRoutes.RunsOnOffer.class, "a request for runs");
             return checked(wanted.asOf(), reply.history(), reply.offered());
           },

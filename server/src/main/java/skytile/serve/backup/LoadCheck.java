@@ -6,8 +6,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import skytile.cluster.ClusterMap;
-import skytile.cluster.FeatureLevel;
 import skytile.cluster.Member;
 import skytile.cluster.Peers;
 import skytile.cluster.Request;
@@ -33,10 +31,7 @@ import skytile.world.World;
  * handed to the cluster.
  */
 public final class LoadCheck {
-  /**
-   * Asks which founders hold tiles, by that node's settings. It needs {@link
-   * FeatureLevel#RECOVERY}.
-   */
+  /** Asks which founders hold tiles, by that node's settings. */
   public record GetHolders() implements Request<List<Integer>> {}
 
   private static final Logger LOG = LoggerFactory.getLogger(LoadCheck.class);
@@ -126,10 +121,7 @@ public final class LoadCheck {
         ledger
             .freshMap()
             .thenCompose(
-                map ->
-                    new LoadedOrders(ledger, loaded)
-                        .handOn(map)
-                        .thenCompose(_ -> compareHolders(map))),
+                _ -> new LoadedOrders(ledger, loaded).handOn().thenCompose(_ -> compareHolders())),
         _ -> finish(),
         failure -> {
           if (failure instanceof BadInput refusal) {
@@ -143,8 +135,8 @@ public final class LoadCheck {
         });
   }
 
-  private CompletableFuture<Void> compareHolders(ClusterMap map) {
-    if (!map.has(FeatureLevel.RECOVERY) || loaded.holders().isEmpty()) {
+  private CompletableFuture<Void> compareHolders() {
+    if (loaded.holders().isEmpty()) {
       return CompletableFuture.completedFuture(null);
     }
     return ledger

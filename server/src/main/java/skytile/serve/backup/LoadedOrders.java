@@ -6,8 +6,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import skytile.cluster.ClusterMap;
-import skytile.cluster.FeatureLevel;
 import skytile.exposure.Rider;
 import skytile.save.access.ClusterLedger;
 import skytile.save.ledger.DeclarationService.Declare;
@@ -22,8 +20,8 @@ import skytile.save.ledger.SurveyDeclarations;
  */
 record LoadedOrders(ClusterLedger ledger, BackupContents loaded) {
   /** Gives the cluster those that it lacks. Fails as {@code BadInput} if it refuses them. */
-  CompletableFuture<?> handOn(ClusterMap map) {
-    if (!map.has(FeatureLevel.EDITIONS) || loaded.outlook().isEmpty()) {
+  CompletableFuture<?> handOn() {
+    if (loaded.outlook().isEmpty()) {
       return completedFuture(null);
     }
     return standing(loaded.waiting())

@@ -27,7 +27,7 @@ import skytile.world.Unavailable;
  * that has the runs.
  */
 public final class RunRoutes {
-  /** An offer, and the digest at its end. There is none while a node of release 3 is a member. */
+  /** An offer, and the digest at its end. */
   public record RunsOnOffer(HistoryDigest history, Optional<ShardRuns.Offered> offered) {}
 
   /** What a 410 means: the node that offered some runs cannot give them any more. */
@@ -49,14 +49,6 @@ public final class RunRoutes {
         BackupRoutes.route(OFFER, call -> offer(call, ledger, source))
             .taking("shards", "after", "asOf"),
         BackupRoutes.route("runs", call -> read(call, source)).taking("node", "stretches"));
-  }
-
-  /**
-   * Whether this answer is an earlier release's, which makes no offers. The caller's {@code post}
-   * must then give an empty body.
-   */
-  public static boolean isUnknown(String target, int status) {
-    return status == 404 && target.contains("/" + OFFER + "?");
   }
 
   static String target(ShardRuns.OfferRuns wanted) {

@@ -88,10 +88,10 @@ final class FeedConnection implements FeedSources.Connection {
         null,
         (head, body) ->
             switch (head.status().code()) {
-              case 200 -> open(FeedNews.class, body);
+              case 200 -> open(FeedNews.class, body).requireServedRelease();
               case 404 ->
                   throw new Unavailable(
-                      "it has no such feed, and may run a release before 3.0: "
+                      "it has no such feed, and may run a release before 4.1: "
                           + refusal(head, body).getMessage());
               default -> throw refusal(head, body);
             });

@@ -79,7 +79,7 @@ public final class FeedRoutes {
   private static Response refuseOlderMirror(Call call) {
     throw new HttpError(
         410,
-        "this mirror is too old for its upstream. Upgrade it to skytile 3.0 or later, and start it"
+        "this mirror is too old for its upstream. Upgrade it to skytile 4.1 or later, and start it"
             + " again with the same --dir: it keeps all that it holds");
   }
 
@@ -94,11 +94,10 @@ public final class FeedRoutes {
             query.flag("atOnce").orElse(false));
     followers.polled(call.caller(), poll.held());
     FeedNews news = Call.await(feed.news(poll, followers.count()));
-    // A mirror of an earlier release would stay ready without these orders, so it must refuse.
+    // A mirror of an earlier release would stay ready without its orders, so it must refuse.
     Outlook outlook = news.outlook().orElse(Outlook.EARLIER);
-    byte format =
-        outlook.waiting().isEmpty() ? StoredFormat.CURRENT : StoredFormat.NOT_FOR_RELEASE_3;
-    return Response.of(MEDIA_TYPE, Envelope.encode(news, outlook.formatOr(format)));
+    return Response.of(
+        MEDIA_TYPE, Envelope.encode(news, outlook.formatOr(StoredFormat.NOT_FOR_RELEASE_3)));
   }
 
   private Response slices(Call call) {

@@ -28,7 +28,6 @@ import skytile.publish.feed.LastSaved;
 import skytile.save.ledger.Lineage;
 import skytile.save.register.RegisterSource;
 import skytile.serve.backup.BackupRoutes;
-import skytile.serve.backup.RunRoutes;
 import skytile.store.replica.ShardCopy;
 import skytile.wire.Envelope;
 import skytile.world.Disk;
@@ -207,9 +206,7 @@ public final class HttpUpstream implements Upstream {
     if (status != HttpURLConnection.HTTP_OK) {
       try (InputStream body =
           Objects.requireNonNullElseGet(http.getErrorStream(), InputStream::nullInputStream)) {
-        if (RunRoutes.isUnknown(target, status)) {
-          return InputStream.nullInputStream();
-        }
+
         throw new IOException(
             "it answers %s %s"
                 .formatted(status, new String(body.readNBytes(300), StandardCharsets.UTF_8)));

@@ -6,7 +6,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import skytile.cluster.FeatureLevel;
 import skytile.cluster.ReplicaCalls;
 import skytile.cluster.Request;
 import skytile.exposure.Visit;
@@ -24,7 +23,7 @@ import skytile.world.Futures;
 public final class ShardCopy {
   /** Where runs and pages come from. A failure is in the future, and is never thrown. */
   public interface Source {
-    /** Empty if it has only pages, as releases before 4 do. */
+    /** Empty if it has only pages. */
     default CompletableFuture<Optional<ShardRuns.Offered>> offer(ShardRuns.OfferRuns wanted) {
       return CompletableFuture.completedFuture(Optional.empty());
     }
@@ -87,9 +86,7 @@ public final class ShardCopy {
     return new Source() {
       @Override
       public CompletableFuture<Optional<ShardRuns.Offered>> offer(ShardRuns.OfferRuns wanted) {
-        return replicas.allHave(FeatureLevel.EDITIONS)
-            ? ask(wanted.shards().getFirst(), wanted).thenApply(Optional::of)
-            : Source.super.offer(wanted);
+        return ask(wanted.shards().getFirst(), wanted).thenApply(Optional::of);
       }
 
       @Override

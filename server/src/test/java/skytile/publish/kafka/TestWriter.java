@@ -54,8 +54,6 @@ final class TestWriter implements SurveyView, AutoCloseable {
   /** False for one that it selected only then. */
   BiPredicate<String, Long> selectedToday = (_, _) -> true;
 
-  boolean hasEarlierNodes;
-
   /** Completes once the other nodes have told their copies. */
   CompletableFuture<?> othersCopies = CompletableFuture.completedFuture(null);
 
@@ -312,11 +310,6 @@ final class TestWriter implements SurveyView, AutoCloseable {
   @Override
   public CompletableFuture<?> askForCopies() {
     return othersCopies;
-  }
-
-  @Override
-  public boolean hasEarlierNodes() {
-    return hasEarlierNodes;
   }
 
   @Override

@@ -23,13 +23,6 @@ class CurvePagesTest {
   private static final int[] ENDS = {3};
   private static final Matches MATCHES = Matches.ofRecipe1(3);
 
-  private record OldCurves(
-      long[] objectIds, byte[] bytes, int[] ends, int[] rowEnds, Matches matches) {}
-
-  private record OldPage(Lineage source, OldCurves curves, CurvePosition next) {}
-
-  private record OldAnswer(HistoryDigest history, OldPage page) {}
-
   private static byte[] answer(Optional<Extras> extras) {
     LightCurves curves = new LightCurves(IDS, RECORDS, ENDS, ENDS, MATCHES, extras);
     return BackupRoutes.encode(
@@ -42,21 +35,6 @@ class CurvePagesTest {
         .curves(new ShardPages.CopyCurves(0, 9, 0, 1))
         .join()
         .curves();
-  }
-
-  @Test
-  void withoutExtrasEachReleaseReadsTheOthers() {
-    OldAnswer old =
-        new OldAnswer(
-            HISTORY,
-            new OldPage(
-                AS_OF, new OldCurves(IDS, RECORDS, ENDS, ENDS, MATCHES), CurvePosition.END));
-    byte[] ours = answer(Optional.empty());
-    assertThat(Envelope.isInFormat(ours, 2)).isTrue();
-    assertThat(Envelope.decode(OldAnswer.class, ours, "a page").orElseThrow())
-        .usingRecursiveComparison()
-        .isEqualTo(old);
-    assertThat(read(Envelope.encode(old))).usingRecursiveComparison().isEqualTo(read(ours));
   }
 
   @Test

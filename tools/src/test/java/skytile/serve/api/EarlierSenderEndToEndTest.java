@@ -21,39 +21,28 @@ import skytile.serve.http.RawClient.Answer;
 @Timeout(300)
 class EarlierSenderEndToEndTest {
   private static final String JAVA = "Java-http-client/25";
+  private static final String OWN_MARKER = "skytile exposure";
 
   @Test
-  void anIngestOfRelease3IsRefusedOnceItWouldDropValues(@TempDir Path folder) throws Exception {
+  void anEarlierIngestIsRefusedAndOtherProgramsAreNot(@TempDir Path folder) throws Exception {
     try (TestCluster cluster = TestCluster.start(folder.resolve("cluster"), 1)) {
-      assertThat(put(cluster, 1, JAVA).status()).isEqualTo(201);
-      Answer declared =
-          RawClient.send(
-              SmallSurvey.port(cluster, 0),
-              "POST /v1/admin/columns?add=reliability:float",
-              new byte[0],
-              "Authorization: Bearer " + cluster.local().adminToken());
-      assertThat(declared.status()).isEqualTo(200);
-      for (int id = 2; id <= 3; id++) {
-        assertRefused(put(cluster, id, JAVA), 409, "Upgrade it");
-        assertThat(put(cluster, id, "curl/8").status()).isEqualTo(201);
-      }
-      for (int id = 1; id <= 3; id++) {
-        assertThat(put(cluster, id, JAVA).status()).isEqualTo(200);
-      }
+      assertRefused(put(cluster, JAVA, OWN_MARKER), 409, "Upgrade it");
+      assertThat(put(cluster, "skytile", OWN_MARKER).status()).isEqualTo(201);
+      assertThat(put(cluster, JAVA, "another writer's").status()).isEqualTo(200);
     }
   }
 
-  private static Answer put(TestCluster cluster, int id, String agent) throws IOException {
+  private static Answer put(TestCluster cluster, String agent, String marker) throws IOException {
     return RawClient.send(
         SmallSurvey.port(cluster, 0),
-        "PUT /v1/exposures/" + id + "?mjd=61409&band=r",
-        tableOfRelease3(),
+        "PUT /v1/exposures/1?mjd=61409&band=r",
+        table(marker),
         "Content-Type: application/avro",
         "User-Agent: " + agent,
         "Authorization: Bearer " + cluster.local().ingestToken());
   }
 
-  private static byte[] tableOfRelease3() throws IOException {
+  private static byte[] table(String marker) throws IOException {
     Schema row =
         SchemaBuilder.record("skytile.Row")
             .fields()
@@ -67,7 +56,7 @@ class EarlierSenderEndToEndTest {
             .endRecord();
     ByteArrayOutputStream out = new ByteArrayOutputStream();
     try (var file = new DataFileWriter<>(new GenericDatumWriter<>())) {
-      file.create(row, out, "skytile exposure".getBytes(US_ASCII));
+      file.create(row, out, marker.getBytes(US_ASCII));
     }
     return out.toByteArray();
   }
