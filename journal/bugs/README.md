@@ -20,7 +20,6 @@ These are [the known issues](../../README.md#known-issues).
 - [regiven-withdrawals-split-a-receipts-bundle](regiven-withdrawals-split-a-receipts-bundle.md)
 - [tidied-night-with-serial-names-refused](tidied-night-with-serial-names-refused.md)
 - [fields-leap-holds-a-count-of-visits](fields-leap-holds-a-count-of-visits.md)
-- [remark-on-the-gain-refused](remark-on-the-gain-refused.md)
 - [deep-field-costs-grow-with-visits](deep-field-costs-grow-with-visits.md)
 - [slow-reader-evicted-in-its-first-pause](slow-reader-evicted-in-its-first-pause.md)
 - [tests-failed-on-a-starved-machine](tests-failed-on-a-starved-machine.md)
@@ -527,6 +526,15 @@ Each file says why no fix can go further.
 - [tap-jobs-evicted-before-they-are-fetched](tap-jobs-evicted-before-they-are-fetched.md)
 - [text-on-a-boundary-line-ignored](text-on-a-boundary-line-ignored.md)
 - [true-remark-about-a-flux-refuses-it](true-remark-about-a-flux-refuses-it.md)
+- [remark-on-the-gain-refused](remark-on-the-gain-refused.md)
+- [zero-point-keyword-ignored](zero-point-keyword-ignored.md)
+- [description-with-brace-or-break-skipped](description-with-brace-or-break-skipped.md)
+- [fits-card-comment-ignored](fits-card-comment-ignored.md)
+- [flux-scale-in-a-column-ignored](flux-scale-in-a-column-ignored.md)
+- [frame-in-a-column-ignored](frame-in-a-column-ignored.md)
+- [split-sexagesimal-read-as-whole](split-sexagesimal-read-as-whole.md)
+- [other-columns-remark-refuses-archive-csv](other-columns-remark-refuses-archive-csv.md)
+- [outside-position-names-refused](outside-position-names-refused.md)
 - [unfinished-blocks-fill-the-memory](unfinished-blocks-fill-the-memory.md)
 - [warm-up-cut-short-leaks-pages](warm-up-cut-short-leaks-pages.md)
 - [watchlist-table-not-as-of-one-exposure](watchlist-table-not-as-of-one-exposure.md)

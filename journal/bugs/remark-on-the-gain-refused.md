@@ -1,6 +1,6 @@
 # A sound remark on the gain refuses a table
 
-**Open.** **Found by** an independent test of [the rule on electrons](unit-in-free-prose-passed-over.md), which caused it. 4.0.0 takes these tables. Nothing is lost.
+**Found by** an independent test of [the rule on electrons](unit-in-free-prose-passed-over.md), which caused it. 4.0.0 takes these tables. Nothing is lost.
 
 **How it shows.** Under `# PSF flux from difference images, gain 1.6 e-/ADU`, a bare `flux` is refused until it states its unit. Of 90 such remarks, 55 are.
 
@@ -12,6 +12,7 @@
 | Pass over a clause that only states the gain, unless the flux is called raw | Only 2 sound remarks were refused. But an independent test got four doubtful ones through, such as `flux before calibration, gain 1.6 e-/ADU` |
 | The same, with four more words of doubt | Another test got 30 of 94 through, such as `flux to be converted using gain 1.6 e-/ADU`. We undid it, since a flux in a wrong unit is worse than a refusal |
 
-To try: pass the gain over only after words that show a calibrated flux.
+**Fix.** With [stated units](../stated-units.md), `e-/ADU` is on the list of harmless phrases, since no flux has that unit. The doubtful remarks are refused for their other words, such as `raw flux` and `be converted`, with or without a gain.
+All 5 sound remarks of the old test are read, and all 12 doubtful ones are refused. A doubt in words that the list lacks now passes beside a gain, as it always did without one.
 
-**Tests.** `RemarksTest.norDoesOneThatOnlyStatesTheGain` is expected to fail. The doubtful remarks above are among those that must be refused.
+**Tests.** `DefaultsTest` has remarks of both kinds in every format.

@@ -32,4 +32,6 @@ An independent test found four sound remarks that this refused, such as `# PSF o
 
 **What has no fix.** Prose can redefine a column in words that no list holds, as `# dec measured from the pole` does, or in an unknown language. The only refusal that catches all of it is of every comment above a bare column, which most catalogues have. The manual says to declare such units.
 
-**Tests.** `UnitLinesTest.aRemarkOnABareColumnIsRefusedUnlessItIsUnderstood` puts random words into 16 forms, and `ordinaryRemarksOnColumnsAreUnderstood` guards the other side. `RemarksTest` has the later remarks of both kinds. Two remarks that earlier tests read, `RA drifts` and `ra in arcsec`, moved to the refused ones.
+**Release 5** removed all four fixes. [One list of words is looked for in all of a file's text](../stated-units.md), so a known word can no longer be hidden by its place, its sentence or its neighbours. Wordings that the list lacks still pass.
+
+**Tests.** `DefaultsTest` puts doubtful and harmless words into every place where a format has text.

@@ -112,7 +112,7 @@ def test_rows_with_unknown_names_are_not_read_by_position(matches, fields):
 )
 def test_metadata_that_bears_on_the_cones_is_still_heeded(matches, meta):
     table = QTable(
-        COLUMNS | {"fit": Column([1.0, 2.0], unit="nJy", description="kept")},
+        COLUMNS | {"ra": [8.5, 10.5], "fit": Column([1.0, 2.0], unit="nJy", description="kept")},
         meta={"HISTORY": ["step"] * 5000} | meta,
     )
     with pytest.raises(skytile.Refused, match=r"FK4|1950|hours"):
@@ -131,16 +131,47 @@ def test_metadata_that_bears_on_the_cones_is_still_heeded(matches, meta):
         "search cones in arcmin",
     ],
 )
-@pytest.mark.parametrize("place", ["comments", "a long history", "description", "keywords"])
+@pytest.mark.parametrize("place", ["comments", "a long history", "description", "keywords", "any"])
 def test_a_remark_in_any_words_reaches_the_cluster(matches, remark, place):
     meta = {
         "comments": {"comments": [remark]},
         "a long history": {"comments": [*(f"line {n}" for n in range(5000)), remark]},
         "description": {"description": remark},
         "keywords": {"keywords": {"note": {"value": remark}}},
+        "any": {"a": {"b": ["x" * 200_000 + " " + remark]}},
     }[place]
-    with pytest.raises(skytile.Refused, match="the remark"):
+    with pytest.raises(skytile.Refused, match="state the true unit"):
         matches(Table({"RAJ2000": [10.0], "DEJ2000": [2.0], "radius": [5.0]}, meta=meta))
+
+
+@pytest.mark.parametrize("kind", [Table, pandas.DataFrame, polars.DataFrame, pyarrow.table, dict])
+def test_what_a_wide_table_says_in_other_columns_reaches_the_cluster(matches, kind):
+    wide = COLUMNS | {f"fit{n}": [1, 2] for n in range(200)}
+    assert len(matches(kind(wide | {"equinox": [2000, 2000]}))) == 2
+    for other in ({"equinox": [2000, 1950]}, {"is_fk4": [1, 1]}):
+        with pytest.raises(skytile.Refused, match="ra=ICRS"):
+            matches(kind(wide | other))
+
+
+def test_the_text_of_a_column_or_a_data_frame_reaches_the_cluster(matches):
+    frame = pandas.DataFrame(COLUMNS)
+    frame.attrs["about"] = "B1950"
+    for table in (frame, Table(COLUMNS | {"fit": Column([1, 2], description="B1950")})):
+        with pytest.raises(skytile.Refused, match="B1950"):
+            matches(table)
+
+
+def test_columns_may_be_named_and_units_stated(matches, cluster):
+    client = skytile.Client(cluster.urls[0])
+    given = {
+        "watchlist": b"# B1950 no more\nx,y\n0.7,-0.5\n",
+        "watchlist_columns": "ra=x,dec=y",
+        "watchlist_units": "ra=h,ICRS",
+        "radius": 2,
+    }
+    (alert,) = client.alerts(from_exposure=cluster.last, until_exposure=cluster.last, **given)
+    assert alert["detection"]["ra"] == 10.5
+    assert len(client.light_curves(**given)) == len(client.objects(**given)) == 1
 
 
 def test_rows_that_disagree_in_kind_or_unit_are_refused(matches):

@@ -171,6 +171,8 @@ class Client:
         objects: Iterable[int | str] | None = None,
         *,
         watchlist: Watchlist | None = None,
+        watchlist_columns: str | None = None,
+        watchlist_units: str | None = None,
         radius: Angle | None = None,
         limits: bool = False,
         unmatched: bool | None = None,
@@ -183,6 +185,8 @@ class Client:
             objects: up to a million ids. One that no object has gives no rows.
             watchlist: in place of ids, cones that hold the objects' anchors. The table then has
                 the ``row`` and ``name`` of each object's nearest cone.
+            watchlist_columns: as for alerts.
+            watchlist_units: as for alerts.
             radius: in arcsec, for the watchlist's rows that have none.
             limits: adds a row for each upper limit, as in `light_curve`.
             unmatched: True adds a row for each cone that holds no object, with only its ``row``
@@ -205,9 +209,12 @@ class Client:
         radius = None if radius is None else arguments.angle("radius", radius, "arcsec")
         asks_unmatched = unmatched or (unmatched is None and watchlist is not None)
         query = {"limits": arguments.flag("limits", limits), "unmatched": asks_unmatched}
-        target = target_of(
-            "/v1/light-curves", {"radius": radius} | {key: "true" for key in query if query[key]}
-        )
+        about = {
+            "radius": radius,
+            "watchlistColumns": watchlist_columns,
+            "watchlistUnits": watchlist_units,
+        }
+        target = target_of("/v1/light-curves", about | {key: "true" for key in query if query[key]})
         table = self._look_ups.ask(partial(_arrow_table, target, files))
         if not unmatched and (count := table["objectId"].null_count):
             _warn_unmatched(table.slice(len(table) - count))
@@ -228,6 +235,8 @@ class Client:
         order_by: str | None = None,
         cone: tuple[Angle, Angle, Angle] | None = None,
         watchlist: Watchlist | None = None,
+        watchlist_columns: str | None = None,
+        watchlist_units: str | None = None,
         radius: Angle | None = None,
         region: AnyPath | bytes | None = None,
         columns: Sequence[str] | None = None,
@@ -240,6 +249,8 @@ class Client:
             order_by: an expression, perhaps followed by DESC. Ties come by rising id.
             cone: (ra, dec, radius in arcsec).
             watchlist: as for alerts. It, the cone and the region must each hold the anchor.
+            watchlist_columns: as for alerts.
+            watchlist_units: as for alerts.
             radius: in arcsec, for the watchlist's rows that have none.
             region: a MOC's file, or its bytes.
             columns: by default all.
@@ -257,6 +268,8 @@ class Client:
             "radius": None if radius is None else arguments.angle("radius", radius, "arcsec"),
             "limit": None if limit is None else arguments.whole("limit", limit),
             "columns": names,
+            "watchlistColumns": watchlist_columns,
+            "watchlistUnits": watchlist_units,
         } | ({} if cone is None else _cone_query(*cone))
         files = files_of({"watchlist": watchlist, "region": region})
         target, silence = target_of("/v1/objects", query), self._silence + _SCAN_SECONDS

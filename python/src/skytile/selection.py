@@ -28,6 +28,10 @@ class Selection(TypedDict, total=False):
     """An SQL condition, such as ``brighteningMag < 21 AND band = 'r'``."""
     watchlist: Watchlist | None
     """A table's file or bytes, a table in memory, or (ra, dec[, radius[, name]])s."""
+    watchlist_columns: str | None
+    """Its columns, if they have other names, as in ``ra=alpha,dec=delta``."""
+    watchlist_units: str | None
+    """Its units and frame, as in ``ra=deg,ICRS,radius=arcmin``."""
     matches: bool
     """True gives each alert its ``matches``: the watchlist's cones that hold it."""
     exclude: Watchlist | None
@@ -49,6 +53,8 @@ _PARAMETERS: dict[str, tuple[str, Callable[[str, Any], object]]] = {
     "until_exposure": ("until", arguments.whole),
     "until_mjd": ("untilMjd", arguments.mjd),
     "where": ("where", arguments.text),
+    "watchlist_columns": ("watchlistColumns", arguments.text),
+    "watchlist_units": ("watchlistUnits", arguments.text),
     "radius": ("radius", partial(arguments.angle, unit="arcsec")),
 }
 

@@ -4,8 +4,9 @@ import csv
 import io
 import math
 import re
-from collections.abc import Callable, Iterable, Mapping, MappingView, Sequence, Set
+from collections.abc import Callable, Iterable, Iterator, Mapping, MappingView, Sequence, Set
 from itertools import groupby
+from textwrap import wrap
 from typing import Any, Protocol, TypeAlias, runtime_checkable
 
 import numpy
@@ -54,23 +55,17 @@ _ROW = "skytile_row"
 
 _MANY_COLUMNS = 100
 _MAY_BE_READ = re.compile(
-    r"(^|\.)[\W_]*((ra|de|dec|decl)([\W_\d]|$|j2|icrs|deg)|radius|right|declin"
+    r"(^|[.:]|mean|^s)[\W_]*((ra|de|dec|decl)([\W_\d]|$|j2|icrs|deg|m)|radius|right|declin"
     r"|(alpha|delta)[\W_]*j|coord|name|target|main|desig)",
     re.IGNORECASE,
 )
 """Begins every name that the cluster takes for a cone's value, and others too."""
 
-_FRAME_KEY = re.compile(r"radec?sys|coordsys|frame|equinox")
-_REMARK_KEY = re.compile(r"comments?|description|notes?|(ra|radius)?units?")
-_OF_A_CONE = re.compile(
-    r"(?<![a-z])(ra|dec)(?![a-z])|ascens|declin|coord|position|angle|radi|equinox|frame|multipl",
-    re.IGNORECASE,
-)
-"""Is in the remarks whose numbers matter, as an equinox does."""
+_MAY_SAY_HOW = re.compile(r"^eq|equinox|epoch|frame|sys|unit|sign|note|comm|remark", re.IGNORECASE)
+"""Is in the names of the other columns whose cells the cluster looks at."""
 
-_MANY_COMMENTS = 100
-_MAX_REMARK = 1024
-"""The cluster reads no longer one."""
+_FRAME_KEY = re.compile(r"radec?sys|coordsys|frame|equinox")
+_LONGEST_COMMENT = 100_000
 
 
 def table_bytes(source: Any) -> bytes:
@@ -148,8 +143,38 @@ def _unlabelled(values: Any) -> Any:
 
 def _wanted(names: Sequence[Any]) -> list[int]:
     """The places of the columns to send. A survey's whole table would pass the header's limit."""
-    is_wide = len(names) > _MANY_COLUMNS
-    return [at for at, name in enumerate(names) if not is_wide or _MAY_BE_READ.search(str(name))]
+    if len(names) <= _MANY_COLUMNS:
+        return list(range(len(names)))
+    read = {at for at, name in enumerate(names) if _MAY_BE_READ.search(str(name))}
+    # The column after a coordinate may hold its minutes.
+    return [
+        at for at, name in enumerate(names) if {at, at - 1} & read or _MAY_SAY_HOW.search(str(name))
+    ]
+
+
+def _left_out(names: Sequence[Any]) -> list[str]:
+    wanted = set(_wanted(names))
+    return [str(name) for at, name in enumerate(names) if at not in wanted]
+
+
+def _comments(texts: Iterable[str]) -> bytes:
+    """All other text goes below the rows, where it has no limit, for the cluster to judge."""
+    lines = (line for text in dict.fromkeys(texts) for line in wrap(text, _LONGEST_COMMENT))
+    # With no separator in it, a comment cannot be taken for a row or a header.
+    plain = (re.sub(r'[\s,;|"\0]+', "\N{NO-BREAK SPACE}", line) for line in lines)
+    return "".join(f"# {line}\n" for line in plain).encode(errors="replace")
+
+
+def _texts(value: Any, keys: str = "") -> Iterator[str]:
+    """Each value of any metadata, with the keys above it."""
+    if isinstance(value, Mapping):
+        for key, inner in value.items():
+            yield from _texts(inner, f"{keys} {key}")
+    elif isinstance(value, list | tuple):
+        for item in value:
+            yield from _texts(item, keys)
+    elif value is not None:
+        yield f"{keys}: {value}"
 
 
 def _all_or_none(are_of_a_kind: list[bool]) -> bool:
@@ -229,6 +254,7 @@ def _values(row_or_column: Any) -> Any:
 def _of_pandas(frame: Any) -> bytes:
     levels = [name for name in frame.index.names if name is not None and name not in frame]
     frame = frame.reset_index(levels) if levels else frame.copy(deep=False)
+    comments = _comments([*_left_out(frame.columns), *_texts(frame.attrs)])
     frame = frame.iloc[:, _wanted(frame.columns)].copy(deep=False)
     for at, kind in enumerate(frame.dtypes):
         if kind.kind in "OS":
@@ -237,69 +263,65 @@ def _of_pandas(frame: Any) -> bytes:
             frame.isetitem(at, type(cells)(list(map(_cell, cells)), cells.index, object))
     frame.insert(0, _ROW, range(len(frame)), allow_duplicates=True)
     # In quotes, a name such as #1 does not start a comment.
-    return str(frame.to_csv(index=False, quoting=csv.QUOTE_NONNUMERIC)).encode()
+    return str(frame.to_csv(index=False, quoting=csv.QUOTE_NONNUMERIC)).encode() + comments
 
 
 def _ecsv(table: Any) -> bytes:
     """ECSV keeps the units and the frame, for the cluster to convert or refuse."""
     numbered = table.copy(copy_data=False)
-    wanted = set(_wanted(table.colnames))
-    others = [name for at, name in enumerate(table.colnames) if at not in wanted]
-    numbered.remove_columns([name for name in others if not hasattr(table[name], "frame")])
-    numbered.meta = _what_is_read(table.meta)
+    texts = list(_texts(table.meta))
+    left_out = set(_left_out(table.colnames))
+    for name in table.colnames:
+        info = table[name].info
+        meta = dict(info.meta or {})
+        is_placed = hasattr(table[name], "frame") or "pos.eq" in str(meta.pop("ucd", ""))
+        texts += [info.description or "", *_texts(meta)]
+        if name in left_out and not is_placed:
+            numbered.remove_column(name)
+            texts.append(name)
+    numbered.meta = _of_the_frame(table.meta)
     numbered = numbered.copy()  # A view shares its descriptions with the caller's table.
     for name in numbered.colnames:
         info = numbered[name].info
-        if not (_MAY_BE_READ.search(name) and len(str(info.description)) <= _MAX_REMARK):
-            info.description = None
+        info.description = None
         info.meta = {key: value for key, value in (info.meta or {}).items() if key == "ucd"}
     # Astropy does not quote a name such as #1, so no name may begin its line.
     numbered.add_column(range(len(table)), index=0, name=_ROW, rename_duplicate=True)
     text = io.StringIO()
     numbered.write(text, format="ascii.ecsv")
-    return text.getvalue().encode()
+    return text.getvalue().encode() + _comments(texts)
 
 
-def _what_is_read(meta: Mapping[Any, Any]) -> dict[Any, Any]:
-    """The metadata that may bear on a cone. A pipeline's history would pass the header's limit."""
+def _of_the_frame(meta: Mapping[Any, Any]) -> dict[Any, Any]:
+    """The keywords that declare one. A pipeline's history would pass the header's limit."""
     kept: dict[Any, Any] = {}
     for key, value in meta.items():
-        name = re.sub(r"[\W_]", "", str(key).lower())
         if key == "keywords" and isinstance(value, Mapping):
-            kept[key] = _what_is_read(value)
-        elif name == "comments" and isinstance(value, list | tuple):
-            kept[key] = _without_repeats([it for it in map(str, value) if len(it) <= _MAX_REMARK])
-        elif _FRAME_KEY.fullmatch(name) or (
-            _REMARK_KEY.fullmatch(name)
-            and (name.startswith("ra") or len(str(value)) <= _MAX_REMARK)
-        ):
+            kept[key] = _of_the_frame(value)
+        elif _FRAME_KEY.fullmatch(re.sub(r"[\W_]", "", str(key).lower())):
             kept[key] = value
     return kept
 
 
-def _without_repeats(comments: list[str]) -> list[str]:
-    """A long history repeats its lines with other numbers. The cluster judges every wording."""
-    if len(comments) <= _MANY_COMMENTS:
-        return comments
-    by_wording: dict[str, str] = {}
-    for line in comments:
-        by_wording.setdefault(line if _OF_A_CONE.search(line) else re.sub(r"\d+", "0", line), line)
-    return list(by_wording.values())
-
-
 def _parquet(table: Any) -> bytes:
     file = io.BytesIO()
-    if type(table).__module__.startswith("polars"):
-        table[:, _wanted(table.columns)].write_parquet(file)  # Its users need not have pyarrow.
+    if type(table).__module__.startswith("polars"):  # Its users need not have pyarrow.
+        names = _left_out(table.columns)
+        options = {"metadata": {"left out": "; ".join(names)}} if names else {}
+        table[:, _wanted(table.columns)].write_parquet(file, **options)
     else:
         import pyarrow.parquet
 
         whole = pyarrow.table(table)
-        pyarrow.parquet.write_table(whole.select(_wanted(whole.column_names)), file)
+        notes = {"left out": "; ".join(_left_out(whole.column_names))}
+        chosen = whole.select(_wanted(whole.column_names))
+        chosen = chosen.replace_schema_metadata((whole.schema.metadata or {}) | notes)
+        pyarrow.parquet.write_table(chosen, file)
     return file.getvalue()
 
 
 def _csv(names: Sequence[str], rows: Iterable[Iterable[Any]]) -> bytes:
+    comments = _comments(_left_out(names))
     if len(wanted := _wanted(names)) < len(names):
         names, rows = (
             [names[at] for at in wanted],
@@ -309,7 +331,7 @@ def _csv(names: Sequence[str], rows: Iterable[Iterable[Any]]) -> bytes:
     table = csv.writer(text, quoting=csv.QUOTE_NONNUMERIC)
     table.writerow([_ROW, *names])
     table.writerows([number, *map(_cell, row)] for number, row in enumerate(rows))
-    return text.getvalue().encode()
+    return text.getvalue().encode() + comments
 
 
 def _is_masked(value: Any) -> bool:

@@ -13,6 +13,7 @@ import skytile.filter.Term.Condition;
 import skytile.sky.CoarseCover;
 import skytile.sky.Position;
 import skytile.sky.Vector;
+import skytile.table.Mapping;
 import skytile.table.WatchlistReader;
 import skytile.world.BadInput;
 
@@ -126,12 +127,23 @@ public final class Watchlist extends Filter {
   /** The same, with a lower limit on its rows. */
   public static Watchlist read(
       byte[] table, OptionalDouble defaultRadiusArcsec, boolean withMatches, int maxRows) {
+    return read(table, Mapping.NONE, defaultRadiusArcsec, withMatches, maxRows);
+  }
+
+  /** The same, with what the user says of its columns and units. */
+  public static Watchlist read(
+      byte[] table,
+      Mapping mapping,
+      OptionalDouble defaultRadiusArcsec,
+      boolean withMatches,
+      int maxRows) {
     ConeNames names = new ConeNames();
     DoubleArrayList ra = new DoubleArrayList();
     DoubleArrayList dec = new DoubleArrayList();
     DoubleArrayList radius = new DoubleArrayList();
     WatchlistReader.read(
         table,
+        mapping,
         defaultRadiusArcsec,
         withMatches,
         maxRows,

@@ -12,6 +12,7 @@ import org.apache.arrow.flatbuf.KeyValue;
 import org.apache.arrow.flatbuf.Message;
 import org.apache.arrow.flatbuf.Schema;
 import org.apache.arrow.flatbuf.Type;
+import org.apache.commons.lang3.StringUtils;
 import org.jspecify.annotations.Nullable;
 import skytile.table.Declaration.Aspect;
 import skytile.table.Table.Column;
@@ -24,7 +25,6 @@ final class ArrowSchema {
           "unit", Aspect.UNIT,
           "units", Aspect.UNIT,
           "ucd", Aspect.UCD,
-          "description", Aspect.REMARK,
           "frame", Aspect.FRAME,
           "equinox", Aspect.EQUINOX,
           "timesys", Aspect.TIME_SCALE,
@@ -32,11 +32,13 @@ final class ArrowSchema {
   private static final int MAX_DECLARATIONS = 16;
 
   private final Map<String, Column> byName = new HashMap<>();
+  private final FileText text;
 
   /** Offsets may point at one part many times over, so the walk is held to the schema's size. */
   private int stepsLeft;
 
-  ArrowSchema(String base64) {
+  ArrowSchema(String base64, FileText text) {
+    this.text = text;
     if (base64.isEmpty()) {
       return;
     }
@@ -58,16 +60,21 @@ final class ArrowSchema {
   }
 
   private void read(org.apache.arrow.flatbuf.Field field, String prefix) {
-    String name = prefix + text(field.nameAsByteBuffer());
+    String name =
+        prefix + StringUtils.left(text(field.nameAsByteBuffer()), ParquetTable.MAX_NAME_CHARS);
     // Parquet stores a duration as a plain number.
     Column facts =
         Column.titled("")
             .with(Aspect.UNSUPPORTED, field.typeType() == Type.Duration ? "durations" : null);
     for (int at = 0; at < field.customMetadataLength(); at++) {
       KeyValue entry = field.customMetadata(at);
-      Aspect aspect = KEYS.get(ColumnNames.key(text(entry.keyAsByteBuffer())));
-      if (aspect != null) {
-        facts = facts.with(aspect, text(entry.valueAsByteBuffer()));
+      String key = text(entry.keyAsByteBuffer());
+      String value = text(entry.valueAsByteBuffer());
+      Aspect aspect = KEYS.get(ColumnNames.key(key));
+      if (aspect == null) {
+        text.addNote(key, value);
+      } else {
+        facts = facts.with(aspect, StringUtils.left(value, ParquetTable.MAX_NAME_CHARS));
         require(facts.declarations().size() <= MAX_DECLARATIONS);
       }
     }
@@ -82,12 +89,9 @@ final class ArrowSchema {
   }
 
   private String text(@Nullable ByteBuffer bytes) {
-    require(stepsLeft-- > 0);
-    return bytes == null
-        ? ""
-        : UTF_8
-            .decode(bytes.slice().limit(Math.min(bytes.remaining(), ParquetTable.MAX_NAME_CHARS)))
-            .toString();
+    stepsLeft -= 1 + (bytes == null ? 0 : bytes.remaining() / Long.BYTES);
+    require(stepsLeft >= 0);
+    return bytes == null ? "" : UTF_8.decode(bytes).toString();
   }
 
   private static void require(boolean holds) {

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
+import org.apache.commons.lang3.StringUtils;
 import org.jspecify.annotations.Nullable;
 import org.yaml.snakeyaml.LoaderOptions;
 import org.yaml.snakeyaml.Yaml;
@@ -35,6 +36,12 @@ final class AstropyHeader {
   private static final int MAX_ALIASES = 2000;
   private static final int MAX_DECLARATIONS = 64;
 
+  private static final int MAX_PATH_CHARS = 64;
+  private static final String OBJECTS = "__serialized_columns__";
+
+  /** These are the column's title and declarations, and no free text. */
+  private static final Set<String> OF_A_COLUMN = Set.of("name", "unit", "datatype", "format");
+
   /** Classes whose values are the stored numbers, given the attributes that are read here. */
   private static final Pattern KNOWN_CLASS =
       Pattern.compile(
@@ -52,17 +59,17 @@ final class AstropyHeader {
 
   private final Set<Node> visited = Collections.newSetFromMap(new IdentityHashMap<>());
 
-  static AstropyHeader parse(String yaml, ReadBudget budget) {
+  static AstropyHeader parse(String yaml, FileText text, ReadBudget budget) {
     budget.spend((long) BYTES_PER_CHAR * yaml.length());
-    return new AstropyHeader(yaml);
+    return new AstropyHeader(yaml, text);
   }
 
   /** For a table that is alone in its file, and may be one of the many parts of an upload. */
-  static AstropyHeader parseEcsv(String yaml, ReadBudget budget) {
+  static AstropyHeader parseEcsv(String yaml, FileText text, ReadBudget budget) {
     return budget.briefly(
         (long) BYTES_PER_CHAR * yaml.length(),
         () -> {
-          AstropyHeader header = new AstropyHeader(yaml);
+          AstropyHeader header = new AstropyHeader(yaml, text);
           // These hold the parsed nodes, which are what is paid for.
           header.entries.clear();
           header.visited.clear();
@@ -70,14 +77,13 @@ final class AstropyHeader {
         });
   }
 
-  private AstropyHeader(String yaml) {
+  private AstropyHeader(String yaml, FileText text) {
     Map<String, Node> root = entries(compose(yaml));
     for (Node column : items(root.get("datatype"))) {
       Column facts =
           Column.titled("")
               .with(Aspect.UNIT, text(column, "unit"))
               .with(Aspect.TYPE, text(column, "datatype"))
-              .with(Aspect.REMARK, text(column, "description"))
               .with(Aspect.UCD, text(entries(column).get("meta"), "ucd"));
       declare(text(column, "name").strip(), facts);
       if (text(column, "subtype").equals("json")) {
@@ -87,6 +93,31 @@ final class AstropyHeader {
     // An ordered map is a list of maps with one entry each.
     readMeta(root.get("meta"));
     items(root.get("meta")).forEach(this::readMeta);
+    visited.clear();
+    for (Node column : items(root.get("datatype"))) {
+      entries(column)
+          .forEach((key, value) -> addText(key, OF_A_COLUMN.contains(key) ? null : value, text));
+    }
+    root.forEach((key, value) -> addText(key, key.equals("datatype") ? null : value, text));
+  }
+
+  /** Each value is given with the keys above it, as in "keywords MAGZP value: 25". */
+  private void addText(String key, @Nullable Node node, FileText text) {
+    if (node == null || !visited.add(node)) {
+      return;
+    } else if (node instanceof ScalarNode value) {
+      text.add(key + ": " + value.getValue());
+    } else if (key.equals(OBJECTS)) {
+      entries(node).values().forEach(it -> addText("", entries(it).get("__info__"), text));
+      return;
+    }
+    items(node).forEach(item -> addText(key, item, text));
+    entries(node)
+        .forEach((inner, value) -> addText(pathOf(key, Row.shortened(inner)), value, text));
+  }
+
+  private static String pathOf(String outer, String key) {
+    return key.equals(OBJECTS) ? key : StringUtils.right(outer + " " + key, MAX_PATH_CHARS);
   }
 
   List<Parameter> parameters() {
@@ -124,7 +155,7 @@ final class AstropyHeader {
     entries(map)
         .forEach(
             (key, value) -> {
-              if (key.equals("__serialized_columns__")) {
+              if (key.equals(OBJECTS)) {
                 entries(value).values().forEach(object -> readObject(object, Column.titled("")));
               } else if (key.equals("keywords") && visited.add(value)) {
                 // These are the keywords of a table that was read from IPAC.
@@ -139,10 +170,6 @@ final class AstropyHeader {
   private void readParameter(String key, @Nullable Node value) {
     if (value instanceof ScalarNode text) {
       parameters.add(Parameter.of(key, text.getValue()));
-    } else if (key.equalsIgnoreCase("comments")) {
-      items(value).stream()
-          .filter(ScalarNode.class::isInstance)
-          .forEach(comment -> readParameter(key, comment));
     } else if (ColumnNames.key(key).equals("equinox")) {
       parameters.add(Parameter.of(key, equinox(value)));
     } else if (Field.MJD.isCalled(key) && entries(value).containsKey("jd1")) {

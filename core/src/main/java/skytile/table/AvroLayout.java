@@ -26,6 +26,7 @@ final class AvroLayout {
   record Part(AvroSchema schema, int first, int end, Part[] fields) {}
 
   private final List<Column> columns = new ArrayList<>();
+  private final FileText text = new FileText();
   private final Part[] fields;
   private int nestedColumns;
 
@@ -38,7 +39,13 @@ final class AvroLayout {
     if (schema.type() != Schema.Type.RECORD) {
       throw new BadInput("the Avro file holds values of type " + schema.type() + ", not records");
     }
-    return new AvroLayout(schema);
+    AvroLayout layout = new AvroLayout(schema);
+    layout.text.addNote("", json);
+    return layout;
+  }
+
+  FileText text() {
+    return text;
   }
 
   Part[] fields() {
@@ -85,8 +92,7 @@ final class AvroLayout {
   }
 
   private static Column column(String name, AvroSchema.Member field, List<AvroSchema> types) {
-    Column column =
-        withUnit(Column.titled(name), field.properties()).with(Aspect.REMARK, field.doc());
+    Column column = withUnit(Column.titled(name), field.properties());
     for (AvroSchema type : types) {
       column =
           withUnit(column, type.properties())

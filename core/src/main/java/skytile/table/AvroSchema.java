@@ -72,7 +72,7 @@ final class AvroSchema {
     }
   }
 
-  record Member(String name, AvroSchema schema, Properties properties, @Nullable String doc) {}
+  record Member(String name, AvroSchema schema, Properties properties) {}
 
   private Schema.Type type = Schema.Type.NULL;
   private Properties properties = Properties.NONE;
@@ -230,11 +230,7 @@ final class AvroSchema {
       for (JsonNode field : list(json, "fields")) {
         budget.spend(FIELD_BYTES);
         Member member =
-            new Member(
-                text(field, "name"),
-                read(field.path("type"), space),
-                Properties.of(field),
-                Properties.text(field, "doc"));
+            new Member(text(field, "name"), read(field.path("type"), space), Properties.of(field));
         require(
             byName.put(member.name(), member) == null,
             "a record has two fields named " + Row.quote(member.name()));

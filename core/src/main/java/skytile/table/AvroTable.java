@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.apache.avro.AvroRuntimeException;
@@ -24,6 +25,7 @@ final class AvroTable implements Table {
   private final AvroFraming framing;
   private final AvroLayout layout;
   private final AvroCodec codec;
+  private final Metadata metadata;
 
   AvroTable(MemorySegment bytes, ReadBudget budget) {
     this.budget = budget;
@@ -39,6 +41,17 @@ final class AvroTable implements Table {
     layout = budget.layoutOf(framing.schema());
     codec = AvroCodec.named(framing.codec());
     blocks = bytes.asSlice(in.position());
+    FileText text = new FileText();
+    text.addAll(layout.text());
+    Map<String, String> notes = new TreeMap<>(framing.metadata());
+    notes.remove(DataFileConstants.SCHEMA);
+    notes.forEach(text::addNote);
+    metadata =
+        new Metadata(
+            List.of(),
+            notes.entrySet().stream().map(it -> Parameter.of(it.getKey(), it.getValue())).toList(),
+            List.of(),
+            text);
   }
 
   @Override
@@ -48,9 +61,7 @@ final class AvroTable implements Table {
 
   @Override
   public Metadata metadata() {
-    List<Parameter> notes = new ArrayList<>();
-    new TreeMap<>(framing.metadata()).forEach((key, value) -> notes.add(Parameter.of(key, value)));
-    return new Metadata(List.of(), notes, List.of());
+    return metadata;
   }
 
   @Override

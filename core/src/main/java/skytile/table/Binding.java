@@ -1,5 +1,6 @@
 package skytile.table;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
@@ -10,6 +11,8 @@ import java.util.StringJoiner;
 import java.util.function.DoubleUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.commons.lang3.ArrayUtils;
+import org.jspecify.annotations.Nullable;
 import skytile.table.Declaration.Aspect;
 import skytile.table.Table.Column;
 import skytile.table.Table.Parameter;
@@ -33,6 +36,7 @@ public final class Binding {
 
   private final Conversion[] conversions = new Conversion[FIELDS];
   private final Map<Field, Column> sources = new EnumMap<>(Field.class);
+  private final Map<Field, Declarations> declarations = new EnumMap<>(Field.class);
   private final Map<Field, String> constants = new EnumMap<>(Field.class);
 
   /** Such as "source." if the positions are nested: other fields may then lie beside them. */
@@ -40,9 +44,16 @@ public final class Binding {
 
   private DeclaredBinding declared = DeclaredBinding.none(columns);
 
+  /** Those of the fields and the survey's own columns, and then those that the defaults watch. */
+  private final IntArrayList slots = new IntArrayList();
+
+  private @Nullable Defaults defaults;
+  private boolean isOfCones;
+
   private Binding(Table table, Mapping mapping) {
     this.table = table;
-    this.mapping = mapping;
+    this.mapping =
+        ColumnNames.isExport(table.columns()) ? mapping.with(SurveyUnits.SAVED) : mapping;
     tableWide = Declarations.tableWide(table.metadata());
     Arrays.fill(columns, Row.ABSENT);
     Arrays.fill(conversions, Conversion.NONE);
@@ -57,12 +68,12 @@ public final class Binding {
    * Binds an upload's table. An alias stands in only for a column that must be there, so that an
    * extra column never changes what a valid request means.
    */
-  static Binding ofRequest(Table table, List<skytile.exposure.Column> declared) {
-    return ofColumns(table, Field.OF_DETECTION).with(declared);
+  static Binding ofRequest(Table table, Mapping mapping) {
+    return ofColumns(table, Field.OF_DETECTION, mapping);
   }
 
-  static Binding ofCoverage(Table table) {
-    return new Binding(table, Mapping.NONE).withCoverage();
+  static Binding ofCoverage(Table table, Mapping mapping) {
+    return new Binding(table, mapping).withCoverage();
   }
 
   /** The same for a file's table, which may also give the id or the time of its exposure. */
@@ -108,23 +119,28 @@ public final class Binding {
         }
       }
     }
-    return this;
+    return with(List.of());
   }
 
-  static Binding ofColumns(Table table, List<Field> fields) {
-    Binding binding = new Binding(table, Mapping.NONE);
+  static Binding ofColumns(Table table, List<Field> fields, Mapping mapping) {
+    Binding binding = new Binding(table, mapping);
+    binding.isOfCones = fields.contains(Field.RADIUS);
     for (Field field : fields) {
+      String mapped = mapping.columns().get(field);
       int column =
-          field.isRequired() || field == Field.RADIUS || field == Field.NAME
+          mapped == null && (field.isRequired() || binding.isOfCones)
               ? binding.find(field)
-              : ColumnNames.find(table.columns(), field.label());
+              : ColumnNames.find(table.columns(), mapped == null ? field.label() : mapped);
       if (column != Row.ABSENT) {
         binding.bindColumn(field, column);
-      } else if (field.isRequired()) {
-        throw ColumnNames.missing(table.columns(), field.label(), "");
+      } else if (field.isRequired() || mapped != null) {
+        throw ColumnNames.missing(
+            table.columns(),
+            mapped == null ? field.label() : Row.quote(mapped),
+            binding.isOfCones ? "; name it with watchlistColumns=" + field.label() + "=NAME" : "");
       }
     }
-    return binding.withPairs().withPairedUnits();
+    return binding.withPairs().withPairedUnits().with(mapping.declared());
   }
 
   /**
@@ -152,8 +168,11 @@ public final class Binding {
     return binding.withPairs().withPairedUnits().with(mapping.declared());
   }
 
+  /** The last step of every binding. */
   private Binding with(List<skytile.exposure.Column> own) {
     declared = DeclaredBinding.of(table, own, columns, nesting);
+    slots.addElements(0, declared.columnOfSlot());
+    defaults = new Defaults(table, this, mapping.heedsRemarks(), slots);
     return this;
   }
 
@@ -237,7 +256,8 @@ public final class Binding {
                 new Table.Metadata(
                     /* own= */ metadata.shared(),
                     /* shared= */ metadata.own(),
-                    metadata.declarations()));
+                    metadata.declarations(),
+                    metadata.text()));
     // A table's origin of time is for its columns. A keyword such as MJD-AVG is a date as it is.
     convert(
         field,
@@ -264,10 +284,9 @@ public final class Binding {
       // The user spoke of the detections' column, so a column of coverage keeps what it declares.
       declared.assume(mapping.units().get(field.quantity()));
     }
+    declared.fallBackOn(mapping.surveyUnits().of(field));
+    declarations.put(field, declared);
     conversions[field.slot] = new Conversion(field, declared);
-    if (mapping.heedsRemarks()) {
-      Remarks.check(table, field, source, declared);
-    }
   }
 
   private Binding withPairs() {
@@ -320,6 +339,27 @@ public final class Binding {
           "column %s is in %s, but column %s has no unit; name its unit too"
               .formatted(Row.quote(nameOf(one)), Row.quote(unitOf(one)), Row.quote(nameOf(other))));
     }
+  }
+
+  /** The field that shows what a quantity is in: itself, or in a coverage the first of its kind. */
+  Field fieldOf(Field quantity) {
+    return sources.keySet().stream()
+        .filter(field -> field.quantity() == quantity)
+        .findFirst()
+        .orElse(quantity);
+  }
+
+  /** Null unless the file itself gives the field. */
+  @Nullable Declarations declarationsOf(Field field) {
+    return declarations.get(field);
+  }
+
+  boolean reads(int column) {
+    return ArrayUtils.contains(columns, column);
+  }
+
+  boolean isOfCones() {
+    return isOfCones;
   }
 
   String unitOf(Field field) {
@@ -379,7 +419,8 @@ public final class Binding {
   }
 
   public Row newRow() {
-    Row row = new Row(table, declared.columnOfSlot());
+    Row row = new Row(table, slots.toIntArray());
+    row.gather(Objects.requireNonNull(defaults).newEvidence());
     row.declare(columns.length, declared.keys(), declared.found());
     row.keepAsText(Field.NAME.slot);
     constants.forEach((field, value) -> row.parse(field.slot, value));

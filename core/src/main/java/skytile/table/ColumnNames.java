@@ -1,11 +1,14 @@
 package skytile.table;
 
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import skytile.table.Table.Column;
 import skytile.world.BadInput;
 
@@ -19,10 +22,24 @@ final class ColumnNames {
           "ra", List.of("_RAJ2000", "RA_ICRS", "RAJ2000", "RAdeg", "_RA", "_RA.icrs"),
           "dec", List.of("_DEJ2000", "DE_ICRS", "DEJ2000", "DEdeg", "_DE", "_DE.icrs"));
 
+  /** The keys of an object's position at ALeRCE, Lasair, Pan-STARRS, Fink and ObsCore. */
+  private static final Map<String, List<String>> BROKERS =
+      Map.of(
+          "ra", List.of("meanra", "ramean", "i:ra", "r:ra", "sra"),
+          "dec", List.of("meandec", "decmean", "i:dec", "r:dec", "sdec"));
+
+  private static final Map<String, Pattern> UCDS =
+      Map.of(
+          "ra", Pattern.compile("pos[._]eq[._]ra(; ?meta\\.main|_main)?"),
+          "dec", Pattern.compile("pos[._]eq[._]dec(; ?meta\\.main|_main)?"),
+          "name", Pattern.compile("meta\\.id; ?meta\\.main|id_main"));
+
   private ColumnNames() {}
 
-  static boolean isViziers(String name) {
-    return VIZIER.values().stream().anyMatch(names -> names.contains(name));
+  /** Whether it is VizieR's or a broker's name for a position. */
+  static boolean isACatalogues(String name) {
+    return VIZIER.values().stream().anyMatch(names -> names.contains(name))
+        || BROKERS.values().stream().anyMatch(keys -> keys.contains(key(name)));
   }
 
   /** The column with this very title, or else another spelling of it; or {@link Row#ABSENT}. */
@@ -31,9 +48,19 @@ final class ColumnNames {
     return found == Row.ABSENT ? find(columns, name, List.of(), UnaryOperator.identity()) : found;
   }
 
-  /** The column for a field, by its label or else by one of its aliases. */
+  /**
+   * The column for a field, by its label, one of its aliases, its UCD, or a broker's name for it.
+   */
   static int find(List<Column> columns, Field field) {
-    return find(columns, field, UnaryOperator.identity());
+    int found = find(columns, field, UnaryOperator.identity());
+    found = found == Row.ABSENT ? findByUcd(columns, field) : found;
+    return found == Row.ABSENT
+        ? byKey(
+            columns,
+            field.label(),
+            BROKERS.getOrDefault(field.label(), List.of()),
+            UnaryOperator.identity())
+        : found;
   }
 
   /** The same among the nested columns whose names start with the prefix, such as "source.". */
@@ -65,12 +92,38 @@ final class ColumnNames {
     return middle == Row.ABSENT ? find(columns, field.label(), field.aliasKeys(), part) : middle;
   }
 
-  /** Its mjd is the saved time, and any other is one of the survey's own columns. */
-  private static boolean isExport(List<Column> columns) {
-    return columns.stream()
-        .map(Column::name)
-        .toList()
-        .containsAll(List.of("objectId", "detectionId", "exposureId", "mjd", "withdrawn"));
+  /**
+   * Whether this is an export's table of detections or coverage, of any release. Its values are the
+   * saved ones, and any other time in it is one of the survey's own columns.
+   */
+  static boolean isExport(List<Column> columns) {
+    List<String> names = columns.stream().map(Column::name).toList();
+    return names.containsAll(List.of("exposureId", "mjd", "band", "chip"))
+        && (names.containsAll(List.of("objectId", "detectionId", "fluxErr"))
+            || names.containsAll(List.of("limitFlux", "withdrawn")));
+  }
+
+  /** The one column that has the field's UCD, or the one of them that is marked as the main one. */
+  private static int findByUcd(List<Column> columns, Field field) {
+    Pattern ucd = UCDS.get(field.label());
+    if (ucd == null) {
+      return Row.ABSENT;
+    }
+    for (String mark : List.of("main", "")) {
+      int[] found =
+          IntStream.range(0, columns.size())
+              .filter(
+                  at ->
+                      columns.get(at).declarations().stream()
+                          .filter(each -> each.aspect() == Declaration.Aspect.UCD)
+                          .map(each -> each.value().toLowerCase(Locale.ROOT))
+                          .anyMatch(it -> ucd.matcher(it).matches() && it.contains(mark)))
+              .toArray();
+      if (found.length == 1) {
+        return found[0];
+      }
+    }
+    return Row.ABSENT;
   }
 
   private static int findViziers(List<Column> columns, Field field, UnaryOperator<String> part) {

@@ -48,10 +48,11 @@ final class Conversion {
         readUnit(field, declared);
         checkFrame(declared);
         refuseUcd(declared, "pos\\.(gal|ecl|supergal|bodyrc)", field);
+        refuseUcd(declared, field.quantity() == Field.RA ? "^pos.eq.dec" : "^pos.eq.ra", field);
       }
       case FLUX, FLUX_ERR -> {
         readUnit(field, declared);
-        if (unit.isEmpty()) {
+        if (!declared.isStated(Aspect.UNIT)) {
           refuseUcd(declared, "phot\\.(mag|count)", field);
         }
       }

@@ -31,7 +31,7 @@ public final class CoverageReader {
   }
 
   /** The part of an upload, in any format. */
-  static CoverageRows read(String part, MemorySegment bytes, ReadBudget budget) {
+  static CoverageRows read(String part, MemorySegment bytes, Mapping mapping, ReadBudget budget) {
     List<Table> all = FileFormat.open(FileFormat.unpacked(bytes, budget), Mapping.NONE, budget);
     CoverageRows rows = new CoverageRows();
     for (Table table :
@@ -40,7 +40,7 @@ public final class CoverageReader {
             each -> isCoverage(each, Mapping.NONE),
             each -> KnownColumns.hasPositions(each, Mapping.NONE),
             "remove it")) {
-      Binding binding = Binding.ofCoverage(table);
+      Binding binding = Binding.ofCoverage(table, mapping);
       CoverageReader reader = new CoverageReader(binding);
       table.scan(binding.newRow(), row -> reader.add(part, row, rows));
     }

@@ -32,6 +32,7 @@ final class CsvRows extends CsvCallbackHandler<Row> {
   private final long linesToSkip;
   private final long linesBefore;
   private final Row row;
+  private final @Nullable Evidence evidence;
   private long line;
   private boolean skipping;
   private int fields;
@@ -69,6 +70,7 @@ final class CsvRows extends CsvCallbackHandler<Row> {
     isBelowARow = linesToSkip == 0;
     linesBefore = row.line();
     this.row = row;
+    evidence = row.evidence();
   }
 
   @Override
@@ -161,6 +163,9 @@ final class CsvRows extends CsvCallbackHandler<Row> {
       damage("another ECSV table begins here; send the tables apart");
     }
     boolean isUnits = laterHeaders.see(line, text, isBelowARow);
+    if (evidence != null && !isUnits) {
+      evidence.seeComment(text, isBelowARow, comments::repeatsHeader);
+    }
     // No row may vanish because it starts with a #.
     if (error.reset(text).lookingAt()) {
       commentProblem = "its first value is a spreadsheet's error; correct it, or remove the row";
@@ -191,10 +196,9 @@ final class CsvRows extends CsvCallbackHandler<Row> {
   /** Says that a row has come, or that another piece of the file follows. */
   void noteMoreRows() {
     damage(laterHeaders.beforeARow());
-  }
-
-  void noteEnd() {
-    damage(laterHeaders.atTheEnd());
+    if (evidence != null) {
+      evidence.seeMoreRows();
+    }
   }
 
   /** Says that the rows that could show it have been seen. */
@@ -315,6 +319,10 @@ final class CsvRows extends CsvCallbackHandler<Row> {
     if (!worded.lacksMeasurements() || !laterHeaders.see(line, worded.cells())) {
       noteMoreRows();
       noteOtherHeader();
+      if (evidence != null && worded.lacksMeasurements()) {
+        // It is a bad row, and may be skipped.
+        evidence.seeComment(String.join(" ", worded.cells()), true, _ -> false);
+      }
     }
     if (!rowNames.hasSeenEnough()) {
       firstRowLine = firstRowLine == 0 ? line : firstRowLine;

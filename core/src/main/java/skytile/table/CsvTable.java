@@ -6,9 +6,10 @@ import java.lang.foreign.ValueLayout;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.StringJoiner;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import java.util.stream.Collectors;
+import java.util.function.Predicate;
 import skytile.world.BadInput;
 
 /** A table of separated values with a header. */
@@ -26,7 +27,11 @@ final class CsvTable implements Table {
   /** With what Astropy's header says of them. */
   private List<Column> described;
 
-  private CsvTable(MemorySegment bytes, Mapping mapping) {
+  private Metadata metadata;
+
+  private CsvTable(
+      MemorySegment bytes, Mapping mapping, FileText text, Predicate<Column> isAPosition) {
+    metadata = Metadata.of(List.of(), text);
     this.bytes = bytes;
     this.mapping = mapping;
     // Zeros that hide the header would otherwise be reported as a missing column.
@@ -36,7 +41,9 @@ final class CsvTable implements Table {
       throw new BadInput(
           "line " + start.substring(0, zero + 1).lines().count() + ": " + CsvRows.ZERO_BYTE);
     }
-    header = CsvHeader.find(bytes, name -> KnownColumns.knownNames(List.of(name), mapping) > 0);
+    header =
+        CsvHeader.find(
+            bytes, isAPosition.or(name -> KnownColumns.knownNames(List.of(name), mapping) > 0));
     described = header.columns();
     // They would hide the name of a column that may be left out, such as the chip's.
     BadInput.require(
@@ -45,23 +52,35 @@ final class CsvTable implements Table {
   }
 
   /** Opens CSV, or ECSV, which is CSV under Astropy's header. */
-  static Table open(MemorySegment bytes, Mapping mapping, ReadBudget budget) {
-    CsvTable table = new CsvTable(bytes, mapping);
+  static Table open(MemorySegment bytes, Mapping mapping, FileText text, ReadBudget budget) {
+    CsvTable table = new CsvTable(bytes, mapping, text, _ -> false);
+    List<String> above =
+        FileFormat.startAsText(bytes, table.header.namesLine() > 1 ? CsvHeader.MAX_OFFSET_BYTES : 0)
+            .lines()
+            .limit(table.header.namesLine() - 1)
+            .toList();
     if (!FileFormat.startAsText(bytes, FileFormat.MAGIC_BYTES).contains("%ECSV")) {
+      above.forEach(text::add);
       return table;
     }
-    String start = FileFormat.startAsText(bytes, CsvHeader.MAX_OFFSET_BYTES);
-    AstropyHeader astropy =
-        AstropyHeader.parseEcsv(
-            start
-                .lines()
-                .dropWhile(line -> !line.contains("%ECSV"))
-                .skip(1)
-                .takeWhile(line -> line.startsWith("#") || line.isBlank())
-                .filter(line -> line.startsWith("# "))
-                .map(line -> line.substring(2))
-                .collect(Collectors.joining("\n")),
-            budget);
+    StringJoiner yaml = new StringJoiner("\n");
+    for (String line : above) {
+      if (line.startsWith("# ") && !line.contains("%ECSV") && !line.matches("# +#.*")) {
+        yaml.add(line.substring(2));
+      } else {
+        text.add(line);
+      }
+    }
+    AstropyHeader astropy = AstropyHeader.parseEcsv(yaml.toString(), text, budget);
+    if (table.header.shape().knownNames() < CsvShape.ENOUGH) {
+      // No names showed the separator, but the columns' UCDs may.
+      table =
+          new CsvTable(
+              bytes,
+              mapping,
+              text,
+              name -> NameHints.isPosition(astropy.describe(List.of(name)).getFirst()));
+    }
     for (int at = 0; at < table.columns().size(); at++) {
       Column column = table.columns().get(at);
       table.jsonColumns.set(at, astropy.isJson(column));
@@ -70,12 +89,18 @@ final class CsvTable implements Table {
           "the ECSV header does not describe the column " + Row.quote(column.title()));
     }
     table.described = astropy.describe(table.columns());
-    return new Assembled(table.described, Metadata.of(astropy.parameters()), table.pieces());
+    table.metadata = Metadata.of(astropy.parameters(), text);
+    return table;
   }
 
   @Override
   public List<Column> columns() {
-    return header.columns();
+    return described;
+  }
+
+  @Override
+  public Metadata metadata() {
+    return metadata;
   }
 
   @Override
@@ -98,6 +123,7 @@ final class CsvTable implements Table {
   @Override
   public void scan(Row row, Consumer<Row> visitor) {
     scan(bytes, header.line(), row, visitor);
+    Defaults.requireSafe(List.of(row));
   }
 
   private List<MemorySegment> cutAtLineFeeds() {
@@ -164,7 +190,6 @@ final class CsvTable implements Table {
       if (piece.address() + piece.byteSize() < bytes.address() + bytes.byteSize()) {
         rows.noteMoreRows();
       }
-      rows.noteEnd();
       rows.requireWhole(linesAbove);
     } catch (CsvParseException e) {
       throw FormatErrors.of("CSV", e.getCause() instanceof CsvParseException cause ? cause : e);

@@ -22,8 +22,6 @@ public record Declaration(Aspect aspect, String value) {
     TIME_PLACE,
     /** The IVOA's words for what a column holds. */
     UCD,
-    /** A description in words, which can only put the others in doubt. */
-    REMARK,
     /** Something that changes the values' meaning and is not converted, as in "is a date". */
     UNSUPPORTED
   }

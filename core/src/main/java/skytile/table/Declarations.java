@@ -72,6 +72,26 @@ final class Declarations {
     }
   }
 
+  /** Takes the survey's words, for the aspects that nothing else declares. */
+  void fallBackOn(@Nullable String given) {
+    if (given != null) {
+      boolean isPlaced = isPlaced();
+      overlay(
+          words(given).stream()
+              .filter(each -> all(each.aspect()).isEmpty())
+              .filter(each -> !isPlaced || each.aspect() == Aspect.UNIT)
+              .toList());
+    }
+  }
+
+  boolean isPlaced() {
+    return !all(Aspect.FRAME).isEmpty() || !all(Aspect.EQUINOX).isEmpty();
+  }
+
+  boolean isStated(Aspect aspect) {
+    return stated.contains(aspect);
+  }
+
   /** What a table's keywords, by their names in FITS, declare for all of its columns. */
   static List<Declaration> tableWide(Metadata metadata) {
     List<Declaration> all = new ArrayList<>(metadata.declarations());
@@ -110,7 +130,7 @@ final class Declarations {
   }
 
   /** People put a frame or a time scale where a unit belongs, as in "RA (deg, J2000)". */
-  private static List<Declaration> words(String text) {
+  static List<Declaration> words(String text) {
     List<Declaration> words = new ArrayList<>();
     for (String part : text.split(",", MAX_WORDS)) {
       String word = upper(part.strip());

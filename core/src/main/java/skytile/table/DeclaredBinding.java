@@ -85,7 +85,7 @@ record DeclaredBinding(List<DeclaredColumn> found, int[] columnOfSlot, Set<Strin
     return among == Row.ABSENT ? Row.ABSENT : near.get(among);
   }
 
-  private static int slotOf(int column, IntArrayList slots) {
+  static int slotOf(int column, IntArrayList slots) {
     if (!slots.contains(column)) {
       slots.add(column);
     }

@@ -22,7 +22,6 @@ import skytile.table.Declaration.Aspect;
 import skytile.table.Table.Column;
 import skytile.table.Table.Parameter;
 import skytile.world.BadInput;
-import uk.ac.starlink.fits.CardType;
 import uk.ac.starlink.fits.FitsHeader;
 import uk.ac.starlink.fits.FitsUtil;
 import uk.ac.starlink.fits.ParsedCard;
@@ -35,8 +34,6 @@ final class FitsFile {
   private static final int HEADER_COST = 16;
 
   private static final Pattern LONG_KEY = Pattern.compile("HIERARCH [ -<>-~]++=");
-  private static final String COMMENT = "COMMENT ";
-  private static final String YAML_MARK = "-ASTROPY-SERIALIZED-COLUMNS--";
 
   /** STIL tells of its routine work on standard error. A logger's level lasts while it is held. */
   private static final Logger STIL_LOG = Logger.getLogger("uk.ac.starlink");
@@ -53,6 +50,7 @@ final class FitsFile {
     }
     List<Table> tables = new ArrayList<>();
     List<Parameter> primary = List.of();
+    FileText text = new FileText();
     long promised = 0;
     long extensions = 0;
     SegmentStream in = new SegmentStream(bytes);
@@ -80,6 +78,7 @@ final class FitsFile {
           throw new EOFException();
         }
         FitsSums.check(header, cards, bytes.asSlice(start, size));
+        String yaml = FitsCards.read(cards, text);
         // Files that are joined each begin with a primary header.
         if (headerStart == 0 || first.equals("SIMPLE  ")) {
           requireAll(promised, extensions);
@@ -91,8 +90,9 @@ final class FitsFile {
         extensions++;
         if (Objects.toString(header.getValue("XTENSION")).matches("(BIN)?TABLE")) {
           budget.spend(ReadBudget.TABLE_BYTES);
-          AstropyHeader astropy = astropyHeader(cards, budget);
-          tables.add(new FitsTable(header, astropy, bytes.asSlice(start, size), primary, budget));
+          AstropyHeader astropy = AstropyHeader.parse(yaml, text, budget);
+          tables.add(
+              new FitsTable(header, astropy, bytes.asSlice(start, size), primary, text, budget));
         }
       }
     } catch (IOException | RuntimeException e) {
@@ -129,7 +129,6 @@ final class FitsFile {
   static List<Parameter> keywords(FitsHeader header) {
     List<Parameter> cards = new ArrayList<>();
     Set<String> seen = new HashSet<>();
-    boolean isInYaml = false;
     for (ParsedCard<?> card : Arrays.asList(header.getCards()).reversed()) {
       String key = card.getKey();
       if (key != null && card.getValue() != null) {
@@ -140,9 +139,6 @@ final class FitsFile {
             Column.titled(key.replaceFirst("^HIERARCH ", ""))
                 .with(Aspect.FITS_TIME, key.equals("MJD-AVG") ? key : null);
         cards.add(new Parameter(column, List.of(value.strip())));
-      } else if (CardType.COMMENT.equals(card.getType()) && card.getComment() != null) {
-        isInYaml ^= card.getComment().contains(YAML_MARK);
-        cards.add(Parameter.of("COMMENT", isInYaml ? "" : card.getComment()));
       }
     }
     List<Parameter> keywords = new ArrayList<>(Parameter.ofOneHeader(cards.reversed()));
@@ -152,25 +148,6 @@ final class FitsFile {
       keywords.add(Parameter.of("EQUINOX", header.getStringValue("EPOCH")));
     }
     return keywords;
-  }
-
-  /**
-   * Astropy keeps its YAML in comments, and marks a line that goes on with a backslash. The cards
-   * are read raw, because STIL drops a comment's indentation.
-   */
-  private static AstropyHeader astropyHeader(MemorySegment cards, ReadBudget budget) {
-    StringBuilder yaml = new StringBuilder();
-    boolean isInside = false;
-    for (long at = 0; at < cards.byteSize(); at += FitsUtil.CARD_LENG) {
-      String card = FileFormat.start(cards.asSlice(at), FitsUtil.CARD_LENG);
-      String line = card.substring(COMMENT.length()).stripTrailing();
-      if (card.startsWith(COMMENT) && line.endsWith(YAML_MARK)) {
-        isInside = line.contains("BEGIN");
-      } else if (card.startsWith(COMMENT) && isInside) {
-        yaml.append(line.endsWith("\\") ? line.substring(0, line.length() - 1) : line + "\n");
-      }
-    }
-    return AstropyHeader.parse(yaml.toString(), budget);
   }
 
   private static InputStream charged(InputStream header, ReadBudget budget) {

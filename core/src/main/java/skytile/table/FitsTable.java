@@ -64,6 +64,7 @@ final class FitsTable implements Table {
       AstropyHeader astropy,
       MemorySegment data,
       List<Parameter> primary,
+      FileText text,
       ReadBudget budget)
       throws IOException {
     this.header = header;
@@ -89,7 +90,8 @@ final class FitsTable implements Table {
         new Metadata(
             Stream.concat(keywords.stream(), astropy.parameters().stream()).toList(),
             Stream.concat(primary.stream(), lostEquinox(header).stream()).toList(),
-            List.of());
+            List.of(),
+            text);
   }
 
   /** Of the table that Astropy makes of a SkyCoord, FITS gets the frame but not the equinox. */
@@ -148,7 +150,6 @@ final class FitsTable implements Table {
         .with(Aspect.UNIT, info.getUnitString())
         .with(Aspect.UNIT, header.getValue("TCUNI" + number))
         .with(Aspect.UCD, info.getUCD())
-        .with(Aspect.REMARK, header.getStringValue("TCOMM" + number))
         .with(Aspect.TYPE, isAscii ? null : TYPES.get(info.getContentClass()))
         .with(Aspect.NULL, form.matches(" *1?[DE] *") ? header.getValue("TNULL" + number) : null)
         .with(Aspect.FRAME, header.getValue("RADE" + number))

@@ -32,22 +32,10 @@ final class HeaderUnits {
     boolean allows(String unit) {
       return allows(named.with(Aspect.UNIT, unit));
     }
-
-    Remarks.Subject subject() {
-      Declarations all =
-          new Declarations(field, declared, List.of(), given.isEmpty() ? null : given);
-      return Remarks.Subject.of(field, declared.name(), all);
-    }
-
-    boolean isAngle() {
-      return field.quantity() != Field.FLUX && field != Field.FLUX_ERR;
-    }
   }
 
   private final List<Used> used = new ArrayList<>();
   private final Row row;
-  private final Remarks aboveRows;
-  private final Remarks belowARow;
 
   HeaderUnits(CsvShape header, List<Column> declared, Mapping mapping, Row row) {
     this.row = row;
@@ -62,16 +50,6 @@ final class HeaderUnits {
                 used.add(new Used(at, field, header.columns().get(at), declared.get(at), given));
               });
     }
-    List<Used> heeded = mapping.heedsRemarks() ? used : List.of();
-    aboveRows =
-        new Remarks(
-            declared, heeded.stream().filter(it -> it.given.isEmpty()).map(Used::subject).toList());
-    belowARow = new Remarks(declared, heeded.stream().map(Used::subject).toList());
-  }
-
-  /** The user's unit goes before any remark, unless that may begin rows of another file. */
-  Remarks remarks(boolean isBelowARow) {
-    return isBelowARow ? belowARow : aboveRows;
   }
 
   /** The columns that are read as a position, a brightness, a radius or a time. */
@@ -89,38 +67,9 @@ final class HeaderUnits {
     return !used.stream().allMatch(each -> each.allows(each.named) || !each.given.isEmpty());
   }
 
-  boolean differFrom(int column, String unit) {
-    return used.stream().anyMatch(each -> each.at == column && !each.allows(unit));
-  }
-
   /** Of a line with a unit, or none, for each column. */
   boolean differFrom(List<String> units) {
     return used.stream().anyMatch(each -> !each.allows(units.get(each.at)));
-  }
-
-  /** Of a line that does not show whose units it lists. An angle or a mag may be another's. */
-  boolean mayDifferFrom(List<String> units) {
-    List<String> left = new ArrayList<>(units.stream().filter(it -> !it.isEmpty()).toList());
-    List<Used> unmatched = new ArrayList<>();
-    for (Used each : used) {
-      if (each.field != Field.MJD) {
-        left.stream()
-            .distinct()
-            .filter(each::allows)
-            .findFirst()
-            .ifPresentOrElse(left::remove, () -> unmatched.add(each));
-      }
-    }
-    return left.stream()
-        .distinct()
-        .anyMatch(
-            unit ->
-                (Units.scale(Field.FLUX, unit) == null ? unmatched : used)
-                    .stream()
-                        .filter(each -> each.field != Field.MJD)
-                        .anyMatch(
-                            each ->
-                                each.isAngle() == UnitLine.isAngle(unit) && !each.allows(unit)));
   }
 
   /** What is declared that changes the values, in any spelling. */

@@ -30,6 +30,8 @@ final class IpacTable implements Table {
   private final List<Column> columns = new ArrayList<>();
   private final List<Parameter> keywords = new ArrayList<>();
 
+  private final FileText text = new FileText();
+
   /** Empty if the text is not in this format. */
   static Optional<Table> open(MemorySegment bytes) {
     List<String> head =
@@ -67,8 +69,9 @@ final class IpacTable implements Table {
       if (line.startsWith("\\") && !line.startsWith("\\ ") && keyword.length == 2) {
         keywords.add(
             Parameter.of(keyword[0].substring(1).strip(), keyword[1].replaceAll("['\"]", "")));
-      } else if (line.startsWith("\\")) {
-        keywords.add(Parameter.of("COMMENT", line.substring(1)));
+      }
+      if (line.startsWith("\\")) {
+        text.add(line.substring(1));
       }
     }
   }
@@ -94,7 +97,7 @@ final class IpacTable implements Table {
 
   @Override
   public Metadata metadata() {
-    return Metadata.of(Parameter.ofOneHeader(keywords));
+    return Metadata.of(Parameter.ofOneHeader(keywords), text);
   }
 
   @Override
@@ -125,7 +128,7 @@ final class IpacTable implements Table {
   /** Refuses what would lose or misread other rows if it were skipped as one bad row. */
   private void requireWhole(CsvRecord line) {
     long number = line.getStartingLineNumber();
-    if (line.getFields().stream().anyMatch(text -> text.indexOf(0) >= 0)) {
+    if (line.getFields().stream().anyMatch(field -> field.indexOf(0) >= 0)) {
       throw new BadInput("line " + number + ": " + CsvRows.ZERO_BYTE);
     }
     if (number > headerLines && line.getField(0).startsWith("|")) {

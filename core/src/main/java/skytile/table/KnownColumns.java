@@ -45,7 +45,7 @@ final class KnownColumns {
     for (Column column : columns) {
       String name = column.name();
       if (KNOWN_NAMES.contains(ColumnNames.key(ColumnNames.lastPart(name)))
-          || ColumnNames.isViziers(name)
+          || ColumnNames.isACatalogues(name)
           || (!name.isEmpty()
               && mapping.columns().values().stream().anyMatch(name::equalsIgnoreCase))) {
         known++;

@@ -1,11 +1,9 @@
 package skytile.table;
 
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -31,8 +29,7 @@ final class LaterHeaders {
   private static final Pattern LISTED =
       Pattern.compile(
           "(?i)[# \t]*+(?:col(?:umn)?\\.? *+)?\\(?([0-9]{1,3})[:.)]*+\\s++([\\w.-]++)"
-              + "(?: *+[(\\[]([^)\\]]*+)[)\\]] *+|(?: *+[:(\\[]| {2}|\t| - )"
-              + "(?:[^\\[]*+\\[([^\\]]*+)\\] *+|.*))?");
+              + "(?:(?: *+[:(\\[]| {2}|\t| - ).*)?");
 
   private static final int MAX_REMEMBERED = 1000;
 
@@ -45,52 +42,37 @@ final class LaterHeaders {
   }
 
   private final CsvShape header;
-  private final long namesLine;
   private final CsvComments comments;
   private final HeaderUnits units;
   private final boolean areUnitsApart;
   private final Matcher listed = LISTED.matcher("");
   private final Map<String, Says> remembered = new HashMap<>();
-  private final Set<String> harmless = new HashSet<>();
 
   /** For each known column that comments have listed since the last row, its number's lead. */
   private final Map<Integer, Integer> leads = new HashMap<>();
 
-  /** Its header is YAML, which {@link AstropyHeader} reads. */
-  private boolean isEcsv;
-
   private @Nullable Problem inList;
   private @Nullable Problem found;
-  private boolean isFoundOfAllRows;
 
   /** Of a repeat of the names, until the units are repeated too. */
   private @Nullable Problem unitless;
 
   LaterHeaders(CsvHeader header, CsvComments comments, HeaderUnits units) {
     this.header = header.shape();
-    namesLine = header.namesLine();
     this.comments = comments;
     this.units = units;
     areUnitsApart = units.areApartFromNames();
   }
 
   void seeAboveHeader(long line, String comment) {
-    isEcsv |= comment.stripLeading().startsWith("%ECSV");
-    Optional<List<String>> ofEachColumn = UnitLine.inComment(header, comment);
-    if (ofEachColumn.filter(units::differFrom).isPresent()) {
+    if (judge(UnitLine.inComment(header, comment)) == Says.OTHER_UNITS) {
       note(line, OTHER_UNITS);
-    } else if (ofEachColumn.isEmpty() && (!isEcsv || comment.stripLeading().startsWith("#"))) {
-      seeRemark(line, comment, false);
     }
-    seeListed(line, comment, false);
   }
 
   void seeAboveHeader(long line, List<String> cells) {
-    Optional<List<String>> ofEachColumn = UnitLine.inCells(header, header.separator(), cells);
-    if (ofEachColumn.filter(units::differFrom).isPresent()) {
+    if (judge(UnitLine.inCells(header, header.separator(), cells)) == Says.OTHER_UNITS) {
       note(line, OTHER_UNITS);
-    } else if (ofEachColumn.isEmpty() && line < namesLine) {
-      seeRemark(line, String.join(" ", cells), false);
     }
   }
 
@@ -103,8 +85,9 @@ final class LaterHeaders {
     } else if (areUnitsApart && unitless == null && comments.listsNames(comment)) {
       unitless = new Problem(line, NO_UNITS);
     }
-    seeRemark(line, comment, isBelowARow);
-    seeListed(line, comment, isBelowARow);
+    if (isBelowARow) {
+      seeListed(line, comment);
+    }
     return false;
   }
 
@@ -112,8 +95,7 @@ final class LaterHeaders {
    * Takes a line that is no comment and has no measurements. Returns whether it has units or names.
    */
   boolean see(long line, List<String> cells) {
-    String text = String.join(" ", cells);
-    if (heed(line, judge(UnitLine.inCells(header, header.separator(), cells), text))) {
+    if (heed(line, judge(UnitLine.inCells(header, header.separator(), cells)))) {
       return true;
     }
     List<Column> names = cells.stream().map(String::strip).map(Column::titled).toList();
@@ -132,7 +114,6 @@ final class LaterHeaders {
       }
       return true;
     }
-    seeRemark(line, text, true);
     return false;
   }
 
@@ -145,11 +126,6 @@ final class LaterHeaders {
       leads.clear();
     }
     return found == null ? unitless : found;
-  }
-
-  /** Why the rows so far would be misread. A remark below the last row still speaks of them. */
-  @Nullable Problem atTheEnd() {
-    return isFoundOfAllRows ? found : null;
   }
 
   private boolean differs(int at, List<Column> names) {
@@ -166,9 +142,8 @@ final class LaterHeaders {
     Says says = remembered.get(comment);
     if (says == null) {
       says =
-          !UnitLine.unitWords(comment).stream().allMatch(String::isEmpty)
-                  && comments.mayJudge(comment)
-              ? judge(UnitLine.inComment(header, comment), comment)
+          UnitLine.hasAUnit(comment) && comments.mayJudge(comment)
+              ? judge(UnitLine.inComment(header, comment))
               : Says.NO_UNITS;
       if (remembered.size() < MAX_REMEMBERED) {
         remembered.put(comment, says);
@@ -177,29 +152,10 @@ final class LaterHeaders {
     return says;
   }
 
-  private Says judge(Optional<List<String>> ofEachColumn, String text) {
-    if (ofEachColumn.isPresent()) {
-      return units.differFrom(ofEachColumn.get()) ? Says.OTHER_UNITS : Says.SAME_UNITS;
-    }
-    return UnitLine.isLoose(header, text) && units.mayDifferFrom(UnitLine.unitWords(text))
-        ? Says.OTHER_UNITS
-        : Says.NO_UNITS;
-  }
-
-  private void seeRemark(long line, String text, boolean isBelowARow) {
-    if (found != null
-        || harmless.contains(text)
-        || !units.remarks(isBelowARow).mayRaiseDoubt(text)
-        || !comments.mayJudge(text)) {
-      return;
-    }
-    Optional<String> doubt = units.remarks(isBelowARow).doubt(text);
-    if (doubt.isPresent() && !comments.repeatsHeader(text)) {
-      note(line, doubt.get());
-      isFoundOfAllRows = units.remarks(false).doubt(text).isPresent();
-    } else if (isBelowARow && harmless.size() < MAX_REMEMBERED) {
-      harmless.add(text);
-    }
+  private Says judge(Optional<List<String>> ofEachColumn) {
+    return ofEachColumn
+        .map(each -> units.differFrom(each) ? Says.OTHER_UNITS : Says.SAME_UNITS)
+        .orElse(Says.NO_UNITS);
   }
 
   private boolean heed(long line, Says says) {
@@ -211,14 +167,11 @@ final class LaterHeaders {
     return says != Says.NO_UNITS;
   }
 
-  private void seeListed(long line, String comment, boolean isBelowARow) {
+  private void seeListed(long line, String comment) {
     int column = listed.reset(comment).matches() ? header.knownColumn(listed.group(2)) : Row.ABSENT;
     if (column != Row.ABSENT && comments.mayJudge(comment)) {
       int lead = Integer.parseInt(listed.group(1)) - column;
-      String unit = listed.group(listed.group(3) == null ? 4 : 3);
-      if (unit != null && UnitLine.isUnit(unit) && units.differFrom(column, unit)) {
-        inList = new Problem(line, OTHER_UNITS);
-      } else if (isBelowARow && !leads.isEmpty() && !leads.containsValue(lead)) {
+      if (!leads.isEmpty() && !leads.containsValue(lead)) {
         inList = new Problem(line, OTHER_NAMES);
       }
       leads.put(column, lead);

@@ -39,7 +39,7 @@ public final class ObjectIdReader {
     }
     LongArrayList ids = new LongArrayList();
     for (Table table : tables) {
-      Binding binding = Binding.ofColumns(table, List.of(ID));
+      Binding binding = Binding.ofColumns(table, List.of(ID), Mapping.NONE);
       table.scan(
           binding.newRow(),
           row -> {

@@ -93,9 +93,11 @@ final class ParquetTable implements Table {
           .forEach(note -> notes.put(note.getKey(), Objects.toString(note.getValue(), "")));
     }
     // Parquet has no place for units, so Astropy, Arrow and the IVOA each keep theirs in a note.
-    AstropyHeader astropy = AstropyHeader.parse(notes.getOrDefault("table_meta_yaml", ""), budget);
-    ArrowSchema arrow = new ArrowSchema(notes.getOrDefault("ARROW:schema", ""));
-    Table described = voTable(notes.getOrDefault("IVOA.VOTable-Parquet.content", ""), budget);
+    Table described = voTable(take(notes, "IVOA.VOTable-Parquet.content"), budget);
+    FileText text = described.metadata().text();
+    AstropyHeader astropy = AstropyHeader.parse(take(notes, "table_meta_yaml"), text, budget);
+    ArrowSchema arrow = new ArrowSchema(take(notes, "ARROW:schema"), text);
+    notes.forEach(text::addNote);
     List<Column> plain =
         IntStream.of(leafOf).mapToObj(leaves::get).map(ParquetCells::column).toList();
     List<Column> stored = describe(arrow.describe(astropy.describe(plain)), described.columns());
@@ -109,7 +111,12 @@ final class ParquetTable implements Table {
             notes.entrySet().stream()
                 .map(note -> Parameter.of(note.getKey(), note.getValue()))
                 .toList(),
-            described.metadata().declarations());
+            described.metadata().declarations(),
+            text);
+  }
+
+  private static String take(Map<String, String> notes, String key) {
+    return Objects.requireNonNullElse(notes.remove(key), "");
   }
 
   private static FileMetaData readFooter(MemorySegment bytes, ReadBudget budget)
@@ -153,7 +160,7 @@ final class ParquetTable implements Table {
             ? List.of()
             : VoTableFile.tables(MemorySegment.ofArray(xml.getBytes(UTF_8)), budget);
     return tables.isEmpty()
-        ? new Assembled(List.of(), Metadata.NONE, List.of())
+        ? new Assembled(List.of(), Metadata.of(List.of(), new FileText()), List.of())
         : tables.getFirst();
   }
 

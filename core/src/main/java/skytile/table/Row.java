@@ -54,6 +54,7 @@ public final class Row {
   private long number;
   private long line;
   private @Nullable String defect;
+  private @Nullable Evidence evidence;
 
   /** A cursor whose slots show the given columns of the table, each at most once. */
   public Row(Table table, int... columnOfSlot) {
@@ -250,7 +251,19 @@ public final class Row {
   Row complete(@Nullable String defect) {
     this.defect = defect;
     number++;
+    if (evidence != null && defect == null) {
+      evidence.see(this);
+    }
     return this;
+  }
+
+  void gather(Evidence evidence) {
+    this.evidence = evidence;
+  }
+
+  /** Null if the cursor is bound to no fields. */
+  @Nullable Evidence evidence() {
+    return evidence;
   }
 
   void setEmpty(int slot) {

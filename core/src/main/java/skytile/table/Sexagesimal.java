@@ -15,6 +15,10 @@ final class Sexagesimal {
 
   private Sexagesimal() {}
 
+  static boolean isOne(String text) {
+    return ANGLE.matcher(text).matches();
+  }
+
   /**
    * The angle in degrees. A right ascension is in hours, unless a letter says otherwise.
    *

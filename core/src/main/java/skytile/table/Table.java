@@ -16,9 +16,7 @@ import skytile.world.BadInput;
 public interface Table {
   List<Column> columns();
 
-  default Metadata metadata() {
-    return Metadata.NONE;
-  }
+  Metadata metadata();
 
   /** The rows in order, cut into pieces that different threads may scan at once. */
   List<Piece> pieces();
@@ -109,12 +107,12 @@ public interface Table {
    * @param own the table's parameters. Of two with one title, the first is the nearer, and counts.
    * @param shared those of the file around it, such as the primary header's keywords
    * @param declarations what holds for each column that does not say otherwise
+   * @param text all that the file has around its rows, but for this table's titles
    */
-  record Metadata(List<Parameter> own, List<Parameter> shared, List<Declaration> declarations) {
-    static final Metadata NONE = of(List.of());
-
-    static Metadata of(List<Parameter> own) {
-      return new Metadata(own, List.of(), List.of());
+  record Metadata(
+      List<Parameter> own, List<Parameter> shared, List<Declaration> declarations, FileText text) {
+    static Metadata of(List<Parameter> own, FileText text) {
+      return new Metadata(own, List.of(), List.of(), text);
     }
 
     /** Nearest first. */
@@ -135,8 +133,12 @@ public interface Table {
     void scan(Row row, Consumer<Row> visitor);
   }
 
-  /** Shows the visitor every row in order, on this thread. */
+  /**
+   * Shows the visitor every row in order, on this thread. Only the last row can show that a default
+   * was unsafe, so nothing that was read counts until this returns.
+   */
   default void scan(Row row, Consumer<Row> visitor) {
     pieces().forEach(piece -> piece.scan(row, visitor));
+    Defaults.requireSafe(List.of(row));
   }
 }

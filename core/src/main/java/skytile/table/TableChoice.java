@@ -42,6 +42,10 @@ final class TableChoice {
       if (!isWanted.test(table) && !isOtherKind.test(table)) {
         requireNoPlace(table, at + 1, remedy);
       }
+      if (!isWanted.test(table)) {
+        // It may hold the others' zero points. All tables of a file share its text.
+        table.columns().forEach(column -> table.metadata().text().addTitle(column.title()));
+      }
     }
     return wanted;
   }

@@ -1,14 +1,11 @@
 package skytile.table;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
-import java.util.Set;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.commons.lang3.StringUtils;
 
@@ -26,9 +23,6 @@ final class UnitLine {
   private static final Pattern USUAL_DEGREES =
       Pattern.compile("(?i)(decimal )?deg(\\.|rees?)?( ?\\(?(J2000|ICRS)\\)?)?");
   private static final int MAX_UNIT_CHARS = 24;
-
-  /** A factor, or a 1 for no unit, is rare among units. A remark has more numbers. */
-  private static final double MAX_PART_OF_NUMBERS = 0.125;
 
   private UnitLine() {}
 
@@ -79,40 +73,9 @@ final class UnitLine {
         : Optional.empty();
   }
 
-  /** The words that are units, without those of a quantity such as 5 uJy. Others are empty. */
-  static List<String> unitWords(String text) {
-    List<String> units = new ArrayList<>();
-    String before = "";
-    for (String word : words(text)) {
-      units.add(isUnit(word) && (before.equals("1") || !isNumber(before)) ? word : "");
-      before = word;
-    }
-    return units;
-  }
-
-  /**
-   * Whether a line lists units, though it does not show whose they are, as where spaces separate
-   * them and some column has none.
-   */
-  static boolean isLoose(CsvShape header, String text) {
-    Set<String> names =
-        IntStream.of(header.measuredColumns())
-            .mapToObj(at -> lower(header.columns().get(at).name()))
-            .filter(name -> !name.equals(Field.MJD.label()))
-            .collect(Collectors.toSet());
-    List<String> words = List.of(words(lower(LABEL.matcher(text).replaceFirst(""))));
-    if (hasLittleWords(text)
-        || words.stream().anyMatch(word -> names.contains(word) || word.endsWith(":"))
-        || words.stream().filter(UnitLine::isNumber).count() > MAX_PART_OF_NUMBERS * words.size()) {
-      return false;
-    }
-    List<String> units = unitWords(text);
-    long degrees = units.stream().filter(unit -> lower(unit).startsWith("deg")).count();
-    return LABEL.matcher(text).lookingAt()
-        || degrees >= CsvShape.ENOUGH
-        || (!units.contains("") && (degrees > 0 || lower(text).contains("jy")))
-        || IntStream.range(1, units.size())
-            .anyMatch(at -> !units.get(at).isEmpty() && units.get(at).equals(units.get(at - 1)));
+  /** A quick test, for a file with millions of comments. */
+  static boolean hasAUnit(String text) {
+    return Arrays.stream(words(text)).anyMatch(UnitLine::isUnit);
   }
 
   private static boolean hasLittleWords(String text) {
@@ -122,11 +85,7 @@ final class UnitLine {
   static boolean isUnit(String text) {
     return !text.isEmpty()
         && text.length() <= MAX_UNIT_CHARS
-        && (isAngle(text) || BRIGHTNESS.matcher(text).matches());
-  }
-
-  static boolean isAngle(String unit) {
-    return Units.scale(Field.RA, unit) != null;
+        && (Units.scale(Field.RA, text) != null || BRIGHTNESS.matcher(text).matches());
   }
 
   /** Without its brackets, and empty if it stands for no unit. */

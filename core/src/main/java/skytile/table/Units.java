@@ -46,6 +46,10 @@ final class Units {
           "(?:10(?:\\*\\*|\\^|(?=[-+]))\\(?(?<power>[-+]?[0-9]{1,2})\\)?"
               + "|(?<factor>[1-9](?:\\.[0-9]{1,17})?(?:e[-+]?[0-9]{1,2})?))[ .*]?(?<unit>\\p{L}+)");
 
+  /** The AB magnitude of a flux of 1, as in "zp25". */
+  private static final Pattern ZERO_POINT =
+      Pattern.compile("(?i)zp[ =]{0,3}([0-9]{1,2}(\\.[0-9]+)?)");
+
   private Units() {}
 
   /** Null for a unit that is not known, or is not one of this field. */
@@ -60,6 +64,11 @@ final class Units {
     }
     if (unit.isEmpty()) {
       return 1.0;
+    }
+    Matcher zeroPoint = ZERO_POINT.matcher(unit);
+    if (zeroPoint.matches() && (field.quantity() == Field.FLUX || field == Field.FLUX_ERR)) {
+      double brighter = Doubt.ZERO_POINT.usualNumber - Double.parseDouble(zeroPoint.group(1));
+      return StrictMath.pow(10, brighter / 2.5);
     }
     // VizieR quotes its sexagesimal units.
     String lower =

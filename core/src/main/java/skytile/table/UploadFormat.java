@@ -34,7 +34,7 @@ public enum UploadFormat {
 
   Table open(MemorySegment bytes, ReadBudget budget) {
     return switch (this) {
-      case CSV -> CsvTable.open(bytes, Mapping.NONE, budget);
+      case CSV -> CsvTable.open(bytes, Mapping.NONE, new FileText(), budget);
       case AVRO -> new AvroTable(bytes, budget);
     };
   }

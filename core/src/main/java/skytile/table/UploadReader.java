@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import skytile.exposure.Assembly;
@@ -65,14 +66,14 @@ public final class UploadReader {
   private final int maxRows;
   private final AtomicLong rowsRead = new AtomicLong();
   private final AtomicLong extraBytesRead = new AtomicLong();
-  private final List<Column> declared;
+  private final Mapping mapping;
   private final boolean parallel;
 
   /** A guess, so that few batches need to grow. Together they never begin with over the limit. */
   private final long bytesARow;
 
-  private UploadReader(List<Part> parts, List<Column> declared, int maxRows) {
-    this.declared = declared;
+  private UploadReader(List<Part> parts, Mapping mapping, int maxRows) {
+    this.mapping = mapping;
     this.maxRows = maxRows;
     budget = new ReadBudget(ReadBudget.UPLOAD_BYTES * maxRows / Exposure.MAX_DETECTIONS);
     long bytes = parts.stream().mapToLong(part -> part.bytes().remaining()).sum();
@@ -101,7 +102,17 @@ public final class UploadReader {
       Optional<ByteBuffer> coverage,
       List<Column> declared,
       int maxRows) {
-    UploadReader upload = new UploadReader(parts, declared, maxRows);
+    return read(heading, parts, coverage, Mapping.NONE.with(declared), maxRows);
+  }
+
+  /** The same under all that the survey has declared: its own columns and its units. */
+  public static CheckedExposure read(
+      Heading heading,
+      List<Part> parts,
+      Optional<ByteBuffer> coverage,
+      Mapping mapping,
+      int maxRows) {
+    UploadReader upload = new UploadReader(parts, mapping, maxRows);
     List<Reading> readings =
         upload.stream(parts).map(upload::readPart).toList().stream().flatMap(List::stream).toList();
     List<BadInput> faults = new ArrayList<>();
@@ -130,7 +141,7 @@ public final class UploadReader {
 
   private CoverageRows readCoverage(ByteBuffer bytes, List<BadInput> faults) {
     try {
-      return CoverageReader.read(COVERAGE, MemorySegment.ofBuffer(bytes), budget);
+      return CoverageReader.read(COVERAGE, MemorySegment.ofBuffer(bytes), mapping, budget);
     } catch (BadInput.TooLarge outranking) {
       throw outranking;
     } catch (BadInput e) {
@@ -162,11 +173,17 @@ public final class UploadReader {
   private List<Reading> readPart(Part part) {
     try {
       Table table = part.format().open(MemorySegment.ofBuffer(part.bytes()), budget);
-      Binding binding = Binding.ofRequest(table, declared);
+      Binding binding = Binding.ofRequest(table, mapping);
       List<Table.Piece> pieces = table.pieces();
       int expected = (int) (part.bytes().remaining() / bytesARow / Math.max(1, pieces.size()));
+      List<Row> cursors = pieces.stream().map(_ -> binding.newRow()).toList();
       List<Reading> readings =
-          stream(pieces).map(piece -> readPiece(part, binding, piece, expected)).toList();
+          stream(IntStream.range(0, pieces.size()).boxed().toList())
+              .map(at -> readPiece(part, binding, pieces.get(at), cursors.get(at), expected))
+              .toList();
+      if (readings.stream().allMatch(reading -> reading.fault == null)) {
+        Defaults.requireSafe(cursors);
+      }
       long rows = 0;
       long lines = 0;
       for (Reading reading : readings) {
@@ -180,10 +197,10 @@ public final class UploadReader {
     }
   }
 
-  private Reading readPiece(Part part, Binding binding, Table.Piece piece, int expectedRows) {
+  private Reading readPiece(
+      Part part, Binding binding, Table.Piece piece, Row cursor, int expectedRows) {
     RowBatch batch = new RowBatch(part.label(), expectedRows);
     DetectionReader reader = new DetectionReader(binding, part.chip());
-    Row cursor = binding.newRow();
     try {
       piece.scan(cursor, row -> add(row, reader, batch));
       Assembly.checkSize(rowsRead.addAndGet(cursor.number() % ROWS_PER_COUNT), maxRows);

@@ -34,6 +34,7 @@ final class VizierText {
         FileFormat.start(bytes, CsvHeader.MAX_OFFSET_BYTES).contains("\n" + MARK)
             ? sections(bytes, budget)
             : List.of();
+    FileText text = new FileText();
     List<Integer> headed = new ArrayList<>();
     for (int at = 0; at < sections.size() && sections.size() > 1; at++) {
       if (hasHeader(sections.get(at), slice(bytes, sections, at, at + 1), mapping, budget)) {
@@ -41,7 +42,7 @@ final class VizierText {
       }
     }
     if (headed.isEmpty() || (headed.size() == 1 && headed.getFirst() == 0)) {
-      return List.of(CsvTable.open(bytes, mapping, budget));
+      return List.of(CsvTable.open(bytes, mapping, text, budget));
     }
     headed.add(sections.size());
     List<Table> tables = new ArrayList<>();
@@ -52,13 +53,14 @@ final class VizierText {
       int head = headed.get(at);
       if (to - from > 1
           && !KnownColumns.hasPositions(
-              CsvTable.open(slice(bytes, sections, head, head + 1), mapping, budget), mapping)) {
+              CsvTable.open(slice(bytes, sections, head, head + 1), mapping, text, budget),
+              mapping)) {
         Section astray = sections.get(from < head ? from : from + 1);
         throw new BadInput(
             "the rows below line %s have no header; give each '#Table' its own"
                 .formatted(astray.linesAbove + 1));
       }
-      Table table = CsvTable.open(slice(bytes, sections, from, to), mapping, budget);
+      Table table = CsvTable.open(slice(bytes, sections, from, to), mapping, text, budget);
       long linesAbove = sections.get(from).linesAbove;
       Piece whole =
           (row, visitor) -> {
@@ -102,7 +104,7 @@ final class VizierText {
             .allMatch(name -> Double.isNaN(Conversion.number(name)))) {
       return true;
     }
-    Table table = CsvTable.open(text, mapping, budget);
+    Table table = CsvTable.open(text, mapping, new FileText(), budget);
     return KnownColumns.hasPositions(table, mapping)
         || NameHints.position(table.columns()).isPresent();
   }

@@ -7,42 +7,55 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import javax.xml.stream.XMLStreamConstants;
-import org.apache.commons.lang3.StringUtils;
 import org.jspecify.annotations.Nullable;
 
-/**
- * An element of a VOTable with its attributes and children, but without any rows. The start of a
- * description is its attribute "value".
- */
+/** An element of a VOTable with its attributes and children, but without any rows. */
 record VoElement(String tag, Map<String, String> attributes, List<VoElement> children) {
   /** What a name or value takes beside its letters, here and in the parser's table of names. */
   private static final int TEXT_BYTES = 128;
 
   /** Reads the whole document, so that one which is cut short is refused before any row is used. */
-  static VoElement parse(MemorySegment document, ReadBudget budget) {
+  static VoElement parse(MemorySegment document, FileText text, ReadBudget budget) {
     XmlCursor xml = new XmlCursor(document);
     List<VoElement> open = new ArrayList<>(List.of(new VoElement("", Map.of(), new ArrayList<>())));
+    // The parser gives one text in pieces, which may end within a word.
+    StringBuilder pieces = new StringBuilder();
     for (int event; (event = xml.next()) != XMLStreamConstants.END_DOCUMENT; ) {
+      if (event != XMLStreamConstants.CHARACTERS && !pieces.isEmpty()) {
+        text.add(pieces.toString());
+        pieces.setLength(0);
+      }
       if (event == XMLStreamConstants.START_ELEMENT) {
         budget.spend(cost(xml));
         if (!isRowOrCell(xml)) {
           VoElement element = new VoElement(xml.getLocalName(), attributes(xml), new ArrayList<>());
+          text.add(element.freeText());
           open.getLast().children.add(element);
           open.add(element);
         }
       } else if (event == XMLStreamConstants.END_ELEMENT && !isRowOrCell(xml)) {
         open.removeLast();
-      } else if (event == XMLStreamConstants.CHARACTERS
-          && open.getLast().tag.equals("DESCRIPTION")) {
-        String text =
-            StringUtils.left(StringUtils.normalizeSpace(xml.getText()), Row.MAX_TEXT_BYTES / 2);
-        budget.spend(cost(text));
-        open.getLast().attributes.putIfAbsent("value", text);
+      } else if (event == XMLStreamConstants.CHARACTERS && !open.getLast().holdsRows()) {
+        budget.spend(8L * xml.getTextLength());
+        pieces.append(xml.getText());
+      } else if (event == XMLStreamConstants.COMMENT) {
+        text.add(xml.getText());
       } else if (event == XMLStreamConstants.PROCESSING_INSTRUCTION) {
         budget.spend(cost(xml.getPITarget()));
       }
     }
     return open.getFirst();
+  }
+
+  private boolean holdsRows() {
+    return tag.equals("TABLEDATA") || tag.equals("STREAM");
+  }
+
+  /** A field's attributes are its title and declarations. */
+  private String freeText() {
+    return tag.equals("FIELD")
+        ? ""
+        : String.join(" ", attribute("name"), attribute("value"), attribute("unit"));
   }
 
   private static boolean isRowOrCell(XmlCursor xml) {
@@ -75,10 +88,6 @@ record VoElement(String tag, Map<String, String> attributes, List<VoElement> chi
   /** Empty if there is none. */
   String attribute(String name) {
     return attributes.getOrDefault(name, "");
-  }
-
-  String description() {
-    return children("DESCRIPTION").map(it -> it.attribute("value")).findFirst().orElse("");
   }
 
   Stream<VoElement> children(String tag) {

@@ -30,6 +30,7 @@ final class VoTableFile {
   private final VoTableRows rows;
   private final Map<String, VoElement> byId = new HashMap<>();
   private final List<Declaration> unattached = new ArrayList<>();
+  private final FileText text = new FileText();
   private final List<Table> tables = new ArrayList<>();
 
   /** The parameters of each element around the table that is being added, nearest first. */
@@ -42,7 +43,7 @@ final class VoTableFile {
 
   static List<Table> tables(MemorySegment bytes, ReadBudget budget) {
     VoTableFile file = new VoTableFile(bytes, budget);
-    VoElement root = VoElement.parse(bytes, budget);
+    VoElement root = VoElement.parse(bytes, file.text, budget);
     List<VoElement> all = root.all();
     Set<String> attached =
         all.stream()
@@ -113,14 +114,12 @@ final class VoTableFile {
     // A table that refers to another has no fields of its own.
     VoElement model = table.children("FIELD").findAny().isPresent() ? table : referent(table);
     List<VoElement> fields = model.children("FIELD").toList();
-    List<Parameter> own =
-        new ArrayList<>(parameters(Stream.of(table.all(), model.all(), resource.children())));
-    own.add(Parameter.of("DESCRIPTION", table.description()));
+    List<Parameter> own = parameters(Stream.of(table.all(), model.all(), resource.children()));
     int ordinal = tables.size();
     tables.add(
         new Table.Assembled(
             fields.stream().map(this::column).toList(),
-            new Metadata(own, parameters(around.stream()), unattached),
+            new Metadata(own, parameters(around.stream()), unattached, text),
             List.of((row, visitor) -> rows.scan(ordinal, fields, row, visitor))));
   }
 
@@ -137,7 +136,6 @@ final class VoTableFile {
             .with(
                 Aspect.UNIT, field.attribute("unit").equals("---") ? null : field.attribute("unit"))
             .with(Aspect.UCD, field.attribute("ucd"))
-            .with(Aspect.REMARK, field.description())
             .with(Aspect.TYPE, TYPES.get(field.attribute("datatype")))
             .with(
                 Aspect.NULL,

@@ -1,6 +1,7 @@
 package skytile.table;
 
 import java.lang.foreign.MemorySegment;
+import java.util.Map;
 import java.util.OptionalDouble;
 import skytile.world.BadInput;
 
@@ -33,15 +34,27 @@ public final class WatchlistReader {
       boolean withNames,
       int maxRows,
       Visitor visitor) {
+    read(file, Mapping.NONE, defaultRadiusArcsec, withNames, maxRows, visitor);
+  }
+
+  /** The same for a table of which the user has said more, as {@link #mapping} reads it. */
+  public static void read(
+      byte[] file,
+      Mapping mapping,
+      OptionalDouble defaultRadiusArcsec,
+      boolean withNames,
+      int maxRows,
+      Visitor visitor) {
     ReadBudget budget = ReadBudget.ofPublicTable(maxRows);
     MemorySegment bytes = FileFormat.unpacked(MemorySegment.ofArray(file), budget);
     for (Table table :
         TableChoice.of(
-            FileFormat.open(bytes, Mapping.NONE, budget),
-            each -> KnownColumns.hasPositions(each, Mapping.NONE),
+            FileFormat.open(bytes, mapping, budget),
+            each -> KnownColumns.hasPositions(each, mapping),
             each -> ColumnNames.find(each.columns(), Field.LIMIT_FLUX) != Row.ABSENT,
             "remove it")) {
-      Binding binding = Binding.ofColumns(table, withNames ? Field.OF_NAMED_CONE : Field.OF_CONE);
+      Binding binding =
+          Binding.ofColumns(table, withNames ? Field.OF_NAMED_CONE : Field.OF_CONE, mapping);
       if (!binding.has(Field.RADIUS) && defaultRadiusArcsec.isEmpty()) {
         throw ColumnNames.missing(
             table.columns(), "radius", "; add one, or give a default radius in arcsec");
@@ -49,6 +62,17 @@ public final class WatchlistReader {
       WatchlistReader reader = new WatchlistReader(binding, defaultRadiusArcsec.orElse(Double.NaN));
       table.scan(binding.newRow(), row -> reader.visit(row, visitor));
     }
+  }
+
+  /**
+   * What a user says of a watchlist.
+   *
+   * @param columns such as "ra=alpha,dec=delta", or empty
+   * @param units such as "ra=h,ICRS,radius=arcmin", or empty
+   */
+  public static Mapping mapping(String columns, String units) {
+    return new Mapping(
+        Mapping.parse(columns, Field.OF_NAMED_CONE), Mapping.parse(units, Field.OF_CONE), Map.of());
   }
 
   /** Whether a file's rows may take far more memory than its size suggests. */

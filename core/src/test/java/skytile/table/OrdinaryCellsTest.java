@@ -56,7 +56,7 @@ class OrdinaryCellsTest {
         '''HD 1''' '''10:00:00''' 2
         '''\\u00b5 Cep \\''A\\''''' 1.5 2
         null 1.5 2
-        7 1.5 2
+        7 151.5 2
         """
             .replace('\'', '"');
     assertThat(names(file.getBytes(UTF_8))).containsExactly("HD 1", "\u00b5 Cep \"A\"", "", "7");

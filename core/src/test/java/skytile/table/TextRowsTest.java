@@ -575,7 +575,7 @@ class TextRowsTest {
           Files.write(dir.resolve("table"), bytes),
           Mapping.NONE,
           (_, table) -> {
-            Binding binding = Binding.ofColumns(table, List.of(Field.RA));
+            Binding binding = Binding.ofColumns(table, List.of(Field.RA), Mapping.NONE);
             table.scan(binding.newRow(), row -> ras.add(binding.real(row, Field.RA)));
           });
     } catch (IOException e) {

@@ -73,7 +73,7 @@ class UnitLinesTest {
     }
 
     String row() {
-      return line(name -> name.startsWith("flux") ? "3" : "1");
+      return line(name -> name.startsWith("flux") ? "3" : name.equals("flags") ? "1" : "1.5");
     }
 
     private String line(UnaryOperator<String> cell) {
@@ -136,180 +136,6 @@ class UnitLinesTest {
     assertThat(fluxes("ra dec flux fluxErr\n# [deg J2000] [deg J2000] [nJy] [nJy]\n1 2 3 4\n"))
         .containsExactly(3);
     assertThat(cones("# Units: deg, mas, mag\nra,dec,plx,g\n1,2,3,4\n")).containsExactly(1.0, 1.0);
-  }
-
-  @Test
-  void aUnitInAnyOtherWordsIsRefusedUntilTheColumnStatesItsOwn(@TempDir Path dir)
-      throws IOException {
-    Mapping nano = new Mapping(Map.of(), Map.of(Field.FLUX, "nJy"), Map.of());
-    for (String remark :
-        List.of(
-            "Flux units: uJy",
-            "flux [uJy]",
-            "flux in microjansky",
-            "All values are in micro-Janskys.",
-            "photometry (\u00b5Jy)",
-            "flux_unit = 'mJy'",
-            "BUNIT=UJY",
-            "in units of 1e-6 Jy",
-            "fluxes are in nanomaggies",
-            "fluxes are AB magnitudes",
-            "flux units: ADU",
-            "flux [e-/s]",
-            "flux inside the aperture (DN)",
-            "fluxes here were left in raw counts",
-            "fluxes are measured in ADU",
-            "1 flux is from the fit (Jy)",
-            "sky (uJy), seeing (arcsec)",
-            "sky flux in uJy",
-            "in units of 1 uJy",
-            "offset (deg) 0.1, tilt (deg) 2, depth (uJy) 5",
-            "the sky is in uJy",
-            "flux in uJy was converted")) {
-      for (String file :
-          List.of(
-              "# %s\nNAMES\n1,2,3,4\n",
-              "%s\nNAMES\n1,2,3,4\n", "NAMES\n# %s\n1,2,3,4\n", "NAMES\n1,2,3,4\n# %s\n")) {
-        String text = file.formatted(remark).replace("NAMES", "ra,dec,flux,fluxErr");
-        refused(text, "--unit flux=");
-        assertThat(fluxesOfFile(dir, text, nano)).as(text).containsExactly(3.0);
-      }
-    }
-    assertThat(fluxes("# Flux units: uJy\nra,dec,flux[uJy],fluxErr\n1,2,3,4\n"))
-        .containsExactly(3000);
-    assertThat(fluxes("# the sky is in uJy\nra,dec,flux[nJy],fluxErr\n1,2,3,4\n"))
-        .containsExactly(3);
-    assertThat(fluxes("# the sky is in uJy\nra,dec,flux,fluxErr,sky\n1,2,3,4,5\n"))
-        .containsExactly(3);
-    assertThat(fluxes("# ra,dec,flux,fluxErr,sky [uJy]\n1,2,3,4,5\n".repeat(2)))
-        .containsExactly(3, 3);
-  }
-
-  @Test
-  void aRemarkOnAnAngleIsHeededToo() {
-    for (String remark :
-        List.of(
-            "RA in hours",
-            "RA [h]",
-            "ra_unit = h",
-            "RA (J2000) [h], Dec [deg]",
-            "RA, Dec (rad)",
-            "Dec of each target: radians",
-            "RA of the host galaxy, in decimal hours",
-            "RA (J2000), hours",
-            "radians are used for ra and dec",
-            "radius of each error circle (arcmin)",
-            "RA is expressed in hours",
-            "right ascension shown as hours",
-            "ra and dec are in radians",
-            "radius in arcmin",
-            "equinox B1950")) {
-      assertThatThrownBy(() -> cones("# " + remark + "\nra,dec,radius\n1,2,3\n"), "%s", remark)
-          .hasMessageContaining("state the true unit");
-    }
-    assertThat(cones("# ra, dec in degrees, radius in arcsec\nra,dec,radius\n1,2,3\n"))
-        .containsExactly(1.0, 3.0);
-  }
-
-  @Test
-  void aUnitBeforeItsColumnOrAConversionThatIsLeftToTheReaderRaisesADoubt() {
-    for (String remark :
-        List.of(
-            "Hours: RA",
-            "radians = ra, dec",
-            "[hours] RA",
-            "in hours - the coordinates",
-            "multiply RA by 15 to get degrees",
-            "multiply the first column by 15 to get degrees",
-            "RA*15 gives the angle",
-            "ra and dec must be multiplied by 180/pi")) {
-      assertThatThrownBy(() -> cones("# " + remark + "\nra,dec\n1,2\n"), "%s", remark)
-          .hasMessageContaining("state the true unit");
-      assertThat(cones("# " + remark + "\nra[h],dec\n1,2\n").getFirst()).as(remark).isEqualTo(15.0);
-    }
-    for (String remark : List.of("ADU: flux", "divide flux by 1000")) {
-      assertThatThrownBy(
-              () -> csv("# " + remark + "\nra,dec,flux,fluxErr,mjd\n1,2,3,4,61409.5\n").whole(),
-              "%s",
-              remark)
-          .hasMessageContaining("state the true unit");
-    }
-    for (String remark :
-        List.of("RA 150.1 Dec 2.2", "hour: RA = 150.1", "RA was multiplied by 15")) {
-      assertThat(cones("# " + remark + "\nra,dec\n1,2\n").getFirst()).as(remark).isEqualTo(1.0);
-    }
-  }
-
-  @Test
-  void aRemarkOnABareColumnIsRefusedUnlessItIsUnderstood(@TempDir Path dir) throws IOException {
-    List<String> remarks =
-        new ArrayList<>(
-            List.of(
-                "RA en heures",
-                "R.A. in Stunden",
-                "RA \u0432 \u0447\u0430\u0441\u0430\u0445",
-                "RA\u5355\u4f4d\u4e3a\u5c0f\u65f6",
-                "log flux",
-                "ZP = 25",
-                "zero point 23.9",
-                "MAGZP: 26.3",
-                "flux from SExtractor (ADU)",
-                "RA from the WCS (radians)",
-                "flux from aperture photometry, ADU",
-                "flux calibrated to zero point 25",
-                "flux at ZP=25",
-                "log10 of the flux",
-                "RA 0-24h",
-                "RA, Dec for B1950",
-                "flux 1e-29 erg/s/cm2/Hz",
-                "the flux is calibrated against the stars of Gaia (mag)",
-                "flux x 1000",
-                "flux/1000",
-                "flux (1e-3)",
-                "flux in units of 1000",
-                "flux in nJy/1000",
-                "flux per second",
-                "MJD-50000",
-                "MJD - 50000",
-                "heliocentric MJD",
-                "RA is not in degrees",
-                "after 3 hours: RA drifts",
-                "offsets: ra in arcsec, dec in arcsec"));
-    Random random = new Random(1);
-    for (String form :
-        List.of(
-            "C W",
-            "W: C",
-            "C in W",
-            "C [W]",
-            "C (W)",
-            "C of the source (W)",
-            "C from the fit, W",
-            "C = W",
-            "C, W",
-            "C_unit: W",
-            "C is given as W",
-            "C of each source, in W",
-            "all C values are W",
-            "C from the fit, in W",
-            "unit of C: W",
-            "night 3; C W")) {
-      for (String column : List.of("RA", "dec", "flux", "fluxErr")) {
-        String word =
-            random.ints(6, 'a', 'j').mapToObj(Character::toString).collect(Collectors.joining());
-        remarks.add(form.replace("C", column).replace("W", word));
-      }
-    }
-    for (String remark : remarks) {
-      for (String file : List.of("# R\nN\n1,2,3,4,61409\n", "N\n1,2,3,4,61409\n# R\n")) {
-        String bare = file.replace("N", "ra,dec,flux,fluxErr,mjd").replace("# R", "# " + remark);
-        assertThatThrownBy(() -> fluxesOfFile(dir, bare, Mapping.NONE), "%s", bare)
-            .hasMessageContaining("state the true unit");
-        String stated =
-            bare.replace("ra,dec,flux,fluxErr,mjd", "ra[deg],dec,flux[nJy],fluxErr,mjd[TAI]");
-        assertThat(fluxesOfFile(dir, stated, Mapping.NONE)).as(stated).containsExactly(3.0);
-      }
-    }
   }
 
   @Test
@@ -407,7 +233,7 @@ class UnitLinesTest {
               "# STATED\nra dec flux fluxErr w\n1 2 3 4 5\n",
               "ra dec flux fluxErr w\n# STATED\n1 2 3 4 5\n")) {
         String text = file.replace("STATED", stated);
-        refused(text.replace("UNIT", "uJy"), "it gives units");
+        refused(text.replace("UNIT", "uJy"), "flux[nJy]");
         assertThat(fluxes(text.replace("UNIT", "nJy"))).as(text).containsExactly(3);
       }
     }
@@ -418,12 +244,12 @@ class UnitLinesTest {
     for (int seed = 0; seed < SEEDS; seed++) {
       Layout file = new Layout(seed);
       if (file.isSpaced()) {
-        refused(file.header() + file.units("uJy", "") + file.row(), "line 2: it gives units");
+        refused(file.header() + file.units("uJy", "") + file.row(), "");
       }
     }
-    refused("id,ra,dec,flux,fluxErr\n# deg deg uJy uJy\n0,1,2,3,4\n", "line 2: it gives units");
-    refused("id ra dec flux fluxErr\n# h deg nJy nJy\n0 1 2 3 4\n", "line 2: it gives units");
-    refused("ra,dec,flux,fluxErr\n# Units: uJy\n1,2,3,4\n", "line 2: it gives units");
+    refused("id,ra,dec,flux,fluxErr\n# deg deg uJy uJy\n0,1,2,3,4\n", "flux[nJy]");
+    refused("id ra dec flux fluxErr\n# h deg nJy nJy\n0 1 2 3 4\n", "ra[deg]");
+    refused("ra,dec,flux,fluxErr\n# Units: uJy\n1,2,3,4\n", "flux[nJy]");
     assertThat(fluxes("id ra dec flux fluxErr w\n# deg deg nJy nJy arcsec\n0 1 2 3 4 5\n"))
         .containsExactly(3);
   }
@@ -488,45 +314,9 @@ class UnitLinesTest {
   }
 
   @Test
-  void aRemarkGivesNoUnit() {
-    for (String remark :
-        List.of(
-            "seeing 1.2 arcsec, depth 5 uJy",
-            "depth 5 uJy 24 mag",
-            "zero point 3631 Jy",
-            "1 deg x 1 deg field, 1 uJy depth",
-            "1 uJy = 1000 nJy",
-            "flux converted from magnitudes",
-            "AB mag",
-            "the flux is calibrated against the stars of Gaia",
-            "the typical flux per star in the field [mag] = 24.1",
-            "pointing RA [h] = 12.5",
-            "RA (h m s) of the pointing is in the log",
-            "positions measured in H band",
-            "positions are good to 0.1 arcsec for 2 hours",
-            "flux of each source; depth in mag",
-            "limit: flux=5uJy",
-            "H mag",
-            "offsets: arcsec arcsec",
-            "Units: AB mag, zero point 31.4",
-            "Units: deg, deg, nJy, nJy; times are MJD",
-            "sky mag arcsec-2",
-            "2 hours, 3 mag",
-            "clouds, wind, rain, hours")) {
-      for (String separator : List.of(" ", ",")) {
-        String text =
-            "# %1$s\nra_dec_flux_fluxErr\n# %1$s\n1_2_3_4\n# %1$s\n5_2_3_4\n"
-                .formatted(remark)
-                .replace("_", separator);
-        assertThat(csv(text).whole().flux()).as(text).containsExactly(3, 3);
-      }
-    }
-  }
-
-  @Test
   void namesThatEndWithAnotherUnitAreALaterHeader() {
     String file = "# ra dec flux fluxErr\n1 2 3 4\n# ra dec flux fluxErr in %s\n5 6 7 8\n";
-    refused(file.formatted("uJy"), "line 3: it gives units");
+    refused(file.formatted("uJy"), "flux[nJy]");
     assertThat(fluxes(file.formatted("nJy"))).containsExactly(3, 7);
   }
 
@@ -546,7 +336,7 @@ class UnitLinesTest {
     assertThat(cones("name,ra,dec\nh,1,1\n")).containsExactly(1.0, 1.0);
     assertThat(cones("name ra dec flux\n# deg deg uJy\na 1 2 3\n")).containsExactly(1.0, 1.0);
     assertThatThrownBy(() -> cones("name ra dec radius\n# deg deg arcmin\na 1 2 3\n"))
-        .hasMessageContaining("it gives units");
+        .hasMessageContaining("radius[arcsec]");
   }
 
   static List<Double> fluxesOfFile(Path dir, String text, Mapping mapping) throws IOException {
@@ -559,11 +349,6 @@ class UnitLinesTest {
           read.scan(binding.newRow(), row -> fluxes.add(binding.real(row, Field.FLUX)));
         });
     return fluxes;
-  }
-
-  @Test
-  void aRemarkThatNamesNoColumnIsHeeded() {
-    refused("# les angles sont en heures\nra,dec,flux,fluxErr\n1,2,3,4\n", "heures");
   }
 
   private static List<Double> cones(String text) {

@@ -155,6 +155,84 @@ class WatchlistReaderTest {
   }
 
   @Test
+  void positionsThatAreSplitOverColumnsAreRefusedUnderAnyNames() {
+    SplittableRandom random = new SplittableRandom(1);
+    for (String header :
+        List.of(
+            "RA (h),m,s,Dec (deg),m,s",
+            "RA,,,Dec,,x",
+            "ra,ra_m,ra_s,dec,dec_m,dec_s",
+            "ra,a,b,dec,c,d",
+            "ra,dec,RAm,DEm,RAs,DEs",
+            "ra,x,y,dec,arcmin,arcsec")) {
+      StringBuilder whole = new StringBuilder(header);
+      StringBuilder decimal = new StringBuilder(header);
+      for (int row = random.nextInt(5); row >= 0; row--) {
+        List<String> cells = random.ints(6, 1, 24).mapToObj(Integer::toString).toList();
+        whole.append('\n').append(String.join(",", cells));
+        decimal.append('\n').append(String.join(".25,", cells));
+      }
+      assertThatThrownBy(() -> read(whole.toString())).as(header).hasMessageContaining("go on in");
+      assertThat(read(decimal.toString())).as(header).isNotEmpty();
+    }
+    assertThatThrownBy(() -> read("ra,sign,dec\n150.5,-,2.5\n")).hasMessageContaining("'sign'");
+    assertThat(read("ra,sign,dec\n150.5,-,-2.5\n")).hasSize(1);
+  }
+
+  @Test
+  void aDecimalRaThatMayBeInHoursBesideSexagesimalAnglesNeedsItsUnit() {
+    for (String rows :
+        List.of("10.5,+02:30:00", "150,2\n10.5,+02:30:00", "05:00:00,+02:30:00\n10.5,2.5")) {
+      assertThatThrownBy(() -> read("ra,dec\n" + rows)).hasMessageContaining("ra[deg]");
+      assertThat(read("ra[h],dec\n" + rows).getLast()).isEqualTo(new Cone(157.5, 2.5, 2.5));
+    }
+    assertThat(read("ra,dec\n150.5,+02:30:00\n10:00:00,2\n10.5,2")).hasSize(3);
+  }
+
+  @Test
+  void positionsAreFoundByABrokersNamesOrTheirUcds() {
+    String field = "<FIELD name='%s' datatype='double' ucd='%s'/>";
+    for (String file :
+        List.of(
+            "meanra,meandec\n150,2",
+            "decmean,ramean\n2,150",
+            "i:ra,i:dec\n150,2",
+            "raMean,decMean,RAJ2000,DEJ2000\n1,1,150,2",
+            "<VOTABLE><RESOURCE><TABLE>"
+                + field.formatted("x", "pos.eq.ra")
+                + field.formatted("y", "pos.eq.dec;meta.main")
+                + field.formatted("z", "POS_EQ_RA_MAIN")
+                + "<DATA><TABLEDATA><TR><TD>1</TD><TD>2</TD><TD>150</TD></TR></TABLEDATA></DATA>"
+                + "</TABLE></RESOURCE></VOTABLE>",
+            """
+            # %ECSV 1.0
+            # ---
+            # datatype:
+            # - {name: b, meta: {ucd: pos.eq.dec}}
+            # - {name: e, meta: {ucd: stat.error;pos.eq.ra}}
+            # - {name: a, meta: {ucd: pos.eq.ra}}
+            b e a
+            2 1 150
+            """)) {
+      assertThat(read(file)).as(file).containsExactly(new Cone(150, 2, DEFAULT_RADIUS));
+    }
+  }
+
+  @Test
+  void theUserMayNameColumnsAndStateUnits() {
+    byte[] file = "Targets\nid;x;host dec;r;ra\nA;10.5;2.5;3;0\n".getBytes(UTF_8);
+    List<String> cones = new ArrayList<>();
+    WatchlistReader.read(
+        file,
+        WatchlistReader.mapping("ra=x,dec=host dec,radius=r,name=id", "ra=h,ICRS,radius=arcmin"),
+        OptionalDouble.empty(),
+        true,
+        9,
+        (ra, dec, radius, name) -> cones.add(ra + " " + dec + " " + radius + " " + name));
+    assertThat(cones).containsExactly("157.5 2.5 180.0 A");
+  }
+
+  @Test
   void aVoTableMayHoldItsRowsAsFits() throws IOException {
     String table =
         """

@@ -68,6 +68,19 @@ final class StreamOptions {
   private @Nullable Path exclude;
 
   @Option(
+      names = "--watchlist-columns",
+      paramLabel = "FIELD=NAME,...",
+      description =
+          "The watchlist's columns of ra, dec, radius and name, if they have other names.")
+  private @Nullable String watchlistColumns;
+
+  @Option(
+      names = "--watchlist-units",
+      paramLabel = "FIELD=UNIT,...",
+      description = "Its units and frame, such as ra=deg,ICRS,radius=arcmin.")
+  private @Nullable String watchlistUnits;
+
+  @Option(
       names = "--radius",
       paramLabel = "ARCSEC",
       description = "The radius for the rows of either list that have none.")
@@ -108,6 +121,8 @@ final class StreamOptions {
     parameters.put("untilMjd", untilMjd);
     parameters.put("where", where);
     parameters.put("radius", radius);
+    parameters.put("watchlistColumns", watchlistColumns);
+    parameters.put("watchlistUnits", watchlistUnits);
     parameters.put("matches", matches ? "true" : null);
     parameters.put("part", part);
     parameters.put("history", !light);

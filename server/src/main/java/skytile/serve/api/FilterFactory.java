@@ -2,7 +2,6 @@ package skytile.serve.api;
 
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalDouble;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -17,8 +16,7 @@ import skytile.limit.Limiter;
 import skytile.limit.MemoryShare;
 import skytile.serve.http.Call;
 import skytile.serve.http.Part;
-import skytile.serve.http.Query;
-import skytile.sky.Cone;
+import skytile.table.Mapping;
 import skytile.table.WatchlistReader;
 import skytile.world.BadInput;
 
@@ -52,30 +50,27 @@ final class FilterFactory {
     this.declared = declared;
   }
 
-  /** The parameter that gives a radius to the rows that have none. */
-  static OptionalDouble radiusArcsec(Query query) {
-    return query.decimal("radius", 0, Cone.WHOLE_SKY_ARCSEC).stream()
-        .mapToDouble(Double::doubleValue)
-        .findAny();
-  }
-
   /**
    * Makes the filter, if there is any, and counts its memory until the taker returns.
    *
-   * @param radiusArcsec for the rows of either list that have none
    * @param withMatches whether the watchlist is to tell which of its cones hold an alert
    */
   <T> T handOver(
       Optional<String> where,
       List<Part> parts,
-      OptionalDouble radiusArcsec,
+      WatchlistOptions options,
       boolean withMatches,
       Function<Optional<Filter>, T> taker) {
     List<String> names = parts.stream().map(Part::name).toList();
     BadInput.require(
         !withMatches || names.contains("watchlist"),
         "matches=true tells which cones of a watchlist hold an alert, and there is no watchlist");
-    if (radiusArcsec.isPresent() && !names.contains("watchlist") && !names.contains("exclude")) {
+    BadInput.require(
+        options.mapping().equals(Mapping.NONE) || names.contains("watchlist"),
+        "watchlistColumns and watchlistUnits are about a watchlist, and there is none");
+    if (options.radiusArcsec().isPresent()
+        && !names.contains("watchlist")
+        && !names.contains("exclude")) {
       throw new BadInput("radius is the default for a watchlist's rows, and there is no watchlist");
     }
     if (where.isEmpty() && parts.isEmpty()) {
@@ -83,11 +78,11 @@ final class FilterFactory {
     }
     Charged made;
     try {
-      made = inTurn(parts, () -> make(where, List.of(), parts, radiusArcsec, withMatches));
+      made = inTurn(parts, () -> make(where, List.of(), parts, options, withMatches));
     } catch (Where.UnknownName _) {
       // A quorum read can be slow, and so takes no turn.
       List<Column> columns = declared.get();
-      made = inTurn(parts, () -> make(where, columns, parts, radiusArcsec, withMatches));
+      made = inTurn(parts, () -> make(where, columns, parts, options, withMatches));
     }
     try (var _ = made.memory()) {
       return taker.apply(Optional.of(made.filter()));
@@ -123,22 +118,22 @@ final class FilterFactory {
       Optional<String> where,
       List<Column> columns,
       List<Part> parts,
-      OptionalDouble radiusArcsec,
+      WatchlistOptions options,
       boolean withMatches) {
     return Stream.<Filter>concat(
             where.map(text -> Where.parse(text, columns)).stream(),
-            parts.stream().map(part -> read(part, radiusArcsec, withMatches)))
+            parts.stream().map(part -> read(part, options, withMatches)))
         .reduce(Filter::and)
         .orElseThrow();
   }
 
-  private static Filter read(Part part, OptionalDouble radiusArcsec, boolean withMatches) {
+  private static Filter read(Part part, WatchlistOptions options, boolean withMatches) {
     if (withMatches && part.name().equals("watchlist")) {
       part.requireOneReading();
     }
     return switch (part.name()) {
-      case "watchlist" -> Watchlist.read(part.bytes(), radiusArcsec, withMatches, MAX_ROWS);
-      case "exclude" -> new Exclusion(Watchlist.read(part.bytes(), radiusArcsec, false, MAX_ROWS));
+      case "watchlist" -> options.read(part, withMatches);
+      case "exclude" -> new Exclusion(options.read(part, false));
       case "region" -> SkyRegion.read(part.bytes(), MAX_CELLS);
       default ->
           throw new BadInput(

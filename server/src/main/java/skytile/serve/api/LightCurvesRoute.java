@@ -7,7 +7,6 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalDouble;
 import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.Executor;
@@ -80,7 +79,13 @@ final class LightCurvesRoute {
   Route route() {
     return Route.of("POST", "/v1/light-curves", this::answer)
         .withBody()
-        .taking("format", "radius", "limits", "unmatched");
+        .taking(
+            "format",
+            "radius",
+            "limits",
+            "unmatched",
+            WatchlistOptions.COLUMNS,
+            WatchlistOptions.UNITS);
   }
 
   private Response answer(Call call) {
@@ -90,7 +95,7 @@ final class LightCurvesRoute {
             .flatMap(TableFormat::named)
             .or(() -> TableFormat.accepted(call, TableFormat.PARQUET.mediaType))
             .orElseThrow();
-    OptionalDouble radius = FilterFactory.radiusArcsec(call.query());
+    WatchlistOptions options = WatchlistOptions.of(call.query());
     boolean hasLimits = call.query().flag("limits").orElse(false);
     boolean hasUnmatched = call.query().flag("unmatched").orElse(false);
     Wanted wanted;
@@ -102,7 +107,7 @@ final class LightCurvesRoute {
       BadInput.require(
           !hasUnmatched || parts.getFirst().name().equals("watchlist"),
           "unmatched is about a watchlist's rows, and there is no watchlist");
-      wanted = readings.pass(() -> readInTurn(parts.getFirst(), radius));
+      wanted = readings.pass(() -> readInTurn(parts.getFirst(), options));
     }
     try {
       return respond(call, wanted, type, hasLimits, hasUnmatched);
@@ -112,24 +117,24 @@ final class LightCurvesRoute {
     }
   }
 
-  private Wanted readInTurn(Part part, OptionalDouble radius) {
+  private Wanted readInTurn(Part part, WatchlistOptions options) {
     try {
-      return BulkWork.readFilter(() -> read(part, radius));
+      return BulkWork.readFilter(() -> read(part, options));
     } catch (BadInput.TooLarge past) {
       throw MemoryShare.explain(past, MemoryShare.PROCESS_MIB);
     }
   }
 
-  private Wanted read(Part part, OptionalDouble radius) {
+  private Wanted read(Part part, WatchlistOptions options) {
     if (part.name().equals("objects")) {
       BadInput.require(
-          radius.isEmpty(),
+          options.radiusArcsec().isEmpty(),
           "radius is the default for a watchlist's rows, and there is no watchlist");
       long[] ids = ObjectIdReader.read(part.bytes(), MAX_OBJECTS);
       return new ById(ids, charge((long) Long.BYTES * ids.length));
     }
     part.requireOneReading();
-    Watchlist watchlist = Watchlist.read(part.bytes(), radius, true, FilterFactory.MAX_ROWS);
+    Watchlist watchlist = options.read(part, true);
     long[] cover = watchlist.cover();
     long bytes = watchlist.memoryBytes() + (long) Long.BYTES * cover.length;
     return new ByCone(watchlist, cover, charge(bytes + (long) FOUND_BYTES * MAX_OBJECTS));

@@ -5,7 +5,6 @@ import it.unimi.dsi.fastutil.longs.Long2IntMaps;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalDouble;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import skytile.filter.Filter;
@@ -69,7 +68,7 @@ final class ObjectPlaces {
   private final Limiter listings = new Limiter("listings of objects in the making", 4);
 
   /** Reads the body, and counts what that takes of memory until the taker returns. */
-  <T> T handOver(Call call, OptionalDouble radiusArcsec, Function<Sent, T> taker) {
+  <T> T handOver(Call call, WatchlistOptions options, Function<Sent, T> taker) {
     try (BodyReader.Body body = bodies.open(call, 0)) {
       List<Part> parts = body.parts(3);
       List<Part> region = parts.stream().filter(it -> it.name().equals("region")).limit(1).toList();
@@ -81,13 +80,13 @@ final class ObjectPlaces {
       return filters.handOver(
           Optional.empty(),
           region,
-          OptionalDouble.empty(),
+          WatchlistOptions.NONE,
           false,
           moc ->
               filters.handOver(
                   Optional.empty(),
                   list,
-                  radiusArcsec,
+                  options,
                   !list.isEmpty(),
                   cones ->
                       taker.apply(

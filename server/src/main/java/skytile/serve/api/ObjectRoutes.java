@@ -4,7 +4,6 @@ import java.io.OutputStream;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalDouble;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
@@ -66,8 +65,18 @@ final class ObjectRoutes {
         .map(
             route ->
                 route.taking(
-                    "where", "orderBy", "ra", "dec", "radius", "columns", "count", "limit", "next",
-                    "format"))
+                    "where",
+                    "orderBy",
+                    "ra",
+                    "dec",
+                    "radius",
+                    "columns",
+                    "count",
+                    "limit",
+                    "next",
+                    "format",
+                    WatchlistOptions.COLUMNS,
+                    WatchlistOptions.UNITS))
         .toList();
   }
 
@@ -75,10 +84,10 @@ final class ObjectRoutes {
     Query query = call.query();
     Question question =
         new Question(query.text("where"), query.text("orderBy"), circle(query, hasBody));
-    OptionalDouble radius =
-        question.circle().isEmpty() ? FilterFactory.radiusArcsec(query) : OptionalDouble.empty();
+    WatchlistOptions given = WatchlistOptions.of(query);
+    WatchlistOptions options = question.circle().isEmpty() ? given : given.withoutRadius();
     return hasBody
-        ? places.handOver(call, radius, sent -> answer(call, question, sent))
+        ? places.handOver(call, options, sent -> answer(call, question, sent))
         : answer(call, question, Sent.NOTHING);
   }
 

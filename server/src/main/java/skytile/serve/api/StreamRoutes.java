@@ -82,7 +82,9 @@ public final class StreamRoutes {
     routes.add(
         Route.of("POST", "/v1/alerts", call -> counted(call, true))
             .withBody()
-            .taking(ArrayUtils.add(PARAMETERS, "radius")));
+            .taking(
+                ArrayUtils.addAll(
+                    PARAMETERS, "radius", WatchlistOptions.COLUMNS, WatchlistOptions.UNITS)));
     return routes;
   }
 
@@ -115,7 +117,7 @@ public final class StreamRoutes {
           filters.handOver(
               query.text("where"),
               parts,
-              FilterFactory.radiusArcsec(query),
+              WatchlistOptions.of(query),
               matches,
               filter ->
                   open(call, new Selection(bounds, share, filter, history), describe(call, parts)));

@@ -1,0 +1,134 @@
+package skytile.table;
+
+import java.util.List;
+
+/**
+ * A way in which a default can be wrong, with the words that suggest it. Nothing asks which column
+ * a word is near, or what its sentence means: journal/stated-units.md says why.
+ *
+ * <p>The words are written as {@link WordTree#put} takes them.
+ */
+enum Doubt {
+  HOURS(
+      Field.RA,
+      "deg",
+      """
+      h, hr, hrs, hour, hours, hourangle, sidereal, as time, time units, by 15, times 15, ra 15,
+      15 ra, heure, heures, hora, horas, stunden, uren, godzin*, \u0447\u0430\u0441*,
+      *\u5c0f\u65f6*\
+      """),
+  RADIANS(
+      Field.RA,
+      "deg",
+      """
+      rad, rads, radian, radians, radianes, radianos, radianti, bogenma*, pi,
+      \u0440\u0430\u0434\u0438\u0430\u043d*, *\u5f27\u5ea6*\
+      """),
+  FRAME(
+      Field.RA,
+      "ICRS",
+      """
+      fk 4, b 1950, b 1900, b 1875, b 1855, j 1950, j 1975, epoch 1950, epoch 1900, eq 1950,
+      ra 1950, dec 1950, de 1950, coordinates 1950, coords 1950, 1950 coordinates, 1950 coords,
+      1950 positions, system 1950, frame 1950, besselian, precessed, jnow, j now, apparent place,
+      apparent places, apparent position, apparent positions, apparent coordinates, apparent ra,
+      frame apparent, system apparent, cirs, tete, teme, gcrs, altaz, galactic, supergalactic,
+      *ecliptic, pixel coordinates, frame gal, system gal, sys gal\
+      """),
+  EQUINOX(Field.RA, "ICRS", "*equinox*", 2000),
+  FLUX_UNIT(
+      Field.FLUX,
+      "nJy",
+      """
+      *jy, *jansk*, *mgy, *maggy, *maggies, adu, adus, dn, counts, ct, cts, cps, count rate,
+      electron, electrons, e-, e/s, e/sec, photons, erg, ergs, cgs, w m, watt, watts, photfnu,
+      photflam, fluxcal, vega, vegamag, instrumental, uncalibrated, not calibrated, be calibrated,
+      yet calibrated, before calibration, without calibration, not applied, raw flux, raw fluxes,
+      are raw, is raw, convert, be converted, unconverted, not been converted, arbitrar*, rescaled, normalized, normalised,
+      image units, detector units, native units, the units, relative flux, log flux, log 10,
+      logarithm*, surface brightness, per pixel, a variance, inverse variance, in percent,
+      a percentage, fractional, thousands, times 1000, x 1000,
+      flux/1000, 1000 njy\
+      """),
+  MAGNITUDES(Field.FLUX, "nJy", "mag, mags, magnitud*, abmag, stmag, mmag"),
+  ZERO_POINT(
+      Field.FLUX,
+      "nJy",
+      """
+      *zp, *zpt, zpt*, zpmag*, zpab, zpdiff, zpsci, zpref, zpval*, zpoint*,
+      magzp*, *zeropoint*, *zeropt*, *zeropnt*, zero point, zero points, zero pt,
+      magzero*, mag zero, fluxmag, flux mag 0, fluxzero, flux zero, photzero\
+      """,
+      31.4),
+  FACTOR(
+      Field.FLUX,
+      "nJy",
+      """
+      fluxscal*, flxscal*, flux scale, flux scaling, scale factor, scaled, factor,
+      multiply, multiplied, multiplier, divide, divided, units of, fluxconv, conversion,
+      photo calib, photocalib*\
+      """,
+      1),
+  TIME(
+      Field.MJD,
+      "TAI",
+      """
+      *utc, ut, tt, tdb, tdt, tcb, tcg, gps, gmt, hjd, bjd, hmjd, bmjd, barycent*, heliocent*,
+      local time, universal time, terrestrial time, 50000 subtracted, minus 50000, mjd 50000,
+      start of exposure, start of the exposure, end of exposure, end of the exposure,
+      exposure start,
+      shutter open, shutter opening\
+      """),
+  RADIUS_UNIT(
+      Field.RADIUS,
+      "arcsec",
+      """
+      arcmin*, arc min, arc minutes, amin, minutes, mas, milliarc*, rad, rads, radian, radians,
+      pix, pixel, pixels, pc, kpc, mpc, diameter, diameters\
+      """),
+  RADIUS_IN_DEGREES(
+      Field.RADIUS, "arcsec", "deg, degs, degree, degrees, \u00b0, degr\u00e9s, grad, grados");
+
+  /** These hold one of the words, and give no quantity of ours another meaning. */
+  static final List<String> HARMLESS =
+      split(
+          """
+          njy, nano jy, nanojy, nanojansk*, nano jansk*, e- adu, e adu, electrons adu, electrons per adu, e- per adu, e- dn, e dn, electrons dn, mas yr, h band,
+          equinox icrs, zp err, not scaled, galactic plane, galactic bulge, galactic centre,
+          galactic center, galactic halo, galactic disk, galactic extinction, galactic novae\
+          """);
+
+  /** The quantity, which is safe from this doubt once it is stated. */
+  final Field quantity;
+
+  /** The statement of its default. */
+  final String usual;
+
+  @SuppressWarnings("ImmutableEnumChecker") // The list is unmodifiable.
+  final List<String> words;
+
+  /**
+   * If it is the only number in their text, as in "ZP = 31.4", the words agree with the default.
+   */
+  final double usualNumber;
+
+  Doubt(Field quantity, String usual, String words) {
+    this(quantity, usual, words, Double.NaN);
+  }
+
+  Doubt(Field quantity, String usual, String words, double usualNumber) {
+    this.quantity = quantity;
+    this.usual = usual;
+    this.words = split(words);
+    this.usualNumber = usualNumber;
+  }
+
+  /** Most tables have other columns of magnitudes or degrees, whose names and units say so. */
+  boolean isUsualInATitle() {
+    return this == MAGNITUDES || this == RADIUS_IN_DEGREES;
+  }
+
+  private static List<String> split(String words) {
+    return List.of(words.split(",\\s+", -1));
+  }
+}

@@ -1,0 +1,161 @@
+package skytile.table;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import java.io.IOException;
+import java.util.EnumMap;
+import java.util.EnumSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.commons.lang3.StringUtils;
+
+/**
+ * What the free text of a file puts in doubt. It is given all of that text, keeps none of it but
+ * the first word of each {@link Doubt}, and takes time in proportion to it. For one thread.
+ */
+public final class FileText {
+  /**
+   * A word that raises a doubt.
+   *
+   * @param context the text around it
+   */
+  record Finding(String word, String context) {}
+
+  /** The digits in a name such as FK5 are none, but those of J2000 are. */
+  private static final Pattern NUMBER =
+      Pattern.compile(
+          "(?<![\\p{L}0-9&&[^Jj]])[0-9]{1,20}+(\\.[0-9]{1,20}+)?([eE][-+]?[0-9]{1,3})?");
+
+  private static final JsonFactory JSON = new JsonFactory();
+  private static final Set<String> OF_A_COLUMN =
+      Set.of("name", "field_name", "aliases", "type", "size", "unit", "units");
+  private static final int CHARS_BEFORE = 20;
+
+  /** A 32-bit float holds 31.4 no better. */
+  private static final double TOLERANCE = 1e-5;
+
+  private static final WordTree<String> HARMLESS = new WordTree<>();
+  private static final WordTree<Doubt> WORDS = new WordTree<>();
+
+  static {
+    Doubt.HARMLESS.forEach(phrase -> HARMLESS.put(phrase, phrase));
+    for (Doubt doubt : Doubt.values()) {
+      doubt.words.forEach(word -> WORDS.put(word, doubt));
+    }
+  }
+
+  private final Map<Doubt, Finding> findings = new EnumMap<>(Doubt.class);
+  private final WordTree.Visitor<Doubt> noting = this::note;
+
+  /** Of the text that is being scanned: whether it is a title, and which doubts are decided. */
+  private boolean isTitle;
+
+  private final Set<Doubt> decided = EnumSet.noneOf(Doubt.class);
+
+  Map<Doubt, Finding> findings() {
+    return findings;
+  }
+
+  /** Takes a comment, a card, a description or any other text that belongs together. */
+  void add(String text) {
+    scan(text, false);
+  }
+
+  /** Takes the name or the unit of a column that is not read. */
+  void addTitle(String title) {
+    scan(title, true);
+  }
+
+  void addAll(FileText other) {
+    other.findings.forEach(findings::putIfAbsent);
+  }
+
+  /** Takes an entry of a file's metadata, whose value may be JSON. */
+  void addNote(String key, String value) {
+    if (!value.stripLeading().startsWith("{")) {
+      add(key + ": " + value);
+      return;
+    }
+    try (JsonParser json = JSON.createParser(value)) {
+      addJson(key, json);
+    } catch (IOException notJson) {
+      add(key + ": " + value);
+    }
+  }
+
+  /** Each value is given with its key. Avro, pandas and Spark list the columns here once more. */
+  private void addJson(String name, JsonParser json) throws IOException {
+    int depth = 0;
+    int columnsDepth = Integer.MAX_VALUE;
+    String key = Row.shortened(name);
+    for (JsonToken token; (token = json.nextToken()) != null; ) {
+      if (token == JsonToken.FIELD_NAME) {
+        key = Row.shortened(json.currentName());
+      } else if (token.isStructStart()) {
+        depth++;
+        if (key.equals("fields") || key.endsWith("columns")) {
+          columnsDepth = Math.min(columnsDepth, depth);
+        }
+        add(key);
+      } else if (token.isStructEnd()) {
+        columnsDepth = depth-- == columnsDepth ? Integer.MAX_VALUE : columnsDepth;
+        key = "";
+      } else if (depth < columnsDepth || !OF_A_COLUMN.contains(key)) {
+        add(key + ": " + json.getText());
+      } else if (key.startsWith("unit")) {
+        addTitle(json.getText());
+      }
+    }
+  }
+
+  private void scan(String text, boolean asATitle) {
+    isTitle = asATitle;
+    decided.clear();
+    for (int at = 0, next; at < text.length(); at = Math.max(next, at + 1)) {
+      next = HARMLESS.find(text, at, (_, _, _, _) -> {});
+      if (next == at) {
+        WORDS.find(text, at, noting);
+      }
+    }
+  }
+
+  private void note(Doubt doubt, String text, int from, int to) {
+    if (findings.containsKey(doubt)
+        || !decided.add(doubt)
+        || (isTitle && doubt.isUsualInATitle())
+        || hasOnlyTheUsualNumber(doubt, text)) {
+      return;
+    }
+    int start = from;
+    int end = to;
+    while (WordTree.isInAWord(text, start - 1)) {
+      start--;
+    }
+    while (WordTree.isInAWord(text, end)) {
+      end++;
+    }
+    int shown = end <= 2 * CHARS_BEFORE ? 0 : Math.max(0, start - CHARS_BEFORE);
+    findings.put(
+        doubt,
+        new Finding(
+            Row.shortened(text.substring(start, end)),
+            StringUtils.normalizeSpace(StringUtils.mid(text, shown, 4 * CHARS_BEFORE))));
+  }
+
+  /** A factor with no number is a unit, which has a word of its own if it matters. */
+  private static boolean hasOnlyTheUsualNumber(Doubt doubt, String text) {
+    if (Double.isNaN(doubt.usualNumber)) {
+      return false;
+    }
+    boolean agrees = doubt == Doubt.FACTOR;
+    for (Matcher number = NUMBER.matcher(text); number.find(); agrees = true) {
+      if (Math.abs(Double.parseDouble(number.group()) - doubt.usualNumber) > TOLERANCE) {
+        return false;
+      }
+    }
+    return agrees;
+  }
+}

@@ -1,0 +1,45 @@
+# Stated units
+
+**The problem.** Release 4 read comments as language, to tell `# flux in uJy` from `# depth 5 uJy`. Five classes and 849 lines decided which column a word was near, and whether a clause had turned to something else.
+Each fix made the next bug, in one direction or the other: see [the four fixes of one bug](bugs/unit-in-free-prose-passed-over.md). Then files from other programs found four ways past all of it, and none was about grammar. The text was simply never looked at: a zero point's keyword, a card's comment, a description with a brace, and a column `zp`.
+
+**The decision.** A unit is stated or it is the default, and text can only make a default unsafe.
+
+- Each format gives all its text to one `FileText`. `Doubt` is the one list of words, with the quantity that each could change.
+- `Defaults` knows which quantities nothing states. `Evidence` follows the rows, and the verdict comes after the last, in `Table.scan`.
+- The refusal gives the statement to add. `skytile units` makes it once for a survey.
+
+## What it gains and costs
+
+Release 4's own test remarks were run through both readers, above bare columns. Its parser had been tuned on them, so this is its best case. The harmless ones had realistic values, and the doubtful ones had values that settle nothing.
+
+| wrong | release 4 | the first list | after tuning |
+| --- | --- | --- | --- |
+| 132 harmless remarks, refused | 0 | 14 | 13 |
+| 5 remarks on the gain, refused | 5 | 0 | 0 |
+| 113 doubtful remarks, passed over | 0 | 21 | 15 |
+
+The 13 name a real unit, as `sky background in ADU` and `written 03:15 UTC` do. The 15 name none that a list could hold, as in `flux was boosted tenfold` and `mjd uses Chilean time`. Release 4 caught those only by refusing unknown words beside a column's name, which is what refused sound files.
+In return, every place of text now counts, and the rule fits in a sentence.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| Take a clear remark as the unit | No. `# flux in uJy was converted` would be scaled by 1,000 for good |
+| Refuse any comment above a bare column | No. Most catalogues have a title |
+| Pass over a unit that follows a number, as in `5 uJy` | No. That is grammar again, and `1e-6 Jy` is a scale |
+| Let `galactic` count only near `RA` | No, for the same reason. A few phrases such as `galactic plane` are listed as harmless instead |
+| Refuse a column `zp` by its name | No. SkyPortal's layout with 31.4 in every row is sound. Such columns are read, and so are notes |
+| Scan the cells of every other column | No. Names such as `Vega` and `PSR B1950+08` would refuse sound lists, and wide tables would be decoded whole |
+| Split text into tokens with a regular expression | Built first. It allocated 300 MB or more for 500,000 short comments, past `HostileTablesTest`'s limit. `WordTree` walks the text in place |
+
+**What values settle.** One `ra` between 24 and 360 rules out hours for the table, but not for a comment that has rows both above and below it, which may begin another file. Magnitudes need most fluxes above 35, because 99 stands for none.
+
+**Wrong guesses.**
+
+- A bare `1950` looked like a good word, until `NAXIS2 = 1950` or an exposure's id would refuse one file in a survey. It counts only beside a word such as `epoch`. FITS sums are random letters, and are skipped for the same reason.
+- `AB` was on the list, and refused the sound `magsys=ab`. `zp*` would have caught `zphot`.
+- A column named `sign` or `m` seemed to show a split position anywhere. Detections have signs, so such bare names count only beside the coordinate.
+
+**What is left.** `CsvComments`, `WordedHeader` and `LaterHeaders` still read comments, but only to find a later header that changes the columns' order or stated units. A rule as flat as this one would refuse `# sorted by dec, ra` among rows.
