@@ -112,6 +112,25 @@
       <id>one-queue</id>
       <properties><skipTests>true</skipTests></properties>
     </profile>
+    <!-- Divides the cores among the forks, whose number test.forks must then state. -->
+    <profile>
+      <id>own-cores</id>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-surefire-plugin</artifactId>
+            <configuration>
+              <jvm>${maven.multiModuleProjectDirectory}/.mvn/own-cores/bin/java</jvm>
+              <environmentVariables>
+                <FORK>$${surefire.forkNumber}</FORK>
+                <FORKS>${test.forks}</FORKS>
+                <JAVA_HOME>${java.home}</JAVA_HOME>
+              </environmentVariables>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
     <!-- Error Prone on all code, and NullAway on the source. -->
     <profile>
       <id>lint</id>
