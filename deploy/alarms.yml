@@ -39,6 +39,18 @@ groups:
         annotations:
           summary: Too few voters can write to their disks, or a node cannot read its ingest token.
 
+      - alert: SkytileExposureIsWaiting
+        expr: max(skytile_unsaved_wait_seconds > 20)
+        labels: {severity: page}
+        annotations:
+          summary: An exposure has waited {{ $value | humanizeDuration }} for chips or for its previous.
+
+      - alert: SkytileChipsAreMissing
+        expr: max(skytile_missing_chips > 0)
+        labels: {severity: page}
+        annotations:
+          summary: The last exposure was saved without {{ $value }} of its chips.
+
       - alert: SkytileShardsUnavailable
         expr: max(skytile_shards_unavailable > 0)
         for: 15s

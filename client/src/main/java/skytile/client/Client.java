@@ -50,6 +50,7 @@ public final class Client implements AutoCloseable {
   /**
    * Sends an exposure, again and to other nodes while its fate is unknown, and waits out a full
    * backlog. So the outcome is {@code Unknown} or {@code Backlogged} only once patience runs out.
+   * Chips also wait for their turn, and for the rest of their exposure.
    */
   public Outcome save(Upload upload, Duration patience) throws InterruptedException {
     return save(upload, patience, _ -> {});
@@ -60,7 +61,11 @@ public final class Client implements AutoCloseable {
       throws InterruptedException {
 
     long deadlineNanos = System.nanoTime() + patience.toNanos();
-    Duration silence = SILENCE.plusMillis(upload.body().length / SLOW_UPLOAD_BYTES_PER_MILLI);
+    // A node that holds a chip is silent until the other chips come, so it is left only if unfit.
+    Duration silence =
+        upload.chips().isPresent()
+            ? patience
+            : SILENCE.plusMillis(upload.body().length / SLOW_UPLOAD_BYTES_PER_MILLI);
     Function<URI, HttpRequest> put =
         node ->
             authorized(request(node, upload.target()))
@@ -72,11 +77,16 @@ public final class Client implements AutoCloseable {
       Duration left = Duration.ofNanos(deadlineNanos - System.nanoTime());
       Outcome outcome =
           Outcome.of(failover.ask(put, silence, left, upload::isAcknowledgment, witness));
-      if (!(outcome instanceof Outcome.Backlogged(Duration retryAfter))
-          || retryAfter.toNanos() >= deadlineNanos - System.nanoTime()) {
+      Optional<Duration> pause =
+          switch (outcome) {
+            case Outcome.Backlogged(Duration retryAfter) -> Optional.of(retryAfter);
+            case Outcome.TooEarly _ -> upload.chips().map(_ -> Failover.PAUSE_AFTER_A_ROUND);
+            default -> Optional.empty();
+          };
+      if (pause.filter(it -> it.toNanos() < deadlineNanos - System.nanoTime()).isEmpty()) {
         return outcome;
       }
-      Thread.sleep(retryAfter);
+      Thread.sleep(pause.orElseThrow());
     }
   }
 

@@ -19,6 +19,7 @@ public final class Assembly {
 
   private final RowBatch[] batches;
   private final DetectionRows[] values;
+  private final BitSet chipsWithRows = new BitSet();
   private long[] entries;
   private int kept;
 
@@ -60,15 +61,52 @@ public final class Assembly {
       coverage.skippedDetectionOn(assembly.batchOf(place).chips[indexOf(place)]);
     }
     batches.forEach(batch -> coverage.doubt(batch.doubtedChips));
+    return finish(
+        exposure.withMissing(heading.missingChips()),
+        coverage,
+        assembly.badRows(),
+        assembly.dropped.size(),
+        assembly.chipsWithRows);
+  }
+
+  /**
+   * Joins chips that were each assembled by themselves. That gives just what one body with a table
+   * for each of them does.
+   *
+   * @param chips in rising order
+   * @throws BadInput.TooLarge past a limit of the whole exposure
+   */
+  public static CheckedExposure join(
+      Heading heading, List<ChipRows> chips, GivenCoverage given, int maxRows) {
+    DetectionRows[] sources = chips.stream().map(ChipRows::rows).toArray(DetectionRows[]::new);
+    checkSize(Stream.of(sources).mapToLong(DetectionRows::size).sum(), maxRows);
+    checkExtraBytes(Stream.of(sources).mapToLong(it -> it.extras().bytes().length).sum(), maxRows);
+    Exposure exposure =
+        new Exposure(heading.id(), heading.mjd(), heading.band(), DetectionRows.join(sources));
+    PileUp.check(exposure);
+    BitSet present = Chips.setOf(chips.stream().map(ChipRows::chip).toList());
+    CoverageRows coverage = CoverageRows.of(given);
+    coverage.keepOnly(present);
+    return finish(exposure.withMissing(heading.missingChips()), coverage, List.of(), 0, present);
+  }
+
+  private static CheckedExposure finish(
+      Exposure exposure,
+      CoverageRows coverage,
+      List<BadRow> badRows,
+      int badRowCount,
+      BitSet chipsWithRows) {
     return new CheckedExposure(
-        exposure.with(coverage.coverage()).withMissing(heading.missingChips()),
-        Stream.concat(assembly.badRows().stream(), coverage.badRows().stream())
+        exposure.with(coverage.coverage()),
+        Stream.concat(badRows.stream(), coverage.badRows().stream())
             .limit(CheckedExposure.MAX_LISTED)
             .toList(),
-        assembly.dropped.size() + coverage.badRows().size(),
+        badRowCount + coverage.badRows().size(),
         coverage.misfit(exposure),
         coverage.asInVersion2(),
-        coverage.asInVersion3());
+        coverage.asInVersion3(),
+        chipsWithRows,
+        coverage.asGiven());
   }
 
   public static void checkSize(long rows, int maxRows) {
@@ -118,6 +156,9 @@ public final class Assembly {
         }
       }
     }
+    IntStream.rangeClosed(0, Ids.MAX_CHIP)
+        .filter(it -> rowsOfChip[it] > 0)
+        .forEach(chipsWithRows::set);
   }
 
   private void sortAndDropRepeats() {

@@ -1,5 +1,6 @@
 package skytile.exposure;
 
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import skytile.world.BadInput;
@@ -12,6 +13,8 @@ import skytile.world.BadInput;
  * @param version2Coverage what version 2 saved of the same input, which kept more chips. It serves
  *     only to recognize such an exposure when it is sent again.
  * @param version3Coverage the same for version 3.0
+ * @param chipsWithRows good or bad
+ * @param givenCoverage for joining it to other chips of its exposure
  */
 public record CheckedExposure(
     Exposure exposure,
@@ -19,8 +22,16 @@ public record CheckedExposure(
     int badRowCount,
     Optional<String> misfit,
     Coverage version2Coverage,
-    Coverage version3Coverage) {
+    Coverage version3Coverage,
+    BitSet chipsWithRows,
+    GivenCoverage givenCoverage) {
   public static final int MAX_LISTED = 1000;
+
+  public BadInput misfitRefusal() {
+    return new BadInput(
+        misfit.orElseThrow()
+            + ". If it leaves out most chips on purpose, add partialCoverage=true");
+  }
 
   /** The exposure, unless a row was left out. */
   public Exposure whole() {

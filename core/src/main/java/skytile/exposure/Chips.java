@@ -1,6 +1,7 @@
 package skytile.exposure;
 
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.List;
 import java.util.StringJoiner;
 import java.util.regex.Matcher;
@@ -41,7 +42,10 @@ public final class Chips {
 
   /** Writes rising chips as {@link #parse} reads them. */
   public static String format(List<Integer> chips) {
-    BitSet set = setOf(chips);
+    return format(setOf(chips));
+  }
+
+  public static String format(BitSet set) {
     StringJoiner text = new StringJoiner(",");
     for (int first = set.nextSetBit(0); first >= 0; ) {
       int last = set.nextClearBit(first) - 1;
@@ -51,7 +55,13 @@ public final class Chips {
     return text.toString();
   }
 
-  static BitSet setOf(List<Integer> chips) {
+  public static BitSet all() {
+    BitSet all = new BitSet();
+    all.set(0, Ids.MAX_CHIP + 1);
+    return all;
+  }
+
+  public static BitSet setOf(Collection<Integer> chips) {
     BitSet set = new BitSet();
     chips.forEach(set::set);
     return set;

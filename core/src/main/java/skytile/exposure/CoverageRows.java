@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import skytile.world.BadInput;
 
 /**
@@ -27,13 +28,32 @@ public final class CoverageRows {
   /** The chips whose detections may not all be here, since a lost one would pass for a limit. */
   private final BitSet incomplete = new BitSet();
 
-  /** Those of them that version 2 left out too. */
+  /** The chips that had no table, where the others had theirs. */
+  private final BitSet withoutTables = new BitSet();
+
+  /** The incomplete chips that version 2 left out too. */
   private final BitSet incompleteInVersion2 = new BitSet();
 
   /** The chips that a skipped row of another chip's table names. Version 3.0 kept them. */
   private final BitSet doubted = new BitSet();
 
   private final List<BadRow> badRows = new ArrayList<>();
+
+  /** Goes on from what several requests gave. */
+  static CoverageRows of(GivenCoverage given) {
+    CoverageRows rows = new CoverageRows();
+    given.outlines().chips().forEach(it -> rows.chips.put(it.chip(), it));
+    given.rejected().forEach(rows.rejected::set);
+    given.incomplete().forEach(rows.incomplete::set);
+    return rows;
+  }
+
+  GivenCoverage asGiven() {
+    return new GivenCoverage(
+        Coverage.of(chips.values()),
+        rejected.stream().boxed().toList(),
+        IntStream.concat(incomplete.stream(), doubted.stream()).distinct().boxed().toList());
+  }
 
   public void add(String table, long row, long line, Coverage.Chip chip) {
     if (chips.putIfAbsent(chip.chip(), chip) != null) {
@@ -73,7 +93,7 @@ public final class CoverageRows {
 
   /** The detections came as a table for each chip, and only these chips had one. */
   public void keepOnly(BitSet withTables) {
-    IntStream.range(0, CHIPS).filter(chip -> !withTables.get(chip)).forEach(incomplete::set);
+    IntStream.range(0, CHIPS).filter(chip -> !withTables.get(chip)).forEach(withoutTables::set);
   }
 
   List<BadRow> badRows() {
@@ -89,23 +109,20 @@ public final class CoverageRows {
   }
 
   Coverage coverage() {
-    BitSet leftOut = (BitSet) incomplete.clone();
-    leftOut.or(doubted);
-    return without(leftOut);
+    return without(incomplete, withoutTables, doubted);
   }
 
   Coverage asInVersion3() {
-    return without(incomplete);
+    return without(incomplete, withoutTables);
   }
 
   Coverage asInVersion2() {
     return without(incompleteInVersion2);
   }
 
-  private Coverage without(BitSet leftOut) {
-    return Coverage.of(
-        chips.values().stream()
-            .filter(chip -> !rejected.get(chip.chip()) && !leftOut.get(chip.chip()))
-            .toList());
+  private Coverage without(BitSet... kinds) {
+    BitSet leftOut = (BitSet) rejected.clone();
+    Stream.of(kinds).forEach(leftOut::or);
+    return Coverage.of(chips.values().stream().filter(chip -> !leftOut.get(chip.chip())).toList());
   }
 }

@@ -59,6 +59,18 @@ public record DetectionRows(
     return gather(new DetectionRows[] {this}, order.length, _ -> 0, row -> order[row]);
   }
 
+  /** All the rows of each source in turn. */
+  static DetectionRows join(DetectionRows[] sources) {
+    int size = Arrays.stream(sources).mapToInt(DetectionRows::size).sum();
+    int[] from = new int[size];
+    int[] starts = new int[sources.length + 1];
+    for (int source = 0; source < sources.length; source++) {
+      starts[source + 1] = starts[source] + sources[source].size();
+      Arrays.fill(from, starts[source], starts[source + 1], source);
+    }
+    return gather(sources, size, row -> from[row], row -> row - starts[from[row]]);
+  }
+
   /** So many rows. The functions say from which source each is taken, and at which index. */
   static DetectionRows gather(
       DetectionRows[] sources, int size, IntUnaryOperator from, IntUnaryOperator at) {

@@ -83,6 +83,7 @@ public final class Controller {
   private Optional<LeaderDuties> duties = Optional.empty();
   private final IdentityHashMap<ClusterMap, byte[]> lastEncoded = new IdentityHashMap<>();
   private long foundingTerm;
+  private Supplier<List<ClusterStatus.WaitingExposure>> waiting = List::of;
   private Function<Command.Found, CompletableFuture<Command.Found>> amendFounding =
       CompletableFuture::completedFuture;
 
@@ -163,6 +164,11 @@ public final class Controller {
    */
   public void beforeFounding(Function<Command.Found, CompletableFuture<Command.Found>> step) {
     amendFounding = step;
+  }
+
+  /** Has the status list these. It comes before the start. */
+  public void reportWaiting(Supplier<List<ClusterStatus.WaitingExposure>> exposures) {
+    waiting = exposures;
   }
 
   public void start() {
@@ -348,7 +354,7 @@ public final class Controller {
         .thenCompose(
             _ ->
                 duties
-                    .map(current -> completedFuture(part.apply(current)))
+                    .map(current -> completedFuture(part.apply(current).with(waiting.get())))
                     .orElseGet(LedgerStateMachine::notLeading));
   }
 }

@@ -114,7 +114,7 @@ public final class MirrorServer {
     addMetrics(metrics, mirror);
     List<Route> routes =
         frontend.routes(
-            List.of(MirrorRoutes.refusingUploads()),
+            MirrorRoutes.refusingUploads(),
             options.kafka().map(KafkaSettings::topics).orElse(List.of(Topic.ALL_ALERTS)),
             reads -> MirrorRoutes.asOfMirror(mirror.ledger(), reads));
     new HttpServer(

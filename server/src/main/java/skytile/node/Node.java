@@ -29,6 +29,7 @@ import skytile.save.access.ClusterLedger;
 import skytile.save.raft.LogState;
 import skytile.save.raft.RatisLog;
 import skytile.save.register.RegisterStore;
+import skytile.serve.api.CameraRoutes;
 import skytile.serve.api.ColumnRoutes;
 import skytile.serve.api.LastLostRoute;
 import skytile.serve.api.MemberRoutes;
@@ -149,7 +150,8 @@ final class Node {
   private List<Route> routes(Disk shards) {
     ClusterLedger ledger = services.ledger();
     List<Route> own = new ArrayList<>(new MemberRoutes(ledger).routes());
-    own.add(PublicApi.ingest(ledger, services.heartbeat()::leastMemoryMib));
+    own.addAll(PublicApi.ingest(ledger, services.heartbeat()::leastMemoryMib));
+    own.addAll(CameraRoutes.orders(ledger));
     own.add(ColumnRoutes.declaring(ledger));
     own.add(new WithdrawalRoute(ledger, frontend.lookups()).route());
     own.add(LastLostRoute.of(ledger));

@@ -26,6 +26,7 @@ final class NodeMetrics {
   private final LedgerClient ledger;
   private final Heartbeat heartbeat;
   private volatile ClusterStatus status;
+  private volatile int missingChips;
   private volatile Optional<ClusterStatus> fromQuorum = Optional.empty();
 
   NodeMetrics(ProcessMetrics metrics, Settings settings, Scheduler loop, Services services) {
@@ -66,6 +67,12 @@ final class NodeMetrics {
         "shards.unavailable",
         "Shards with no replica that answers",
         all -> all.tiles().unavailable());
+    leaderGauge(
+        "unsaved.wait.seconds",
+        "The longest that an exposure has waited for chips or for its previous",
+        all -> all.waiting().stream().mapToDouble(it -> it.seconds()).max().orElse(0));
+    leaderGauge(
+        "missing.chips", "The chips that the last published exposure lacks", _ -> missingChips);
     Tokens tokens = settings.tokens();
     gauge(
         "uploads.refused",
@@ -92,6 +99,10 @@ final class NodeMetrics {
     heartbeat.timeliness().ifPresent(promise::hear);
     if (heard.leader() == self) {
       leaps.follow(ledger, heard.watermarks().lastPublished(), Thread::startVirtualThread);
+      Futures.listen(
+          ledger.latestPublished(1),
+          last -> last.forEach(it -> missingChips = it.missingChips().size()),
+          _ -> {});
       Futures.listen(
           loop,
           ledger.status(),

@@ -36,6 +36,7 @@ import skytile.save.access.HistoryCheck;
 import skytile.save.access.LoggedExposures;
 import skytile.save.access.RegisterFollower;
 import skytile.save.access.RegisterService;
+import skytile.save.chips.ChipService;
 import skytile.save.files.FileReads;
 import skytile.save.files.FileRelay;
 import skytile.save.files.FileSettings;
@@ -54,6 +55,7 @@ import skytile.save.register.RegisterKeeper;
 import skytile.save.register.RegisterSource;
 import skytile.save.register.RegisterStore;
 import skytile.save.register.StoredRegisters;
+import skytile.serve.api.CameraRoutes;
 import skytile.store.replica.Pointings;
 import skytile.store.replica.ShardCopy;
 import skytile.store.replica.Shards;
@@ -218,6 +220,16 @@ public final class Services {
             config.isInLeadZone(),
             config.files().slackBytes(),
             resolver::lackOfMemory);
+    controller.reportWaiting(
+        new ChipService(
+                world,
+                peers,
+                stateMachine,
+                saves,
+                ledger,
+                CameraRoutes::cameraIn,
+                heartbeat::leastMemoryMib)
+            ::waiting);
     new Membership(stateMachine, peers, config.replication(), controller::needFor);
   }
 

@@ -155,6 +155,7 @@ final class Telescope {
             }
             case Admission.Conflict conflict -> throw new AssertionError(conflict.reason());
             case Admission.OtherColumns other -> throw new AssertionError(other);
+            case Admission.OtherDeclarations other -> throw new AssertionError(other);
             case Admission.TooEarly early -> {
               assertThat(early.lastSaved())
                   .as("nothing acknowledged is lost")

@@ -49,6 +49,8 @@ public final class Main {
           IngestCommand.class,
           SealCommand.class,
           PointCommand.class,
+          CameraCommand.class,
+          SkipCommand.class,
           ColumnsCommand.class,
           WithdrawCommand.class,
           StatusCommand.class,

@@ -66,6 +66,15 @@ final class StatusCommand extends Subcommand implements Callable<Integer> {
     out.printf(
         "exposures  saved through %s, published through %s, backlog %s%n",
         status.path("lastSaved"), status.path("lastPublished"), status.path("backlog"));
+    for (JsonNode one : status.path("waiting")) {
+      String chips = one.path("chips").asText();
+      out.printf(
+          "waiting    exposure %s, for %s%n",
+          one.path("exposureId"),
+          one.hasNonNull("previous")
+              ? "exposure " + one.path("previous")
+              : chips.isEmpty() ? "its coverage" : "chips " + chips);
+    }
     JsonNode tiles = status.path("tiles");
     out.printf(
         "shards     %s healthy, %s degraded, %s unavailable%n",

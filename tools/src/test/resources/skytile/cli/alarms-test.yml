@@ -15,6 +15,26 @@ tests:
           - exp_labels: {severity: page}
             exp_annotations: {summary: Over 1% of the last hour's alerts took more than 60 s.}
 
+  - name: an exposure waits for chips, and is then saved without them
+    interval: 1m
+    input_series:
+      - {series: 'skytile_unsaved_wait_seconds{instance="leader"}', values: 3 45 0}
+      - {series: 'skytile_unsaved_wait_seconds{instance="follower"}', values: NaN NaN NaN}
+      - {series: 'skytile_missing_chips{instance="leader"}', values: 0 0 25}
+    alert_rule_test:
+      - {eval_time: 0s, alertname: SkytileExposureIsWaiting, exp_alerts: []}
+      - {eval_time: 1m, alertname: SkytileChipsAreMissing, exp_alerts: []}
+      - eval_time: 1m
+        alertname: SkytileExposureIsWaiting
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: An exposure has waited 45s for chips or for its previous.}
+      - eval_time: 2m
+        alertname: SkytileChipsAreMissing
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: The last exposure was saved without 25 of its chips.}
+
   - name: a node restarts, long after some alerts were late
     interval: 1m
     input_series:

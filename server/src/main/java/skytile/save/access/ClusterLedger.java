@@ -28,6 +28,7 @@ import skytile.save.ledger.LoggedWithdrawal;
 import skytile.save.ledger.Outlook;
 import skytile.save.ledger.OutlookService;
 import skytile.save.ledger.Payload;
+import skytile.save.ledger.RequestIds;
 import skytile.save.ledger.SurveyDeclarations;
 import skytile.save.ledger.Terms;
 import skytile.save.ledger.Watermarks;
@@ -100,6 +101,18 @@ public final class ClusterLedger implements LedgerClient {
               }
               return answer;
             });
+  }
+
+  /** The answer to content that is known to be saved under this id. */
+  public CompletableFuture<Admission> repeat(long exposureId, Terms terms) {
+    return new UploadReceipts(loop, this)
+        .complete(
+            exposureId, terms, new Admission.AlreadySaved(Optional.empty(), RequestIds.UNKNOWN));
+  }
+
+  /** Puts a request that is safe to repeat to whichever node leads. */
+  public <R> CompletableFuture<R> askLeader(Request<R> request) {
+    return leader.call(request, Timeouts.SLOW);
   }
 
   /** Logs a rider, which takes effect with the next exposure that is saved as new. */

@@ -8,6 +8,7 @@ import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 import skytile.cluster.ClusterMap;
 import skytile.cluster.Member;
+import skytile.cluster.Timeouts;
 import skytile.save.ledger.Watermarks;
 
 /**
@@ -16,6 +17,7 @@ import skytile.save.ledger.Watermarks;
  * @param leader the node that leads the log, or -1
  * @param leaderFailure a sentence on a duty that the leader is failing at, or empty
  * @param hazards sentences on what leaves the data less safe than it should be
+ * @param waiting the exposures that senders are trying to save, and cannot yet
  */
 public record ClusterStatus(
     Watermarks watermarks,
@@ -24,12 +26,24 @@ public record ClusterStatus(
     Tiles tiles,
     Flow flow,
     String leaderFailure,
-    List<String> hazards) {
+    List<String> hazards,
+    List<WaitingExposure> waiting) {
   /** A third of the promised minute, so that an operator is warned before the promise breaks. */
   public static final Duration LONG_WAIT = Duration.ofSeconds(20);
 
   /** Longer than a node that keeps up takes over a crowded exposure. */
   private static final Duration OVERLOADED = Duration.ofSeconds(10);
+
+  public ClusterStatus(
+      Watermarks watermarks,
+      int leader,
+      List<Node> nodes,
+      Tiles tiles,
+      Flow flow,
+      String leaderFailure,
+      List<String> hazards) {
+    this(watermarks, leader, nodes, tiles, flow, leaderFailure, hazards, List.of());
+  }
 
   /** For one who does not lead. */
   public ClusterStatus(
@@ -40,6 +54,36 @@ public record ClusterStatus(
   /** For one who knows of no exposure that waits. */
   public ClusterStatus(Watermarks watermarks, int leader, List<Node> nodes, Tiles tiles) {
     this(watermarks, leader, nodes, tiles, new Flow(0, 0, true));
+  }
+
+  public ClusterStatus with(List<WaitingExposure> unsaved) {
+    return new ClusterStatus(
+        watermarks, leader, nodes, tiles, flow, leaderFailure, hazards, unsaved);
+  }
+
+  /**
+   * An exposure that is not saved, and what it waits for.
+   *
+   * @param previous the exposure that must be saved first, if that is what it waits for
+   * @param chips those that have yet to come, such as "0-3,7", or ""
+   * @param coverage whether that has yet to come
+   * @param seconds for how long its senders have been told that it is early, or how long no chip
+   *     has come
+   */
+  public record WaitingExposure(
+      long exposureId, Optional<Long> previous, String chips, boolean coverage, double seconds) {
+    String describe() {
+      String start = "Exposure %s has waited %s s for ".formatted(exposureId, (long) seconds);
+      if (previous.isPresent()) {
+        return start
+            + "exposure %1$s. Send that, or give it up with 'skytile skip %1$s'."
+                .formatted(previous.get());
+      }
+      return start
+          + (chips.isEmpty()
+              ? "its coverage."
+              : "chips " + chips + (coverage ? " and its coverage." : "."));
+    }
   }
 
   /**
@@ -73,6 +117,9 @@ public record ClusterStatus(
                   .formatted((long) flow.oldestWaitSeconds())
               + (leaderFailure.isEmpty() ? "" : " " + leaderFailure + "."));
     }
+    waiting.stream()
+        .filter(it -> it.seconds() >= Timeouts.SLOW.toSeconds())
+        .forEach(it -> found.add(it.describe()));
     if (tiles.unavailable() > 0) {
       found.add("No replica answers for %s of the shards.".formatted(tiles.unavailable()));
     }

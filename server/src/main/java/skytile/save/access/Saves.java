@@ -180,7 +180,11 @@ final class Saves {
                 switch (it) {
                   case Admission.TooEarly _, Admission.Backlogged _ -> true;
                   case Admission.AlreadySaved saved -> saved.requestId() == RequestIds.UNKNOWN;
-                  case Admission.Saved _, Admission.Conflict _, Admission.OtherColumns _ -> false;
+                  case Admission.Saved _,
+                      Admission.Conflict _,
+                      Admission.OtherColumns _,
+                      Admission.OtherDeclarations _ ->
+                      false;
                 })
         .orElse(true);
   }

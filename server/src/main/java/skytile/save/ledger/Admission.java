@@ -1,5 +1,6 @@
 package skytile.save.ledger;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import skytile.exposure.Column;
@@ -25,6 +26,9 @@ public sealed interface Admission {
   /** It must be read again, under these columns. */
   record OtherColumns(List<Column> columns) implements Admission {}
 
+  /** It must be read again, under what the survey has declared by now. */
+  record OtherDeclarations() implements Admission {}
+
   /** It cannot be saved as it was sent. */
   record Conflict(String reason) implements Admission {}
 
@@ -32,5 +36,8 @@ public sealed interface Admission {
   record TooEarly(long lastSaved) implements Admission {}
 
   /** Too many saved exposures are not published yet. */
-  record Backlogged(int backlog, int max) implements Admission {}
+  record Backlogged(int backlog, int max) implements Admission {
+    /** What its sender is told to wait. */
+    public static final Duration RETRY_AFTER = Duration.ofSeconds(5);
+  }
 }

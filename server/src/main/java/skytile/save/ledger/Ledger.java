@@ -306,7 +306,9 @@ public final class Ledger {
           .otherColumns(save.given(), taken.get().id())
           .or(() -> Optional.of(repeat(save.exposure(), taken.get())));
     }
-    Optional<Admission> refusal = save.refusal(register.last(), watermarks().backlog());
+    Optional<Admission> refusal =
+        Skips.refusal(this, save.exposure().id())
+            .or(() -> save.refusal(register.last(), watermarks().backlog()));
     boolean comesNext = refusal.stream().allMatch(Admission.Backlogged.class::isInstance);
     return register
         .nextPast()

@@ -119,7 +119,20 @@ public final class SaveRequests {
 
   private Command.Save commandOf(CheckSave request) {
     return new Command.Save(
-        request.exposure(), request.previous(), request.jump(), reckonBound(), request.terms());
+        request.exposure(),
+        followed(request.previous()),
+        request.jump(),
+        reckonBound(),
+        request.terms());
+  }
+
+  private long followed(long previous) {
+    return Skips.previousFor(stateMachine.ledger(), previous);
+  }
+
+  /** Why an exposure would not be saved now. It neither waits nor confirms the lead. */
+  public CompletableFuture<Optional<Admission>> foresee(CheckSave request) {
+    return refusal(commandOf(request));
   }
 
   private CompletableFuture<Clearance> presume(Command.Save save) {
@@ -160,7 +173,7 @@ public final class SaveRequests {
   /** The ledger's, by the row on a disk if the ledger no longer has it. */
   private CompletableFuture<Optional<Admission>> refusal(Command.Save save) {
     long id = save.exposure().id();
-    return isOld(save)
+    return isOld(save) && !isOutdated(save)
         ? stateMachine
             .register()
             .records(RowQuery.between(id - 1, id, 1))
@@ -173,6 +186,9 @@ public final class SaveRequests {
    * conflict, since a sender that is told of a leap in time would add the jump that waives both.
    */
   private Optional<Admission> refusalNow(Command.Save save) {
+    if (isOutdated(save)) {
+      return Optional.of(new Admission.OtherDeclarations());
+    }
     Ledger ledger = stateMachine.ledger();
     Optional<Admission> refusal = ledger.refusal(save);
     return refusal.stream().allMatch(Admission.Conflict.class::isInstance)
@@ -181,6 +197,13 @@ public final class SaveRequests {
             .<Admission>map(Admission.Conflict::new)
             .or(() -> refusal)
         : refusal;
+  }
+
+  private boolean isOutdated(Command.Save save) {
+    return save.given()
+        .declarations()
+        .filter(it -> it != stateMachine.ledger().declarations().mark())
+        .isPresent();
   }
 
   private Clearance clearance(Command.Save save) {
@@ -251,7 +274,7 @@ public final class SaveRequests {
     Command.Save save =
         new Command.Save(
             request.exposure().withMayReplace(mayReplace),
-            request.previous(),
+            followed(request.previous()),
             request.jump(),
             reckonBound(),
             request.terms());
@@ -308,7 +331,15 @@ public final class SaveRequests {
     return inFlight.tailMap(stateMachine.ledger().lastSaved(), false);
   }
 
-  private CompletableFuture<Optional<Admission>> append(Command.Save save, SaveExposure request) {
+  private CompletableFuture<Optional<Admission>> append(
+      Command.Save checked, SaveExposure request) {
+    Command.Save save =
+        new Command.Save(
+            checked.exposure(),
+            checked.previous(),
+            checked.jump(),
+            checked.maxBacklog(),
+            checked.terms().map(Terms::underAnyDeclarations));
     Stored rows = request.rows();
     long id = save.exposure().id();
     if (lacksPremises()) {

@@ -28,6 +28,14 @@ public record SurveyDeclarations(List<LoggedDeclaration> changes) {
     return changes.isEmpty() ? 0 : changes.getLast().number();
   }
 
+  /** Tells these from any others, also from those that a fork gave the same numbers. */
+  public long mark() {
+    return changes.stream()
+        .flatMap(it -> Stream.of(it.kind(), it.name(), it.document().orElse("")))
+        .mapToLong(String::hashCode)
+        .reduce(last(), (mark, next) -> 1_000_003 * mark + next);
+  }
+
   /** The one that stands under this name. */
   public Optional<LoggedDeclaration> find(String kind, String name) {
     return changes.reversed().stream()

@@ -14,16 +14,31 @@ import skytile.exposure.UploadReceipt;
  * @param columns the survey's own, as it was read under them
  * @param receipt its own, if it is sent again
  * @param previousReceipt that of the exposure that it follows
+ * @param declarations the {@linkplain SurveyDeclarations#mark mark} of those that it was read
+ *     under. Only the leader checks it, and no replay does
  */
 public record Terms(
     List<Column> columns,
     Optional<UploadReceipt> receipt,
-    Optional<UploadReceipt> previousReceipt) {
+    Optional<UploadReceipt> previousReceipt,
+    Optional<Long> declarations) {
   public static final Terms NONE = new Terms(List.of(), Optional.empty(), Optional.empty());
 
   private static final String REMEDY =
       " Exposures were lost or replaced, or this is another survey. Send the lost ones again in"
           + " order, each with its receipt. To go on from what the cluster has now, leave out ";
+
+  public Terms(
+      List<Column> columns,
+      Optional<UploadReceipt> receipt,
+      Optional<UploadReceipt> previousReceipt) {
+    this(columns, receipt, previousReceipt, Optional.empty());
+  }
+
+  /** What is declared once an upload is admitted does not count for it. */
+  public Terms underAnyDeclarations() {
+    return new Terms(columns, receipt, previousReceipt);
+  }
 
   /** Why the receipts cannot be this upload's, whatever is saved. */
   public Optional<String> mixUp(long exposureId, long previous) {

@@ -3,12 +3,15 @@ package skytile.serve.api;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import skytile.exposure.Band;
 import skytile.exposure.Chips;
 import skytile.exposure.Column;
 import skytile.exposure.Heading;
 import skytile.exposure.Ids;
 import skytile.exposure.UploadReceipt;
+import skytile.save.ledger.SurveyDeclarations;
+import skytile.save.ledger.Terms;
 import skytile.serve.http.Call;
 import skytile.serve.http.Query;
 import skytile.table.NewColumns;
@@ -18,6 +21,7 @@ import skytile.table.NewColumns;
  *
  * @param chips the parts that the body must have, but for those of missing chips
  * @param partialCoverage whether the coverage may miss most of the detections
+ * @param whole whether a chip without rows in a single table was only quiet
  * @param columns the survey's own, as the sender read its files under them
  */
 record IngestParameters(
@@ -27,9 +31,28 @@ record IngestParameters(
     boolean jump,
     boolean skipBadRows,
     boolean partialCoverage,
+    boolean whole,
     Optional<List<Column>> columns,
     Optional<UploadReceipt> receipt,
     Optional<UploadReceipt> previousReceipt) {
+  /** Those of the query: these, and those that every upload takes. */
+  static String[] names(String... own) {
+    Stream<String> common =
+        Stream.of(
+            "mjd",
+            "band",
+            "previous",
+            "missingChips",
+            "whole",
+            "jump",
+            "badRows",
+            "partialCoverage",
+            "columns",
+            "receipt",
+            "previousReceipt");
+    return Stream.concat(common, Stream.of(own)).toArray(String[]::new);
+  }
+
   static IngestParameters of(Call call) {
     long id = call.pathWhole("exposureId", 1, Ids.MAX_EXPOSURE);
     Query query = call.query();
@@ -42,9 +65,15 @@ record IngestParameters(
         query.flag("jump").orElse(false),
         query.oneOf("badRows", "skip", "refuse").equals(Optional.of("skip")),
         query.flag("partialCoverage").orElse(false),
+        query.flag("whole").orElse(false),
         query.text("columns").map(IngestParameters::columnsIn),
         receipt(query, "receipt"),
         receipt(query, "previousReceipt"));
+  }
+
+  /** Those of an upload that was read under these. */
+  Terms terms(List<Column> counted, SurveyDeclarations declared) {
+    return new Terms(counted, receipt, previousReceipt, Optional.of(declared.mark()));
   }
 
   private static List<Column> columnsIn(String list) {

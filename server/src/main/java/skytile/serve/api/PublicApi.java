@@ -4,18 +4,38 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.IntSupplier;
 import java.util.stream.Stream;
+import skytile.cluster.FeatureLevel;
 import skytile.publish.kafka.Publisher;
 import skytile.publish.lookup.Lookups;
 import skytile.save.access.ClusterLedger;
 import skytile.save.access.LedgerClient;
+import skytile.save.chips.ChipRequests;
+import skytile.save.ledger.Admission;
 import skytile.serve.http.Route;
 
 /** The routes of ingest, status, look-ups and the web page. */
 public final class PublicApi {
   private PublicApi() {}
 
-  public static Route ingest(ClusterLedger ledger, IntSupplier leastMemoryMib) {
-    return new IngestRoute(ledger::save, id -> ledger.exposures(id, 0, 1), leastMemoryMib).route();
+  public static List<Route> ingest(ClusterLedger ledger, IntSupplier leastMemoryMib) {
+    UploadContext context = new UploadContext(leastMemoryMib, ledger::declarations);
+    IngestRoute.Saver saver =
+        (exposure, previous, jump, terms) ->
+            ledger
+                .save(exposure, previous, jump, terms)
+                .thenApply(answer -> noting(answer, ledger, exposure.id(), previous));
+    return List.of(
+        new IngestRoute(saver, id -> ledger.exposures(id, 0, 1), context).route(),
+        new ChipRoute(ledger, context).route());
+  }
+
+  /** The leader's status tells of an exposure that waits for its previous. */
+  private static Admission noting(Admission answer, ClusterLedger ledger, long id, long previous) {
+    if (answer instanceof Admission.TooEarly
+        && ledger.map().filter(it -> it.has(FeatureLevel.TIMELINES)).isPresent()) {
+      var _ = ledger.askLeader(new ChipRequests.NoteEarly(id, previous));
+    }
+    return answer;
   }
 
   /** All but ingest, as a mirror serves them. */
@@ -24,7 +44,7 @@ public final class PublicApi {
     ObjectAnswers objects = new ObjectAnswers(ledger, lookups);
     return Stream.of(
             new StatusRoutes(ledger, kafka).routes(),
-            List.of(ColumnRoutes.listing(ledger)),
+            List.of(ColumnRoutes.listing(ledger), CameraRoutes.showing(ledger)),
             new LookupRoutes(lookups).routes(),
             new ObjectRoutes(objects).routes(),
             new TapRoutes(new TapAnswers(objects)).routes(),

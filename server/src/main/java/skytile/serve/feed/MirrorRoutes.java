@@ -95,15 +95,21 @@ public final class MirrorRoutes {
         more.putIfAbsent(header, value);
         yield new Response.Streamed(type, more, isLive, length, source);
       }
-      case Response.Pieces pieces -> pieces;
+      case Response.Pieces _, Response.Later _ -> response;
     };
   }
 
   /** Tells a telescope that it has the wrong address. */
-  public static Route refusingUploads() {
+  public static List<Route> refusingUploads() {
+    return List.of(
+        refusing("/v1/exposures/{exposureId}"),
+        refusing("/v1/exposures/{exposureId}/chips/{chips}"));
+  }
+
+  private static Route refusing(String path) {
     return Route.of(
             "PUT",
-            "/v1/exposures/{exposureId}",
+            path,
             _ -> {
               throw new HttpError(
                   405,

@@ -77,7 +77,7 @@ public final class Call {
   }
 
   public long pathWhole(String name, long min, long max) {
-    return Query.parseWhole(name, pathValue, min, max);
+    return Query.parseWhole(name, pathText(name), min, max);
   }
 
   /** A header that has one value. Of two that differ, neither is taken. */

@@ -154,6 +154,13 @@ final class Exchange implements Dispatcher.Client {
   public void answer(Response response, Runnable done) {
     switch (response) {
       case Response.Whole whole -> HttpConnection.onLoop(context, () -> send(whole, done));
+      case Response.Later later -> {
+        done.run();
+        Futures.listen(
+            later.answer(),
+            whole -> answer(whole, () -> {}),
+            failure -> answer(HttpError.of(failure).response(), () -> {}));
+      }
       case Response.Pieces pieces -> {
         moveTo(server.loops().live).join();
         HttpConnection.onLoop(context, () -> sendHead(pieces, done));

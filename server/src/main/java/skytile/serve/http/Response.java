@@ -64,6 +64,12 @@ public sealed interface Response {
       IntFunction<CompletableFuture<ByteBuffer>> pieceAt)
       implements Response {}
 
+  /**
+   * An answer that is not known yet. Its request holds no thread and no permit meanwhile, so only
+   * the limit on connections bounds such requests.
+   */
+  record Later(CompletableFuture<Whole> answer) implements Response {}
+
   static Whole json(int status, Object value) {
     return new Whole(status, JSON, Map.of(), Json.bytes(value));
   }

@@ -24,6 +24,7 @@ import skytile.exposure.ExposureRecord;
 import skytile.exposure.HistoryDigest;
 import skytile.exposure.Ids;
 import skytile.exposure.UploadReceipt;
+import skytile.save.ledger.SurveyDeclarations;
 import skytile.serve.http.Bodies;
 import skytile.serve.http.HttpLimits;
 import skytile.serve.http.Part;
@@ -52,7 +53,8 @@ class CoverageUploadTest {
               return CompletableFuture.completedFuture(Admissions.SAVED);
             },
             _ -> CompletableFuture.completedFuture(register),
-            () -> 4096);
+            new UploadContext(
+                () -> 4096, () -> CompletableFuture.completedFuture(SurveyDeclarations.NONE)));
     server = new ProbeServer(folder, HttpLimits.DEFAULT, ingest.route());
   }
 

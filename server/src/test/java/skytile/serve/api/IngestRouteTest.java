@@ -22,6 +22,7 @@ import skytile.exposure.Exposure;
 import skytile.exposure.Ids;
 import skytile.exposure.RandomColumns;
 import skytile.save.ledger.Admission;
+import skytile.save.ledger.SurveyDeclarations;
 import skytile.save.ledger.Terms;
 import skytile.serve.http.Bodies;
 import skytile.serve.http.HttpLimits;
@@ -55,14 +56,15 @@ class IngestRouteTest {
     IngestRoute ingest =
         new IngestRoute(
             (exposure, previous, jump, given) -> {
-              terms = given;
+              terms = new Terms(given.columns(), given.receipt(), given.previousReceipt());
               saves.add(new Save(exposure, previous, jump));
               return given.columns().equals(counting)
                   ? outcome
                   : CompletableFuture.completedFuture(new Admission.OtherColumns(counting));
             },
             _ -> CompletableFuture.completedFuture(List.of()),
-            () -> memoryMib);
+            new UploadContext(
+                () -> memoryMib, () -> CompletableFuture.completedFuture(SurveyDeclarations.NONE)));
     server = new ProbeServer(folder, HttpLimits.DEFAULT, ingest.route());
   }
 
@@ -119,9 +121,9 @@ class IngestRouteTest {
   @Test
   void aDeclaredSizePastTheLimitIsRefusedUnread() throws IOException {
     try (RawClient client = new RawClient(server.port)) {
-      String length = "Content-Length: " + (IngestRoute.MAX_BODY_BYTES + 1);
+      String length = "Content-Length: " + (UploadContext.MAX_BODY_BYTES + 1);
       client.head("PUT /v1/exposures/0", server.ingestHeader, CSV, length, "Expect: 100-continue");
-      assertRefused(client.answer(), 413, "" + IngestRoute.MAX_BODY_BYTES);
+      assertRefused(client.answer(), 413, "" + UploadContext.MAX_BODY_BYTES);
     }
   }
 

@@ -18,6 +18,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import skytile.save.ledger.SurveyDeclarations;
 import skytile.serve.http.Bodies;
 import skytile.serve.http.HttpLimits;
 import skytile.serve.http.Part;
@@ -65,7 +66,8 @@ class MalformedRequestTest {
         new IngestRoute(
                 (_, _, _, _) -> CompletableFuture.completedFuture(Admissions.SAVED),
                 _ -> CompletableFuture.completedFuture(List.of()),
-                () -> 4096)
+                new UploadContext(
+                    () -> 4096, () -> CompletableFuture.completedFuture(SurveyDeclarations.NONE)))
             .route();
     int places = 2 * CLIENTS;
     HttpLimits limits = new HttpLimits(1000, places, places, 1 << 20, SHORT, SHORT, SHORT);

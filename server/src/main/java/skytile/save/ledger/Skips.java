@@ -1,0 +1,45 @@
+package skytile.save.ledger;
+
+import java.util.Optional;
+
+/**
+ * The exposures that an operator has given up. Each is a declaration that is named by its id, and
+ * whose document is the id that it would have followed. One that was saved all the same, in a race
+ * with the order, counts as saved.
+ */
+public final class Skips {
+  public static final String KIND = "skip";
+
+  private Skips() {}
+
+  /** What an upload follows that names this {@code previous}. */
+  public static long previousFor(Ledger ledger, long previous) {
+    return previousFor(ledger.declarations(), ledger.lastSaved(), previous);
+  }
+
+  public static long previousFor(SurveyDeclarations all, long lastSaved, long previous) {
+    long followed = previous;
+    for (Optional<Long> before = find(all, followed);
+        followed > lastSaved && before.isPresent();
+        before = find(all, followed)) {
+      followed = before.get();
+    }
+    return followed;
+  }
+
+  /** Why an exposure whose id is not taken may not be saved. */
+  public static Optional<Admission> refusal(Ledger ledger, long exposureId) {
+    return find(ledger.declarations(), exposureId)
+        .map(
+            _ ->
+                new Admission.Conflict(
+                    "an operator has skipped exposure %s, so it cannot be saved"
+                        .formatted(exposureId)));
+  }
+
+  private static Optional<Long> find(SurveyDeclarations all, long exposureId) {
+    return all.find(KIND, Long.toString(exposureId))
+        .flatMap(LoggedDeclaration::document)
+        .map(Long::valueOf);
+  }
+}
