@@ -68,6 +68,8 @@ These are the newest, and overtake what other entries say of the resolver, of ch
 | [Withdrawal](withdrawal.md) | How the list reaches owners and look-ups, and why alerts with withdrawn ids cost no more |
 | [The table of objects](table-of-objects.md) | Why its stretches lag, each as of its own exposure; figures against DuckDB |
 | [TAP](tap.md) | The choice of parser, the translation into `where`, and jobs that only hold parameters |
+| [TAP keeps its word](tap-keeps-its-word.md) | Aggregates with no second evaluator, errors in the user's words, and whose jobs are listed |
+| [A schema for readers](readers-schema.md) | No one schema can serve fastavro in both directions, so `latest` is a form of its own |
 | [The coverage of a place](coverage-of-a-place.md) | Paging the sky index by id |
 | [Replicas screen the past](screening-the-past.md) | Long spans, one evaluator for supersets, and why every replica must list the same rows |
 | [Fast exports](fast-exports.md) | Columns in place of the row writer, and what each step gained |

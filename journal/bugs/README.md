@@ -522,8 +522,12 @@ Each file says why no fix can go further.
 - [streams-stay-on-a-node-cut-from-a-shard](streams-stay-on-a-node-cut-from-a-shard.md)
 - [streams-that-fall-behind-never-catch-up](streams-that-fall-behind-never-catch-up.md)
 - [suite-not-seen-to-pass-on-two-cores](suite-not-seen-to-pass-on-two-cores.md)
+- [tap-cut-unseen-by-stock-clients](tap-cut-unseen-by-stock-clients.md)
 - [tap-job-result-moves](tap-job-result-moves.md)
 - [tap-jobs-evicted-before-they-are-fetched](tap-jobs-evicted-before-they-are-fetched.md)
+- [tap-jobs-in-astroquery](tap-jobs-in-astroquery.md)
+- [tap-order-by-takes-the-wrong-column](tap-order-by-takes-the-wrong-column.md)
+- [latest-schema-cannot-read-old-alerts](latest-schema-cannot-read-old-alerts.md)
 - [text-on-a-boundary-line-ignored](text-on-a-boundary-line-ignored.md)
 - [true-remark-about-a-flux-refuses-it](true-remark-about-a-flux-refuses-it.md)
 - [remark-on-the-gain-refused](remark-on-the-gain-refused.md)

@@ -18,6 +18,8 @@ import requests
 
 ROOT = Path(__file__).parents[2]
 FIXTURES = ROOT / "tools/src/test/resources/skytile"
+# With these hosts, STILTS can look up no name of the outside world.
+STILTS = ["stilts", f"-Djdk.net.hosts.file={ROOT}/python/tests/hosts"]
 NODES = 3
 SETTINGS = ["warm-up=false", "memory-mib=1024", "marks-dir=marks"]
 SPARE_PORT = 7

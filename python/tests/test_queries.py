@@ -14,7 +14,7 @@ from astropy.coordinates import SkyCoord
 from pandas.testing import assert_frame_equal
 
 import skytile
-from cluster import ROOT, Cluster, mirror_of
+from cluster import ROOT, STILTS, Cluster, mirror_of
 
 STARS = 12_000
 BIG = 2**62 + 1
@@ -69,7 +69,8 @@ def rows_of(result):
 
 
 def stilts(*words):
-    return subprocess.run(["stilts", *words], check=True, stdout=subprocess.PIPE, text=True).stdout
+    command = [*STILTS, *words]
+    return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout
 
 
 def test_the_client_reads_all_pages_and_keeps_every_digit(urls, table):
@@ -120,6 +121,10 @@ def test_a_cone_a_watchlist_and_a_region_narrow_a_question(survey, table):
         "SELECT COUNT(*) AS n FROM objects WHERE n_y > 0",
         "SELECT ra + 1 FROM objects WHERE n_y > 0",
         "SELECT TOP 0 ra FROM objects",
+        "SELECT TOP 9 ra, ABS(lastFlux) AS score FROM objects ORDER BY score DESC",
+        "SELECT MIN(ra), MAX(lastBand), MAX(ssObjectId), SUM(n_r), COUNT(value) FROM objects",
+        "SELECT MAX(dec) - MIN(dec), ROUND(AVG(ra), 6), AVG(nNights) FROM objects WHERE n_u > 0",
+        "SELECT MIN(ra), SUM(n_r), AVG(value), COUNT(*) FROM objects WHERE n_y > 0",
     ],
 )
 def test_pyvo_gets_what_duckdb_finds(urls, table, query):
@@ -159,10 +164,91 @@ def test_random_conditions_mean_what_they_mean_to_duckdb(survey, table):
             assert answer.text.split() == ["count", str(*database.sql(query).fetchone())], query
 
 
+def random_number(chance, depth):
+    """A call of ADQL's functions, within the ranges in which DuckDB takes them."""
+    forms = (
+        "SIN(@) | COS(@) | TAN(SIN(@)) | COT(2 + COS(@)) | ASIN(SIN(@) / 2) | ACOS(COS(@) / 2)"
+        " | ATAN(@) | ATAN2(@, 1 + ABS(@)) | EXP(COS(@)) | LOG(1 + ABS(@)) | LOG10(1 + ABS(@))"
+        " | FLOOR(dec * 7) + @ | CEILING(ra * 3) - @ | ROUND(dec, 2) * @ | ROUND(ra) + @"
+        " | TRUNCATE(dec) + @ | SQRT(1 + ABS(@)) | POWER(@, 2) / 99 | DEGREES(@) / 99 | RADIANS(@)"
+    )
+    if depth == 0:
+        return chance.choice(["ra", "dec", "nNights", "(lastFlux_u / 1e3)", "PI()"])
+    form = chance.choice(forms.split(" | "))
+    return re.sub("@", lambda _: f"({random_number(chance, depth - 1)})", form)
+
+
+def test_random_functions_and_aggregates_give_what_duckdb_gives(survey, table):
+    chance = random.Random(2)
+    with duckdb.connect() as database, requests.Session() as session:
+        database.from_df(table.astype({"lastFlux_u": "Float64"})).create("objects")
+        for _ in range(60):
+            calls = chance.choices(["MIN", "MAX", "SUM", "AVG", "COUNT"], k=2)
+            values = ", ".join(f"{call}({random_number(chance, 2)})" for call in calls)
+            query = f"SELECT {values} FROM objects WHERE " + random_text(chance, "c", 1)
+            answer = session.post(f"{survey.urls[0]}/tap/sync", {"QUERY": query, "FORMAT": "csv"})
+            assert answer.ok, answer.text
+            got = [float(cell) if cell else None for cell in answer.text.split()[1].split(",")]
+            due = database.sql(query.replace("LOG(", "LN(").replace("TRUNCATE", "TRUNC")).fetchone()
+            assert got == pytest.approx(list(due), rel=1e-9, abs=1e-7), query
+
+
+def test_a_top_that_astroquery_adds_cuts_nothing_in_silence(survey):
+    home = {"X-Forwarded-For": "127.0.0.6"}
+
+    def ask(query, route="sync"):
+        given = {"QUERY": query, "FORMAT": "csv", "PHASE": "RUN", "tapclient": "aqtappy1-1.0.1"}
+        return requests.post(f"{survey.urls[0]}/tap/{route}", given, headers=home).text
+
+    for route in ("sync", "async"):
+        assert f"has {STARS} rows, and astroquery" in ask("SELECT  TOP 2000 ra FROM objects", route)
+    assert len(ask("SELECT TOP 2000 ra FROM objects").split()) == 2001
+    assert 1000 < len(ask("SELECT  TOP 2000 ra FROM objects WHERE n_u > 0").split()) < 2000
+
+
+def test_a_client_is_shown_its_own_jobs_and_no_strangers(survey):
+    url = f"{survey.urls[0]}/tap"
+    mine, other = pyvo.dal.TAPService(url), pyvo.dal.TAPService(url)
+    pending, done = mine.submit_job(ALL["QUERY"]), mine.submit_job(ALL["QUERY"]).run().wait()
+    others = other.submit_job("SELECT ra FROM objects")
+    for service, choice, due in [
+        (mine, {}, [done, pending]),
+        (mine, {"phases": ["PENDING", "ERROR"]}, [pending]),
+        (mine, {"last": 1}, [done]),
+        (mine, {"after": "2100-01-01T00:00:00"}, []),
+        (other, {}, [others]),
+        (pyvo.dal.TAPService(url), {}, []),
+    ]:
+        assert [job.jobid for job in service.get_job_list(**choice)] == [it.job_id for it in due]
+
+
+def test_astroquerys_jobs_are_listed_by_address_without_their_queries(survey):
+    url, home = f"{survey.urls[0]}/tap/async", {"X-Forwarded-For": "127.0.0.4"}
+    given = {"QUERY": "SELECT nDetektions, 12.345 FROM objects", "PHASE": "RUN", "tapclient": "aq"}
+    job = requests.post(url, given, headers=home)
+    assert "12.345" not in job.text
+    assert "no column nDetektions" in requests.get(f"{job.url}/results/result").text
+    assert job.url in requests.get(url, headers=home).text
+    for stranger in ({"X-Forwarded-For": "127.0.0.5"}, home | {"Origin": "http://a.invalid"}):
+        assert "jobref" not in requests.get(url, headers=stranger).text
+
+
+def test_pages_of_other_sites_may_read_the_public_routes_and_no_other(urls):
+    allow = "Access-Control-Allow-Origin"
+    for url in urls:
+        for route in requests.get(f"{url}/v1").json():
+            path = url + re.sub(r"\{\w+}|\*\*", "1", route["path"])
+            methods = requests.options(path).headers.get("Access-Control-Allow-Methods", "")
+            is_public = route["access"].lower() == "public"
+            assert (route["method"] in methods) == is_public, route
+            with requests.request(route["method"], path, stream=True) as answer:
+                assert answer.headers.get(allow) == ("*" if is_public else None), route
+
+
 def test_pyvo_reads_the_metadata_overflows_errors_and_jobs(urls, table):
     for url in urls:
         service = pyvo.dal.TAPService(f"{url}/tap")
-        assert (service.maxrec, service.hardlimit) == (100_000, 1_000_000)
+        assert (service.maxrec, service.hardlimit) == (1_000_000, 1_000_000)
         columns = service.tables["objects"].columns
         assert [column.name.strip('"') for column in columns] == list(table)
         ten = service.search("SELECT TOP 10 ra AS x, lastFlux FROM objects", maxrec=10)
@@ -216,6 +302,20 @@ def test_stilts_queries_both_ways_and_taplint_finds_no_error(urls, table):
     assert "Errors: 0; Warnings: 0;" in report, report
 
 
+def test_stock_clients_get_all_of_a_long_answer(tmp_path):
+    own = Cluster(tmp_path, nodes=1, settings=[])
+    try:
+        own.save([(20 + n % 335 / 100, n // 335 / 100, 500, 10) for n in range(100_500)])
+        own.await_published()
+        url, query = f"{own.urls[0]}/tap", ALL["QUERY"]
+        for sync in ("true", "false"):
+            text = stilts("tapquery", f"tapurl={url}", f"adql={query}", "ofmt=csv", f"sync={sync}")
+            assert len(set(text.split()[1:])) == 100_500
+        assert len(pyvo.dal.TAPService(url).run_async(query)) == 100_500
+    finally:
+        own.run("down")
+
+
 def test_the_manuals_examples(survey):
     page = (ROOT / "docs/subscribers/queries.md").read_text(encoding="utf-8")
     page = page.replace("http://127.0.0.1:7400", survey.urls[0])
@@ -224,6 +324,7 @@ def test_the_manuals_examples(survey):
     exec("\n".join(programs), names)
     assert names["risen"]["objectId"].tolist() == [names["nearest"]["objectId"][0]]
     assert len(names["nearest"]) == 5
+    command = command.replace("stilts", " ".join(STILTS))
     assert subprocess.check_output(command, shell=True, text=True).split() == ["n", "1"]
 
 

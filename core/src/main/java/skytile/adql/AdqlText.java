@@ -82,7 +82,7 @@ final class AdqlText {
   static BadInput unsupported(String what) {
     return new BadInput(
         what
-            + " is not supported. This service takes a SELECT on one table, with TOP, COUNT(*),"
+            + " is not supported. This service takes a SELECT on one table, with TOP, aggregates,"
             + " WHERE, ORDER BY, CONTAINS in a CIRCLE, and DISTANCE");
   }
 
@@ -132,6 +132,15 @@ final class AdqlText {
         .replaceAll(
             found ->
                 Matcher.quoteReplacement(tokens.get(Integer.parseInt(found.group(1))).group()));
+  }
+
+  /** The names in a part of the syntax tree that have no dot beside them, and are not called. */
+  List<String> plainNamesIn(Object node) {
+    return Pattern.compile("(?<![\\w.'])w\\d++(?![.(])")
+        .matcher(node.toString())
+        .results()
+        .map(found -> of(found.group()))
+        .toList();
   }
 
   private String screened() {

@@ -30,6 +30,10 @@ public record TapColumn(String name, String datatype, String unit, String ucd, S
     return datatype.equals(TEXT);
   }
 
+  boolean isReal() {
+    return datatype.equals("float") || datatype.equals("double");
+  }
+
   /** Clients paste the names of the metadata into their queries. */
   public String nameInQueries() {
     return ReservedWords.has(name) ? '"' + name + '"' : name;

@@ -3,11 +3,14 @@ package skytile.adql;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toSet;
 
+import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import net.sf.jsqlparser.expression.BinaryExpression;
@@ -28,6 +31,11 @@ import net.sf.jsqlparser.expression.operators.relational.IsBooleanExpression;
 import net.sf.jsqlparser.expression.operators.relational.IsNullExpression;
 import net.sf.jsqlparser.expression.operators.relational.LikeExpression;
 import net.sf.jsqlparser.schema.Column;
+import org.apache.commons.lang3.StringUtils;
+import org.jspecify.annotations.Nullable;
+import skytile.filter.Mistake;
+import skytile.filter.ObjectNames;
+import skytile.filter.ObjectValue;
 import skytile.filter.Where;
 import skytile.world.BadInput;
 
@@ -39,11 +47,21 @@ import skytile.world.BadInput;
 final class Translator {
   private static final int MAX_PATTERN = 256;
 
+  /** Only so short a part is tried alone in the search for a mistake, which bounds that work. */
+  private static final int MAX_QUOTED = 200;
+
   private final AdqlText text;
   private final TapTable table;
   private final Optional<String> tableAlias;
   private final IdentityHashMap<Expression, String> translations = new IdentityHashMap<>();
   private final Geometry geometry = new Geometry(this);
+  private @Nullable CallTranslation aggregates;
+  private int unseededDraws;
+
+  /** Translates the calls of some functions. */
+  interface CallTranslation {
+    String of(Expression call);
+  }
 
   Translator(AdqlText text, TapTable table, Optional<String> tableAlias) {
     this.text = text;
@@ -64,7 +82,7 @@ final class Translator {
 
   /** Of a translation. Only its columns have double quotes. */
   static boolean isConstant(String translated) {
-    return Stream.of("\"", "cone(", "separation(").noneMatch(translated::contains);
+    return Stream.of("\"", "cone(", "separation(", "RAND(").noneMatch(translated::contains);
   }
 
   /** The column that an expression is, if it is no more than that. */
@@ -122,6 +140,58 @@ final class Translator {
       translations.put(node, known);
     }
     return known;
+  }
+
+  /** Runs a task in which aggregates are allowed, and are translated thus. */
+  <T> T withAggregates(@Nullable CallTranslation translation, Supplier<T> task) {
+    CallTranslation outer = aggregates;
+    aggregates = translation;
+    T result = task.get();
+    aggregates = outer;
+    return result;
+  }
+
+  <T> T withoutAggregates(Supplier<T> task) {
+    return withAggregates(null, task);
+  }
+
+  /** Compiles a translation. A mistake quotes the smallest part of the user's text that has it. */
+  <T> T checked(Expression node, java.util.function.Function<String, T> compiler) {
+    String translated = of(node);
+    try {
+      return compiler.apply(translated);
+    } catch (Mistake mistake) {
+      ObjectNames names = new ObjectNames(table.schema(), Optional.empty());
+      Expression culprit =
+          translations.entrySet().stream()
+              .filter(part -> part.getValue().length() <= MAX_QUOTED)
+              .filter(part -> !isLeaf(part.getKey()) && translated.contains(part.getValue()))
+              .sorted(Comparator.comparingInt(part -> part.getValue().length()))
+              .filter(part -> hasProblem(names, part.getValue(), mistake.problem()))
+              .map(Map.Entry::getKey)
+              .findFirst()
+              .orElse(node);
+      throw new BadInput(
+          "at %s: %s"
+              .formatted(
+                  StringUtils.abbreviate(text.written(culprit), MAX_QUOTED), mistake.problem()));
+    }
+  }
+
+  private static boolean isLeaf(Expression node) {
+    return node instanceof Column
+        || node instanceof LongValue
+        || node instanceof DoubleValue
+        || node instanceof NullValue;
+  }
+
+  private static boolean hasProblem(ObjectNames names, String translated, String problem) {
+    try {
+      var _ = new ObjectValue(names, translated);
+      return false;
+    } catch (BadInput mistake) {
+      return mistake instanceof Mistake own && own.problem().equals(problem);
+    }
   }
 
   private String translate(Expression node) {
@@ -237,8 +307,18 @@ final class Translator {
   private String call(Function call) {
     String name = functionName(call);
     return switch (name) {
-      case "ABS", "SQRT", "LOG10", "POWER", "COALESCE", "LEAST", "GREATEST" ->
-          arguments(call).stream().map(this::of).collect(joining(", ", name + "(", ")"));
+      case "ABS", "SQRT", "LOG10", "LOG", "EXP", "FLOOR", "CEILING" -> same(call, 1);
+      case "SIN", "COS", "TAN", "COT", "ASIN", "ACOS", "ATAN" -> same(call, 1);
+      case "POWER", "ATAN2" -> same(call, 2);
+      case "ROUND", "TRUNCATE" -> same(call, Math.clamp(arguments(call).size(), 1, 2));
+      case "COALESCE", "LEAST", "GREATEST" -> same(call, Math.max(2, arguments(call).size()));
+      case "RAND" -> arguments(call).isEmpty() ? "RAND(" + --unseededDraws + ")" : same(call, 1);
+      case "COUNT", "MIN", "MAX", "SUM", "AVG" -> {
+        if (aggregates == null) {
+          throw new BadInput(text.written(call) + " cannot be in WHERE, or in another aggregate");
+        }
+        yield aggregates.of(call);
+      }
       case "MOD" -> "((%s) %% (%s))".formatted(numbers(call, 2));
       case "PI" -> Double.toString(Math.PI).formatted(numbers(call, 0));
       case "DEGREES" -> "((%s) * %s)".formatted(numbers(call, 1)[0], Math.toDegrees(1));
@@ -246,14 +326,22 @@ final class Translator {
       case "CONTAINS" -> geometry.contains(call);
       case "DISTANCE" -> geometry.distance(call);
       case "POINT", "CIRCLE" -> throw AdqlText.unsupported(name + " outside CONTAINS or DISTANCE");
-      case "COUNT" -> throw AdqlText.unsupported("COUNT beside a column or in an expression");
       default -> throw AdqlText.unsupported("the function " + name);
     };
   }
 
+  /** A function that both languages have. */
+  private String same(Function call, int count) {
+    return Stream.of(numbers(call, count))
+        .map(String::valueOf)
+        .collect(joining(", ", functionName(call) + "(", ")"));
+  }
+
   private Object[] numbers(Function call, int count) {
     BadInput.require(
-        arguments(call).size() == count, functionName(call) + " takes " + count + " arguments");
+        arguments(call).size() == count,
+        "at %s: %s takes %s argument%s"
+            .formatted(text.written(call), functionName(call), count, count == 1 ? "" : "s"));
     return arguments(call).stream().map(this::of).toArray();
   }
 

@@ -16,6 +16,7 @@ enum Arithmetic {
   DIVIDE,
   REMAINDER,
   POWER,
+  ATAN2,
   LEAST,
   GREATEST,
   COALESCE,
@@ -83,7 +84,8 @@ enum Arithmetic {
   }
 
   private Form form(Numeric left, Numeric right) {
-    return Form.costing(this == POWER ? POWER_STEPS : 1, name(), left.form(), right.form());
+    return Form.costing(
+        this == POWER || this == ATAN2 ? POWER_STEPS : 1, name(), left.form(), right.form());
   }
 
   /** These pass over a null. */
@@ -140,6 +142,7 @@ enum Arithmetic {
       case REMAINDER -> x % y;
       // IEEE has 1 for a null to the 0, and an infinity for 0 to a negative power.
       case POWER -> Double.isNaN(x) || (x == 0 && y < 0) ? Double.NaN : StrictMath.pow(x, y);
+      case ATAN2 -> StrictMath.atan2(x, y);
       case LEAST -> Double.isNaN(x) || y < x ? y : x;
       case GREATEST -> Double.isNaN(x) || y > x ? y : x;
       case COALESCE -> Double.isNaN(x) ? y : x;
@@ -157,7 +160,7 @@ enum Arithmetic {
       case REMAINDER -> y != 0;
       case SHIFT_LEFT -> y >= 0 && y < Long.SIZE && x << y >> y == x;
       case SHIFT_RIGHT -> y >= 0 && y < Long.SIZE;
-      case DIVIDE, POWER, LEAST, GREATEST, COALESCE, BIT_AND, BIT_OR -> true;
+      case DIVIDE, POWER, ATAN2, LEAST, GREATEST, COALESCE, BIT_AND, BIT_OR -> true;
     };
   }
 
@@ -166,7 +169,7 @@ enum Arithmetic {
       case ADD -> x + y;
       case SUBTRACT -> x - y;
       case MULTIPLY -> x * y;
-      case DIVIDE, POWER -> throw new IllegalStateException(this + " is for real numbers");
+      case DIVIDE, POWER, ATAN2 -> throw new IllegalStateException(this + " is for real numbers");
       case LEAST -> Math.min(x, y);
       case GREATEST -> Math.max(x, y);
       case COALESCE -> x;

@@ -296,7 +296,13 @@ final class Compiler {
   private Term call(Function call) {
     List<? extends Expression> arguments = call.getParameters();
     int count = arguments.size();
-    return switch (call.getName().toLowerCase(Locale.ROOT)) {
+    String name = call.getName().toLowerCase(Locale.ROOT);
+    if (MathFunctions.NAMES.contains(name)) {
+      spend(MathFunctions.STEPS);
+      Whole objectId = (Whole) text.names.field("objectId").orElseThrow();
+      return MathFunctions.call(name, arguments.stream().map(this::term).toList(), objectId);
+    }
+    return switch (name) {
       case "abs" -> Typing.abs(only(arguments, "abs(value)"));
       case "sqrt" -> Functions.sqrt(only(arguments, "sqrt(value)"));
       case "log10" -> {

@@ -26,7 +26,8 @@ public final class ObjectNames {
 
   /** An object has no time, so it has no altitude. */
   private static final List<String> FUNCTIONS =
-      Stream.concat(Names.FUNCTIONS.stream(), Stream.of("separation"))
+      Stream.of(Names.FUNCTIONS, MathFunctions.NAMES, List.of("separation"))
+          .flatMap(List::stream)
           .filter(name -> !name.equals("altitude") && !name.equals("hoursVisible"))
           .sorted()
           .toList();

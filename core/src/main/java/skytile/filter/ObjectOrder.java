@@ -20,7 +20,7 @@ import skytile.world.BadInput;
  * Safe on any thread.
  */
 public final class ObjectOrder {
-  private static final int MAX_EXPRESSIONS = 4;
+  public static final int MAX_EXPRESSIONS = 4;
 
   /** With its null, a long has one value more than a key can tell apart. */
   public static final int MAX_KEYS = 2 * MAX_EXPRESSIONS;

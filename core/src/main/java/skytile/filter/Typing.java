@@ -108,7 +108,7 @@ final class Typing {
   }
 
   /** A whole or a real number. */
-  private static Term number(Term term) {
+  static Term number(Term term) {
     return switch (term) {
       case Real _, Whole _ -> term;
       case Literal literal when literal.writtenWhole() && literal.toWhole().isPresent() ->

@@ -3,6 +3,7 @@ package skytile.filter;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import net.sf.jsqlparser.expression.Expression;
 import net.sf.jsqlparser.parser.CCJSqlParser;
@@ -28,6 +29,7 @@ final class WhereText {
   private static final Pattern NUMBER =
       Pattern.compile("0X[0-9A-F]{1,16}|(?=.{1,60}$)(\\d+\\.?\\d*|\\.\\d+)(E[-+]?\\d{1,3})?");
   private static final Pattern WORD_OR_QUOTE = Pattern.compile("'[^']*+'|\"[^\"]*+\"|[\\w.]++");
+  private static final Pattern OPENING = Pattern.compile("[\\s\\h]*+\\(");
   private static final Set<String> OPERATORS =
       Set.of("+ - * / % & | << >> = <> != < <= > >=".split(" "));
   private static final Map<String, String> HABITS =
@@ -66,11 +68,18 @@ final class WhereText {
     disguised =
         WORD_OR_QUOTE
             .matcher(text)
-            .replaceAll(it -> isBareField(it.group()) ? "z".repeat(it.group().length()) : "$0");
+            .replaceAll(it -> isBareField(it) ? "z".repeat(it.group().length()) : "$0");
   }
 
-  private boolean isBareField(String word) {
-    return !word.startsWith("\"") && names.field(word).isPresent();
+  /** A survey's column may be named like a function that came later. */
+  private boolean isBareField(MatchResult found) {
+    String word = found.group();
+    return !word.startsWith("\"") && names.field(word).isPresent() && !isCall(word, found.end());
+  }
+
+  private boolean isCall(String word, int end) {
+    return names.functions().stream().anyMatch(word::equalsIgnoreCase)
+        && OPENING.matcher(text).region(end, text.length()).lookingAt();
   }
 
   /** What was written where the parser saw a word, at a character that is counted from 1. */
@@ -97,7 +106,7 @@ final class WhereText {
   /** A mistake at a character, counted from 1. */
   BadInput mistake(int character, String problem) {
     int at = Math.clamp(character - 1, 0, text.length());
-    return new BadInput("%s, %s: %s".formatted(parameter, Excerpt.at(text, at), problem));
+    return new Mistake(parameter + ", " + Excerpt.at(text, at), problem);
   }
 
   // With tabs for all blanks, empty lines end no statement, and 0x1 AND is not read as 0x1A ND.

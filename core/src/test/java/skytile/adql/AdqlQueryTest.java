@@ -6,8 +6,9 @@ import static org.assertj.core.api.Assertions.within;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.DoublePredicate;
@@ -22,6 +23,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import skytile.alert.ObjectRows;
 import skytile.alert.ObjectSchema;
 import skytile.exposure.Column;
+import skytile.filter.Mistake;
 import skytile.filter.ObjectFilter;
 import skytile.filter.ObjectNames;
 import skytile.sky.Healpix;
@@ -31,7 +33,8 @@ import skytile.world.BadInput;
 class AdqlQueryTest {
   /** Each is a keyword of some dialect of SQL. */
   private static final List<String> DECLARED =
-      List.of("value", "limit", "group", "count", "distance", "interval", "time", "N");
+      List.of(
+          "value", "limit", "group", "count", "distance", "interval", "time", "N", "floor", "log");
 
   private static final ObjectSchema SCHEMA =
       ObjectSchema.of(
@@ -57,18 +60,21 @@ class AdqlQueryTest {
 
   private static List<List<Object>> run(String adql) {
     AdqlQuery query = new AdqlQuery(adql, TABLES);
-    ObjectRows rows = query.metadata().orElseGet(() -> objects(query));
-    var values = query.values(rows);
-    return IntStream.range(0, rows.size())
-        .mapToObj(row -> values.stream().map(column -> column.apply(row)).toList())
-        .toList();
-  }
-
-  private static ObjectRows objects(AdqlQuery query) {
-    BitSet chosen = new BitSet();
-    chosen.set(0, IDS.length);
-    query.where().ifPresent(where -> new ObjectFilter(NAMES, where).narrow(ROWS, chosen));
-    return ROWS.select(chosen.stream().toArray());
+    TableRows table = query.metadata().orElse(new HeldRows(ROWS));
+    if (query.isAggregated()) {
+      return List.of(query.aggregated(table));
+    }
+    List<List<Object>> answer = new ArrayList<>();
+    table.forEach(
+        query.where(),
+        query.orderBy(),
+        query.top(),
+        rows -> {
+          var values = query.values(rows);
+          IntStream.range(0, rows.size())
+              .forEach(row -> answer.add(values.stream().map(it -> it.apply(row)).toList()));
+        });
+    return answer;
   }
 
   private static List<Object> column(String adql) {
@@ -159,9 +165,90 @@ class AdqlQueryTest {
   @Test
   void aDeclaredColumnMayHaveAKeywordsName() {
     for (String name : DECLARED) {
-      String adql = "SELECT @, o.@ x, @ + 1 FROM objects o WHERE @ = 5 ORDER BY @";
-      assertThat(run(adql.replace("@", name))).hasSize(66).containsOnly(List.of(5L, 5L, 6L));
+      String adql =
+          "SELECT @, o.@ x, FLOOR(@ + 1 + LOG(1)) - 0 FROM objects o WHERE @ = 5 ORDER BY @";
+      assertThat(run(adql.replace("@", name))).hasSize(66).containsOnly(List.of(5L, 5L, 6.0));
     }
+  }
+
+  /** The names collide with each other, with the table's, and with those that we make up. */
+  @Test
+  void aNameInOrderByIsTheColumnThatTheAnswerHasUnderThatName() {
+    List<String> values = List.of("ra", "dec", "-ra", "ABS(dec)", "N", "DISTANCE(ra, dec, 0, 0)");
+    List<String> names = List.of("ra", "dec", "N", "ra_2", "expr", "expr_2", "dist", "x");
+    SplittableRandom random = new SplittableRandom(1);
+    for (int round = 0; round < 400; round++) {
+      List<String> items = new ArrayList<>(random.nextBoolean() ? List.of("*") : List.of());
+      Map<String, String> aliased = new HashMap<>();
+      for (int left = 4; left > 0; left--) {
+        String value = values.get(random.nextInt(values.size()));
+        String name = names.get(random.nextInt(names.size()));
+        boolean hasAlias = random.nextBoolean() && aliased.putIfAbsent(name, value) == null;
+        items.add(random.nextInt(items.size() + 1), hasAlias ? value + " AS " + name : value);
+      }
+      String adql = "SELECT TOP 20 " + String.join(", ", items) + " FROM objects ORDER BY ";
+      List<String> answered =
+          new AdqlQuery(adql + "1", TABLES).columns().stream().map(TapColumn::name).toList();
+      assertThat(answered).doesNotHaveDuplicates().containsAll(aliased.keySet());
+      for (String name : names.stream().filter(answered::contains).toList()) {
+        int at = answered.indexOf(name);
+        List<List<Object>> rows = run(adql + (round % 2 == 0 ? name : "(" + name + ")") + " DESC");
+        assertThat(rows).as(adql + name).isEqualTo(run(adql + (at + 1) + " DESC"));
+        if (aliased.containsKey(name)) {
+          assertThat(rows.stream().map(row -> row.get(at)).toList())
+              .as(adql + name)
+              .isEqualTo(
+                  column("SELECT TOP 20 " + aliased.get(name) + " FROM objects ORDER BY 1 DESC"));
+        }
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          ROUND(2.5), ROUND(-2.5), ROUND(1.005, 2), ROUND(1250, -2), ROUND(7, 1) | 3.0, -3.0, 1.01, 1300, 7
+          TRUNCATE(0.29, 2), TRUNCATE(-1.9), TRUNCATE(-1999, -3) | 0.29, -1.0, -1000
+          FLOOR(-0.5), CEILING(0.5), FLOOR(9007199254740993) | -1.0, 1.0, 9007199254740993
+          ROUND(9223372036854775807, -1), ROUND(1e999), LOG(0), ASIN(2) | null, Infinity, null, null
+          COUNT(*), MIN(N), MAX(-N), SUM(N), AVG(N), MAX(lastBand), MIN(7) | 400, 0, 0, 996, 2.49, z, 7
+          MAX(N) - MIN(N), ROUND(AVG(N * 1.0), 1), COUNT(LOG(N)) / COUNT(*), 2 | 5, 2.5, 0.8325, 2
+          SUM(SQRT(-1 - N)), MIN(N % 0) + 1, COALESCE(MAX(N % 0), 9), -MAX(1 / N) | null, null, 9, -Infinity
+          """)
+  void functionsAndAggregatesGiveTheseValues(String values, String due) {
+    assertThat(run("SELECT " + values + " FROM objects").getFirst()).hasToString("[" + due + "]");
+  }
+
+  @Test
+  void randDrawsEvenlyAndEachCallAnew() {
+    String adql = "SELECT COUNT(*), MIN(RAND(3)), MAX(RAND(3)) FROM objects WHERE RAND() < RAND()";
+    List<Object> row = run(adql).getFirst();
+    assertThat((Long) row.get(0)).isBetween(160L, 240L);
+    assertThat((Double) row.get(1)).isBetween(0.0, 0.05);
+    assertThat((Double) row.get(2)).isBetween(0.95, 1.0);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          SELECT 1 + distance(RA, dec, 1, 91) FROM objects | distance(RA, dec, 1, 91)
+          SELECT ra FROM objects WHERE dec > 0 AND MOD(nnights, 2) | dec > 0 AND MOD(nnights, 2)
+          SELECT ra FROM objects o WHERE N > 1 AND o.score = NULL | o.score = NULL
+          SELECT ra FROM objects WHERE N > 1 OR Dec BETWEEN 5 AND 1 | Dec BETWEEN 5 AND 1
+          SELECT ra FROM objects ORDER BY 1 + round(ra, dec) | round(ra, dec)
+          SELECT MAX(DEGREES(ra > 1)) FROM objects | DEGREES(ra > 1)
+          SELECT cos() FROM objects | cos()
+          SELECT ra FROM objects WHERE 1 = CONTAINS(POINT(ra, dec), CIRCLE(1, 95, 1)) | CONTAINS(POINT(ra, dec), CIRCLE(1, 95, 1))
+          """)
+  void aMistakeIsQuotedInTheUsersWords(String adql, String quoted) {
+    assertThatThrownBy(() -> run(adql))
+        .isInstanceOf(BadInput.class)
+        .hasMessageContaining(quoted + ": ")
+        .hasMessageNotContainingAny(">>>", "\"", "cone(", "separation(");
   }
 
   @Test
@@ -194,8 +281,18 @@ class AdqlQueryTest {
           SELECT DISTINCT lastBand FROM objects | DISTINCT is not supported
           SELECT COUNT(DISTINCT ra) FROM objects | DISTINCT is not supported
           SELECT lastBand, COUNT(*) FROM objects GROUP BY lastBand | GROUP BY is not supported
-          SELECT ra, COUNT(*) FROM objects | COUNT beside a column
-          SELECT AVG(ra) FROM objects | function AVG is not supported
+          SELECT ra, COUNT(*) FROM objects | ra has a value for each row
+          SELECT STDDEV(ra) FROM objects | function STDDEV is not supported
+          SELECT MAX(MIN(ra)) FROM objects | MIN(ra) cannot be in WHERE, or in another
+          SELECT ra FROM objects WHERE ra = MAX(ra) | MAX(ra) cannot be in WHERE
+          SELECT MAX(ra) - ra FROM objects | a value for each row
+          SELECT ra FROM objects ORDER BY MAX(ra) | order no other rows
+          SELECT SUM(lastBand) FROM objects | lastBand is a text
+          SELECT MAX(lastBand) + 1 FROM objects | MAX of a text
+          SELECT SUM(objectId) FROM objects | no long holds
+          SELECT ra AS x, dec AS X FROM objects ORDER BY x | ambiguous
+          SELECT dec AS ra FROM objects ORDER BY -ra | alias ra cannot be part
+          SELECT ra FROM objects ORDER BY ra, dec, N, time, value | ORDER BY takes at most 4
           SELECT * FROM objects a LEFT JOIN objects b ON a.ra = b.ra | JOIN is not supported
           SELECT * FROM objects a, objects b | JOIN of several tables is not supported
           SELECT * FROM (SELECT * FROM objects) AS a | subquery
@@ -273,7 +370,16 @@ class AdqlQueryTest {
     List<String> others =
         Stream.concat(
                 Stream.of(words),
-                Stream.of("COUNT", "TRUE", "1e9999999999", "9".repeat(30), "|", "<"))
+                Stream.of(
+                    "COUNT",
+                    "MIN",
+                    "ROUND",
+                    "RAND",
+                    "TRUE",
+                    "1e9999999999",
+                    "9".repeat(30),
+                    "|",
+                    "<"))
             .toList();
     SplittableRandom random = new SplittableRandom(1);
     int answered = 0;
@@ -288,6 +394,7 @@ class AdqlQueryTest {
         run(String.join(" ", query));
         answered++;
       } catch (RuntimeException failure) {
+        assertThat(failure).as("%s", String.join(" ", query)).isNotInstanceOf(Mistake.class);
         assertThat(failure).as("%s", String.join(" ", query)).isInstanceOf(BadInput.class);
       }
     }

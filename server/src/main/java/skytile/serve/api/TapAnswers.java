@@ -1,7 +1,9 @@
 package skytile.serve.api;
 
 import java.util.Optional;
+import java.util.function.Consumer;
 import skytile.adql.AdqlQuery;
+import skytile.adql.TableRows;
 import skytile.adql.TapSchema;
 import skytile.alert.ObjectRows;
 import skytile.alert.ObjectSchema;
@@ -29,13 +31,20 @@ final class TapAnswers {
     return new TapSchema(objects.view().schema());
   }
 
-  /** Checks a query, and fixes the table that it is to be answered from. */
+  /**
+   * Checks a query, and fixes the table that it is to be answered from. Clients show a job's error,
+   * but not why its result was refused, so an answer that is too long is found here.
+   */
   FixedTable check(TapRequest request) {
     return UnheardColumns.vouching(
         objects.ledger,
         () -> {
           ObjectView view = objects.view();
-          var _ = parse(request, view.schema());
+          AdqlQuery query = parse(request, view.schema());
+          TapResult result = new TapResult(request, query, view.asOf());
+          if (query.metadata().isEmpty() && !query.isAggregated() && result.mayCutUnasked()) {
+            result.requireRoom(rowsOf(view).count(query.where()));
+          }
           return new FixedTable(
               FixedExposure.of(view.asOf(), objects.ledger), view.schema().declared().size());
         });
@@ -63,16 +72,16 @@ final class TapAnswers {
     if (result.limit() == 0) {
       return result.whole(_ -> true);
     }
-    Optional<ObjectRows> metadata = query.metadata();
+    Optional<TableRows> metadata = query.metadata();
     if (metadata.isPresent()) {
-      return parsings.pass(() -> result.ofMetadata(metadata.get()));
+      TableRows table = metadata.get();
+      return parsings.pass(
+          () -> query.isAggregated() ? result.ofAggregates(table) : result.ofMetadata(table));
+    }
+    if (query.isAggregated()) {
+      return result.ofAggregates(rowsOf(view));
     }
     Question question = new Question(query.where(), query.orderBy(), Optional.empty());
-    if (query.isCount()) {
-      try (Answer answer = objects.open(view, question, Ranges.wholeSky(), 0, 0)) {
-        return result.ofCount(answer.count());
-      }
-    }
     long ownBytes = (long) Long.BYTES * query.columns().size() * view.batchRows();
     Answer answer = objects.open(view, question, Ranges.wholeSky(), result.limit(), ownBytes);
     try {
@@ -81,6 +90,33 @@ final class TapAnswers {
       answer.close();
       throw refusal;
     }
+  }
+
+  private TableRows rowsOf(ObjectView view) {
+    return new TableRows() {
+      @Override
+      public long count(Optional<String> where) {
+        try (Answer answer = open(where, Optional.empty(), 0)) {
+          return answer.count();
+        }
+      }
+
+      @Override
+      public void forEach(
+          Optional<String> where,
+          Optional<String> orderBy,
+          long limit,
+          Consumer<ObjectRows> taker) {
+        try (Answer answer = open(where, orderBy, limit)) {
+          var _ = answer.forEach(true, taker);
+        }
+      }
+
+      private Answer open(Optional<String> where, Optional<String> orderBy, long limit) {
+        Question question = new Question(where, orderBy, Optional.empty());
+        return objects.open(view, question, Ranges.wholeSky(), limit, 0);
+      }
+    };
   }
 
   private AdqlQuery parse(TapRequest request, ObjectSchema schema) {

@@ -16,8 +16,15 @@ import skytile.world.BadInput;
 /**
  * A job of the IVOA's UWS. It moves from PENDING to one of the other phases, and no further.
  * Running it only checks its query and fixes its table. It is answered when the result is fetched.
+ *
+ * @param owner the secret in its maker's cookie
  */
-record TapJob(String id, Instant created, Map<String, List<String>> parameters, Outcome outcome) {
+record TapJob(
+    String id,
+    String owner,
+    Instant created,
+    Map<String, List<String>> parameters,
+    Outcome outcome) {
   enum Phase {
     PENDING,
     COMPLETED,
@@ -33,8 +40,13 @@ record TapJob(String id, Instant created, Map<String, List<String>> parameters, 
 
   private static final String[] NIL = {"xsi:nil", "true"};
 
-  TapJob(String id, Map<String, List<String>> parameters) {
-    this(id, now(), parameters, new Outcome(Phase.PENDING, Optional.empty(), "", Optional.empty()));
+  TapJob(String id, String owner) {
+    this(
+        id,
+        owner,
+        now(),
+        Map.of(),
+        new Outcome(Phase.PENDING, Optional.empty(), "", Optional.empty()));
   }
 
   Phase phase() {
@@ -49,6 +61,11 @@ record TapJob(String id, Instant created, Map<String, List<String>> parameters, 
     return TapRequest.of(parameters);
   }
 
+  /** astroquery keeps no cookie, so its jobs are listed to all who share its address. */
+  boolean isListedByAddress() {
+    return parameters.containsKey(TapRequest.CLIENT);
+  }
+
   long memoryBytes() {
     return 2048 + 2L * (parameters.toString().length() + outcome.mistake().length());
   }
@@ -58,7 +75,7 @@ record TapJob(String id, Instant created, Map<String, List<String>> parameters, 
         more.isEmpty() || phase() == Phase.PENDING, "only a PENDING job's parameters may change");
     Map<String, List<String>> all = new TreeMap<>(parameters);
     all.putAll(more);
-    return new TapJob(id, created, all, outcome);
+    return new TapJob(id, owner, created, all, outcome);
   }
 
   /** Obeys the parameter PHASE, if it is given. */
@@ -105,11 +122,22 @@ record TapJob(String id, Instant created, Map<String, List<String>> parameters, 
         });
   }
 
+  /** Its entry in a list of jobs. */
+  void reference(XmlWriter xml, String url) {
+    xml.start("jobref", "id", id, "xlink:href", url);
+    xml.element("phase", phase().name());
+    xml.element("creationTime", created.toString());
+    xml.end();
+  }
+
+  /** The query is left out if others than the job's maker can learn its id. */
   Consumer<XmlWriter> parameterList() {
     return xml -> {
       for (var parameter : parameters.entrySet()) {
         String value = VoTable.printable(parameter.getValue().getFirst());
-        xml.element("parameter", value, "id", parameter.getKey());
+        if (!(isListedByAddress() && parameter.getKey().equals("QUERY"))) {
+          xml.element("parameter", value, "id", parameter.getKey());
+        }
       }
     };
   }
@@ -126,14 +154,14 @@ record TapJob(String id, Instant created, Map<String, List<String>> parameters, 
   static byte[] list(String name, Consumer<XmlWriter> items) {
     return XmlWriter.bytes(
         xml -> {
-          root(xml, name, "");
+          root(xml, name, name.equals("jobs") ? "1.1" : "");
           items.accept(xml);
         });
   }
 
   private TapJob ended(Phase phase, String mistake, Optional<FixedTable> table) {
     return new TapJob(
-        id, created, parameters, new Outcome(phase, Optional.of(now()), mistake, table));
+        id, owner, created, parameters, new Outcome(phase, Optional.of(now()), mistake, table));
   }
 
   private static void root(XmlWriter xml, String name, String version) {
@@ -150,6 +178,6 @@ record TapJob(String id, Instant created, Map<String, List<String>> parameters, 
   }
 
   private static Instant now() {
-    return Instant.now().truncatedTo(ChronoUnit.SECONDS);
+    return Instant.now().truncatedTo(ChronoUnit.MILLIS);
   }
 }

@@ -90,8 +90,7 @@ final class TapJobs {
   Stream<Route> routes() {
     String job = PATH + "/{job}";
     return Stream.of(
-        // No client is shown another's jobs.
-        Route.get(PATH, _ -> xml(TapJob.list("jobs", _ -> {}))),
+        Route.get(PATH, this::list),
         Route.of("POST", PATH, this::create).withBody(),
         Route.get(job, this::document),
         Route.of("POST", job, this::change).withBody(),
@@ -104,9 +103,20 @@ final class TapJobs {
   private Response create(Call call) {
     Map<String, List<String>> given = TapRequest.parameters(call);
     requireRoom(Call.holder().origin());
-    TapJob job = changed(new TapJob(UUID.randomUUID().toString(), Map.of()), given);
+    String owner = TapJobList.ownerOf(call);
+    TapJob job = changed(new TapJob(UUID.randomUUID().toString(), owner), given);
     jobs.put(job.id(), new Kept(job));
-    return seeOther(PublicUrl.of(call) + PATH + "/" + job.id());
+    return seeOther(PublicUrl.of(call) + PATH + "/" + job.id())
+        .withHeader("Set-Cookie", TapJobList.cookieOf(owner));
+  }
+
+  private Response list(Call call) {
+    TapJobList list = new TapJobList(call);
+    Stream<TapJob> own =
+        jobs.values().stream()
+            .filter(kept -> !kept.hasExpired() && list.mayShow(kept.job, kept.origin))
+            .map(kept -> kept.job);
+    return xml(list.document(own, PublicUrl.of(call) + PATH));
   }
 
   private void requireRoom(Origin client) {
@@ -199,7 +209,10 @@ final class TapJobs {
   private Kept inPhase(Phase phase, Call call) {
     Kept kept = find(call);
     if (kept.job.phase() != phase) {
-      throw new HttpError(404, "the job's phase is %s, not %s".formatted(kept.job.phase(), phase));
+      // astroquery asks for a failed job's result, and shows only this refusal.
+      String why = "the job's phase is %s, not %s".formatted(kept.job.phase(), phase);
+      String mistake = kept.job.outcome().mistake();
+      throw new HttpError(404, mistake.isEmpty() ? why : why + ": " + mistake);
     }
     return kept;
   }
@@ -216,7 +229,7 @@ final class TapJobs {
     return PublicUrl.of(call) + PATH + "/" + call.pathText("job");
   }
 
-  private static Response seeOther(String url) {
+  private static Response.Whole seeOther(String url) {
     return new Response.Whole(303, "text/plain", Map.of("Location", url), new byte[0]);
   }
 

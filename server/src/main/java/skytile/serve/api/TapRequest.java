@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import skytile.serve.http.BodyReader;
@@ -20,12 +21,30 @@ import skytile.world.BadInput;
 /**
  * The parameters of a TAP query. They may be in the URL or in a form of either kind, and in any
  * letter case. The protocol ignores those that it does not know.
+ *
+ * @param hasClientsTop whether the query's TOP is not the user's, but was put in by astroquery
  */
-record TapRequest(String adql, String mediaType, Optional<Long> maxRows) {
+record TapRequest(String adql, String mediaType, Optional<Long> maxRows, boolean hasClientsTop) {
   static final String VOTABLE = "application/x-votable+xml";
   static final String CSV = "text/csv";
+
+  /** No part of the protocol. Of the stock clients, astroquery alone sends it. */
+  static final String CLIENT = "TAPCLIENT";
+
   static final List<String> PARAMETERS =
-      List.of("QUERY", "LANG", "MAXREC", "RESPONSEFORMAT", "FORMAT", "REQUEST", "UPLOAD", "RUNID");
+      List.of(
+          "QUERY",
+          "LANG",
+          "MAXREC",
+          "RESPONSEFORMAT",
+          "FORMAT",
+          "REQUEST",
+          "UPLOAD",
+          "RUNID",
+          CLIENT);
+
+  /** What astroquery's {@code launch_job} makes of a query that has no TOP, with its two blanks. */
+  private static final Pattern ADDED_TOP = Pattern.compile("(?i:SELECT|ALL)\\s TOP 2000 ");
 
   /** The longest query fits, with each of its characters escaped. */
   private static final int MAX_BODY_BYTES = 64 << 10;
@@ -58,10 +77,12 @@ record TapRequest(String adql, String mediaType, Optional<Long> maxRows) {
     if (type == null) {
       throw new BadInput("the FORMAT '" + format + "' is not supported. Ask for votable or csv");
     }
+    String adql = given.text("QUERY").orElseThrow(() -> Query.missing("QUERY"));
     return new TapRequest(
-        given.text("QUERY").orElseThrow(() -> Query.missing("QUERY")),
+        adql,
         type,
-        given.whole("MAXREC", 0, Long.MAX_VALUE));
+        given.whole("MAXREC", 0, Long.MAX_VALUE),
+        given.text(CLIENT).isPresent() && ADDED_TOP.matcher(adql).find());
   }
 
   /** All of a request's parameters, with their names in capitals. */

@@ -12,10 +12,10 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
-import java.util.stream.IntStream;
 import org.apache.commons.io.function.Uncheck;
 import org.jspecify.annotations.Nullable;
 import skytile.adql.AdqlQuery;
+import skytile.adql.TableRows;
 import skytile.adql.TapColumn;
 import skytile.alert.ObjectRows;
 import skytile.arrow.CsvTableWriter;
@@ -26,9 +26,11 @@ import skytile.serve.http.Response;
 import skytile.serve.http.StreamConnection;
 import skytile.world.BadInput;
 
-/** A query's table, cut at its limit, in the format that was asked for. */
+/**
+ * A query's table, in the format that was asked for. Only the user's own TOP or MAXREC cuts it.
+ * Stock clients pass over a VOTable's mark of an overflow, so any other cut is a refusal.
+ */
 record TapResult(TapRequest request, AdqlQuery query, long asOf) {
-  static final long USUAL_ROWS = 100_000;
   static final long MAX_ROWS = 1_000_000;
 
   /** A table of no more cells is made before it is sent, so that a failure is named, and no cut. */
@@ -37,35 +39,49 @@ record TapResult(TapRequest request, AdqlQuery query, long asOf) {
   private static final int CHUNK_BYTES = 64 << 10;
 
   long limit() {
-    return Math.min(query.top(), Math.min(MAX_ROWS, request.maxRows().orElse(USUAL_ROWS)));
+    return Math.min(query.top(), Math.min(MAX_ROWS, request.maxRows().orElse(MAX_ROWS)));
   }
 
-  Response ofCount(long count) {
+  /** Whether the limit is lower than any that the user gave. */
+  boolean mayCutUnasked() {
+    long top = request.hasClientsTop() ? Long.MAX_VALUE : query.top();
+    return limit() < Math.min(top, request.maxRows().orElse(Long.MAX_VALUE));
+  }
+
+  /** Refuses an answer of so many rows, if they are more than the limit. */
+  void requireRoom(long rows) {
+    String remedy =
+        request.hasClientsTop()
+            ? "astroquery's launch_job has added TOP %s. Use launch_job_async, or write your own"
+                  + " TOP"
+            : "the limit is %s. Narrow the query, cut it with TOP, or ask /v1/objects";
+    BadInput.require(
+        rows <= limit(), "the answer has " + rows + " rows, and " + remedy.formatted(limit()));
+  }
+
+  Response ofAggregates(TableRows table) {
+    List<String> cells = query.aggregated(table).stream().map(TapResult::textOf).toList();
     return whole(
         taker -> {
-          taker.accept(List.of(Long.toString(count)));
+          taker.accept(cells);
           return false;
         });
   }
 
-  Response ofMetadata(ObjectRows all) {
-    return query.isCount()
-        ? ofCount(all.size())
-        : whole(
-            taker -> {
-              give(all.select(IntStream.range(0, all.size()).limit(limit()).toArray()), taker);
-              return all.size() > limit();
-            });
+  Response ofMetadata(TableRows table) {
+    return whole(
+        taker -> {
+          table.forEach(query.where(), query.orderBy(), limit(), rows -> give(rows, taker));
+          return table.count(query.where()) > limit();
+        });
   }
 
   /** Closes the answer once it is sent. */
   Response ofObjects(Call call, Answer answer) {
     boolean mayHaveMore = answer.first().last().length > 0;
-    boolean isOurLimit = limit() < Math.min(query.top(), request.maxRows().orElse(Long.MAX_VALUE));
-    BadInput.require(
-        !(isCsv() && isOurLimit && mayHaveMore && answer.count() > limit()),
-        "the answer has over %s rows, and CSV cannot show a cut. Give a MAXREC of up to %s"
-            .formatted(limit(), MAX_ROWS));
+    if (mayHaveMore && mayCutUnasked()) {
+      requireRoom(answer.count());
+    }
     Rows rows = taker -> answer.forEach(query.readsValues(), batch -> give(batch, taker));
     if ((mayHaveMore ? limit() : answer.first().ids().length) * query.columns().size()
         <= WHOLE_CELLS) {

@@ -1,5 +1,7 @@
 package skytile.serve.api;
 
+import static java.util.function.Predicate.not;
+
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -21,7 +23,10 @@ final class TapRoutes {
   }
 
   List<Route> routes() {
-    String[] parameters = TapRequest.PARAMETERS.toArray(String[]::new);
+    String[] parameters =
+        TapRequest.PARAMETERS.stream()
+            .filter(not(TapRequest.CLIENT::equals))
+            .toArray(String[]::new);
     Stream<Route> own =
         Stream.of(
             Route.get("/tap/sync", this::query).taking(parameters),
@@ -53,7 +58,7 @@ final class TapRoutes {
   }
 
   private static byte[] capabilities(Call call) {
-    return Vosi.capabilities(PublicUrl.of(call) + "/tap", TapResult.USUAL_ROWS, TapResult.MAX_ROWS);
+    return Vosi.capabilities(PublicUrl.of(call) + "/tap", TapResult.MAX_ROWS);
   }
 
   private Optional<String> problem() {

@@ -23,7 +23,7 @@ final class Vosi {
         });
   }
 
-  static byte[] capabilities(String serviceUrl, long usualRows, long mostRows) {
+  static byte[] capabilities(String serviceUrl, long mostRows) {
     return XmlWriter.bytes(
         xml -> {
           root(xml, "capabilities", "VOSICapabilities");
@@ -35,7 +35,7 @@ final class Vosi {
           format(xml, TapRequest.VOTABLE, "votable", STANDARD + "TAPRegExt#output-votable-td");
           format(xml, TapRequest.CSV, "csv", "");
           xml.start("outputLimit");
-          xml.element("default", Long.toString(usualRows), "unit", "row");
+          xml.element("default", Long.toString(mostRows), "unit", "row");
           xml.element("hard", Long.toString(mostRows), "unit", "row");
           xml.end();
           xml.end();
@@ -109,7 +109,8 @@ final class Vosi {
     for (String version : List.of("2.0", "2.1")) {
       xml.element("version", version, "ivo-id", STANDARD + "ADQL#v" + version);
     }
-    xml.element("description", "A subset: one table, with no joins, groups or subqueries");
+    xml.element(
+        "description", "A subset: one table, with no joins, groups, subqueries or DISTINCT");
     xml.start("languageFeatures", "type", STANDARD + "TAPRegExt#features-adqlgeo");
     for (String function : List.of("POINT", "CIRCLE", "CONTAINS", "DISTANCE")) {
       xml.start("feature");

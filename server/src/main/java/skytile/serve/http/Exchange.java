@@ -46,6 +46,7 @@ final class Exchange implements Dispatcher.Client {
   private final ChannelHandlerContext belowCodec;
   private boolean owesContinue;
   private boolean keepsAlive;
+  private boolean isForAnyPage;
   private boolean malformed;
   private boolean bodyEnded;
   private boolean answered;
@@ -77,7 +78,9 @@ final class Exchange implements Dispatcher.Client {
         malformed = true;
         throw refusalOf(request.decoderResult().cause());
       }
-      server.dispatcher().start(server.router().route(request, body), this);
+      Call call = server.router().route(request, body);
+      isForAnyPage = CrossOrigin.allows(call.route());
+      server.dispatcher().start(call, this);
     } catch (RuntimeException refusal) {
       send(HttpError.of(refusal).response(), () -> {});
     }
@@ -291,6 +294,9 @@ final class Exchange implements Dispatcher.Client {
         .set("Content-Type", contentType)
         .set("Cache-Control", "no-store")
         .set("X-Content-Type-Options", "nosniff");
+    if (isForAnyPage) {
+      CrossOrigin.HEADERS.forEach(response.headers()::set);
+    }
     own.forEach(response.headers()::set);
     HttpUtil.setKeepAlive(response, keepsAlive);
   }

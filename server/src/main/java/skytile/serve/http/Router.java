@@ -45,12 +45,18 @@ final class Router {
     }
     String method = request.method().name().equals("HEAD") ? "GET" : request.method().name();
     Set<String> allowed = new TreeSet<>();
+    Set<String> forPages = new TreeSet<>();
     for (Route route : routes) {
       Optional<String> value = route.match(segments);
       if (value.isPresent() && route.method().equals(method)) {
         return new Call(route, request, uri, value.get(), body);
       }
       value.ifPresent(_ -> allowed.add(route.method()));
+      value.filter(_ -> CrossOrigin.allows(route)).ifPresent(_ -> forPages.add(route.method()));
+    }
+    if (method.equals("OPTIONS") && !forPages.isEmpty()) {
+      Route preflight = Route.of(method, uri.path(), _ -> CrossOrigin.preflight(forPages));
+      return new Call(preflight.withQueryUnchecked(), request, uri, "", body);
     }
     if (allowed.isEmpty()) {
       throw new HttpError(404, "no route " + uri.rawPath() + "; /v1 lists them");
