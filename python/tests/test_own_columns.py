@@ -181,6 +181,24 @@ def test_fastavro_reads_them_with_the_schema_of_recipe_2(survey):
     assert own_of(alerts[0]["detection"]) == own_of(alerts[0]["history"][-1]) == {}
 
 
+def test_fastavro_reads_every_alert_with_the_latest_schema_and_with_each_earlier_one(survey):
+    url = survey.cluster.urls[0]
+
+    def version(name):
+        return requests.get(f"{url}/subjects/alerts-value/versions/{name}").json()
+
+    latest = version("latest")
+    assert requests.get(f"{url}/schemas/ids/{latest['id']}").json()["schema"] == latest["schema"]
+    earlier = [version(number) for number in range(1, latest["version"] + 1)]
+    for exposure in range(1, LAST + 1):
+        body = requests.get(f"{url}/v1/alerts?from={exposure}&until={exposure}").content
+        due = [[it["band"] for it in a["history"]] for a in fastavro.reader(io.BytesIO(body))]
+        known = len(earlier) - len(VALUES) + len(names(exposure))
+        for reader in [latest, *earlier[:known]]:
+            alerts = fastavro.reader(io.BytesIO(body), json.loads(reader["schema"]))
+            assert [[it["band"] for it in alert["history"]] for alert in alerts] == due
+
+
 @pytest.mark.parametrize("topic", ["alerts", "real"])
 def test_kafkas_stock_clients_get_them_and_a_topic_waits_alone_for_its_column(survey, topic):
     assert survey.halted["state"] == "halted"

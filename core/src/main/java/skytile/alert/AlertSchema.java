@@ -117,7 +117,9 @@ public final class AlertSchema {
     List<Column> columns = Stream.concat(declared.stream(), added.stream()).toList();
     Set<Integer> ids = new HashSet<>();
     for (AlertSchema schema : all(columns)) {
-      if (!ids.add(schema.id) && schema.columns.size() > declared.size()) {
+      int readersId = ReadersSchema.of(schema).id();
+      boolean isNew = ids.add(schema.id) && (readersId == schema.id || ids.add(readersId));
+      if (!isNew && schema.columns.size() > declared.size()) {
         throw new BadInput(
             "with %s, the alerts' schema would by chance have the id %s of an earlier one; choose another name"
                 .formatted(schema.columns.getLast().name(), schema.id));
@@ -151,7 +153,7 @@ public final class AlertSchema {
   }
 
   /** Of the canonical form, which Avro's specification fixes, and which leaves out all remarks. */
-  private static int hash(Schema avro) {
+  static int hash(Schema avro) {
     return HASHED | ((int) SchemaNormalization.parsingFingerprint64(avro) & (HASHED - 1));
   }
 

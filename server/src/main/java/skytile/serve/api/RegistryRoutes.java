@@ -2,6 +2,7 @@ package skytile.serve.api;
 
 import com.fasterxml.jackson.core.JsonParser;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -12,6 +13,7 @@ import java.util.stream.Stream;
 import org.apache.avro.Schema;
 import org.apache.commons.lang3.math.NumberUtils;
 import skytile.alert.AlertSchema;
+import skytile.alert.ReadersSchema;
 import skytile.alert.Recipe;
 import skytile.publish.kafka.Topic;
 import skytile.serve.http.BodyReader;
@@ -23,6 +25,7 @@ import skytile.serve.http.Route;
 /**
  * As much of Confluent's schema registry as a Kafka consumer or a Kafka Connect sink asks for. A
  * schema's version is its place among the schemas, from 1. Each declared column makes a version.
+ * Consumers read older alerts with {@code latest}, so that is its version's {@link ReadersSchema}.
  */
 public final class RegistryRoutes {
   private static final int NO_SUCH_PATH = 404;
@@ -40,12 +43,15 @@ public final class RegistryRoutes {
 
   record Version(String subject, int version, int id, String schema) {}
 
+  /** A version's schema, as it is written or as it is for readers. Each form has its own id. */
+  private record Form(int version, int id, Schema avro) {}
+
   private final BodyReader bodies = new BodyReader(MAX_BODY_BYTES, BUDGET_BYTES);
   private final List<String> subjects;
   private final Supplier<CompletableFuture<Recipe>> nextRecipe;
 
   /** As last read. An id means one schema for ever, so a known one needs no quorum. */
-  private volatile List<AlertSchema> known = AlertSchema.all(List.of());
+  private volatile List<Form> known = formsOf(AlertSchema.all(List.of()));
 
   /** The latest version is that of the next exposure's recipe, which an upgrade holds back. */
   public RegistryRoutes(List<Topic> topics, Supplier<CompletableFuture<Recipe>> nextRecipe) {
@@ -74,7 +80,7 @@ public final class RegistryRoutes {
   }
 
   private Response schema(Call call) {
-    Predicate<AlertSchema> wanted = each -> String.valueOf(each.id()).equals(call.pathText());
+    Predicate<Form> wanted = each -> String.valueOf(each.id()).equals(call.pathText());
     return schemasFor(wanted).stream()
         .filter(wanted)
         .findFirst()
@@ -82,8 +88,8 @@ public final class RegistryRoutes {
         .orElseGet(() -> error(404, NO_SUCH_SCHEMA, "there is no schema " + call.pathText()));
   }
 
-  private List<AlertSchema> schemasFor(Predicate<AlertSchema> wanted) {
-    List<AlertSchema> schemas = known;
+  private List<Form> schemasFor(Predicate<Form> wanted) {
+    List<Form> schemas = known;
     return schemas.stream().anyMatch(wanted) ? schemas : schemasUpTo(latest());
   }
 
@@ -91,10 +97,22 @@ public final class RegistryRoutes {
     return Call.await(nextRecipe.get()).schema();
   }
 
-  private List<AlertSchema> schemasUpTo(AlertSchema latest) {
-    List<AlertSchema> schemas = AlertSchema.all(latest.columns());
+  private List<Form> schemasUpTo(AlertSchema latest) {
+    List<Form> schemas = formsOf(AlertSchema.all(latest.columns()));
     known = schemas;
     return schemas;
+  }
+
+  /** A version's written form comes first. */
+  private static List<Form> formsOf(List<AlertSchema> versions) {
+    List<Form> forms = new ArrayList<>();
+    for (int at = 0; at < versions.size(); at++) {
+      AlertSchema written = versions.get(at);
+      ReadersSchema forReaders = ReadersSchema.of(written);
+      forms.add(new Form(at + 1, written.id(), written.avro()));
+      forms.add(new Form(at + 1, forReaders.id(), forReaders.avro()));
+    }
+    return forms;
   }
 
   private Response version(Call call) {
@@ -102,11 +120,12 @@ public final class RegistryRoutes {
     Response.Whole none = error(404, NO_SUCH_VERSION, "there is no version '" + version + "'");
     if (List.of("latest", "-1").contains(version)) {
       AlertSchema latest = latest();
-      return answer(call, schemasUpTo(latest), latest::equals, none);
+      int id = ReadersSchema.of(latest).id();
+      return answer(call, schemasUpTo(latest), each -> each.id() == id, none);
     }
     int number = NumberUtils.toInt(version);
-    List<AlertSchema> schemas = number <= Recipe.NEWEST ? known : schemasUpTo(latest());
-    return answer(call, schemas, each -> schemas.indexOf(each) + 1 == number, none);
+    List<Form> schemas = number <= Recipe.NEWEST ? known : schemasUpTo(latest());
+    return answer(call, schemas, each -> each.version() == number, none);
   }
 
   /** Finds the version of the schema in the body. It registers nothing. */
@@ -121,7 +140,7 @@ public final class RegistryRoutes {
     } catch (IOException | RuntimeException _) { // Avro's parser throws many kinds
       return error(422, INVALID_SCHEMA, "the body must be JSON whose 'schema' is an Avro schema");
     }
-    Predicate<AlertSchema> wanted = each -> asked.filter(each.avro()::equals).isPresent();
+    Predicate<Form> wanted = each -> asked.filter(each.avro()::equals).isPresent();
     return answer(
         call, schemasFor(wanted), wanted, error(404, NO_SUCH_SCHEMA, "no alert has that schema"));
   }
@@ -147,7 +166,7 @@ public final class RegistryRoutes {
   }
 
   private Response answer(
-      Call call, List<AlertSchema> schemas, Predicate<AlertSchema> wanted, Response.Whole ifNone) {
+      Call call, List<Form> schemas, Predicate<Form> wanted, Response.Whole ifNone) {
     String subject = call.pathText("subject");
     if (!subjects.contains(subject)) {
       return error(
@@ -156,7 +175,7 @@ public final class RegistryRoutes {
     return schemas.stream()
         .filter(wanted)
         .findFirst()
-        .map(it -> new Version(subject, schemas.indexOf(it) + 1, it.id(), it.avro().toString()))
+        .map(it -> new Version(subject, it.version(), it.id(), it.avro().toString()))
         .map(found -> Response.json(200, found))
         .orElse(ifNone);
   }
