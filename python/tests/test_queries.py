@@ -215,7 +215,7 @@ def test_a_client_is_shown_its_own_jobs_and_no_strangers(survey):
         (mine, {}, [done, pending]),
         (mine, {"phases": ["PENDING", "ERROR"]}, [pending]),
         (mine, {"last": 1}, [done]),
-        (mine, {"after": "2100-01-01T00:00:00"}, []),
+        (mine, {"after": "2100-01-01T00:00:00Z"}, []),
         (other, {}, [others]),
         (pyvo.dal.TAPService(url), {}, []),
     ]:
@@ -223,14 +223,15 @@ def test_a_client_is_shown_its_own_jobs_and_no_strangers(survey):
 
 
 def test_astroquerys_jobs_are_listed_by_address_without_their_queries(survey):
-    url, home = f"{survey.urls[0]}/tap/async", {"X-Forwarded-For": "127.0.0.4"}
+    url = f"{survey.urls[0]}/tap/async"
+    home = {"X-Forwarded-For": "127.0.0.4", "User-Agent": "astroquery/0.4"}
     given = {"QUERY": "SELECT nDetektions, 12.345 FROM objects", "PHASE": "RUN", "tapclient": "aq"}
     job = requests.post(url, given, headers=home)
     assert "12.345" not in job.text
     assert "no column nDetektions" in requests.get(f"{job.url}/results/result").text
     assert job.url in requests.get(url, headers=home).text
-    for stranger in ({"X-Forwarded-For": "127.0.0.5"}, home | {"Origin": "http://a.invalid"}):
-        assert "jobref" not in requests.get(url, headers=stranger).text
+    for stranger in ({"X-Forwarded-For": "127.0.0.5"}, {"Origin": "null"}, {"User-Agent": "b"}):
+        assert "jobref" not in requests.get(url, headers=home | stranger).text
 
 
 def test_pages_of_other_sites_may_read_the_public_routes_and_no_other(urls):

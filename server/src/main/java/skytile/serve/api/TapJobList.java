@@ -43,14 +43,15 @@ final class TapJobList {
     return COOKIE + "=" + owner + "; HttpOnly; SameSite=Strict";
   }
 
-  /**
-   * A page of another site, which names its origin, has its reader's address but no claim to it.
-   */
   boolean mayShow(TapJob job, Origin madeAt) {
     return job.owner().equals(owner)
-        || (job.isListedByAddress()
-            && madeAt.equals(Call.holder().origin())
-            && call.header("Origin").isEmpty());
+        || (job.isListedByAddress() && madeAt.equals(Call.holder().origin()) && mayBeAstroquery());
+  }
+
+  /** Its GET names no agent. A page of another site has its reader's address, but names an origin. */
+  private boolean mayBeAstroquery() {
+    return call.header("User-Agent").orElse("astroquery").startsWith("astroquery")
+        && call.header("Origin").isEmpty();
   }
 
   /** Those of the jobs that UWS's parameters select, the newest first. */
