@@ -48,7 +48,9 @@ final class TapJobList {
         || (job.isListedByAddress() && madeAt.equals(Call.holder().origin()) && mayBeAstroquery());
   }
 
-  /** Its GET names no agent. A page of another site has its reader's address, but names an origin. */
+  /**
+   * Its GET names no agent. A page of another site has its reader's address, but names an origin.
+   */
   private boolean mayBeAstroquery() {
     return call.header("User-Agent").orElse("astroquery").startsWith("astroquery")
         && call.header("Origin").isEmpty();

@@ -53,7 +53,7 @@ record TapResult(TapRequest request, AdqlQuery query, long asOf) {
     String remedy =
         request.hasClientsTop()
             ? "astroquery's launch_job has added TOP %s. Use launch_job_async, or write your own"
-                  + " TOP"
+                + " TOP"
             : "the limit is %s. Narrow the query, cut it with TOP, or ask /v1/objects";
     BadInput.require(
         rows <= limit(), "the answer has " + rows + " rows, and " + remedy.formatted(limit()));

@@ -243,9 +243,14 @@ class RoutesEndToEndTest {
           .anyMatch(line -> line.contains("name=\"Error\"") && line.contains("too large"));
     }
     String tap = "/tap/sync?QUERY=SELECT+objectId+FROM+objects";
-    assertThat(get(0, tap + "&FORMAT=csv").text()).contains("CSV cannot show a cut");
+    assertThat(new String(curl(url(tap + "&FORMAT=csv")), UTF_8).lines().count() - 1)
+        .isGreaterThan(100_000)
+        .hasToString(
+            get(0, "/tap/sync?FORMAT=csv&QUERY=SELECT+COUNT(*)+FROM+objects")
+                .text()
+                .lines().toList().getLast());
     assertThat(curl(url(tap + "&FORMAT=csv&MAXREC=100000"))).asString().hasLineCount(100_001);
-    String cut = new String(curl(url(tap)), UTF_8);
+    String cut = new String(curl(url(tap + "&MAXREC=100000")), UTF_8);
     assertThat(cut.substring(cut.indexOf("</TABLE>"))).contains("OVERFLOW");
   }
 
