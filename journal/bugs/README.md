@@ -728,6 +728,7 @@ Each file says why no fix can go further.
 - [page-object-is-stale](page-object-is-stale.md)
 - [page-on-a-mirror-misleads](page-on-a-mirror-misleads.md)
 - [page-raw-failures](page-raw-failures.md)
+- [page-misses-withdrawals](page-misses-withdrawals.md)
 - [page-search-swaps-labels](page-search-swaps-labels.md)
 - [page-search-takes-a-name-for-degrees](page-search-takes-a-name-for-degrees.md)
 - [page-small-faults](page-small-faults.md)

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.OptionalInt;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -120,6 +121,8 @@ final class StatusRoutes {
 
   record ExposurePage(List<ExposureView> exposures, Optional<Object> next) {}
 
+  record OrdersView(long exposureId, long orders) {}
+
   record WaitView(long exposureId, double seconds) {}
 
   private final LedgerClient ledger;
@@ -139,6 +142,7 @@ final class StatusRoutes {
             .taking("from", "fromMjd", "untilMjd", "limit", "next")
             .asVital(),
         Route.get("/v1/exposures/{exposureId}", registerTurns.guard(this::exposure)).asVital(),
+        Route.get("/v1/withdrawals", registerTurns.guard(this::withdrawals)).taking("after"),
         Route.get("/v1/waits", registerTurns.guard(_ -> waits())));
   }
 
@@ -214,6 +218,23 @@ final class StatusRoutes {
     return records.stream().anyMatch(each -> each.id() > published && each.waitSeconds().isEmpty())
         ? Call.await(ledger.status().thenCompose(_ -> read.get()))
         : records;
+  }
+
+  /** The exposures with orders that answers as of some exposure do not show yet. */
+  private Response withdrawals(Call call) {
+    long published = ledger.lastWatermarks().lastPublished();
+    long after = call.query().whole("after", 0, Long.MAX_VALUE).orElse(published);
+    List<OrdersView> exposures =
+        Call.await(ledger.withdrawals(0, Long.MAX_VALUE)).stream()
+            .filter(it -> it.since().orElse(Long.MAX_VALUE) > after)
+            .collect(
+                Collectors.groupingBy(
+                    it -> it.order().exposureId(), TreeMap::new, Collectors.counting()))
+            .entrySet()
+            .stream()
+            .map(it -> new OrdersView(it.getKey(), it.getValue()))
+            .toList();
+    return Response.json(200, Map.of("after", after, "exposures", exposures));
   }
 
   private Response waits() {

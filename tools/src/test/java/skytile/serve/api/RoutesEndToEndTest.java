@@ -188,7 +188,13 @@ class RoutesEndToEndTest {
     api.check("/v1/coverage", get(0, "/v1/coverage?ra=0&dec=0"));
     api.check("/v1/objects", get(0, "/v1/objects?ra=0&dec=0&radius=99"));
     for (String path :
-        List.of("/v1", "/v1/status", "/v1/exposures", "/v1/waits", "/v1/outbursts")) {
+        List.of(
+            "/v1",
+            "/v1/status",
+            "/v1/exposures",
+            "/v1/waits",
+            "/v1/withdrawals",
+            "/v1/outbursts")) {
       api.check(path, get(0, path));
     }
   }
@@ -248,7 +254,9 @@ class RoutesEndToEndTest {
         .hasToString(
             get(0, "/tap/sync?FORMAT=csv&QUERY=SELECT+COUNT(*)+FROM+objects")
                 .text()
-                .lines().toList().getLast());
+                .lines()
+                .toList()
+                .getLast());
     assertThat(curl(url(tap + "&FORMAT=csv&MAXREC=100000"))).asString().hasLineCount(100_001);
     String cut = new String(curl(url(tap + "&MAXREC=100000")), UTF_8);
     assertThat(cut.substring(cut.indexOf("</TABLE>"))).contains("OVERFLOW");

@@ -375,7 +375,7 @@ class WebPageClaimsTest {
   void aRankingThatIsPausedStillSaysThatItIsPartial() throws Exception {
     saveNight("80,0,1000,10\n");
     String candidate =
-        "{'objectId': '%s', 'ra': 80, 'dec': 0, 'mjd': %s, 'outburst': 0.7}"
+        "{'objectId': '%s', 'alertId': '1', 'ra': 80, 'dec': 0, 'mjd': %s, 'outburst': 0.7}"
             .formatted(starAt(80), lastMjd);
     IntFunction<String> searched =
         nights ->

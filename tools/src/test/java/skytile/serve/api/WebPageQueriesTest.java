@@ -7,11 +7,16 @@ import java.io.IOException;
 import java.net.URLEncoder;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import org.apache.commons.io.function.IOConsumer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.openqa.selenium.Keys;
 import skytile.node.TestCluster;
 import skytile.serve.http.RawClient;
 import skytile.sky.Healpix;
@@ -56,9 +61,14 @@ class WebPageQueriesTest {
     browser.awaitText("#query-note", "the first 100 objects, as of exposure 4");
     browser.awaitText("#query-columns", "meanFlux_y, reliability, ssObjectId");
     List<String> first = browser.texts("#answers tbody a");
-    browser.find("#query-links a:last-child").click();
+    browser.find("#query-links [rel=next]").sendKeys(Keys.ENTER);
     browser.awaitText("#query-note", "the next 100 objects");
     assertThat(browser.texts("#answers tbody a")).hasSize(100).doesNotContainAnyElementsOf(first);
+    assertThat(browser.texts("#query-links :focus")).singleElement().asString().contains("page");
+    browser.find("#query-links [rel=prev]").sendKeys(Keys.ENTER);
+    browser.awaitText("#query-note", "the first 100 objects");
+    assertThat(browser.texts("#answers tbody a")).isEqualTo(first);
+    assertThat(browser.texts("#query-links :focus")).containsExactly("Next page ›");
 
     browser.type("[name=where]", "ssobjectid > 0");
     browser.awaitCount("#answers tbody tr", 2);
@@ -107,11 +117,114 @@ class WebPageQueriesTest {
     open("#night");
     browser.awaitText("#feed thead", "reliability ssObjectId constructor");
     browser.awaitText("#feed tbody tr", "0.75 7 false");
+    browser.awaitCount("#feed tr.withdrawn", 2);
     browser.awaitText("#night-withdrawn", "Exposure 3 is withdrawn: " + MARKUP);
     browser.awaitCount("#exposures .withdrawn", 1);
     order("withdrawals/4?chips=0&reason=dew");
     browser.awaitText("#night-withdrawn", "Exposure 4 is withdrawn in chip 0: dew");
     assertThat(browser.complaints()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {390, 768, 1024, 1366, 1440, 1920})
+  void idsStayOnOneLineAndWhatAQuestionNamesIsInSight(int width) {
+    Map<String, String> tables =
+        Map.of(
+            "#night", "#feed",
+            "#night?where=reliability>0", "#feed",
+            "#objects?where=reliability>0&orderBy=meanFlux_r/3%2BlastMjd%2Bra", "#answers",
+            "#near/150 2", "#found");
+    tables.forEach(
+        (address, table) -> {
+          browser.open(proxy.url() + address, width, 768);
+          browser.find(table + " tbody a");
+          String shape =
+              """
+              const links = [...document.querySelectorAll(arguments[0] + ' tbody td:first-child a')];
+              return document.documentElement.scrollWidth <= innerWidth && links.every(link =>
+                link.getBoundingClientRect().height < 24 && link.closest('tr').offsetHeight < 64)\
+              """;
+          assertThat(browser.run(shape, table)).as(address).isEqualTo(true);
+          assertThat(browser.texts(table + " td:not(:first-child)"))
+              .noneMatch(cell -> cell.matches(".*\\.\\d{6,}.*"));
+          if (address.contains("reliability")) {
+            String shown =
+                "return [...document.querySelectorAll(arguments[0] + ' th')]"
+                    + ".some(th => th.textContent == 'reliability' && th.offsetWidth > 0)";
+            assertThat(browser.run(shown, table)).as(address).isEqualTo(true);
+          }
+        });
+    browser.open(proxy.url() + "#night?where=reliabilty>0", width, 600);
+    browser.awaitText("#feed-error", "Did you mean reliability");
+    browser.awaitTrue(
+        "return document.getElementById('feed-error').getBoundingClientRect().bottom <="
+            + " innerHeight");
+    assertThat(browser.complaints()).singleElement().asString().contains("400");
+  }
+
+  /** Each view is open as an order is given, and no exposure follows any of them. */
+  @Test
+  void everyViewMarksAWithdrawalAsItIsGiven() throws Exception {
+    try (TestCluster own = TestCluster.start(folder.resolve("orders"), 1);
+        PrefixProxy front = new PrefixProxy(own.local().urls().getFirst())) {
+      String page = front.url();
+      for (int id = 1; id <= 6; id++) {
+        send(
+            own,
+            "PUT /v1/exposures/%s?band=r&mjd=%s".formatted(id, 61400.25 + id),
+            "ra,dec,flux,fluxErr,chip\n150,2,%s000,50,130\n151,2,900,50,2\n".formatted(id),
+            own.local().ingestToken());
+      }
+      RawClient.send(SmallSurvey.port(own, 0), "GET /v1/alerts?from=6&until=6", new byte[0]);
+      IOConsumer<String> withdraw =
+          what ->
+              send(
+                  own,
+                  "POST /v1/admin/withdrawals/" + what + "reason=dew",
+                  "",
+                  own.local().adminToken());
+
+      browser.open(page + "#night?span=recent", 1400);
+      browser.awaitCount("#feed tbody tr", 12);
+      browser.find("#pause").click();
+      withdraw.accept("6?chips=130&");
+      browser.awaitText("#feed tr.withdrawn", STAR + "\nwithdrawn");
+      assertThat(browser.texts("#feed tr.withdrawn")).hasSize(1);
+
+      browser.open(page + "#object/" + STAR, 1400);
+      browser.awaitText("#summary", "1 withdrawn");
+      browser.find("#points .chosen a").click();
+      assertThat(browser.texts("#alert-title .withdrawn-mark")).isEmpty();
+      withdraw.accept("5?");
+      browser.awaitText("#alert-title", "withdrawn");
+      browser.awaitText("#object-withdrawn", "Exposure 5 is withdrawn: dew");
+      browser.awaitCount("#curve .withdrawn", 2);
+
+      browser.open(page + "#near/150 2", 1400);
+      browser.awaitText("#found", "and 2 withdrawn\n2026-12-26\n2026-12-29");
+      withdraw.accept("1?");
+      browser.awaitText("#found", "and 3 withdrawn\n2026-12-27\n2026-12-29");
+
+      browser.open(page + "#objects", 1400);
+      browser.awaitCount("#query-withdrawn li", 3);
+      withdraw.accept("2?");
+      browser.awaitText("#query-orders", "Exposure 2 is withdrawn");
+
+      String candidate =
+          "{'objectId': '%s', 'alertId': '%s', 'ra': 150, 'dec': 2, 'mjd': 61404.25, 'outburst': 0.7}"
+              .formatted(STAR, (4L << 28) + (130 << 20));
+      String ranking = "{'asOf': 6, 'searchedNights': 7, 'candidates': [" + candidate + "]}";
+      front.edit("/v1/outbursts", _ -> ranking.replace('\'', '"'));
+      browser.open(page + "#outbursts", 1400);
+      browser.awaitText("#candidates", "" + STAR);
+      withdraw.accept("3?");
+      withdraw.accept("4?");
+      browser.awaitText("#candidates tr.withdrawn", "and 6 withdrawn");
+      browser.open(page + "#object/" + STAR, 1400);
+      browser.awaitText("#summary", "First night\n–\nLast night\n–\nLatest scores\n–");
+      assertThat(browser.complaints()).isEmpty();
+      browser.open("about:blank", 1400);
+    }
   }
 
   private static void open(String address) {
@@ -120,19 +233,21 @@ class WebPageQueriesTest {
 
   private static void save(int id, String rows) throws IOException {
     send(
+        cluster,
         "PUT /v1/exposures/%s?band=r&mjd=%s".formatted(id, 61409 + id / 64.0),
         "ra,dec,flux,fluxErr,reliability,ssObjectId,constructor\n" + rows + "\n",
         cluster.local().ingestToken());
   }
 
   private static void order(String target) throws IOException {
-    send("POST /v1/admin/" + target, "", cluster.local().adminToken());
+    send(cluster, "POST /v1/admin/" + target, "", cluster.local().adminToken());
   }
 
-  private static void send(String request, String body, String token) throws IOException {
+  private static void send(TestCluster to, String request, String body, String token)
+      throws IOException {
     RawClient.Answer answer =
         RawClient.send(
-            SmallSurvey.port(cluster, 0),
+            SmallSurvey.port(to, 0),
             request,
             body.getBytes(UTF_8),
             "Content-Type: text/csv",

@@ -67,7 +67,8 @@ export function isInUse(element) {
 
 const marked = (name) => (cell) => Object.assign((...given) => cell(...given), { class: name });
 
-/** A table that lacks room first drops its spare columns, and then its minor ones. */
+/** A table that lacks room drops its extra columns, then its spare ones, and then its minor ones. */
+export const extra = marked("extra");
 export const spare = marked("spare");
 export const minor = marked("minor");
 

@@ -2,8 +2,14 @@ import { getJson } from "./api.js";
 import { FIRST_NIGHT, LAST_NIGHT, nightOf, nightStart } from "./time.js";
 
 const LONGEST_PAGE = 5000;
+const NOT_FOUND = 404;
 
 const getPage = (query) => getJson("v1/exposures", query);
+
+export const exposureOrNull = (id) =>
+  getJson(`v1/exposures/${id}`).catch((error) =>
+    error.status === NOT_FOUND ? null : Promise.reject(error),
+  );
 
 /** Every saved exposure that the query selects, from all its pages. */
 export async function allExposures(query) {

@@ -5,24 +5,26 @@ import { go, linkWith } from "./address.js";
 import { checkFilter, firstAlerts, messageOf } from "./api.js";
 import { inDegrees } from "./coordinates.js";
 import { cellOf, declaredIn, namedIn } from "./declared.js";
-import { byId, fillTable, isInUse, minor, patch, showMessage, spare } from "./dom.js";
+import { byId, extra, fillTable, isInUse, minor, patch, showMessage, spare } from "./dom.js";
 import { allExposures } from "./exposures.js";
 import { band, magnitude, number, objectLink } from "./format.js";
+import { covers, isNewlyWithdrawn } from "./orders.js";
+import { withdrawnMark } from "./withdrawn.js";
 
 const ROWS = 100;
 const USUAL_DECLARED = 3;
 
-const COLUMNS = {
-  Object: objectLink,
-  Exposure: minor((a) => `${a.exposureId}`),
-  Position: spare((a) => inDegrees(a.detection, 4)),
-  Band: (a) => band(a.detection.band),
-  "Flux (nJy)": minor((a) => number(a.detection.flux)),
-  Mag: (a) => magnitude(a.detection.flux),
-  History: minor((a) => number(a.nHistory)),
-  Score: (a) => number(a.score, 2),
-  Outburst: minor((a) => number(a.outburst, 2)),
-};
+/** By the field that each shows: its heading, its cell, and when it gives way to others. */
+const COLUMNS = new Map([
+  ["exposureId", ["Exposure", (a) => `${a.exposureId}`, minor]],
+  ["ra", ["Position", (a) => inDegrees(a.detection, 4), spare]],
+  ["band", ["Band", (a) => band(a.detection.band)]],
+  ["flux", ["Flux (nJy)", (a) => number(a.detection.flux), minor]],
+  ["mag", ["Mag", (a) => magnitude(a.detection.flux)]],
+  ["nHistory", ["History", (a) => number(a.nHistory), minor]],
+  ["score", ["Score", (a) => number(a.score, 2)]],
+  ["outburst", ["Outburst", (a) => number(a.outburst, 2), minor]],
+]);
 
 const newSearch = ({ where = "", date, span }) => ({
   choice: `${date} ${span} ${where}`,
@@ -30,6 +32,8 @@ const newSearch = ({ where = "", date, span }) => ({
   follows: !date,
   // From an exposure's id to its alerts that pass, or to null until it has been read.
   found: new Map(),
+  // From an exposure's id to the exposure, as it was last read.
+  exposures: new Map(),
   through: null,
   busy: false,
   isChecked: !where,
@@ -43,14 +47,16 @@ let lastPublished = null;
 
 /** What the table shows, and how far the search had come then. */
 let note = "";
+let rows = [];
 
 /** The alerts so far, the ids that they come from, and the next id to read if rows are lacking. */
-function progress({ found }) {
+function progress({ found, exposures }) {
   const alerts = [];
   const read = [];
   for (const id of [...found.keys()].sort((a, b) => b - a)) {
     if (alerts.length >= ROWS) {
       found.delete(id);
+      exposures.delete(id);
     } else if (found.get(id) === null) {
       return { alerts, read, next: id };
     } else {
@@ -68,7 +74,9 @@ async function addExposures(own) {
     own.follows && (own.through ?? through) < through
       ? await allExposures({ from: own.through + 1 })
       : [];
-  for (const { exposureId } of [...listed, ...later]) {
+  for (const exposure of [...listed, ...later]) {
+    const { exposureId } = exposure;
+    own.exposures.set(exposureId, exposure);
     if (exposureId <= through && !own.found.has(exposureId)) {
       own.found.set(exposureId, null);
     }
@@ -76,14 +84,34 @@ async function addExposures(own) {
   own.through = through;
 }
 
-/** Of the survey's own columns it has the first few, and those that the filter names. */
+const isWithdrawn = ({ exposureId, detection }) =>
+  covers(search.exposures.get(exposureId), detection) || isNewlyWithdrawn(detection);
+
+/** A column that the filter names is shown at any width. The survey's own then follow the id. */
 function columnsOf(alerts) {
   const declared = declaredIn(alerts.map((alert) => alert.detection));
-  const names = new Set([...declared.slice(0, USUAL_DECLARED), ...namedIn(search.where, declared)]);
+  const named = namedIn(search.where, [...COLUMNS.keys(), ...declared]);
+  const own = (name) => (a) => cellOf(name)(a.detection);
+  const usual = [...COLUMNS].map(([field, [heading, cell, rank = (always) => always]]) => {
+    const givesWay = field === "ra" && declared.length > 0 ? extra : rank;
+    return [heading, named.includes(field) ? cell : givesWay(cell)];
+  });
   return [
-    ...Object.entries(COLUMNS),
-    ...[...names].map((name) => [name, spare((a) => cellOf(name)(a.detection))]),
+    ["Object", (a) => [objectLink(a), ...(isWithdrawn(a) ? [withdrawnMark()] : [])]],
+    ...declared.filter((name) => named.includes(name)).map((name) => [name, own(name)]),
+    ...usual,
+    ...declared
+      .slice(0, USUAL_DECLARED)
+      .filter((name) => !named.includes(name))
+      .map((name) => [name, spare(own(name))]),
   ];
+}
+
+function showRows() {
+  fillTable(byId("feed"), columnsOf(rows), rows, (alert) => ({
+    "data-key": alert.alertId,
+    ...(isWithdrawn(alert) ? { class: "withdrawn" } : {}),
+  }));
 }
 
 function show() {
@@ -93,7 +121,8 @@ function show() {
     read.length === 1
       ? `in exposure ${read[0]}`
       : `from exposure ${read[0]} back to ${read.at(-1)}`;
-  fillTable(byId("feed"), columnsOf(alerts), alerts, (alert) => ({ "data-key": alert.alertId }));
+  rows = alerts;
+  showRows();
   note =
     read.length === 0
       ? ""
@@ -136,7 +165,11 @@ async function refresh() {
   own.busy = false;
   if (own === search) {
     showMessage(byId("feed-error"), message);
+    if (own.refused) {
+      byId("feed-error").scrollIntoView({ block: "nearest" });
+    }
     if (isHeld()) {
+      showRows(); // The rows stay, but any may have been withdrawn.
       const pause = byId("pause").checked ? "paused" : "paused until you leave the table";
       patch(byId("feed-note"), [note, pause].filter(Boolean).join("; "));
     }

@@ -39,5 +39,8 @@ export function detectionCount(detections) {
 
 export const band = (letter) => html("b", { class: `band-${letter}` }, letter);
 
+/** A detection's band and magnitude, if there is one. */
+export const brightness = (d) => (d ? [band(d.band), " ", magnitude(d.flux)] : ["–"]);
+
 export const objectLink = ({ objectId, alertId }) =>
   html("a", { href: linkTo("object", objectId, { alert: alertId }) }, objectId);

@@ -8,6 +8,7 @@ import { moveInTable } from "./keys.js";
 import { nearView } from "./near.js";
 import { nightView, showFigures } from "./night.js";
 import { objectView } from "./object.js";
+import { readOrders } from "./orders.js";
 import { outburstsView } from "./outbursts.js";
 import { changeEntry, returnTo } from "./place.js";
 import { queryView } from "./query.js";
@@ -27,6 +28,7 @@ const VIEWS = new Map(
 
 let visit = null;
 let status = null;
+let isReadingOrders = false;
 
 /** Runs one task of a visit at a time, and shows its failure unless the reader has moved on. */
 async function run(own, task) {
@@ -96,12 +98,22 @@ async function navigate(event) {
   refresh();
 }
 
+/** After a failure, the next status brings another try. */
+async function checkOrders() {
+  if (!isReadingOrders && servesReads(status)) {
+    isReadingOrders = true;
+    await readOrders().catch(() => {});
+    isReadingOrders = false;
+  }
+}
+
 /** A hidden tab asks for the status too, so that its title can warn. */
 async function poll() {
   await checkHealth((heard) => {
     status = heard;
     if (status && !document.hidden) {
       checkSurvey(status);
+      checkOrders();
     }
     refresh();
   });

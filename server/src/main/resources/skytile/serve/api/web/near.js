@@ -1,10 +1,11 @@
 import { getJson, lightCurves } from "./api.js";
 import { inDegrees, inSexagesimal, parsePosition } from "./coordinates.js";
 import { byId, fillTable, html, minor, patch } from "./dom.js";
-import { band, count, detectionCount, magnitude, number, objectLink } from "./format.js";
+import { brightness, count, detectionCount, number, objectLink } from "./format.js";
 import { smallLightCurve } from "./lightcurve.js";
+import { ordersEdition, readOrders, withOrders } from "./orders.js";
 import { nightDateOf } from "./time.js";
-import { lastPrimary } from "./twins.js";
+import { firstPrimary, lastPrimary } from "./twins.js";
 
 const USUAL_ARCSEC = 60;
 const LISTED = 100;
@@ -15,9 +16,9 @@ const COLUMNS = {
   Distance: (o) => `${number(o.separationArcsec, 2)}″`,
   Detections: (o) => detectionCount(o.curve),
   "First, last night": minor((o) =>
-    [o.curve[0], o.curve.at(-1)].map((d) => html("div", {}, nightDateOf(d.mjd))),
+    [o.first, o.last].map((d) => html("div", {}, d ? nightDateOf(d.mjd) : "–")),
   ),
-  "Last mag": minor((o) => [band(o.last.band), " ", magnitude(o.last.flux)]),
+  "Last mag": minor((o) => brightness(o.last)),
   "Light curve": minor((o) => smallLightCurve(o.curve)),
 };
 
@@ -38,6 +39,18 @@ async function objectsIn(cone, signal) {
   return d3.sort(objects, (object) => object.separationArcsec);
 }
 
+/** The objects that were found, and the orders that they were last drawn with. */
+let shown = { objects: [] };
+
+function show(objects) {
+  shown = { objects, edition: ordersEdition() };
+  const rows = objects.map((object) => {
+    const curve = withOrders(object.curve);
+    return { ...object, curve, first: firstPrimary(curve), last: lastPrimary(curve) };
+  });
+  fillTable(byId("found"), COLUMNS, rows, (object) => ({ "data-key": object.objectId }));
+}
+
 export const nearView = {
   async open({ subject, options }, isAgain, signal) {
     if (!isAgain) {
@@ -54,6 +67,7 @@ export const nearView = {
       `${inSexagesimal(position)} `,
       html("small", {}, inDegrees(position)),
     );
+    await readOrders(signal);
     const all = await objectsIn({ ...position, radius }, signal);
     const nearest = all.slice(0, LISTED);
     const curves = await lightCurves(
@@ -66,10 +80,12 @@ export const nearView = {
       `${count(all.length, "object")} within ${radius}″`,
       html("small", {}, `${order}, as of ${new Date().toLocaleString()}`),
     );
-    const rows = nearest.map((object) => {
-      const curve = curves.get(object.objectId);
-      return { ...object, curve, last: lastPrimary(curve) };
-    });
-    fillTable(byId("found"), COLUMNS, rows, (object) => ({ "data-key": object.objectId }));
+    show(nearest.map((object) => ({ ...object, curve: curves.get(object.objectId) })));
+  },
+
+  refresh() {
+    if (shown.edition !== ordersEdition()) {
+      show(shown.objects);
+    }
   },
 };

@@ -5,6 +5,7 @@ import { allExposures, lastExposures, latestNight, nearestNight, timesOf } from 
 import { feedExposures, startFeed } from "./feed.js";
 import { count, number, seconds } from "./format.js";
 import { isMirror, seesAll } from "./health.js";
+import { ordersEdition } from "./orders.js";
 import { isLate, showPromise, waitOf, waitText } from "./promise.js";
 import { showSky } from "./sky.js";
 import { clockOf, dateOf, mjdOf, nightOf, parseNight } from "./time.js";
@@ -14,9 +15,6 @@ const RECENT_EXPOSURES = 2000;
 
 /** Some waits never come, so the longer the list that lacks them, the less often it is read again. */
 const PAUSE_MS_EACH = 10;
-
-/** Any exposure may be withdrawn, so all are read again after this long and those pauses. */
-const REREAD_MS = 10_000;
 
 /** A list that has trailed the status for so long supports no verdict. */
 const TRAILING_MS = 5000;
@@ -49,7 +47,9 @@ async function readAfter(kept, night, latest, lastSaved) {
 async function load({ date, span }, status) {
   const { lastSaved, lastPublished } = status;
   const marks = progressOf(status);
-  const isOld = performance.now() >= shown.rereadAt;
+  // Any exposure may be withdrawn, so all are read again after a new order.
+  const edition = ordersEdition();
+  const isOld = edition !== shown.edition;
   if (lastSaved === 0 || (marks === shown.marks && performance.now() < shown.dueAt && !isOld)) {
     return shown;
   }
@@ -70,11 +70,7 @@ async function load({ date, span }, status) {
   const exposures = [...kept, ...added].slice(span ? -RECENT_EXPOSURES : 0);
   const awaited = exposures.slice(settled(exposures).length).filter((e) => e.published).length;
   const dueAt = awaited > 0 ? performance.now() + PAUSE_MS_EACH * awaited : Infinity;
-  const rereadAt =
-    kept.length > 0
-      ? shown.rereadAt
-      : performance.now() + REREAD_MS + PAUSE_MS_EACH * exposures.length;
-  return { ...shown, marks, night, latest, exposures, oldest, dueAt, rereadAt };
+  return { ...shown, marks, night, latest, exposures, oldest, dueAt, edition };
 }
 
 function showTitle({ night, latest, exposures }) {

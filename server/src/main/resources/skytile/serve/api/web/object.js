@@ -2,13 +2,14 @@ import { address, go, linkTo, linkWith } from "./address.js";
 import { getJson, isPassing } from "./api.js";
 import { chart } from "./chart.js";
 import { inDegrees, inSexagesimal } from "./coordinates.js";
-import { cellOf, declaredIn } from "./declared.js";
+import { allDigitsOf, cellOf, declaredIn } from "./declared.js";
 import { byId, figures, fillTable, html, minor, patch, spare } from "./dom.js";
-import { BANDS, band, count, magErrOf, magnitude, magOf, number } from "./format.js";
+import { BANDS, band, brightness, count, magErrOf, magnitude, magOf, number } from "./format.js";
 import { drawLightCurve, spanOf } from "./lightcurve.js";
+import { ordersEdition, readOrders, recentExposure, withOrders } from "./orders.js";
 import { FIRST_MJD, LAST_MJD, momentOf, nightDateOf } from "./time.js";
 import { exposureOf, firstPrimary, lastPrimary } from "./twins.js";
-import { countWithdrawn, newest, showReasons } from "./withdrawn.js";
+import { countWithdrawn, newest, showReasons, withdrawnMark } from "./withdrawn.js";
 
 const LISTED = 2000;
 const NOT_FOUND = 404;
@@ -60,7 +61,7 @@ const scoresOf = (a) => ({
 
 const fieldsOf = (alert) => [
   ...Object.entries(scoresOf(alert)),
-  ...declaredIn([alert.detection]).map((name) => [name, cellOf(name)(alert.detection)]),
+  ...declaredIn([alert.detection]).map((name) => [name, allDigitsOf(name, alert.detection)]),
 ];
 
 /** What was last fetched, so that choosing a band or a scale asks the node nothing. */
@@ -100,10 +101,8 @@ function showSummary({ objectId, detections, limits, ...anchor }, latest) {
     neighbours,
     ["CSV", "VOTable", "JSON"].map((name) => file(name)),
   );
-  const seen = (d) => [
-    nightDateOf(d.mjd),
-    html("span", {}, band(d.band), " ", magnitude(d.flux), `, MJD ${d.mjd.toFixed(2)}`),
-  ];
+  const seen = (d) =>
+    d ? [nightDateOf(d.mjd), html("span", {}, brightness(d), `, MJD ${d.mjd.toFixed(2)}`)] : "–";
   const withdrawn = countWithdrawn(detections);
   const values = {
     "Position (ICRS)": [inSexagesimal(anchor), inDegrees(anchor)],
@@ -113,7 +112,10 @@ function showSummary({ objectId, detections, limits, ...anchor }, latest) {
     ],
     "First night": seen(firstPrimary(detections)),
     "Last night": seen(lastPrimary(detections)),
-    "Latest scores": [`outburst ${number(latest.outburst, 2)}`, `real ${number(latest.score, 2)}`],
+    "Latest scores":
+      withdrawn < detections.length
+        ? [`outburst ${number(latest.outburst, 2)}`, `real ${number(latest.score, 2)}`]
+        : "–",
   };
   patch(byId("summary"), figures(values));
 }
@@ -168,13 +170,15 @@ function showPoints({ detections, limits }, alert) {
   );
 }
 
-function showAlert(alert, wantedId) {
+function showAlert(alert, wantedId, { detections }) {
+  const isWithdrawn = detections.some((d) => d.withdrawn && d.detectionId === alert?.alertId);
   const whole = (id) => html("small", {}, html("a", { href: `v1/alerts/${id}` }, id));
   patch(
     byId("alert-title"),
     alert
       ? [`Alert of ${momentOf(alert.detection.mjd)}`, whole(alert.alertId)]
       : `This object has no alert ${wantedId}`,
+    isWithdrawn ? withdrawnMark() : [],
   );
   const columns = { Field: ([name]) => name, Value: ([, value]) => value };
   fillTable(byId("scores"), columns, alert ? fieldsOf(alert) : [], ([name]) => ({
@@ -192,15 +196,23 @@ const alertOf = (id, signal) =>
   getJson(`v1/alerts/${encodeURIComponent(id)}`, {}, signal);
 
 async function load(id, signal) {
-  const { detections, limits = [], ...rest } = await fetchObject(id, signal);
-  const object = { ...rest, limits, detections: d3.sort(detections, (d) => d.mjd) };
-  const latest = await alertOf(lastPrimary(object.detections).detectionId, signal);
+  await readOrders(signal);
+  const edition = ordersEdition();
+  const { detections: sent, limits = [], ...rest } = await fetchObject(id, signal);
+  const detections = withOrders(d3.sort(sent, (d) => d.mjd));
+  // A limit does not name its chip, so only the node can drop one of a partly withdrawn exposure.
+  const doubted = limits.map((limit) => recentExposure(limit.exposureId)).filter(Boolean);
+  const dropped = doubted.filter((it) => it.withdrawn?.chips === null).map((it) => it.exposureId);
+  const kept = limits.filter((limit) => !dropped.includes(limit.exposureId));
+  const latest = await alertOf((lastPrimary(detections) ?? detections.at(-1)).detectionId, signal);
+  const exposureIds = [
+    ...detections.filter((d) => d.withdrawn).map((d) => Number(exposureOf(d))),
+    ...doubted.map((exposure) => exposure.exposureId),
+  ];
   const withdrawn = await Promise.all(
-    newest(detections.filter((d) => d.withdrawn).map(exposureOf)).map((exposureId) =>
-      getJson(`v1/exposures/${exposureId}`, {}, signal),
-    ),
+    newest(exposureIds).map((exposureId) => getJson(`v1/exposures/${exposureId}`, {}, signal)),
   );
-  return { id, object, latest, withdrawn };
+  return { id, object: { ...rest, limits: kept, detections }, latest, withdrawn, edition };
 }
 
 async function choose(loaded, { alert: wanted }, signal) {
@@ -224,7 +236,7 @@ function show(options) {
   showCurve(object, options);
   showReasons(byId("object-withdrawn"), withdrawn);
   showPoints(object, alert);
-  showAlert(alert, options.alert);
+  showAlert(alert, options.alert, object);
 }
 
 export const objectView = {
@@ -238,11 +250,11 @@ export const objectView = {
 
   /** Most exposures are of other fields, and drawing again would end a drag for nothing. */
   async refresh(status, signal) {
-    const { id, object } = shown;
-    if (status.lastPublished > object.asOf) {
+    const { id, object, edition } = shown;
+    if (status.lastPublished > object.asOf || edition !== ordersEdition()) {
       const { options } = address();
       await choose(await load(id, signal), options, signal);
-      if (sizeOf(shown.object) !== sizeOf(object)) {
+      if (sizeOf(shown.object) !== sizeOf(object) || shown.edition !== edition) {
         show(options);
       }
     }

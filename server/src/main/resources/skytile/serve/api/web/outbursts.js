@@ -4,10 +4,12 @@ import { linkTo } from "./address.js";
 import { getJson, lightCurves } from "./api.js";
 import { inSexagesimal } from "./coordinates.js";
 import { byId, fillTable, html, isInUse, minor, patch, spare } from "./dom.js";
-import { band, count, detectionCount, magnitude, number, objectLink } from "./format.js";
+import { brightness, count, detectionCount, number, objectLink } from "./format.js";
 import { smallLightCurve } from "./lightcurve.js";
+import { isNewlyWithdrawn, ordersEdition, readOrders, withOrders } from "./orders.js";
 import { nightDateOf } from "./time.js";
 import { lastPrimary } from "./twins.js";
+import { withdrawnMark } from "./withdrawn.js";
 
 const USUAL_NIGHTS = 7;
 const WORTH_FOLLOWING = 0.5;
@@ -18,15 +20,19 @@ function nightLink({ objectId, mjd }) {
 }
 
 const COLUMNS = {
-  Object: (c) => [objectLink(c), html("small", {}, inSexagesimal(c))],
+  Object: (c) => [
+    objectLink(c),
+    html("small", {}, inSexagesimal(c)),
+    ...(c.withdrawn ? [withdrawnMark()] : []),
+  ],
   "Score, night": (c) => [
     html("b", { class: c.outburst > WORTH_FOLLOWING ? "fair" : "" }, number(c.outburst, 2)),
     html("small", {}, nightLink(c)),
   ],
   Detections: minor((c) => detectionCount(c.curve)),
-  "Last night": minor((c) => nightDateOf(c.last.mjd)),
-  "Last flux (nJy)": spare((c) => number(c.last.flux)),
-  "Last mag": minor((c) => [band(c.last.band), " ", magnitude(c.last.flux)]),
+  "Last night": minor((c) => (c.last ? nightDateOf(c.last.mjd) : "–")),
+  "Last flux (nJy)": spare((c) => number(c.last?.flux)),
+  "Last mag": minor((c) => brightness(c.last)),
   "Light curve": (c) => smallLightCurve(c.curve),
 };
 
@@ -45,10 +51,27 @@ async function withCurves(candidates, asOf, signal) {
   const lacking = candidates.map((c) => c.objectId).filter((id) => !known.has(id));
   const curves = new Map([...known, ...(await lightCurves(lacking, signal))]);
   kept = { asOf, curves };
-  return candidates.map((c) => {
-    const curve = curves.get(c.objectId).filter((d) => d.exposureId <= asOf);
-    return { ...c, curve, last: lastPrimary(curve) };
+  return candidates.map((c) => ({
+    ...c,
+    curve: curves.get(c.objectId).filter((d) => d.exposureId <= asOf),
+  }));
+}
+
+/** The candidates in the table, and the orders that they were last drawn with. */
+let shown = { candidates: [], edition: 0 };
+
+/** The ranking drops a withdrawn alert only once another exposure is published. */
+function show(candidates) {
+  shown = { candidates, edition: ordersEdition() };
+  const rows = candidates.map((c) => {
+    const curve = withOrders(c.curve);
+    const withdrawn = isNewlyWithdrawn({ detectionId: c.alertId });
+    return { ...c, curve, withdrawn, last: lastPrimary(curve) };
   });
+  fillTable(byId("candidates"), COLUMNS, rows, (c) => ({
+    "data-key": c.objectId,
+    ...(c.withdrawn ? { class: "withdrawn" } : {}),
+  }));
 }
 
 export const outburstsView = {
@@ -60,13 +83,18 @@ export const outburstsView = {
       note = "searching";
       patch(byId("outbursts-note"), note);
       patch(byId("candidates"));
+      shown = { ...shown, candidates: [] };
     }
   },
 
   async refresh(status, signal) {
+    if (shown.edition !== ordersEdition()) {
+      show(shown.candidates);
+    }
     if (finishedAt >= status.lastPublished && finishedAt !== null) {
       return;
     }
+    await readOrders(signal);
     const { asOf, searchedNights, candidates } = await getJson("v1/outbursts", { nights }, signal);
     const rows = await withCurves(candidates, asOf, signal);
     // The nights end with this exposure's, which is an old one if it was back-dated.
@@ -76,7 +104,7 @@ export const outburstsView = {
       patch(byId("outbursts-note"), `${note}; paused until you leave the table`);
       return;
     }
-    fillTable(byId("candidates"), COLUMNS, rows, (c) => ({ "data-key": c.objectId }));
+    show(rows);
     const isFinished = searchedNights === nights;
     const progress = isFinished
       ? `in ${count(nights, "night")}, up to exposure ${asOf}${last ? ` of the night of ${nightDateOf(last.mjd)}` : ""}`

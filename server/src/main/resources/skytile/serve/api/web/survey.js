@@ -1,9 +1,7 @@
 // Every view keeps what it has read, since a survey's past never changes. But another cluster may
 // take this one's address, with the same ids. So one exposure is remembered, and read again.
 
-import { getJson } from "./api.js";
-
-const NOT_FOUND = 404;
+import { exposureOrNull } from "./exposures.js";
 
 let witness = null;
 let isChecking = false;
@@ -16,11 +14,6 @@ const isSame = (old, fresh) =>
   fresh !== null &&
   contentOf(old) === contentOf(fresh) &&
   (old.waitSeconds === null || fresh.waitSeconds === null || old.waitSeconds === fresh.waitSeconds);
-
-const exposureOrNull = (id) =>
-  getJson(`v1/exposures/${id}`).catch((error) =>
-    error.status === NOT_FOUND ? null : Promise.reject(error),
-  );
 
 /** The next witness is read first, so that no change can fall between the two. */
 async function isReplaced(id) {

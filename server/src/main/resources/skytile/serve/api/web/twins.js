@@ -1,7 +1,5 @@
 // An object may have several detections in one exposure. The primary one speaks for them all.
 
-import { standing } from "./withdrawn.js";
-
 const SOURCE_BITS = 28n;
 
 export const exposureOf = ({ detectionId }) => BigInt(detectionId) >> SOURCE_BITS;
@@ -14,14 +12,14 @@ function strength({ flux, fluxErr }) {
 
 /** Twins come by rising id, and the first of equals wins. */
 function primaryAt(all, place) {
-  const detections = standing(all);
-  const exposure = exposureOf(detections.at(place));
+  const detections = all.filter((d) => !d.withdrawn);
+  const exposure = detections.length > 0 && exposureOf(detections.at(place));
   return d3.greatest(
     detections.filter((d) => exposureOf(d) === exposure),
     strength,
   );
 }
 
-/** Each takes an object's detections in order of time, and passes over withdrawn ones. */
+/** Each takes an object's detections in order of time. It finds none if all are withdrawn. */
 export const firstPrimary = (detections) => primaryAt(detections, 0);
 export const lastPrimary = (detections) => primaryAt(detections, -1);

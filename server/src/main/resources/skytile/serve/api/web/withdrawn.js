@@ -2,11 +2,8 @@ import { html, patch } from "./dom.js";
 
 const LISTED = 20;
 
-/** An object's detections that stand. If all are withdrawn, those are all that it has. */
-export function standing(detections) {
-  const kept = detections.filter((d) => !d.withdrawn);
-  return kept.length > 0 ? kept : detections;
-}
+/** What says so beside a line that is struck out, for those who cannot see the stroke. */
+export const withdrawnMark = () => html("small", { class: "withdrawn-mark" }, "withdrawn");
 
 export const countWithdrawn = (detections) => d3.sum(detections, (d) => (d.withdrawn ? 1 : 0));
 
