@@ -229,7 +229,8 @@ def test_astroquerys_jobs_are_listed_by_address_without_their_queries(survey):
     job = requests.post(url, given, headers=home)
     assert "12.345" not in job.text
     assert "no column nDetektions" in requests.get(f"{job.url}/results/result").text
-    assert job.url in requests.get(url, headers=home).text
+    listed = requests.get(url, headers=home).text
+    assert re.search(f'<uws:jobref [^>]*"{job.url}">\\s*<uws:phase>ERROR<', listed)
     for stranger in ({"X-Forwarded-For": "127.0.0.5"}, {"Origin": "null"}, {"User-Agent": "b"}):
         assert "jobref" not in requests.get(url, headers=home | stranger).text
 

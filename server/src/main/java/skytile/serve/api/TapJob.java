@@ -97,36 +97,37 @@ record TapJob(
     return XmlWriter.bytes(
         xml -> {
           root(xml, "job", "1.1");
-          xml.element("jobId", id);
+          xml.element("uws:jobId", id);
           xml.element(
-              "runId", VoTable.printable(parameters.getOrDefault("RUNID", List.of("")).getFirst()));
-          xml.element("ownerId", "", NIL);
-          xml.element("phase", phase().name());
-          xml.element("creationTime", created.toString());
-          for (String time : List.of("startTime", "endTime")) {
+              "uws:runId",
+              VoTable.printable(parameters.getOrDefault("RUNID", List.of("")).getFirst()));
+          xml.element("uws:ownerId", "", NIL);
+          xml.element("uws:phase", phase().name());
+          xml.element("uws:creationTime", created.toString());
+          for (String time : List.of("uws:startTime", "uws:endTime")) {
             String when = outcome.ended().map(Instant::toString).orElse("");
             xml.element(time, when, when.isEmpty() ? NIL : new String[0]);
           }
-          xml.element("executionDuration", "0");
-          xml.element("destruction", destruction().toString());
-          xml.start("parameters");
+          xml.element("uws:executionDuration", "0");
+          xml.element("uws:destruction", destruction().toString());
+          xml.start("uws:parameters");
           parameterList().accept(xml);
           xml.end();
-          xml.start("results");
+          xml.start("uws:results");
           resultList(url).accept(xml);
           xml.end();
           if (phase() == Phase.ERROR) {
-            xml.start("errorSummary", "type", "fatal", "hasDetail", "true");
-            xml.element("message", VoTable.printable(outcome.mistake()));
+            xml.start("uws:errorSummary", "type", "fatal", "hasDetail", "true");
+            xml.element("uws:message", VoTable.printable(outcome.mistake()));
           }
         });
   }
 
   /** Its entry in a list of jobs. */
   void reference(XmlWriter xml, String url) {
-    xml.start("jobref", "id", id, "xlink:href", url);
-    xml.element("phase", phase().name());
-    xml.element("creationTime", created.toString());
+    xml.start("uws:jobref", "id", id, "xlink:href", url);
+    xml.element("uws:phase", phase().name());
+    xml.element("uws:creationTime", created.toString());
     xml.end();
   }
 
@@ -136,7 +137,7 @@ record TapJob(
       for (var parameter : parameters.entrySet()) {
         String value = VoTable.printable(parameter.getValue().getFirst());
         if (!(isListedByAddress() && parameter.getKey().equals("QUERY"))) {
-          xml.element("parameter", value, "id", parameter.getKey());
+          xml.element("uws:parameter", value, "id", parameter.getKey());
         }
       }
     };
@@ -145,7 +146,7 @@ record TapJob(
   Consumer<XmlWriter> resultList(String url) {
     return xml -> {
       if (phase() == Phase.COMPLETED) {
-        xml.element("result", "", "id", "result", "xlink:href", url + "/results/result");
+        xml.element("uws:result", "", "id", "result", "xlink:href", url + "/results/result");
       }
     };
   }
@@ -164,10 +165,11 @@ record TapJob(
         id, owner, created, parameters, new Outcome(phase, Optional.of(now()), mistake, table));
   }
 
+  /** astroquery knows the elements only under the prefix uws. */
   private static void root(XmlWriter xml, String name, String version) {
     xml.start(
-        name,
-        "xmlns",
+        "uws:" + name,
+        "xmlns:uws",
         "http://www.ivoa.net/xml/UWS/v1.0",
         "xmlns:xlink",
         "http://www.w3.org/1999/xlink",
