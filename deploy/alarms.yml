@@ -102,11 +102,12 @@ groups:
         annotations:
           summary: "The watcher {{ $labels.instance }} has saved nothing of its queue for {{ $value | humanizeDuration }}."
 
-      - alert: SkytileChipIsMissing
-        expr: skytile_watcher_chip_missing > 0
+      - alert: SkytileWatcherRefuses
+        expr: skytile_watcher_refused > 0
+        for: 1m
         labels: {severity: page}
         annotations:
-          summary: "Chip {{ $labels.chip }} missed its deadline, and exposures were saved without it."
+          summary: "The watcher {{ $labels.instance }} leaves {{ $value }} manifests unsent."
 
       - alert: SkytileWatcherIsDown
         expr: up{job="skytile-watcher"} == 0

@@ -83,11 +83,12 @@ These are the newest, and overtake what other entries say of the resolver, of ch
 | [Table declarations](table-declarations.md) | Every unit, frame or time scale that a table declares is converted or refused, never ignored |
 | [Sending files](sending-files.md) | `ingest` checks every file before it sends any, and then keeps several uploads in flight, in order. Its test of a finished file is **overtaken** by [whole and next](whole-and-next.md) |
 | [Whole and next](whole-and-next.md) | The watcher sends an entry only on evidence that it is complete and that none comes before it. Its signs of completeness are **overtaken** by [seals](seals.md) |
-| [Seals](seals.md) | The writer lists its files' hashes, the bytes that are hashed are those that are parsed, and a chip that misses its deadline is left out for good |
+| [Seals](seals.md) | The writer lists its files' hashes, the bytes that are hashed are those that are parsed, and a chip that misses its deadline is left out for good. **Overtaken** by [manifests](manifests.md) |
+| [Manifests](manifests.md) | The writer states which exposure its files are, that they are whole and what they follow, and all inference from names is deleted |
 | [False limits](false-limits.md) | A chip whose rows may be incomplete gives no limits, and the watcher asks the cluster whether to wait for coverage |
 | [Short commands](short-commands.md) | `listen --json` renders on four threads, and `ingest` overlaps its start; neither gives up the optimizing compiler |
 | [The HTTP server](http-server.md) | Netty moves the bytes, handlers block on threads, and public requests cannot use up what ingest needs |
-| [Wholeness](wholeness.md) | One class judges whether an exposure has all its chips, by its rows, its seals and what the operator has stated |
+| [Wholeness](wholeness.md) | One class judges whether an exposure has all its chips, by its rows, its seals and what the operator has stated. **Overtaken** by [manifests](manifests.md) |
 
 ### The log
 

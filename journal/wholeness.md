@@ -24,7 +24,7 @@ Every earlier pass had added a pattern, and every next one found a name that it 
 
 `ChipCensus` counts. A table with no rows, or a `.missing` file, has only its path. The tables with rows show which number in such a path is the chip, so `e7/3/part-0.csv` needs no pattern.
 
-`WholeCamera` holds the evidence, which [the manual](../docs/reference/ingest.md#all-its-chips) lists. Two kinds let the guide's command run on without a step: a coverage of the camera that is named for the file,
+`WholeCamera` holds the evidence, which the manual lists. Two kinds let the guide's command run on without a step: a coverage of the camera that is named for the file,
 and another exposure with the same layout of tables and rows on the whole camera. The watcher logs the second as `LAYOUT CHIPS held`, which 4.0 passes over. While an entry waits, it searches the sent ones for more, 0.2 s at each look and once in all.
 A name can raise a doubt, and [is never evidence](bugs/part-with-a-plain-name-passes.md).
 
@@ -53,7 +53,7 @@ as those of one that has more to come. No rule can send the one and hold the oth
 | for every listed chip a first file, with a plain name or a partition's `part-0` | one file a chip |
 | a sealed folder in which an unlisted chip's empty table makes up the count, under names in no order | one file a chip, of which one is quiet |
 
-So [the manual](../docs/reference/ingest.md#pieces) states that a file which is sealed by itself holds a whole exposure or whole chips. A part that comes later is kept, holds the queue and so raises the alarm.
+So the manual states that a file which is sealed by itself holds a whole exposure or whole chips. A part that comes later is kept, holds the queue and so raises the alarm.
 If it had other chips, or was a chip's further file, later files of that layout wait. A loose file with the same chips teaches nothing, since a second take of an exposure looks the same.
 
 ## Cost

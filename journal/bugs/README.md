@@ -6,9 +6,7 @@ Each file says how a bug was found, its cause, its fix and its test. [Some cause
 
 These are [the known issues](../../README.md#known-issues).
 
-- [late-entry-overtaken-at-a-hidden-gap](late-entry-overtaken-at-a-hidden-gap.md)
 - [second-restore-forgets-the-first](second-restore-forgets-the-first.md)
-- [seal-above-misses-an-absent-half](seal-above-misses-an-absent-half.md)
 - [unacknowledged-upload-counted-as-late](unacknowledged-upload-counted-as-late.md)
 - [overload-lowers-the-rate](overload-lowers-the-rate.md)
 - [kafka-silent-broker-outlasts-take-over](kafka-silent-broker-outlasts-take-over.md)
@@ -18,8 +16,6 @@ These are [the known issues](../../README.md#known-issues).
 - [kafka-unfit-mirror-promises-take-over](kafka-unfit-mirror-promises-take-over.md)
 - [kafka-halts-for-an-operator](kafka-halts-for-an-operator.md)
 - [regiven-withdrawals-split-a-receipts-bundle](regiven-withdrawals-split-a-receipts-bundle.md)
-- [tidied-night-with-serial-names-refused](tidied-night-with-serial-names-refused.md)
-- [fields-leap-holds-a-count-of-visits](fields-leap-holds-a-count-of-visits.md)
 - [deep-field-costs-grow-with-visits](deep-field-costs-grow-with-visits.md)
 - [slow-reader-evicted-in-its-first-pause](slow-reader-evicted-in-its-first-pause.md)
 - [tests-failed-on-a-starved-machine](tests-failed-on-a-starved-machine.md)
@@ -618,6 +614,7 @@ Each file says why no fix can go further.
 - [extensions-without-chips-wait](extensions-without-chips-wait.md)
 - [far-seal-refuses-whole-files-under-any](far-seal-refuses-whole-files-under-any.md)
 - [far-seal-takes-absent-parts-for-other-exposures](far-seal-takes-absent-parts-for-other-exposures.md)
+- [fields-leap-holds-a-count-of-visits](fields-leap-holds-a-count-of-visits.md)
 - [file-saved-twice-after-its-long-time-key-is-read](file-saved-twice-after-its-long-time-key-is-read.md)
 - [first-exposure-lacks-chips-unseen](first-exposure-lacks-chips-unseen.md)
 - [first-piece-saved-unless-its-number-is-the-id](first-piece-saved-unless-its-number-is-the-id.md)
@@ -632,6 +629,7 @@ Each file says why no fix can go further.
 - [ingest-waits-for-a-shard-that-is-away](ingest-waits-for-a-shard-that-is-away.md)
 - [killed-watcher-leaves-a-copy](killed-watcher-leaves-a-copy.md)
 - [late-chip-saves-a-visit-twice](late-chip-saves-a-visit-twice.md)
+- [late-entry-overtaken-at-a-hidden-gap](late-entry-overtaken-at-a-hidden-gap.md)
 - [late-sealed-parts-dropped](late-sealed-parts-dropped.md)
 - [lone-chip-file-gives-false-limits](lone-chip-file-gives-false-limits.md)
 - [lone-chip-file-passes-chips](lone-chip-file-passes-chips.md)
@@ -667,6 +665,7 @@ Each file says why no fix can go further.
 - [rsync-same-second-keeps-a-stale-chip](rsync-same-second-keeps-a-stale-chip.md)
 - [rsync-skipped-file-saves-short](rsync-skipped-file-saves-short.md)
 - [rsync-stopped-once-saves-a-stale-chip](rsync-stopped-once-saves-a-stale-chip.md)
+- [seal-above-misses-an-absent-half](seal-above-misses-an-absent-half.md)
 - [seal-omits-crashed-chip](seal-omits-crashed-chip.md)
 - [seal-omits-crashed-half](seal-omits-crashed-half.md)
 - [seal-omits-small-raft](seal-omits-small-raft.md)
@@ -678,6 +677,7 @@ Each file says why no fix can go further.
 - [spark-temporary-folder-is-read](spark-temporary-folder-is-read.md)
 - [standby-watcher-has-no-precedents](standby-watcher-has-no-precedents.md)
 - [thin-chips-stall-alerts](thin-chips-stall-alerts.md)
+- [tidied-night-with-serial-names-refused](tidied-night-with-serial-names-refused.md)
 - [unlisted-empty-table-stands-for-a-lost-chip](unlisted-empty-table-stands-for-a-lost-chip.md)
 - [upgraded-watcher-stops-under-clouds](upgraded-watcher-stops-under-clouds.md)
 - [visit-counter-gap-newly-hidden](visit-counter-gap-newly-hidden.md)

@@ -1,6 +1,6 @@
 # A field's leap holds a count of visits
 
-**Open. Found by** an independent test of [the fix for counters after `v`](visit-counter-gap-newly-hidden.md). 4.0.0 sends these.
+**Found by** an independent test of [the fix for counters after `v`](visit-counter-gap-newly-hidden.md). 4.0.0 sends these.
 
 **How it shows.** With no `exposureId`, the sound `v0005_f0140` waits for field 127 after `v0001_f0123` to `v0004_f0126`. Nothing is lost.
 
@@ -11,3 +11,5 @@
 **To avoid it,** give tables an `exposureId`, or write `visit0005`.
 
 **Test.** `CountersTest.aCountOfVisitsDoesNotWaitAtAFieldsLeap` is expected to fail.
+
+**Fixed in release 5,** by [manifests](../manifests.md). The order comes from each manifest's `previous`, and no name is read for it. `WatcherTest.aLateExposureIsNotOvertakenWhateverTheNames` replaces the test above.

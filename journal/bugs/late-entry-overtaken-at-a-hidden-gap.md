@@ -1,6 +1,6 @@
 # A late entry is overtaken where names hide its gap
 
-**Open. Found by** independent tests of the watcher, and while fixing [other hidden gaps](counter-gap-still-hidden.md).
+**Found by** independent tests of the watcher, and while fixing [other hidden gaps](counter-gap-still-hidden.md).
 
 **How it shows.** With no `exposureId`, these go at once. The late entry then holds the queue until it is given up.
 
@@ -20,3 +20,5 @@
 **To avoid it,** give tables an `exposureId`, or begin each name with its counter.
 
 **Test.** `CountersTest.aGapShowsWhereItsNameCouldAlsoBeSound`, which is expected to fail.
+
+**Fixed in release 5,** by [manifests](../manifests.md). The order comes from each manifest's `previous`, and no name is read for it. `WatcherTest.aLateExposureIsNotOvertakenWhateverTheNames` replaces the test above.

@@ -24,6 +24,8 @@ Excusing absent tables whose paths differ only in numbers lost. In 1,395 cases w
 **Cost.** While such a seal lists an absent table and there is no list of chips, these need a seal of their own, even under `--chips any`: an exposure that lacks over a tenth of the usual chips, as under clouds, and any that has no past, as a survey's first or in `load files`. Their rows are just those of a half. `ingest` then also needs a node that serves the last alerts.
 A deleted `e1/draft/sources.csv` refuses `e1/final/sources.csv` until one is sealed anew.
 
-**Open.** Rows cannot show a half if they state no chips, or if it has the chips that are asked of it. Only names catch those, and a half that is FITS in another folder, which `e1/south/cat.fits` beside `e1/north/cat.fits` escapes. Refusing them all would stop every tidied night of a camera with one chip.
+**Left open in release 4.** Rows cannot show a half if they state no chips, or if it has the chips that are asked of it. Only names catch those, and a half that is FITS in another folder, which `e1/south/cat.fits` beside `e1/north/cat.fits` escapes. Refusing them all would stop every tidied night of a camera with one chip.
 
 **Tests.** In `SealsAboveTest`: `anAbsentPartRefusesTheOthers` and `onlyTheCamerasChipsClearAnAbsentTableHoweverItIsNamed`. The absent `stars.csv` moved there from `aNightsOtherProductsNeedNotBeKept`, and now needs a past. `aHalfIsRefusedThoughItsRowsStateNoChips` and `aHalfIsRefusedThoughTheOtherIsFitsInAnotherFolder` are expected to fail.
+
+**Fixed in release 5,** by [manifests](../manifests.md). A manifest lists one exposure's files, so `ingest` of any of them needs all. A seal of release 4 refuses its files. `ManifestTest.anAbsentHalfRefusesTheOtherWhateverItsName` and `ManifestModelTest` replace the tests above.

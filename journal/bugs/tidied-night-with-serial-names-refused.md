@@ -1,6 +1,6 @@
 # A night's seal refuses a whole exposure once an earlier one is deleted
 
-**Open.** **Found by** an independent test of [the check of seals above](ingest-of-nested-files-ignores-the-seal.md), which caused it. 4.0.0 saves the exposure.
+**Found by** an independent test of [the check of seals above](ingest-of-nested-files-ignores-the-seal.md), which caused it. 4.0.0 saves the exposure.
 
 **How it shows.** `n.done` seals `n/out/cat_00004.csv` to `cat_00011.csv`, four to an exposure. The first exposure is sent and deleted. `ingest` then refuses the second, since `cat_00004.csv` "is not there". Nothing is lost.
 
@@ -14,3 +14,5 @@ A list of chips alone fails in the same way. So do tables of several chips: unde
 **To avoid it,** keep the files until the night is sent, or seal each exposure. The refusal says how.
 
 **Test.** `SealsAboveTest.anotherExposuresSerialNamesNeedNotBeKept` is expected to fail.
+
+**Fixed in release 5,** by [manifests](../manifests.md). Each exposure has its own manifest, and no other's files matter to it. `ManifestTest.aSealOfRelease4RefusesItsFilesUnlessAManifestListsThem` replaces the test above.

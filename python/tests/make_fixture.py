@@ -6,7 +6,6 @@ PYTHONPATH=python/src and the tools of scripts/test-python.
 
 import hashlib
 import itertools
-import os
 import random
 import subprocess
 import sys
@@ -23,8 +22,6 @@ import skytile
 from cluster import ROOT, free_ports, restored_from_release_1
 
 REGISTER_PAGE_ROWS = 1024
-WRITTEN_SECONDS = 1_800_000_000
-"""The watcher knows a file by its time too, so a test sets this again after unpacking."""
 COLUMNS = "chip,ra,dec,flux,fluxErr,flags"
 STARS = [(10 + east / 20, north / 20) for east in range(1, 20) for north in range(-12, 12)]
 COVERAGE = """chip,limitFlux,ra1,dec1,ra2,dec2,ra3,dec3,ra4,dec4
@@ -100,10 +97,8 @@ def drop(cluster, inbox, exposure, mjd):
     header, rows = widened(cluster, exposure, COLUMNS, visit(exposure))
     table = "".join(f"{exposure},{mjd},i,{','.join(map(str, row))}\n" for row in rows)
     for end, text in (("-coverage", COVERAGE), ("", f"exposureId,mjd,band,{header}\n{table}")):
-        hidden = inbox.parent / "unfinished"
-        hidden.write_text(text)
-        os.utime(hidden, (WRITTEN_SECONDS, WRITTEN_SECONDS))
-        hidden.rename(inbox / f"e{exposure}{end}.csv")
+        (inbox / f"e{exposure}{end}.csv").write_text(text)
+    subprocess.run([ROOT / "skytile", "seal", inbox / f"e{exposure}.csv"], check=True)
 
 
 def wait_for(condition):
@@ -197,11 +192,9 @@ def make(work, out):
         cluster.run("up", "--set=flush-seconds=86400")
         follow = [f"--url={url}", f"--port={port}", "--no-warm-up"]
         start(running, "mirror", "--dir", out / "mirror", *follow)
-        trust = ["--trust-renames"] if has_format_5(cluster) else []
-        seen = inbox / ".skytile-sent.seen"
-        start(running, "ingest", "--watch", inbox, *trust, "--dir", cluster.folder)
+        start(running, "ingest", "--watch", inbox, "--dir", cluster.folder)
         wait_for(lambda: published(mirror) == cluster.last)
-        wait_for((inbox / ".skytile-sent" if has_format_5(cluster) else seen).exists)
+        wait_for((inbox / ".skytile-sent").exists)
 
         order(cluster, "columns", "add", PLAIN[1])
         order(cluster, "withdraw", cluster.last, "--chips=0", "--reason=glint")
@@ -219,8 +212,6 @@ def make(work, out):
 
         cluster.kill(0)
         drop(cluster, inbox, last + 1, last + 60_001)
-        if not has_format_5(cluster):
-            wait_for(lambda: holds(seen, f"e{last + 1}.csv"))
     (cluster.folder / "node-0/data").rename(out / "node")
     print(f"last exposure {last}, SHA-256 of alerts {digest}, the position's next alert {in_hand}")
 

@@ -197,9 +197,26 @@ public final class Client implements AutoCloseable {
 
   /** Every saved exposure at or past this id, in order. */
   public List<SavedExposure> exposures(long fromId) throws InterruptedException {
+    return exposures(fromId, Long.MAX_VALUE);
+  }
+
+  /** The same, up to another id. */
+  public List<SavedExposure> exposures(long fromId, long untilId) throws InterruptedException {
+    return exposures(fromId, untilId, "");
+  }
+
+  /** Those whose times are in this range, by rising id. */
+  public List<SavedExposure> exposuresBetween(double fromMjd, double untilMjd)
+      throws InterruptedException {
+    return exposures(1, Long.MAX_VALUE, "&fromMjd=" + fromMjd + "&untilMjd=" + untilMjd);
+  }
+
+  private List<SavedExposure> exposures(long fromId, long untilId, String times)
+      throws InterruptedException {
     List<SavedExposure> all = new ArrayList<>();
     for (long from = fromId; ; from = all.getLast().exposureId() + 1) {
-      JsonNode page = json("/v1/exposures?limit=1000&from=" + from, "exposures");
+      long limit = Math.min(1000, untilId - from + 1);
+      JsonNode page = json("/v1/exposures?limit=" + limit + "&from=" + from + times, "exposures");
       for (JsonNode each : page.required("exposures")) {
         all.add(
             new SavedExposure(
@@ -209,7 +226,8 @@ public final class Client implements AutoCloseable {
                 each.required("alerts").asInt(),
                 each.path("missingChips").valueStream().map(JsonNode::asInt).toList()));
       }
-      if (!page.hasNonNull("next")) {
+      if (!page.hasNonNull("next") || all.getLast().exposureId() >= untilId) {
+        all.removeIf(each -> each.exposureId() > untilId);
         return all;
       }
     }

@@ -14,8 +14,17 @@ public sealed interface Outcome {
     }
   }
 
-  /** Not saved, and sending the same again will not help: 400, 401, 409, 413 or 415. */
-  record Refused(int status, String message) implements Outcome {}
+  /**
+   * Not saved, and sending the same again will not help: 400, 401, 409, 413 or 415.
+   *
+   * @param awaitsReopen that it will help after all, once an operator has reopened a cluster that
+   *     may have lost exposures
+   */
+  record Refused(int status, String message, boolean awaitsReopen) implements Outcome {
+    public Refused(int status, String message) {
+      this(status, message, false);
+    }
+  }
 
   /** Not saved, because the previous exposure is not saved yet (425). */
   record TooEarly(long lastSaved) implements Outcome {}
@@ -33,7 +42,10 @@ public sealed interface Outcome {
       case 429 -> new Backlogged(retryAfter(reply));
       default ->
           reply.isFinal()
-              ? new Refused(reply.status(), reply.message())
+              ? new Refused(
+                  reply.status(),
+                  reply.message(),
+                  reply.json().path("awaits").asText().equals("reopen"))
               : new Unknown(reply.toString());
     };
   }

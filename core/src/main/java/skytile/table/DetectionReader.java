@@ -35,6 +35,11 @@ public final class DetectionReader {
     this.tableChip = tableChip;
   }
 
+  /** Whether a table is meant as one of detections, whatever else is wrong with it. */
+  public static boolean hasPositions(Table table, Mapping mapping) {
+    return KnownColumns.hasPositions(table, mapping);
+  }
+
   /** Reads which exposure a file's row belongs to. */
   public ExposureStamp stamp(Row row) {
     readingOwn = null;

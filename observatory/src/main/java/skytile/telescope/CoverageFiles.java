@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
 import skytile.exposure.Coverage;
@@ -30,7 +31,15 @@ import skytile.world.BadInput;
  */
 final class CoverageFiles {
   /** What a row says of its exposure: an id, or else a time, or else nothing (NaN). */
-  private record Owner(int table, long id, double mjd) {}
+  private record Owner(int table, long id, double mjd) {
+    boolean mayBe(SpooledExposure exposure) {
+      return id == ExposureStamp.NO_ID
+          ? Double.isNaN(mjd) || exposure.isAt(mjd)
+          : id == exposure.ownId
+              || exposure.ownId == ExposureStamp.NO_ID
+              || id == exposure.stamp.id();
+    }
+  }
 
   private final Spool spool;
   private final IngestSettings settings;
@@ -48,9 +57,9 @@ final class CoverageFiles {
     return tables;
   }
 
-  void read(Path file, String name, Table table) {
+  void read(Path file, Optional<ExposureManifest> manifest, String name, Table table) {
     Binding binding = Binding.ofCoverageFile(table, settings.mapping(), FileNames.values(file));
-    tables.add(Source.of(name, file, binding));
+    tables.add(Source.of(name, file, manifest, binding));
     CoverageReader reader = new CoverageReader(binding);
     Binding version2 =
         Binding.ofCoverageFile(table, settings.mapping().asInVersion2(), FileNames.values(file));
@@ -75,7 +84,8 @@ final class CoverageFiles {
     } catch (BadInput e) {
       String problem = String.valueOf(e.getMessage());
       BadInput.require(
-          settings.skipBadRows(), row.fault("", reader.failedColumn(), problem).message());
+          settings.has(IngestSettings.Option.SKIP_BAD_ROWS),
+          row.fault("", reader.failedColumn(), problem).message());
       skipped.add(row.fault(tables.getLast().name(), reader.failedColumn(), problem));
       if (chain != null) {
         var none = new Detection(reader.failedChip(), 0, 0, 0, 0, 0, 0);
@@ -85,8 +95,8 @@ final class CoverageFiles {
   }
 
   /**
-   * Gives each exposure its rows: those with its id, or else its time, or else those of the table
-   * that is named for it.
+   * Gives each exposure its rows: those that its manifests list, or else those with its id, or else
+   * its time, or else those of the table that is named for it.
    */
   void assign(Collection<SpooledExposure> exposures, Function<SpooledExposure, Path> fileOf) {
     if (chains.isEmpty()) {
@@ -113,7 +123,14 @@ final class CoverageFiles {
           String stem = FileNames.stem(table.file());
           List<SpooledExposure> found;
           String which;
-          if (owner.id() != ExposureStamp.NO_ID) {
+          if (table.manifest().isPresent()) {
+            table.manifest().get().checkAgrees(owner.id(), owner.mjd());
+            which = "are in its manifest and agree with its exposureId and mjd";
+            found =
+                byId.getOrDefault(table.manifest().get().id(), List.of()).stream()
+                    .filter(owner::mayBe)
+                    .toList();
+          } else if (owner.id() != ExposureStamp.NO_ID) {
             which = "have the id " + owner.id();
             found = byId.getOrDefault(owner.id(), List.of());
           } else if (!Double.isNaN(owner.mjd())) {
@@ -138,15 +155,14 @@ final class CoverageFiles {
                     .formatted(table.name(), found.isEmpty() ? "no" : found.size(), which));
           }
           found.getFirst().coverage.add(chain);
-          found.getFirst().coverageFiles.add(table.file());
         });
   }
 
   /** Once the spool can be read. */
-  CoverageRows rowsOf(SpooledExposure exposure, boolean asInVersion2) {
+  CoverageRows rowsOf(SpooledExposure exposure) {
+    boolean asInVersion2 = exposure.limits == SpooledExposure.Limits.AS_IN_VERSION_2;
     CoverageRows rows = new CoverageRows();
     exposure.uncovered.stream().forEach(rows::skippedDetectionOn);
-    exposure.marked.stream().forEach(rows::skippedDetectionOn);
     exposure.chipTables.ifPresent(rows::keepOnly);
     List<Position> corners = new ArrayList<>();
     for (Spool.Chain chain : exposure.coverage) {

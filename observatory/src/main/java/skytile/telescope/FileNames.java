@@ -12,6 +12,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
@@ -21,8 +22,8 @@ import skytile.exposure.Ids;
 import skytile.table.Field;
 
 /**
- * What the names of files say. Paths are made by way of URIs, which keep a name's bytes in any
- * locale.
+ * What the names of files say, which is never whether an exposure is whole or next. Paths are made
+ * by way of URIs, which keep a name's bytes in any locale.
  */
 final class FileNames {
   static final String DONE = ".done";
@@ -32,12 +33,10 @@ final class FileNames {
   private static final Pattern TABLE =
       Pattern.compile(
           "(?i).*\\.(csv|tsv|ecsv|tbl|ipac|ldac|avro|fits?|vot|votable|xml|parquet|parq|pq)(\\.gz)?");
+  private static final Pattern PACKED =
+      Pattern.compile("(?is)(.*)\\.(bz2|xz|zst|lz4|zip|z|fz|tar|tgz|tar\\.gz)");
   private static final Pattern CHIP =
       Pattern.compile("(?i)(?<![a-z])(?:chip|ccd|det|detector)[-_=]?([0-9]+)");
-  private static final Pattern RAFT =
-      Pattern.compile("(?<![A-Za-z])(?:R|(?i:raft)[-_=]?)([0-9]{1,2})(?![0-9])");
-  private static final Pattern EXPOSURE =
-      Pattern.compile("(?i)(?:e|exp|exposure|visit|20[0-9]{2}[01][0-9][0-3][0-9][-_.])[-_]?[0-9]+");
   private static final Pattern VALUE =
       Pattern.compile("(?i)(?<![a-z])(exposureId|mjd|band)=([0-9]+(?:\\.[0-9]+)?|[a-z]+)");
   private static final Pattern COVERAGE = Pattern.compile("(?i)(.*[-_.])?coverage");
@@ -48,7 +47,7 @@ final class FileNames {
    * A decimal point, as in a time. After a date, or after a word's small number as in night3.10, a
    * dot comes before a counter.
    */
-  static final String POINT =
+  private static final String POINT =
       "(?<=[0-9])(?<!(?<![0-9])20[0-9]{2}[-_]?[01][0-9][-_]?[0-3][0-9])(?<![a-z][1-9][0-9]{0,2})\\.";
 
   private static final Pattern FRACTION_OR_NUMBER = Pattern.compile("(" + POINT + ")?[0-9]+");
@@ -68,10 +67,6 @@ final class FileNames {
         .toList();
   }
 
-  static boolean isBefore(String name, String other) {
-    return sortKey(name).compareTo(sortKey(other)) < 0;
-  }
-
   static boolean isTable(Path file) {
     return isTable(nameOf(file));
   }
@@ -80,77 +75,38 @@ final class FileNames {
     return TABLE.matcher(name).matches();
   }
 
-  static boolean isText(Path file) {
-    return nameOf(file).matches("(?i).*\\.(e?csv|tsv|tbl|ipac)");
+  /** Such as {@code 3.csv.zst} or {@code e7.zip}, whose tables could not be seen. */
+  static boolean isPackedTable(Path file) {
+    Matcher packed = PACKED.matcher(nameOf(file));
+    return packed.matches() && (isTable(packed.group(1)) || !packed.group(1).contains("."));
   }
 
   static boolean isSkipped(Path path) {
     return nameOf(path).endsWith(SKIP);
   }
 
-  /** The name that a file had before it was given up. */
-  static Path unskipped(Path skip) {
-    return withoutEnding(skip, SKIP);
+  /** The exposure that a name such as {@code 14.skip} or {@code e14.csv.skip} gives up. */
+  static Optional<Long> skippedId(Path skip) {
+    String name = nameOf(skip).replaceFirst("(?i).*exposureId=([0-9]+).*", "$1");
+    Matcher only = Pattern.compile("[^0-9]*([0-9]{1,18})[^0-9]*").matcher(name);
+    // To set aside one chip's file, or an attempt that was abandoned, gives up no exposure.
+    return only.matches() && !namesAChip(skip) && !Listing.isTemporary(name.replace(SKIP, ""))
+        ? Optional.of(Long.valueOf(only.group(1)))
+        : Optional.empty();
   }
 
-  static Path withoutEnding(Path path, String ending) {
-    return nameOf(path).endsWith(ending)
-        ? Path.of(
-            URI.create(path.toUri().toString().replaceFirst(Pattern.quote(ending) + "/?$", "")))
-        : path;
-  }
-
+  /** Such as {@code 17.csv.missing}, which says that a chip will not come. */
   static boolean isMissingChip(Path path) {
     return nameOf(path).endsWith(MISSING);
-  }
-
-  /** Such as {@code e7-chip2.fits.missing} for {@code e7.fits}. */
-  static Path missingFrom(Path file, int chip) {
-    String named = "-chip" + chip + "$0" + MISSING;
-    return Path.of(
-        URI.create(file.toUri().toString().replaceFirst("(?i)(\\.[a-z]+(\\.gz)?)?$", named)));
-  }
-
-  /** Such as {@code R0.csv} or {@code e7-raft22.csv}. */
-  static boolean isRaft(Path file) {
-    return raft(file).isPresent();
-  }
-
-  static OptionalInt raft(Path file) {
-    return RAFT.matcher(nameOf(file))
-        .results()
-        .mapToInt(it -> Integer.parseInt(it.group(1)))
-        .reduce((_, last) -> last);
-  }
-
-  /** Whether it names a raft with no further number, such as a chip has in {@code R22_S11.csv}. */
-  static boolean isOnlyARaft(Path file) {
-    return RAFT.matcher(nameOf(file))
-        .results()
-        .anyMatch(raft -> !NUMBER.matcher(nameOf(file)).find(raft.end()));
-  }
-
-  /**
-   * The folder, for a file such as {@code raft5/sources.csv} that has no number; or else the file.
-   */
-  static Path raftOrFile(Path file) {
-    return chip(file).isEmpty() && isOnlyARaft(folderOf(file)) ? folderOf(file) : file;
-  }
-
-  /** The same for all the chip files of one exposure. */
-  static String setOf(Path file) {
-    String stem = withoutChip(nameOf(file)).replace(MISSING, "");
-    return file.toAbsolutePath().getParent() + "/" + (stem.contains("*") ? stem : "");
-  }
-
-  /** Such as {@code e7.csv}, {@code exp_007.csv} or {@code 20270105_0007.csv}. */
-  static boolean countsExposures(Path file) {
-    return EXPOSURE.matcher(bare(file)).matches();
   }
 
   /** Its name without the ending of its format. */
   static String bare(Path file) {
     return ENDINGS.matcher(nameOf(file)).replaceFirst("");
+  }
+
+  static String endingOf(Path file) {
+    return nameOf(file).substring(bare(file).length());
   }
 
   static boolean standsForAChip(Path file) {
@@ -159,12 +115,7 @@ final class FileNames {
 
   /** Such as {@code coverage.csv}, {@code e7-coverage.fits} or {@code e7-coverage.csv.missing}. */
   static boolean isCoverage(Path file) {
-    return isCoverage(nameOf(file));
-  }
-
-  static boolean isCoverage(String name) {
-    return (isTable(name) || name.endsWith(MISSING))
-        && COVERAGE.matcher(ENDINGS.matcher(name).replaceFirst("")).matches();
+    return standsForAChip(file) && COVERAGE.matcher(bare(file)).matches();
   }
 
   /**
@@ -176,22 +127,10 @@ final class FileNames {
     return folderOf(file) + (stem.isEmpty() ? "" : "/" + stem);
   }
 
-  /** The stem as a path, which a seal may be named for. */
-  static Path stemPath(Path file) {
-    String name = bytesOf(file).replaceFirst("(?s).*/(?=.)", "");
-    return resolveBytes(folderOf(file), stemOf(name));
-  }
-
   private static String stemOf(String name) {
     String bare =
         isTable(name) || name.endsWith(MISSING) ? ENDINGS.matcher(name).replaceFirst("") : name;
     return CHIP.matcher(bare).replaceAll("").replaceAll("(?i)^[-_.]+|[-_.]*(coverage)?$", "");
-  }
-
-  /** Whether a name's stem is that of the other, or sorts before it. */
-  static boolean isNoLater(String name, String other) {
-    return !isBefore(
-        stemOf(other.replace("chip*", "chip0")), stemOf(name.replace("chip*", "chip0")));
   }
 
   static Path folderOf(Path file) {
@@ -202,18 +141,13 @@ final class FileNames {
     return path.toAbsolutePath().normalize();
   }
 
-  /** Whether it is named as a seal or a marker. */
-  static boolean isSeal(Path path) {
-    return nameOf(path).endsWith(DONE) && !nameOf(path).equals(DONE);
+  static boolean isManifest(Path path) {
+    return nameOf(path).endsWith(DONE);
   }
 
-  static Path sealOf(Path path) {
+  /** Where {@code skytile seal} puts the manifest of a file or folder. */
+  static Path manifestOf(Path path) {
     return Path.of(URI.create(path.toUri().toString().replaceFirst("/?$", DONE)));
-  }
-
-  /** What a seal is named for. Any other path stays as it is. */
-  static Path sealed(Path seal) {
-    return isSeal(seal) ? withoutEnding(seal, DONE) : seal;
   }
 
   /** The bytes of an absolute path, each as a character. A folder's end with a slash. */
@@ -236,8 +170,18 @@ final class FileNames {
     return CHIP.matcher(nameOf(file)).find();
   }
 
-  static boolean isOfChips(Path file, List<Integer> chips) {
-    return !chips.isEmpty() && chip(file).stream().anyMatch(chips::contains);
+  /** Such as {@code 17.csv}, which may be a chip's file or an exposure's. */
+  static boolean isOnlyANumber(Path file) {
+    return nameOf(file).matches("[0-9]+\\.[^0-9]*");
+  }
+
+  /** The 17 of {@code ccd17.log} or {@code 17.h5}. */
+  static OptionalInt namedChip(Path file) {
+    Matcher number = Pattern.compile("([0-9]{1,3})\\.").matcher(nameOf(file));
+    if (number.lookingAt()) {
+      return OptionalInt.of(Integer.parseInt(number.group(1)));
+    }
+    return namesAChip(file) ? chip(file) : OptionalInt.empty();
   }
 
   /** Values such as {@code band=r} anywhere in the path, and a chip such as {@code ccd17.csv}. */
@@ -260,8 +204,7 @@ final class FileNames {
           .forEach(field -> values.put(field, pair.getLast()));
     }
     // detector=ITL is a make, and in ccd=1/e7/3.csv the chip is 3.
-    boolean isChipsOwnFile =
-        nameOf(file).matches("[0-9]+\\.[^0-9]*") && !nameOf(folderOf(file)).contains("=");
+    boolean isChipsOwnFile = isOnlyANumber(file) && !nameOf(folderOf(file)).contains("=");
     if (isChipsOwnFile || values.getOrDefault(Field.CHIP, "").matches(".*[A-Za-z]")) {
       values.remove(Field.CHIP);
     }

@@ -1,6 +1,7 @@
 package skytile.telescope;
 
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -11,7 +12,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.BiConsumer;
-import org.apache.commons.io.function.IOConsumer;
 import skytile.exposure.BadRow;
 import skytile.exposure.CheckedExposure;
 import skytile.exposure.Column;
@@ -32,29 +32,35 @@ final class FileReading {
    * A table that was read.
    *
    * @param leftOut the columns that are not read
+   * @param isOfOneChip whether a keyword, its path or its manifest gives the chip of all its rows
    * @param chips those that it states: one for the whole table, or those of its rows
    */
   record Source(
       String name,
       Path file,
+      Optional<ExposureManifest> manifest,
       String columns,
       List<String> leftOut,
-      boolean namesItsChip,
+      boolean statesChips,
+      boolean isOfOneChip,
       BitSet chips) {
-    static Source of(String name, Path file, Binding binding) {
+    static Source of(String name, Path file, Optional<ExposureManifest> manifest, Binding binding) {
       return new Source(
-          name, file, binding.describe(), binding.leftOut(), binding.has(Field.CHIP), new BitSet());
+          name,
+          file,
+          manifest,
+          binding.describe(),
+          binding.leftOut(),
+          binding.has(Field.CHIP),
+          binding.isConstant(Field.CHIP),
+          new BitSet());
     }
   }
 
   final List<Source> sources = new ArrayList<>();
-  final List<Path> emptyFiles = new ArrayList<>();
 
-  /** The tables without rows, each with its exposure if it says which. */
-  final Map<Integer, Optional<SpooledExposure>> emptyTables = new HashMap<>();
-
-  /** The tables whose chip is given for the whole of them, by a keyword or by the file's name. */
-  final BitSet ofOneChip = new BitSet();
+  /** The tables without rows. */
+  final BitSet empty = new BitSet();
 
   /** By {@link SpooledExposure#keyOf}. */
   final Map<Object, SpooledExposure> groups = new LinkedHashMap<>();
@@ -67,15 +73,21 @@ final class FileReading {
   /** The tables in which a row was skipped whose exposure is unknown. */
   final BitSet withStrayRows = new BitSet();
 
+  /** A listed file that holds no table, such as a log. */
+  record Unread(Path file, ExposureManifest manifest, String reason) {}
+
+  final List<Unread> unread = new ArrayList<>();
+
   private final Spool spool;
   private final IngestSettings settings;
   private final Map<Object, List<Column>> columns;
   private final Skipped skipped;
-  private long rows;
   private EarlierReadings earlier = EarlierReadings.NONE;
 
   /** The file or table that a fault would be in. */
   private String reading = "";
+
+  private boolean hasFoundATable;
 
   /** An exposure whose key has no columns is read under all that the settings have. */
   FileReading(
@@ -87,46 +99,68 @@ final class FileReading {
     coverage = new CoverageFiles(spool, settings, skipped);
   }
 
-  /** Reads a private copy that has this hash, so that the bytes that are parsed are those. */
-  void read(Path file, String hash) throws IOException {
-    readTables(
-        file,
-        reader ->
-            TableFile.readCopy(
-                out -> Seal.copy(file, hash, out), file.toString(), settings.mapping(), reader));
-  }
-
   void read(Path file) throws IOException {
-    readTables(file, reader -> TableFile.read(file, settings.mapping(), reader));
-  }
-
-  private void readTables(Path file, IOConsumer<BiConsumer<String, Table>> tables)
-      throws IOException {
-    int before = sources.size();
-    reading = file.toString();
-    long rowsBefore = rows;
     try {
-      tables.accept((name, table) -> read(file, name, table));
-    } catch (Seal.Mismatch e) {
-      throw e;
+      TableFile.read(file, settings.mapping(), reader(file, Optional.empty()));
     } catch (BadInput e) {
       throw new BadInput(reading + ": " + e.getMessage());
     }
-    if (rows == rowsBefore && sources.size() > before) {
-      emptyFiles.add(file);
+  }
+
+  /**
+   * Reads a private copy that has the manifest's hash, so that the bytes that are parsed are those.
+   * A file that is not named as a table is read all the same if it holds one.
+   */
+  void read(Path file, ExposureManifest manifest) throws IOException {
+    String hash = manifest.hashes().getOrDefault(file, "");
+    if (FileNames.isMissingChip(file) || FileNames.isManifest(file) || FileNames.isSkipped(file)) {
+      FileHashes.copy(file, hash, OutputStream.nullOutputStream());
+      return;
+    }
+    try {
+      TableFile.readCopy(
+          out -> FileHashes.copy(file, hash, out),
+          file.toString(),
+          settings.mapping(),
+          reader(file, Optional.of(manifest)));
+    } catch (FileHashes.Mismatch e) {
+      throw e;
+    } catch (BadInput e) {
+      if (hasFoundATable || FileNames.isTable(file)) {
+        throw new BadInput(reading + ": " + e.getMessage());
+      }
+      BadInput.require(
+          !FileNames.isPackedTable(file),
+          file + " is packed, but only gzip is read; unpack it, and seal it anew");
+      unread.add(new Unread(file, manifest, reading + ": " + e.getMessage()));
     }
   }
 
-  private void read(Path file, String name, Table table) {
-    reading = name;
-    if (CoverageReader.isCoverage(table, settings.mapping())) {
-      coverage.read(file, name, table);
-      return;
-    }
-    Map<Field, String> pathValues = FileNames.values(file);
-    Binding binding = Binding.ofFile(table, settings.mapping(), pathValues);
-    earlier = EarlierReadings.of(binding, pathValues);
-    sources.add(Source.of(name, file, binding));
+  private BiConsumer<String, Table> reader(Path file, Optional<ExposureManifest> manifest) {
+    reading = file.toString();
+    hasFoundATable = false;
+    return (name, table) -> {
+      reading = name;
+      if (CoverageReader.isCoverage(table, settings.mapping())) {
+        hasFoundATable = true;
+        coverage.read(file, manifest, name, table);
+      } else {
+        hasFoundATable |= DetectionReader.hasPositions(table, settings.mapping());
+        read(file, manifest, name, table);
+      }
+    };
+  }
+
+  private void read(Path file, Optional<ExposureManifest> manifest, String name, Table table) {
+    Map<Field, String> values = FileNames.values(file);
+    Binding own = Binding.ofFile(table, settings.mapping(), values);
+    earlier = EarlierReadings.of(own, values);
+    // A manifest's line fills in what the table lacks, and is otherwise held against it.
+    Map<Field, String> stated = manifest.map(ExposureManifest::values).orElseGet(HashMap::new);
+    stated.keySet().removeIf(own::has);
+    values.putAll(stated);
+    Binding binding = stated.isEmpty() ? own : Binding.ofFile(table, settings.mapping(), values);
+    sources.add(Source.of(name, file, manifest, binding));
     DetectionReader reader = new DetectionReader(binding, OptionalInt.empty());
     Row cursor = binding.newRow();
     table.scan(
@@ -137,16 +171,14 @@ final class FileReading {
           }
           add(row, reader);
         });
-    rows += cursor.number();
     if (binding.isConstant(Field.CHIP)) {
-      ofOneChip.set(sources.size() - 1);
       reader.tableChip(cursor).ifPresent(sources.getLast().chips()::set);
     }
     if (cursor.number() == 0) {
-      Optional<ExposureStamp> stamp =
-          binding.isStampedAsAWhole() ? Optional.of(reader.stamp(cursor)) : Optional.empty();
-      stamp.ifPresent(own -> groupOf(own).admit(own));
-      emptyTables.put(sources.size() - 1, stamp.map(this::groupOf));
+      empty.set(sources.size() - 1);
+      if (binding.isStampedAsAWhole()) {
+        groupOf(reader.stamp(cursor)).tables.add(sources.size() - 1);
+      }
     }
   }
 
@@ -159,10 +191,11 @@ final class FileReading {
       withStrayRows.set(sources.size() - 1);
       return;
     }
-    SpooledExposure spooled = groupOf(stamp);
-    if (!spooled.admit(stamp)) {
-      String problem = "it is of " + stamp + ", but an earlier row is of " + spooled.stamp;
-      throw new BadInput(row.fault("", "", problem).message());
+    SpooledExposure spooled;
+    try {
+      spooled = groupOf(stamp);
+    } catch (BadInput e) {
+      throw new BadInput(row.fault("", "", String.valueOf(e.getMessage())).message());
     }
     Detection detection;
     try {
@@ -182,17 +215,34 @@ final class FileReading {
   /** Describes a bad row that is to be skipped, and throws if none may be. */
   private BadRow fault(Row row, DetectionReader reader, BadInput cause) {
     String problem = String.valueOf(cause.getMessage());
-    if (!settings.skipBadRows()) {
+    if (!settings.has(IngestSettings.Option.SKIP_BAD_ROWS)) {
       throw new BadInput(row.fault("", reader.failedColumn(), problem).message());
     }
     return row.fault(sources.getLast().name(), reader.failedColumn(), problem);
   }
 
-  private SpooledExposure groupOf(ExposureStamp stamp) {
+  /** The exposure of a row of the current table. Throws if the row contradicts that. */
+  private SpooledExposure groupOf(ExposureStamp own) {
+    Optional<ExposureManifest> manifest = sources.getLast().manifest();
+    ExposureStamp stamp = manifest.isPresent() ? manifest.get().stampOf(own) : own;
+    SpooledExposure spooled = groupOf(stamp, sources.size() - 1);
+    if (!spooled.admit(stamp, own.id())) {
+      ExposureStamp first =
+          new ExposureStamp(spooled.ownId, spooled.stamp.mjd(), spooled.stamp.band());
+      throw new BadInput(
+          "it is of %s, but an earlier row is of %s%s"
+              .formatted(
+                  own, first, manifest.isPresent() ? "; a manifest is of one exposure" : ""));
+    }
+    return spooled;
+  }
+
+  /** Begins the exposure with this table, unless it has begun. */
+  SpooledExposure groupOf(ExposureStamp stamp, int table) {
     return groups.computeIfAbsent(
         SpooledExposure.keyOf(stamp),
         key -> {
-          SpooledExposure spooled = new SpooledExposure(stamp, sources.size() - 1, earlier);
+          SpooledExposure spooled = new SpooledExposure(stamp, table, earlier);
           spooled.columns = columns.getOrDefault(key, settings.mapping().declared());
           return spooled;
         });

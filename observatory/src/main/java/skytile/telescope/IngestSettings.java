@@ -2,50 +2,46 @@ package skytile.telescope;
 
 import java.util.BitSet;
 import java.util.List;
-import java.util.Optional;
+import java.util.Set;
 import skytile.exposure.Column;
 import skytile.table.Mapping;
 
 /**
  * How files are taken in.
  *
- * @param allowGaps whether ids may be given up without their own {@code .skip}
- * @param allowJumps the server's {@code jump}: time may go back or over a year on, and ids far
- *     ahead
- * @param partialCoverage whether a coverage may miss most of its exposure's detections
- * @param chips those that an exposure in chip files must have, if the user has said
+ * @param chips those that each new exposure must have, whatever camera is declared
  */
-public record IngestSettings(
-    Mapping mapping,
-    boolean skipBadRows,
-    boolean allowGaps,
-    boolean allowJumps,
-    boolean partialCoverage,
-    Optional<BitSet> chips) {
+public record IngestSettings(Mapping mapping, Set<Option> options, BitSet chips) {
+  /** What the user can say, each with the option of that name. */
+  public enum Option {
+    SKIP_BAD_ROWS,
+    /** The given files hold all of each exposure that no manifest lists. */
+    WHOLE,
+    /** Ids may be given up without their own {@code .skip}. */
+    GAPS,
+    /** The server's {@code jump}: time may go back or over a year on, and ids far ahead. */
+    JUMP,
+    /** A new exposure may have the time and band of another. */
+    SAME_TIME,
+    /** A coverage may miss most of its exposure's detections. */
+    PARTIAL_COVERAGE,
+    /** Each new exposure must have coverage. */
+    COVERAGE
+  }
+
   public static final IngestSettings DEFAULT =
-      new IngestSettings(Mapping.NONE, false, false, false, false, Optional.empty());
+      new IngestSettings(Mapping.NONE, Set.of(), new BitSet());
+
+  public boolean has(Option option) {
+    return options.contains(option);
+  }
 
   /** The same, keeping these of a survey's own columns. */
   public IngestSettings with(List<Column> columns) {
-    return new IngestSettings(
-        mapping.with(columns), skipBadRows, allowGaps, allowJumps, partialCoverage, chips);
-  }
-
-  IngestSettings skippingBadRows() {
-    return new IngestSettings(mapping, true, allowGaps, allowJumps, partialCoverage, chips);
+    return new IngestSettings(mapping.with(columns), options, chips);
   }
 
   IngestSettings ignoringRemarks() {
-    return new IngestSettings(
-        mapping.ignoringRemarks(), skipBadRows, allowGaps, allowJumps, partialCoverage, chips);
-  }
-
-  boolean expectsChips() {
-    return chips.filter(it -> !it.isEmpty()).isPresent();
-  }
-
-  /** The same, but taking any time, id and coverage for meant. */
-  IngestSettings withoutDoubts() {
-    return new IngestSettings(mapping, skipBadRows, allowGaps, true, true, chips);
+    return new IngestSettings(mapping.ignoringRemarks(), options, chips);
   }
 }

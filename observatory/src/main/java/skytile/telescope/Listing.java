@@ -11,11 +11,9 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -43,12 +41,8 @@ record Listing(List<Path> named, List<Path> temporary) {
               + "|stfolder|ipynb_checkpoints)");
 
   static Listing of(Path folder) throws IOException {
-    List<Path> all = children(folder);
-    return of(all, all.stream().map(FileNames::nameOf).collect(toSet())::contains);
-  }
-
-  /** Of some of a folder's entries, given which names the whole folder has. */
-  static Listing of(Collection<Path> entries, Predicate<String> hasName) throws IOException {
+    List<Path> entries = children(folder);
+    Set<String> names = entries.stream().map(FileNames::nameOf).collect(toSet());
     Listing listing = new Listing(new ArrayList<>(), new ArrayList<>());
     for (Path path : entries) {
       if (!isTemporary(path)) {
@@ -59,7 +53,7 @@ record Listing(List<Path> named, List<Path> temporary) {
       boolean isStaging = isFolder(path) && nameOf(path).matches("\\.[^0-9]*");
       (isStaging ? children(path) : List.of(path))
           .stream()
-              .filter(each -> !hasName.test(finalName(each)) || Writers.hasWriter(each))
+              .filter(each -> !names.contains(finalName(each)) || Writers.hasWriter(each))
               .forEach(listing.temporary::add);
     }
     return listing;
@@ -118,36 +112,22 @@ record Listing(List<Path> named, List<Path> temporary) {
   }
 
   static boolean isTemporary(Path path) {
-    String name = nameOf(path);
-    return !FileNames.isSkipped(path)
+    return isTemporary(nameOf(path));
+  }
+
+  static boolean isTemporary(String name) {
+    return !name.endsWith(FileNames.SKIP)
         && (name.startsWith(".")
             || ENDING.matcher(name).find()
             || UNCOMMITTED.matcher(name).matches());
   }
 
-  static boolean isRsyncs(Path temporary) {
-    return RSYNC.matcher(nameOf(temporary)).matches();
-  }
-
-  static String finalName(Path temporary) {
-    return finalName(nameOf(temporary));
-  }
-
-  private static String finalName(String temporary) {
-    String name = RSYNC.matcher(temporary).replaceFirst("$1").replaceFirst("^[._]", "");
+  private static String finalName(Path temporary) {
+    String name = RSYNC.matcher(nameOf(temporary)).replaceFirst("$1").replaceFirst("^[._]", "");
     return ENDING.matcher(name).replaceFirst("");
   }
 
-  /** Where a file will be once it is finished. */
-  static Path finalPath(Path path) {
-    return isTemporary(path)
-        ? FileNames.resolveBytes(
-            FileNames.folderOf(path),
-            finalName(FileNames.bytesOf(path).replaceAll("(?s).*/(?=.)|/$", "")))
-        : path;
-  }
-
-  static boolean isLitter(Path path) {
+  private static boolean isLitter(Path path) {
     String name = nameOf(path);
     return name.startsWith(".") && LITTER.matcher(name).matches();
   }

@@ -1,6 +1,5 @@
 package skytile.telescope;
 
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -13,13 +12,12 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import skytile.client.Client.SavedExposure;
 import skytile.exposure.Ids;
 import skytile.exposure.Jumps;
 import skytile.table.ExposureStamp;
-import skytile.table.TimeScale;
 import skytile.world.BadInput;
 
 /**
@@ -31,10 +29,7 @@ import skytile.world.BadInput;
  */
 record Numbering(List<Step> repeats, List<Step> fresh) {
   /** Time scales differ by less. */
-  private static final double MINUTE_DAYS = 60 * SpooledExposure.SAME_TIME_DAYS;
-
-  /** These reach back by more than that, so that a new exposure needs no more of the register. */
-  private static final int RECENT_IDS = 100;
+  static final double MINUTE_DAYS = 60 * SpooledExposure.SAME_TIME_DAYS;
 
   record Step(SpooledExposure group, long id, long previous) {
     boolean keepsItsId() {
@@ -42,41 +37,11 @@ record Numbering(List<Step> repeats, List<Step> fresh) {
     }
 
     boolean isRenumbered() {
-      return group.stamp.id() != ExposureStamp.NO_ID && !keepsItsId();
+      return group.ownId != ExposureStamp.NO_ID && group.ownId != id;
     }
   }
 
-  /** The lowest id of the register that planning these groups needs. */
-  static long firstIdNeeded(List<SpooledExposure> spooled) {
-    return spooled.stream()
-        .mapToLong(
-            group ->
-                group.stamp.id() > Ids.MAX_EXPOSURE
-                    ? 1
-                    : Math.max(
-                        1, group.stamp.id() - (group.earlier.mayHaveMissedId() ? RECENT_IDS : 0)))
-        .min()
-        .orElse(1);
-  }
-
-  /**
-   * Release 3.0.0 passed over some files' ids, and numbered them on. Returns whether one of these
-   * may so have been saved before all of the given exposures.
-   */
-  static boolean mayBeSavedEarlier(
-      List<SpooledExposure> spooled, NavigableMap<Long, SavedExposure> saved) {
-    return !saved.isEmpty()
-        && spooled.stream()
-            .filter(group -> group.earlier.mayHaveMissedId() && group.stamp.id() > saved.lastKey())
-            .flatMapToDouble(group -> group.earlier.times(group.stamp.mjd()))
-            .anyMatch(mjd -> mjd < saved.firstEntry().getValue().mjd() + MINUTE_DAYS);
-  }
-
-  static Numbering of(
-      List<SpooledExposure> spooled,
-      NavigableMap<Long, SavedExposure> saved,
-      IngestSettings settings,
-      BiPredicate<Step, SavedExposure> hasSameRows) {
+  static Numbering of(List<SpooledExposure> spooled, NavigableMap<Long, SavedExposure> saved) {
     Numbering plan = new Numbering(new ArrayList<>(), new ArrayList<>());
     long lastSaved = saved.isEmpty() ? 0 : saved.lastKey();
     if (keepsIds(spooled)) {
@@ -84,14 +49,6 @@ record Numbering(List<Step> repeats, List<Step> fresh) {
     } else {
       plan.numberOn(spooled, saved, lastSaved);
       plan.checkApartInTime(saved);
-    }
-    plan.checkNoneIsSavedOtherwise(saved, hasSameRows);
-    if (!settings.partialCoverage()) {
-      plan.fresh.forEach(step -> step.group().checkCoverageFits());
-    }
-    if (!settings.allowJumps() && !plan.fresh.isEmpty()) {
-      double firstMjd = plan.fresh.getFirst().group().stamp.mjd();
-      plan.checkNoJump(saved.isEmpty() ? firstMjd : saved.lastEntry().getValue().mjd());
     }
     return plan;
   }
@@ -102,7 +59,11 @@ record Numbering(List<Step> repeats, List<Step> fresh) {
     if (without > 0 && without < spooled.size()) {
       throw new BadInput("some tables give an exposureId and some do not; ingest them separately");
     }
-    return without == 0 && spooled.stream().allMatch(group -> group.stamp.id() <= Ids.MAX_EXPOSURE);
+    boolean allFit = spooled.stream().allMatch(SpooledExposure::mayKeepItsId);
+    BadInput.require(
+        allFit || spooled.stream().allMatch(group -> group.manifests.isEmpty()),
+        "some tables have a manifest, and others would be numbered on; ingest them separately");
+    return allFit;
   }
 
   private void keepIds(
@@ -110,14 +71,16 @@ record Numbering(List<Step> repeats, List<Step> fresh) {
     for (SpooledExposure group :
         spooled.stream().sorted(Comparator.comparingLong(g -> g.stamp.id())).toList()) {
       long id = group.stamp.id();
+      Optional<Long> stated = group.manifests.stream().findFirst().map(ExposureManifest::previous);
       if (saved.containsKey(id)) {
-        repeats.add(new Step(group, id, id - 1));
+        repeats.add(new Step(group, id, stated.orElse(id - 1)));
       } else if (id < lastSaved) {
         throw new BadInput(
             "%s can no longer be saved: the cluster has passed its id, and is at %s"
                 .formatted(group.stamp, lastSaved));
       } else {
-        fresh.add(new Step(group, id, fresh.isEmpty() ? lastSaved : fresh.getLast().id()));
+        fresh.add(
+            new Step(group, id, stated.orElse(fresh.isEmpty() ? lastSaved : fresh.getLast().id())));
       }
     }
   }
@@ -136,27 +99,36 @@ record Numbering(List<Step> repeats, List<Step> fresh) {
         spooled.stream().sorted(Comparator.comparing(g -> g.stamp, byTime)).toList();
     Map<SpooledExposure, Step> exact = new HashMap<>();
     for (SpooledExposure group : inOrder) {
-      claim(group, unclaimed, 0).ifPresent(step -> exact.put(group, step));
+      claim(group, unclaimed, 0, _ -> true).ifPresent(step -> exact.put(group, step));
     }
     // An exposure has its earliest chip's time, which moves if that chip came late or is gone.
     for (SpooledExposure group : inOrder) {
       long previous = lastSaved + fresh.size();
       boolean hasAnId = group.stamp.id() != ExposureStamp.NO_ID;
       Optional.ofNullable(exact.get(group))
-          .or(() -> claim(group, unclaimed, hasAnId ? SpooledExposure.SAME_TIME_DAYS : 0))
+          .or(
+              () ->
+                  claim(
+                      group,
+                      unclaimed,
+                      SpooledExposure.SAME_TIME_DAYS,
+                      one -> hasAnId || !one.missingChips().isEmpty()))
           .ifPresentOrElse(repeats::add, () -> fresh.add(new Step(group, previous + 1, previous)));
     }
   }
 
   /** Takes out the first saved exposure of its band, within so many days. */
   private static Optional<Step> claim(
-      SpooledExposure group, NavigableMap<Double, List<SavedExposure>> unclaimed, double days) {
+      SpooledExposure group,
+      NavigableMap<Double, List<SavedExposure>> unclaimed,
+      double days,
+      Predicate<SavedExposure> mayBeIt) {
     double mjd = group.stamp.mjd();
     for (List<SavedExposure> near : unclaimed.subMap(mjd - days, true, mjd + days, true).values()) {
       for (int at = 0; at < near.size(); at++) {
         SavedExposure one = near.get(at);
         Step step = new Step(group, one.exposureId(), one.exposureId() - 1);
-        if (one.band().equals(group.stamp.band().letter())) {
+        if (one.band().equals(group.stamp.band().letter()) && mayBeIt.test(one)) {
           near.remove(at);
           return Optional.of(step);
         }
@@ -165,30 +137,49 @@ record Numbering(List<Step> repeats, List<Step> fresh) {
     return Optional.empty();
   }
 
+  Map<Long, Step> freshById() {
+    return fresh.stream().collect(Collectors.toMap(Step::id, step -> step));
+  }
+
+  /** Of the first, only the cluster can tell, since its operator may have skipped ids. */
+  void checkEachFollowsTheLast() {
+    for (int at = 1; at < fresh.size(); at++) {
+      Step step = fresh.get(at);
+      long before = fresh.get(at - 1).id();
+      if (step.previous() != before) {
+        throw new BadInput(
+            "%s follows exposure %s by its manifest, but the one before it here is %s; give all that come between, or correct its line 'previous'"
+                .formatted(step.group().stamp, step.previous(), before));
+      }
+    }
+  }
+
   /**
-   * Why sending these would give up an id, which could then never be saved. A gap is no loss inside
-   * one table, before a survey's first id, or where each missing id has its own {@code .skip}.
+   * Throws if sending these would give up an id, which could then never be saved. A gap is no loss
+   * where a manifest states it, inside one table, before a survey's first id, or where each missing
+   * id has its own {@code .skip}.
    */
-  Optional<String> gap(List<Path> skips) {
-    Set<Long> givenUp = Counters.skippedIds(skips);
+  void checkNoGap(Set<Long> givenUp) {
     Step before = repeats.isEmpty() ? null : repeats.getLast();
     for (Step step : fresh) {
       boolean inOneTable =
           before != null
               && before.id() == step.previous()
               && !Collections.disjoint(before.group().tables, step.group().tables);
-      long missing = Counters.firstAfter(step.previous(), givenUp);
-      if (missing < step.id() && step.previous() != 0 && !inOneTable) {
-        return Optional.of(overtaking(step, missing));
+      long missing = step.previous() + 1;
+      while (givenUp.contains(missing)) {
+        missing++;
+      }
+      if (missing < step.id()
+          && step.previous() != 0
+          && !inOneTable
+          && step.group().manifests.isEmpty()) {
+        throw new BadInput(
+            "%s would overtake exposure %s, which could then never be saved; send that first. If it will never come, create %2$s.skip in the folder, or allow all gaps with --gaps"
+                .formatted(step.group().stamp, missing));
       }
       before = step;
     }
-    return Optional.empty();
-  }
-
-  static String overtaking(Step step, long missing) {
-    return "%s would overtake exposure %s, which could then never be saved; send that first. If it will never come, create %2$s.skip in the folder, or allow all gaps with --gaps"
-        .formatted(step.group().stamp, missing);
   }
 
   /** Without an id, nothing tells one exposure's chips from exposures in quick succession. */
@@ -211,68 +202,14 @@ record Numbering(List<Step> repeats, List<Step> fresh) {
     }
   }
 
-  /** An earlier release may have read another time from a file, or passed over its id. */
-  private void checkNoneIsSavedOtherwise(
-      Map<Long, SavedExposure> saved, BiPredicate<Step, SavedExposure> hasSameRows) {
-    List<Step> steps =
-        fresh.stream()
-            .filter(step -> !step.keepsItsId() || step.group().earlier.mayHaveMissedId())
-            .toList();
-    if (steps.isEmpty()) {
-      return;
-    }
-    Set<Long> ofOthers = repeats.stream().map(Step::id).collect(Collectors.toSet());
-    NavigableMap<Double, List<SavedExposure>> byTime =
-        new TreeMap<>(
-            saved.values().stream()
-                .filter(each -> !ofOthers.contains(each.exposureId()))
-                .collect(Collectors.groupingBy(SavedExposure::mjd)));
-    for (Step step : steps) {
-      for (double mjd : step.group().earlier.times(step.group().stamp.mjd()).toArray()) {
-        for (List<SavedExposure> near :
-            byTime.subMap(mjd - MINUTE_DAYS, mjd + MINUTE_DAYS).values()) {
-          near.forEach(each -> checkIsNot(step, each, hasSameRows));
-        }
-      }
-    }
-  }
-
-  private static void checkIsNot(
-      Step step, SavedExposure saved, BiPredicate<Step, SavedExposure> hasSameRows) {
-    SpooledExposure group = step.group();
-    ExposureStamp stamp = group.stamp;
-    if (saved.alerts() != group.detections || !saved.band().equals(stamp.band().letter())) {
-      return;
-    }
-    Optional<TimeScale> scale = group.earlier.scale(stamp.mjd(), saved.mjd());
-    if (scale.isEmpty() && !group.earlier.states(saved.mjd())) {
-      return;
-    }
-    // A file whose id leaps ahead is likelier an old one whose rows are now read otherwise.
-    if (step.keepsItsId() && step.id() == step.previous() + 1 && !hasSameRows.test(step, saved)) {
-      return;
-    }
-    String twin =
-        "%s seems to be saved already as exposure %s".formatted(stamp, saved.exposureId());
-    if (step.keepsItsId()) {
-      throw new BadInput(
-          "%s, by a release that passed over its id. Leave it out; if it is another exposure, send it alone with --id %s"
-              .formatted(twin, stamp.id()));
-    } else if (scale.isEmpty()) {
-      throw new BadInput(
-          "%s, under another of the times that its file gives. To compare it with that, send it alone with --mjd %s; if it is another exposure, with --mjd %s"
-              .formatted(twin, saved.mjd(), stamp.mjd()));
-    } else if (saved.mjd() != stamp.mjd()) {
-      throw new BadInput(
-          "%s, with its time taken for %s. To compare it with that, add --unit mjd=%2$s; if it is another exposure, give it an exposureId"
-              .formatted(twin, scale.get()));
-    }
-  }
-
-  private void checkNoJump(double lastSavedMjd) {
-    double previousMjd = lastSavedMjd;
-    for (Step step : fresh) {
+  /** The news are those that were never saved. The others were admitted once. */
+  void checkNoJump(List<Step> news, NavigableMap<Long, SavedExposure> saved) {
+    Map<Long, Double> times = new HashMap<>();
+    saved.values().forEach(each -> times.put(each.exposureId(), each.mjd()));
+    fresh.forEach(step -> times.put(step.id(), step.group().stamp.mjd()));
+    for (Step step : news) {
       ExposureStamp stamp = step.group().stamp;
+      double previousMjd = times.getOrDefault(step.previous(), stamp.mjd());
       Optional<String> leap = Jumps.inTime(previousMjd, stamp.mjd());
       if (leap.isPresent()) {
         throw new BadInput(
@@ -284,7 +221,6 @@ record Numbering(List<Step> repeats, List<Step> fresh) {
             "%s is over %s past the id before it, %s; if that is no typo, send it with --jump"
                 .formatted(stamp, Ids.MAX_STEP, step.previous()));
       }
-      previousMjd = stamp.mjd();
     }
   }
 }

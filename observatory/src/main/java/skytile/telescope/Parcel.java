@@ -1,33 +1,45 @@
 package skytile.telescope;
 
 import java.nio.file.Path;
-import java.util.HashMap;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.function.Predicate;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /**
  * The files that are read together.
  *
- * @param files tables, and those that say that one is missing
- * @param hashes what seals demand of these and of other files, by {@link FileNames#absolute} path
- * @param missingChips those that the exposure goes without, rising
+ * @param loose the files that no manifest lists
+ * @param manifests with none that only repeats another
  */
-record Parcel(List<Path> files, Map<Path, String> hashes, List<Integer> missingChips) {
-  /** Of files that no seal speaks for. */
-  static Parcel of(List<Path> files) {
-    return new Parcel(files, Map.of(), List.of());
+record Parcel(List<Path> loose, List<ExposureManifest> manifests) {
+  static Parcel of(List<Path> loose) {
+    return new Parcel(loose, List.of());
   }
 
-  /** The same without any file of these chips. */
-  Parcel without(List<Integer> chips) {
-    Parcel rest = except(file -> FileNames.isOfChips(file, chips));
-    return new Parcel(rest.files, rest.hashes, chips);
+  /** Leaves out a copy of a manifest, and a chip's whose files the exposure's own lists too. */
+  static Parcel of(List<Path> loose, Collection<ExposureManifest> manifests) {
+    List<ExposureManifest> kept = new ArrayList<>();
+    Set<Long> digests = new HashSet<>();
+    for (List<ExposureManifest> ofOne :
+        manifests.stream()
+            .collect(Collectors.groupingBy(ExposureManifest::id, TreeMap::new, Collectors.toList()))
+            .values()) {
+      for (ExposureManifest each : ofOne) {
+        if (ofOne.stream().noneMatch(other -> isOutranked(each, other))
+            && digests.add(each.digest())) {
+          kept.add(each);
+        }
+      }
+    }
+    return new Parcel(loose, kept);
   }
 
-  Parcel except(Predicate<Path> isLeftOut) {
-    Map<Path, String> rest = new HashMap<>(hashes);
-    rest.keySet().removeIf(isLeftOut);
-    return new Parcel(files.stream().filter(isLeftOut.negate()).toList(), rest, missingChips);
+  /** A manifest for the whole that lists more than another for the whole contradicts that. */
+  private static boolean isOutranked(ExposureManifest one, ExposureManifest other) {
+    return !one.chips().isEmpty() && other.chips().isEmpty() && other.covers(one);
   }
 }

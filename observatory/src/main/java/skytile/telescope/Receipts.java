@@ -3,8 +3,11 @@ package skytile.telescope;
 import static skytile.telescope.LogFile.ID;
 import static skytile.telescope.LogFile.MJD;
 
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -12,11 +15,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.stream.Stream;
+import skytile.client.Client;
 import skytile.client.Upload;
+import skytile.exposure.Chips;
 import skytile.exposure.Column;
 import skytile.exposure.ContentHash;
 import skytile.exposure.Exposure;
@@ -24,61 +28,211 @@ import skytile.exposure.Rider;
 
 /**
  * What a sender knows to have been saved under each id. It outlasts a cluster that loses those
- * exposures, and so keeps other alerts from being issued under their ids.
+ * exposures, and so keeps other alerts from being issued under their ids. For one thread.
  *
- * <p>An exposure has the lines {@code NAME ID MJD HASH content} and {@code NAME ID RECEIPT
- * receipt}. Release 3.1 wrote only the first, and earlier ones only {@code NAME FINGERPRINT ID MJD
- * saved}.
+ * <p>Its log has these lines. The name is that of a file, and is only for messages.
+ *
+ * <ul>
+ *   <li>{@code SURVEY TIMELINE timeline} says where the lines after it were saved. Release 4 wrote
+ *       none.
+ *   <li>{@code NAME MJD CHIPS without} gives an exposure's missing chips.
+ *   <li>{@code NAME ID MJD HASH content} is an exposure. Up to release 3.0 there was only {@code
+ *       NAME FINGERPRINT ID MJD saved}.
+ *   <li>{@code NAME ID RECEIPT receipt} is the cluster's receipt.
+ *   <li>{@code NAME ID DIGESTS manifests} names the manifests that need not be read again. Release
+ *       4 wrote {@code NAME DIGEST HAS-COVERAGE sealed}.
+ * </ul>
  */
 public final class Receipts {
-  /** For a line of the oldest kind, the fingerprint of its files stands in as a hash. */
-  record Content(String name, long id, double mjd, String hash) {
-    static Content of(String name, Exposure exposure) {
-      ContentHash hash = ContentHash.of(exposure);
-      return new Content(
+  /** An exposure that was saved. The oldest logs have no hash of it, and no receipt. */
+  record Sent(
+      String name,
+      long id,
+      double mjd,
+      Optional<String> hash,
+      List<Integer> missingChips,
+      Optional<String> receipt) {
+    static Sent of(String name, Exposure exposure) {
+      return new Sent(
           name,
           exposure.id(),
           exposure.mjd(),
-          HexFormat.of().toHexDigits(hash.high()) + HexFormat.of().toHexDigits(hash.low()));
+          Optional.of(hashOf(exposure)),
+          exposure.missingChips(),
+          Optional.empty());
+    }
+
+    static String hashOf(Exposure exposure) {
+      ContentHash hash = ContentHash.of(exposure);
+      return HexFormat.of().toHexDigits(hash.high()) + HexFormat.of().toHexDigits(hash.low());
+    }
+
+    Sent with(Optional<String> given) {
+      return new Sent(name, id, mjd, hash, missingChips, given.or(() -> receipt));
+    }
+
+    boolean isAt(double time) {
+      return Math.abs(mjd - time) < SpooledExposure.SAME_TIME_DAYS;
     }
   }
 
-  private final Optional<LogFile> log;
-  private final NavigableMap<Long, Content> contents = new TreeMap<>();
-  private final Map<Long, String> receipts = new HashMap<>();
+  /** The lines between two that name a timeline. */
+  private record Run(String survey, Optional<String> timeline, List<String> lines) {}
 
-  /** A link to an entry, a copy or a rename gives its exposures a further name. */
-  private final Map<Long, String> firstNames = new HashMap<>();
+  private final Optional<LogFile> log;
+  private ClusterHistory timelines;
+
+  /** What the cluster must have, unless it has lost exposures and does not know. */
+  private final NavigableMap<Long, Sent> standing = new TreeMap<>();
+
+  /** What it lost at a fork. It then takes nothing without a receipt, until it is reopened. */
+  private final NavigableMap<Long, Sent> forked = new TreeMap<>();
+
+  private final LongSet manifests = new LongOpenHashSet();
+
+  /** By the name of each entry that release 4 sent, its seal's digest if it had one of its own. */
+  private final Map<String, Optional<String>> entriesOfRelease4 = new HashMap<>();
 
   private final StringBuilder unsynced = new StringBuilder();
 
-  Receipts(Optional<LogFile> log, List<String> lines) {
+  private Receipts(Optional<LogFile> log, ClusterHistory timelines) {
     this.log = log;
-    // A later line for the same exposure may be of its files with a late coverage.
-    LogFile.matching(lines, "saved", " (?<hash>-?[0-9]+)" + ID + MJD)
-        .map(Receipts::contentIn)
-        .forEach(
-            next ->
-                put(contents.merge(next.id, next, (one, _) -> one.mjd == next.mjd ? one : next)));
+    this.timelines = timelines;
+  }
+
+  /** Those of this cluster in a log. With none, they last for one run. */
+  public static Receipts in(Optional<Path> file, Client.Status cluster) throws IOException {
+    Receipts receipts = new Receipts(file.map(LogFile::new), ClusterHistory.in(cluster.json()));
+    receipts.load();
+    return receipts;
+  }
+
+  static Receipts none() {
+    return new Receipts(
+        Optional.empty(), new ClusterHistory(List.of(new ClusterHistory.Timeline("", 0))));
+  }
+
+  /** Returns whether the cluster is now another, or on another timeline. */
+  boolean follow(Client.Status cluster) throws IOException {
+    ClusterHistory now = ClusterHistory.in(cluster.json());
+    if (now.equals(timelines)) {
+      return false;
+    }
+    sync();
+    ClusterHistory before = timelines;
+    timelines = now;
+    try {
+      load();
+    } catch (IOException e) {
+      timelines = before;
+      throw e;
+    }
+    return true;
+  }
+
+  private void load() throws IOException {
+    List<Run> runs = runsIn(log.isPresent() ? log.get().open() : List.of());
+    standing.clear();
+    forked.clear();
+    manifests.clear();
+    // What another timeline got while this one was in use, as in a trial restore, was never lost.
+    boolean isInUse = timelines.all().size() == 1;
+    for (Run run : runs) {
+      String timeline = run.timeline.orElse(timelines.current());
+      isInUse |= run.timeline.equals(Optional.of(timelines.current()));
+      if (run.survey.equals(timelines.survey()) && (timelines.includes(timeline) || !isInUse)) {
+        load(run.lines, timelines.sharedThrough(timeline));
+      }
+    }
+    List<String> old = runs.getFirst().lines;
+    LogFile.matching(old, "saved", " .*")
+        .forEach(line -> entriesOfRelease4.put(LogFile.nameIn(line), Optional.empty()));
+    LogFile.matching(old, "sealed", " (?<digest>\\S+) \\w+")
+        .forEach(it -> entriesOfRelease4.put(LogFile.nameIn(it), Optional.of(it.group("digest"))));
+  }
+
+  private static List<Run> runsIn(List<String> lines) {
+    List<Run> runs = new ArrayList<>();
+    runs.add(new Run(ClusterHistory.UNNAMED, Optional.empty(), new ArrayList<>()));
+    for (String line : lines) {
+      String[] words = line.endsWith(" timeline") ? line.split(" ", -1) : new String[0];
+      if (words.length != 3) {
+        runs.getLast().lines.add(line);
+      } else if (!runs.getLast().survey.equals(words[0])
+          || !runs.getLast().timeline.equals(Optional.of(words[1]))) {
+        runs.add(new Run(words[0], Optional.of(words[1]), new ArrayList<>()));
+      }
+    }
+    return runs;
+  }
+
+  private void load(List<String> lines, long standsThrough) {
+    Map<String, List<Integer>> missing = new HashMap<>();
+    LogFile.matching(lines, "without", MJD + " (?<chips>[-,0-9]*)")
+        .forEach(line -> missing.put(line.group("name") + " " + line.group("mjd"), chipsIn(line)));
+    Map<Long, Sent> all = new HashMap<>();
+    LogFile.matching(lines, "saved", " -?[0-9]+" + ID + MJD)
+        .forEach(line -> all.put(idIn(line), sentIn(line, Optional.empty(), missing)));
     LogFile.matching(lines, "content", ID + MJD + " (?<hash>[0-9a-f]{32})")
-        .map(Receipts::contentIn)
-        .forEach(this::put);
+        .forEach(it -> all.put(idIn(it), sentIn(it, Optional.of(it.group("hash")), missing)));
     LogFile.matching(lines, "receipt", ID + " (?<receipt>\\S+)")
-        .forEach(line -> receipts.put(Long.valueOf(line.group("id")), line.group("receipt")));
+        .forEach(
+            line ->
+                all.computeIfPresent(
+                    idIn(line), (_, sent) -> sent.with(Optional.of(line.group("receipt")))));
+    all.forEach((id, sent) -> (id <= standsThrough ? standing : forked).put(id, sent));
+    LogFile.matching(lines, "manifests", ID + " (?<digests>(?:[0-9a-f]{16})++)")
+        .filter(line -> idIn(line) <= standsThrough)
+        .map(line -> line.group("digests"))
+        .forEach(
+            digests -> {
+              for (int at = 0; at < digests.length(); at += 16) {
+                manifests.add(HexFormat.fromHexDigitsToLong(digests, at, at + 16));
+              }
+            });
   }
 
-  /** Those of a log. With none, they last for one run. */
-  public static Receipts in(Optional<Path> file) throws IOException {
-    Optional<LogFile> log = file.map(LogFile::new);
-    return new Receipts(log, log.isPresent() ? log.get().open() : List.of());
+  private static long idIn(Matcher line) {
+    return Long.parseLong(line.group("id"));
   }
 
-  private static Content contentIn(Matcher line) {
-    return new Content(
+  private static List<Integer> chipsIn(Matcher line) {
+    String list = line.group("chips");
+    return list.isEmpty() ? List.of() : Chips.parse(list).stream().boxed().toList();
+  }
+
+  private static Sent sentIn(
+      Matcher line, Optional<String> hash, Map<String, List<Integer>> missing) {
+    return new Sent(
         LogFile.nameIn(line),
-        Long.parseLong(line.group("id")),
+        idIn(line),
         Double.parseDouble(line.group("mjd")),
-        line.group("hash"));
+        hash,
+        missing.getOrDefault(line.group("name") + " " + line.group("mjd"), List.of()),
+        Optional.empty());
+  }
+
+  /** What was saved under this id. After a fork, one of another time is a new exposure. */
+  Optional<Sent> of(long id, double mjd) {
+    return Optional.ofNullable(standing.get(id))
+        .or(() -> Optional.ofNullable(forked.get(id)).filter(sent -> sent.isAt(mjd)));
+  }
+
+  /** Whether anything was ever saved under this id. */
+  boolean has(long id) {
+    return standing.containsKey(id) || forked.containsKey(id);
+  }
+
+  /** Those that a cluster has lost without knowing, if this is its last id. */
+  Collection<Sent> unnoticedAfter(long lastSaved) {
+    return standing.tailMap(lastSaved, false).values();
+  }
+
+  /** All that it has lost, by rising id. */
+  Collection<Sent> lostAfter(long lastSaved) {
+    NavigableMap<Long, Sent> lost = new TreeMap<>(forked.tailMap(lastSaved, false));
+    lost.putAll(standing.tailMap(lastSaved, false));
+    return lost.values();
   }
 
   /** An upload that follows this id, with the receipts that are known of it and of that. */
@@ -86,66 +240,17 @@ public final class Receipts {
     return upload
         .with("previous", previous)
         .withReceipts(
-            Optional.ofNullable(receipts.get(upload.exposureId())),
-            Optional.ofNullable(receipts.get(previous)));
+            receiptOf(upload.exposureId(), upload.mjd()),
+            Optional.ofNullable(standing.get(previous)).flatMap(Sent::receipt));
   }
 
-  /** Notes an exposure that was acknowledged, until the next {@link #sync}. */
-  public void add(String name, Exposure exposure, Optional<String> receipt) {
-    add(Content.of(name, exposure), receipt);
-  }
-
-  void add(Content content, Optional<String> receipt) {
-    if (!content.equals(contents.get(content.id))) {
-      put(content);
-      unsynced.append(LogFile.line(content.name, content.id, content.mjd, content.hash, "content"));
-    }
-    if (receipt.isPresent() && !receipt.get().equals(receipts.put(content.id, receipt.get()))) {
-      unsynced.append(LogFile.line(content.name, content.id, receipt.get(), "receipt"));
-    }
-  }
-
-  private void put(Content content) {
-    contents.put(content.id, content);
-    firstNames.putIfAbsent(content.id, content.name);
-  }
-
-  public void sync() throws IOException {
-    if (log.isPresent() && !unsynced.isEmpty()) {
-      log.get().append(unsynced.toString());
-    }
-    unsynced.setLength(0);
-  }
-
-  /** Those that a cluster has lost, if this is its last id. */
-  Collection<Content> after(long lastSaved) {
-    return contents.tailMap(lastSaved, false).values();
-  }
-
-  /**
-   * The lowest id after this that each of these names had. It stops at an id that none of them had,
-   * since an entry whose name the log lacks may hold that.
-   */
-  Map<String, Long> firstIdsAfter(long lastSaved, Set<String> present) {
-    Map<String, Long> ids = new HashMap<>();
-    for (long id = lastSaved + 1; ; id++) {
-      String name = firstNames.get(id);
-      if (name == null || !present.contains(name)) {
-        return ids;
-      }
-      ids.putIfAbsent(name, id);
-    }
-  }
-
-  /** The name that the log has for an id, which may be a watcher's, or else this file's. */
-  public String nameFor(long id, Path file) {
-    Content known = contents.get(id);
-    return known == null ? FileNames.nameOf(file) : known.name;
+  public Optional<String> receiptOf(long id, double mjd) {
+    return of(id, mjd).flatMap(Sent::receipt);
   }
 
   /** The columns that took effect with an exposure, if its receipt is known. */
-  Optional<List<Column>> newColumns(long id) {
-    return Optional.ofNullable(receipts.get(id))
+  Optional<List<Column>> newColumns(long id, double mjd) {
+    return receiptOf(id, mjd)
         .map(
             receipt ->
                 Stream.of(receipt.split("\\.", -1))
@@ -153,53 +258,70 @@ public final class Receipts {
                     .toList());
   }
 
-  public boolean hasReceipt(long id) {
-    return receipts.containsKey(id);
+  /** Notes an exposure that was acknowledged, until the next {@link #sync}. */
+  public void add(String name, Exposure exposure, Optional<String> receipt) {
+    add(Sent.of(name, exposure).with(receipt));
   }
 
-  boolean has(long id) {
-    return contents.containsKey(id);
+  void add(Sent sent) {
+    Sent known = standing.get(sent.id);
+    if (known != null
+        && known.hash.equals(sent.hash)
+        && known.with(sent.receipt).receipt.equals(known.receipt)) {
+      return;
+    }
+    standing.put(sent.id, sent);
+    if (!sent.missingChips.isEmpty()) {
+      unsynced.append(
+          LogFile.line(sent.name, sent.mjd, Chips.format(sent.missingChips), "without"));
+    }
+    unsynced.append(LogFile.line(sent.name, sent.id, sent.mjd, sent.hash.orElseThrow(), "content"));
+    sent.receipt.ifPresent(it -> unsynced.append(LogFile.line(sent.name, sent.id, it, "receipt")));
   }
 
-  /**
-   * The exposure that the cluster has lost, and that these would replace or pass.
-   *
-   * @param fingerprint of the paths that were read
-   */
-  Optional<Content> contradicted(Staged staged, Numbering plan, long fingerprint) {
-    for (Numbering.Step step : plan.fresh()) {
-      double mjd = step.group().stamp.mjd();
-      Optional<Content> lost =
-          Optional.ofNullable(contents.higherEntry(step.previous()))
-              .map(Map.Entry::getValue)
-              .filter(next -> next.id <= step.id() || next.mjd == mjd)
-              .filter(
-                  next ->
-                      next.id != step.id()
-                          || next.mjd != mjd
-                          || !(canBeGiven(next.hash, staged, step)
-                              || next.hash.equals(Long.toString(fingerprint))));
-      if (lost.isPresent()) {
-        return lost;
+  /** Notes that the exposure of these manifests is saved, until the next {@link #sync}. */
+  void add(List<ExposureManifest> ofOne) {
+    StringBuilder digests = new StringBuilder();
+    for (ExposureManifest manifest : ofOne) {
+      if (manifests.add(manifest.digest())) {
+        digests.append(HexFormat.of().toHexDigits(manifest.digest()));
       }
     }
-    return Optional.empty();
+    if (!digests.isEmpty()) {
+      ExposureManifest first = ofOne.getFirst();
+      unsynced.append(
+          LogFile.line(FileNames.nameOf(first.file()), first.id(), digests, "manifests"));
+    }
   }
 
-  /** Where its files do not have this hash, they are from now on read as release 4.0 read them. */
-  private static boolean canBeGiven(String hash, Staged staged, Numbering.Step step) {
-    return hash.equals(Content.of("", staged.exposure(step.group(), step.id())).hash)
-        || (step.group().revertToVersion4() && canBeGiven(hash, staged, step));
+  boolean hasManifest(long digest) {
+    return manifests.contains(digest);
   }
 
-  String describe(Content lost) {
+  /** Whether a watcher of release 4 sent the entry of this name, by this seal or by none. */
+  boolean hasEntry(String name, Optional<String> sealDigest) {
+    Optional<String> logged = entriesOfRelease4.get(name);
+    return logged != null
+        && (logged.isEmpty() || sealDigest.isEmpty() || logged.equals(sealDigest));
+  }
+
+  /** Each batch names its timeline, since several senders may share the log. */
+  public void sync() throws IOException {
+    if (log.isPresent() && !unsynced.isEmpty()) {
+      log.get()
+          .append(LogFile.line(timelines.survey(), timelines.current(), "timeline") + unsynced);
+    }
+    unsynced.setLength(0);
+  }
+
+  String describe(Sent lost) {
     return ("the cluster has lost exposure %s, which was sent from %s with mjd %s, and this is not"
-            + " what was saved. Put those files back as they were, or, if an earlier release read"
-            + " them otherwise, send them with that.%s")
+            + " what was saved. Send those files again as they were, or, if an earlier release"
+            + " read them otherwise, send them with that.%s")
         .formatted(lost.id, lost.name, lost.mjd, lastResort());
   }
 
-  String lastResort() {
+  public String lastResort() {
     return log.map(
             it ->
                 ("%nTo issue other alerts under the same ids, which stops subscribers and mirrors"

@@ -14,9 +14,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.BiConsumer;
-import java.util.function.BiFunction;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import skytile.client.Client;
 import skytile.client.Outcome;
 import skytile.client.Upload;
@@ -43,40 +41,65 @@ final class Sender {
             + " See \"Going back\" in docs/operators/upgrading.md.";
 
     final int status;
-    final boolean isOfAReceipt;
-
-    /** Whether it only needs to be read again, since a column was declared meanwhile. */
-    final boolean isOfColumns;
-
     final transient Step step;
 
     Refusal(Step step, String which, int status, String message, String ifOfAReceipt) {
-      boolean isUnreadable =
-          status == 400 && message.matches("(?s).*(whole text of a|cannot check its) receipt.*");
+      boolean isUnreadable = status == 400 && message.contains("whole text of a receipt");
       boolean isOfAReceipt = status == 409 && message.toLowerCase(Locale.ROOT).contains("receipt");
       // Where the cluster names jump as the way on, the log is not what stands in the way.
       String remedy = isOfAReceipt && !message.contains("jump") ? ifOfAReceipt : "";
       super(
           "%s was refused (%s): %s%s"
               .formatted(which, status, message, isUnreadable ? UNREADABLE : remedy));
-      this.isOfAReceipt = isOfAReceipt || isUnreadable;
       this.status = status;
       this.step = step;
-      isOfColumns = status == 409 && message.startsWith("columns=");
+    }
+  }
+
+  /** A column was declared meanwhile, so the files only need to be read again. */
+  static final class OtherColumns extends BadInput {
+    OtherColumns(String message) {
+      super(message);
+    }
+  }
+
+  /** After a fork, the cluster takes nothing without a receipt until its operator reopens it. */
+  static final class AwaitsReopen extends BadInput {
+    AwaitsReopen(String message) {
+      super(message);
+    }
+  }
+
+  /** The exposure that it follows is not saved. */
+  static final class OutOfTurn extends BadInput {
+    OutOfTurn(String message) {
+      super(message);
     }
   }
 
   private record Request(Step step, Upload upload, Future<Outcome> outcome) {}
 
-  private final Supplier<Client> clients;
+  private final Client client;
   private final Duration patience;
+  private final boolean waitsForReopening;
   private final Receipts receipts;
   private final IngestOutput output;
 
-  /** The patience is how long one exposure may go without a final answer. */
-  Sender(Supplier<Client> clients, Duration patience, Receipts receipts, IngestOutput output) {
+  /**
+   * Makes a sender.
+   *
+   * @param patience how long one exposure may go without a final answer
+   * @param waitsForReopening false for a caller that has other things to try meanwhile
+   */
+  Sender(
+      Client client,
+      Duration patience,
+      boolean waitsForReopening,
+      Receipts receipts,
+      IngestOutput output) {
+    this.waitsForReopening = waitsForReopening;
     this.receipts = receipts;
-    this.clients = clients;
+    this.client = client;
     this.patience = patience;
     this.output = output;
   }
@@ -84,45 +107,38 @@ final class Sender {
   /**
    * Returns once all is saved. Nothing new is sent if a repeat differs from what was saved, unless
    * it is just what an earlier release made of the same files.
-   *
-   * @param names gives the name under which an exposure is logged
    */
-  void deliver(Staged staged, Numbering plan, boolean jump, Function<Step, String> names)
-      throws IOException, InterruptedException {
-    Map<Long, Receipts.Content> onTheirWay = new HashMap<>();
-    BiFunction<Step, Exposure, Upload> upload =
-        (step, exposure) -> {
-          onTheirWay.put(step.id(), Receipts.Content.of(names.apply(step), exposure));
+  void deliver(Delivery delivery, boolean jump) throws IOException, InterruptedException {
+    Staged staged = delivery.staged();
+    Map<Long, Receipts.Sent> onTheirWay = new HashMap<>();
+    Function<Step, Upload> encoder =
+        step -> {
+          Exposure exposure = staged.exposure(step.group(), step.id());
+          String name = FileNames.nameOf(staged.fileOf(step.group()));
+          onTheirWay.put(step.id(), Receipts.Sent.of(name, exposure));
+          // A receipt shows that its time was admitted once, and no jump gets other alerts past it.
           return receipts
               .attach(Uploads.checked(exposure, step.group().columns), step.previous())
-              .with("jump", jump);
+              .with("jump", jump || receipts.receiptOf(step.id(), exposure.mjd()).isPresent());
         };
-    Function<Step, Upload> encoder =
-        step -> upload.apply(step, staged.exposure(step.group(), step.id()));
     BiConsumer<Step, Outcome.Saved> witness =
-        (step, saved) ->
-            receipts.add(Objects.requireNonNull(onTheirWay.remove(step.id())), saved.receipt());
+        (step, saved) -> {
+          receipts.add(Objects.requireNonNull(onTheirWay.remove(step.id())).with(saved.receipt()));
+          receipts.add(step.group().manifests);
+        };
     try {
-      for (List<Step> repeats = plan.repeats(); !repeats.isEmpty(); ) {
+      for (List<Step> repeats = delivery.plan().repeats(); !repeats.isEmpty(); ) {
         try {
           send("compared", repeats, encoder, witness);
           break;
         } catch (Refusal refusal) {
-          if (refusal.status != 409 || refusal.step.group().coverage.isEmpty()) {
+          if (refusal.status != 409 || !refusal.step.group().tryEarlierLimits()) {
             throw refusal;
-          } else if (refusal.step.group().revertToVersion4()) {
-            repeats = repeats.subList(repeats.indexOf(refusal.step), repeats.size());
-            continue;
           }
-          send(
-              "compared",
-              List.of(refusal.step),
-              step -> upload.apply(step, staged.asInVersion2(step.group(), step.id())),
-              witness);
-          repeats = repeats.subList(repeats.indexOf(refusal.step) + 1, repeats.size());
+          repeats = repeats.subList(repeats.indexOf(refusal.step), repeats.size());
         }
       }
-      send("saved", plan.fresh(), encoder, witness);
+      send("saved", delivery.plan().fresh(), encoder, witness);
     } finally {
       receipts.sync();
     }
@@ -140,7 +156,6 @@ final class Sender {
       Function<Step, Upload> encoder,
       BiConsumer<Step, Outcome.Saved> witness)
       throws IOException, InterruptedException {
-    Client client = clients.get();
     long reportedNanos = System.nanoTime();
     ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
     try {
@@ -153,23 +168,22 @@ final class Sender {
         while (next < steps.size() && open.size() < window && openBytes < MAX_OPEN_BYTES) {
           Step step = steps.get(next++);
           Upload upload = encoder.apply(step);
-          open.add(new Request(step, upload, threads.submit(() -> client.save(upload, patience))));
+          open.add(new Request(step, upload, threads.submit(() -> save(upload))));
           openBytes += upload.body().length;
         }
         Request oldest = open.removeFirst();
         Outcome outcome = oldest.outcome().get();
         window = Math.min(MAX_OPEN_REQUESTS, window + 1);
-        if (outcome instanceof Outcome.TooEarly) {
+        if (outcome instanceof Outcome.TooEarly && done > 0) {
           // Its predecessor is saved by now. Those behind it go again one by one, and new ones
           // would only come too early as well, so the window closes.
-          outcome = client.save(oldest.upload(), patience);
+          outcome = save(oldest.upload());
           window = 1;
         }
         witness.accept(oldest.step(), saved(oldest.step(), outcome));
         openBytes -= oldest.upload().body().length;
         if (oldest.step().isRenumbered()) {
-          output.result(
-              "renumbered " + oldest.step().group().stamp.id() + " -> " + oldest.step().id());
+          output.result("renumbered " + oldest.step().group().ownId + " -> " + oldest.step().id());
         }
         if (System.nanoTime() - reportedNanos > PROGRESS_INTERVAL.toNanos()) {
           reportedNanos = System.nanoTime();
@@ -184,15 +198,26 @@ final class Sender {
     }
   }
 
+  private Outcome save(Upload upload) throws IOException, InterruptedException {
+    return waitsForReopening
+        ? Reopening.waitOut(client::save, upload, patience, output::note)
+        : client.save(upload, patience);
+  }
+
   private Outcome.Saved saved(Step step, Outcome outcome) {
     String which = step.group().stamp + (step.keepsItsId() ? "" : ", sent as " + step.id() + ",");
     return switch (outcome) {
       case Outcome.Saved saved -> saved;
-      case Outcome.Refused(int status, String message) ->
+      case Outcome.Refused refused when refused.awaitsReopen() ->
+          throw new AwaitsReopen(which + " is not saved yet: " + refused.message());
+      case Outcome.Refused(int status, String message, _)
+          when status == 409 && message.startsWith("columns=") ->
+          throw new OtherColumns(which + " was refused (409): " + message);
+      case Outcome.Refused(int status, String message, _) ->
           throw new Refusal(step, which, status, message, receipts.lastResort());
       case Outcome.TooEarly(long lastSaved) ->
-          throw new Unavailable(
-              "%s is not saved: it follows %s, and the last saved is %s"
+          throw new OutOfTurn(
+              "%s is not saved: it follows %s, and the last saved is %s. Send those between them first"
                   .formatted(which, step.previous(), lastSaved));
       case Outcome.Backlogged _ ->
           throw new Unavailable(which + " is not saved: the cluster's backlog stays full");

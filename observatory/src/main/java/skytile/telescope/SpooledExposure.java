@@ -1,6 +1,5 @@
 package skytile.telescope;
 
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -19,40 +18,62 @@ final class SpooledExposure {
   /** One second: the chips of one exposure may be this far apart in time, and two exposures not. */
   static final double SAME_TIME_DAYS = 1.0 / 86_400;
 
+  /** Which chips of its coverage are sent. A resend must choose as the first sending did. */
+  enum Limits {
+    AS_TODAY,
+    /** Release 4 did not find the empty table of every quiet chip. */
+    OF_CHIPS_WITH_ROWS,
+    /** Version 2 kept those of chips without a table too. */
+    AS_IN_VERSION_2,
+    /** The coverage came after the exposure was saved. */
+    NONE
+  }
+
   /** With the earliest of its rows' times. */
   ExposureStamp stamp;
 
+  final Object key;
   private double latestMjd;
   final NavigableSet<Integer> tables = new TreeSet<>();
   final Spool.Chain rows = new Spool.Chain();
   final List<Spool.Chain> coverage = new ArrayList<>();
-  final List<Path> coverageFiles = new ArrayList<>();
 
-  /** The chips that are marked as missing, or may have lost a row. */
+  /** Those that list its files. With none, the user has named them. */
+  final List<ExposureManifest> manifests = new ArrayList<>();
+
+  /** The id that its tables give, which under a manifest may be none, or too long to keep. */
+  long ownId;
+
+  /** The chips that give no limits, since they will not come or may have lost a row. */
   final BitSet uncovered = new BitSet();
 
-  /** Those that are marked as missing by a file of any name. */
-  final BitSet marked = new BitSet();
-
-  /** The chips that it goes without, since they were too late. */
+  /** The chips that it is sent without, rising. */
   List<Integer> missingChips = List.of();
+
+  /** Those of them that have rows here, which came after it was saved. */
+  List<Integer> lateChips = List.of();
+
+  Limits limits = Limits.AS_TODAY;
 
   /** The survey's own that its rows are read under. */
   List<Column> columns = List.of();
 
   // These are known once all files are read and checked.
-  boolean spansFiles;
+  /** Whether a file's name gives the chip of rows that state none. */
+  boolean hasChipsInNames;
+
+  /** Why it may be only a part, where neither a manifest nor the user says that it is whole. */
+  Optional<String> doubt = Optional.empty();
+
   int detections;
   final BitSet chips = new BitSet();
   Optional<String> misfit = Optional.empty();
 
-  /** The chips whose coverage is sent, and so gives limits. */
-  final BitSet limiting = new BitSet();
-
   /** The chips that have a table, if the rows come as a table for each chip. */
   Optional<BitSet> chipTables = Optional.empty();
 
-  Optional<BitSet> chipTablesInVersion4 = Optional.empty();
+  /** The chips that have rows, or a table or a manifest of their own. */
+  final BitSet present = new BitSet();
 
   /** Of its first table. */
   final EarlierReadings earlier;
@@ -64,6 +85,7 @@ final class SpooledExposure {
   SpooledExposure(ExposureStamp stamp, int firstTable, EarlierReadings earlier) {
     this.earlier = earlier;
     this.stamp = stamp;
+    key = keyOf(stamp);
     latestMjd = stamp.mjd();
     tables.add(firstTable);
   }
@@ -74,7 +96,11 @@ final class SpooledExposure {
   }
 
   /** Takes in the stamp of another row, unless it cannot be of this exposure. */
-  boolean admit(ExposureStamp other) {
+  boolean admit(ExposureStamp other, long tablesId) {
+    if (tablesId != ExposureStamp.NO_ID && ownId != ExposureStamp.NO_ID && tablesId != ownId) {
+      return false;
+    }
+    ownId = Math.max(ownId, tablesId);
     double latest = Math.max(latestMjd, other.mjd());
     ExposureStamp earliest = other.mjd() < stamp.mjd() ? other : stamp;
     if (other.band() != stamp.band() || latest - earliest.mjd() > SAME_TIME_DAYS) {
@@ -86,24 +112,45 @@ final class SpooledExposure {
   }
 
   /**
-   * Gives it the limits that releases up to 4.0 saved, which knew of fewer marks and of no folder
-   * for each chip. Returns whether that is a change.
+   * Makes it what it was when it was saved. Its time is that of its earliest chip, which may have
+   * come too late.
    */
-  boolean revertToVersion4() {
-    boolean differs = !chipTables.equals(chipTablesInVersion4) || !marked.isEmpty();
-    marked.clear();
-    chipTables = chipTablesInVersion4;
-    return differs;
+  void restore(double savedMjd, List<Integer> savedWithout) {
+    if (!savedWithout.isEmpty() || !manifests.isEmpty()) {
+      stamp = new ExposureStamp(stamp.id(), savedMjd, stamp.band());
+    }
+    missingChips = savedWithout;
+    lateChips = savedWithout.stream().filter(chips::get).toList();
+  }
+
+  /** Moves on to what an earlier release made of its coverage. Returns false if none is left. */
+  boolean tryEarlierLimits() {
+    if (coverage.isEmpty() || limits == Limits.AS_IN_VERSION_2) {
+      return false;
+    }
+    limits = limits == Limits.AS_TODAY ? Limits.OF_CHIPS_WITH_ROWS : Limits.AS_IN_VERSION_2;
+    return true;
+  }
+
+  boolean isAt(double mjd) {
+    return Math.abs(stamp.mjd() - mjd) < SAME_TIME_DAYS;
+  }
+
+  /** Whether manifests speak only for some of its chips, or for its coverage. */
+  boolean comesByChip() {
+    return manifests.stream().anyMatch(manifest -> !manifest.chips().isEmpty());
   }
 
   boolean mayKeepItsId() {
     return stamp.id() != ExposureStamp.NO_ID && stamp.id() <= Ids.MAX_EXPOSURE;
   }
 
-  boolean isOfTheSameVisit(ExposureStamp other) {
-    return stamp.id() == other.id()
-        && stamp.band() == other.band()
-        && Math.abs(stamp.mjd() - other.mjd()) < SAME_TIME_DAYS;
+  /** Those of a camera's chips that it has no word of. */
+  BitSet lacking(BitSet camera) {
+    BitSet lacking = (BitSet) camera.clone();
+    lacking.andNot(present);
+    missingChips.forEach(lacking::clear);
+    return lacking;
   }
 
   void checkCoverageFits() {

@@ -12,13 +12,13 @@ import skytile.world.BadInput;
  * and that is known only once the files are read. So they are read under a guess, and again if that
  * was wrong.
  */
-record Stager(Parcel parcel, IngestSettings settings, boolean expectsChips) {
+record Stager(Parcel parcel, IngestSettings settings) {
   /** A fault under a guess may lie in a column that does not count, so it is not yet a refusal. */
   Staged guess(List<Column> likely) throws IOException {
     try {
-      return Staged.read(parcel, settings.with(likely), expectsChips, Map.of());
+      return Staged.read(parcel, settings.with(likely));
     } catch (BadInput fault) {
-      if (likely.isEmpty()) {
+      if (likely.isEmpty() || fault instanceof FileHashes.Mismatch) {
         throw fault;
       }
       return guess(List.of());
@@ -33,10 +33,8 @@ record Stager(Parcel parcel, IngestSettings settings, boolean expectsChips) {
     Map<List<Column>, List<Column>> editions = new HashMap<>();
     Map<Object, List<Column>> byKey = new HashMap<>();
     counted.forEach(
-        (spooled, columns) ->
-            byKey.put(
-                SpooledExposure.keyOf(spooled.stamp), editions.computeIfAbsent(columns, it -> it)));
+        (spooled, columns) -> byKey.put(spooled.key, editions.computeIfAbsent(columns, it -> it)));
     List<Column> any = editions.keySet().stream().flatMap(List::stream).distinct().toList();
-    return Staged.read(parcel, settings.with(any), expectsChips, byKey);
+    return Staged.read(parcel, settings.with(any), byKey);
   }
 }

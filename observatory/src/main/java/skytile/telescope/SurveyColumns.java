@@ -1,18 +1,16 @@
 package skytile.telescope;
 
-import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import skytile.client.Client;
-import skytile.client.Reply;
 import skytile.exposure.Column;
 import skytile.telescope.Numbering.Step;
 
@@ -25,12 +23,8 @@ import skytile.telescope.Numbering.Step;
  * @param firstIds for each of the first of them, the saved exposure that it counts from
  */
 public record SurveyColumns(List<Column> all, List<Long> firstIds) {
-  static final SurveyColumns NONE = new SurveyColumns(List.of(), List.of());
-
-  /** A node of release 3 lacks the route, and while there is one, no column can be declared. */
   public static SurveyColumns of(Client client) throws InterruptedException {
-    Reply reply = client.get("/v1/columns", "columns");
-    return reply.status() == HTTP_NOT_FOUND ? NONE : in(reply.succeeded().json());
+    return in(client.json("/v1/columns", "columns"));
   }
 
   public static SurveyColumns in(JsonNode answer) {
@@ -84,8 +78,8 @@ public record SurveyColumns(List<Column> all, List<Long> firstIds) {
   }
 
   /** Those that this exposure gets if it is the next to be saved. */
-  public List<Column> ofNext(long exposureId, Receipts receipts) {
-    return after(ofSaved(exposureId), exposureId, receipts);
+  public List<Column> ofNext(long exposureId, double mjd, Receipts receipts) {
+    return after(ofSaved(exposureId), receipts.newColumns(exposureId, mjd));
   }
 
   Map<SpooledExposure, List<Column>> ofEach(Numbering plan, Receipts receipts) {
@@ -93,16 +87,14 @@ public record SurveyColumns(List<Column> all, List<Long> firstIds) {
     plan.repeats().forEach(step -> columns.put(step.group(), ofSaved(step.id())));
     List<Column> counted = ofSaved(Long.MAX_VALUE);
     for (Step step : plan.fresh()) {
-      counted = after(counted, step.id(), receipts);
+      counted = after(counted, receipts.newColumns(step.id(), step.group().stamp.mjd()));
       columns.put(step.group(), counted);
     }
     return columns;
   }
 
   /** A lost exposure gains just those that its receipt names, and a new one all that wait. */
-  private List<Column> after(List<Column> before, long exposureId, Receipts receipts) {
-    return Stream.concat(before.stream(), receipts.newColumns(exposureId).orElse(all).stream())
-        .distinct()
-        .toList();
+  private List<Column> after(List<Column> before, Optional<List<Column>> inReceipt) {
+    return Stream.concat(before.stream(), inReceipt.orElse(all).stream()).distinct().toList();
   }
 }

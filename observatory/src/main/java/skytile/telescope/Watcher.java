@@ -1,68 +1,59 @@
 package skytile.telescope;
 
-import static skytile.telescope.Hold.waitIf;
-
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.LongSupplier;
-import java.util.stream.Stream;
-import skytile.telescope.Deliveries.Delivery;
-import skytile.telescope.Readiness.Finished;
+import skytile.client.Client;
+import skytile.exposure.Chips;
+import skytile.telescope.FileHashes.Version;
+import skytile.telescope.Receipts.Sent;
 import skytile.world.BadInput;
 import skytile.world.Unavailable;
 
 /**
- * The telescope's side: sends each arrival in a folder once it is whole ({@link Readiness}, {@link
- * Wholeness}) and next ({@link Inbox}). One that is not holds the queue, since an exposure that is
- * saved short can never be completed, and one that is overtaken can never be saved.
+ * The telescope's side: sends what the manifests in a folder list, once the bytes match, in the
+ * order of their {@code previous}. It keeps no queue of its own. What is next is whatever follows
+ * the cluster's last exposure, so a restart and a restore need no other path.
  */
 public final class Watcher {
   private static final Duration POLL = Duration.ofMillis(200);
 
-  /** How often the cluster, or a file that could not go, is tried while nothing changes. */
+  /** How often the cluster, or an exposure that could not go, is tried while nothing changes. */
   private static final Duration RETRY = Duration.ofSeconds(2);
 
-  /** A shorter wait is part of any arrival, as its files come one by one. */
-  private static final Duration WORTH_A_NOTE = Duration.ofMillis(1500);
+  private static final Duration PATIENCE = Duration.ofSeconds(30);
 
-  private static final String TOO_LATE = "came too late, and is left out";
-
-  /** All that an attempt to send the head of the queue depended on, but for the cluster. */
-  private record Attempt(Inbox inbox, long look, List<Integer> missingChips) {}
+  /** A try that failed, with all that it depended on in the folder. */
+  private record Failure(List<Object> look, long nanos) {}
 
   private final Path folder;
-  private final Promises promises;
-  private final Optional<BitSet> chips;
+  private final Path log;
+  private final IngestSettings settings;
   private final LongSupplier nanoTime;
   private final Connection connection;
   private final IngestOutput output;
-  private final EntryQueue entries;
-  private final Stillness stillness;
-  private final SentLog sent;
-  private final SavedExposures register;
-  private final CoverageWait coverageWait;
-  private final LateChips lateChips;
-  private final Deliveries deliveries;
-  private final LostExposures lostExposures;
-  private final Leftovers leftovers;
-  private final OtherParts otherParts;
-  private final PrecedentSearch precedents;
-  private List<Object> lastCompared = List.of();
-  private boolean knowsItsPlace;
-  private boolean headMayLackChips;
-  private long retryNanos;
-  private Optional<Attempt> failed = Optional.empty();
-  private String lastTrouble = "";
-  private String lastHold = "";
-  private long lastHoldNanos;
-  private volatile Optional<Long> waitingSinceNanos = Optional.empty();
+  private final ManifestIndex index;
+  private final WatcherReport report;
+  private final Map<Long, Failure> failures = new HashMap<>();
+  private final Set<String> saidLeftOut = new HashSet<>();
+
+  /** The ids with a manifest that the log lacks. */
+  private final NavigableSet<Long> unlogged = new TreeSet<>();
+
+  private Optional<Receipts> receipts = Optional.empty();
+  private long lastSaved;
+  private long askedNanos;
 
   /**
    * Makes a watcher.
@@ -73,42 +64,23 @@ public final class Watcher {
       Path folder,
       Path log,
       IngestSettings settings,
-      Promises promises,
       LongSupplier nanoTime,
       Connection connection,
       IngestOutput output)
       throws IOException {
     this.folder = folder;
-    this.promises = promises;
+    this.log = log;
+    this.settings = settings;
     this.nanoTime = nanoTime;
     this.connection = connection;
     this.output = output;
-    chips = settings.chips();
-    stillness = new Stillness(nanoTime);
-    sent = new SentLog(log);
-    register = new SavedExposures(connection);
-    coverageWait = new CoverageWait(promises.coverage(), register::recentHaveCoverage);
-    lateChips = new LateChips(nanoTime, output);
-    sent.lastLacked().forEach(lateChips::recall);
-    entries =
-        new EntryQueue(
-            folder, settings.allowGaps(), promises.settle(), sent, stillness, lateChips, output);
-    deliveries = new Deliveries(settings, connection, register, sent, output);
-    leftovers = new Leftovers(sent, register, deliveries, settings, connection);
-    otherParts = new OtherParts(deliveries, entries, settings.mapping(), this::whole);
-    precedents = new PrecedentSearch(sent, deliveries);
-    lostExposures = new LostExposures(sent, register, deliveries);
-    retryNanos = nanoTime.getAsLong();
+    index = new ManifestIndex(folder, nanoTime);
+    report = new WatcherReport(folder, nanoTime, output);
+    new LogFile(log).append("");
   }
 
-  /** How long arrivals have waited with none of them saved. Any thread may ask. */
-  double heldSeconds() {
-    return waitingSinceNanos.map(since -> (System.nanoTime() - since) / 1e9).orElse(0.0);
-  }
-
-  /** The chips that exposures have lately gone without. Any thread may ask. */
-  Set<Integer> missingChips() {
-    return lateChips.recent();
+  WatcherReport report() {
+    return report;
   }
 
   /** Ends only when its thread is interrupted. */
@@ -118,319 +90,213 @@ public final class Watcher {
       try {
         poll();
       } catch (Unavailable | BadInput e) {
-        trouble("waiting for the cluster: " + e.getMessage());
+        report.trouble("waiting for the cluster: " + e.getMessage());
         Thread.sleep(RETRY);
         connection.reopen();
       } catch (IOException | UncheckedIOException e) {
-        startWaiting();
-        trouble("waiting: " + e);
+        report.isWaiting(true);
+        report.trouble("waiting: " + e);
       }
       Thread.sleep(POLL);
     }
   }
 
   void poll() throws IOException, InterruptedException {
-    stillness.beginListing();
-    Inbox inbox = entries.look();
-    List<Arrival> queue = entries.waiting(inbox);
-    if (queue.stream().allMatch(each -> entries.remnants.contains(each.name()))) {
-      waitingSinceNanos = Optional.empty();
-    } else {
-      startWaiting();
+    index.look();
+    report.isWaiting(index.byId.higherKey(lastSaved) != null);
+    if (receipts.isEmpty() || nanoTime.getAsLong() - askedNanos >= RETRY.toNanos()) {
+      askTheCluster();
     }
-    List<Arrival> waiting = Stream.concat(queue.stream(), inbox.temporary().stream()).toList();
-    stillness.keepOnly(waiting);
-    for (Arrival each : promises.countsTime() ? waiting : List.<Arrival>of()) {
-      stillness.lookAt(each);
-    }
-    if (nanoTime.getAsLong() - retryNanos >= 0) {
-      failed = Optional.empty();
-      if (!knowsItsPlace || wasRestored()) {
-        findPlace();
-        return;
+    for (long id : index.changed) {
+      report.forgetRefusal(id);
+      if (!manifestsOf(id).stream().allMatch(it -> receipts().hasManifest(it.digest()))) {
+        unlogged.add(id);
       }
-      retryNanos = nanoTime.getAsLong() + RETRY.toNanos();
     }
-    try {
-      for (int at = 0; at < queue.size() && take(queue.get(at), inbox); at++) {
-        inbox =
-            new Inbox(
-                inbox.unsent(), inbox.temporary(), inbox.skips(), sent.last(), sent.lastNames());
-      }
-    } catch (Hold hold) {
-      report(hold);
+    index.changed.clear();
+    report.passOver(index, receipts());
+    // Its receipt checks the past of the next one.
+    if (unlogged.contains(lastSaved)) {
+      compare(lastSaved);
     }
-    if (headMayLackChips && precedents.goOnFor(POLL)) {
-      failed = Optional.empty();
+    while (sendNext()) {
+      report.saved();
     }
     long endNanos = System.nanoTime() + POLL.toNanos();
-    for (Arrival arrival : inbox.unsent()) {
-      if (System.nanoTime() - endNanos < 0 && entries.unconfirmed.contains(arrival.name())) {
-        confirm(arrival);
-        entries.unconfirmed.remove(arrival.name());
-      }
+    for (Long id = unlogged.floor(lastSaved);
+        id != null && System.nanoTime() - endNanos < 0;
+        id = unlogged.lower(id)) {
+      compare(id);
     }
   }
 
-  private boolean wasRestored() throws InterruptedException {
-    if (knowsItsPlace && sent.isAheadOf(register)) {
-      knowsItsPlace = false;
-    }
-    return !knowsItsPlace;
+  private Receipts receipts() {
+    return receipts.orElseThrow();
   }
 
-  /**
-   * Finds where the cluster's exposures end among the arrivals that the log lacks. They were saved
-   * in order, so a binary search will do.
-   */
-  private void findPlace() throws IOException, InterruptedException {
-    sent.forgetUnsaved(register);
-    long lastSaved = register.lastId();
-    List<Long> lost = sent.receipts.after(lastSaved).stream().map(Receipts.Content::id).toList();
-    if (!lost.isEmpty()) {
-      output.note(
-          "the cluster lacks exposures %s to %s, which it had acknowledged, and must get them again first"
-              .formatted(lost.getFirst(), lost.getLast()));
-    }
-    coverageWait.forget();
-    List<Arrival> all = entries.reopenAll(lastSaved);
-    List<Arrival> unsent = new ArrayList<>();
-    for (Arrival each : entries.look().unsent()) {
-      if (entries.hasDetections(each)) {
-        unsent.add(each);
-      }
-    }
-    int saved = 0;
-    for (int end = unsent.size(); saved < end; ) {
-      int middle = (saved + end) / 2;
-      if (confirm(unsent.get(middle))) {
-        saved = middle + 1;
-      } else {
-        end = middle;
-      }
-    }
-    unsent.subList(0, saved).stream()
-        .filter(each -> !sent.has(each))
-        .forEach(each -> entries.unconfirmed.add(each.name()));
-    for (Arrival each : all) {
-      if (each.name().equals(sent.last().name())) {
-        coverageWait.follow(each.hasCoverageFile());
-      }
-    }
-    precedents.startFrom(all);
-    knowsItsPlace = true;
+  private List<ManifestIndex.Entry> manifestsOf(long id) {
+    return List.copyOf(index.byId.getOrDefault(id, Map.of()).values());
   }
 
-  /** Logs an arrival if the cluster has it, but for what came too late. Nothing new is sent. */
-  private boolean confirm(Arrival arrival) throws IOException, InterruptedException {
-    for (Parcel form : deliveries.formsToLookUp(arrival)) {
-      try (Delivery delivery = deliveries.readToCompare(arrival, form)) {
-        if (delivery.isNew()) {
-          return false;
-        }
-        send(arrival, delivery, Optional.empty());
-        return true;
-      } catch (Hold reportedAtItsTurn) {
-        // Another form may be the one.
+  private void askTheCluster() throws IOException, InterruptedException {
+    Client.Status status = connection.get().status();
+    boolean isAnother = receipts.isEmpty() || receipts().follow(status);
+    if (receipts.isEmpty()) {
+      receipts = Optional.of(Receipts.in(Optional.of(log), status));
+    }
+    if (isAnother || status.lastSaved() < lastSaved) {
+      index.changed.addAll(index.byId.keySet());
+      List<Sent> lost = List.copyOf(receipts().lostAfter(status.lastSaved()));
+      if (!lost.isEmpty()) {
+        output.note(
+            "the cluster lacks exposures %s to %s, which it had acknowledged, and gets them again from their manifests"
+                .formatted(lost.getFirst().id(), lost.getLast().id()));
+      }
+    }
+    lastSaved = status.lastSaved();
+    askedNanos = nanoTime.getAsLong();
+    failures.keySet().removeIf(id -> id <= lastSaved || !index.byId.containsKey(id));
+  }
+
+  /** Returns whether an exposure was saved. */
+  private boolean sendNext() throws IOException, InterruptedException {
+    Long head = index.byId.higherKey(lastSaved);
+    if (head == null) {
+      report.isWaiting(false);
+      return false;
+    } else if (send(head)) {
+      return true;
+    }
+    // A later manifest whose 'previous' gives up those before it need not wait for them.
+    for (long id : index.byId.tailMap(head, false).keySet()) {
+      if (manifestsOf(id).stream().anyMatch(it -> it.previous() == lastSaved)) {
+        return send(id);
       }
     }
     return false;
   }
 
-  /** Returns whether the queue may go on past this arrival. */
-  private boolean take(Arrival arrival, Inbox inbox)
-      throws Hold, IOException, InterruptedException {
-    long look = stillness.lookAt(arrival);
-    if (isSavedOrARemnant(arrival, look, inbox.last())) {
-      return true;
-    }
-    Optional<Receipts.Content> lost = lostExposures.firstOf(arrival, inbox.last().id());
-    Optional<Finished> whole = Optional.empty();
-    if (lost.isEmpty()) {
-      entries.awaitWriters(inbox.namedBefore(arrival));
-      whole = Optional.of(whole(arrival));
-    }
-    var attempt =
-        Optional.of(
-            new Attempt(
-                inbox, look, whole.map(it -> it.parcel().missingChips()).orElse(List.of())));
-    if (failed.equals(attempt) || wasRestored()) {
+  private boolean send(long id) throws IOException, InterruptedException {
+    List<ExposureManifest> manifests = read(id);
+    if (manifests.isEmpty()) {
       return false;
     }
-    // Unless it goes now, it is read again only once the folder changes, or at the next retry.
-    failed = attempt;
-    headMayLackChips = false;
-    if (!(whole.isPresent()
-        ? sendWhole(arrival, whole.get(), attempt.get())
-        : sendAgain(arrival, lost.orElseThrow(), attempt.get()))) {
+    Path file = manifests.getFirst().file();
+    List<Object> look = lookAt(manifests);
+    Failure last = failures.get(id);
+    boolean isUnchanged = last != null && last.look.equals(look);
+    if (last != null && isUnchanged && nanoTime.getAsLong() - last.nanos < RETRY.toNanos()) {
       return false;
     }
-    failed = Optional.empty();
-    waitingSinceNanos = Optional.of(System.nanoTime());
-    lastTrouble = "";
-    return true;
-  }
-
-  /** Whether it holds nothing new, so that others may pass it. */
-  private boolean isSavedOrARemnant(Arrival arrival, long look, SentLog.Proof last)
-      throws Hold, IOException, InterruptedException {
-    boolean isPassed = !last.name().isEmpty() && FileNames.isNoLater(arrival.name(), last.name());
-    if (entries.hasDetections(arrival)) {
-      if (!lastCompared.equals(List.of(arrival, look))
-          && !(entries.remnants.contains(arrival.name()) && entries.isWhatWasSent(arrival))) {
-        if (isPassed && confirm(arrival)) {
-          return true;
-        }
-        checkIsThinned(arrival);
-        lastCompared = List.of(arrival, look);
-      }
-      if (!entries.isWhatWasSent(arrival)) {
-        entries.remnants.remove(arrival.name());
-        return false;
-      } else if (entries.remnants.add(arrival.name())) {
-        output.note(
-            arrival.name()
-                + (entries.hasTheSealThatWasSent(arrival)
-                    ? " is saved as it was sealed, and has changed since"
-                    : " is saved, and has lost files since"));
-      }
-      if (entries.hasTheSealThatWasSent(arrival)) {
-        lateChips.reportUnlisted(arrival, sent.choiceFor(arrival).chips());
-      }
-      return true;
-    }
-    // With no log, the cluster may have any exposure, unless it has none.
-    if (!isPassed && !(last.name().isEmpty() && register.lastId() > 0)) {
-      throw Hold.waiting(arrival, EntryQueue.NO_DETECTIONS);
-    }
-    lateChips.report(arrival, sent.choiceFor(arrival).chips());
-    if (entries.remnants.add(arrival.name()) && arrival.hasCoverageFile()) {
-      noteLateCoverage(arrival, isPassed ? TOO_LATE : "is left out, unless its detections come");
-    }
-    if (isPassed && arrival.came().isBefore(last.came())) {
-      entries.retire(arrival);
-    }
-    return true;
-  }
-
-  private void checkIsThinned(Arrival arrival) throws IOException, InterruptedException {
-    long tables = arrival.fingerprintWithout(List.of());
-    if (leftovers.isThinned(arrival)) {
-      entries.thinned.put(arrival.name(), tables);
-    }
-  }
-
-  private void noteLateCoverage(Arrival arrival, String fate) {
-    output.note(arrival.name() + ": the coverage " + fate);
-    coverageWait.follow(true);
-  }
-
-  /** Sends what the cluster has lost. Only what the log does not vouch for needs a seal. */
-  private boolean sendAgain(Arrival arrival, Receipts.Content lost, Attempt attempt)
-      throws Hold, IOException, InterruptedException {
-    Optional<Delivery> asSaved = lostExposures.read(arrival, lost);
-    if (asSaved.isEmpty()) {
-      return sendWhole(arrival, whole(arrival), attempt);
-    }
-    try (Delivery delivery = asSaved.get()) {
-      // It has the ids that it had, so only a gap in those can hide another sender's exposure.
-      boolean isNext =
-          delivery.plan.fresh().stream().allMatch(step -> step.id() == step.previous() + 1)
-              || entries.isNext(arrival, delivery.plan, attempt.inbox);
-      if (isNext) {
-        send(arrival, delivery, Optional.empty());
-      }
-      return isNext;
-    }
-  }
-
-  private Finished whole(Arrival arrival) throws Hold, IOException {
-    return Readiness.of(arrival, promises, chips, sent.choiceFor(arrival).chips(), stillness);
-  }
-
-  private boolean sendWhole(Arrival arrival, Finished whole, Attempt attempt)
-      throws Hold, IOException, InterruptedException {
-    try (Delivery delivery = deliveries.read(arrival, whole.parcel())) {
-      SentLog.Choice choice = sent.choiceFor(arrival);
-      if (delivery.isNew() && !choice.chips().isEmpty() && choice.mjd() != delivery.mjd()) {
-        // The choice was for an earlier exposure of this name.
-        sent.choose(arrival, delivery.mjd(), List.of());
-        return false;
-      } else if (delivery.isNew()
-          && !choice.chips().isEmpty()
-          && !choice.chips().equals(delivery.parcel.missingChips())) {
-        throw Hold.waiting(arrival, "a chip that was sealed when it first went is so no longer");
-      }
-      Optional<Receipts.Content> lost = delivery.contradicted();
-      if (lost.isPresent()) {
-        throw Hold.forAPerson(arrival, sent.receipts.describe(lost.get()));
-      } else if (delivery.isNew() && !delivery.wasLost()) {
-        if (otherParts.loggedALateCopy(arrival, attempt.inbox)
-            || otherParts.putAnEarlierOneFirst(arrival, delivery.plan, attempt.inbox)) {
+    try {
+      long previous = manifests.getFirst().previous();
+      if (previous > lastSaved) {
+        report.waitsAt(file, whyItWaitsFor(previous));
+        // Only the cluster knows whether that id was skipped, and it reports an upload that waits.
+        if (!isUnchanged || receipts().has(previous)) {
           return false;
         }
-        try {
-          delivery.checkIsWhole(whole);
-        } catch (Hold lack) {
-          headMayLackChips = true;
-          if (chips.isEmpty()) {
-            // With no list the lack may be a mere doubt, and rows are the plainer cause.
-            otherParts.checkNoneWaits(arrival, delivery, attempt.inbox);
-          }
-          throw lack;
-        }
-        otherParts.checkNoneWaits(arrival, delivery, attempt.inbox);
-        if (!delivery.staged.hasCoverage() && !arrival.hasCoverageFile()) {
-          waitIf(
-              arrival,
-              coverageWait.reason(!whole.parcel().missingChips().isEmpty(), stillness.of(arrival)));
-        }
       }
-      if (stillness.lookAt(arrival) != attempt.look
-          || (delivery.isNew() && !entries.isNext(arrival, delivery.plan, attempt.inbox))) {
-        return false;
-      }
-      send(arrival, delivery, whole.seal());
+      deliver(manifests);
+      lastSaved = Math.max(lastSaved, id);
       return true;
+    } catch (Sender.OutOfTurn _) {
+      askTheCluster();
+    } catch (FileHashes.Mismatch
+        | ManifestGroups.NoRows
+        | Sender.OtherColumns
+        | Sender.AwaitsReopen e) {
+      report.waitsAt(file, String.valueOf(e.getMessage()));
+    } catch (BadInput e) {
+      rethrowIfOfTheCluster(e);
+      report.holdsAt(file, String.valueOf(e.getMessage()));
+    } finally {
+      failures.put(id, new Failure(look, nanoTime.getAsLong()));
+    }
+    return false;
+  }
+
+  private String whyItWaitsFor(long previous) {
+    Optional<Sent> lost = receipts().lostAfter(lastSaved).stream().findFirst();
+    return lost.isPresent()
+        ? "the cluster has lost exposure %s, which was sent from %s; put that back, with a manifest.%s"
+            .formatted(lost.get().id(), lost.get().name(), receipts().lastResort())
+        : "it follows exposure %s, which has no manifest here, and the last saved is %s. If that never comes, run skytile skip, or give this one the line 'previous %2$s'"
+            .formatted(previous, lastSaved);
+  }
+
+  /** Such a refusal is about the token or the address, and not about the files. */
+  private static void rethrowIfOfTheCluster(BadInput e) {
+    if (e instanceof Sender.Refusal refusal
+        && !Set.of(400, 409, 413, 415).contains(refusal.status)) {
+      throw refusal;
     }
   }
 
-  private void send(Arrival arrival, Delivery delivery, Optional<Seal> seal)
-      throws Hold, IOException, InterruptedException {
-    List<Integer> lacked = delivery.parcel.missingChips();
-    if (delivery.isNew() && !lacked.isEmpty()) {
-      sent.noteLack(arrival, lacked);
+  /** Checks manifests against the exposure that is saved under their id. They hold nothing up. */
+  private void compare(long id) throws IOException, InterruptedException {
+    List<ExposureManifest> manifests = read(id);
+    try {
+      if (!manifests.isEmpty()) {
+        deliver(manifests);
+      }
+    } catch (FileHashes.Mismatch | ManifestGroups.NoRows _) {
+      // The files of a saved exposure may be deleted, in any order.
+    } catch (BadInput e) {
+      rethrowIfOfTheCluster(e);
+      report.refuse(id, manifests.getFirst().file(), String.valueOf(e.getMessage()));
     }
-    delivery.send(seal);
-    if (delivery.isNew()) {
-      lateChips.wentWithout(lacked);
-      coverageWait.follow(arrival.hasCoverageFile());
-    }
-    if (arrival.hasCoverageFile()
-        && delivery.parcel.files().stream().noneMatch(FileNames::isCoverage)) {
-      noteLateCoverage(arrival, TOO_LATE);
-    }
+    unlogged.remove(id);
   }
 
-  private void startWaiting() {
-    waitingSinceNanos = Optional.of(waitingSinceNanos.orElse(System.nanoTime()));
+  /** Leaves out those that have changed since the last look. */
+  private List<ExposureManifest> read(long id) throws IOException {
+    List<ExposureManifest> manifests = new ArrayList<>();
+    for (Path file : FileNames.inOrder(index.byId.getOrDefault(id, Map.of()).keySet())) {
+      ManifestText.of(file).manifestIfSound().filter(it -> it.id() == id).ifPresent(manifests::add);
+    }
+    return manifests;
   }
 
-  private void report(Hold hold) {
-    String message = String.valueOf(hold.getMessage());
-    if (!message.equals(lastHold)) {
-      lastHold = message;
-      lastHoldNanos = nanoTime.getAsLong();
+  private List<Object> lookAt(List<ExposureManifest> manifests) throws IOException {
+    List<Object> look = new ArrayList<>(List.of(lastSaved));
+    for (ExposureManifest manifest : manifests) {
+      look.add(manifest.digest());
+      for (Path file : manifest.hashes().keySet()) {
+        look.add(Version.of(file));
+      }
     }
-    if (!hold.mayPass || nanoTime.getAsLong() - lastHoldNanos >= WORTH_A_NOTE.toNanos()) {
-      trouble(message);
-    }
+    return look;
   }
 
-  private void trouble(String message) {
-    if (!message.equals(lastTrouble)) {
-      output.note(message);
+  private void deliver(List<ExposureManifest> manifests) throws IOException, InterruptedException {
+    long id = manifests.getFirst().id();
+    // What was saved once may have remarks that an earlier release let in.
+    boolean wasSaved = id <= lastSaved || receipts().has(id);
+    Stager stager =
+        new Stager(
+            Parcel.of(List.of(), manifests), wasSaved ? settings.ignoringRemarks() : settings);
+    manifests.forEach(ExposureManifest::checkFilesAreThere);
+    Client client = connection.get();
+    SurveyColumns columns = SurveyColumns.of(client);
+    askTheCluster();
+    var to = new Delivery.Destination(Optional.of(client), lastSaved, columns, receipts());
+    try (Delivery delivery = Delivery.of(stager.guess(columns.all()), stager, to)) {
+      new Sender(client, PATIENCE, false, receipts(), output)
+          .deliver(delivery, settings.has(IngestSettings.Option.JUMP));
+      receipts().add(manifests);
+      receipts().sync();
+      unlogged.remove(id);
+      delivery.reportLeftOut(output);
+      delivery.staged().leftOut().stream()
+          .filter(line -> saidLeftOut.add(line.replaceFirst(", as in .*", "")))
+          .forEach(output::note);
+      List<Integer> missing = delivery.staged().groups().getFirst().missingChips;
+      output.result(
+          report.nameOf(manifests.getFirst().file())
+              + ": "
+              + delivery.summary("saved")
+              + (missing.isEmpty() ? "" : ", without chip " + Chips.format(missing)));
     }
-    lastTrouble = message;
   }
 }

@@ -2,8 +2,6 @@ package skytile.telescope;
 
 import com.sun.net.httpserver.HttpServer;
 import io.micrometer.core.instrument.Gauge;
-import io.micrometer.core.instrument.MultiGauge;
-import io.micrometer.core.instrument.Tags;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
@@ -17,13 +15,12 @@ public final class WatcherMetrics {
 
   public static void serve(String address, Watcher watcher) {
     PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
-    Gauge.builder("skytile.watcher.held.seconds", watcher::heldSeconds)
+    Gauge.builder("skytile.watcher.held.seconds", watcher.report()::heldSeconds)
         .description("How long the folder's queue has waited with nothing saved; 0 if it is empty")
         .register(registry);
-    MultiGauge missing =
-        MultiGauge.builder("skytile.watcher.chip.missing")
-            .description("1 for each chip that an exposure of the last ten minutes went without")
-            .register(registry);
+    Gauge.builder("skytile.watcher.refused", watcher.report()::refused)
+        .description("How many manifests are left unsent without holding up the others")
+        .register(registry);
     try {
       URI at = URI.create("http://" + (address.contains(":") ? "" : "127.0.0.1:") + address);
       HttpServer server = HttpServer.create(new InetSocketAddress(at.getHost(), at.getPort()), 0);
@@ -33,10 +30,6 @@ public final class WatcherMetrics {
             try (exchange) {
               exchange.getResponseHeaders().set("Content-Type", "text/plain; version=0.0.4");
               exchange.sendResponseHeaders(200, 0);
-              missing.register(
-                  watcher.missingChips().stream()
-                      .map(chip -> MultiGauge.Row.of(Tags.of("chip", chip.toString()), 1))
-                      .toList());
               registry.scrape(exchange.getResponseBody());
             }
           });

@@ -14,15 +14,13 @@ import java.lang.foreign.MemoryLayout.PathElement;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.StructLayout;
 import java.lang.invoke.MethodHandle;
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Optional;
 import java.util.Set;
+import skytile.world.BadInput;
 import skytile.world.Libc;
 
-/** The signs that a writer has not finished a file that has no seal. */
+/** The signs that a writer has not finished a file that no manifest lists. */
 final class Writers {
   private static final boolean IS_LINUX = System.getProperty("os.name").equals("Linux");
 
@@ -58,31 +56,19 @@ final class Writers {
 
   private Writers() {}
 
-  static Optional<String> signOfWork(Path file) throws IOException {
-    if (isPartial(file)) {
-      return Optional.of(
-          "%s has the time of 1 January 1970, which rsync gives to a partial file; run rsync again, or touch the file if it is whole"
-              .formatted(file));
-    }
-    return Optional.of(file + " is open for writing").filter(_ -> hasWriter(file));
+  /** Throws unless it is a plain file that shows no writer at work. */
+  static void checkHaveFinished(Path file) throws IOException {
+    BadInput.require(Files.isRegularFile(file), file + " is not a plain file");
+    BadInput.require(
+        !isPartial(file),
+        "%s has the time of 1 January 1970, which rsync gives to a partial file; run rsync again, or touch the file if it is whole"
+            .formatted(file));
+    BadInput.require(!hasWriter(file), file + " is open for writing");
   }
 
   /** An interrupted {@code rsync --partial} zeroes the time's seconds, but not its fraction. */
   private static boolean isPartial(Path file) throws IOException {
     return Files.getLastModifiedTime(file).toInstant().getEpochSecond() == 0;
-  }
-
-  /** Binary formats show a cut within a row, but half a number is still a number. */
-  static boolean endsWithinALine(Path file) throws IOException {
-    try (FileChannel channel = FileChannel.open(file)) {
-      if (channel.size() == 0) {
-        return true;
-      }
-      ByteBuffer last = ByteBuffer.allocate(1);
-      channel.read(last, channel.size() - 1);
-      // A line feed in UTF-16 ends with a zero.
-      return FileNames.isText(file) && "\n\r\0".indexOf(last.get(0)) < 0;
-    }
   }
 
   /**

@@ -1,13 +1,15 @@
 package skytile.telescope;
 
+import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.nio.file.Path;
 import java.util.List;
 import java.util.NavigableMap;
-import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -17,7 +19,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 import skytile.client.Client.SavedExposure;
 import skytile.exposure.Band;
 import skytile.table.ExposureStamp;
-import skytile.table.Mapping;
 
 class NumberingTest {
   @Test
@@ -66,30 +67,6 @@ class NumberingTest {
     }
   }
 
-  @ParameterizedTest
-  @CsvSource({
-    "e7.csv, e10.csv, 8",
-    "e7_r_v2.csv, e9_g_v2.csv, 8",
-    "e7-chip*.csv, e9-chip*.csv, 8",
-    "20270105_0011.fits, 20270105_0014.fits, 13",
-    "2027-01-05_0011, 2027-01-05_0014, 13",
-    "20270105_0999.fits, 20270106_0001.fits,",
-    "20270105T031500.csv, 20270105T031530.csv,",
-    "2027-01-05T03-15-00.csv, 2027-01-05T03-15-30.csv,",
-    "t_61409.25.csv, t_61412.5.csv,",
-    "1798772100.csv, 1798772130.csv,",
-    "a7.csv, b9.csv,",
-    "'', e9.csv,"
-  })
-  void aCounterInTheNamesSaysWhatIsNextAndATimeDoesNot(String last, String name, Long next) {
-    List<Path> skips =
-        Stream.of("20270105_0012.fits.skip", "2027-01-05_12.skip", "f8.skip")
-            .map(Path::of)
-            .toList();
-    assertThat(Counters.rise(last, name).map(rise -> rise.expected(skips)).orElse(null))
-        .isEqualTo(next);
-  }
-
   @Test
   void anIdThatWasPassedIsRefused() {
     assertThatThrownBy(() -> fresh(withIds(15, 30), saved(10, 20)))
@@ -100,7 +77,7 @@ class NumberingTest {
   void groupsWithoutIdsAreKnownByTimeAndBandAndNumberedOn() {
     List<SpooledExposure> spooled =
         List.of(at(60_021, Band.G), at(60_020, Band.Y), at(60_020, Band.R), at(60_010, Band.R));
-    Numbering plan = Numbering.of(spooled, saved(10, 20), IngestSettings.DEFAULT, (_, _) -> true);
+    Numbering plan = Numbering.of(spooled, saved(10, 20));
     assertThat(plan.repeats()).extracting(Numbering.Step::id).containsExactly(10L, 20L);
     assertThat(plan.fresh())
         .extracting(Numbering.Step::group)
@@ -112,20 +89,14 @@ class NumberingTest {
   @CsvSource({"-0.5, 0", "0.5, 0", "-1.5, 1", "1.5, 1"})
   void aVisitIsTheSameOneThoughItsEarliestChipCameOrWent(double seconds, int fresh) {
     var visit = new ExposureStamp(2027010500100L, 60_010 + seconds / 86_400, Band.R);
-    Numbering plan =
-        Numbering.of(
-            List.of(new SpooledExposure(visit, 0)),
-            saved(10, 20),
-            IngestSettings.DEFAULT.withoutDoubts(),
-            (_, _) -> false);
+    Numbering plan = Numbering.of(List.of(new SpooledExposure(visit, 0)), saved(10, 20));
     assertThat(plan.fresh()).hasSize(fresh);
   }
 
   @Test
   void noJumpLetsRowsWithoutAnIdInWithinASecondOfAnyExposure() {
     List<SpooledExposure> late = List.of(at(60_010 - 0.5 / 86_400, Band.R));
-    IngestSettings jump = IngestSettings.DEFAULT.withoutDoubts();
-    assertThatThrownBy(() -> Numbering.of(late, saved(10, 20), jump, (_, _) -> false))
+    assertThatThrownBy(() -> Numbering.of(late, saved(10, 20)))
         .hasMessageContaining("under a second");
   }
 
@@ -133,14 +104,6 @@ class NumberingTest {
   void whatNeedsAJumpIsRefusedBeforeAnythingIsSent() {
     List<SpooledExposure> early = List.of(at(60_015, Band.R));
     assertThatThrownBy(() -> fresh(early, saved(10, 20))).hasMessageContaining("--jump");
-    assertThat(
-            Numbering.of(
-                    early,
-                    saved(10, 20),
-                    new IngestSettings(Mapping.NONE, false, false, true, false, Optional.empty()),
-                    (_, _) -> true)
-                .fresh())
-        .hasSize(1);
     assertThat(fresh(List.of(at(60_386, Band.R)), saved(10, 20))).hasSize(1);
     assertThatThrownBy(() -> fresh(List.of(at(60_386.01, Band.R)), saved(10, 20)))
         .hasMessageContainingAll("over 366 days after", "60020.0", "--jump");
@@ -153,16 +116,20 @@ class NumberingTest {
 
   private static List<String> fresh(
       List<SpooledExposure> spooled, NavigableMap<Long, SavedExposure> saved) {
-    return Numbering.of(spooled, saved, IngestSettings.DEFAULT, (_, _) -> true).fresh().stream()
-        .map(step -> step.id() + " after " + step.previous())
-        .toList();
+    Numbering plan = Numbering.of(spooled, saved);
+    plan.checkNoJump(plan.fresh(), saved);
+    return plan.fresh().stream().map(step -> step.id() + " after " + step.previous()).toList();
   }
 
   private static String gap(
       List<SpooledExposure> spooled, NavigableMap<Long, SavedExposure> saved, String... skips) {
-    return Numbering.of(spooled, saved, IngestSettings.DEFAULT, (_, _) -> true)
-        .gap(Stream.of(skips).map(Path::of).toList())
-        .orElse("");
+    Set<Long> givenUp =
+        Stream.of(skips)
+            .map(Path::of)
+            .flatMap(it -> FileNames.skippedId(it).stream())
+            .collect(toSet());
+    Throwable refusal = catchThrowable(() -> Numbering.of(spooled, saved).checkNoGap(givenUp));
+    return refusal == null ? "" : refusal.getMessage();
   }
 
   /** Each in a table of its own. */

@@ -1,184 +1,48 @@
 package skytile.telescope;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static skytile.telescope.TestFiles.manifest;
+import static skytile.telescope.TestFiles.shell;
 import static skytile.telescope.TestFiles.write;
 import static skytile.telescope.TestFiles.writeSealed;
-import static skytile.telescope.WatchRig.row;
 import static skytile.telescope.WatchRig.table;
 
-import java.io.IOException;
 import java.nio.file.Files;
-import java.time.Duration;
+import java.nio.file.Path;
 import java.util.List;
-import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import skytile.exposure.Chips;
 import skytile.exposure.ContentHash;
+import skytile.world.Await;
 
-/** After a loss, files that are as they were go again with no help from a person. */
+/** After a loss, files that are as they were go again by themselves, and nothing else does. */
 class ResendingTest extends WatchedInbox {
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void aTableThatTheLossInterruptedGoesOnUnderItsSeal(boolean hasIds) throws Exception {
-    int id = hasIds ? 1 : 0;
-    writeSealed(inbox, "night1.csv", table(id, 1, 0) + row(2L * id, 2, 0) + row(3L * id, 3, 0));
-    assertThat(rig.settle()).containsExactly(1, 2, 3);
-    String log = Files.readString(rig.log);
-    Files.writeString(rig.log, log.substring(0, log.indexOf("\nnight1.csv 3 ")));
-    rig.restoreTo(1);
-    rig.restart();
-
-    Files.delete(inbox.resolve("night1.csv.done"));
-    assertThat(rig.settle()).as("the log does not vouch for the last").containsExactly(1);
-    Sealer.seal(inbox.resolve("night1.csv"));
-    assertThat(rig.settle()).as(rig.output()).containsExactly(1, 2, 3);
-    assertThat(rig.output()).doesNotContain("holding the queue");
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void theyGoInTheOrderThatTheyWereSavedIn(boolean hasIds) throws Exception {
-    rig.allowsGaps = !hasIds;
-    rig.restart();
-    int number = 0;
-    for (String field : List.of("virgo", "orion", "vela", "carina")) {
-      number++;
-      writeSealed(inbox, field + ".csv", table(hasIds ? number : 0, number, 0));
-      assertThat(rig.settle()).as(rig.output()).hasSize(number);
-    }
-    rig.restoreTo(0);
-    writeSealed(inbox, "aquila.csv", table(hasIds ? 5 : 0, 5, 0));
-    assertThat(rig.settle()).as(rig.output()).containsExactly(1, 2, 3, 4, 5);
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"# ZP = 25\n%s", "%s# ZP = 25\n"})
-  void aRemarkThatAnEarlierReleasePassedOverHoldsOnlyNewExposures(String form) throws Exception {
-    writeSealed(inbox, "e1.csv", table(1, 1, 0));
-    assertThat(rig.settle()).containsExactly(1);
-    writeSealed(inbox, "e1.csv", form.formatted(table(1, 1, 0)));
-    writeSealed(inbox, "e2.csv", form.formatted(table(2, 2, 0)));
-    rig.restoreTo(0);
-    rig.restart();
-    assertThat(rig.settle()).as(rig.output()).containsExactly(1);
-    assertThat(lastHold()).contains("e2.csv", "state the true unit");
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void aRemarkInASavedEntryHoldsNothingWhenThatIsComparedAgain(boolean keepsItsLog)
-      throws Exception {
-    rig.chips.set(0);
-    rig.restart();
-    writeSealed(inbox, "e1/0.csv", table(1, 1, 0));
-    assertThat(rig.settle()).containsExactly(1);
-    writeSealed(inbox, "e1/0.csv", "# MAGZP = 26.3\n" + table(1, 1, 0));
-    writeSealed(inbox, "e2/0.csv", table(2, 2, 0));
-    writeSealed(inbox, "e3/0.csv", "# MAGZP = 26.3\n" + table(3, 3, 0));
-    if (!keepsItsLog) {
-      Files.delete(rig.log);
-    }
-    rig.restart();
-    assertThat(rig.settle()).as(rig.output()).containsExactly(1, 2);
-    assertThat(lastHold()).contains("e3", "state the true unit");
-  }
-
-  @Test
-  void neitherALinkToTheLatestNorARenameUpsetsThatOrder() throws Exception {
-    for (int id = 1; id <= 4; id++) {
-      writeSealed(inbox, "e" + id + ".csv", table(id, id, 0));
-      assertThat(TestFiles.shell(inbox, "ln -sf e" + id + ".csv latest.csv")).isZero();
-      Sealer.seal(inbox.resolve("latest.csv"));
-      rig.settle();
-    }
-    assertThat(rig.numbers()).as(rig.output()).hasSize(4);
-    rig.restoreTo(0);
-    assertThat(TestFiles.shell(inbox, "rm e3.*")).isZero();
-    writeSealed(inbox, "e03.csv", table(3, 3, 0));
-    assertThat(rig.settle()).as(rig.output()).containsExactly(1, 2, 3, 4);
-    assertThat(rig.output()).doesNotContain("holding the queue");
-  }
-
-  @Test
-  void aGapInTheNamesNeedNotBeSkippedAgain() throws Exception {
-    writeSealed(inbox, "e1.csv", table(0, 1, 0));
-    write(inbox, "e2.skip", "");
-    writeSealed(inbox, "e3.csv", table(0, 3, 0));
-    assertThat(rig.settle()).containsExactly(1, 3);
-    Files.delete(inbox.resolve("e2.skip"));
-    rig.restoreTo(1);
-    assertThat(rig.settle()).as(rig.output()).containsExactly(1, 3);
-  }
-
-  @Test
-  void aLostIdThatAnotherSenderHadIsNotOvertaken() throws Exception {
-    for (int id = 1; id <= 3; id++) {
+  private void observe(int... ids) throws Exception {
+    for (int id : ids) {
       writeSealed(inbox, "e" + id + ".csv", table(id, id, 0));
     }
-    assertThat(rig.settle()).hasSize(3);
-    assertThat(TestFiles.shell(inbox, "rm e2.*")).isZero();
-    Files.writeString(rig.log, Files.readString(rig.log).replaceAll("(?m)^e2.*", ""));
-    rig.restoreTo(1);
-    rig.restart();
-    assertThat(rig.settle()).containsExactly(1);
-    assertThat(rig.output()).contains("would overtake exposure 2");
-    writeSealed(inbox, "e2.csv", table(2, 2, 0));
-    assertThat(rig.settle()).as(rig.output()).containsExactly(1, 2, 3);
   }
 
-  @Test
-  void anAttemptThatWasAbandonedLongAgoHoldsNothingUp() throws Exception {
-    writeSealed(inbox, "e1.csv", table(1, 1, 0));
-    assertThat(rig.settle()).hasSize(1);
-    write(inbox, "e1-coverage.csv.part", "chip,lim");
-    writeSealed(inbox, "e2.csv", table(2, 2, 0));
-    assertThat(rig.settle()).hasSize(2);
-    rig.restoreTo(0);
-    assertThat(rig.settle()).as(rig.output()).containsExactly(1, 2);
+  private List<ContentHash> hashes() {
+    return rig.saved.values().stream().map(ContentHash::of).toList();
   }
 
-  @Test
-  void eachNightsEntryOfOneNameKeepsItsOwnMissingChips() throws Exception {
-    giveADeadline();
-    writeChips("e1", 1, 0, 1);
-    assertThat(rig.settle()).hasSize(1);
-    assertThat(TestFiles.shell(inbox, "mv e1 ../first")).isZero();
-    writeChips("e1", 2, 0, 1, 2);
-    assertThat(rig.settle()).hasSize(2);
-    assertThat(TestFiles.shell(inbox, "mv e1 ../second")).isZero();
-    List<ContentHash> before = hashes();
-
-    rig.restoreTo(0);
-    rig.restart();
-    assertThat(TestFiles.shell(inbox, "mv ../first e1")).isZero();
-    assertThat(rig.settle()).as(rig.output()).hasSize(1);
-    assertThat(TestFiles.shell(inbox, "rm -r e1 && mv ../second e1")).isZero();
-    rig.settle();
-    assertThat(hashes()).as(rig.output()).isEqualTo(before);
-  }
-
-  /** A kill leaves some first part of the log, whose last line may be torn. */
   @Test
   void aKillAtAnyWordOfTheLogAndThenALossChangeNothing() throws Exception {
-    giveADeadline();
-    writeChips("e1", 1, 0, 1);
-    StringBuilder rows = new StringBuilder();
-    for (int chip = 0; chip < 3; chip++) {
-      rows.append(chip + "," + row(2, 2, chip) + chip + "," + row(3, 3, chip));
-    }
-    writeSealed(inbox, "e2.csv", "chip," + TestFiles.HEADER + rows);
-    assertThat(rig.settle()).hasSize(3);
-    writeChips("e1", 1, 2);
+    write(inbox, "e1/0.csv", table(1, 1, 0));
+    manifest(inbox, "e1", "exposure 1\\nmissing 1", "e1/*");
+    observe(2);
+    assertThat(rig.settle()).hasSize(2);
     List<ContentHash> before = hashes();
     String log = Files.readString(rig.log);
-
-    // Until the choice is in the log, nothing has been sent.
-    for (int end = log.indexOf("without") + "without".length(); end < log.length(); end++) {
+    for (int end = 0; end < log.length(); end++) {
       if (Character.isWhitespace(log.charAt(end))) {
         Files.writeString(rig.log, log.substring(0, end));
-        rig.restoreTo(end % 4);
+        rig.restoreTo(end % 3);
         rig.restart();
         rig.settle();
         assertThat(hashes()).as("after %s", log.substring(0, end)).isEqualTo(before);
@@ -186,19 +50,151 @@ class ResendingTest extends WatchedInbox {
     }
   }
 
-  private void giveADeadline() throws IOException {
-    rig.chips = Chips.parse("0-2");
-    rig.chipDeadline = Optional.of(Duration.ofSeconds(5));
-    rig.restart();
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void changedFilesDoNotTakeALostId(boolean clusterKnows) throws Exception {
+    observe(1, 2);
+    assertThat(rig.settle()).hasSize(2);
+    Path changed = writeSealed(inbox, "e2.csv", table(2, 2, 7));
+    rig.restoreTo(1);
+    if (clusterKnows) {
+      rig.fork();
+      rig.awaitsReopen = false;
+    }
+    assertThat(rig.settle()).containsExactly(1);
+    assertThat(lastHold()).contains("has lost exposure 2", "e2.csv", ".skytile-sent");
+    assertThatThrownBy(() -> rig.ingest(changed)).hasMessageContaining("has lost exposure 2");
+    observe(2);
+    assertThat(rig.settle()).containsExactly(1, 2);
   }
 
-  private void writeChips(String folder, int id, int... chips) throws IOException {
-    for (int chip : chips) {
-      writeSealed(inbox, folder + "/" + chip + ".csv", table(id, id, chip));
+  @Test
+  void anExposureThatIsLostUnawaresIsNeitherReplacedNorOvertaken() throws Exception {
+    observe(1, 2);
+    assertThat(rig.settle()).hasSize(2);
+    assertThat(shell(inbox, "rm e2.*")).isZero();
+    rig.restoreTo(1);
+    observe(3);
+    assertThat(rig.settle()).containsExactly(1);
+    assertThat(lastHold()).contains("has lost exposure 2");
+    rig.options = Set.of(IngestSettings.Option.GAPS);
+    for (long id : List.of(0L, 2L, 9L)) {
+      Path other = write(dir, "other.csv", table(id, 9, 0));
+      assertThatThrownBy(() -> rig.ingest(other)).hasMessageContaining("has lost exposure 2");
     }
   }
 
-  private List<ContentHash> hashes() {
-    return rig.saved.values().stream().map(ContentHash::of).toList();
+  @Test
+  void afterAForkWhatWasLostGoesAndWhatIsNewWaitsForTheOperator() throws Exception {
+    observe(1, 2);
+    assertThat(rig.settle()).hasSize(2);
+    rig.restoreTo(1);
+    rig.fork();
+    observe(3);
+    assertThat(rig.settle()).containsExactly(1, 2);
+    assertThat(lastHold()).contains("waiting at e3.csv", "reopen");
+    rig.awaitsReopen = false;
+    assertThat(rig.settle()).containsExactly(1, 2, 3);
+  }
+
+  @Test
+  void plainIngestWaitsTooAndThenANewExposureMayTakeALostId() throws Exception {
+    observe(1, 2);
+    rig.ingest(inbox);
+    rig.restoreTo(1);
+    rig.fork();
+    Path other = write(dir, "other.csv", table(0, 9, 0));
+    FutureTask<Boolean> running =
+        new FutureTask<>(
+            () -> {
+              rig.ingest(other);
+              return true;
+            });
+    Thread.startVirtualThread(running);
+    Await.until("its note", () -> rig.output().contains("exposure 2 waits"));
+    assertThat(rig.numbers()).containsExactly(1);
+    rig.awaitsReopen = false;
+    running.get();
+    assertThat(rig.numbers()).containsExactly(1, 9);
+  }
+
+  @Test
+  void anotherSurveysReceiptsAreNotHeldAgainstANewOne() throws Exception {
+    observe(1, 2);
+    assertThat(rig.settle()).hasSize(2);
+    assertThat(shell(inbox, "rm e*")).isZero();
+    rig.foundAnew();
+    writeSealed(inbox, "e1.csv", table(1, 1, 5));
+    assertThat(rig.settle()).as(rig.output()).containsExactly(1);
+    rig.ingest(write(dir, "other.csv", table(2, 7, 0)));
+    assertThat(rig.numbers()).containsExactly(1, 7);
+  }
+
+  @Test
+  void whatATrialRestoreGotIsNotHeldAgainstTheSurvey() throws Exception {
+    observe(1);
+    rig.ingest(inbox);
+    rig.fork();
+    rig.awaitsReopen = false;
+    rig.ingest(write(dir, "trial.csv", table(2, 2, 5)));
+    rig.timelines.removeLast();
+    rig.restoreTo(1);
+    observe(2);
+    rig.ingest(inbox);
+    assertThat(rig.numbers()).containsExactly(1, 2);
+  }
+
+  @Test
+  void aSecondRestoreOfOneBackupGetsWhatTheFirstHad() throws Exception {
+    observe(1);
+    rig.settle();
+    rig.fork();
+    rig.awaitsReopen = false;
+    observe(2);
+    assertThat(rig.settle()).hasSize(2);
+    rig.timelines.removeLast();
+    rig.restoreTo(1);
+    rig.fork();
+    assertThat(rig.settle()).as(rig.output()).hasSize(2);
+  }
+
+  @Test
+  void aChipOrACoverageThatCameLateIsStillLeftOut() throws Exception {
+    write(inbox, "e1/0.csv", table(1, 1, 0));
+    manifest(inbox, "e1", "exposure 1\\nmissing 1", "e1/*");
+    assertThat(rig.settle()).hasSize(1);
+    List<ContentHash> before = hashes();
+    write(inbox, "e1/1.csv", table(1, 1, 1));
+    write(inbox, "e1/coverage.csv", WatchRig.COVERAGE);
+    manifest(inbox, "e1", "exposure 1", "e1/*");
+    rig.restoreTo(0);
+    rig.restart();
+    rig.settle();
+    assertThat(hashes()).as(rig.output()).isEqualTo(before);
+    assertThat(rig.output()).contains("without chip 1, whose rows", "without its coverage");
+  }
+
+  @Test
+  void aLostExposureThatWasLetInWithAJumpIsSentAgainWithNone() throws Exception {
+    observe(1);
+    writeSealed(inbox, "e2.csv", table(2, -5, 0));
+    rig.options = Set.of(IngestSettings.Option.JUMP);
+    rig.ingest(inbox);
+    rig.options = Set.of();
+    rig.restoreTo(1);
+    rig.restart();
+    assertThat(rig.settle()).as(rig.output()).containsExactly(1, -5);
+  }
+
+  @Test
+  void aRemarkThatAnEarlierReleasePassedOverHoldsOnlyNewExposures() throws Exception {
+    observe(1);
+    assertThat(rig.settle()).containsExactly(1);
+    writeSealed(inbox, "e1.csv", "# ZP = 25\n" + table(1, 1, 0));
+    writeSealed(inbox, "e2.csv", "# ZP = 25\n" + table(2, 2, 0));
+    rig.restoreTo(0);
+    rig.restart();
+    assertThat(rig.settle()).as(rig.output()).containsExactly(1);
+    assertThat(lastHold()).contains("holding the queue at e2.csv");
   }
 }

@@ -22,13 +22,11 @@ import org.junit.jupiter.api.Test;
 import skytile.client.Client;
 import skytile.client.Endpoints;
 import skytile.client.FakeNode;
-import skytile.client.Outcome;
 import skytile.client.Upload;
 import skytile.exposure.Band;
 import skytile.exposure.UploadReceipt;
 import skytile.table.ExposureStamp;
 import skytile.telescope.Numbering.Step;
-import skytile.world.Unavailable;
 
 /** The leader holds each upload for a while, and answers 425 to those behind it. */
 class SenderTest {
@@ -54,9 +52,9 @@ class SenderTest {
   @Test
   void aPredecessorThatNobodySendsEndsTheRun() {
     assertThatThrownBy(() -> send(5, 9))
-        .isInstanceOf(Unavailable.class)
+        .isInstanceOf(Sender.OutOfTurn.class)
         .hasMessageContaining("it follows 4, and the last saved is 0");
-    assertThat(tooEarly).containsExactly(5L, 5L);
+    assertThat(tooEarly).containsExactly(5L);
   }
 
   @Test
@@ -65,31 +63,11 @@ class SenderTest {
         catchThrowable(() -> UploadReceipt.parse("receipt", "r9+later")).toString());
   }
 
-  @Test
-  void norIsOneThatRelease3CannotCheck() throws Exception {
-    byte[] body = "{\"error\": \"unknown parameter 'receipt'\", \"exposures\": []}".getBytes(UTF_8);
-    Upload lost =
-        new Upload(4, 61_000, "r", Upload.CSV, new byte[1])
-            .withReceipts(Optional.of("r3"), Optional.empty());
-    try (FakeNode node =
-            new FakeNode(
-                call ->
-                    FakeNode.answering(
-                            call.getRequestMethod().equals("PUT") ? 400 : 200, Map.of(), body)
-                        .handle(call));
-        Client client =
-            new Client(new Endpoints(List.of(node.url()), Optional.empty(), Optional.empty()))) {
-      assertSparesTheExposure(
-          ((Outcome.Refused) client.save(lost, Duration.ofSeconds(30))).message());
-    }
-  }
-
   private static void assertSparesTheExposure(String answer) {
     Step step = new Step(new SpooledExposure(new ExposureStamp(4, 61_000, Band.R), 0), 4, 3);
 
     Sender.Refusal refusal = new Sender.Refusal(step, "it", 400, answer, "delete the log");
 
-    assertThat(refusal.isOfAReceipt).isTrue();
     assertThat(refusal).hasMessageContaining("earlier release").hasMessageNotContaining("delete");
   }
 
@@ -97,18 +75,18 @@ class SenderTest {
     List<Step> steps =
         LongStream.rangeClosed(first, last)
             .mapToObj(
-                id ->
-                    new Step(
-                        new SpooledExposure(new ExposureStamp(VISIT + id, 61_000, Band.R), 0),
-                        id,
-                        id - 1))
+                id -> {
+                  var group = new SpooledExposure(new ExposureStamp(VISIT + id, 61_000, Band.R), 0);
+                  group.ownId = VISIT + id;
+                  return new Step(group, id, id - 1);
+                })
             .toList();
     try (FakeNode node = new FakeNode(this::answer);
         Client client =
             new Client(new Endpoints(List.of(node.url()), Optional.empty(), Optional.empty()))) {
       IngestOutput output =
           new IngestOutput(new PrintWriter(reported), new PrintWriter(Writer.nullWriter()));
-      new Sender(() -> client, Duration.ofSeconds(30), Receipts.in(Optional.empty()), output)
+      new Sender(client, Duration.ofSeconds(30), true, Receipts.none(), output)
           .send(
               "saved",
               steps,

@@ -1,9 +1,12 @@
 package skytile.telescope;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 
 /** What a pipeline does in the tests. */
 final class TestFiles {
@@ -19,8 +22,21 @@ final class TestFiles {
 
   static Path writeSealed(Path folder, String name, String text) throws IOException {
     Path file = write(folder, name, text);
-    Sealer.seal(file);
+    seal(file);
     return file;
+  }
+
+  static Path seal(Path name) throws IOException {
+    return Sealer.DEFAULT.seal(List.of(name)).getFirst().file();
+  }
+
+  /** Writes one as a pipeline's shell does, with these lines before those of the files. */
+  static Path manifest(Path folder, String name, String lines, String files)
+      throws IOException, InterruptedException {
+    String command =
+        "(printf '%s\\n' && sha256sum %s && echo end) > '%s.done'".formatted(lines, files, name);
+    assertThat(shell(folder, command)).isZero();
+    return folder.resolve(name + ".done");
   }
 
   /** Returns the exit code. */

@@ -6,24 +6,23 @@ import static java.util.stream.Collectors.toMap;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.sun.net.httpserver.HttpExchange;
 import java.io.IOException;
-import java.io.InterruptedIOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.apache.avro.generic.GenericRecord;
 import skytile.client.Client;
 import skytile.client.Endpoints;
 import skytile.client.FakeNode;
@@ -32,7 +31,6 @@ import skytile.exposure.Chips;
 import skytile.exposure.ContentHash;
 import skytile.exposure.Exposure;
 import skytile.exposure.Heading;
-import skytile.exposure.Ids;
 import skytile.table.Mapping;
 import skytile.table.UploadFormat;
 import skytile.table.UploadReader;
@@ -45,20 +43,16 @@ final class WatchRig implements AutoCloseable {
   final NavigableMap<Long, Exposure> saved = new ConcurrentSkipListMap<>();
   final Path log;
   BitSet chips = new BitSet();
-  boolean statesChips = true;
-  Optional<Boolean> coverage = Optional.of(false);
-  boolean allowsGaps;
-  boolean allowsJumps;
-  boolean markers;
-  boolean trustsRenames;
-  Optional<Duration> settle = Optional.empty();
-  Optional<Duration> chipDeadline = Optional.empty();
-  volatile boolean refusesUploads;
-  volatile int refusal = 401;
-  volatile boolean isOfRelease3;
+  Set<IngestSettings.Option> options = Set.of();
 
-  /** A shell command that runs in the folder during the next upload, which takes a minute. */
-  final AtomicReference<String> duringAnUpload = new AtomicReference<>("");
+  /** The status that every upload gets, if not 0. */
+  volatile int refusal;
+
+  volatile long skipped = -1;
+  volatile boolean awaitsReopen;
+  final List<ClusterHistory.Timeline> timelines =
+      new CopyOnWriteArrayList<>(List.of(new ClusterHistory.Timeline(ClusterHistory.UNNAMED, 0)));
+  private long timelinesDrawn;
 
   final Path inbox;
 
@@ -91,39 +85,23 @@ final class WatchRig implements AutoCloseable {
             inbox,
             log,
             settings(),
-            new Promises(markers, trustsRenames, settle, chipDeadline, coverage),
             nanos::get,
             connection,
             new IngestOutput(new PrintWriter(output), new PrintWriter(output)));
   }
 
   private IngestSettings settings() {
-    return new IngestSettings(
-        Mapping.NONE,
-        false,
-        allowsGaps,
-        allowsJumps,
-        false,
-        Optional.of(chips).filter(_ -> statesChips));
+    return new IngestSettings(Mapping.NONE, options, chips);
   }
 
-  /** Runs plain ingest on the folder, with the watcher's log. */
-  void ingest() throws Exception {
-    ingest(List.of(inbox), IngestSettings.DEFAULT);
-  }
-
-  /** The same on these paths, with the watcher's settings. */
-  void ingest(List<Path> paths) throws Exception {
-    ingest(paths, settings());
-  }
-
-  private void ingest(List<Path> paths, IngestSettings settings) throws Exception {
+  /** Runs plain ingest, with the watcher's settings and log. */
+  void ingest(Path path) throws Exception {
     Ingest.run(
-        paths,
-        settings,
+        List.of(path),
+        settings(),
         () -> new Client(connection.get().endpoints()),
         Duration.ofMinutes(1),
-        Optional.of(log),
+        status -> Receipts.in(Optional.of(log), status),
         new IngestOutput(new PrintWriter(output), new PrintWriter(output)));
   }
 
@@ -154,6 +132,20 @@ final class WatchRig implements AutoCloseable {
     saved.tailMap(id, false).clear();
   }
 
+  /** Begins a timeline, as a restore does that knows itself for one. */
+  void fork() {
+    long last = saved.isEmpty() ? 0 : saved.lastKey();
+    timelines.add(new ClusterHistory.Timeline(HexFormat.of().toHexDigits(++timelinesDrawn), last));
+    awaitsReopen = true;
+  }
+
+  void foundAnew() {
+    saved.clear();
+    timelines.clear();
+    fork();
+    awaitsReopen = false;
+  }
+
   String output() {
     return output.toString();
   }
@@ -167,23 +159,28 @@ final class WatchRig implements AutoCloseable {
             .collect(toMap(pair -> pair[0], pair -> pair[1]));
     long last = saved.isEmpty() ? 0 : saved.lastKey();
     if (path.equals("/v1/status")) {
-      reply(exchange, 200, Map.of("lastSaved", last, "lastPublished", last, "backlog", 0));
-    } else if (path.equals("/v1/exposures")) {
-      var tail = saved.tailMap(Long.valueOf(query.get("from"))).values();
-      reply(exchange, 200, Map.of("exposures", tail.stream().map(WatchRig::entry).toList()));
-    } else if (path.equals("/v1/alerts")) {
-      stream(exchange, Long.parseLong(query.get("from")), Long.parseLong(query.get("until")));
-    } else if (path.equals("/v1/columns")) {
-      reply(exchange, isOfRelease3 ? 404 : 200, Map.of("columns", List.of()));
-    } else if (refusesUploads) {
-      reply(exchange, refusal, Map.of("error", "not taken"));
-    } else if (isOfRelease3 && query.containsKey("missingChips")) {
       reply(
-          exchange, 400, Map.of("error", "unknown parameter 'missingChips'; this route takes mjd"));
-    } else if (Long.parseLong(query.get("previous")) > last) {
+          exchange,
+          200,
+          Map.of("lastSaved", last, "lastPublished", last, "backlog", 0, "timelines", timelines));
+    } else if (path.equals("/v1/exposures")) {
+      double fromMjd = Double.parseDouble(query.getOrDefault("fromMjd", "0"));
+      double untilMjd = Double.parseDouble(query.getOrDefault("untilMjd", "1e6"));
+      var tail =
+          saved.tailMap(Long.valueOf(query.get("from"))).values().stream()
+              .filter(each -> each.mjd() >= fromMjd && each.mjd() <= untilMjd);
+      reply(exchange, 200, Map.of("exposures", tail.map(WatchRig::entry).toList()));
+    } else if (path.equals("/v1/columns")) {
+      reply(exchange, 200, Map.of("columns", List.of()));
+    } else if (exchange.getRequestMethod().equals("GET")) {
+      reply(exchange, 404, Map.of("error", "no route"));
+    } else if (refusal != 0) {
+      reply(exchange, refusal, Map.of("error", "not taken"));
+    } else if (Long.parseLong(query.get("previous")) > Math.max(last, skipped)) {
       reply(exchange, 425, Map.of("error", "too early", "lastSaved", last));
+    } else if (awaitsReopen && !query.containsKey("receipt")) {
+      reply(exchange, 409, Map.of("error", "run skytile reopen", "awaits", "reopen"));
     } else {
-      stall(duringAnUpload.getAndSet(""));
       long id = Long.parseLong(path.replaceFirst(".*/", ""));
       List<Integer> missing =
           Stream.ofNullable(query.get("missingChips"))
@@ -193,7 +190,7 @@ final class WatchRig implements AutoCloseable {
           read(exchange, new Heading(id, Double.parseDouble(query.get("mjd")), Band.R, missing));
       boolean isInOrder =
           last == 0 || sent.mjd() >= saved.get(last).mjd() || "true".equals(query.get("jump"));
-      if (!saved.containsKey(id) && Long.parseLong(query.get("previous")) == last && isInOrder) {
+      if (!saved.containsKey(id) && Long.parseLong(query.get("previous")) >= last && isInOrder) {
         saved.put(id, sent);
       }
       if (saved.containsKey(id) && ContentHash.of(saved.get(id)).equals(ContentHash.of(sent))) {
@@ -204,29 +201,6 @@ final class WatchRig implements AutoCloseable {
       } else {
         reply(exchange, 409, Map.of("error", "other content"));
       }
-    }
-  }
-
-  private void stream(HttpExchange exchange, long from, long until) throws IOException {
-    List<GenericRecord> records = new ArrayList<>();
-    for (Exposure each : saved.subMap(from, true, until, true).values()) {
-      for (int key : each.keys()) {
-        records.add(FakeNode.alert(Ids.alertId(each.id(), key)));
-      }
-    }
-    records.add(FakeNode.last(until));
-    FakeNode.answering(200, Map.of(), FakeNode.container(FakeNode.EITHER, records, 1))
-        .handle(exchange);
-  }
-
-  private void stall(String command) throws IOException {
-    try {
-      if (!command.isEmpty()) {
-        TestFiles.shell(inbox, command);
-        nanos.addAndGet(Duration.ofMinutes(1).toNanos());
-      }
-    } catch (InterruptedException e) {
-      throw new InterruptedIOException();
     }
   }
 

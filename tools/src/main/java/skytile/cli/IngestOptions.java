@@ -5,6 +5,7 @@ import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Option;
@@ -63,8 +64,8 @@ final class IngestOptions {
   @Option(
       names = "--gaps",
       description =
-          "Allow gaps in the ids or in a watched folder's counter, and entries with neither. An"
-              + " exposure that is overtaken can never be saved.")
+          "Allow gaps in the ids of files that have no manifest. An exposure that"
+              + " is overtaken can never be saved.")
   private boolean gaps;
 
   @Option(
@@ -80,18 +81,30 @@ final class IngestOptions {
   private boolean partialCoverage;
 
   @Option(
+      names = "--whole",
+      description =
+          "The files hold all of each exposure, though it is in several of them or"
+              + " on one chip, and has no manifest.")
+  private boolean whole;
+
+  @Option(
+      names = "--same-time",
+      description = "Allow a new exposure that has the time and band of another.")
+  private boolean sameTime;
+
+  @Option(
       names = "--chips",
       paramLabel = "LIST",
       description =
-          "The chips that an exposure in parts must have, sealed or not; or 'any' if each file or"
-              + " sealed folder is whole. Default, for chip files with no seal of them all: 0-199"
-              + " with --watch, and otherwise the last exposures' chips.")
-  private @Nullable String chips;
+          "Refuse an exposure without rows, a table or a line 'missing' for each of these chips, as"
+              + " a declared camera does; or 'any'.")
+  private String chips = "any";
 
-  private Optional<BitSet> chips() {
-    return Optional.ofNullable(chips)
-        .map(text -> text.equals("any") ? new BitSet() : Chips.parse(text));
-  }
+  @Option(
+      names = "--coverage",
+      negatable = true,
+      description = "Refuse an exposure without coverage, as a declared camera can.")
+  private boolean coverage;
 
   IngestSettings intake() {
     Map<Field, String> values = new EnumMap<>(Field.class);
@@ -101,16 +114,22 @@ final class IngestOptions {
     for (Field field : byField(units).keySet()) {
       BadInput.require(field.hasUnits(), "--unit names " + field.label() + ", which has no unit");
     }
+    Map<IngestSettings.Option, Boolean> options =
+        Map.of(
+            IngestSettings.Option.SKIP_BAD_ROWS, skipBadRows,
+            IngestSettings.Option.WHOLE, whole,
+            IngestSettings.Option.GAPS, gaps,
+            IngestSettings.Option.JUMP, jump,
+            IngestSettings.Option.SAME_TIME, sameTime,
+            IngestSettings.Option.PARTIAL_COVERAGE, partialCoverage,
+            IngestSettings.Option.COVERAGE, coverage);
     return new IngestSettings(
         new Mapping(byField(columns), byField(units), values, skipOtherTables),
-        skipBadRows,
-        gaps,
-        jump,
-        partialCoverage,
-        chips());
+        options.keySet().stream().filter(options::get).collect(Collectors.toSet()),
+        chips.equals("any") ? new BitSet() : Chips.parse(chips));
   }
 
-  private static Map<Field, String> byField(Map<String, String> byLabel) {
+  static Map<Field, String> byField(Map<String, String> byLabel) {
     Map<Field, String> byField = new EnumMap<>(Field.class);
     byLabel.forEach((label, text) -> byField.put(Field.labelled(label), text));
     return byField;

@@ -26,6 +26,7 @@ import skytile.exposure.Extras;
 import skytile.save.files.UnsureNames;
 import skytile.save.ledger.EarlierRelease;
 import skytile.telescope.Receipts;
+import skytile.telescope.Reopening;
 import skytile.telescope.SurveyColumns;
 import skytile.telescope.Uploads;
 import skytile.wire.Wire;
@@ -83,12 +84,12 @@ final class ResendCommand extends Subcommand implements Callable<Integer> {
         throw rivalry(first.file(), file, rows);
       }
     }
-    Receipts receipts = Receipts.in(Optional.ofNullable(sentLog));
     try (Client client = cluster.client()) {
+      Receipts receipts = Receipts.in(Optional.ofNullable(sentLog), client.status());
       for (Checked next : byId.values()) {
         Exposure rows = read(next.file());
         Outcome.Saved saved = send(client, rows, receipts);
-        receipts.add(receipts.nameFor(rows.id(), next.file()), rows, saved.receipt());
+        receipts.add(String.valueOf(next.file().getFileName()), rows, saved.receipt());
         receipts.sync();
         out()
             .printf(
@@ -117,23 +118,28 @@ final class ResendCommand extends Subcommand implements Callable<Integer> {
   }
 
   private Outcome.Saved send(Client client, Exposure rows, Receipts receipts)
-      throws InterruptedException {
+      throws IOException, InterruptedException {
     long id = rows.id();
     long lastSaved = client.status().lastSaved();
     long previous = allowGaps ? Math.min(id - 1, lastSaved) : id - 1;
     SurveyColumns declared = SurveyColumns.of(client);
-    List<Column> columns = id <= lastSaved ? declared.ofSaved(id) : declared.ofNext(id, receipts);
+    List<Column> columns =
+        id <= lastSaved ? declared.ofSaved(id) : declared.ofNext(id, rows.mjd(), receipts);
     BadInput.require(
         rows.extras().fit(columns),
         ("exposure %s has values in columns that do not count for it here. Send any earlier"
                 + " exposures, and declare the lost columns again, in the same order")
             .formatted(id));
     Upload upload = receipts.attach(Uploads.checked(rows, columns), previous);
-    Outcome outcome = client.save(upload, PATIENCE);
+    Outcome outcome = Reopening.waitOut(client::save, upload, PATIENCE, err()::println);
     // Its time and id were admitted once, so only other bytes need the operator's word.
     if (outcome instanceof Outcome.Refused refused
-        && (jump || receipts.hasReceipt(id) || !mayChangeBytes(client, previous, refused))) {
-      outcome = client.save(upload.with("jump", true), PATIENCE);
+        && !refused.awaitsReopen()
+        && (jump
+            || receipts.receiptOf(id, rows.mjd()).isPresent()
+            || !mayChangeBytes(client, previous, refused))) {
+      outcome =
+          Reopening.waitOut(client::save, upload.with("jump", true), PATIENCE, err()::println);
     }
     return switch (outcome) {
       case Outcome.Saved saved -> saved;

@@ -11,9 +11,7 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -48,7 +46,6 @@ abstract class StoredSurveyChecks {
   record Fixture(
       String file, String clusterId, long last, String sha256OfAlerts, boolean countsNewObjects) {}
 
-  private static final FileTime WRITTEN = FileTime.from(Instant.ofEpochSecond(1_800_000_000));
   private static final Duration PATIENCE = Duration.ofSeconds(90);
 
   @TempDir Path dir;
@@ -158,23 +155,12 @@ abstract class StoredSurveyChecks {
     }
   }
 
-  /** Without its log it would name earlier entries. The folder was filled by renames. */
+  /** The folder was filled by renames, so its last exposure lacks a manifest. */
   private String firstSentByTheWatcher(Path home) throws Exception {
     Path inbox = dir.resolve("inbox");
-    try (Stream<Path> files = Files.list(inbox)) {
-      for (Path file : files.toList()) {
-        Files.setLastModifiedTime(file, WRITTEN);
-      }
-    }
+    succeeds("seal", inbox.resolve("e%s.csv".formatted(last + 1)));
     Process watcher =
-        CommandRun.process(
-                "ingest",
-                "--watch",
-                inbox.toString(),
-                "--trust-renames",
-                "--no-coverage",
-                "--dir",
-                home.toString())
+        CommandRun.process("ingest", "--watch", inbox.toString(), "--dir", home.toString())
             .redirectErrorStream(true)
             .start();
     try (BufferedReader said = watcher.inputReader()) {

@@ -11,7 +11,7 @@ import picocli.CommandLine;
 class OptionCheckTest {
   @ParameterizedTest
   @CsvSource({
-    "ingest e1.csv --dry-run --markers, --markers has no effect without --watch",
+    "ingest e1.csv --dry-run --metrics=1, --metrics has no effect without --watch",
     "ingest e1.csv --dry-run --column flux=a --column FLUX=b, both flux=a and FLUX=b",
     "load files e1.csv --unit flux=Jy --unit flux=mJy, both flux=Jy and flux=mJy",
     "cluster up --dir none --set replicas=1 --set replicas=x, both replicas=1 and replicas=x",

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
@@ -169,12 +170,10 @@ class CatchUpEndToEndTest {
       Thread.sleep(apart);
       Exposure rows = SURVEY.observe(id).exposure();
       String name = "exposureId=%s mjd=%s band=%s".formatted(id, rows.mjd(), rows.band().letter());
-      finish(inbox, name + ".avro", ExposureWriter.write(UploadFormat.AVRO, rows));
-      finish(inbox, name + "-coverage.csv", ExposureWriter.write(rows.coverage()));
+      Path table = inbox.resolve(name + ".avro");
+      Files.write(table, ExposureWriter.write(UploadFormat.AVRO, rows));
+      Files.write(inbox.resolve(name + "-coverage.csv"), ExposureWriter.write(rows.coverage()));
+      Sealer.DEFAULT.seal(List.of(table));
     }
-  }
-
-  private static void finish(Path inbox, String name, byte[] table) throws IOException {
-    Sealer.seal(Files.write(inbox.resolve(name), table));
   }
 }

@@ -7,19 +7,21 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.IntConsumer;
 import skytile.cli.Main;
 import skytile.client.Client;
 import skytile.exposure.Exposure;
 import skytile.exposure.Ids;
 import skytile.table.ExposureWriter;
+import skytile.table.Mapping;
 import skytile.telescope.Sealer;
 import skytile.telescope.Uploads;
 import skytile.verify.Recorder;
 
 /**
- * A telescope that writes CSV files and seals for {@code ingest --watch}, which is killed all the
- * time. An exposure counts as acknowledged once a node lists it.
+ * A telescope that writes CSV files and manifests for {@code ingest --watch}, which is killed all
+ * the time. An exposure counts as acknowledged once a node lists it.
  */
 final class WatchedFolder implements AutoCloseable {
   private final Path inbox;
@@ -39,7 +41,6 @@ final class WatchedFolder implements AutoCloseable {
             "ingest",
             "--watch",
             inbox.toString(),
-            "--coverage",
             "--dir",
             cluster.toString());
     watcher =
@@ -61,12 +62,20 @@ final class WatchedFolder implements AutoCloseable {
     Path file = inbox.resolve("e" + exposure.id() + ".csv");
     write(exposure, file);
     Path coverage = inbox.resolve("e" + exposure.id() + "-coverage.csv");
-    if (exposure.coverage().isEmpty()) {
-      Files.createFile(Path.of(coverage + ".missing"));
-    } else {
+    if (!exposure.coverage().isEmpty()) {
       Files.write(coverage, ExposureWriter.write(exposure.coverage()));
     }
-    Sealer.seal(file);
+    new Sealer(
+            Mapping.NONE,
+            Optional.of(exposure.id()),
+            Optional.empty(),
+            Optional.of(exposure.mjd()),
+            Optional.of(exposure.band()),
+            List.of(),
+            exposure.missingChips(),
+            true,
+            Optional.empty())
+        .seal(List.of(file));
     Instant deadline = Instant.now().plus(patience);
     String target = "/v1/exposures/" + exposure.id();
     while (client.get(target, "application/json", Duration.ofSeconds(2)).status() != 200) {

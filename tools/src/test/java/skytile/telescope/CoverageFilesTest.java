@@ -7,13 +7,11 @@ import static skytile.telescope.TestFiles.write;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Which exposure a table of coverage is of, and when the watcher waits for one. */
+/** Which exposure a table of coverage is of. */
 class CoverageFilesTest {
   private static final String ROWS = "exposureId,mjd,band,ra,dec,flux,fluxErr\n";
   private static final String CHIPS = "chip,limitFlux,ra1,dec1,ra2,dec2,ra3,dec3,ra4,dec4\n";
@@ -30,8 +28,7 @@ class CoverageFilesTest {
 
   /** How many chips each exposure covers. */
   private List<Integer> covered(String... options) {
-    Object[] words =
-        (dir + " --dry-run --chips any " + String.join(" ", options)).strip().split(" ");
+    Object[] words = (dir + " --dry-run --whole " + String.join(" ", options)).strip().split(" ");
     return ingest(words).results().stream()
         .filter(line -> line.startsWith("exposure"))
         .map(line -> line.replaceFirst(".*coverage of (\\d+).*|.*", "0$1"))
@@ -139,45 +136,5 @@ class CoverageFilesTest {
     assertThat(ingest("--dry-run", dir, "--unit=flux=uJy").err()).contains("=limitFlux, ra1");
     assertThat(ingest("--dry-run", dir, "--unit=limitFlux=uJy").err())
         .contains("limitFlux (x 1000.0)");
-  }
-
-  @Test
-  void theWatcherWaitsForCoverageWhileTheSurveyHasItOrMayHave() throws Exception {
-    write(dir, "e1-chip0.csv", ROWS + row(1));
-    write(dir, "e1-coverage.csv", CHIPS + chip(0));
-    write(dir, "e2-chip0.csv", ROWS + row(2));
-    assertThat(queue()).extracting(each -> each.paths().size()).containsExactly(2, 1);
-
-    assertThat(waits(after(), false)).containsExactly(true, false);
-    assertThat(waits(after(), true)).containsExactly(true, true);
-    assertThat(waits(after(true, false), false))
-        .as("just after a start")
-        .containsExactly(true, false);
-    for (boolean lacksChips : List.of(false, true)) {
-      assertThat(waits(new CoverageWait(Optional.of(true), List::of), lacksChips))
-          .containsOnly(true);
-      assertThat(waits(after(true), lacksChips)).containsOnly(true);
-      assertThat(waits(new CoverageWait(Optional.of(false), () -> List.of(true)), lacksChips))
-          .containsOnly(false);
-      CoverageWait without = after(false);
-      assertThat(waits(without, lacksChips)).containsOnly(false);
-      without.follow(true);
-      assertThat(waits(without, lacksChips)).containsOnly(true);
-    }
-  }
-
-  private static CoverageWait after(Boolean... haveCoverage) {
-    return new CoverageWait(Optional.empty(), () -> List.of(haveCoverage));
-  }
-
-  /** Whether an arrival waits as it comes, and whether it still does a cadence later. */
-  private static List<Boolean> waits(CoverageWait wait, boolean lacksChips) throws Exception {
-    return List.of(
-        wait.reason(lacksChips, Duration.ZERO).isPresent(),
-        wait.reason(lacksChips, CoverageWait.CADENCE).isPresent());
-  }
-
-  private List<Arrival> queue() throws IOException {
-    return Arrival.among(Listing.of(dir).named().stream().filter(Arrival::isSendable).toList());
   }
 }

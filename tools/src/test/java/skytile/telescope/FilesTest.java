@@ -7,8 +7,6 @@ import static skytile.telescope.TestFiles.HEADER;
 import static skytile.telescope.TestFiles.write;
 
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.Writer;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,12 +14,11 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.DoubleFunction;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -41,8 +38,6 @@ import skytile.world.BadInput;
 /** What ingest makes of files, before any cluster is involved. */
 class FilesTest {
   private static final String ROWS = "ra,dec,flux,fluxErr\n";
-  private static final IngestOutput SILENT =
-      new IngestOutput(new PrintWriter(Writer.nullWriter()), new PrintWriter(Writer.nullWriter()));
 
   @TempDir Path dir;
 
@@ -77,8 +72,7 @@ class FilesTest {
         Files.readAllBytes(file),
         100,
         bytes ->
-            Staged.read(
-                    Parcel.of(List.of(Files.write(copy, bytes))), IngestSettings.DEFAULT, SILENT)
+            Staged.read(Parcel.of(List.of(Files.write(copy, bytes))), IngestSettings.DEFAULT)
                 .close());
   }
 
@@ -256,7 +250,7 @@ class FilesTest {
     }
     assertThat(IngestRun.ingest("--dry-run", "--jump", dir).refusal())
         .contains("under a second", "exposureId");
-    assertThat(IngestRun.ingest("--dry-run", "--id=7", "--chips=0-3", dir).results().getFirst())
+    assertThat(IngestRun.ingest("--dry-run", "--id=7", "--whole", dir).results().getFirst())
         .startsWith("exposure 7: mjd 60000.5, band r, 4 detections on 4 chips");
   }
 
@@ -279,6 +273,8 @@ class FilesTest {
     assertThat(only(both).keys()).containsExactly(Ids.key(0, 0), Ids.key(0, 1));
 
     write(dir, "band=g/mjd=60000/visit17b.csv", ROWS + "3,3,3,3\n");
+    assertThat(only(dir).keys()).containsExactly(0, 1, 2);
+    write(dir, "band=g/mjd=60000/visit18.csv", ROWS + "4,3,3,3\n");
     assertThat(IngestRun.ingest("--dry-run", dir).refusal()).contains("would both be chip 17");
   }
 
@@ -286,17 +282,14 @@ class FilesTest {
   void chipFilesAreHeldToTheChipsThatAreGivenAndSoIsOneTable() throws IOException {
     Path whole = write(dir, "exp1.csv", onChips(1, "1 5"));
     assertThat(IngestRun.ingest("--dry-run", "--chips=0-3", whole).refusal())
-        .contains("3 of the --chips");
-
+        .contains("chip 0,2-3 of the --chips");
     Path folder = write(dir, "e1/0.csv", HEADER + "1,60000,r,1,1,1,1\n").getParent();
-    assertThat(IngestRun.ingest("--dry-run", "--chips=0-3", folder).refusal())
-        .contains("3 of the --chips");
     write(folder, "1.csv", HEADER);
     write(folder, "3.csv", HEADER + "1,60000,r,2,1,1,1\n");
-    assertThat(IngestRun.ingest("--dry-run", "--chips=0-3", folder).refusal())
-        .contains("1 of the --chips", "chip 2", ".missing");
+    Object[] words = {"--dry-run", "--whole", "--chips=0-3", folder};
+    assertThat(IngestRun.ingest(words).refusal()).contains("chip 2 of the --chips");
     write(folder, "2.csv.missing", "");
-    assertThat(IngestRun.ingest("--dry-run", "--chips=0-3", folder).results()).hasSize(2);
+    assertThat(IngestRun.ingest(words).results()).hasSize(2);
   }
 
   @Test
@@ -343,303 +336,63 @@ class FilesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"e7/2.csv, true", "e7_002.csv, true", "e7_002.csv, false", "sensor2.csv, true"})
-  void oneChipsFileIsNoWholeExposure(String name, boolean statesItsChip) throws IOException {
-    Path file =
-        write(dir, name, (statesItsChip ? "chip," : "note,") + HEADER + "2,7,60000,r,1,1,1,1\n");
-    assertThat(IngestRun.ingest("--dry-run", "--chips=0-3", file).refusal())
-        .contains("of the --chips");
-  }
-
-  @ParameterizedTest
   @CsvSource({
-    "e2/R0.csv, 0 1",
-    "e2/R2.csv, 0 1",
-    "e2/half1.csv, 2 3",
-    "e2/chip3/cat.csv, 3",
-    "e2/cat_2.csv, 2",
-    "e2_002.csv, 2",
-    "e2/north.csv, 0 1",
-    "e2/cat.csv, 0 1 2",
-    "20270105T0300/north.csv, 0 1",
-    "e2_north.csv, 0 1",
-    "e2_half1.csv, 2 3",
-    "e2_half2.csv, 2 3",
-    "e2/part-2.csv, 0 1",
-    "e2/2.csv, 2 3",
-    "2/02.csv, 2 3",
-    "e2_02.csv, 2 3",
-    "e2/e2_02.csv, 2 3",
-    "20270105T030000/1.csv, 0 1",
-    "20270105_0007/2.csv, 2 3",
-    "north.csv, 0 1",
-    "bravo/1.csv, 0 1"
+    "e7/2.csv, note, 2",
+    "e7/0.csv, chip, 0",
+    "e7-chip0.csv, note, 0",
+    "e7/detector=2/part-0.csv, note, 2",
+    "sensor.csv, chip, 2"
   })
-  void aLoneFileOfSomeChipsIsHeldToTheChips(String name, String chips) throws IOException {
-    write(dir, name, onChips(2, chips));
-    assertThat(IngestRun.ingest("--dry-run", "--chips=0-3", dir).refusal())
-        .contains("of the --chips", "--chips any");
-    assertThat(IngestRun.ingest("--dry-run", "--chips=any", dir).results()).hasSize(2);
-  }
-
-  @ParameterizedTest
-  @CsvSource({
-    "e2.csv, 0 1",
-    "e2_r.csv, 0 1",
-    "20270105_0007.csv, 0 1",
-    "2027-01-05T03-02-00.csv, 0 1",
-    "e2/e2.csv, 0 1",
-  })
-  void aWholeExposureMayHaveQuietChipsButNoNameShowsThat(String name, String chips)
-      throws IOException {
-    Path file = write(dir, "north/" + name, onChips(2, chips));
-    assertThat(IngestRun.ingest("--dry-run", file).results()).hasSize(2);
-    assertThat(IngestRun.ingest("--dry-run", "--chips=any", file).results()).hasSize(2);
-    assertThat(IngestRun.ingest("--dry-run", "--chips=0-3", file).refusal())
-        .contains("--chips any");
-  }
-
-  @ParameterizedTest
-  @CsvSource({
-    "e1/north.csv, e1/south.csv, e2/north.csv",
-    "e1/R0.csv, e1/R1.csv, e2/R0.csv",
-    "e1-R0.csv, e1-R1.csv, e2-R0.csv",
-    "e1_north.csv, e1_south.csv, e2_north.csv"
-  })
-  void unaskedALonePartIsHeldToTheChipsOfTheOthers(String one, String other, String lone)
+  void oneChipsFileNeedsAManifestOrTheUsersWord(String name, String column, String chip)
       throws Exception {
+    Path file = write(dir, name, onChips(7, chip).replace("chip", column));
+    assertThat(IngestRun.ingest("--dry-run", file).refusal()).contains("one chip", "--whole");
+    assertThat(IngestRun.ingest("--dry-run", "--whole", file).results()).hasSize(2);
+    TestFiles.manifest(dir, "any", "exposure 7", name);
+    assertThat(IngestRun.ingest("--dry-run", file).results()).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "e1/north.csv, e1/south.csv",
+    "dia_1_chunk0.csv, dia_1_chunk1.csv",
+    "a/sources.csv, b/stars.csv"
+  })
+  void soDoesAnExposureInSeveralFiles(String one, String other) throws Exception {
     write(dir, one, onChips(1, "0 1"));
     write(dir, other, onChips(1, "2 3"));
-    String seal = "(sha256sum %s %s && echo end) > e1.done".formatted(one, other);
-    assertThat(TestFiles.shell(dir, seal)).isZero();
-    write(dir, lone, onChips(2, "0 1"));
-    assertThat(IngestRun.ingest("--dry-run", dir).refusal())
-        .contains("exposure 2", "chip 2", "--chips any");
-    write(dir, other.replaceFirst("e1", "e2"), onChips(2, "2 3"));
-    assertThat(IngestRun.ingest("--dry-run", dir).results()).hasSize(3);
+    assertThat(IngestRun.ingest("--dry-run", dir).refusal()).contains("several files", "--whole");
+    assertThat(IngestRun.ingest("--dry-run", "--whole", dir).results()).hasSize(2);
+    TestFiles.manifest(dir, "any", "exposure 1", one + " " + other);
+    assertThat(IngestRun.ingest("--dry-run", dir).results().getLast()).endsWith("4 detections");
   }
 
   @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "e%2$s/%3$s",
-        "e%2$s_0%3$s",
-        "e%2$s/cat_%3$s",
-        "%2$s_0%3$s",
-        "%s/%3$s",
-        "%s_0%3$s",
-        "%s/part%3$s",
-        "20270105T03000%2$s_0%3$s"
-      })
-  void aLoneNumberedPartIsHeldToTheChipsOfAnExposureThatIsNumberedAlike(String path)
+  @CsvSource({"e2.csv, 0", "2.csv, 0 1", "north.csv, 0 1", "e2/R0.csv, 2 3", "e2_a.csv, 0 5"})
+  void anyOtherFileHoldsWholeExposuresWhateverItsName(String name, String chips)
       throws IOException {
-    for (String lacking : List.of("nothing", "exposureId", "chip")) {
-      String chips = lacking.equals("chip") ? "--chips=1-2" : "--chips=0-3";
-      for (int lone = 1; lone <= 2; lone++) {
-        Path folder = dir.resolve(lacking + lone).resolve("in");
-        for (int part = 1; part <= 2; part++) {
-          writePart(folder, path.formatted("alpha", 1, part), 1, part, lacking);
-        }
-        writePart(folder, path.formatted("bravo", 2, lone), 2, lone, lacking);
-        assertThat(IngestRun.ingest("--dry-run", folder).refusal()).contains("--chips any");
-        assertThat(IngestRun.ingest("--dry-run", chips, folder).refusal()).contains("--chips any");
-        writePart(folder, path.formatted("bravo", 2, 3 - lone), 2, 3 - lone, lacking);
-        assertThat(IngestRun.ingest("--dry-run", chips, folder).results()).hasSize(3);
-      }
+    assertThat(IngestRun.ingest("--dry-run", write(dir, name, onChips(2, chips))).results())
+        .hasSize(2);
+  }
+
+  @Test
+  void manifestsMustFollowEachOther() throws Exception {
+    for (int id : List.of(1, 3)) {
+      TestFiles.writeSealed(dir, "e" + id + ".csv", onChips(id, "0 1"));
     }
-  }
-
-  @ParameterizedTest
-  @CsvSource({
-    "e5/1, exposureId",
-    "e5_01, exposureId",
-    "e5_01_r, exposureId",
-    "e5_r_01, exposureId",
-    "e5/01_r, exposureId",
-    "e5_1of2, exposureId",
-    "bravo_01, chip",
-    "bravo/part1, chip",
-    "20270105T030000_01, chip"
-  })
-  void aNumberedPartThatComesAloneIsHeldToTheChips(String path, String lacking) throws IOException {
-    writePart(dir, path, 2, 1, lacking);
-    assertThat(IngestRun.ingest("--dry-run", "--chips=0-3", dir).refusal()).contains("--chips any");
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"exp_20270105_0003", "exp_61409.005"})
-  void aNightIsNotTheExposuresOwnNumber(String name) throws IOException {
-    write(
-        dir, name.replaceFirst(".$", "1.csv"), onChips(1, "0 1 2 3").replace("exposureId", "note"));
-    writePart(dir, name, 2, 1, "exposureId");
-    assertThat(IngestRun.ingest("--dry-run", "--chips=0-3", dir).results()).hasSize(3);
-  }
-
-  private static void writePart(Path folder, String path, int id, int part, String lacking)
-      throws IOException {
-    write(folder, path + ".csv", onChips(id, part == 1 ? "0 1" : "2 3").replace(lacking, "note"));
-  }
-
-  @Test
-  void aFileThatMayBeAPartGoesOnceItsOtherChipsAreSaidToBeMissing() throws IOException {
-    write(dir, "e2/north.csv", onChips(2, "0 1 2"));
-    assertThat(IngestRun.ingest("--dry-run", "--chips=0-3", dir).refusal())
-        .contains("north.csv may be only a part", "north-chip3.csv.missing");
-    write(dir, "e2/north-chip3.csv.missing", "");
-    assertThat(IngestRun.ingest("--dry-run", "--chips=0-3", dir).results()).hasSize(2);
-  }
-
-  @ParameterizedTest
-  @CsvSource({
-    "e2/cat.csv, 0 1, note",
-    "e2_dia.csv, 0 1, note",
-    "20270105/7.csv, 0 1, note",
-    "exp30_r_003.csv, 0 1, note",
-    "exp_270105_0003_r.csv, 0 1, note",
-    "e20270105-3.csv, 0 1, note",
-    "e2/cat_2.csv, 0 2, exposureId",
-    "2.csv, 0 1, exposureId",
-    "night2/2.csv, 0 1, exposureId",
-    "north/e2.csv, 0 1, exposureId",
-    "exp30_007.csv, 0 1, exposureId",
-    "n2_0002.csv, 0 1, exposureId",
-    "n1_0002.csv, 2, exposureId",
-    "whole2.csv, 5, exposureId",
-    "e2.csv, 3, exposureId"
-  })
-  void noSealMakesWhatMayBeAPartWholeWhereChipsAreListed(String name, String chips, String id)
-      throws IOException {
-    Path file = write(dir, name, onChips(2, chips).replace("exposureId", id));
-    assertThat(IngestRun.ingest("--dry-run", "--chips=0-3", dir).refusal()).contains("--chips any");
-    Sealer.seal(file);
-    assertThat(IngestRun.ingest("--dry-run", "--chips=0-3", dir).refusal()).contains("--chips any");
-    assertThat(IngestRun.ingest("--dry-run", "--chips=any", dir).results()).hasSize(2);
-    assertThat(IngestRun.ingest("--dry-run", dir).results()).hasSize(2);
-  }
-
-  @ParameterizedTest
-  @CsvSource({
-    "2027010500001/0.csv, 2027010500001/0.csv",
-    "20270105_0001_00.csv, 20270105_0001_00.csv",
-    "e1/detector=0/part-0.csv, e1/detector=0",
-    "e1/chip0/sources.csv, e1/chip0/sources.csv"
-  })
-  void unaskedTooOneChipsSealIsNotTheExposures(String name, String unit) throws IOException {
-    write(dir, name, onChips(1, "0"));
-    Sealer.seal(dir.resolve(unit));
-    assertThat(IngestRun.ingest("--dry-run", dir).refusal()).contains("no seal of them all");
-  }
-
-  @Test
-  void noEarlierExposureVouchesForAnUnsealedPart() throws IOException {
-    Sealer.seal(write(dir, "e1/part-0.csv", onChips(1, "0 1 2 3")).getParent());
-    write(dir, "e2/part-0.csv", onChips(2, "0 1"));
-    assertThat(IngestRun.ingest("--dry-run", "--chips=0-3", dir).refusal()).contains("exposure 2");
-  }
-
-  @Test
-  void aSealedCoverageThatLiesBesideItsExposureMustBeGivenToo() throws IOException {
-    Path file = TestFiles.writeSealed(dir, "e1.csv", HEADER + "1,60000,r,1,1,1,1\n");
-    Path coverage = TestFiles.writeSealed(dir, "e1-coverage.csv", WatchRig.COVERAGE);
-    assertThat(IngestRun.ingest("--dry-run", file).refusal()).contains("give that too");
-    assertThat(IngestRun.ingest("--dry-run", file, coverage).results()).hasSize(2);
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {".", "e1", "e1/0.csv e1/1.csv", "e1 e1.done"})
-  void aSealThatIsThereIsChecked(String names) throws IOException {
-    Object[] words =
-        Stream.concat(Stream.of("--dry-run"), Stream.of(names.split(" ")).map(dir::resolve))
-            .toArray();
-    write(dir, "e1/0.csv", onChips(1, "0"));
-    Path last = write(dir, "e1/1.csv", onChips(1, "1"));
-    Path third = write(dir, "e1/2.csv", onChips(1, "2"));
-    Sealer.seal(dir.resolve("e1"));
-    Files.delete(third);
-    assertThat(IngestRun.ingest(words).refusal()).contains("2.csv", "is not there");
-    Path seal = Sealer.seal(dir.resolve("e1"));
-    assertThat(IngestRun.ingest(words).results()).hasSize(2);
-    assertThat(IngestRun.ingest("--dry-run", "--chips=any", last).refusal())
-        .contains("give that too");
-    Files.writeString(last, onChips(1, "1").replace("1,1,1", "1,7,1"));
-    assertThat(IngestRun.ingest(words).refusal()).contains("1.csv does not have the bytes");
-    Files.writeString(seal, Files.readString(seal).replaceFirst(".*1.csv\n", ""));
-    assertThat(IngestRun.ingest(words).refusal()).contains("1.csv is not in");
-    Files.writeString(seal, Files.readString(seal).replace("end\n", ""));
-    assertThat(IngestRun.ingest(words).refusal()).contains("lacks its last line");
-  }
-
-  @ParameterizedTest
-  @CsvSource({"e1/R0.csv, 0 1", "e1-chip3.csv, 3", "e1/3.csv, 3", "e1_003.csv, 3"})
-  void aSurveysFirstFileIsRefusedIfItIsPlainlyAPart(String name, String chips) throws IOException {
-    write(dir, name, onChips(1, chips));
-    assertThat(IngestRun.ingest("--dry-run", dir).refusal()).contains("no earlier exposure");
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"", "1,60000,r,1,1,1,1\n"})
-  void anUnsealedChipAmongSealedOnesIsUnfinished(String rows) throws IOException {
-    Sealer.seal(write(dir, "e1/0.csv", HEADER + "1,60000,r,2,2,1,1\n"));
-    Path last = write(dir, "e1/1.csv", HEADER + rows);
-    assertThat(IngestRun.ingest("--dry-run", "--chips=0-1", dir).refusal())
-        .contains("1.csv has no seal");
-    Sealer.seal(last);
-    assertThat(IngestRun.ingest("--dry-run", "--chips=0-1", dir).results()).hasSize(2);
-  }
-
-  @Test
-  void theSealsOfSomeChipsSayNothingOfTheOthers() throws IOException {
-    for (int chip = 0; chip < 2; chip++) {
-      Sealer.seal(write(dir, "e1/" + chip + ".csv", onChips(1, "" + chip)));
-      assertThat(IngestRun.ingest("--dry-run", dir).refusal()).contains("no earlier exposure");
-      assertThat(IngestRun.ingest("--dry-run", "--chips=0-2", dir).refusal()).contains("--chips");
-    }
-  }
-
-  @Test
-  void aFileWithNearlyTheWholeCameraIsHeldOnlyToAList() throws IOException {
-    write(dir, "e1/north.csv", onChips(1, "0 1 2 3 4"));
-    Sealer.seal(write(dir, "e1/south.csv", onChips(1, "5 6 7 8 9")).getParent());
-    write(dir, "e2/cat.csv", onChips(2, "0 1 2 3 4 5 6 7 9"));
+    assertThat(IngestRun.ingest("--dry-run", "--gaps", dir).refusal())
+        .contains("follows exposure 2");
+    TestFiles.manifest(dir, "e3.csv", "exposure 3\\nprevious 1", "e3.csv");
     assertThat(IngestRun.ingest("--dry-run", dir).results()).hasSize(3);
-    assertThat(IngestRun.ingest("--dry-run", "--chips=0-9", dir).refusal()).contains("chip 8");
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"e3.csv", "exp_003.csv", "20270105_0003.csv"})
-  void aLoneFileThatIsNamedAsAnExposureIsNoChip(String name) throws IOException {
-    write(dir, name, onChips(3, "3").replace("exposureId", "note"));
-    assertThat(IngestRun.ingest("--dry-run", dir).results()).hasSize(2);
-    assertThat(IngestRun.ingest("--dry-run", "--chips=any", dir).results()).hasSize(2);
-    assertThat(IngestRun.ingest("--dry-run", "--chips=0-3", dir).refusal()).contains("--chips any");
   }
 
   @Test
-  void aSurveysFirstExposureIsNotSavedWithoutItsLastChips() throws IOException {
-    write(dir, "e1/0.csv", onChips(1, "0"));
-    write(dir, "e1/1.csv", onChips(1, "1"));
-    assertThat(IngestRun.ingest("--dry-run", dir).refusal()).contains("--chips");
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"e", "n1_000"})
-  void aCounterThatHappensToBeTheOnlyChipIsStillACounter(String prefix) throws IOException {
-    write(dir, prefix + "2.csv", onChips(2, "0 1 2 3").replace("exposureId", "note"));
-    write(dir, prefix + "3.csv", onChips(3, "3").replace("exposureId", "note"));
-    assertThat(IngestRun.ingest("--dry-run", "--chips=0-3", dir).results()).hasSize(3);
-  }
-
-  @Test
-  void filesThatAreDividedBySignAreNoRafts() throws IOException {
-    write(dir, "e1/R0.csv", onChips(1, "0 1"));
-    write(dir, "e1/R1.csv", onChips(1, "2 3"));
-    Sealer.seal(dir.resolve("e1"));
-    write(dir, "e2/pos.csv", onChips(2, "0 1"));
-    write(dir, "e2/neg.csv", onChips(2, "3"));
-    assertThat(IngestRun.ingest("--dry-run", dir).results()).hasSize(3);
-    write(dir, "e3/R0.csv", onChips(3, "0 1"));
-    write(dir, "e3/R1.csv", onChips(3, "3"));
-    assertThat(IngestRun.ingest("--dry-run", dir).refusal()).contains("exposure 3", "chip 2");
+  void twoFilesOfOneTimeAndBandAreTakenForOneExposure() throws IOException {
+    Path both = write(dir, "both.csv", HEADER + "1,60000,r,1,1,1,1\n2,60000,r,2,1,1,1\n");
+    assertThat(IngestRun.ingest("--dry-run", both).results()).hasSize(3);
+    write(dir, "e3.csv", HEADER + "3,60000,r,1,1,1,1\n");
+    assertThat(IngestRun.ingest("--dry-run", dir).refusal()).contains("--same-time");
+    assertThat(IngestRun.ingest("--dry-run", "--same-time", dir).results()).hasSize(4);
   }
 
   @ParameterizedTest
@@ -650,16 +403,6 @@ class FilesTest {
     assertThat(only(dir).keys()).containsExactly(Ids.key(0, 0), Ids.key(3, 0));
   }
 
-  @Test
-  void aMissingChipDoesNotTakeItsFilesCoverage() throws IOException {
-    Path missing = write(dir, "e7-chip2.fits.missing", "");
-    Path table = write(dir, "e7.fits", "");
-    Path coverage = write(dir, "e7-coverage.csv", "");
-    assertThat(Arrival.among(List.of(missing, table, coverage)))
-        .map(Arrival::paths)
-        .containsExactly(List.of(table, coverage));
-  }
-
   private static String onChips(int id, String chips) {
     StringBuilder table = new StringBuilder("chip," + HEADER);
     for (String chip : chips.split(" ", -1)) {
@@ -668,9 +411,8 @@ class FilesTest {
     return table.toString();
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"CCDNUM", "EXTNAME"})
-  void aFileWithATableForEachChipIsHeldToTheChips(String keyword) throws IOException {
+  @Test
+  void aFileWithATableForEachChipIsHeldToTheChips() throws IOException {
     String table =
         """
         <TABLE><PARAM name="CCDNUM" datatype="int" value="CHIP"/>
@@ -683,7 +425,6 @@ class FilesTest {
     for (int chip = 0; chip < 3; chip++) {
       tables +=
           table
-              .replace("CCDNUM", keyword)
               .replace("CHIP", "" + chip)
               .replace("ROWS", chip == 2 ? "" : row.replaceFirst("1", "" + chip));
       Path file =
@@ -693,25 +434,11 @@ class FilesTest {
               "<VOTABLE version='1.4'><RESOURCE>" + tables + "</RESOURCE></VOTABLE>");
       IngestRun run = IngestRun.ingest("--dry-run", "--chips=0-2", file);
       if (chip < 2) {
-        assertThat(run.refusal())
-            .contains((keyword.equals("CCDNUM") ? 2 - chip : 2) + " of the --chips");
+        assertThat(run.refusal()).contains(chip == 0 ? "holds one chip" : "chip 2 of the --chips");
       } else {
         assertThat(run.results()).hasSize(2);
       }
     }
-  }
-
-  @Test
-  void unaskedEachExposureNeedsEveryChipThatTheOthersHave() throws IOException {
-    for (int chip = 0; chip < 20; chip++) {
-      for (int id = chip == 19 ? 2 : 1; id <= 2; id++) {
-        write(dir, "e" + id + "/" + chip + ".csv", HEADER + id + ",60000,r," + chip + ",1,1,1\n");
-      }
-    }
-    Sealer.seal(dir.resolve("e2"));
-    assertThat(IngestRun.ingest("--dry-run", dir).refusal()).contains("exposure 1", "chip 19");
-    write(dir, "e1/19.csv", HEADER);
-    assertThat(IngestRun.ingest("--dry-run", dir).results()).hasSize(3);
   }
 
   @ParameterizedTest
@@ -720,14 +447,17 @@ class FilesTest {
   void aChipOrAnAttemptThatIsSetAsideGivesUpNoExposure(String skip) throws IOException {
     for (int chip = 0; chip < 2; chip++) {
       for (int id : List.of(5, 7)) {
-        write(dir, "e" + id + "/" + chip + ".csv", HEADER + id + ",60000,r," + chip + ",1,1,1\n");
+        write(
+            dir,
+            "e" + id + "/" + chip + ".csv",
+            HEADER + id + ",6000" + id + ",r," + chip + ",1,1,1\n");
       }
     }
     write(dir, skip, "");
-    assertThat(IngestRun.ingest("--dry-run", "--chips=0-1", dir).refusal())
+    assertThat(IngestRun.ingest("--dry-run", "--whole", dir).refusal())
         .contains("overtake exposure 6");
     write(dir, "e6.csv.skip", "");
-    assertThat(IngestRun.ingest("--dry-run", "--chips=0-1", dir).results()).hasSize(3);
+    assertThat(IngestRun.ingest("--dry-run", "--whole", dir).results()).hasSize(3);
   }
 
   @Test
@@ -739,27 +469,17 @@ class FilesTest {
     Exposure read = only(dir);
     assertThat(List.of(read.id(), read.band().letter())).isEqualTo(List.of(7L, "g"));
     assertThat(read.keys()).containsExactly(Ids.key(3, 0), Ids.key(17, 0), Ids.key(17, 1));
-    assertThat(IngestRun.ingest("--dry-run", "--chips=3,4,17", dir).refusal()).contains("chip 4");
+    assertThat(IngestRun.ingest("--dry-run", "--whole", "--chips=3,4,17", dir).refusal())
+        .contains("chip 4");
   }
 
   @Test
   void aFileThatWasSavedWithItsTimeUnconvertedIsNoNewExposure() throws IOException {
     Path file = write(dir, "e.csv", "obs_mjd_utc,band," + ROWS + "61000.25,r,1,1,1,1\n");
     Mapping mapping = new Mapping(Map.of(Field.MJD, "obs_mjd_utc"), Map.of(), Map.of());
-    IngestSettings settings =
-        new IngestSettings(mapping, false, false, false, false, Optional.empty());
-    try (Staged staged = Staged.read(Parcel.of(List.of(file)), settings, SILENT)) {
-      DoubleFunction<Numbering> after =
-          mjd ->
-              Numbering.of(
-                  staged.groups(),
-                  new TreeMap<>(Map.of(1L, new SavedExposure(1, mjd, "r", 1))),
-                  settings,
-                  (_, _) -> true);
-      assertThatThrownBy(() -> after.apply(61000.25))
-          .hasMessageContainingAll("exposure 1", "--unit mjd=TAI");
-      assertThat(after.apply(61000.2501).fresh()).hasSize(1);
-    }
+    assertThatThrownBy(() -> planAfter(file, mapping, 61000.25))
+        .hasMessageContainingAll("exposure 1", "--unit mjd=TAI");
+    assertThat(planAfter(file, mapping, 61000.2501).fresh()).hasSize(1);
   }
 
   @Test
@@ -789,10 +509,10 @@ class FilesTest {
           e.ecsv              | mjd: 61000.25, midpointMjdTai: 61000.2502 | --mjd 61000.25
           e.ecsv              | mjd: 61000.25, mjd_mid: 61000.26          | --mjd 61000.25
           mjd=61000.25/e.ecsv | midpointMjdTai: 61000.2502                | --mjd 61000.25
-          e.ecsv              | mjd: 61000.25, exposureId: 2              | --id 2
-          e.ecsv              | mjd: 61000.25, mjd_mid: 61000.26, visit: 2 | --id 2
-          e.ecsv              | mjd: 61000.25, mjd_mid: 61000.26, visit: 9 | --id 9
-          visit=2/e.ecsv      | mjd: 61000.25                             | --id 2
+          e.ecsv              | mjd: 61000.25, exposureId: 2              | --same-time
+          e.ecsv              | mjd: 61000.25, mjd_mid: 61000.26, visit: 2 | --same-time
+          e.ecsv              | mjd: 61000.25, mjd_mid: 61000.26, visit: 9 | --same-time
+          visit=2/e.ecsv      | mjd: 61000.25                             | --same-time
           """)
   void aFileThatWasSavedByAnotherOfItsTimesOrWithoutItsIdIsNoNewExposure(
       String name, String meta, String remedy) throws IOException {
@@ -815,32 +535,28 @@ class FilesTest {
   @CsvSource({
     "night/e2.csv, night/e3.csv, 0",
     "night/2.csv, night/notes.csv, 0",
-    "night/t_61000.25.csv, night/t_61000.5.csv, 0",
-    "e2/amp2.csv, e2/amp3.csv, 2",
     "night/5.csv, night/6.csv, 5",
     "night/e2_5.csv, night/e2_6.csv, 5"
   })
-  void anEmptyFileMakesAChipOnlyOfAFileThatIsNamedAsOne(String full, String empty, int chip)
+  void anEmptyFileMakesAChipOnlyOfAFileThatIsNamedLikeIt(String full, String empty, int chip)
       throws IOException {
     write(dir, full, TestFiles.HEADER + "2,61000.25,r,1,1,1,1\n");
     write(dir, empty, TestFiles.HEADER);
     assertThat(only(dir).keys()).containsExactly(Ids.key(chip, 0));
   }
 
-  @Test
-  void aFileThatMayBeAChipOrAnExposureBesideAnEmptyOneIsRefused() throws IOException {
-    write(dir, "night/e2.csv", "mjd,band," + ROWS + "61000.25,r,1,1,1,1\n");
-    write(dir, "night/e3.csv", "mjd,band," + ROWS);
-    assertThatThrownBy(() -> only(dir)).hasMessageContainingAll("chip 2", "e3.csv");
+  private static Numbering planAfter(Path file, double savedMjd) throws IOException {
+    return planAfter(file, Mapping.NONE, savedMjd);
   }
 
-  private static Numbering planAfter(Path file, double savedMjd) throws IOException {
-    try (Staged staged = Staged.read(Parcel.of(List.of(file)), IngestSettings.DEFAULT, SILENT)) {
-      return Numbering.of(
-          staged.groups(),
-          new TreeMap<>(Map.of(1L, new SavedExposure(1, savedMjd, "r", 1))),
-          IngestSettings.DEFAULT,
-          (_, _) -> true);
+  private static Numbering planAfter(Path file, Mapping mapping, double savedMjd)
+      throws IOException {
+    IngestSettings settings = new IngestSettings(mapping, Set.of(), new BitSet());
+    try (Staged staged = Staged.read(Parcel.of(List.of(file)), settings)) {
+      var saved = new TreeMap<>(Map.of(1L, new SavedExposure(1, savedMjd, "r", 1)));
+      Numbering plan = Numbering.of(staged.groups(), saved);
+      SameTimes.check(plan, plan.fresh(), saved);
+      return plan;
     }
   }
 
@@ -853,7 +569,9 @@ class FilesTest {
 
   private static Exposure only(Path path) throws IOException {
     List<Path> files = Listing.below(path).named();
-    try (Staged staged = Staged.read(Parcel.of(files), IngestSettings.DEFAULT, SILENT)) {
+    IngestSettings whole =
+        new IngestSettings(Mapping.NONE, Set.of(IngestSettings.Option.WHOLE), new BitSet());
+    try (Staged staged = Staged.read(Parcel.of(files), whole)) {
       assertThat(staged.groups()).hasSize(1);
       SpooledExposure spooled = staged.groups().getFirst();
       return staged.exposure(spooled, Math.max(1, spooled.stamp.id()));

@@ -6,6 +6,7 @@ import static skytile.telescope.TestFiles.HEADER;
 import static skytile.telescope.TestFiles.write;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -69,21 +70,18 @@ class IngestEndToEndTest {
   }
 
   @Test
-  void theNextIdAtTheSameTimeIsSavedUnlessItsRowsAre() throws Exception {
+  void aSecondIdForOneTimeAndBandIsSavedOnlyIfItIsMeant() throws Exception {
     Path home = dir.resolve("cluster");
     try (TestCluster cluster = TestCluster.start(home, 1);
         Client client = cluster.client()) {
-      String table = "mjd,band,ra,dec,flux,fluxErr\n61000.25,r,%s,1\n61000.25,r,9,9,NaN,NaN\n";
-      List<String> rows = List.of("10.1,5,100", "20.1,5,100", "20.1,6,100", "20.1,6,100.1");
-      for (int id = 1; id <= rows.size(); id++) {
-        Path file = write(dir, "exposureId=" + id + "/e.csv", table.formatted(rows.get(id - 1)));
-        assertThat(IngestRun.ingest("--dir", home, "--chips=any", file).results())
-            .containsExactly("saved 1 exposure (id " + id + ") with 2 detections");
-      }
-      Path twin = write(dir, "exposureId=5/e.csv", table.formatted(rows.get(1)));
-      assertThat(IngestRun.ingest("--dir", home, twin).refusal())
-          .contains("saved already as exposure 2", "--id 5");
-      assertThat(client.status().lastSaved()).isEqualTo(4);
+      String rows = "1,61000.25,r,1,1,1,1\n2,61000.25,g,1,1,1,1\n3,61001,r,1,1,1,1\n";
+      IngestRun.ingest("--dir", home, write(dir, "night.csv", HEADER + rows)).results();
+      Path twin = write(dir, "e4.csv", HEADER + "4,61000.25,r,2,2,1,1\n");
+      assertThat(IngestRun.ingest("--dir", home, "--jump", twin).refusal())
+          .contains("saved already as exposure 1", "--same-time");
+      assertThat(client.status().lastSaved()).isEqualTo(3);
+      assertThat(IngestRun.ingest("--dir", home, "--jump", "--same-time", twin).results())
+          .containsExactly("saved 1 exposure (id 4) with 1 detection");
     }
   }
 
@@ -130,41 +128,35 @@ class IngestEndToEndTest {
       assertThat(IngestRun.ingest("--dir", home, leap).refusal()).contains("366 days", "--jump");
       assertThat(IngestRun.ingest("--dir", home, "--jump", leap).results()).hasSize(1);
 
-      assertThat(IngestRun.ingest("--dir", home, chipFiles(4, 200)).results()).hasSize(1);
+      Path chips = dir.resolve("e4");
+      for (int chip = 0; chip < 200; chip++) {
+        write(chips, chip + ".csv", HEADER + "4,61801,r," + chip + ",1,1,1\n");
+      }
+      assertThat(IngestRun.ingest("--dir", home, chips).refusal()).contains("--whole");
+      assertThat(IngestRun.ingest("--dir", home, "--whole", chips).results()).hasSize(1);
       assertThat(alerts(client, 4)).hasSize(206);
-      Path lacking = chipFiles(5, 120);
-      assertThat(IngestRun.ingest("--dir", home, lacking).refusal())
-          .contains("80 of the chips of the last exposures", "--chips any");
-      assertThat(IngestRun.ingest("--dir", home, "--chips=any", lacking).results()).hasSize(1);
-      assertThat(IngestRun.ingest("--dir", home, chipFiles(6, 199)).refusal())
-          .contains("1 of the chips of the last exposures", "chip 199");
-      write(dir, "e6/199.csv.missing", "");
-      assertThat(IngestRun.ingest("--dir", home, dir.resolve("e6")).results())
-          .containsExactly("saved 1 exposure (id 6) with 199 detections");
-      aVisitIsSavedOnceThoughItsEarliestChipComesOrGoes(home);
-      assertThat(client.status().lastSaved()).isEqualTo(7);
+
+      aVisitIsSavedOnceThoughItsEarliestChipComesLate(home);
+      assertThat(client.status().lastSaved()).isEqualTo(5);
     }
   }
 
-  private void aVisitIsSavedOnceThoughItsEarliestChipComesOrGoes(Path home) throws IOException {
-    Path visit = write(dir, "visit/0.csv.missing", "").getParent();
+  private void aVisitIsSavedOnceThoughItsEarliestChipComesLate(Path home) throws IOException {
+    Path mark = write(dir, "visit/0.csv.missing", "");
+    Path visit = mark.getParent();
     for (int chip = 3; chip >= 0; chip--) {
       String row = "2027010500100,61802.00000%s,r,%1$s,1,1,1\n".formatted(chip);
-      TestFiles.writeSealed(visit, chip + ".csv", HEADER + row);
+      write(visit, chip + ".csv", HEADER + row);
+      if (chip == 0) {
+        Files.delete(mark);
+      }
       if (chip <= 1) {
-        assertThat(IngestRun.ingest("--dir", home, "--chips=0-3", "--jump", visit).results())
-            .contains("renumbered 2027010500100 -> 7");
+        assertThat(IngestRun.ingest("--dir", home, "--whole", visit).results())
+            .contains("renumbered 2027010500100 -> 5");
       }
     }
-    assertThat(IngestRun.ingest("--dir", home, "--chips=any", visit.resolve("3.csv")).refusal())
-        .contains("sent as 7", "409");
-  }
-
-  private Path chipFiles(int id, int chips) throws IOException {
-    for (int chip = 0; chip < chips; chip++) {
-      write(dir, "e" + id + "/" + chip + ".csv", HEADER + id + ",61801,r," + chip + ",1,1,1\n");
-    }
-    return dir.resolve("e" + id);
+    assertThat(IngestRun.ingest("--dir", home, visit.resolve("3.csv")).refusal())
+        .contains("sent as 5", "409");
   }
 
   @Test

@@ -138,14 +138,14 @@ tests:
           - exp_labels: {severity: ticket, job: skytile, instance: a}
             exp_annotations: {summary: "Scrapes of a keep failing, which can hold back its other alarms."}
 
-  - name: a chip's writer fails, and later works again
+  - name: a manifest is refused, and later deleted
     interval: 1m
     input_series:
-      - {series: 'skytile_watcher_chip_missing{chip="17"}', values: _ 1x9 stale}
+      - {series: 'skytile_watcher_refused{instance="summit"}', values: 0 2x9 0x5}
     alert_rule_test:
-      - eval_time: 2m
-        alertname: SkytileChipIsMissing
+      - eval_time: 3m
+        alertname: SkytileWatcherRefuses
         exp_alerts:
-          - exp_labels: {severity: page, chip: "17"}
-            exp_annotations: {summary: "Chip 17 missed its deadline, and exposures were saved without it."}
-      - {eval_time: 12m, alertname: SkytileChipIsMissing, exp_alerts: []}
+          - exp_labels: {severity: page, instance: summit}
+            exp_annotations: {summary: "The watcher summit leaves 2 manifests unsent."}
+      - {eval_time: 12m, alertname: SkytileWatcherRefuses, exp_alerts: []}

@@ -1,0 +1,43 @@
+# Manifests in place of guesses
+
+## The problem
+
+The watcher of release 4 had 112 bugs, and `telescope` had 9,644 lines. A seal proved a file's bytes. It did not say which exposure the file was, that the exposure had no other files, or what came before it. All three were inferred from names, rows and precedent.
+Each pass of fixes found more cases, and the last passes traded one kind of failure for the other: [the fix for an absent half](bugs/seal-above-misses-an-absent-half.md) cut short saves from 516 to 129 of 840 cases, and newly refused 581 sound ones.
+The cause is that `north.csv` alone and a whole cloudy exposure can have the same name and the same rows. No rule separates them.
+
+## The decision
+
+The writer states all three in a manifest, and the guessing is deleted: 34 files, among them `Wholeness`, `WholeCamera`, `CutFiles`, `ChipCensus`, `Counters` and `Readiness`.
+
+**The watcher has no queue.** `ManifestIndex` maps ids to manifests, and the next exposure is the lowest id past the cluster's last. A start, a start without a log and a restore are then one path. The old watcher had three: a binary search for its place, a list of lost exposures, and the ordinary queue.
+
+**The cluster judges the turn.** A manifest whose `previous` is not saved is still uploaded every two seconds, once it has waited that long. Only the cluster knows whether its operator skipped that id, and only an upload that waits lets `status` report it. The cost is a repeated upload while the survey is stuck anyway.
+
+**`ingest` and the watcher share `Delivery`,** which reads, numbers and checks. They had each had a copy of the reading under the survey's columns, and of the handling of late chips.
+
+## Choices where the manifest is silent
+
+| question | options | choice |
+| --- | --- | --- |
+| 9 says `previous 7`, and 8 has a manifest too | always 9; always hold for a person; 8 if it can go | 8 if it can go, and else 9. Sending 8 loses nothing, since 9's line can be mended. Holding would let a broken 8 stop a pipeline that has given it up |
+| A manifest contradicts the exposure that has its id | hold the queue, as release 4 did; report it | Report it, with an alarm. Release 4 held because later entries might be short in the same way, and now each states its own wholeness |
+| A listed file has an unknown ending | only hash it; refuse it; read it | Read it. Hashing loses the rows of `1.dat`, and refusing stops every `sha256sum e8/*` that takes in a log. If it holds no table it is passed over, unless its ending or its chip shows that it should |
+| A lone file's column has one chip | always whole; always a part | A part unless the chip is 0, which is also what a table without the column has. A cloudy exposure with one detection then needs `--whole` |
+| What `seal` takes for the same exposure | the same name; the same bytes; the same time and band | The time and band, and the bytes only where the files give no time. Names are used again, and by bytes a mended file would get a new id, and leave the old one waiting for ever |
+| Where a second id for one time is looked up | the sender's log; the cluster's register | The register, by a range of times. Plain `ingest` of release 4 kept no log, and logs have no bands |
+
+`--chips` and `--coverage` stay, as checks of a few lines, since `load files` has no cluster to declare a camera in.
+
+## What release 4 saved
+
+A chip still comes from the same names, so the same files give the same alert ids. Which chips of a coverage give limits is now decided by a simpler rule, which can differ from an earlier release's for odd layouts.
+So a repeat that gets a 409, or a lost exposure whose hash differs from the log's, is tried with each earlier choice (`SpooledExposure.Limits`). Its missing chips and its time are always those that it was saved with.
+
+## Not done
+
+A sender reads its whole log at each start. That is about 150 bytes an exposure, and 16 more for each manifest.
+
+## Tests
+
+`ManifestModelTest` copies seeded nights in a random order, with cut files, restarts, torn logs, restores and runs of plain `ingest`, and holds what is saved against the manifests after every step. `-Dmanifests.seeds=N` runs more.

@@ -1,0 +1,50 @@
+package skytile.telescope;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
+
+/**
+ * A cluster's line of descent, oldest first, by which a sender knows which of its receipts are of
+ * this survey, and which of those the cluster knows to be lost.
+ */
+record ClusterHistory(List<Timeline> all) {
+  /** The id of every survey that a release before 5 founded. */
+  static final String UNNAMED = "0".repeat(16);
+
+  record Timeline(String id, long forkedAfter) {}
+
+  /** A node of release 4 lists none. */
+  static ClusterHistory in(JsonNode status) {
+    List<Timeline> listed =
+        status
+            .path("timelines")
+            .valueStream()
+            .map(it -> new Timeline(it.required("id").asText(), it.path("forkedAfter").asLong()))
+            .toList();
+    return new ClusterHistory(listed.isEmpty() ? List.of(new Timeline(UNNAMED, 0)) : listed);
+  }
+
+  String survey() {
+    return all.getFirst().id;
+  }
+
+  String current() {
+    return all.getLast().id;
+  }
+
+  boolean includes(String timeline) {
+    return all.stream().anyMatch(each -> each.id.equals(timeline));
+  }
+
+  /** The last id up to which the current timeline has that one's exposures. */
+  long sharedThrough(String timeline) {
+    return includes(timeline)
+        ? all.stream()
+            .dropWhile(each -> !each.id.equals(timeline))
+            .skip(1)
+            .mapToLong(Timeline::forkedAfter)
+            .min()
+            .orElse(Long.MAX_VALUE)
+        : 0;
+  }
+}

@@ -1,0 +1,201 @@
+package skytile.telescope;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import skytile.client.Client;
+import skytile.client.Client.SavedExposure;
+import skytile.exposure.Chips;
+import skytile.exposure.Column;
+import skytile.telescope.IngestSettings.Option;
+import skytile.telescope.Numbering.Step;
+import skytile.telescope.Receipts.Sent;
+import skytile.telescope.SpooledExposure.Limits;
+import skytile.world.BadInput;
+
+/** Exposures that are read, numbered and found fit to send, by {@code ingest} or the watcher. */
+record Delivery(Staged staged, Numbering plan) implements Closeable {
+  /**
+   * Where they are to go.
+   *
+   * @param client none for a cluster that has no exposure yet
+   */
+  record Destination(
+      Optional<Client> client, long lastSaved, SurveyColumns columns, Receipts receipts) {
+    static Destination empty(List<Column> columns) {
+      return new Destination(
+          Optional.empty(), 0, new SurveyColumns(columns, List.of()), Receipts.none());
+    }
+  }
+
+  /** Takes over what was read under a guess of the columns, and reads again if that was wrong. */
+  static Delivery of(Staged guessed, Stager stager, Destination to)
+      throws IOException, InterruptedException {
+    Delivery first = of(guessed, stager.settings(), to);
+    Map<SpooledExposure, List<Column>> counted = to.columns.ofEach(first.plan, to.receipts);
+    if (Stager.wereReadUnder(counted)) {
+      return first.checked(stager.settings(), to);
+    }
+    first.close();
+    return of(stager.readUnder(counted), stager.settings(), to).checked(stager.settings(), to);
+  }
+
+  private static Delivery of(Staged staged, IngestSettings settings, Destination to)
+      throws IOException, InterruptedException {
+    try {
+      NavigableMap<Long, SavedExposure> saved =
+          to.client.isPresent()
+              ? SavedExposures.around(staged.groups(), to.lastSaved, to.client.get())
+              : Collections.emptyNavigableMap();
+      Numbering plan = Numbering.of(staged.groups(), saved);
+      List<Step> news =
+          plan.fresh().stream().filter(step -> lost(step, to.receipts).isEmpty()).toList();
+      if (!settings.has(Option.SAME_TIME)) {
+        SameTimes.check(plan, news, saved);
+      }
+      if (!settings.has(Option.JUMP)) {
+        plan.checkNoJump(news, saved);
+      }
+      for (Step step : plan.repeats()) {
+        SavedExposure same = saved.get(step.id());
+        if (same != null && step.group().isAt(same.mjd())) {
+          step.group().restore(same.mjd(), same.missingChips());
+        }
+      }
+      return new Delivery(staged, plan);
+    } catch (InterruptedException | RuntimeException e) {
+      staged.close();
+      throw e;
+    }
+  }
+
+  private static Optional<Sent> lost(Step step, Receipts receipts) {
+    return receipts.of(step.id(), step.group().stamp.mjd());
+  }
+
+  private Delivery checked(IngestSettings settings, Destination to) throws IOException {
+    try {
+      checkPassesNoLoss(to);
+      for (Step step : plan.fresh()) {
+        Optional<Sent> lost = lost(step, to.receipts);
+        if (lost.isEmpty()) {
+          checkIsWhole(step.group(), settings);
+        } else if (!canBeAsSaved(step, lost.get())) {
+          throw new BadInput(to.receipts.describe(lost.get()));
+        }
+      }
+      return this;
+    } catch (RuntimeException e) {
+      close();
+      throw e;
+    }
+  }
+
+  /** No exposure may overtake one that the cluster has lost unawares, or be one under a new id. */
+  private void checkPassesNoLoss(Destination to) {
+    Map<Long, Step> byId = plan.freshById();
+    long lastId = plan.fresh().isEmpty() ? 0 : plan.fresh().getLast().id();
+    for (Sent lost : to.receipts.unnoticedAfter(to.lastSaved)) {
+      BadInput.require(
+          lost.id() > lastId || byId.containsKey(lost.id()), to.receipts.describe(lost));
+    }
+    Map<Double, Step> newByTime = new HashMap<>();
+    plan.fresh().stream()
+        .filter(step -> lost(step, to.receipts).isEmpty())
+        .forEach(step -> newByTime.put(step.group().stamp.mjd(), step));
+    for (Sent lost : to.receipts.lostAfter(to.lastSaved)) {
+      if (newByTime.containsKey(lost.mjd()) && !byId.containsKey(lost.id())) {
+        throw new BadInput(to.receipts.describe(lost));
+      }
+    }
+  }
+
+  /** What was saved and lost can only go again as it was, and so needs no other check. */
+  private boolean canBeAsSaved(Step step, Sent lost) {
+    SpooledExposure group = step.group();
+    if (!group.isAt(lost.mjd())) {
+      return false;
+    }
+    group.restore(lost.mjd(), lost.missingChips());
+    for (Limits limits : Limits.values()) {
+      group.limits = limits;
+      if (lost.hash().isEmpty()
+          || lost.hash().get().equals(Sent.hashOf(staged.exposure(group, step.id())))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void checkIsWhole(SpooledExposure group, IngestSettings settings) {
+    if (group.doubt.isPresent()) {
+      throw new BadInput(
+          "%s %s, and nothing says that this is all of it. Write a manifest with 'skytile seal', or add --whole"
+              .formatted(group.stamp, group.doubt.get()));
+    }
+    BadInput.require(
+        !group.comesByChip(),
+        staged.fileOf(group) + " is one chip's, which needs a declared camera; see skytile camera");
+    BitSet lacking = group.lacking(settings.chips());
+    if (!lacking.isEmpty()) {
+      throw new BadInput(
+          "%s has no rows and no table for chip %s of the --chips; list a table with no rows for a quiet chip, or add the line 'missing %2$s' to its manifest"
+              .formatted(group.stamp, Chips.format(lacking.stream().boxed().toList())));
+    }
+    BadInput.require(
+        !settings.has(Option.COVERAGE) || !group.coverage.isEmpty(),
+        group.stamp + " has no coverage, which --coverage demands; list it in the manifest");
+    if (!settings.has(Option.PARTIAL_COVERAGE)) {
+      group.checkCoverageFits();
+    }
+  }
+
+  /** Says what is read and not sent. */
+  void reportLeftOut(IngestOutput output) {
+    staged.reportSkipped(output);
+    for (SpooledExposure group : staged.groups()) {
+      if (!group.lateChips.isEmpty()) {
+        output.note(
+            "%s was saved without chip %s, whose rows are left out"
+                .formatted(group.stamp, Chips.format(group.lateChips)));
+      }
+      if (group.limits == Limits.NONE) {
+        output.note(group.stamp + " was saved without its coverage, which is left out");
+      }
+    }
+  }
+
+  String summary(String verb) {
+    List<Step> fresh = plan.fresh();
+    String ids =
+        switch (fresh.size()) {
+          case 0 -> "";
+          case 1 -> " (id " + fresh.getFirst().id() + ")";
+          default -> " (ids " + fresh.getFirst().id() + " to " + fresh.getLast().id() + ")";
+        };
+    return "%s %s%s with %s%s"
+        .formatted(
+            verb,
+            count(fresh.size(), "exposure"),
+            ids,
+            count(fresh.stream().mapToLong(step -> step.group().detections).sum(), "detection"),
+            plan.repeats().isEmpty()
+                ? ""
+                : "; skipped " + plan.repeats().size() + " already saved");
+  }
+
+  static String count(long number, String noun) {
+    return number + " " + noun + (number == 1 ? "" : "s");
+  }
+
+  @Override
+  public void close() throws IOException {
+    staged.close();
+  }
+}
