@@ -26,10 +26,10 @@ const COLUMNS = {
 async function objectsIn(cone, signal) {
   const objects = [];
   const query = { ...cone, columns: "objectId,ra,dec,separationArcsec", limit: MOST_OBJECTS };
-  for (let next = 0; next !== null; ) {
-    const page = await getJson("v1/objects", { ...query, next }, signal);
+  for (let place = {}; place.next !== null; ) {
+    const page = await getJson("v1/objects", { ...query, ...place }, signal);
     objects.push(...page.objects);
-    next = page.next;
+    place = { next: page.next };
     if (objects.length > MOST_OBJECTS) {
       throw new Error(
         `Over ${number(MOST_OBJECTS)} objects are within ${cone.radius}″. Choose a smaller radius.`,
