@@ -44,6 +44,7 @@ final class AlertBuilder {
   private final int[] headEnds;
   private final int[] historyStarts;
   private final int[] historyEnds;
+  private final byte[] previous;
   private final List<Alerts.LeftOut> longHistories = new ArrayList<>();
 
   // The object at hand.
@@ -79,6 +80,7 @@ final class AlertBuilder {
     headEnds = new int[alertIds.length];
     historyStarts = new int[alertIds.length];
     historyEnds = new int[alertIds.length];
+    previous = new byte[withHistory ? 0 : alertIds.length * PreviousDetections.ROW_BYTES];
   }
 
   Alerts build() {
@@ -91,7 +93,8 @@ final class AlertBuilder {
   private Alerts finish() {
     byte[] all = isByObject ? heads.bytes() : headsByRow();
     longHistories.sort(Comparator.comparingInt(Alerts.LeftOut::row));
-    return new Alerts(all, headEnds, histories.bytes(), historyStarts, historyEnds, longHistories)
+    return new Alerts(
+            all, headEnds, histories.bytes(), historyStarts, historyEnds, longHistories, previous)
         .compact();
   }
 
@@ -185,7 +188,10 @@ final class AlertBuilder {
       headEnds[row] = heads.length();
       historyStarts[row] = histories.start();
       historyEnds[row] = historyEnd;
-      if (withHistory && !hasHistory) {
+      if (!withHistory) {
+        int size = PreviousDetections.ROW_BYTES;
+        System.arraycopy(shared.previous(), 0, previous, row * size, size);
+      } else if (!hasHistory) {
         longHistories.add(new Alerts.LeftOut(row, leftOut.get()));
       }
     } while (next < end && exposureAt(next) == exposureAt(first));

@@ -1,5 +1,6 @@
 package skytile.alert;
 
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.EnumSet;
@@ -15,6 +16,7 @@ public final class AlertColumns {
   private final Map<AlertField, double[]> doubles;
   private final int size;
   private final DeclaredValues declared;
+  private final PreviousDetections.Columns previous;
   private final Map<String, double[]> derived = new ConcurrentHashMap<>();
 
   AlertColumns(
@@ -22,6 +24,16 @@ public final class AlertColumns {
       Map<AlertField, double[]> doubles,
       DeclaredValues declared,
       int size) {
+    this(longs, doubles, declared, PreviousDetections.in(ByteArrays.EMPTY_ARRAY, size), size);
+  }
+
+  private AlertColumns(
+      Map<AlertField, long[]> longs,
+      Map<AlertField, double[]> doubles,
+      DeclaredValues declared,
+      PreviousDetections.Columns previous,
+      int size) {
+    this.previous = previous;
     this.declared = declared;
     this.longs = longs;
     this.doubles = doubles;
@@ -67,6 +79,33 @@ public final class AlertColumns {
       new HeadReader(schema, heads, start, longs, doubles, declared).read(size);
     }
     return new AlertColumns(longs, doubles, declared, size);
+  }
+
+  /** The same alerts with their previous detections, which are otherwise all null. */
+  public AlertColumns with(PreviousDetections.Columns itsPrevious) {
+    return new AlertColumns(longs, doubles, declared, itsPrevious, size);
+  }
+
+  /** A value of the previous detection in a band. */
+  public double[] previous(PreviousDetections.Value value, int band) {
+    return derived(value.fieldName() + band, () -> previous.of(value, band));
+  }
+
+  /** The same in each alert's own band, which must be among the fields. */
+  public double[] previous(PreviousDetections.Value value) {
+    long[] bands = longs(AlertField.BAND);
+    return derived(
+        value.fieldName(),
+        () -> {
+          double[][] byBand = new double[Past.BANDS][];
+          double[] own = new double[size];
+          for (int row = 0; row < size; row++) {
+            int band = (int) bands[row];
+            byBand[band] = byBand[band] == null ? previous.of(value, band) : byBand[band];
+            own[row] = byBand[band][row];
+          }
+          return own;
+        });
   }
 
   /** All of the survey's own columns, whichever fields were wanted. */

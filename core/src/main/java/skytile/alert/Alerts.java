@@ -12,6 +12,8 @@ import skytile.world.Bisection;
  *
  * @param heads end to end, with perhaps some room after them
  * @param longHistories those that are left out, by rising row. Their alerts are here as light ones
+ * @param previous the {@link PreviousDetections} of alerts that were built as light ones, row after
+ *     row. It is empty for others, and from release 4.1
  */
 public record Alerts(
     byte[] heads,
@@ -19,16 +21,17 @@ public record Alerts(
     byte[] histories,
     int[] historyStarts,
     int[] historyEnds,
-    List<LeftOut> longHistories) {
+    List<LeftOut> longHistories,
+    byte[] previous) {
   public record LeftOut(int row, LongHistory history) {}
 
-  public static final Alerts NONE = light(new byte[0], new int[0]);
+  public static final Alerts NONE = light(new byte[0], new int[0], new byte[0]);
 
   private static final byte END_OF_ARRAY = 0;
 
-  public static Alerts light(byte[] alerts, int[] ends) {
+  public static Alerts light(byte[] alerts, int[] ends, byte[] previous) {
     int[] zeros = new int[ends.length];
-    return new Alerts(alerts, ends, new byte[0], zeros, zeros, List.of());
+    return new Alerts(alerts, ends, new byte[0], zeros, zeros, List.of(), previous);
   }
 
   public int size() {
@@ -102,7 +105,7 @@ public record Alerts(
       }
       ends[row] = kept.position();
     }
-    return new Alerts(heads, headEnds, kept.array(), starts, ends, longHistories);
+    return new Alerts(heads, headEnds, kept.array(), starts, ends, longHistories, previous);
   }
 
   private boolean sharesHistoryWithPrevious(int row) {

@@ -25,6 +25,7 @@ final class Assessor {
    * @param detections the length of the history, whichever of them the summary counts
    * @param withdrawnIds only for an alert that has its history built in
    * @param primaryId that of the strongest twin
+   * @param previous a row of {@link PreviousDetections}
    * @param leftOut the size of a long history
    */
   record Assessment(
@@ -38,6 +39,7 @@ final class Assessor {
       float outburst,
       RiseRate rate,
       @Nullable UpperLimit lastLimit,
+      byte[] previous,
       Optional<LongHistory> leftOut) {}
 
   /** What had been withdrawn by an exposure never changes, so it is no part of this key. */
@@ -204,6 +206,7 @@ final class Assessor {
                 : RiseRate.of(history, mjd, band, recipe.countsPrimaries()),
             limits.before(
                 objectId, anchor, twins.exposureId[own], mjd, detectedIn, known, withdrawals),
+            PreviousDetections.before(history, mjd),
             withdrawnIds.length == 0 ? leftOut : leftOut.map(primaries::withWithdrawn));
     // Outside a stare, a star in outburst will most likely be walked for its next alert too.
     boolean isKept =

@@ -38,7 +38,7 @@ public final class ObjectState {
   private static final int MOST_ROWS_AHEAD = 4096;
 
   /** Its objects, but for the rows of the trail. */
-  private static final long FIXED_BYTES = 800;
+  private static final long FIXED_BYTES = 912;
 
   private final Recipe recipe;
   private final long objectId;
@@ -46,6 +46,7 @@ public final class ObjectState {
   private final int nWithdrawn;
   private final HistoryTotals totals = new HistoryTotals();
   private final Trail trail;
+  private final byte[] previous;
   private final OutburstBound outburst;
 
   /** Only for a star in a stare whose score the bound did not rule out. */
@@ -62,6 +63,7 @@ public final class ObjectState {
     anchor = Healpix.centreVector(objectId);
     nWithdrawn = walked.nWithdrawn();
     detections = walked.detections();
+    previous = walked.previous().clone();
     outburst = new OutburstBound(history, last.mjd());
     trail = new Trail(rowsAhead(history.size), Math.min(history.size, 8 * MOST_ROWS_AHEAD));
     for (int row = 0; row < history.size; row++) {
@@ -166,6 +168,7 @@ public final class ObjectState {
             score,
             trail.riseRate(mjd, band, recipe.countsPrimaries()),
             mark.limit(),
+            previous.clone(),
             Optional.empty());
     last = mark;
     add(twins, own);
@@ -194,6 +197,8 @@ public final class ObjectState {
         totals.add(mjd, twins.band[row], twins.flux[row]);
         totals.addFlagged(twins.isFlagged(row) ? 1 : 0);
         trail.add(mjd, twins.band[row], twins.flux[row], mjd);
+        PreviousDetections.offer(
+            previous, mjd, twins.band[row], twins.flux[row], twins.fluxErr[row]);
         outburst.add(mjd, twins.band[row], twins.flux[row], twins.fluxErr[row], mjd);
         if (rising != null) {
           rising.add(mjd, twins.band[row], twins.flux[row], twins.fluxErr[row], mjd);

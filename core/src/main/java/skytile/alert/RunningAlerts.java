@@ -9,15 +9,15 @@ import skytile.exposure.Withdrawals;
 
 /** Makes light alerts from objects' states, without their histories. For one thread. */
 public final class RunningAlerts {
-  /** Takes a light alert, as a range of bytes that it must copy. */
+  /** Takes a light alert, as a range of bytes that it must copy, and its previous detections. */
   public interface Sink {
-    void add(long alertId, byte[] bytes, int from, int to);
+    void add(long alertId, byte[] bytes, int from, int to, byte[] previous);
   }
 
   /** A step of a state costs as much as walking so many rows. */
   private static final int ROWS_A_STEP = 16;
 
-  /** Alerts from further back are unlikely to be asked for. */
+  /** A state that is further back is made again by a walk. */
   private static final int MOST_STEPS = 32;
 
   private final LastLimits limits;
@@ -56,7 +56,7 @@ public final class RunningAlerts {
         detection.next();
         head.clear();
         head.write(state.objectId(), state.anchor(), detection, tail, row, shared, 0);
-        sink.add(detection.id(), head.bytes(), 0, head.length());
+        sink.add(detection.id(), head.bytes(), 0, head.length(), shared.previous());
       }
     }
     return tail.size;

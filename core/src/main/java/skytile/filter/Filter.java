@@ -107,6 +107,11 @@ public sealed class Filter permits Where, Watchlist, Exclusion, SkyRegion, Filte
     return condition.form().has(Form.declared(column));
   }
 
+  /** Whether it names a value of a previous detection. */
+  public final boolean readsPrevious() {
+    return (condition.form().fields & Form.PREVIOUS) != 0;
+  }
+
   /** Those of its parts that can be sent. */
   List<Screen.Clause> clauses() {
     return List.of();

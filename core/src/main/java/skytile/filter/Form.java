@@ -8,6 +8,9 @@ import skytile.exposure.Column;
 
 /** How a term is made. Terms of equal form have equal values, in whichever filter they stand. */
 final class Form {
+  /** Among {@link #fields}, it stands for the previous detections, which are no field. */
+  static final long PREVIOUS = 1L << (Long.SIZE - 2);
+
   private final Object operator;
   private final List<Form> operands;
   private final int hash;
@@ -42,6 +45,11 @@ final class Form {
   /** A survey's own column, which is part of the detection. */
   static Form declared(Column column) {
     return new Form(column.toString(), 1, bit(AlertField.DETECTION_ID));
+  }
+
+  /** A value of a previous detection, which may depend on the alert's band. */
+  static Form previous(String name) {
+    return new Form(name, 1, PREVIOUS | bit(AlertField.BAND));
   }
 
   /** A function of the detection's position. */

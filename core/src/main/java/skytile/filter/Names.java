@@ -6,9 +6,13 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.commons.text.similarity.DamerauLevenshteinDistance;
+import skytile.alert.AlertColumns;
 import skytile.alert.AlertField;
+import skytile.alert.PreviousDetections;
+import skytile.exposure.Band;
 import skytile.exposure.Column;
 import skytile.filter.Term.BandOfAlert;
 import skytile.filter.Term.Real;
@@ -38,6 +42,13 @@ final class Names {
     FIELDS.put("mag", Derived.MAG);
     FIELDS.put("brighteningMag", Derived.BRIGHTENING_MAG);
     FIELDS.put("galLat", Derived.GAL_LAT);
+    for (PreviousDetections.Value value : PreviousDetections.Value.values()) {
+      addPrevious(value.fieldName(), alerts -> alerts.previous(value));
+      for (Band band : Band.values()) {
+        addPrevious(
+            value.fieldName() + "_" + band.letter(), alerts -> alerts.previous(value, band.code()));
+      }
+    }
   }
 
   static final Names OF_ALERTS = new Names(FIELDS, FUNCTIONS);
@@ -50,7 +61,12 @@ final class Names {
     this.functions = functions;
   }
 
-  /** Those of a survey's alerts, with its own columns. */
+  private static void addPrevious(String name, Function<AlertColumns, double[]> column) {
+    FIELDS.put(
+        name, new Real(Form.previous(name), batch -> batch.partOf(column.apply(batch.alerts()))));
+  }
+
+  /** Those of a survey's alerts. A column that was declared before a name was taken keeps it. */
   static Names ofAlerts(List<Column> declared) {
     Names names = declared.isEmpty() ? OF_ALERTS : new Names(FIELDS, FUNCTIONS);
     declared.forEach(column -> names.fields.put(column.name(), termOf(column)));

@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -30,7 +29,7 @@ public final class SharedCache<K, V> {
   private final ToLongFunction<V> weigh;
   private final Supplier<Contents> contents = new Disposable<>(Contents::new);
   private final Map<K, Load> loads = new HashMap<>();
-  private final BiConsumer<K, V> onEviction;
+
   private @Nullable SharedCache<K, V> other;
 
   private final class Contents {
@@ -60,12 +59,7 @@ public final class SharedCache<K, V> {
   }
 
   public SharedCache(LongSupplier maxWeight, ToLongFunction<V> weigh) {
-    this(maxWeight, weigh, (_, _) -> {});
-  }
 
-  /** The same, but it hands over each value that it pushes out, while it holds its lock. */
-  public SharedCache(LongSupplier maxWeight, ToLongFunction<V> weigh, BiConsumer<K, V> onEviction) {
-    this.onEviction = onEviction;
     this.maxWeight = maxWeight;
     this.weigh = weigh;
   }
@@ -141,9 +135,7 @@ public final class SharedCache<K, V> {
       held.weight += weigh.applyAsLong(value);
     }
     while (held.weight > maxWeight.getAsLong() && !held.values.isEmpty()) {
-      Map.Entry<K, V> oldest = held.values.pollFirstEntry();
-      held.weight -= weigh.applyAsLong(oldest.getValue());
-      onEviction.accept(oldest.getKey(), oldest.getValue());
+      held.weight -= weigh.applyAsLong(held.values.pollFirstEntry().getValue());
     }
   }
 }

@@ -9,8 +9,9 @@ import java.util.function.Supplier;
 import skytile.cluster.ClusterMap;
 import skytile.cluster.Peers;
 import skytile.cluster.ReplicaCalls;
+import skytile.heads.HeadLog;
+import skytile.limit.MemoryShare;
 import skytile.owner.AlertSource;
-import skytile.owner.Primer;
 import skytile.owner.Screener;
 import skytile.publish.feed.ExposureFiles;
 import skytile.publish.feed.Feed;
@@ -22,7 +23,6 @@ import skytile.publish.pull.Subscriptions;
 import skytile.publish.send.OwnLink;
 import skytile.publish.send.StreamSender;
 import skytile.publish.stream.KnownWithdrawals;
-import skytile.publish.stream.SheetFiles;
 import skytile.publish.stream.StreamLimits;
 import skytile.publish.stream.Streams;
 import skytile.save.access.HeldExposures;
@@ -67,7 +67,7 @@ public final class SurveyFollower {
       Supplier<CompletableFuture<LastSaved>> lastSaved) {}
 
   /** What it keeps on disk. */
-  public record Disks(RegisterKeeper register, Store shards) {}
+  public record Disks(RegisterKeeper register, Store shards, HeadLog.Settings heads) {}
 
   private final Peers peers;
   private final ReplicaCalls replicas;
@@ -79,6 +79,7 @@ public final class SurveyFollower {
   private final StreamSender sender;
   private final Feed feed;
   private final TableRoom objectTables;
+  private final HeadLog heads;
 
   public SurveyFollower(
       World world,
@@ -114,11 +115,15 @@ public final class SurveyFollower {
     objectTables =
         new TableRoom(disks.shards().scratch(), disks.shards()::spareBytes, TableRoom.Sizes.USUAL);
     serveObjects(world);
-    var sheetRoom = new SheetFiles.Room(disks.shards().scratch(), disks.shards()::spareBytes);
-    streams = new Streams(world, ledger, replicas, limits, sheetRoom);
-    ledger
-        .decided()
-        .onAdvance(new Primer(world.loop(), ledger, replicas, alerts, streams::recipeOf)::advance);
+    streams = new Streams(world, ledger, replicas, limits);
+    heads =
+        new HeadLog(
+            disks.heads(),
+            disks.shards()::spareBytes,
+            MemoryShare.HEAD_PAGES.bytes(),
+            world.loop(),
+            world.delivery().shareOf(HeadLog.class));
+    alerts.keepHeadsIn(heads, ledger, replicas, streams::recipeOf);
     sender =
         new StreamSender(
             world, limits, streams.loan(), new OwnLink(world.loop(), peers, ledger::map));
@@ -144,6 +149,10 @@ public final class SurveyFollower {
 
   public TableRoom objectTables() {
     return objectTables;
+  }
+
+  public HeadLog heads() {
+    return heads;
   }
 
   public Peers peers() {

@@ -13,6 +13,7 @@ import skytile.cluster.NoNetwork;
 import skytile.cluster.Peers;
 import skytile.cluster.ReplicaCalls;
 import skytile.follow.SurveyFollower;
+import skytile.heads.HeadLog;
 import skytile.mirror.feed.FeedReader;
 import skytile.publish.feed.Feed;
 import skytile.publish.stream.StreamLimits;
@@ -84,7 +85,8 @@ public final class Mirror {
   private String reported = "starting";
 
   /** Blocks while it reads the disk, and throws if that fails. */
-  public Mirror(World world, Storage storage, Upstream upstream, Config config) {
+  public Mirror(
+      World world, Storage storage, HeadLog.Settings heads, Upstream upstream, Config config) {
     this.world = world;
     this.config = config;
     Scheduler loop = world.loop();
@@ -125,7 +127,7 @@ public final class Mirror {
                 files,
                 new GapPages(pages, files),
                 upstream::lastSaved),
-            new SurveyFollower.Disks(register.keeper(), storage.shards()),
+            new SurveyFollower.Disks(register.keeper(), storage.shards(), heads),
             config.tiles(),
             config.streams());
     Pointings pointings = follower.pointings();

@@ -12,6 +12,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import skytile.cluster.security.PrivateFiles;
+import skytile.heads.HeadLog;
 import skytile.node.settings.Setting;
 import skytile.node.settings.Settings;
 import skytile.save.raft.LogState;
@@ -205,6 +206,10 @@ public final class DataFolder implements AutoCloseable {
 
   public Path log() {
     return root.resolve(LOG);
+  }
+
+  HeadLog.Settings heads(int nights) {
+    return new HeadLog.Settings(() -> new FolderDisk(root.resolve("heads")), nights);
   }
 
   Path exposures() {

@@ -6,14 +6,12 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skytile.cluster.ReplicaCalls;
-import skytile.cluster.Timeouts;
 import skytile.cluster.security.NodeIdentity;
 import skytile.follow.SurveyFollower;
 import skytile.publish.kafka.KafkaSettings;
@@ -85,6 +83,8 @@ final class Frontend {
         "The memory that streams' unsent blocks keep alive",
         follower.sender()::unsentBytes);
     metrics.gauge(
+        "head.log.bytes", "What the head log takes of the disk", follower.heads()::diskBytes);
+    metrics.gauge(
         "objects.table.bytes",
         "What the table of objects takes of the disk",
         follower.objectTables()::diskBytes);
@@ -102,12 +102,6 @@ final class Frontend {
   /** Before a planned stop. */
   void standDown() {
     publisher.ifPresent(Publisher::stop);
-    follower
-        .streams()
-        .deleteFiles()
-        .orTimeout(Timeouts.SILENT.toMillis(), TimeUnit.MILLISECONDS)
-        .exceptionally(_ -> null)
-        .join();
   }
 
   /**

@@ -56,6 +56,7 @@ public final class MirrorServer {
       Optional<SslContext> https,
       int connections,
       long keptBytes,
+      int headLogNights,
       Optional<KafkaSettings> kafka,
       boolean warmsUp,
       boolean rewinds) {}
@@ -90,6 +91,7 @@ public final class MirrorServer {
         new Mirror(
             world,
             storage(folder),
+            folder.heads(options.headLogNights()),
             upstream,
             new Mirror.Config(
                 options.connections(),

@@ -90,6 +90,7 @@ final class Node {
             store,
             new RegisterStore(new FolderDisk(data.register()), RegisterStore.PAGE_ROWS),
             new FolderDisk(data.exposures()),
+            data.heads(settings.get(Setting.HEAD_LOG_NIGHTS)),
             _ -> log,
             Wiring.services(settings, shards));
     services.tellOfLosses(new LossRecord(settings)::hear);

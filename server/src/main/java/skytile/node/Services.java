@@ -19,6 +19,7 @@ import skytile.decide.Proposals;
 import skytile.decide.Resolver;
 import skytile.decide.Venues;
 import skytile.follow.SurveyFollower;
+import skytile.heads.HeadLog;
 import skytile.match.Coordinator;
 import skytile.match.MatchSizes;
 import skytile.match.OwnerMatching;
@@ -110,6 +111,7 @@ public final class Services {
       Store store,
       RegisterStore register,
       Disk exposures,
+      HeadLog.Settings heads,
       Function<Peers, ReplicatedLog> logOf,
       Config config) {
     this.world = world;
@@ -187,7 +189,7 @@ public final class Services {
                 new LogFiles(stateMachine, peers, replicas),
                 ShardCopy.from(replicas),
                 () -> LastSaved.read(ledger)),
-            new SurveyFollower.Disks(registerKeeper, store),
+            new SurveyFollower.Disks(registerKeeper, store, heads),
             config.tiles(),
             config.streams());
     var _ = follower.pointings().listen(fieldIndex::announce);
@@ -319,6 +321,10 @@ public final class Services {
 
   public Streams streams() {
     return follower.streams();
+  }
+
+  public HeadLog heads() {
+    return follower.heads();
   }
 
   public Feed feed() {

@@ -30,6 +30,7 @@ import skytile.exposure.Exposure;
 import skytile.exposure.Heading;
 import skytile.filter.Filter;
 import skytile.filter.Where;
+import skytile.heads.HeadLog;
 import skytile.limit.Holder;
 import skytile.limit.MemoryShare;
 import skytile.limit.Origin;
@@ -106,6 +107,7 @@ final class WarmUp {
               store,
               new RegisterStore(disk, RegisterStore.PAGE_ROWS),
               disk,
+              new HeadLog.Settings(() -> disk, 1),
               _ -> new InMemoryLog(),
               config());
       // The threads end first, since streams that are cut short still read their pages.

@@ -3,8 +3,10 @@ package skytile.owner;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.objects.ObjectHeapPriorityQueue;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.apache.commons.lang3.ArrayFill;
@@ -38,6 +40,26 @@ public record AlertKeys(long[] objectIds, long[] alertIds, int[] curveBytes) {
   /** A bound on what is held of an alert, and of its light curve. */
   public long cost(int row, AlertSchema schema) {
     return (long) schema.maxHeadBytes() + Math.min(curveBytes[row], ShardStore.HELD_CURVE_BYTES);
+  }
+
+  /** Merges lists that are each in order. */
+  public static AlertKeys merge(List<AlertKeys> lists) {
+    int size = lists.stream().mapToInt(AlertKeys::size).sum();
+    var merged = new AlertKeys(new long[size], new long[size], new int[size]);
+    var heads = new ObjectHeapPriorityQueue<Next>();
+    lists.stream().filter(rows -> rows.size() > 0).forEach(rows -> heads.enqueue(new Next(rows)));
+    for (int row = 0; row < size; row++) {
+      Next head = heads.first();
+      merged.objectIds()[row] = head.objectId;
+      merged.alertIds()[row] = head.alertId;
+      merged.curveBytes()[row] = head.rows.curveBytes()[head.row];
+      if (head.next()) {
+        heads.changed();
+      } else {
+        heads.dequeue();
+      }
+    }
+    return merged;
   }
 
   /** The same as a replica listed, with the lengths of such records. */
@@ -145,6 +167,35 @@ public record AlertKeys(long[] objectIds, long[] alertIds, int[] curveBytes) {
   @Override
   public int hashCode() {
     return size() == 0 ? 0 : Long.hashCode(alertIds[0] * 31 + alertIds[size() - 1]) + size();
+  }
+
+  /** The next row of a list. */
+  private static final class Next implements Comparable<Next> {
+    final AlertKeys rows;
+    int row = -1;
+    long objectId;
+    long alertId;
+
+    Next(AlertKeys rows) {
+      this.rows = rows;
+      next();
+    }
+
+    boolean next() {
+      if (++row == rows.size()) {
+        return false;
+      }
+      objectId = rows.objectIds()[row];
+      alertId = rows.alertIds()[row];
+      return true;
+    }
+
+    @Override
+    public int compareTo(Next other) {
+      int order = Long.compare(Ids.exposureOf(alertId), Ids.exposureOf(other.alertId));
+      order = order != 0 ? order : Long.compare(objectId, other.objectId);
+      return order != 0 ? order : Long.compare(alertId, other.alertId);
+    }
   }
 
   public static final class Builder {

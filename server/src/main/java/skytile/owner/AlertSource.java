@@ -1,8 +1,11 @@
 package skytile.owner;
 
+import io.micrometer.core.instrument.Metrics;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -11,25 +14,31 @@ import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import skytile.alert.Alerts;
 import skytile.alert.LongHistory;
 import skytile.alert.Recipe;
 import skytile.buffer.AlertBytes;
 import skytile.cluster.ByShard;
 import skytile.cluster.Peers;
+import skytile.cluster.ReplicaCalls;
 import skytile.cluster.Request;
 import skytile.cluster.Requester;
 import skytile.cluster.SharedCache;
 import skytile.exposure.Column;
 import skytile.exposure.DetectionLayout;
 import skytile.exposure.Edition;
+import skytile.exposure.ExposureRecord;
 import skytile.exposure.Ids;
 import skytile.exposure.Withdrawals;
+import skytile.heads.HeadLog;
 import skytile.limit.MemoryShare;
+import skytile.save.access.LedgerClient;
 import skytile.store.replica.Shards;
 import skytile.store.shard.ShardStore;
 import skytile.world.Futures;
 import skytile.world.Network.Lane;
+import skytile.world.Unavailable;
 import skytile.world.World;
 
 /**
@@ -66,6 +75,8 @@ public final class AlertSource {
    * @param columns those of their edition
    * @param pagesIds always true. Release 4.1 otherwise puts a long alert's {@code withdrawnIds}
    *     into its head
+   * @param wantsAll whether the asker goes through all alerts of these exposures and shards, so
+   *     that light ones are worth making for the head log
    */
   public record BuildAlerts(
       List<Order> orders,
@@ -74,7 +85,8 @@ public final class AlertSource {
       boolean live,
       List<Integer> onlyIfCached,
       List<Column> columns,
-      boolean pagesIds)
+      boolean pagesIds,
+      boolean wantsAll)
       implements Request<ByShard<Built>> {
     @Override
     public Lane lane() {
@@ -140,6 +152,8 @@ public final class AlertSource {
   /** Threads for the lists, heads or walks of one request, which may each wait for the disk. */
   private static final int WIDE_CREW = 8;
 
+  private static final Requester STAYS = () -> false;
+
   private final World world;
   private final Shards shards;
   private final Owner owner;
@@ -151,14 +165,15 @@ public final class AlertSource {
   private final SharedCache<Listing, AlertKeys> listings =
       new SharedCache<>(MemoryShare.LISTING_CACHE::bytes, rows -> 512 + 20L * rows.size());
 
-  /** When live alerts were last asked for. */
-  private volatile long askedNanos;
+  private @Nullable LoggedHeads logged;
 
   public AlertSource(World world, Peers peers, Shards shards) {
     this.world = world;
     this.shards = shards;
-    askedNanos = world.loop().nanoTime() - HotObjects.IDLE.toNanos();
-    owner = Owner.ofNode(world.loop()::nanoTime);
+    owner =
+        new Owner(
+            new HotObjects(MemoryShare.HOT_OBJECTS.bytes(), world.loop()::nanoTime),
+            Metrics.globalRegistry);
     peers.handleWhileWanted(ListAlerts.class, this::list);
     peers.handleWhileWanted(BuildAlerts.class, this::build);
     peers.handleWhileWanted(FindAlert.class, this::find);
@@ -166,19 +181,37 @@ public final class AlertSource {
     peers.handleWhileWanted(ReadDetections.class, this::page);
   }
 
-  /** Whether it serves no live stream, which priming would get ahead of, or compete with. */
-  boolean isUnasked() {
-    return world.loop().hasPassed(HotObjects.IDLE, askedNanos);
+  /** Has heads come from a log, and those of new exposures go to it. Called before any request. */
+  public void keepHeadsIn(
+      HeadLog log,
+      LedgerClient ledger,
+      ReplicaCalls replicas,
+      Function<ExposureRecord, CompletableFuture<Recipe>> recipes) {
+    logged = new LoggedHeads(world.loop(), ledger, replicas, shards, this, log, recipes);
   }
 
-  CompletableFuture<?> prime(int shard, long exposureId, Recipe recipe) {
-    return read(
-        shard,
-        exposureId,
-        recipe,
-        () -> !isUnasked(),
-        world.queries(),
-        reading -> owner.prime(shard, reading, exposureId));
+  /** All alerts of an exposure in some shards, without their lengths. */
+  CompletableFuture<ByShard<AlertKeys>> listWhole(
+      long exposureId, List<Integer> some, boolean live) {
+    return list(
+        new ListAlerts(some, exposureId, exposureId, 0, ListScope.ALL, live, List.of(), true),
+        STAYS);
+  }
+
+  /** Light alerts, from states and walks alone. */
+  CompletableFuture<ByShard<Built>> workOutHeads(List<Order> orders, Recipe recipe, boolean live) {
+    var request =
+        new BuildAlerts(
+            orders,
+            recipe.version(),
+            false,
+            live,
+            List.of(),
+            recipe.schema().columns(),
+            true,
+            false);
+    return ByShard.of(orders, Order::shard, new Building(request, STAYS)::build)
+        .thenApply(ByShard::present);
   }
 
   private <T> CompletableFuture<T> read(
@@ -241,10 +274,10 @@ public final class AlertSource {
   }
 
   private CompletableFuture<ByShard<Built>> build(BuildAlerts request, Requester asker) {
-    if (request.live()) {
-      askedNanos = world.loop().nanoTime();
-    }
     Building building = new Building(request, asker);
+    if (logged != null && !request.history()) {
+      return building.fromLog(logged).thenApply(ByShard::present);
+    }
     var built = ByShard.of(request.orders(), Order::shard, building::build);
     Futures.whenDone(built, building.joined::discard);
     return built.thenApply(ByShard::present);
@@ -285,6 +318,49 @@ public final class AlertSource {
       joined = new AlertBytes.Builder(rows, bytes);
     }
 
+    /** Light alerts. Only orders that the log lacks are worked out. */
+    CompletableFuture<ByShard<Optional<Built>>> fromLog(LoggedHeads log) {
+      Executor on = poolForAll(request.live());
+      Map<Integer, CompletableFuture<Order>> applied = new LinkedHashMap<>();
+      request.orders().forEach(order -> applied.put(order.shard(), whenApplied(order)));
+      CompletableFuture<Map<Integer, Alerts>> found =
+          ByShard.of(
+                  request.orders(),
+                  Order::shard,
+                  order -> Objects.requireNonNull(applied.get(order.shard())))
+              .thenComposeAsync(ready -> lookUp(log, ready.answers(), on), on)
+              .exceptionallyCompose(
+                  why ->
+                      Futures.cause(why) instanceof Unavailable
+                          ? CompletableFuture.completedFuture(Map.of())
+                          : CompletableFuture.failedFuture(why));
+      return found.thenCompose(
+          known ->
+              ByShard.of(
+                  request.orders(),
+                  Order::shard,
+                  order ->
+                      known.containsKey(order.shard())
+                          ? CompletableFuture.completedFuture(
+                              Optional.of(new Built(order.shard(), known.get(order.shard()))))
+                          : Objects.requireNonNull(applied.get(order.shard()))
+                              .thenCompose(this::build)));
+    }
+
+    private CompletableFuture<Map<Integer, Alerts>> lookUp(
+        LoggedHeads log, List<Order> orders, Executor on) {
+      if (asker.hasLeft()) {
+        return Futures.unavailable("its asker has left");
+      }
+      var need = request.wantsAll() ? LoggedHeads.Need.ALL : LoggedHeads.Need.SOME;
+      return new HeadLookup(log, recipe.schema(), orders, need, request.live(), on).run();
+    }
+
+    private CompletableFuture<Order> whenApplied(Order order) {
+      return shards.read(
+          order.shard(), order.rows().lastExposure(), asker, Runnable::run, _ -> order);
+    }
+
     CompletableFuture<Optional<Built>> build(Order order) {
       int longest = order.rows().longestCurveBytes();
       if (order.headEnds().length > 0) {
@@ -295,9 +371,8 @@ public final class AlertSource {
             joiner,
             (store, coverage) -> join(order, store, coverage.withdrawals()));
       }
-      boolean isOwners = request.live() && !request.history();
-
-      BiFunction<Order, Reading, Optional<Built>> work = isOwners ? this::heads : this::walk;
+      BiFunction<Order, Reading, Optional<Built>> work =
+          request.history() ? this::walk : this::heads;
       if (longest > ShardStore.HELD_CURVE_BYTES) {
         return longCurves.read(longest, pool, () -> read(order, pool, work));
       }
@@ -319,12 +394,11 @@ public final class AlertSource {
     }
 
     /**
-     * All stream servers ask for a shard's heads at once, and all but the first find them ready.
-     * Nobody takes a turn before the shard has the exposure.
+     * A shard's states take its exposures one after another. Nobody takes a turn before the shard
+     * has the exposure.
      */
     private <T> CompletableFuture<T> inTurn(Order order, Supplier<CompletableFuture<T>> work) {
-      return shards
-          .read(order.shard(), order.rows().lastExposure(), asker, Runnable::run, _ -> true)
+      return whenApplied(order)
           .thenCompose(
               _ -> {
                 CompletableFuture<Void> own = new CompletableFuture<>();
@@ -339,17 +413,16 @@ public final class AlertSource {
 
     private Optional<Built> heads(Order order, Reading reading) {
       return Optional.of(
-          new Built(order.shard(), owner.heads(order.shard(), reading, order.rows())));
+          new Built(
+              order.shard(),
+              request.live()
+                  ? owner.heads(order.shard(), reading, order.rows())
+                  : owner.pastHeads(reading, order.rows())));
     }
 
     private Optional<Built> walk(Order order, Reading reading) {
-      Optional<Alerts> ready =
-          request.history() ? Optional.empty() : owner.again(order.shard(), reading, order.rows());
-      return ready
-          .or(
-              () ->
-                  reading.walk(
-                      order.rows(), request.history(), onlyIfCached.contains(order.shard())))
+      return reading
+          .walk(order.rows(), true, onlyIfCached.contains(order.shard()))
           .map(alerts -> new Built(order.shard(), alerts));
     }
 
@@ -399,7 +472,8 @@ public final class AlertSource {
                         false,
                         List.of(),
                         asked.columns(),
-                        asked.pagesIds()),
+                        asked.pagesIds(),
+                        false),
                     asker))
         .thenApply(built -> built.answers().getFirst().alerts());
   }
@@ -436,7 +510,7 @@ public final class AlertSource {
   /**
    * Every stream waits for lists and heads, so they do not queue behind the broad ones' histories.
    */
-  private Executor poolForAll(boolean live) {
+  Executor poolForAll(boolean live) {
     return live ? world.delivery().shareOf(this) : world.queries();
   }
 

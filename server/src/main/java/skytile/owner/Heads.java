@@ -4,7 +4,11 @@ import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Set;
+import skytile.alert.AlertColumns;
+import skytile.alert.AlertField;
 import skytile.alert.LightAlert;
+import skytile.alert.PreviousDetections;
 import skytile.alert.Recipe;
 import skytile.buffer.AlertBytes;
 import skytile.exposure.DetectionLayout;
@@ -18,9 +22,14 @@ import skytile.wire.ByteSink;
  * The scalar fields of some alerts, which nobody changes.
  *
  * @param bytes begins with the light alerts, end to end
+ * @param previous their {@link PreviousDetections}, or no bytes where no filter will read them
  */
-public record Heads(AlertKeys keys, Recipe recipe, byte[] bytes, int[] ends) {
+public record Heads(AlertKeys keys, Recipe recipe, byte[] bytes, int[] ends, byte[] previous) {
   private static final int ROW_BYTES = 24;
+
+  public Heads(AlertKeys keys, Recipe recipe, byte[] bytes, int[] ends) {
+    this(keys, recipe, bytes, ends, ByteArrays.EMPTY_ARRAY);
+  }
 
   public int size() {
     return ends.length;
@@ -35,7 +44,7 @@ public record Heads(AlertKeys keys, Recipe recipe, byte[] bytes, int[] ends) {
   }
 
   public long heapBytes() {
-    return 256 + bytes.length + (long) ROW_BYTES * size();
+    return 256L + bytes.length + previous.length + (long) ROW_BYTES * size();
   }
 
   /** The same, with the lengths of their light curves worked out from their counts. */
@@ -46,13 +55,26 @@ public record Heads(AlertKeys keys, Recipe recipe, byte[] bytes, int[] ends) {
       curveBytes[row] = Math.clamp(most + alert(row).mostListBytes(), 0, Integer.MAX_VALUE);
     }
     return new Heads(
-        new AlertKeys(keys.objectIds(), keys.alertIds(), curveBytes), recipe, bytes, ends);
+        new AlertKeys(keys.objectIds(), keys.alertIds(), curveBytes),
+        recipe,
+        bytes,
+        ends,
+        previous);
   }
 
-  /** Those of these rows, which rise. */
+  /** What a filter of these fields reads of a range of rows. */
+  public AlertColumns columns(Set<AlertField> fields, int from, int to) {
+    int size = previous.length == 0 ? 0 : PreviousDetections.ROW_BYTES;
+    byte[] its =
+        to - from == size() ? previous : Arrays.copyOfRange(previous, from * size, to * size);
+    return AlertColumns.decode(recipe.schema(), bytes, start(from), to - from, fields)
+        .with(PreviousDetections.in(its, to - from));
+  }
+
+  /** Those of these rows, which rise, for sending. */
   public Heads select(int[] rows) {
     if (rows.length == size()) {
-      return this;
+      return new Heads(keys, recipe, bytes, ends);
     }
     int[] someEnds = new int[rows.length];
     int length = 0;

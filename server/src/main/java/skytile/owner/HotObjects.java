@@ -5,7 +5,6 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
 import java.util.function.LongSupplier;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import skytile.alert.ObjectState;
 import skytile.world.Disposable;
@@ -89,12 +88,6 @@ final class HotObjects {
         });
   }
 
-  synchronized boolean hasAny(StoreTag tag, long[] objectIds) {
-    return LongStream.of(objectIds)
-        .mapToObj(contents.get().byObject::get)
-        .anyMatch(kept -> kept != null && kept.tag.equals(tag));
-  }
-
   /** Keeps those for which there is room. */
   synchronized void offer(StoreTag tag, @Nullable ObjectState[] states) {
     Contents held = contents.get();
@@ -118,7 +111,7 @@ final class HotObjects {
   }
 
   /** Whether it takes the states of objects that have not come back. */
-  boolean hasRoomToSpare() {
+  private boolean hasRoomToSpare() {
     return bytes() < maxBytes / 4;
   }
 

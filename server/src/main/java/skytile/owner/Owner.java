@@ -2,147 +2,105 @@ package skytile.owner;
 
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
-import io.micrometer.core.instrument.Metrics;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAccumulator;
-import java.util.function.Function;
-import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import skytile.alert.Alerts;
+import skytile.alert.LightAlerts;
 import skytile.alert.ObjectState;
 import skytile.alert.RunningAlerts;
 import skytile.exposure.ExtrasWanted;
-import skytile.limit.MemoryShare;
 import skytile.store.shard.FoundCurves;
 import skytile.store.shard.OpenCurves;
 import skytile.store.shard.ShardStore;
 
 /**
- * Works out live alerts' scalar fields. An alert comes from those that were lately worked out, or
- * else from its object's state, or else from a walk through its history, which leaves a new state.
- * Any thread may use it, though two that want the same objects at once may both walk.
+ * Works out live alerts' scalar fields. An alert comes from its object's state, or else from a walk
+ * through its history, which leaves a new state. Any thread may use it, though two that want the
+ * same objects at once may both walk.
  */
 final class Owner {
-  /** Walking shorter histories delays a first exposure by little. */
-  private static final int LEAST_PRIMED_BYTES = 8 << 10;
 
   private final HotObjects hot;
-  private final RecentHeads recent;
+
   private final Map<Integer, StoreTag> tags = new ConcurrentHashMap<>();
   private final Counter fromStates;
   private final Counter fromWalks;
 
-  /** It serves the alerts that this one's states have passed. */
-  private final @Nullable Owner trailing;
-
-  // The first and the last exposure that it was asked for.
-  private final LongAccumulator oldest = new LongAccumulator(Math::min, Long.MAX_VALUE);
+  /** The last exposure that it was asked for. */
   private final LongAccumulator newest = new LongAccumulator(Math::max, 0);
 
-  Owner(HotObjects hot, RecentHeads recent, MeterRegistry meters) {
-    this(hot, recent, meters, null);
-  }
-
-  Owner(HotObjects hot, RecentHeads recent, MeterRegistry meters, @Nullable Owner trailing) {
-    this.trailing = trailing;
+  Owner(HotObjects hot, MeterRegistry meters) {
     this.hot = hot;
-    this.recent = recent;
     fromStates = counter("state", meters);
     fromWalks = counter("walk", meters);
-  }
-
-  /** That of a node, with two smaller ones for the streams that lag. */
-  static Owner ofNode(LongSupplier nanoTime) {
-    long states = MemoryShare.HOT_OBJECTS.bytes();
-    long heads = MemoryShare.RECENT_HEADS.bytes();
-    MeterRegistry meters = Metrics.globalRegistry;
-    Function<@Nullable Owner, Owner> small =
-        next ->
-            new Owner(
-                new HotObjects(states / 8, nanoTime), new RecentHeads(heads / 16), meters, next);
-    return new Owner(
-        new HotObjects(states / 4 * 3, nanoTime),
-        new RecentHeads(heads / 8 * 7),
-        meters,
-        small.apply(small.apply(null)));
   }
 
   /** Some light alerts of one shard. It blocks. */
   Alerts heads(int shard, Reading reading, AlertKeys rows) {
     StoreTag tag = tagOf(shard, reading.store());
-    try (var draft = recent.new Draft(tag, reading.recipe(), rows)) {
-      oldest.accumulate(rows.exposureId(0));
-      newest.accumulate(rows.lastExposure());
-      AlertKeys lacking = draft.lacking();
-      AlertKeys passed =
-          rows.exposureId(0) < newest.get() ? hot.passed(tag, lacking) : AlertKeys.NONE;
-      if (passed.size() > 0) {
-        draft.add(
-            passed,
-            trailing == null
-                ? walk(reading, passed, null)
-                : trailing.heads(shard, reading, passed));
-        lacking = draft.lacking();
-      }
-      if (lacking.size() > 0) {
-        long[] objects = lacking.objects();
-        @Nullable ObjectState[] states = hot.take(tag, objects);
-        AlertKeys rest = advance(reading, lacking, states, draft);
-        try {
-          if (rest.size() > 0) {
-            walk(reading, rest, objects, states, draft);
-          }
-        } finally {
-          hot.offer(tag, states);
+    Draft draft = new Draft(rows);
+    newest.accumulate(rows.lastExposure());
+    // A state that has gone past an alert stays as it is, for the alerts to come.
+    AlertKeys passed = rows.exposureId(0) < newest.get() ? hot.passed(tag, rows) : AlertKeys.NONE;
+    if (passed.size() > 0) {
+      draft.add(passed, walk(reading, passed, null));
+    }
+    AlertKeys lacking = draft.lacking();
+    if (lacking.size() > 0) {
+      long[] objects = lacking.objects();
+      @Nullable ObjectState[] states = hot.take(tag, objects);
+      AlertKeys rest = advance(reading, lacking, states, draft);
+      try {
+        if (rest.size() > 0) {
+          walk(reading, rest, objects, states, draft);
         }
+      } finally {
+        hot.offer(tag, states);
       }
-      return draft.finish();
+    }
+    return draft.found.finish();
+  }
+
+  /** Some alerts, which are worked out in any order. */
+  private static final class Draft {
+    final AlertKeys rows;
+    final LightAlerts found;
+    private final Long2IntOpenHashMap rowOf;
+
+    Draft(AlertKeys rows) {
+      this.rows = rows;
+      found = new LightAlerts(rows.size());
+      rowOf = new Long2IntOpenHashMap(rows.alertIds(), IntStream.range(0, rows.size()).toArray());
+    }
+
+    AlertKeys lacking() {
+      return rows.where(row -> !found.has(row));
+    }
+
+    /** A state also gives the alerts on its way, which nobody has asked for. */
+    void add(long alertId, byte[] bytes, int from, int to, byte[] previous) {
+      if (rowOf.containsKey(alertId)) {
+        found.put(rowOf.get(alertId), bytes, from, to, previous, 0);
+      }
+    }
+
+    void add(AlertKeys keys, Alerts light) {
+      for (int row = 0; row < keys.size(); row++) {
+        found.put(rowOf.get(keys.alertIds()[row]), light, row);
+      }
     }
   }
 
-  /**
-   * Makes the states of an exposure's long histories, if there is room to spare, and says whether
-   * it did. It reads no history from the disk or in pages.
-   */
-  boolean prime(int shard, Reading reading, long exposureId) {
-    if (!hot.hasRoomToSpare()) {
-      return false;
-    }
-    AlertKeys all = Listings.list(reading.store(), exposureId, exposureId, ListScope.ALL);
-    int[] lengths = all.curveBytes();
-    AlertKeys rows =
-        all.where(
-            row ->
-                lengths[row] >= LEAST_PRIMED_BYTES && lengths[row] <= ShardStore.HELD_CURVE_BYTES);
-    if (rows.size() == 0 || !reading.isCached(rows)) {
-      return false;
-    }
-    try {
-      var _ = heads(shard, reading.withoutPages(), rows);
-      return true;
-    } catch (Reading.TooLong wide) {
-      return false;
-    }
-  }
-
-  /**
-   * The same for a stream that lags, of alerts that live streams have had and objects that are
-   * still hot. Other replays are left to walk. It changes nothing that live streams depend on.
-   */
-  Optional<Alerts> again(int shard, Reading reading, AlertKeys rows) {
-    StoreTag tag = tagOf(shard, reading.store());
-    Optional<Alerts> found = recent.find(tag, reading.recipe(), rows);
-    return found.isEmpty()
-            && trailing != null
-            && rows.exposureId(0) >= oldest.get()
-            && hot.hasAny(tag, rows.objectIds())
-        ? Optional.of(trailing.heads(shard, reading, rows))
-        : found;
+  /** The same for a stream that is behind. It changes nothing that live streams depend on. */
+  Alerts pastHeads(Reading reading, AlertKeys rows) {
+    return walk(reading, rows, null);
   }
 
   private StoreTag tagOf(int shard, ShardStore store) {
@@ -151,7 +109,7 @@ final class Owner {
 
   /** Brings the states up to the last of the rows, and gives the rows that they did not yield. */
   private AlertKeys advance(
-      Reading reading, AlertKeys rows, @Nullable ObjectState[] states, RecentHeads.Draft draft) {
+      Reading reading, AlertKeys rows, @Nullable ObjectState[] states, Draft draft) {
     long through = rows.lastExposure();
     List<ObjectState> usable = new ArrayList<>(states.length);
     long earliest = through;
@@ -190,7 +148,7 @@ final class Owner {
       AlertKeys rows,
       long[] objects,
       @Nullable ObjectState[] states,
-      RecentHeads.Draft draft) {
+      Draft draft) {
     // One that could not give its alert will never get past it.
     for (long objectId : rows.objectIds()) {
       states[Arrays.binarySearch(objects, objectId)] = null;
@@ -218,7 +176,8 @@ final class Owner {
 
   private static Counter counter(String source, MeterRegistry meters) {
     return Counter.builder("skytile.owner.heads")
-        .description("Live alerts whose scalar fields this node has worked out as their owner")
+        .description(
+            "Alerts whose scalar fields this node has worked out, apart from their histories")
         .tag("from", source)
         .register(meters);
   }

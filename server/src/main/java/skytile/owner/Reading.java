@@ -98,10 +98,6 @@ record Reading(
         .orElseThrow();
   }
 
-  boolean isCached(AlertKeys rows) {
-    return read(rows, false, true, _ -> true).isPresent();
-  }
-
   private <T> Optional<T> read(
       AlertKeys rows, boolean history, boolean onlyIfCached, Function<OpenCurves, T> use) {
     try (FoundCurves found = store.find(rows.objects(), 0, rows.lastExposure())) {

@@ -7,6 +7,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import skytile.alert.Alerts;
 import skytile.alert.LongHistory;
+import skytile.alert.PreviousDetections;
 import skytile.alert.Recipe;
 import skytile.buffer.AlertBytes;
 import skytile.cluster.Charter;
@@ -72,6 +73,11 @@ final class ShardOrders {
     Built[] byShard = byShard(answers);
     byte[] bytes = new byte[Math.toIntExact(answers.stream().mapToLong(Built::length).sum())];
     int[] ends = new int[shardOfRow.length];
+    int size =
+        answers.stream().allMatch(it -> it.alerts().previous().length > 0)
+            ? PreviousDetections.ROW_BYTES
+            : 0;
+    byte[] previous = new byte[ends.length * size];
     int[] next = new int[byShard.length];
     for (int row = 0, end = 0; row < ends.length; row++) {
       Alerts light = byShard[shardOfRow[row]].alerts();
@@ -79,8 +85,9 @@ final class ShardOrders {
       System.arraycopy(light.heads(), light.headStart(at), bytes, end, light.headLength(at));
       end += light.headLength(at);
       ends[row] = end;
+      System.arraycopy(light.previous(), at * size, previous, row * size, size);
     }
-    return new Heads(keys, recipe, bytes, ends);
+    return new Heads(keys, recipe, bytes, ends, previous);
   }
 
   /** It releases the answers. */

@@ -1,5 +1,6 @@
 package skytile.owner;
 
+import skytile.cluster.FeatureLevel;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -104,6 +105,11 @@ public final class TileOwners {
                     .toList());
   }
 
+  /** Whether every replica gives heads with their previous detections. */
+  public boolean knowPrevious() {
+    return map.get().filter(known -> known.has(FeatureLevel.TIMELINES)).isPresent();
+  }
+
   /**
    * Each shard's alerts that pass a screen, as {@link Screener.ScreenAlerts} asks for them. Empty
    * if a replica gave up.
@@ -144,17 +150,20 @@ public final class TileOwners {
     return (int) Math.min(alerts, Math.ceilDiv(2L * alerts * shards, allShards));
   }
 
-  /**
-   * The scalar fields of some alerts, from their owners, who may still have them ready for a stream
-   * that is a little behind.
-   */
+  /** The scalar fields of some alerts, from their owners' head logs if those have them. */
   public CompletableFuture<Heads> heads(AlertKeys keys, Recipe recipe, boolean live) {
+    return heads(keys, recipe, live, false);
+  }
+
+  /** The same, with {@link BuildAlerts#wantsAll}. */
+  public CompletableFuture<Heads> heads(
+      AlertKeys keys, Recipe recipe, boolean live, boolean wantsAll) {
     return withMap(
         live,
         known -> {
           Fetch fetch = new Fetch(known, keys, null, recipe, false, live);
           return fetch
-              .fromOwners(fetch.orders.shards())
+              .fromOwners(fetch.orders.shards(), wantsAll)
               .thenApplyAsync(
                   built -> fetch.orders.heads(keys, recipe, built),
                   live ? liveHeadsFinisher : finisher);
@@ -224,9 +233,9 @@ public final class TileOwners {
       return built.copy();
     }
 
-    CompletableFuture<List<Built>> fromOwners(List<Integer> shards) {
+    CompletableFuture<List<Built>> fromOwners(List<Integer> shards, boolean wantsAll) {
       return replicas
-          .askInOrder(shards, patience(live), some -> request(some, List.of()))
+          .askInOrder(shards, patience(live), some -> request(some, List.of(), wantsAll))
           .thenApply(ByShard::join);
     }
 
@@ -238,7 +247,7 @@ public final class TileOwners {
       List<Integer> shared =
           orders.shards().stream().filter(it -> replicas.isLaterReplica(known, it)).toList();
       return replicas
-          .ask(orders.shards(), patience(live), some -> request(some, shared))
+          .ask(orders.shards(), patience(live), some -> request(some, shared, false))
           .thenApply(ByShard::join)
           .thenCompose(
               cached -> {
@@ -247,12 +256,13 @@ public final class TileOwners {
                 }
                 Set<Integer> cold = new TreeSet<>(shared);
                 cached.forEach(built -> cold.remove(built.shard()));
-                return fromOwners(List.copyOf(cold))
+                return fromOwners(List.copyOf(cold), false)
                     .thenApply(rest -> Stream.concat(cached.stream(), rest.stream()).toList());
               });
     }
 
-    private BuildAlerts request(List<Integer> shards, List<Integer> onlyIfCached) {
+    private BuildAlerts request(
+        List<Integer> shards, List<Integer> onlyIfCached, boolean wantsAll) {
       return new BuildAlerts(
           shards.stream().map(this::order).toList(),
           recipe.version(),
@@ -260,7 +270,8 @@ public final class TileOwners {
           live,
           onlyIfCached,
           recipe.schema().columns(),
-          /* pagesIds= */ true);
+          /* pagesIds= */ true,
+          wantsAll);
     }
 
     private Order order(int shard) {

@@ -99,7 +99,7 @@ class OwnerTest {
           }
           return exposure.with(survey.extras(values));
         };
-    Owner owner = owner(new HotObjects(1 << 20, () -> nowNanos), 1 << 20);
+    Owner owner = owner(new HotObjects(1 << 20, () -> nowNanos));
     List<Recipe> recipes = new ArrayList<>();
     for (int step = 0; step < 400; step++) {
       survey.declare(random.nextInt(40) == 0 ? random.nextInt(1, 2 + seed * seed * seed) : 0);
@@ -131,15 +131,11 @@ class OwnerTest {
       }
     }
     assertThat(survey.declared()).anyMatch(Column::history).anyMatch(it -> !it.history());
-    assertThat(heads("state")).isGreaterThan(heads("walk"));
+    assertThat(heads("state")).isGreaterThan(1200);
   }
 
   private Owner randomOwner(Random random) {
-    return new Owner(
-        new HotObjects(random.nextInt(12_000, 40_000), () -> nowNanos),
-        new RecentHeads(random.nextInt(30_000)),
-        meters,
-        owner(new HotObjects(20_000, () -> nowNanos), 0));
+    return owner(new HotObjects(random.nextInt(12_000, 40_000), () -> nowNanos));
   }
 
   private static void assertWalked(Alerts got, Reading reading, AlertKeys rows) {
@@ -147,6 +143,7 @@ class OwnerTest {
     for (int row = 0; row < rows.size(); row++) {
       assertThat(got.bytes(row)).isEqualTo(light.bytes(row));
     }
+    assertThat(got.previous()).isEqualTo(light.previous());
     Heads heads = new Heads(rows, reading.recipe(), got.heads(), got.headEnds());
     if (!heads.areJoinable()) {
       assertThat(heads.alert(0).historyLength()).isGreaterThan(16_384);
@@ -165,47 +162,22 @@ class OwnerTest {
   }
 
   @Test
-  void anAlertIsWorkedOutOnceInWhateverOrderItIsAskedFor() {
+  void anAlertThatTheStatesHavePassedIsWalkedAndLeavesThemAlone() {
     StaredShard shard = aged(100, 200);
-    Owner owner = owner(new HotObjects(1 << 20, () -> nowNanos), 1 << 20);
-    for (long exposure : new long[] {196, 198, 197, 198, 200, 196, 199}) {
-      owner.heads(0, reading(shard, 3), shard.alerts(exposure, exposure));
+    Owner owner = owner(new HotObjects(1 << 20, () -> nowNanos));
+    for (long exposure : new long[] {196, 198, 150, 199, 200}) {
+      AlertKeys rows = shard.alerts(exposure, exposure);
+      assertWalked(owner.heads(0, reading(shard, 3), rows), reading(shard, 3), rows);
     }
-    AlertKeys passed = shard.alerts(197, 199);
-    assertWalked(
-        owner.again(0, reading(shard, 3), passed).orElseThrow(), reading(shard, 3), passed);
-    assertThat(owner.again(0, reading(shard, 3), shard.alerts(195, 196))).isEmpty();
-    assertThat(owner.again(0, reading(aged(100, 200), 3), passed)).as("of another store").isEmpty();
-    assertThat(heads("walk")).isEqualTo(100);
+
+    assertThat(heads("walk")).isEqualTo(200);
     assertThat(heads("state")).isEqualTo(400);
-  }
-
-  @Test
-  void streamsThatLagPastTheRecentHeadsHaveStatesOfTheirOwn() {
-    StaredShard shard = aged(20, 300);
-    Owner owner = owner(new HotObjects(1 << 20, () -> nowNanos), 0);
-    for (int count = 0; count < 2; count++) {
-      owner = new Owner(new HotObjects(1 << 20, () -> nowNanos), new RecentHeads(0), meters, owner);
-    }
-    Reading reading = reading(shard, 3);
-    owner.heads(0, reading, shard.alerts(100, 100));
-    for (long step = 0; step < 30; step++) {
-      for (long exposure : new long[] {270 + step, 200 + step}) {
-        AlertKeys rows = shard.alerts(exposure, exposure);
-        assertWalked(owner.heads(0, reading, rows), reading, rows);
-      }
-      AlertKeys late = shard.alerts(120 + step, 120 + step);
-      assertWalked(owner.again(0, reading, late).orElseThrow(), reading, late);
-    }
-
-    assertThat(heads("walk")).isEqualTo(4 * 20);
-    assertThat(owner.again(0, reading, shard.alerts(99, 99))).as("a replay").isEmpty();
   }
 
   @Test
   void aWithdrawalCostsOneWalkOfTheObjectsNearItAndNoneOfOthers() {
     StaredShard shard = aged(20, 200);
-    Owner owner = owner(new HotObjects(1 << 20, () -> nowNanos), 0);
+    Owner owner = owner(new HotObjects(1 << 20, () -> nowNanos));
     for (long exposure = 191; exposure <= 200; exposure++) {
       // No object of the shard was detected on chip 9.
       withdrawn.add(
@@ -223,7 +195,7 @@ class OwnerTest {
   void ofTenTimesAsManyObjectsAsFitATenthStayHot() {
     StaredShard shard = aged(500, 70);
     HotObjects hot = new HotObjects(70_000, () -> nowNanos);
-    Owner owner = owner(hot, 0);
+    Owner owner = owner(hot);
     for (long exposure = 60; exposure <= 70; exposure++) {
       AlertKeys all = shard.alerts(exposure, exposure);
       for (int tenth = 0; tenth < 10; tenth++) {
@@ -238,7 +210,7 @@ class OwnerTest {
   @Test
   void idleObjectsGiveWayToAFieldThatComesBack() {
     StaredShard shard = aged(100, 70);
-    Owner owner = owner(new HotObjects(60_000, () -> nowNanos), 0);
+    Owner owner = owner(new HotObjects(60_000, () -> nowNanos));
     for (long exposure = 60; exposure <= 62; exposure++) {
       owner.heads(0, reading(shard, 3), shard.alerts(exposure, exposure).where(row -> row >= 5));
     }
@@ -253,7 +225,7 @@ class OwnerTest {
   @Test
   void anObjectOfAHundredThousandDetectionsIsWalkedOnce() {
     StaredShard shard = aged(1, 100_020);
-    Owner owner = owner(new HotObjects(1 << 20, () -> nowNanos), 0);
+    Owner owner = owner(new HotObjects(1 << 20, () -> nowNanos));
     assertThatThrownBy(
             () ->
                 owner.heads(
@@ -278,8 +250,8 @@ class OwnerTest {
     return shard;
   }
 
-  private Owner owner(HotObjects hot, long headBytes) {
-    return new Owner(hot, new RecentHeads(headBytes), meters);
+  private Owner owner(HotObjects hot) {
+    return new Owner(hot, meters);
   }
 
   private Reading reading(StaredShard shard, int recipe) {

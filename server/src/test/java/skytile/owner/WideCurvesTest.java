@@ -57,7 +57,6 @@ class WideCurvesTest {
         .isInstanceOfSatisfying(
             Reading.TooLong.class,
             it -> assertThat(it.bytes).isGreaterThan(ShardStore.HELD_CURVE_BYTES));
-    assertThat(Owner.ofNode(() -> 0).prime(0, inTurn, 1)).isFalse();
     assertThat(inTurn.walk(one, null).size()).isOne();
   }
 

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -13,6 +15,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -37,7 +40,6 @@ import skytile.publish.stream.StreamLimits;
 import skytile.publish.stream.Subscriber;
 import skytile.world.Futures;
 import skytile.world.KnownBug;
-import skytile.world.SimulatedDisk;
 
 /**
  * Streams fall behind while exposures keep coming. They must get the same bytes as one that stayed,
@@ -336,39 +338,6 @@ class CatchingUpTest {
     return readers.stream().mapToInt(it -> it.alertIds.size()).sum();
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"damaged", "lost", "full"})
-  void sheetsThatTheDiskDoesNotKeepComeFromTheOwners(String fault) {
-    List<Reader> crowd = begin(1);
-    SimulatedDisk disk = site.machines.getFirst().disk;
-    crowd.forEach(Reader::freeze);
-    expose(20);
-    crowd.forEach(reader -> reader.stream.close());
-    assertThat(sheetFiles()).isNotEmpty();
-    switch (fault) {
-      case "damaged" ->
-          sheetFiles().forEach(it -> disk.flipBit(it, site.timeline.random.nextInt(80_000)));
-      case "lost" -> sheetFiles().forEach(disk::delete);
-      default -> {
-        disk.fillUp(0);
-        site.timeline.rest(Duration.ofSeconds(2));
-        disk.heal();
-      }
-    }
-    crowd.forEach(Reader::wake);
-    crowd.forEach(reader -> reader.connect(reader.machine));
-    assertAllHaveEverything();
-    assertThat(heads).isGreaterThan(last * ROWS);
-    site.timeline.rest(Duration.ofSeconds(65));
-    assertThat(sheetFiles()).isEmpty();
-  }
-
-  private List<String> sheetFiles() {
-    return site.machines.getFirst().disk.list().stream()
-        .filter(it -> it.startsWith("sheet-"))
-        .toList();
-  }
-
   private void start(int nodes) {
     site = Site.where(it -> it.machines.size() == nodes && it.first.members().size() == nodes);
     site.streams =
@@ -397,18 +366,25 @@ class CatchingUpTest {
     return crowd;
   }
 
-  /** Counts what a node builds, and has heads and histories share one processor. */
+  /**
+   * Counts what a node builds, and has heads and histories share one processor. A light alert costs
+   * once, as {@link HeadLogSimulationTest} shows of a real head log.
+   */
   private void observe(Site.Machine machine) {
     Peers peers = machine.services.peers();
     Peers owner = new Peers(peers.self(), List.of(), machine.life, new Unplugged());
     new AlertSource(machine.life.world(), owner, machine.services.shards());
+    LongSet logged = new LongOpenHashSet();
     long[] freeNanos = {machine.life.nanoTime(), machine.life.nanoTime()};
     peers.handle(
         BuildAlerts.class,
         request -> {
           long before = workNanos();
           for (AlertSource.Order order : request.orders()) {
-            heads += order.rows().size() - order.headEnds().length;
+            heads +=
+                request.history()
+                    ? order.rows().size() - order.headEnds().length
+                    : LongStream.of(order.rows().alertIds()).filter(logged::add).count();
             histories += request.history() ? order.rows().size() : 0;
           }
           long nowNanos = machine.life.nanoTime();

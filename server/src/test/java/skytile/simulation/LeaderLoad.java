@@ -19,6 +19,7 @@ import skytile.cluster.Replication;
 import skytile.control.Controller;
 import skytile.exposure.Band;
 import skytile.exposure.Exposure;
+import skytile.heads.HeadLog;
 import skytile.match.MatchSizes;
 import skytile.node.Services;
 import skytile.publish.stream.StreamLimits;
@@ -174,6 +175,7 @@ public final class LeaderLoad {
             new SegmentStore(new SimulatedDisk(id)),
             new RegisterStore(new SimulatedDisk(id), RegisterStore.PAGE_ROWS),
             new SimulatedDisk(id),
+            new HeadLog.Settings(() -> new SimulatedDisk(id), 0),
             _ -> log.of(id, life),
             new Services.Config(
                 id,

@@ -61,6 +61,8 @@ final class LossOperator {
   Runnable checkpoint() {
     List<SimulatedDisk> disks = new ArrayList<>();
     site.machines.forEach(machine -> machine.eachFolder(disks::add));
+    // The heads of the history that is lost stay, and must never serve.
+    site.machines.forEach(machine -> disks.remove(machine.heads));
     List<SimulatedDisk> copies = disks.stream().map(SimulatedDisk::copy).toList();
     int length = site.log.length();
     return () ->

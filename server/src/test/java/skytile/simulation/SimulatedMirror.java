@@ -142,6 +142,7 @@ final class SimulatedMirror {
           new Mirror(
               machine.life.world(),
               storageWith(disks.get(2)),
+              machine.headLog(),
               new SimulatedUpstream(site, machine.life, upstreams, path, () -> pagesCopied++),
               config));
       mirror().start();

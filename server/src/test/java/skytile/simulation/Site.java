@@ -24,6 +24,7 @@ import skytile.cluster.Replication;
 import skytile.control.Controller;
 import skytile.exposure.ExposureRecord;
 import skytile.exposure.RegisterRow;
+import skytile.heads.HeadLog;
 import skytile.limit.MemoryShare;
 import skytile.match.MatchSizes;
 import skytile.node.Services;
@@ -49,6 +50,7 @@ final class Site {
     final SimulatedDisk disk;
     final SimulatedDisk exposures;
     final SimulatedDisk register;
+    final SimulatedDisk heads;
     Life life;
     Services services;
 
@@ -58,16 +60,24 @@ final class Site {
 
     Machine(Member member, SimulatedDisk disk, SimulatedDisk exposures, SimulatedDisk register) {
       this.register = register;
+      heads = new SimulatedDisk(member.id());
       this.member = member;
       this.disk = disk;
       this.exposures = exposures;
     }
 
-    /** Does the same to the folders of its shards, its exposure files and its register. */
+    HeadLog.Settings headLog() {
+      return new HeadLog.Settings(() -> heads, HeadLog.DEFAULT_NIGHTS);
+    }
+
+    /**
+     * Does the same to the folders of its shards, its exposure files, its register and its heads.
+     */
     void eachFolder(Consumer<SimulatedDisk> action) {
       action.accept(disk);
       action.accept(exposures);
       action.accept(register);
+      action.accept(heads);
     }
   }
 
@@ -230,6 +240,7 @@ final class Site {
             new SegmentStore(machine.disk),
             new RegisterStore(machine.register, pageRows),
             machine.exposures,
+            machine.headLog(),
             _ -> log.of(id, life),
             config.apply(machine.member));
     machine.services.start();

@@ -25,6 +25,7 @@ import skytile.client.Endpoints;
 import skytile.cluster.security.Tls;
 import skytile.deployment.NodeJvm;
 import skytile.exposure.Ids;
+import skytile.heads.HeadLog;
 import skytile.mirror.feed.FeedReader;
 import skytile.node.DataFolder;
 import skytile.node.MirrorServer;
@@ -103,6 +104,13 @@ final class MirrorCommand extends Subcommand implements Callable<Integer> {
       paramLabel = "GIB",
       description = "How much of the feed is kept for mirrors that follow this one.")
   private int keepGib = 16;
+
+  @Option(
+      names = "--head-log-nights",
+      paramLabel = "NIGHTS",
+      description =
+          "For how many nights the fields of alerts are kept, for filters and late readers.")
+  private String headLogNights = String.valueOf(HeadLog.DEFAULT_NIGHTS);
 
   @Option(
       names = "--memory-mib",
@@ -188,6 +196,7 @@ final class MirrorCommand extends Subcommand implements Callable<Integer> {
         kafkaFrom >= 1 && kafkaFrom <= Ids.MAX_EXPOSURE,
         "--kafka-from must be an exposure's id, not " + kafkaFrom);
     var _ = Setting.KAFKA_TOPICS.parse(kafkaTopics);
+    var _ = Setting.HEAD_LOG_NIGHTS.parse(headLogNights);
     BadInput.require(keepGib >= 0, "--keep-gib must be at least 0, not " + keepGib);
     BadInput.require((certificate == null) == (key == null), "--certificate and --key go together");
     BadInput.require(!rewinds || !urls.isEmpty(), "--rewind needs the --url to compare with");
@@ -210,6 +219,7 @@ final class MirrorCommand extends Subcommand implements Callable<Integer> {
             : Optional.of(Tls.https(certificate, key)),
         connections,
         (long) keepGib << 30,
+        Setting.HEAD_LOG_NIGHTS.parse(headLogNights),
         kafka == null ? Optional.empty() : Optional.of(kafka(kafka, folder.owner())),
         !skipsWarmUp,
         rewinds);

@@ -13,6 +13,7 @@ import org.apache.commons.text.similarity.JaroWinklerSimilarity;
 import org.jspecify.annotations.Nullable;
 import skytile.cluster.Charter;
 import skytile.exposure.Ids;
+import skytile.heads.HeadLog;
 import skytile.publish.kafka.Topic;
 import skytile.world.BadInput;
 
@@ -71,6 +72,8 @@ public record Setting<T>(
   public static final Setting<Integer> DEAD_AFTER_SECONDS =
       whole("dead-after-seconds", "1800", 5, Integer.MAX_VALUE);
   public static final Setting<Integer> LOG_SLACK_MIB = whole("log-slack-mib", "4096", 0, 1 << 20);
+  public static final Setting<Integer> HEAD_LOG_NIGHTS =
+      whole("head-log-nights", String.valueOf(HeadLog.DEFAULT_NIGHTS), 0, 100_000);
   public static final Setting<Integer> RESERVE_MIB = whole("reserve-mib", "256", 0, 1 << 20);
   public static final Setting<Integer> FLUSH_MIB = whole("flush-mib", "96", 1, 1 << 16);
   public static final Setting<Integer> FLUSH_SECONDS = whole("flush-seconds", "600", 1, 86_400);

@@ -13,7 +13,10 @@ import skytile.owner.BuiltAlerts;
 import skytile.owner.Heads;
 import skytile.owner.TileOwners;
 
-/** Has the tile owners build one lane's chunks, from their heads if the node still has those. */
+/**
+ * Has the tile owners build one lane's chunks, from their heads if the node still has those, or
+ * knows that the owners have logged them.
+ */
 final class ChunkMaker implements Stock.Maker {
   private final TileOwners owners;
   private final Sheets sheets;
@@ -43,15 +46,20 @@ final class ChunkMaker implements Stock.Maker {
             .find(kind.sheet(), true)
             .map(it -> it.heads().select(rows))
             .or(() -> kept(rows, keys, recipe, picks));
-    CompletableFuture<BuiltAlerts> built =
-        kind.history()
-            ? heads
-                .map(it -> owners.whole(it, isLive))
-                .orElseGet(() -> owners.whole(keys, recipe, isLive))
-            : heads
-                .map(CompletableFuture::completedFuture)
-                .orElseGet(() -> owners.heads(keys, recipe, isLive))
-                .thenApply(Heads::light);
+    CompletableFuture<BuiltAlerts> built;
+    if (kind.history() && heads.isEmpty() && !sheets.wasLoadedLive(kind.sheet())) {
+      built = owners.whole(keys, recipe, isLive);
+    } else {
+      built =
+          heads
+              .map(CompletableFuture::completedFuture)
+              .orElseGet(() -> owners.heads(keys, recipe, isLive))
+              .thenCompose(
+                  it ->
+                      kind.history()
+                          ? owners.whole(it, isLive)
+                          : CompletableFuture.completedFuture(it.light()));
+    }
     return built.thenApply(
         alerts -> {
           builtBytes.increment((double) alerts.bytes().length(0, keys.size()));

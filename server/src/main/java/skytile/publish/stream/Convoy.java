@@ -13,7 +13,6 @@ import org.jspecify.annotations.Nullable;
 import skytile.alert.Recipe;
 import skytile.cluster.Requester;
 import skytile.exposure.DecidedExposure;
-import skytile.owner.ListScope;
 import skytile.world.Futures;
 
 /**
@@ -138,10 +137,7 @@ final class Convoy implements Requester {
 
   private Span firstSpan(List<DecidedExposure> exposures, Party party) {
     Recipe recipe = streams.recipes().find(exposures.getFirst().exposure()).orElseThrow();
-    if (party.patch().isEmpty() && sheets.isOnDisk(exposures.getFirst().id(), recipe)) {
-      return Span.first(
-          exposures.subList(0, 1), recipe, party.range(), party::reaches, ListScope.ALL);
-    }
+
     Span plain =
         Span.first(exposures, recipe, party.range(), party::reaches, streams.scopes().of(party));
     return strides.widen(plain, exposures, party, streams.lastScreenable());
@@ -252,8 +248,7 @@ final class Convoy implements Requester {
 
   private void load(Party party, Span of, Outline known, int from, int count) {
     for (int index = from; index < Math.min(known.sheets(), from + count); index++) {
-      // A file is read quickly, and a crowd that read ahead would push out what it had read.
-      if (party.reaches(known.field(index)) && !sheets.isOnDisk(known.key(index))) {
+      if (party.reaches(known.field(index))) {
         var _ = sheets.load(of, known, index, needsHeads(party, known, index), party.asker(this));
       }
     }
@@ -263,7 +258,6 @@ final class Convoy implements Requester {
   private boolean needsHeads(Party party, Outline known, int index) {
     return party.isFiltered()
         || known.isDeep()
-        || sheets.isOnDisk(known.key(index))
         || (party.isLive() && known.paysForHeads() && !sheets.wasLoadedLive(known.key(index)));
   }
 

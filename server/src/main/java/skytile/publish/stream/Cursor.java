@@ -91,7 +91,7 @@ final class Cursor {
   }
 
   void begin() {
-    streams.stragglers().add(stream);
+
     stream.whenStopped(
         () -> {
           queue.close();
@@ -207,13 +207,7 @@ final class Cursor {
       if (subscriber instanceof KeySubscriber) {
         ordered = pick.size();
       } else if (ordered < pick.size()) {
-        if (hasLostItsHeads(pick)) {
-          if (orderedPicks > 0 || !orders.isEmpty()) {
-            return;
-          }
-          restart();
-          continue;
-        }
+
         if (!clearToOrder(pick).isDone()) {
           return;
         }
@@ -255,15 +249,6 @@ final class Cursor {
 
   private static boolean isBulk(Pick pick) {
     return pick.isDense() || !isNarrow(pick);
-  }
-
-  /** Whether it is cheaper to have a pick dealt again from its file, than to walk its histories. */
-  private boolean hasLostItsHeads(Pick pick) {
-    Sheets sheets = streams.convoys().sheets();
-    return pick.heads() == null
-        && isBulk(pick)
-        && sheets.isOnDisk(pick.sheetKey())
-        && sheets.find(pick.sheetKey(), true).isEmpty();
   }
 
   private Stock.Order order(Pick pick) {

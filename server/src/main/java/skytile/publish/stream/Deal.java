@@ -29,9 +29,6 @@ final class Deal {
   private final int to;
   private final Pick nothing;
 
-  /** Such a sheet soon leaves the cache again. */
-  private final boolean isFromDisk;
-
   /** Late filters may wait until the sheet is gone, and to walk their few rows again is dear. */
   private final boolean isLate;
 
@@ -58,7 +55,7 @@ final class Deal {
     this.outline = outline;
     this.index = index;
     this.sheet = sheet;
-    isFromDisk = sheet != null && convoys.sheets().isOnDisk(outline.key(index));
+
     AlertKeys keys = sheet == null ? AlertKeys.NONE : sheet.keys();
     from = start.rowIn(keys);
     to = party.isCostly() ? Math.min(keys.size(), from + COSTLY_ROWS) : keys.size();
@@ -129,7 +126,7 @@ final class Deal {
     }
     AlertKeys some = rows.length == keys.size() ? keys : keys.select(rows);
     boolean areLong = some.hasLongHistories();
-    boolean keepsHeads = areLong || isFromDisk || (isLate && party.isFiltered());
+    boolean keepsHeads = areLong || (isLate && party.isFiltered());
     Heads kept = keepsHeads && of.hasHeads() ? of.heads().select(rows) : null;
     boolean isDense = isInScope && !party.isFiltered();
     return new Pick(

@@ -17,6 +17,7 @@ import skytile.owner.ListScope;
 import skytile.owner.StreamPart;
 import skytile.world.Futures;
 import skytile.world.Scheduler;
+import skytile.world.SerialExecutor;
 import skytile.world.Unavailable;
 
 /** A stream that is open, and holds its slot in the node's limits until it is closed. */

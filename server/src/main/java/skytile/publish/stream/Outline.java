@@ -3,10 +3,8 @@ package skytile.publish.stream;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import it.unimi.dsi.fastutil.objects.ObjectHeapPriorityQueue;
 import java.util.ArrayList;
 import java.util.List;
-import skytile.exposure.Ids;
 import skytile.filter.Filter;
 import skytile.owner.AlertKeys;
 import skytile.owner.ListScope;
@@ -63,26 +61,6 @@ final class Outline {
     lasts = lastKeys.take();
     this.paysForHeads = paysForHeads;
     this.isDeep = isDeep;
-  }
-
-  /** Merges lists that are each in order. */
-  static AlertKeys merge(List<AlertKeys> lists) {
-    int size = lists.stream().mapToInt(AlertKeys::size).sum();
-    var merged = new AlertKeys(new long[size], new long[size], new int[size]);
-    var heads = new ObjectHeapPriorityQueue<Head>();
-    lists.stream().filter(rows -> rows.size() > 0).forEach(rows -> heads.enqueue(new Head(rows)));
-    for (int row = 0; row < size; row++) {
-      Head head = heads.first();
-      merged.objectIds()[row] = head.objectId;
-      merged.alertIds()[row] = head.alertId;
-      merged.curveBytes()[row] = head.rows.curveBytes()[head.row];
-      if (head.next()) {
-        heads.changed();
-      } else {
-        heads.dequeue();
-      }
-    }
-    return merged;
   }
 
   Span.Key span() {
@@ -192,34 +170,5 @@ final class Outline {
       cells.add(Healpix.parent(objects[row], order));
     }
     return cells;
-  }
-
-  /** The next row of a list. */
-  private static final class Head implements Comparable<Head> {
-    final AlertKeys rows;
-    int row = -1;
-    long objectId;
-    long alertId;
-
-    Head(AlertKeys rows) {
-      this.rows = rows;
-      next();
-    }
-
-    boolean next() {
-      if (++row == rows.size()) {
-        return false;
-      }
-      objectId = rows.objectIds()[row];
-      alertId = rows.alertIds()[row];
-      return true;
-    }
-
-    @Override
-    public int compareTo(Head other) {
-      int order = Long.compare(Ids.exposureOf(alertId), Ids.exposureOf(other.alertId));
-      order = order != 0 ? order : Long.compare(objectId, other.objectId);
-      return order != 0 ? order : Long.compare(alertId, other.alertId);
-    }
   }
 }

@@ -185,7 +185,7 @@ final class PickQueue {
 
   /**
    * Whether its convoy should go on for its sake. A live stream takes whatever heads have come for
-   * others, unless they are safe on disk.
+   * others.
    */
   synchronized boolean isHungry() {
     long sheetBytes =
@@ -196,9 +196,7 @@ final class PickQueue {
   }
 
   private boolean nextIsFleeting() {
-    return next.exposureId() <= convoys.sheets().newestLive()
-        && stream.isLive()
-        && !convoys.sheets().isOnDisk(next.exposureId(), stream.start().liveRecipe());
+    return next.exposureId() <= convoys.sheets().newestLive() && stream.isLive();
   }
 
   /**

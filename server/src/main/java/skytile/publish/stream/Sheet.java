@@ -5,7 +5,6 @@ import java.util.EnumSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import skytile.alert.AlertColumns;
 import skytile.alert.AlertField;
@@ -36,7 +35,6 @@ final class Sheet {
   /** A filter is broad if it passes more of a sheet's rows than this. */
   static final int NARROW_ROWS = 512;
 
-  private final Outline outline;
   private final AlertKeys keys;
   private final @Nullable Heads heads;
   private final Siftings siftings;
@@ -48,16 +46,11 @@ final class Sheet {
   private volatile AtomicReference<@Nullable Sifted> sifted = new AtomicReference<>();
   private int runAlone;
 
-  Sheet(Outline outline, AlertKeys keys, @Nullable Heads heads, Siftings siftings) {
-    this.outline = outline;
+  Sheet(AlertKeys keys, @Nullable Heads heads, Siftings siftings) {
+
     this.siftings = siftings;
     this.keys = keys;
     this.heads = heads;
-  }
-
-  /** That of its span. */
-  Outline outline() {
-    return outline;
   }
 
   AlertKeys keys() {
@@ -111,8 +104,9 @@ final class Sheet {
 
   /** The rows in a range that pass a filter which is too costly to share a thread with others. */
   int[] passing(Filter filter, int from, int to) {
-    Heads some = heads().select(IntStream.range(from, to).toArray());
-    return filter.passing(decode(some, filter.fields())).stream().map(row -> from + row).toArray();
+    return filter.passing(heads().columns(filter.fields(), from, to)).stream()
+        .map(row -> from + row)
+        .toArray();
   }
 
   private boolean isSifted(FilterIndex.Entry filter) {
@@ -125,13 +119,9 @@ final class Sheet {
     if (known == null) {
       // If decoding fails, no columns are left that lack a field.
       columns.clear();
-      known = decode(heads(), decoded);
+      known = heads().columns(decoded, 0, keys.size());
       columns = new WeakReference<>(known);
     }
     return known;
-  }
-
-  private static AlertColumns decode(Heads some, Set<AlertField> fields) {
-    return AlertColumns.decode(some.recipe().schema(), some.bytes(), some.size(), fields);
   }
 }

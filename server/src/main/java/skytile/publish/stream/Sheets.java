@@ -7,7 +7,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.apache.commons.lang3.ArrayUtils;
@@ -33,8 +32,8 @@ import skytile.world.World;
  *
  * <p>There is a lane for live streams and one for the others, each with its own caches and its own
  * limit on calls. A sheet is loaded in the live lane only once. So whoever needs it again cannot
- * push out or delay the sheets of those who keep up. One that a stream has yet to reach goes from
- * the caches to the {@link SheetFiles}.
+ * push out or delay the sheets of those who keep up. One that has left the caches comes from the
+ * owners' head logs again.
  */
 final class Sheets {
   /** More than are loaded in the minute for which a stream may lag and still be live. */
@@ -59,12 +58,13 @@ final class Sheets {
     }
   }
 
-  private record Kind(Sheet.Key sheet, boolean hasHeads) {}
+  /** A sheet from before all owners knew the previous detections is not found once they do. */
+  private record Kind(Sheet.Key sheet, boolean hasHeads, boolean hasPrevious) {}
 
   private final TileOwners owners;
   private final FilterIndex filters;
   private final Scopes scopes;
-  private final SheetFiles files;
+
   private final Screens screens = new Screens();
   private final DeepFields deepFields = new DeepFields();
   private final SharedPool senders;
@@ -79,14 +79,7 @@ final class Sheets {
   /** The sheets whose heads the owners are working out for the live lane. */
   private final Set<Sheet.Key> coming = ConcurrentHashMap.newKeySet();
 
-  Sheets(
-      World world,
-      TileOwners owners,
-      FilterIndex filters,
-      Scopes scopes,
-      StreamLimits limits,
-      SheetFiles files) {
-    this.files = files;
+  Sheets(World world, TileOwners owners, FilterIndex filters, Scopes scopes, StreamLimits limits) {
     this.scopes = scopes;
     this.owners = owners;
     this.filters = filters;
@@ -135,20 +128,11 @@ final class Sheets {
   /** Comes once the span is published. */
   CompletableFuture<Outline> outline(Span span, Asker asker) {
     Lane lane = asker.isLive ? live : behind;
-    return files
-        .outline(span.key())
-        .map(CompletableFuture::completedFuture)
-        .orElseGet(() -> lane.listing(span, asker).thenApply(Listing::outline));
+    return lane.listing(span, asker).thenApply(Listing::outline);
   }
 
-  /** Whether heads of a whole exposure are here already, so that listing less would cost more. */
-  boolean isOnDisk(long exposureId, Recipe recipe) {
-    Span.Key whole = new Span.Key(exposureId, exposureId, recipe, ListScope.ALL, "");
-    return files.outline(whole).isPresent();
-  }
-
-  boolean isOnDisk(Sheet.Key key) {
-    return files.has(key);
+  private Kind kind(Sheet.Key key, boolean hasHeads) {
+    return new Kind(key, hasHeads, hasHeads && owners.knowPrevious());
   }
 
   /** The object of an alert, if a cached listing of its whole exposure has it. */
@@ -166,18 +150,18 @@ final class Sheets {
 
   /** A sheet, if it is cached. One with heads also serves those who need none. */
   Optional<Sheet> find(Sheet.Key key, boolean needsHeads) {
-    Optional<Sheet> full = behind.sheets.peek(new Kind(key, true));
-    return needsHeads || full.isPresent() ? full : behind.sheets.peek(new Kind(key, false));
+    Optional<Sheet> full = behind.sheets.peek(kind(key, true));
+    return needsHeads || full.isPresent() ? full : behind.sheets.peek(kind(key, false));
   }
 
   /** Ends when the sheet has entered a cache. It may be gone by the time that the caller looks. */
   CompletableFuture<?> load(
       Span span, Outline outline, int index, boolean needsHeads, Asker asker) {
-    Kind kind = new Kind(outline.key(index), needsHeads);
+    Kind kind = kind(outline.key(index), needsHeads);
     if (find(kind.sheet, needsHeads).isPresent()) {
       return CompletableFuture.completedFuture(null);
     }
-    boolean isAgain = needsHeads && (wasLoadedLive(kind.sheet) || files.has(kind.sheet));
+    boolean isAgain = needsHeads && wasLoadedLive(kind.sheet);
     Lane lane = asker.isLive && !isAgain ? live : behind;
     // Only once it is cached, or another convoy would take a sheet on its way for a dropped one.
     return lane.sheet(span, outline, kind, asker)
@@ -213,7 +197,6 @@ final class Sheets {
     final LoadQueue listingCalls;
     final LoadQueue sheetCalls;
     final LoadQueue screeningCalls;
-    final LoadQueue fileReads;
 
     /** A larger listing counts as several calls, which bounds the memory of those on their way. */
     final long rowsOfCall;
@@ -222,33 +205,18 @@ final class Sheets {
       this.isLive = isLive;
       executor = isLive ? senders.first() : senders.forMany();
       listings =
-          new SharedCache<>(
-              isLive ? besideFiles(budget.keyBytes()) : budget::keyBytes,
-              it -> Math.min(it.heapBytes(), budget.keyBytes()));
+          new SharedCache<>(budget::keyBytes, it -> Math.min(it.heapBytes(), budget.keyBytes()));
       sheets =
           new SharedCache<>(
-              besideFiles(budget.sheetCacheBytes()),
-              it -> Math.min(it.heapBytes(), budget.sheetCacheBytes() / LEAST_SHEETS),
-              (kind, sheet) -> {
-                if (kind.hasHeads && kind.sheet.span().isCommon()) {
-                  files.offer(kind.sheet, sheet);
-                }
-              });
+              budget::sheetCacheBytes,
+              it -> Math.min(it.heapBytes(), budget.sheetCacheBytes() / LEAST_SHEETS));
       siftings = new Siftings(budget.sheetCacheBytes() / 2);
       int atOnce = Math.max(1, budget.fetches() / 2);
       listingCalls = newQueue("listings", atOnce);
       sheetCalls = newQueue("sheets", atOnce);
       screeningCalls = newQueue("screenings", atOnce);
-      fileReads = newQueue("files", atOnce);
-      rowsOfCall = budget.keyBytes() / Sheet.KEY_BYTES / atOnce;
-    }
 
-    /**
-     * Streams that are behind fill every cache at once, which leaves the collector so little room
-     * that it takes a third of the cores. So while the files stand in for a cache, it is halved.
-     */
-    private LongSupplier besideFiles(long bytes) {
-      return () -> files.isInUse() ? bytes / 2 : bytes;
+      rowsOfCall = budget.keyBytes() / Sheet.KEY_BYTES / atOnce;
     }
 
     private LoadQueue newQueue(String name, int atOnce) {
@@ -298,32 +266,22 @@ final class Sheets {
       Supplier<CompletableFuture<Sheet>> job =
           () ->
               keys(span, outline, kind.sheet.index(), kind.hasHeads)
-                  .thenCompose(keys -> sheet(outline, keys, kind));
+                  .thenCompose(keys -> sheet(keys, kind));
       Rota.Place place = asker.at(outline.span(), kind.sheet.index());
-      if (!kind.hasHeads) {
-        return inTurn(sheets, kind, sheetCalls, 1, asker.requester, place, job);
-      }
-      LoadQueue calls = files.has(kind.sheet) ? fileReads : sheetCalls;
-      Function<Heads, Sheet> ofFile = heads -> new Sheet(outline, heads.keys(), heads, siftings);
-      return inTurn(
-          sheets,
-          kind,
-          calls,
-          1,
-          asker.requester,
-          place,
-          () -> files.read(kind.sheet, ofFile, job));
+      return inTurn(sheets, kind, sheetCalls, 1, asker.requester, place, job);
     }
 
-    private CompletableFuture<Sheet> sheet(Outline outline, AlertKeys keys, Kind kind) {
+    private CompletableFuture<Sheet> sheet(AlertKeys keys, Kind kind) {
       return kind.hasHeads
-          ? heads(keys, kind.sheet)
-              .thenApplyAsync(heads -> sheet(outline, heads.measured()), executor)
-          : CompletableFuture.completedFuture(new Sheet(outline, keys, null, siftings));
+          ? heads(keys, kind.sheet).thenApplyAsync(heads -> sheet(heads.measured()), executor)
+          : CompletableFuture.completedFuture(new Sheet(keys, null, siftings));
     }
 
     private CompletableFuture<Heads> heads(AlertKeys keys, Sheet.Key sheet) {
-      CompletableFuture<Heads> heads = owners.heads(keys, sheet.span().recipe(), isLive);
+      Span.Key span = sheet.span();
+      // Many small exposures of the past are walked together for less than each costs to log.
+      boolean wantsAll = span.isCommon() && (isLive || span.first() == span.last());
+      CompletableFuture<Heads> heads = owners.heads(keys, span.recipe(), isLive, wantsAll);
       if (isLive) {
         coming.add(sheet);
         Futures.whenDone(heads, () -> coming.remove(sheet));
@@ -332,8 +290,8 @@ final class Sheets {
     }
 
     /** Live sheets are sifted as they come, side by side, and not in their convoy's turn. */
-    private Sheet sheet(Outline outline, Heads heads) {
-      Sheet sheet = new Sheet(outline, heads.keys(), heads, siftings);
+    private Sheet sheet(Heads heads) {
+      Sheet sheet = new Sheet(heads.keys(), heads, siftings);
       ChunkMaker.builtBytes(isLive).increment(heads.start(heads.size()));
       if (!isLive || scopes.hasLiveFilters()) {
         // A filter takes an object now and then, and its history must not have gaps by then.
@@ -367,13 +325,13 @@ final class Sheets {
       return owners
           .screen(exposures, part.recipe(), part.scope(), screens.named(screening.screen()), limit)
           .thenApplyAsync(
-              lists -> Outline.merge(lists.orElseThrow(Strides.TooLong::new)), executor);
+              lists -> AlertKeys.merge(lists.orElseThrow(Strides.TooLong::new)), executor);
     }
 
     private CompletableFuture<AlertKeys> list(Span.Key span, boolean unmeasured) {
       return owners
           .list(span.first(), span.last(), span.recipe(), span.scope(), isLive, unmeasured)
-          .thenApplyAsync(Outline::merge, executor);
+          .thenApplyAsync(AlertKeys::merge, executor);
     }
 
     /** Drops a job that nobody wants by its turn, so the limit on streams bounds waiting work. */

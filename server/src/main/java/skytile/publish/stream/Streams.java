@@ -24,6 +24,7 @@ import skytile.owner.LiveWaits;
 import skytile.owner.TileOwners;
 import skytile.save.access.LedgerClient;
 import skytile.save.ledger.Outlook;
+import skytile.world.Futures;
 import skytile.world.Scheduler;
 import skytile.world.SharedPool;
 import skytile.world.World;
@@ -54,9 +55,9 @@ public final class Streams implements AutoCloseable {
   private final KnownWithdrawals withdrawals;
   private final SharedReads<LedgerClient, Outlook> outlooks;
   private final Convoys convoys;
-  private final Stragglers stragglers = new Stragglers();
+
   private final Slipstream slipstream;
-  private final SheetFiles files;
+
   private final Pacing pacing;
   private final WholeFront wholeFront = new WholeFront();
   private final Loan loan;
@@ -72,12 +73,7 @@ public final class Streams implements AutoCloseable {
   /** They borrow from the live lane, whose chunks they make cheap to build again. */
   private final HotHistories histories = new HotHistories(MemoryShare.HOT_HISTORIES.bytes());
 
-  public Streams(
-      World world,
-      LedgerClient ledger,
-      ReplicaCalls replicas,
-      StreamLimits limits,
-      SheetFiles.Room sheetRoom) {
+  public Streams(World world, LedgerClient ledger, ReplicaCalls replicas, StreamLimits limits) {
     this.world = world;
     this.limits = limits;
     this.ledger = ledger;
@@ -99,9 +95,8 @@ public final class Streams implements AutoCloseable {
     recipes = new Recipes(ledger);
     withdrawals = new KnownWithdrawals(replicas);
     outlooks = new SharedReads<>(world.loop(), LedgerClient::outlook);
-    files =
-        new SheetFiles(sheetRoom, world.loop(), world.delivery().shareOf(this), stragglers::want);
-    Sheets sheets = new Sheets(world, owners, filters, scopes, limits, files);
+
+    Sheets sheets = new Sheets(world, owners, filters, scopes, limits);
     starts = new StreamStarts(ledger, owners, sheets, world.loop());
     pacing = new Pacing(world.loop());
     convoys = new Convoys(this, world.loop(), filters, sheets, limits.live().sheetCacheBytes());
@@ -164,6 +159,10 @@ public final class Streams implements AutoCloseable {
 
   private CompletableFuture<OpenStream> open(
       Selection selection, boolean isTrusted, Holder client, LongConsumer requireFit) {
+    if (selection.filter().filter(Filter::readsPrevious).isPresent() && !owners.knowPrevious()) {
+      return Futures.unavailable(
+          "filters know the previous detections once every node runs release 5");
+    }
     Optional<Filter> ofThePast =
         selection.filter().filter(_ -> !starts.isRecent(selection.bounds()));
     List<Long> patch = ofThePast.map(ListScope::patchOf).orElse(List.of());
@@ -227,11 +226,6 @@ public final class Streams implements AutoCloseable {
   /** Whether a subscriber may take several connections. Half the slots are kept for first ones. */
   public boolean offersStripes() {
     return slots.isUnderHalfFull();
-  }
-
-  /** Deletes what it has cached on disk, before a planned stop. Streams go on without. */
-  public CompletableFuture<?> deleteFiles() {
-    return files.close();
   }
 
   /** Frees its cached alerts, for a process that outlives its stream server. */
@@ -309,10 +303,6 @@ public final class Streams implements AutoCloseable {
 
   Scopes scopes() {
     return scopes;
-  }
-
-  Stragglers stragglers() {
-    return stragglers;
   }
 
   Convoys convoys() {

@@ -13,6 +13,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -134,6 +135,26 @@ public final class Shards {
   /** A proved shard that has this exposure now. What goes wrong with it is not noticed here. */
   Optional<ShardStore> ready(int shard, long exposureId) {
     return Optional.ofNullable(replicas.get(shard)).flatMap(it -> storeAt(it, exposureId));
+  }
+
+  /**
+   * Ends once each of these shards has applied an exposure, or no longer keeps up with the log.
+   * Unlike a read, its waiting says nothing about them. For the control thread.
+   */
+  public CompletableFuture<?> unlessBehind(List<Integer> some, long exposureId) {
+    BooleanSupplier areThere =
+        () ->
+            some.stream()
+                .map(replicas::get)
+                .allMatch(
+                    it -> it == null || !it.is(Condition.CURRENT) || it.applied() >= exposureId);
+    return watch
+        .until(areThere, WAIT_TO_APPLY)
+        .thenCompose(
+            are ->
+                are
+                    ? CompletableFuture.completedFuture(null)
+                    : unlessBehind(some, exposureId).thenRun(() -> {}));
   }
 
   /** The last exposure that a shard can be read as of without waiting. Any thread may ask. */

@@ -37,7 +37,7 @@ class OutlineTest {
               .mapToObj(
                   s -> of(rows.stream().filter(r -> charter.shardOf(r.objectId) == s).toList()))
               .toList();
-      AlertKeys listing = Outline.merge(lists);
+      AlertKeys listing = AlertKeys.merge(lists);
       int sheetRows = random.nextInt(1, 100);
       Outline outline = new Outline(SPAN, listing, sheetRows, false, false, 0);
 

@@ -1,4 +1,4 @@
-package skytile.publish.stream;
+package skytile.world;
 
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -7,13 +7,13 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
 /** Runs tasks in order, one at a time, each as a task of a pool. Any thread may use it. */
-final class SerialExecutor implements Executor {
+public final class SerialExecutor implements Executor {
   private final Executor pool;
   private final Consumer<Throwable> onFailure;
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final AtomicInteger unfinished = new AtomicInteger();
 
-  SerialExecutor(Executor pool, Consumer<Throwable> onFailure) {
+  public SerialExecutor(Executor pool, Consumer<Throwable> onFailure) {
     this.onFailure = onFailure;
     this.pool = pool;
   }
