@@ -68,6 +68,9 @@ public final class Bench {
         && (options.clients > 1 || options.victim().isPresent())) {
       throw new BadInput(which + " takes no --clients, --kill or --pause");
     }
+    BadInput.require(
+        which != Case.SCATTERED || (local.isPresent() && options.intervalSeconds > 0),
+        which + " needs a cluster on this machine, and an --interval above 0");
     if (which == Case.OBJECT_REPLAY && options.backlog > 0) {
       throw new BadInput(which + " takes no --backlog");
     }
@@ -120,7 +123,7 @@ public final class Bench {
       return reported(new ObjectReplay(client, script, processes).run(options.warmUps, count));
     }
     double radiusArcsec = processes.map(Processes::matchRadiusArcsec).orElse(DEFAULT_RADIUS_ARCSEC);
-    long lastKnown = which.isStare() && options.pace.verified == 0 ? 0 : firstId - 1;
+    long lastKnown = which.isFollowed() && options.pace.verified == 0 ? 0 : firstId - 1;
     FutureTask<Verifier> reference =
         new FutureTask<>(() -> Checker.knowing(script, lastKnown, radiusArcsec));
     // It is worked out while the cluster loads, and never while a clock runs. Several clients must
@@ -140,6 +143,11 @@ public final class Bench {
     RoundRunner.awaitPublished(readers, firstId - 1);
     if (options.cold && (which == Case.NIGHT || which == Case.BACKLOG)) {
       processes.orElseThrow().restartAll();
+    }
+    if (which == Case.SCATTERED) {
+      return reported(
+          new ScatteredRun(options, script, client, readers, processes.orElseThrow(), out)
+              .run(firstId, count, reference.get()));
     }
     if (which.isStare()) {
       Result result =

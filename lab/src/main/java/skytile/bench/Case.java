@@ -35,7 +35,9 @@ public enum Case {
   /** Long histories at a fixed pace, to a stream in parts and an uneven population. */
   PACED(0, 5000, 0),
   /** Short histories as fast as they are taken: once until published, and once until delivered. */
-  RATE(0, 0, 0);
+  RATE(0, 0, 0),
+  /** Readers leave a steady night, each at its own exposure, and then all come back at once. */
+  SCATTERED(7, 280, 0);
 
   final int full;
   final int filtered;
@@ -79,6 +81,11 @@ public enum Case {
     return this == PACED || this == RATE;
   }
 
+  /** Whether its subscribers stay through one run, and are then checked block by block. */
+  boolean isFollowed() {
+    return isStare() || this == SCATTERED;
+  }
+
   /** How many are timed. */
   int exposures(BenchOptions options) {
     return requireNonNullElse(
@@ -86,6 +93,7 @@ public enum Case {
         switch (this) {
           case PACED -> (int) Math.ceil(options.pace.seconds * options.pace.perSecond);
           case RATE -> Math.min(4000, 16_000_000 / options.pace.detections(this));
+          case SCATTERED -> (int) Math.ceil(ScatteredRun.SECONDS / options.intervalSeconds);
           default -> exposures;
         });
   }
@@ -93,7 +101,11 @@ public enum Case {
   int stareFields(BenchOptions options) {
     return requireNonNullElse(
         options.fields,
-        this == PACED ? 1 : Math.clamp(1_600_000 / options.pace.detections(this), 1, 40));
+        switch (this) {
+          case PACED -> 1;
+          case SCATTERED -> 20;
+          default -> Math.clamp(1_600_000 / options.pace.detections(this), 1, 40);
+        });
   }
 
   Workload workload(BenchOptions options) {
@@ -109,6 +121,12 @@ public enum Case {
           options.allHistories());
     }
     BadInput.require(requireNonNullElse(options.fields, 2) >= 2, "--fields must be at least 2");
+    if (this == SCATTERED) {
+      // A detection's object was seen in about three of five visits.
+      int visits = options.pace.meanHistory(this) * 5 / 3;
+      return Night.uncrowded(
+          seed, options.scaled(options.pace.detections(this)), stareFields(options), visits);
+    }
     int ordinary = options.scaled(Night.DETECTIONS);
     if (this == NIGHT) {
       return new Night(seed, ordinary, requireNonNullElse(options.fields, 20), options.pastVisits);

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import skytile.client.Endpoints;
 import skytile.survey.Player;
@@ -19,14 +20,19 @@ final class Following implements AutoCloseable {
   private final List<Thread> threads = new ArrayList<>();
   private final CountDownLatch hurry = new CountDownLatch(1);
 
-  /** Returns once each has been taken or refused. They come in order, so the last are refused. */
-  void connect(List<Taste> tastes, Endpoints cluster, long from, long until)
+  /**
+   * Returns once each has been taken or refused. They come in order, so the last are refused.
+   *
+   * @param leavings gives each the exposure after which it stays away until {@link #hurry}
+   */
+  void connect(List<Taste> tastes, Endpoints cluster, long from, long until, LongSupplier leavings)
       throws InterruptedException {
     Semaphore turns = new Semaphore(CONNECTING_AT_ONCE);
     for (Taste taste : tastes) {
       acquire(turns, 1);
       StreamFollower follower =
-          new StreamFollower(taste, followers.size(), cluster, from, until, hurry);
+          new StreamFollower(
+              taste, followers.size(), cluster, from, until, leavings.getAsLong(), hurry);
       followers.add(follower);
       // A virtual thread that always has bytes to read would keep others from its carrier.
       Thread.Builder thread =
@@ -57,6 +63,17 @@ final class Following implements AutoCloseable {
     return followers.stream()
         .filter(each -> groups.test(each.taste.group()) && each.refusal.isEmpty())
         .allMatch(each -> each.holdings.completeThrough() >= exposureId);
+  }
+
+  /** What all have got so far, and the last exposure that each of them holds. */
+  record Totals(long alerts, long bytes, long leastThrough) {}
+
+  Totals totals() {
+    List<Holdings> all = followers.stream().map(it -> it.holdings).toList();
+    return new Totals(
+        all.stream().mapToLong(Holdings::alerts).sum(),
+        all.stream().mapToLong(Holdings::bytes).sum(),
+        all.stream().mapToLong(Holdings::completeThrough).min().orElse(0));
   }
 
   /** Lets the slow and the reconnecting finish at full speed, so that all they get is checked. */

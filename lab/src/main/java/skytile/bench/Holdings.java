@@ -2,6 +2,7 @@ package skytile.bench;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.zip.CRC32C;
 import skytile.exposure.Ids;
 
@@ -18,6 +19,8 @@ final class Holdings {
   private final IntArrayList checksums = new IntArrayList();
   private final long until;
   private volatile long completeThrough;
+  private final LongAdder alerts = new LongAdder();
+  private final LongAdder bytes = new LongAdder();
 
   Holdings(long from, long until) {
     this.completeThrough = from - 1;
@@ -38,6 +41,8 @@ final class Holdings {
     nanos.add(System.nanoTime());
     counts.add(count);
     sizes.add(sentBytes);
+    alerts.add(count);
+    bytes.add(sentBytes);
     checksums.add((int) checksum.getValue());
   }
 
@@ -48,6 +53,15 @@ final class Holdings {
   /** The node has said that every alert up to this exposure has been sent. */
   long completeThrough() {
     return completeThrough;
+  }
+
+  /** So far. Any thread may ask. */
+  long alerts() {
+    return alerts.sum();
+  }
+
+  long bytes() {
+    return bytes.sum();
   }
 
   long lastExposure() {

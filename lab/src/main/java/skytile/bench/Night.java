@@ -55,6 +55,11 @@ final class Night implements Workload {
         slot -> slot % fields);
   }
 
+  /** The same with no crowded field. */
+  static Night uncrowded(long seed, int detections, int fields, int pastVisits) {
+    return new Night(survey(seed, detections, fields, 0), pastVisits, slot -> slot % fields);
+  }
+
   private static SimulatedSurvey survey(long seed, int detections, int fields, int crowded) {
     return new SimulatedSurvey(new SurveyPlan(seed, detections, fields, crowded, 1, 1, false));
   }

@@ -7,12 +7,13 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import skytile.exposure.Column;
 
-/** The load of the cases paced and rate. */
+/** The load of the cases paced, rate and scattered. */
 final class PaceOptions {
   @Option(
       names = "--detections",
       paramLabel = "N",
-      description = "In each exposure. By default 20000 for paced, and 400000 for rate.")
+      description =
+          "In each exposure. By default 20000 for paced, 400000 for rate, 5000 for scattered.")
   @Nullable Integer detections;
 
   @Option(names = "--per-second", paramLabel = "N", description = "Exposures a second, for paced.")
@@ -24,7 +25,8 @@ final class PaceOptions {
   @Option(
       names = "--mean-history",
       paramLabel = "N",
-      description = "Of all alerts, at the start. By default 1000 for paced, and 4 for rate.")
+      description =
+          "Of all alerts, at the start. By default 1000 for paced, 4 for rate, 120 for scattered.")
   @Nullable Integer meanHistory;
 
   @Option(
@@ -41,14 +43,15 @@ final class PaceOptions {
   @Option(
       names = "--patience",
       paramLabel = "SECONDS",
-      description = "How long paced and rate wait for subscribers after the last upload.")
+      description =
+          "How long paced, rate and scattered wait for subscribers after the last upload.")
   double patienceSeconds = 120;
 
   @Option(
       names = "--verify",
       paramLabel = "N",
       description =
-          "How many exposures of paced and rate also go through the verifier, evenly spread and"
+          "How many exposures of these cases also go through the verifier, evenly spread and"
               + " ending with the last.")
   int verified = 3;
 
@@ -84,10 +87,27 @@ final class PaceOptions {
   }
 
   int detections(Case which) {
-    return requireNonNullElse(detections, which == Case.PACED ? 20_000 : 400_000);
+    return requireNonNullElse(
+        detections,
+        switch (which) {
+          case PACED -> 20_000;
+          case SCATTERED -> 5000;
+          default -> 400_000;
+        });
   }
 
   int meanHistory(Case which) {
-    return requireNonNullElse(meanHistory, which == Case.PACED ? 1000 : 4);
+    return requireNonNullElse(
+        meanHistory,
+        switch (which) {
+          case PACED -> 1000;
+          case SCATTERED -> 120;
+          default -> 4;
+        });
+  }
+
+  /** When patience runs out, if the waiting begins now. */
+  long deadlineNanos() {
+    return System.nanoTime() + (long) (patienceSeconds * 1e9);
   }
 }

@@ -1,6 +1,7 @@
 package skytile.bench;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -25,8 +26,27 @@ record PacedCheck(
     Client client, NumberedWorkload script, List<StreamFollower> followers, long stopNanos) {
   private static final int MAX_REPLAYS = 24;
 
+  /** What came of each exposure, and the lines that report the check. */
+  record Verdict(List<ExposureAudit.Outcome> outcomes, List<String> lines, boolean isRight) {}
+
   /** The verifier must know every exposure before these, unless it is to see none. */
-  List<ExposureAudit.Outcome> check(long from, long until, Verifier verifier, int verified)
+  Verdict judge(long from, long until, Verifier verifier, int mostVerified)
+      throws InterruptedException, ExecutionException {
+    int verified = (int) Math.min(mostVerified, until + 1 - from);
+    List<ExposureAudit.Outcome> outcomes = check(from, until, verifier, verified);
+    List<String> mistakes = new ArrayList<>();
+    followers.forEach(each -> each.fault.ifPresent(why -> mistakes.add(each.taste + ": " + why)));
+    outcomes.forEach(each -> mistakes.addAll(each.mistakes()));
+    List<String> lines = new ArrayList<>();
+    lines.add(
+        "checked: every subscriber against the plain stream, and %s of %s exposures by the verifier; %s mistakes"
+            .formatted(verified, outcomes.size(), mistakes.size()));
+    mistakes.stream().limit(5).forEach(mistake -> lines.add("mistake: " + mistake));
+    return new Verdict(
+        outcomes, lines, mistakes.isEmpty() && verifier.findings().broken().isEmpty());
+  }
+
+  private List<ExposureAudit.Outcome> check(long from, long until, Verifier verifier, int verified)
       throws InterruptedException, ExecutionException {
     Map<Long, ExposureAudit.Outcome> outcomes = new TreeMap<>();
     Map<Long, Future<ExposureAudit.Outcome>> others = new TreeMap<>();

@@ -63,9 +63,9 @@ record PacedRun(
     Optional<Processes.Trap> trap = Optional.empty();
     try (Following following = new Following()) {
       out.printf("%s: connecting %s subscribers%n", which, tastes.size());
-      following.connect(tastes, readers.endpoints(), firstId, until);
+      following.connect(tastes, readers.endpoints(), firstId, until, () -> Long.MAX_VALUE);
       new Player(uploads, client::save).play(firstId, from - 1);
-      var _ = following.await(Taste.Group::isPrompt, from - 1, deadline());
+      var _ = following.await(Taste.Group::isPrompt, from - 1, options.pace.deadlineNanos());
       Optional<Integer> victim = options.victim(client);
       if (victim.isPresent()) {
         trap = Optional.of(processes.orElseThrow().new Trap(victim.get(), true));
@@ -76,7 +76,7 @@ record PacedRun(
       measured = measure(following, uploads, from, until, trap);
       following.hurry();
       if (measured.isInTime) {
-        var _ = following.await(_ -> true, until, deadline());
+        var _ = following.await(_ -> true, until, options.pace.deadlineNanos());
       }
       followers = following.end();
     } finally {
@@ -87,14 +87,11 @@ record PacedRun(
 
     out.printf("%s: checking what was received%n", which);
     RoundRunner.awaitPublished(client, until);
-    int verified = Math.min(options.pace.verified, made.size());
-    List<ExposureAudit.Outcome> outcomes =
+    PacedCheck.Verdict verdict =
         new PacedCheck(client, script, followers, measured.stopNanos)
-            .check(firstId, until, verifier, verified);
+            .judge(firstId, until, verifier, options.pace.verified);
     out.println(verifier.findings());
-    List<String> mistakes = new ArrayList<>();
-    followers.forEach(each -> each.fault.ifPresent(why -> mistakes.add(each.taste + ": " + why)));
-    outcomes.forEach(each -> mistakes.addAll(each.mistakes()));
+    List<ExposureAudit.Outcome> outcomes = verdict.outcomes();
 
     List<String> lines = new ArrayList<>();
     lines.add(
@@ -108,11 +105,8 @@ record PacedRun(
         new PacedFigures(
                 measured, outcomes.subList(options.warmUps, outcomes.size()), followers, until)
             .lines());
-    lines.add(
-        "checked: every subscriber against the plain stream, and %s of %s exposures by the verifier; %s mistakes"
-            .formatted(verified, outcomes.size(), mistakes.size()));
-    mistakes.stream().limit(5).forEach(mistake -> lines.add("mistake: " + mistake));
-    return new Bench.Result(lines, mistakes.isEmpty() && verifier.findings().broken().isEmpty());
+    lines.addAll(verdict.lines());
+    return new Bench.Result(lines, verdict.isRight());
   }
 
   private List<Taste> tastes(long firstId) throws InterruptedException {
@@ -167,7 +161,7 @@ record PacedRun(
     long startNanos = System.nanoTime();
     new Player(uploads, id -> (long) ((id - from) * interval * 1e9), client::save, noting)
         .play(from, until);
-    boolean isInTime = following.await(Taste.Group::isPrompt, until, deadline());
+    boolean isInTime = following.await(Taste.Group::isPrompt, until, options.pace.deadlineNanos());
     long stopNanos = System.nanoTime();
     return new Measured(
         startNanos,
@@ -176,9 +170,5 @@ record PacedRun(
         interval,
         receipts,
         processes.map(all -> Uncheck.get(all::usage).since(before.orElseThrow())));
-  }
-
-  private long deadline() {
-    return System.nanoTime() + (long) (options.pace.patienceSeconds * 1e9);
   }
 }

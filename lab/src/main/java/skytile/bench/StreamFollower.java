@@ -33,6 +33,7 @@ final class StreamFollower {
   private final Endpoints cluster;
   private final int number;
   private final long until;
+  private final long leaving;
   private final Unpacker unpacker;
   private final SplittableRandom random;
   private final ByteBuffer buffer;
@@ -42,14 +43,22 @@ final class StreamFollower {
   /**
    * Prepares one.
    *
+   * @param leaving the exposure after which it disconnects, until the hurry
    * @param hurry once it opens, slow and reconnecting readers read like the others
    */
   StreamFollower(
-      Taste taste, int number, Endpoints cluster, long from, long until, CountDownLatch hurry) {
+      Taste taste,
+      int number,
+      Endpoints cluster,
+      long from,
+      long until,
+      long leaving,
+      CountDownLatch hurry) {
     this.taste = taste;
     this.number = number;
     this.cluster = cluster;
     this.until = until;
+    this.leaving = leaving;
     this.hurry = hurry;
     holdings = new Holdings(from, until);
     unpacker = Unpacker.of(taste, holdings);
@@ -77,6 +86,9 @@ final class StreamFollower {
       if (first.isPresent()) {
         read(first.get());
         while (holdings.completeThrough() < until) {
+          if (holdings.completeThrough() >= leaving) {
+            hurry.await();
+          }
           read(reconnect());
         }
       }
@@ -143,9 +155,10 @@ final class StreamFollower {
         int bytes = unpacker.read(body);
         if (taste.group() == Taste.Group.SLOW) {
           var _ = hurry.await((long) (bytes / taste.bytesPerSecond() * 1e9), TimeUnit.NANOSECONDS);
-        } else if (taste.group() == Taste.Group.RECONNECTING
-            && hurry.getCount() > 0
-            && System.nanoTime() - leaveNanos > 0) {
+        } else if (hurry.getCount() > 0
+            && (holdings.completeThrough() >= leaving
+                || (taste.group() == Taste.Group.RECONNECTING
+                    && System.nanoTime() - leaveNanos > 0))) {
           return;
         }
       }

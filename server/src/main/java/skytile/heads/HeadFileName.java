@@ -1,5 +1,6 @@
 package skytile.heads;
 
+import java.util.HexFormat;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -38,6 +39,7 @@ record HeadFileName(long exposureId, HistoryDigest digest, int night, long bytes
 
   @Override
   public String toString() {
-    return "%s_%s_%s_%s_%s_%08x".formatted(FORMAT, exposureId, digest, night, bytes, checksum);
+    return "%s_%s_%s_%s_%s_%s"
+        .formatted(FORMAT, exposureId, digest, night, bytes, HexFormat.of().toHexDigits(checksum));
   }
 }

@@ -1,6 +1,5 @@
 package skytile.owner;
 
-import skytile.cluster.FeatureLevel;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,6 +18,7 @@ import skytile.alert.Alerts;
 import skytile.alert.Recipe;
 import skytile.cluster.ByShard;
 import skytile.cluster.ClusterMap;
+import skytile.cluster.FeatureLevel;
 import skytile.cluster.ReplicaCalls;
 import skytile.cluster.ReplicaCalls.Patience;
 import skytile.cluster.Request;

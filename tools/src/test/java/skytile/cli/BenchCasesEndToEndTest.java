@@ -11,6 +11,16 @@ import skytile.world.LongRun;
 
 @LongRun
 class BenchCasesEndToEndTest {
+  /** It has a cluster to itself, since the case backlog visits the same fields. */
+  @Test
+  void scatteredReadersAllComeBackAndAreChecked(@TempDir Path dir) throws Exception {
+    String small = "--detections 200 --fields 2 --mean-history 3 --filtered 4 --exposures 19";
+    try (TestCluster _ = TestCluster.start(dir, 1)) {
+      assertThat(CommandRun.of("bench scattered --cold --interval 0.1 " + small, dir).succeeds())
+          .contains("11 subscribers", "rate while behind: ", "0 mistakes", "check: all right");
+    }
+  }
+
   @Test
   void theCasesWithUnusualReadersRunAndCheckWhatTheyGot(@TempDir Path dir) throws Exception {
     String[][] runs = {
