@@ -78,6 +78,7 @@ Each file says why no fix can go further.
 - [export-moves-old-columns](export-moves-old-columns.md)
 - [export-reloaded-loses-coverage](export-reloaded-loses-coverage.md)
 - [grid-loaded-majority-cannot-begin](grid-loaded-majority-cannot-begin.md)
+- [incremental-backup-fails-as-lost-history](incremental-backup-fails-as-lost-history.md)
 - [interrupted-restore-starts-empty](interrupted-restore-starts-empty.md)
 - [last-lost-ends-incremental-backups](last-lost-ends-incremental-backups.md)
 - [late-restore-withdraws-another-exposure](late-restore-withdraws-another-exposure.md)
@@ -558,6 +559,7 @@ Each file says why no fix can go further.
 - [killed-rekey-cannot-be-finished](killed-rekey-cannot-be-finished.md)
 - [mixed-loopback-plans](mixed-loopback-plans.md)
 - [option-without-effect](option-without-effect.md)
+- [power-cut-undoes-a-finished-command](power-cut-undoes-a-finished-command.md)
 - [refused-settings-exit-1](refused-settings-exit-1.md)
 - [rekey-leaked-keeps-tokens](rekey-leaked-keeps-tokens.md)
 - [rolling-restart-loop-hangs-on-a-standing-problem](rolling-restart-loop-hangs-on-a-standing-problem.md)

@@ -18,9 +18,13 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.apache.commons.io.file.PathUtils;
 import org.apache.commons.io.function.Uncheck;
 
-/** A folder of the real file system. */
+/**
+ * A folder of the real file system. Its static methods are the one way in which a command makes,
+ * moves and deletes what must outlast it: when one returns, a power cut cannot undo it.
+ */
 public final class FolderDisk implements Disk {
   /** A channel copies through a native buffer of the write's size, and keeps it for the thread. */
   private static final int MAX_WRITE_BYTES = 1 << 19;
@@ -48,12 +52,26 @@ public final class FolderDisk implements Disk {
     }
   }
 
-  private static void make(Path folder) throws IOException {
-    Path parent = folder.getParent();
+  /** Makes a folder and any that are missing above it, durably, and gives it back. */
+  public static Path make(Path folder) throws IOException {
+    Path parent = folder.toAbsolutePath().getParent();
     if (parent != null && !Files.isDirectory(folder)) {
       make(parent);
       Files.createDirectories(folder);
       sync(parent);
+    }
+    return folder;
+  }
+
+  /** Deletes a file, or a folder with all that it holds, durably, if it is there. */
+  public static void remove(Path path) throws IOException {
+    if (exists(path)) {
+      if (Files.isDirectory(path, LinkOption.NOFOLLOW_LINKS)) {
+        PathUtils.deleteDirectory(path);
+      } else {
+        Files.delete(path);
+      }
+      sync(path.resolveSibling("."));
     }
   }
 

@@ -146,7 +146,7 @@ public final class Backup implements AutoCloseable {
    *     beside it for a while
    */
   public SurveySnapshot snapshot(Path destination) {
-    SurveySnapshot snapshot = new SurveySnapshot(contents, _ -> new OwnShards(), register);
+    SurveySnapshot snapshot = new SurveySnapshot(contents, new OwnShards(), register);
     List<Lineage> positions =
         snapshot.allShards().stream()
             .gather(Gatherers.mapConcurrent(shardsAtOnce(), this::inspect))

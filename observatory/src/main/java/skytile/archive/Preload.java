@@ -1,13 +1,10 @@
 package skytile.archive;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import org.apache.commons.io.file.PathUtils;
 import skytile.cluster.ClusterMap;
 import skytile.node.DataFolder;
 import skytile.node.Wiring;
@@ -74,13 +71,14 @@ public final class Preload implements AutoCloseable {
         Disk loading = new FolderDisk(folder.loading());
         if (goal.filter(it -> it.isIn(loading)).isEmpty()) {
           CopyGoal.delete(loading);
-          PathUtils.cleanDirectory(folder.loading());
-          loading.syncFolder();
+          for (String name : loading.list()) {
+            FolderDisk.remove(folder.loading().resolve(name));
+          }
           goal.ifPresent(it -> it.write(loading));
         }
-        deleteAll(replaced(folder));
+        FolderDisk.remove(replaced(folder));
       }
-      deleteAll(preload.anchors());
+      FolderDisk.remove(preload.anchors());
       return preload;
     } catch (IOException | RuntimeException e) {
       preload.unlock();
@@ -183,16 +181,16 @@ public final class Preload implements AutoCloseable {
 
   public void commit(BackupContents contents) throws IOException {
     requireNoOther(contents);
-    deleteAll(anchors());
+    FolderDisk.remove(anchors());
     disks().forEach(CopyGoal::delete);
     disks().forEach(contents.dividedAmong(holdersIfApart())::write);
     for (DataFolder folder : folders) {
       if (FolderDisk.exists(folder.shards())) {
-        Files.move(folder.shards(), replaced(folder), StandardCopyOption.ATOMIC_MOVE);
+        FolderDisk.move(folder.shards(), replaced(folder));
       }
-      Files.move(folder.loading(), folder.shards(), StandardCopyOption.ATOMIC_MOVE);
-      new FolderDisk(folder.shards().resolve("..")).syncFolder();
-      deleteAll(replaced(folder));
+      FolderDisk.move(folder.loading(), folder.shards());
+
+      FolderDisk.remove(replaced(folder));
     }
   }
 
@@ -208,10 +206,10 @@ public final class Preload implements AutoCloseable {
   @Override
   public void close() throws IOException {
     try {
-      deleteAll(anchors());
+      FolderDisk.remove(anchors());
       for (DataFolder folder : folders) {
         if (isLoaded(folder.shards())) {
-          deleteAll(folder.loading());
+          FolderDisk.remove(folder.loading());
         }
       }
     } finally {
@@ -231,11 +229,5 @@ public final class Preload implements AutoCloseable {
 
   private Path anchors() {
     return folders.getFirst().shards().resolveSibling("loading-anchors");
-  }
-
-  private static void deleteAll(Path folder) throws IOException {
-    if (FolderDisk.exists(folder)) {
-      PathUtils.deleteDirectory(folder);
-    }
   }
 }

@@ -56,7 +56,7 @@ public final class SnapshotCopy {
 
   private SnapshotCopy(
       SurveySnapshot from, long after, Lineage end, Store store, Consumer<ShardStore> finish) {
-    this.source = from.shardsAsOf().apply(end);
+    this.source = from.pages();
     this.after = after;
     this.end = end;
     this.store = store;

@@ -28,7 +28,7 @@ public final class Broker {
    */
   public static Broker start(Path folder, UUID cluster, Properties properties) throws IOException {
     properties.setProperty("log.dirs", folder.resolve("data").toString());
-    format(Files.createDirectories(folder).resolve("server.properties"), properties, cluster);
+    format(FolderDisk.make(folder).resolve("server.properties"), properties, cluster);
     KafkaRaftServer server =
         new KafkaRaftServer(KafkaConfig.fromProps(properties, false), Time.SYSTEM);
     server.startup();

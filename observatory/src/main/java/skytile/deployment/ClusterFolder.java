@@ -1,7 +1,5 @@
 package skytile.deployment;
 
-import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
-
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -17,7 +15,6 @@ import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.apache.commons.io.file.PathUtils;
 import skytile.cluster.Charter;
 import skytile.cluster.Member;
 import skytile.cluster.Placement;
@@ -128,8 +125,7 @@ public record ClusterFolder(Path dir) {
 
   public void finishCreate() throws IOException {
     describe(readNodes());
-    Files.delete(unfinished());
-    new FolderDisk(dir).syncFolder();
+    FolderDisk.remove(unfinished());
   }
 
   private void dropUnfinished() throws IOException {
@@ -141,11 +137,9 @@ public record ClusterFolder(Path dir) {
               .formatted(dir, node.nodeId(), unfinished()));
     }
     for (Settings node : written) {
-      PathUtils.deleteDirectory(node.file().resolveSibling(".").normalize());
+      FolderDisk.remove(node.file().resolveSibling(".").normalize());
     }
-    if (Files.exists(secrets())) {
-      PathUtils.deleteDirectory(secrets());
-    }
+    FolderDisk.remove(secrets());
   }
 
   private Path unfinished() {
@@ -231,7 +225,7 @@ public record ClusterFolder(Path dir) {
   }
 
   public void finishAdd() throws IOException {
-    Files.deleteIfExists(addingNode());
+    FolderDisk.remove(addingNode());
   }
 
   /**
@@ -244,7 +238,7 @@ public record ClusterFolder(Path dir) {
         finishAdd();
       }
       describe(nodes().stream().filter(other -> other.nodeId() != node.nodeId()).toList());
-      Files.move(node.file(), node.file().resolveSibling("removed.properties"), REPLACE_EXISTING);
+      FolderDisk.move(node.file(), node.file().resolveSibling("removed.properties"));
     }
   }
 

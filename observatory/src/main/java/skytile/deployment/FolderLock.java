@@ -21,7 +21,7 @@ public final class FolderLock implements AutoCloseable {
   public FolderLock(Path dir) throws IOException {
     this.dir = dir;
     wasThere = FolderDisk.exists(dir);
-    channel = FileChannel.open(Files.createDirectories(dir).resolve(FILE), CREATE, WRITE);
+    channel = FileChannel.open(FolderDisk.make(dir).resolve(FILE), CREATE, WRITE);
     var _ = channel.lock();
   }
 
@@ -30,7 +30,7 @@ public final class FolderLock implements AutoCloseable {
   public void close() throws IOException {
     try (channel) {
       if (!new ClusterFolder(dir).exists()) {
-        Files.deleteIfExists(dir.resolve(FILE));
+        FolderDisk.remove(dir.resolve(FILE));
         if (!wasThere && new FolderDisk(dir).list().isEmpty()) {
           Files.delete(dir);
         }

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Proxy;
 import java.net.Socket;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -14,6 +13,7 @@ import skytile.deployment.LocalCluster.Lifetime;
 import skytile.node.Ports;
 import skytile.node.settings.Address;
 import skytile.node.settings.Settings;
+import skytile.world.FolderDisk;
 import skytile.world.Unavailable;
 
 /** The process of a local cluster's embedded Kafka brokers, seen from outside. */
@@ -51,7 +51,7 @@ public final class LocalBroker extends LocalProcess {
     for (int port : new EmbeddedKafka(address.host(), address.port()).ports()) {
       Ports.requireFree(NAME, new InetSocketAddress(address.host(), port));
     }
-    Files.createDirectories(folder);
+    FolderDisk.make(folder);
     List<String> options = new ArrayList<>(JAVA_OPTIONS);
     options.add(lifetime.javaOption());
     spawn(

@@ -4,13 +4,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import org.apache.commons.io.file.PathUtils;
 import skytile.cluster.security.Authority;
 import skytile.cluster.security.NodeIdentity;
 import skytile.cluster.security.PrivateFiles;
 import skytile.cluster.security.Tokens;
 import skytile.node.settings.Settings;
 import skytile.world.BadInput;
+import skytile.world.FolderDisk;
 
 /**
  * Replaces a cluster's authority and every certificate. A node accepts those that are one step
@@ -105,10 +105,8 @@ public record Rekeying(ClusterFolder cluster) {
 
   /** The certificate goes first, as it marks a rekeying. A killed write may have left a draft. */
   private void forgetNext() throws IOException {
-    Files.deleteIfExists(next().resolve("ca.pem"));
-    if (Files.exists(next())) {
-      PathUtils.deleteDirectory(next());
-    }
+    FolderDisk.remove(next().resolve("ca.pem"));
+    FolderDisk.remove(next());
   }
 
   private static NodeIdentity identity(Settings node) {

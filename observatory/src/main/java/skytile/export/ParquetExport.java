@@ -83,7 +83,7 @@ public final class ParquetExport {
       }
     }
     // Of two exports that begin at once, only one can make it.
-    Disk _ = new FolderDisk(requireNonNull(partial.toAbsolutePath().getParent()));
+    FolderDisk.make(requireNonNull(partial.toAbsolutePath().getParent()));
     Files.createDirectory(partial);
     ParquetExport export = new ParquetExport(snapshot, servers, partial);
     if (hatsRows.isPresent()) {
@@ -91,8 +91,7 @@ public final class ParquetExport {
     } else {
       export.writeShards();
     }
-    Files.move(partial, folder);
-    FolderDisk.sync(folder.toAbsolutePath().resolve(".."));
+    FolderDisk.move(partial, folder);
   }
 
   /** Whether a file has the name of one shard's rows, which are those of some part of the sky. */

@@ -22,6 +22,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.AfterEach;
@@ -39,6 +40,7 @@ import skytile.save.ledger.Loss;
 import skytile.save.ledger.Outlook;
 import skytile.save.register.RegisterStore;
 import skytile.serve.backup.BackupContents;
+import skytile.serve.backup.BackupRoutes;
 import skytile.serve.backup.SurveySnapshot;
 import skytile.store.shard.CorruptData;
 import skytile.store.shard.OldLayouts;
@@ -321,6 +323,59 @@ class BackupWriterTest {
     assertThat(restored(folder)).isEqualTo(restored(survey(1, 14)));
   }
 
+  /**
+   * The source's runs end at some exposures, and the backups at others. Any run may come as pages,
+   * as one does that is damaged, or large and cut by a backup's end.
+   */
+  @Test
+  void backupsOverHttpAddUpWhereverTheyCutTheRunsAndWhicheverComeAsPages() throws IOException {
+    int last = 8;
+    List<SurveySnapshot> surveys = new ArrayList<>();
+    for (int id = 0; id <= last; id++) {
+      surveys.add(survey(1, id));
+    }
+    List<Object> expected = restored(surveys.getLast());
+    for (int seed = 0; seed < 25; seed++) {
+      SplittableRandom random = new SplittableRandom(seed);
+      Path runs = root.resolve("runs-" + seed);
+      Path folder = root.resolve("backup-" + seed);
+      List<Integer> runEnds = someEnds(random, last);
+      for (int end : runEnds) {
+        write(surveys.get(end), runs);
+      }
+      SurveySnapshot source = open(runs);
+      for (int end : someEnds(random, last)) {
+        long damage = random.nextLong();
+        write(
+            BackupRoutes.snapshot(
+                new FakeBackupRoutes(source, end, runEnds, run -> (damage >> run & 1) == 1)),
+            folder);
+      }
+      assertThat(restored(folder)).as("seed %s", seed).isEqualTo(expected);
+    }
+  }
+
+  @Test
+  void aPageOfAnotherHistoryFailsABackupThoughItIsAsOfAnEarlierExposure() throws IOException {
+    Path runs = root.resolve("runs");
+    write(survey(1, 2), runs);
+    write(survey(1, 4), runs);
+    var own = new FakeBackupRoutes(open(runs), 4, List.of(2, 4), run -> run == 2);
+    var other = new FakeBackupRoutes(survey(2, 4), 4, List.of(4), _ -> false);
+    SurveySnapshot mixed =
+        BackupRoutes.snapshot(target -> (target.contains("curves/") ? other : own).apply(target));
+
+    assertThatThrownBy(() -> write(mixed, root.resolve("backup")))
+        .hasMessageContaining("gave up part of its history");
+  }
+
+  private static List<Integer> someEnds(SplittableRandom random, int last) {
+    return IntStream.rangeClosed(1, last)
+        .filter(id -> id == last || random.nextInt(3) == 0)
+        .boxed()
+        .toList();
+  }
+
   private static void write(SurveySnapshot from, Path folder) throws IOException {
     BackupWriter.write(from, folder, dyingAfter(Integer.MAX_VALUE));
   }
@@ -386,7 +441,7 @@ class BackupWriterTest {
   }
 
   private static SurveySnapshot with(SurveySnapshot survey, BackupContents contents) {
-    return new SurveySnapshot(contents, survey.shardsAsOf(), survey.register());
+    return new SurveySnapshot(contents, survey.pages(), survey.register());
   }
 
   private SurveySnapshot survey(long seed, int last) throws IOException {

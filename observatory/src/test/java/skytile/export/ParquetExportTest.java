@@ -107,7 +107,7 @@ class ParquetExportTest {
                 return page.shard() == 2 ? Futures.unavailable("gone") : whole.pages().curves(page);
               },
               open::removeAll);
-      var snapshot = new SurveySnapshot(whole.contents(), _ -> failing, whole.register());
+      var snapshot = new SurveySnapshot(whole.contents(), failing, whole.register());
       OptionalLong rows = isHats ? OptionalLong.of(10) : OptionalLong.empty();
 
       assertThatThrownBy(() -> ParquetExport.write(snapshot, 1, root.resolve("out"), rows))

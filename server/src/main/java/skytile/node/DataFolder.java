@@ -57,7 +57,7 @@ public final class DataFolder implements AutoCloseable {
   /** Labels a folder with this release's format, and refuses one that is another node's. */
   public static DataFolder open(Settings settings) throws IOException {
     Path root = settings.path(Setting.DATA_DIR);
-    Files.createDirectories(root);
+    FolderDisk.make(root);
     DataFolder folder =
         new DataFolder(
             root,
@@ -157,13 +157,12 @@ public final class DataFolder implements AutoCloseable {
       Invariants.check(LogState.of(folder.log()) != LogState.USED, "a log in use keeps its label");
       Path aside = folder.root.resolve("set-aside-log-" + settings.get(Setting.CLUSTER_ID));
       for (Path file : FolderDisk.filesUnder(folder.log())) {
-        Files.move(folder.log().resolve(file), Files.createDirectories(aside).resolve(file));
+        FolderDisk.move(folder.log().resolve(file), FolderDisk.make(aside).resolve(file));
       }
       if (FolderDisk.exists(folder.exposures())) {
-        Files.move(
+        FolderDisk.move(
             folder.exposures(),
             folder.root.resolve("set-aside-exposures-" + settings.get(Setting.CLUSTER_ID)));
-        disk.syncFolder();
       }
       disk.list().stream().filter(LABEL.asMatchPredicate()).forEach(disk::delete);
       disk.syncFolder();

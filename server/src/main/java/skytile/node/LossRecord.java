@@ -53,7 +53,7 @@ public final class LossRecord {
   }
 
   public static void keep(Settings node, Loss loss) throws IOException {
-    Path folder = Files.createDirectories(node.path(Setting.RUN_DIR));
+    Path folder = FolderDisk.make(node.path(Setting.RUN_DIR));
     String name =
         "loss-%s-%s-%s".formatted(loss.mjd(), loss.lastLostId(), node.get(Setting.CLUSTER_ID));
     if (!FolderDisk.exists(folder.resolve(name))) {

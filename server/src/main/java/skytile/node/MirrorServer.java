@@ -176,7 +176,7 @@ public final class MirrorServer {
     Tokens tokens = new Tokens(secrets);
     if (Files.notExists(tokens.file(Tokens.Role.ADMIN))) {
       LOG.info("making a new token in {}", tokens.file(Tokens.Role.ADMIN));
-      return Tokens.create(Files.createDirectories(secrets));
+      return Tokens.create(FolderDisk.make(secrets));
     }
     try {
       tokens.check(Tokens.Role.ADMIN);

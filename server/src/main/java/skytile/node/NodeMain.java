@@ -3,7 +3,6 @@ package skytile.node;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
-import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -15,6 +14,7 @@ import skytile.node.settings.Settings;
 import skytile.save.log.MustRestart;
 import skytile.table.NativeCodecs;
 import skytile.world.BadInput;
+import skytile.world.FolderDisk;
 import skytile.world.Unavailable;
 
 /** A node's process. Its one argument is the settings file. */
@@ -74,7 +74,7 @@ public final class NodeMain {
   }
 
   private static void run(Settings settings) throws IOException, InterruptedException {
-    Files.createDirectories(settings.path(Setting.RUN_DIR));
+    FolderDisk.make(settings.path(Setting.RUN_DIR));
     try (var _ =
             LockedFile.holdPid(
                 pidFile(settings), "node " + settings.nodeId() + " is already running");

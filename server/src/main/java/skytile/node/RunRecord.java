@@ -24,6 +24,7 @@ public final class RunRecord {
     try {
       if (!exists(settings) && LogState.of(DataFolder.logOf(settings)) != LogState.UNFOUNDED) {
         FolderDisk.sync(Files.createFile(file(settings)));
+        FolderDisk.sync(file(settings).resolveSibling("."));
       }
     } catch (IOException e) {
       LOG.warn("cannot record that this cluster has run here: {}", e.toString());

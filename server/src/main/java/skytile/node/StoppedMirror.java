@@ -5,7 +5,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.AtomicMoveNotSupportedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.time.Instant;
 import java.util.List;
 import java.util.OptionalLong;
@@ -103,18 +102,15 @@ public final class StoppedMirror implements AutoCloseable {
           source
               + " is a link. Put the folder itself there, with the rest of the mirror beside it.");
       try {
-        Files.delete(
-            Files.move(
-                Files.write(probe, new byte[0]),
-                source.resolve("probe"),
-                StandardCopyOption.ATOMIC_MOVE));
+        FolderDisk.move(Files.write(probe, new byte[0]), source.resolve("probe"));
+        FolderDisk.remove(source.resolve("probe"));
       } catch (AtomicMoveNotSupportedException _) {
         throw new BadInput(
             ("%s is on another file system than %s, and a promotion copies no tiles. Nothing was"
                     + " changed. Give a --dir on the mirror's file system, such as %s")
                 .formatted(target, source, root.resolve("cluster")));
       } finally {
-        Files.deleteIfExists(probe);
+        FolderDisk.remove(probe);
       }
     }
   }

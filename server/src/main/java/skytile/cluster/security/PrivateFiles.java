@@ -1,6 +1,5 @@
 package skytile.cluster.security;
 
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -22,7 +21,7 @@ public final class PrivateFiles {
   /** Replaces the file in one durable step. It is never readable by others, even for a moment. */
   public static void write(Path file, String text) throws IOException {
     Path folder = Objects.requireNonNull(file.toAbsolutePath().getParent());
-    Files.createDirectories(folder);
+    FolderDisk.make(folder);
     Path draft =
         Files.createTempFile(
             folder,
@@ -30,8 +29,7 @@ public final class PrivateFiles {
             "",
             PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
     Files.writeString(draft, text, WRITE, SYNC);
-    Files.move(draft, file, ATOMIC_MOVE);
-    FolderDisk.sync(folder);
+    FolderDisk.move(draft, file);
   }
 
   /** Refuses a secret that is missing, or that other users could read or replace. */

@@ -1,8 +1,10 @@
 package skytile.serve.backup;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.LongFunction;
@@ -236,10 +238,20 @@ public final class BackupRoutes {
     if (!contents.lineage().equals(lineage)) {
       throw rolledBack();
     }
+    RegisterSource register = register(post, Runnable::run);
     return new SurveySnapshot(
-        contents,
-        end -> pages(post, _ -> end, Thread::startVirtualThread),
-        register(post, Runnable::run));
+        contents, pages(post, positions(register, lineage), Thread::startVirtualThread), register);
+  }
+
+  /**
+   * The positions of the history that ends here. A page may be as of any of them, since a run that
+   * cannot be copied as it is comes as pages, up to its own last exposure.
+   */
+  private static LongFunction<Lineage> positions(RegisterSource register, Lineage end) {
+    Map<Long, Lineage> known = new ConcurrentHashMap<>(Map.of(end.exposureId(), end));
+    return asOf ->
+        known.computeIfAbsent(
+            asOf, _ -> Lineage.of(register.rows(asOf - 1, end).join().getFirst().head()));
   }
 
   /** Rows of the register, which fail as {@link BadInput} if they are of another history. */

@@ -2,7 +2,6 @@ package skytile.serve.backup;
 
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 import skytile.exposure.RegisterRow;
 import skytile.save.ledger.Lineage;
@@ -14,15 +13,10 @@ import skytile.world.Unavailable;
 /**
  * A whole survey as of one exposure, to be read from a running cluster or from a backup.
  *
- * @param shardsAsOf gives the shards as of a position of its history
+ * @param pages gives the shards as of that exposure, or of any earlier one
  */
 public record SurveySnapshot(
-    BackupContents contents,
-    Function<Lineage, ShardCopy.Source> shardsAsOf,
-    RegisterSource register) {
-  public ShardCopy.Source pages() {
-    return shardsAsOf.apply(contents.lineage());
-  }
+    BackupContents contents, ShardCopy.Source pages, RegisterSource register) {
 
   public List<Integer> allShards() {
     return IntStream.range(0, contents.charter().shards()).boxed().toList();
