@@ -75,6 +75,7 @@ Each file says why no fix can go further.
 
 - [backup-of-release-1-gives-a-stack-trace](backup-of-release-1-gives-a-stack-trace.md)
 - [export-loaded-with-a-declared-time](export-loaded-with-a-declared-time.md)
+- [export-loads-back-without-withdrawals](export-loads-back-without-withdrawals.md)
 - [export-moves-old-columns](export-moves-old-columns.md)
 - [export-reloaded-loses-coverage](export-reloaded-loses-coverage.md)
 - [grid-loaded-majority-cannot-begin](grid-loaded-majority-cannot-begin.md)

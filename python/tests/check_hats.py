@@ -11,6 +11,7 @@ import pyarrow.parquet as pq
 import pytest
 import requests
 from astropy.coordinates import SkyCoord
+from hats.io.skymap import read_skymap
 from hats.io.validation import is_valid_collection
 from hats.pixel_math.spatial_index import compute_spatial_index
 
@@ -113,3 +114,13 @@ def test_a_join_finds_detections_across_an_edge_from_their_anchor(plain, hats):
     curves = joined["curve.detectionId"]
     assert sorted(curves.items()) == sorted(table.set_index("objectId")["detectionId"].items())
     assert set(joined["big"].dropna()) == set(EXTREMES["big"])
+
+
+@pytest.mark.parametrize("name", TABLES)
+def test_the_sky_map_counts_each_row_and_gives_the_coverage(plain, hats, name):
+    catalog = lsdb.open_catalog(hats / name)
+    rows = pq.read_table(plain / name)
+    cells = compute_spatial_index(rows["ra"].to_pylist(), rows["dec"].to_pylist()) >> 2 * (29 - 8)
+
+    assert (read_skymap(catalog.hc_structure, 8) == np.bincount(cells, minlength=12 * 4**8)).all()
+    assert set(catalog.hc_structure.moc.flatten()) == set(cells)

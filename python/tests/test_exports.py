@@ -1,6 +1,8 @@
 """Exports, as stock pyarrow, pandas, polars and DuckDB read them."""
 
 import io
+import shutil
+from contextlib import contextmanager
 
 import duckdb
 import pandas as pd
@@ -10,7 +12,7 @@ import pyarrow.parquet as pq
 import pytest
 import requests
 
-from cluster import mirror_of
+from cluster import SETTINGS, Cluster, free_ports, mirror_of
 from exported import OWN, TABLES, TYPES, ordered, run
 
 
@@ -97,3 +99,45 @@ def test_objects_are_those_of_queries(survey, plain):
     asked = ordered(pq.read_table(io.BytesIO(answer.content))).to_pylist()
     exported = ordered(pq.read_table(plain / "objects")).to_pylist()
     assert list(map(repr, exported)) == list(map(repr, asked))
+
+
+def withdrawals(cluster):
+    listed = requests.get(f"{cluster.urls[0]}/v1/exposures").json()["exposures"]
+    return {
+        it["exposureId"]: [(order["chips"], order["since"], order["reason"]) for order in orders]
+        for it in listed
+        if (orders := (it.get("withdrawn") or {}).get("orders"))
+    }
+
+
+@contextmanager
+def loaded(folder, *inputs):
+    declared = [f"--declare={name}:{kind}" for name, kind in OWN.items()]
+    declared[-1] += ":history"
+    shape = ["--nodes=1", f"--base-port={free_ports(10)}", *(f"--set={it}" for it in SETTINGS)]
+    run("load", "files", *inputs, *declared, *shape, "--set=shards=3", "--dir", folder)
+    cluster = Cluster(folder, nodes=0, settings=())
+    cluster.last = 6
+    try:
+        yield cluster
+    finally:
+        cluster.run("down")
+
+
+@pytest.mark.parametrize("kind", ["plain", "hats"])
+def test_an_export_loads_back_with_each_withdrawal_at_its_place(survey, kind, request, tmp_path):
+    export = request.getfixturevalue(kind)
+    parts = [export / it for it in ("detections", "coverage", "empty")]
+    with loaded(tmp_path / "cluster", *(parts if kind == "hats" else [export])) as copy:
+        assert withdrawals(copy) == withdrawals(survey)
+        assert withdrawals(copy).keys() == {2, 3, 5}
+        alerts = copy.streamed(2)
+    assert any(it["nWithdrawn"] for it in alerts)
+    assert repr(alerts) == repr(survey.streamed(2))
+
+
+def test_without_its_list_the_marked_chips_are_withdrawn_all_the_same(plain, tmp_path):
+    shutil.copytree(plain / "detections", tmp_path / "detections")
+    with loaded(tmp_path / "cluster", tmp_path / "detections") as copy:
+        chips = {id: [order[:2] for order in orders] for id, orders in withdrawals(copy).items()}
+    assert chips == {2: [([1, 3], None)], 5: [([0, 1, 2, 3], None)]}

@@ -1,7 +1,11 @@
 package skytile.archive;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongConsumer;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -17,6 +21,7 @@ import skytile.exposure.Decision;
 import skytile.exposure.DecisionHash;
 import skytile.exposure.Exposure;
 import skytile.exposure.ExposureRecord;
+import skytile.exposure.Rider;
 import skytile.save.register.RegisterStore;
 import skytile.serve.backup.BackupContents;
 import skytile.serve.backup.RegisterWriter;
@@ -64,16 +69,19 @@ public final class Loader {
 
   /**
    * The exposures are valid, and their ids rise from the grid's last. Their extras are in these
-   * columns.
+   * columns, and the withdrawals are of them.
    */
   public BackupContents load(
       Stream<Exposure> exposures,
       List<Column> columns,
+      List<PastWithdrawal> withdrawals,
       List<Target> targets,
       List<RegisterStore> registers,
       Store scratch) {
     RegisterWriter writer = new RegisterWriter(charter, registers);
     writer.declare(columns);
+    DueWithdrawals due = new DueWithdrawals(withdrawals);
+    Map<Long, ExposureRecord> withdrawn = new HashMap<>();
     int firstStars = grid.emptyExposures() + 1;
     IntStream.range(1, firstStars)
         .forEach(id -> writer.add(gridRecord(id), new int[0], Coverage.NONE));
@@ -99,13 +107,27 @@ public final class Loader {
                 Decision decision = decide(next.association(), shards);
                 shards.append(next.association().exposure(), decision);
                 Exposure rows = next.association().exposure();
-                register.add(
-                    decided(next.record(), rows, decision), decision.shifts(), rows.coverage());
+                ExposureRecord record = decided(next.record(), rows, decision);
+                writer.order(riders(due.takeBefore(record.id()), withdrawn));
+                if (due.concern(record.id())) {
+                  withdrawn.put(record.id(), record);
+                }
+                register.add(record, decision.shifts(), rows.coverage());
                 progress.accept(next.record().id());
               });
       shards.flush();
     }
+    writer.order(riders(due.takeRest(), withdrawn));
     return writer.finish().sparing(isSpared ? grid.exposures() : 0, spared);
+  }
+
+  private static List<Rider> riders(List<PastWithdrawal> due, Map<Long, ExposureRecord> loaded) {
+    return due.stream()
+        .<Rider>map(
+            it ->
+                Rider.Withdrawal.of(
+                    requireNonNull(loaded.get(it.exposureId())), it.chips(), it.reason()))
+        .toList();
   }
 
   private Stream<Integer> gridIds(int first) {

@@ -9,6 +9,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import skytile.world.Disk;
 import skytile.world.FolderDisk;
 
 /**
@@ -73,6 +74,7 @@ final class HatsCatalog {
     List<Runs> nearby = Stream.generate(Runs::new).limit(tiling.size()).toList();
 
     HatsFolder catalog = new HatsFolder(folder.resolve("catalog"), layout, ".parquet");
+    SkyMap sky = new SkyMap();
     Workers.forEach(
         tiling.stream()
             .filter(it -> it.rows() > 0)
@@ -85,16 +87,18 @@ final class HatsCatalog {
                   partition,
                   catalog,
                   partition,
-                  order ->
-                      margins
-                          .near(partition, copier.sorted, order)
-                          .forEach(
-                              (other, rows) ->
-                                  nearby
-                                      .get(other)
-                                      .add(
-                                          partition.firstKey(),
-                                          spill.write(copier.sorted, rows.toIntArray()))));
+                  order -> {
+                    sky.add(copier.sorted);
+                    margins
+                        .near(partition, copier.sorted, order)
+                        .forEach(
+                            (other, rows) ->
+                                nearby
+                                    .get(other)
+                                    .add(
+                                        partition.firstKey(),
+                                        spill.write(copier.sorted, rows.toIntArray())));
+                  });
         });
 
     // Its files end otherwise, so that a search of the folder for *.parquet finds each row once.
@@ -110,7 +114,12 @@ final class HatsCatalog {
           return at -> copier.copy(nearby.get(at).all(), margin, tiling.get(at), _ -> {});
         });
 
-    catalog.finish(name, type, "hats_max_rows=" + partitionRows);
+    // The standard names it skymap.fits, and LSDB takes the catalog's coverage from the other.
+    Disk top = new FolderDisk(folder.resolve("catalog"));
+    byte[] map = sky.bytes();
+    Stream.of("point_map.fits", "skymap.fits").forEach(file -> top.write(file, map));
+    catalog.finish(
+        name, type, "hats_max_rows=" + partitionRows, "hats_skymap_order=" + SkyMap.ORDER);
     margin.finish(
         name + "_margin",
         "margin",

@@ -31,6 +31,8 @@ import skytile.world.FolderDisk;
 
 /** The files of one HATS catalog: a Parquet file for each pixel, and those that describe them. */
 final class HatsFolder {
+  static final String PROPERTIES = "hats.properties";
+
   private static final int PIXELS_IN_A_FOLDER = 10_000;
 
   private record Written(int order, long cell, String path, ParquetFooter.Extent extent) {}
@@ -78,7 +80,7 @@ final class HatsFolder {
         written.values().stream().mapToDouble(it -> 1.0 / Healpix.cellCount(it.order)).sum();
     writeLines(
         top,
-        "hats.properties",
+        PROPERTIES,
         Stream.concat(
             Stream.of(
                 "obs_collection=" + name,

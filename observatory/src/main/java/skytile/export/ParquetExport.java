@@ -7,12 +7,16 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.OptionalLong;
+import java.util.regex.Pattern;
 import skytile.alert.ObjectSchema;
 import skytile.alert.ObjectWalk;
 import skytile.alert.Recipe;
+import skytile.archive.PastWithdrawal;
 import skytile.exposure.Column;
 import skytile.exposure.Edition;
 import skytile.exposure.ExposureRecord;
@@ -30,6 +34,10 @@ import skytile.world.Invariants;
 
 /** Writes a snapshot as Parquet tables, each in a folder. */
 public final class ParquetExport {
+  static final String CHIPS = "chips.parquet";
+
+  private static final Pattern PART_OF_THE_SKY =
+      Pattern.compile("(.*/)?(shard-\\d{4}|detections/catalog/dataset/.*/Npix=\\d+)\\.parquet");
   private static final String DETECTIONS = "detections";
   private static final String OBJECTS = "objects";
 
@@ -94,9 +102,9 @@ public final class ParquetExport {
     FolderDisk.move(partial, folder);
   }
 
-  /** Whether a file has the name of one shard's rows, which are those of some part of the sky. */
+  /** Whether a file is named as one shard's or partition's rows, which are of a part of the sky. */
   public static boolean isShardFile(Path file) {
-    return String.valueOf(file.getFileName()).matches("shard-\\d{4}\\.parquet");
+    return PART_OF_THE_SKY.matcher(file.toAbsolutePath().toString()).matches();
   }
 
   private void writeRegister() {
@@ -105,11 +113,27 @@ public final class ParquetExport {
     Disk empty = new FolderDisk(folder.resolve("empty"));
     new TableFiles(table.layout())
         .write(
-            coverage,
-            "chips.parquet",
-            chips -> snapshot.forEachRow(row -> read(row, table, chips, empty)));
+            coverage, CHIPS, chips -> snapshot.forEachRow(row -> read(row, table, chips, empty)));
     coverage.syncFolder();
     empty.syncFolder();
+    new FolderDisk(folder).write(ExportedFiles.WITHDRAWALS, ExportedFiles.encode(orders()));
+  }
+
+  /** All withdrawals, with those that await an exposure. A backup may list one as both. */
+  private List<PastWithdrawal> orders() {
+    Map<String, PastWithdrawal> byLabel = new LinkedHashMap<>();
+    for (Rider.Carried carried :
+        snapshot.contents().base().map(Register.Base::riders).orElse(List.of())) {
+      if (carried.rider() instanceof Rider.Withdrawal order) {
+        byLabel.putIfAbsent(order.label(), PastWithdrawal.of(order, carried.exposureId()));
+      }
+    }
+    for (Rider rider : snapshot.contents().waiting()) {
+      if (rider instanceof Rider.Withdrawal order) {
+        byLabel.putIfAbsent(order.label(), PastWithdrawal.of(order, null));
+      }
+    }
+    return List.copyOf(byLabel.values());
   }
 
   private void read(RegisterRow row, CoverageTable table, RowSink chips, Disk empty) {
@@ -126,7 +150,7 @@ public final class ParquetExport {
     folder.write(
         "exposureId=%s_mjd=%s_band=%s.csv"
             .formatted(exposure.id(), exposure.mjd(), exposure.band().letter()),
-        "ra,dec,flux,fluxErr\n".getBytes(US_ASCII));
+        "ra[deg],dec[deg],flux[nJy],fluxErr[nJy]\n".getBytes(US_ASCII));
   }
 
   private ShardReading reading(boolean isHats) {

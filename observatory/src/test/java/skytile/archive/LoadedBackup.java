@@ -33,6 +33,7 @@ public final class LoadedBackup {
             .load(
                 exposures,
                 columns,
+                List.of(),
                 List.of(new Loader.Target(store, numbers)),
                 List.of(RegisterStore.open(disks.apply(folder.resolve(RegisterStore.FOLDER)))),
                 new SegmentStore(new SimulatedDisk(3)));

@@ -52,6 +52,7 @@ class LoaderTest {
             .load(
                 exposures.stream(),
                 List.of(),
+                List.of(),
                 List.of(new Loader.Target(new SegmentStore(disk), shards)),
                 List.of(RegisterStore.open(register)),
                 new SegmentStore(new SimulatedDisk(2)));

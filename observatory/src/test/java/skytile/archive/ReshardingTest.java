@@ -97,6 +97,7 @@ class ReshardingTest {
         .load(
             survey(),
             List.of(),
+            List.of(),
             target(charter, store),
             registers,
             new SegmentStore(new SimulatedDisk(3)));

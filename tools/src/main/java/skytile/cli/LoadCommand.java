@@ -14,12 +14,14 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import skytile.archive.Loader;
+import skytile.archive.PastWithdrawal;
 import skytile.archive.Preload;
 import skytile.archive.StarGrid;
 import skytile.bench.Bench;
 import skytile.bench.BenchOptions;
 import skytile.bench.Case;
 import skytile.cluster.Charter;
+import skytile.export.ExportedFiles;
 import skytile.exposure.Column;
 import skytile.exposure.Exposure;
 import skytile.node.settings.Settings;
@@ -65,12 +67,13 @@ final class LoadCommand extends Subcommand {
       throws IOException {
     List<Column> columns = declare.columns();
     nodes.announce();
+    ExportedFiles input = ExportedFiles.of(paths);
     IngestOutput output = new IngestOutput(out(), err());
     Ingest.offline(
-        paths,
+        input.paths(),
         options.intake().with(columns),
         output,
-        exposures -> load(nodes, StarGrid.NONE, columns, exposures));
+        exposures -> load(nodes, StarGrid.NONE, columns, input.withdrawals(), exposures));
   }
 
   @Command(description = "Load a simulated survey, which 'simulate --from' can go on with.")
@@ -94,7 +97,12 @@ final class LoadCommand extends Subcommand {
     List<Column> columns = declare.columns();
     nodes.announce();
     long last = (long) grid.exposures() + exposures;
-    load(nodes, grid, columns, after(grid, last, id -> survey.observe(id).asSavedUnder(columns)));
+    load(
+        nodes,
+        grid,
+        columns,
+        List.of(),
+        after(grid, last, id -> survey.observe(id).asSavedUnder(columns)));
   }
 
   @Command(description = "Load the past of a benchmark's case, so that 'bench' need not ingest it.")
@@ -109,7 +117,7 @@ final class LoadCommand extends Subcommand {
     StarGrid grid = new StarGrid(stars.objects, stars.emptyExposures);
     Bench.Past past = Bench.past(Case.named(name), options, grid.exposures(), grid.lastMjd());
     nodes.announce();
-    load(nodes, grid, List.of(), after(grid, past.last(), past.exposure()));
+    load(nodes, grid, List.of(), List.of(), after(grid, past.last(), past.exposure()));
     out().println("Then run 'bench' with these options and --after-exposure " + grid.exposures());
   }
 
@@ -120,7 +128,11 @@ final class LoadCommand extends Subcommand {
   }
 
   private void load(
-      NewNodesOptions options, StarGrid grid, List<Column> columns, Stream<Exposure> exposures)
+      NewNodesOptions options,
+      StarGrid grid,
+      List<Column> columns,
+      List<PastWithdrawal> withdrawals,
+      Stream<Exposure> exposures)
       throws IOException {
     List<Settings> nodes = options.get(Map.of());
     Charter charter = nodes.getFirst().charter();
@@ -129,7 +141,13 @@ final class LoadCommand extends Subcommand {
     try (Preload preload = Preload.begin(nodes)) {
       loaded =
           new Loader(charter, grid, preload.hasVoter(), this::progress)
-              .load(exposures, columns, preload.targets(), preload.registers(), preload.scratch());
+              .load(
+                  exposures,
+                  columns,
+                  withdrawals,
+                  preload.targets(),
+                  preload.registers(),
+                  preload.scratch());
       preload.commit(loaded);
     }
     out().println("Loaded through exposure " + loaded.through() + ". " + options.nextStep());

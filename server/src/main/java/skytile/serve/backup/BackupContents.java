@@ -173,7 +173,7 @@ public record BackupContents(
     return new SurveyDeclarations(outlook.map(Outlook::declarations).orElse(List.of()));
   }
 
-  List<Rider> waiting() {
+  public List<Rider> waiting() {
     return outlook.map(Outlook::waiting).orElse(List.of());
   }
 

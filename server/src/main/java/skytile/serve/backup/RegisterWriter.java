@@ -2,6 +2,7 @@ package skytile.serve.backup;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import skytile.alert.Recipe;
 import skytile.cluster.Charter;
 import skytile.exposure.Column;
@@ -23,7 +24,7 @@ public final class RegisterWriter {
   private final List<RegisterRow> batch = new ArrayList<>();
   private BackupContents contents;
   private List<Rider> waiting = List.of();
-  private long columnsMark;
+  private List<Column> columns = List.of();
 
   public RegisterWriter(Charter charter, List<RegisterStore> stores) {
     this.stores = stores;
@@ -31,14 +32,20 @@ public final class RegisterWriter {
   }
 
   /** Declares columns, which wait for the next loaded exposure, or else for the cluster's first. */
-  public void declare(List<Column> columns) {
-    waiting = columns.stream().<Rider>map(Rider.NewColumn::new).toList();
-    columnsMark = Edition.markOf(columns);
+  public void declare(List<Column> declared) {
+    columns = declared;
+    order(declared.stream().<Rider>map(Rider.NewColumn::new).toList());
+  }
+
+  /** Adds to the riders that wait in the same way. */
+  public void order(List<Rider> riders) {
+    waiting = Stream.concat(waiting.stream(), riders.stream()).toList();
   }
 
   /** Adds a loaded exposure, with the premises that an upload of it would have got. */
   public void add(ExposureRecord decided, int[] shifts, Coverage coverage) {
-    Premises premises = new Premises(contents.nextPast(), waiting, 0, columnsMark, true);
+    Premises premises =
+        new Premises(contents.nextPast(), waiting, 0, Edition.markOf(columns), true);
     waiting = List.of();
     add(
         new RegisterRow(
@@ -65,9 +72,14 @@ public final class RegisterWriter {
   /** Syncs them, and says what they hold. */
   public BackupContents finish() {
     write();
-    Edition edition = Edition.of(Recipe.NEWEST, waiting.stream());
+    Edition edition = new Edition(Recipe.NEWEST, columns);
+    List<Rider.Carried> declared =
+        contents.base().stream()
+            .flatMap(it -> it.riders().stream())
+            .filter(Rider.Carried::isColumn)
+            .toList();
     return waiting.isEmpty()
         ? contents
-        : contents.with(new Outlook(0, edition, List.of(), waiting, List.of()));
+        : contents.with(new Outlook(0, edition, declared, waiting, List.of()));
   }
 }
