@@ -52,7 +52,7 @@ class OperatorMistakesTest {
 
     assertThatThrownBy(() -> BackupRoutes.snapshot(_ -> head))
         .isInstanceOf(BadInput.class)
-        .hasMessageContaining("release 1");
+        .hasMessageContaining("a release before 4");
   }
 
   private Path plan() {

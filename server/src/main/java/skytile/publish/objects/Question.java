@@ -31,6 +31,10 @@ public record Question(Optional<String> where, Optional<String> orderBy, Optiona
   /** A row must pass all the filters. */
   record Compiled(List<ObjectFilter> filters, ObjectOrder order) {}
 
+  public boolean isPlainCone() {
+    return circle.isPresent() && where.isEmpty() && orderBy.isEmpty();
+  }
+
   /** Whether release 4.1 marks its pages of this question, which a client may bring here. */
   public boolean wasReadOtherwise() {
     return Stream.concat(where.stream(), orderBy.stream())

@@ -94,8 +94,16 @@ final class ObjectRoutes {
   private Response answer(Call call, Question question, Sent sent) {
     Query query = call.query();
     String wording = question + sent.fingerprint() + (question.wasReadOtherwise() ? " 4.1" : "");
-    Optional<NextPage> next = query.text("next").map(text -> NextPage.parse(text, wording));
-    long[] after = next.map(NextPage::rank).orElse(new long[0]);
+    // A plain cone can also go on from an id, and the web page begins with 0.
+    boolean isFromId =
+        question.isPlainCone()
+            && query.text("next").filter(text -> text.matches("-?\\d+")).isPresent();
+    Optional<NextPage> next =
+        query.text("next").filter(_ -> !isFromId).map(text -> NextPage.parse(text, wording));
+    long[] after =
+        isFromId
+            ? new long[] {query.whole("next", 0, Long.MAX_VALUE).orElseThrow() - 1}
+            : next.map(NextPage::rank).orElse(new long[0]);
     ObjectView view = answers.view(next.map(it -> it.asOf().idIn(answers.ledger)));
     return places.within(
         sent,
