@@ -29,7 +29,7 @@ class SyncedCommandsEndToEndTest {
   /** Locks and logs. */
   private static final Pattern NEED_NOT_LAST = Pattern.compile(".*(lock|pid|\\.log)");
 
-  private static final Pattern OF_A_NODE = Pattern.compile(".*/node-\\d+/(data|run)/.*");
+  private static final Pattern OF_A_NODE = Pattern.compile(".*/node-\\d+/(data|run|marks).*");
 
   @TempDir Path folder;
 
