@@ -28,7 +28,7 @@ import skytile.world.Invariants;
  * content, so a torn write or a bad sector cannot change it.
  */
 public final class DataFolder implements AutoCloseable {
-  static final int FORMAT = 6;
+  static final int FORMAT = 7;
 
   private static final String LOG = "log";
   private static final String SHARDS = "shards";
