@@ -206,6 +206,7 @@ These are the newest, and overtake what other entries say of the resolver, of ch
 | [A node that is behind](a-node-that-is-behind.md) | The leader holds each report against what was due, and fitness to lead is only advice |
 | [Editions and receipts](editions-and-receipts.md) | The ledger fixes an exposure's recipe, riders and past as it is saved, a receipt names them, and losses are logged |
 | [Stated units](stated-units.md) | Units are stated or default. Text is never interpreted, and only scanned for words that make a default unsafe |
+| [Timelines](timelines.md) | Each restore, promotion and `go-on` draws a random id, in place of the record of losses |
 | [Unclear input](unclear-input.md) | Input is used whole or refused, by one mechanism each for bodies, options, Python's arguments, remarks and further tables |
 | [What a stranger's bytes can turn into](what-strangers-can-cost.md) | Every public route and parser, with its bound and its test |
 

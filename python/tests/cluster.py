@@ -51,7 +51,6 @@ class Cluster:
         self.last = 0
         self.mjd = 61_000.0
         self.away = set()
-        self.next_query = {}
 
     def run(self, *words):
         subprocess.run([ROOT / "skytile", "cluster", *words, "--dir", self.folder], check=True)
@@ -65,7 +64,6 @@ class Cluster:
         """Saves (ra, dec, flux, fluxErr) rows as the next exposure, and gives their alerts' ids."""
         self.last += 1
         self.mjd += days
-        query, self.next_query = self.next_query | query, {}
         table = f"{columns}\n" + "".join(",".join(map(str, row)) + "\n" for row in rows)
         headers = {"Authorization": f"Bearer {self.described['ingestToken']}"}
         if coverage is None:
@@ -153,8 +151,8 @@ def await_ready(url, process):
 
 
 def restored(backup, folder, *settings):
-    """A running cluster of one node."""
-    shape = ["--nodes=1", f"--base-port={free_ports(10)}"]
+    """A running cluster of one node, which takes new exposures."""
+    shape = ["--reopen", "--nodes=1", f"--base-port={free_ports(10)}"]
     subprocess.run([ROOT / "skytile", "restore", backup, "--dir", folder, *shape], check=True)
     return Cluster(folder, nodes=None, settings=settings)
 
@@ -165,7 +163,6 @@ def restored_from_release_1(folder, *settings):
         backup.extractall(folder / "backup")
     cluster = restored(folder / "backup", folder / "cluster", *settings)
     cluster.last, cluster.mjd = 3, 61_004.0
-    cluster.next_query = {"jump": "true"}  # the next is of another recipe
     return cluster
 
 

@@ -45,16 +45,6 @@ def has_format_5(cluster):
     return int(marker.name.split("-")[2]) >= 5
 
 
-def state_loss(cluster):
-    """The next two exposures then replace lost ones."""
-    if has_format_5(cluster):
-        token = (cluster.folder / "node-0/secrets/admin.token").read_text().strip()
-        requests.post(
-            f"{cluster.urls[0]}/v1/admin/last-lost/{cluster.last + 2}",
-            headers={"Authorization": f"Bearer {token}"},
-        ).raise_for_status()
-
-
 def order(cluster, *words):
     """Declares or withdraws, if the release can."""
     if has_format_5(cluster):
@@ -183,7 +173,6 @@ def make(work, out):
     inbox.mkdir(parents=True)
     with ExitStack() as running:
         running.callback(cluster.run, "down")
-        state_loss(cluster)
         age(cluster)
         cluster.run("down")
         cluster.run("up", "--set=flush-seconds=4")

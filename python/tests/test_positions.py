@@ -8,6 +8,7 @@ import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
+from functools import partial
 
 import pytest
 import requests
@@ -142,7 +143,7 @@ def test_a_position_holds_on_a_backup_and_fails_on_any_other_history(
         read(survey, name, count)
     port = f"--base-port={free_ports(10)}"
     copy = tmp_path / "copy"
-    skytile_command("restore", tmp_path / "backup", "--dir", copy, "--nodes=1", port)
+    skytile_command("restore", tmp_path / "backup", "--dir", copy, "--nodes=1", "--reopen", port)
     again = Cluster(copy, nodes=None, settings=[])
     try:
         monkeypatch.setattr("skytile.nodes.random.randrange", lambda _: 0)
@@ -156,6 +157,13 @@ def test_a_position_holds_on_a_backup_and_fails_on_any_other_history(
         again.last, again.mjd = 2, survey.mjd - 0.001
         again.save([(*row[:2], 1, 10) for row in field(3, 10)])
         again.await_published()
+        with skytile.Client(again.urls).alerts(from_exposure=3) as stream:
+            last, timeline = next(stream)["alertId"], stream.timeline
+        assert f"timeline={timeline}" in (tmp_path / "early").read_text()
+        resume = partial(skytile.Client(again.urls).alerts, after=last, follow=False)
+        assert len(list(resume(timeline=timeline))) == 9
+        with pytest.raises(skytile.OtherHistory, match="forked after exposure 2"):
+            resume()
         cluster.save(field(1, 10))
         cluster.save(field(1, 10))
         cluster.await_published()

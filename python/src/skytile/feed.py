@@ -86,7 +86,8 @@ class Feed:
         """Pins the start and the end, so that every later connection asks for the same stream."""
         self._single = self._nodes.on_any(lambda node: self._open(node, {}), patience, self._outage)
         connection, blocks, mark = self._single
-        self.position = self.position.past_mark(mark["completeThrough"], mark["digest"])
+        accepted = self.position._replace(timeline=_timeline(connection))
+        self.position = accepted.past_mark(mark["completeThrough"], mark["digest"])
         self._is_pinned = True
         if until := connection.headers["Skytile-Until"]:
             self.query |= {"follow": None, "until": until}
@@ -99,6 +100,7 @@ class Feed:
         query = self.query | dict(more)
         if self._is_pinned:
             query |= {"from": None, "after": None, "digest": self.position.digest}
+            query["timeline"] = self.position.timeline
             query[self.position.name] = self.position.value
         target = target_of("/v1/alerts", query)
         connection = Connection(node, target, self._encoding.media_type, self._files)
@@ -174,7 +176,10 @@ class Feed:
                 for index in range(count)
             ]
         try:
-            return Stripes([(each.result().connection, each.result().blocks) for each in tries])
+            opened = [each.result() for each in tries]
+            if any(_timeline(each.connection) != self.position.timeline for each in opened):
+                raise EOFError("the survey has forked")
+            return Stripes([(each.connection, each.blocks) for each in opened])
         except BaseException:
             for each in tries:
                 if not each.exception():
@@ -191,3 +196,9 @@ def _next(blocks: Iterator[Block]) -> Block:
     if (block := next(blocks, None)) is None:
         raise EOFError(ENDED_EARLY)
     return block
+
+
+def _timeline(connection: Connection) -> str | None:
+    """Nodes of release 4.1 refuse the parameter, and their surveys' timeline is all zeros."""
+    named: str = connection.headers["Skytile-Timeline"] or ""
+    return named if named.strip("0") else None

@@ -14,12 +14,12 @@ _LINE_BYTES = 512
 _STRETCH = r" late=(from|after):(\d+):([-+.e\d]+)"
 _LINE = re.compile(
     r"(\d+/\d+) (from|after)=(\d+)(?: digest=([!-~]+))?(?: fromMjd=([!-~]+))?"
-    rf"(?:{_STRETCH})*(?: crc=(?P<crc>\w+))?\s*"
+    rf"(?:{_STRETCH})*(?: timeline=(?P<timeline>\w+))?(?: crc=(?P<crc>\w+))?\s*"
 )
 
 
 class Position(NamedTuple):
-    """``from`` an exposure or ``after`` an alert, in the history that the digest names.
+    """``from`` an exposure or ``after`` an alert, in the history that digest and timeline name.
 
     It names no cluster: any copy of that history accepts it, and any other refuses it.
     """
@@ -27,6 +27,7 @@ class Position(NamedTuple):
     name: str
     value: int
     digest: str | None = None
+    timeline: str | None = None
 
     @property
     def is_inside_an_exposure(self) -> bool:
@@ -47,12 +48,12 @@ class Position(NamedTuple):
         return mark < self.complete_through + self.is_inside_an_exposure
 
     def past_alert(self, alert_id: int) -> Self:
-        return type(self)("after", alert_id, self.digest)
+        return type(self)("after", alert_id, self.digest, self.timeline)
 
     def past_mark(self, complete_through: int, digest: str) -> Self:
         if self.is_past(complete_through):
             return self._replace(digest=self.digest or digest)
-        return type(self)("from", complete_through + 1, digest)
+        return type(self)("from", complete_through + 1, digest, self.timeline)
 
 
 class Stretch(NamedTuple):
@@ -63,7 +64,7 @@ class Stretch(NamedTuple):
 
     @classmethod
     def at(cls, position: Position, until_mjd: float) -> Self:
-        return cls(position._replace(digest=None), until_mjd)
+        return cls(Position(position.name, position.value), until_mjd)
 
 
 def _checksum(line: str) -> str:
@@ -91,7 +92,7 @@ class PositionFile:
         if line and "crc" in text and line["crc"] != _checksum(text.partition(" crc=")[0]):
             self.close()
             raise SkytileError(f"{path} is damaged: {text.strip()!r} fails its checksum")
-        self.found = Position(line[2], int(line[3]), line[4]) if line else None
+        self.found = Position(line[2], int(line[3]), line[4], line["timeline"]) if line else None
         self.from_mjd = line[5] if line else from_mjd
         self.stretches = tuple(
             Stretch(Position(name, int(value)), float(mjd))
@@ -116,6 +117,8 @@ class PositionFile:
             line += f" fromMjd={self.from_mjd}"
         for start, until_mjd in stretches:
             line += f" late={start.name}:{start.value}:{until_mjd}"
+        if position.timeline:
+            line += f" timeline={position.timeline}"
         line += f" crc={_checksum(line)}"
         fd = self._open()
         os.lseek(fd, 0, os.SEEK_SET)

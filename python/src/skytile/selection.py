@@ -22,6 +22,8 @@ class Selection(TypedDict, total=False):
     """An MJD in TAI, or an Astropy time."""
     after: int | None
     """The id of the alert to go on after."""
+    timeline: str | None
+    """The ``timeline`` of the stream that gave that alert. It is needed past a fork."""
     until_exposure: int | None
     until_mjd: Mjd | None
     where: str | None
@@ -50,6 +52,7 @@ _PARAMETERS: dict[str, tuple[str, Callable[[str, Any], object]]] = {
     "from_exposure": ("from", arguments.whole),
     "from_mjd": ("fromMjd", arguments.mjd),
     "after": ("after", arguments.whole),
+    "timeline": ("timeline", arguments.text),
     "until_exposure": ("until", arguments.whole),
     "until_mjd": ("untilMjd", arguments.mjd),
     "where": ("where", arguments.text),

@@ -104,6 +104,11 @@ class _Subscription(Iterator[T]):
         """The exposure up to which every wanted alert is known to have been handed out."""
         return self._bookmark.complete_through(self._until_mjd)
 
+    @property
+    def timeline(self) -> str | None:
+        """What to give as ``timeline``, with ``after`` the last alert that was handed out."""
+        return self._bookmark.position.timeline
+
     def commit(self) -> None:
         """Saves and syncs the position just after the last alert that was handed out.
 
@@ -186,7 +191,9 @@ class _Subscription(Iterator[T]):
         while start and (owed := start.first_owed(self._until_mjd)) is not None:
             stretch, end = start.stretches[owed], start.end_of(owed)
             if stretch.start.complete_through < end:
-                position = stretch.start._replace(digest=start.position.digest)
+                position = start.position._replace(
+                    name=stretch.start.name, value=stretch.start.value
+                )
                 query = _later_than(self._query, stretch.until_mjd, end)
                 with closing(self._feed(query, position, patience)) as feed:
                     for item, reached in chain([(None, feed.position)], self._steps(feed)):

@@ -46,6 +46,7 @@ public final class AlertStream implements AutoCloseable {
   private final UntrustedNodes untrusted;
   private final AtomicInteger failures = new AtomicInteger();
   private boolean isWaitingForTheSurvey;
+  private String timeline = "";
 
   /** How many the node offered. It is 0 once they have been considered. */
   private int stripesOffered;
@@ -167,7 +168,7 @@ public final class AlertStream implements AutoCloseable {
       from = connector.open(watch.node(), bookmark.current().target(), this::begin);
     } else if (stripesOffered > 0 && farLinks.isBulky()) {
       Optional<BlockSource> wide =
-          farLinks.widen(watch.node(), bookmark.current().target(), stripesOffered);
+          farLinks.widen(watch.node(), bookmark.current().target(), timeline, stripesOffered);
       stripesOffered = 0;
       wide.ifPresent(_ -> disconnect());
       from = wide.orElse(from);
@@ -215,6 +216,8 @@ public final class AlertStream implements AutoCloseable {
     isWaitingForTheSurvey = false;
     head.firstValueAsLong("Skytile-From").ifPresent(bookmark::startsAt);
     head.firstValueAsLong("Skytile-Until").ifPresent(bookmark.current()::endsAt);
+    timeline = StreamConnector.timelineIn(head);
+    bookmark.current().isServedIn(timeline);
     stripesOffered = (int) head.firstValueAsLong("Skytile-Stripes").orElse(0);
   }
 

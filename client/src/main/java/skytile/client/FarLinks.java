@@ -57,9 +57,11 @@ final class FarLinks {
   /**
    * The rest of the stream on wider connections, if that pays and the node accepts them.
    *
+   * @param timeline that the node has named so far. After a fork the stream must be resumed
    * @param offered the most stripes that the node will give one subscriber now
    */
-  Optional<BlockSource> widen(URI node, String target, int offered) throws InterruptedException {
+  Optional<BlockSource> widen(URI node, String target, String timeline, int offered)
+      throws InterruptedException {
     try {
       Duration roundTrip = roundTrip(node);
       boolean isFar = roundTrip.compareTo(FAR) >= 0;
@@ -76,7 +78,7 @@ final class FarLinks {
       }
       String wide = target + (compresses ? "&codec=zstandard" : "");
       LOG.debug("{} is {} ms away: reading on {} connections", node, roundTrip.toMillis(), count);
-      return Optional.of(StripedBlocks.open(connector, node, wide, count));
+      return Optional.of(StripedBlocks.open(connector, node, wide, timeline, count));
     } catch (IOException e) {
       LOG.warn("the alert stream stays on one connection to {}: {}", node, e.getMessage());
       return Optional.empty();

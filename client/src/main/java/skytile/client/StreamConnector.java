@@ -49,6 +49,11 @@ record StreamConnector(
     }
   }
 
+  /** Empty for a node of release 4.1. */
+  static String timelineIn(HttpHeaders head) {
+    return head.firstValue("Skytile-Timeline").orElse("");
+  }
+
   /**
    * Asks for a stream.
    *

@@ -6,15 +6,20 @@ import org.apache.commons.lang3.StringUtils;
 import org.apache.commons.lang3.math.NumberUtils;
 
 /**
- * How far a subscriber has got, and so what it must ask for after a cut. It carries the digest of
- * the survey's history up to there and names no cluster: any copy of that history accepts it, and
- * any other refuses it.
+ * How far a subscriber has got, and so what it must ask for after a cut. It carries its timeline
+ * and the digest of the survey's history up to there, and names no cluster: any copy of that
+ * history accepts it, and any other refuses it.
  */
 public final class StreamPosition {
   private final Map<String, String> parameters;
   private long afterAlert;
   private long fromExposure;
   private String digest;
+  private String timeline;
+
+  /** That of the connection. It is the position's once a mark has come on it. */
+  private String servedTimeline;
+
   private boolean isAtEnd;
 
   public StreamPosition(Subscription subscription) {
@@ -26,6 +31,8 @@ public final class StreamPosition {
     afterAlert = Long.parseLong(parameters.getOrDefault("after", "0"));
     fromExposure = Long.parseLong(parameters.getOrDefault("from", "0"));
     digest = parameters.getOrDefault("digest", "");
+    timeline = parameters.getOrDefault("timeline", "");
+    servedTimeline = timeline;
     if (fromExposure > afterAlert >>> 28) {
       afterAlert = 0; // of several starts, the latest counts
     }
@@ -36,6 +43,11 @@ public final class StreamPosition {
     if (afterAlert == 0) {
       fromExposure = Math.max(fromExposure, exposureId);
     }
+  }
+
+  /** Nodes of release 4.1 refuse the parameter, and their surveys' timeline is all zeros. */
+  void isServedIn(String named) {
+    servedTimeline = named.matches("0*") ? "" : named;
   }
 
   /** Pins the end that {@code follow=false} stood for, so that a resumed stream keeps it. */
@@ -67,6 +79,7 @@ public final class StreamPosition {
     if (!isBehind || digest.isEmpty()) {
       digest = mark.digest();
     }
+    timeline = servedTimeline;
     isAtEnd = mark.isLast();
   }
 
@@ -96,6 +109,9 @@ public final class StreamPosition {
     if (!digest.isEmpty()) {
       start.put("digest", digest);
     }
+    if (!timeline.isEmpty()) {
+      start.put("timeline", timeline);
+    }
     return start;
   }
 
@@ -103,6 +119,7 @@ public final class StreamPosition {
   public String target() {
     Map<String, String> query = new TreeMap<>(parameters);
     query.remove("progress");
+    query.remove("timeline");
     query.put("checkpoints", "true");
     if (afterAlert != 0 || fromExposure != 0) {
       query.remove("from");

@@ -33,12 +33,13 @@ final class StripedBlocks implements BlockSource {
   private long reached;
 
   /** Returns once the node has accepted every stripe. */
-  static StripedBlocks open(StreamConnector connector, URI node, String target, int count)
+  static StripedBlocks open(
+      StreamConnector connector, URI node, String target, String timeline, int count)
       throws IOException, InterruptedException {
     StripedBlocks all = new StripedBlocks();
     for (int index = 0; index < count; index++) {
       String own = "%s&stripe=%s/%s".formatted(target, index, count);
-      all.stripes.add(new Stripe(connector, node, own, READ_AHEAD_BYTES / count));
+      all.stripes.add(new Stripe(connector, node, own, timeline, READ_AHEAD_BYTES / count));
     }
     try {
       for (Stripe stripe : all.stripes) {
@@ -93,10 +94,11 @@ final class StripedBlocks implements BlockSource {
     private final Semaphore room;
     private final Thread reader;
 
-    Stripe(StreamConnector connector, URI node, String target, int mostBytes) {
+    Stripe(StreamConnector connector, URI node, String target, String timeline, int mostBytes) {
       this.mostBytes = mostBytes;
       room = new Semaphore(mostBytes);
-      reader = Thread.ofVirtual().name("stripe").start(() -> read(connector, node, target));
+      reader =
+          Thread.ofVirtual().name("stripe").start(() -> read(connector, node, target, timeline));
     }
 
     List<StreamEvent> take() throws IOException, InterruptedException {
@@ -108,8 +110,11 @@ final class StripedBlocks implements BlockSource {
       return next.block();
     }
 
-    private void read(StreamConnector connector, URI node, String target) {
-      try (BlockSource source = connector.open(node, target, _ -> {})) {
+    private void read(StreamConnector connector, URI node, String target, String timeline) {
+      try (StreamConnector.Opened source = connector.open(node, target, _ -> {})) {
+        if (!StreamConnector.timelineIn(source.headers()).equals(timeline)) {
+          throw new IOException("the survey has forked");
+        }
         schema.complete(source.alertSchema());
         for (List<StreamEvent> previous = List.of(); ; ) {
           List<StreamEvent> block = source.nextBlock();

@@ -18,9 +18,10 @@ import java.util.OptionalInt;
  *     them. No alert or digest depends on it.
  * @param missingChips as in {@link Heading}
  * @param extraBytes what its extras take of memory. No alert or digest depends on it.
- * @param mayReplace whether it was known, when it was first saved, that it may replace a lost
- *     exposure. This serves where that loss could not be logged, or is forgotten. No alert or
- *     digest depends on it.
+ * @param mayReplace whether release 4.1's record of losses put it in doubt. Its receipt tells this,
+ *     and no alert or digest depends on it.
+ * @param timeline the id of the one in which it was saved; 0 if that was before release 5, or by a
+ *     load. No alert, digest or receipt depends on it.
  */
 public record ExposureRecord(
     long id,
@@ -37,7 +38,8 @@ public record ExposureRecord(
     List<Integer> missingChips,
     int extraBytes,
     Optional<Premises> premises,
-    boolean mayReplace) {
+    boolean mayReplace,
+    long timeline) {
   public ExposureRecord(
       long id,
       double mjd,
@@ -61,7 +63,8 @@ public record ExposureRecord(
         List.of(),
         0,
         Optional.empty(),
-        false);
+        false,
+        0);
   }
 
   /** How many detections without extras take as much memory. Batches are bounded by it. */
@@ -85,21 +88,26 @@ public record ExposureRecord(
   }
 
   public ExposureRecord withMayReplace(boolean may) {
-    return with(recipe, premises, decision, newObjects, waitSeconds, may);
+    return with(recipe, premises, decision, newObjects, waitSeconds, may, timeline);
+  }
+
+  public ExposureRecord savedIn(long timelineId) {
+    return with(recipe, premises, decision, newObjects, waitSeconds, mayReplace, timelineId);
   }
 
   public ExposureRecord under(int fixedRecipe, Premises fixed) {
-    return with(fixedRecipe, Optional.of(fixed), decision, newObjects, waitSeconds, mayReplace);
+    return with(
+        fixedRecipe, Optional.of(fixed), decision, newObjects, waitSeconds, mayReplace, timeline);
   }
 
   /** One that has premises keeps its own recipe. */
   public ExposureRecord decided(int fixedRecipe, DecisionHash decided, OptionalInt founded) {
     int kept = premises.isPresent() ? recipe : fixedRecipe;
-    return with(kept, premises, Optional.of(decided), founded, waitSeconds, mayReplace);
+    return with(kept, premises, Optional.of(decided), founded, waitSeconds, mayReplace, timeline);
   }
 
   public ExposureRecord withWait(OptionalDouble seconds) {
-    return with(recipe, premises, decision, newObjects, seconds, mayReplace);
+    return with(recipe, premises, decision, newObjects, seconds, mayReplace, timeline);
   }
 
   /** The same upload, with what the cluster has settled about it since. */
@@ -109,7 +117,8 @@ public record ExposureRecord(
       Optional<DecisionHash> decision,
       OptionalInt newObjects,
       OptionalDouble waitSeconds,
-      boolean mayReplace) {
+      boolean mayReplace,
+      long timeline) {
     return new ExposureRecord(
         id,
         mjd,
@@ -125,7 +134,8 @@ public record ExposureRecord(
         missingChips,
         extraBytes,
         premises,
-        mayReplace);
+        mayReplace,
+        timeline);
   }
 
   public static ExposureRecord of(Exposure exposure, int recipe) {
@@ -144,6 +154,7 @@ public record ExposureRecord(
         exposure.missingChips(),
         exposure.extras().size(),
         Optional.empty(),
-        false);
+        false,
+        0);
   }
 }

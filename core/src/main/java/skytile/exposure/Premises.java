@@ -11,9 +11,8 @@ import java.util.Optional;
  *     exposures. Those determine every decision, so it needs none, and is known at the
  *     acknowledgment. For an exposure without premises, the digest before it takes this place
  * @param riders that take effect with this exposure, in order
- * @param losses how many the survey had had when this was saved as new. If it was saved by its
- *     receipt, those after which another exposure may have had its id. No alert, digest or receipt
- *     depends on it
+ * @param losses how many of those that release 4 recorded may have taken another exposure of its
+ *     id. No alert, digest or receipt depends on it
  * @param columnsMark {@linkplain Edition#columnsMark names} all the columns that it has. It follows
  *     from the riders so far, and spares a reader of this row the search for them
  * @param hasChecksum whether its receipt has, as from feature level 3 on

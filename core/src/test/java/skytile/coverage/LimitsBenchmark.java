@@ -73,7 +73,8 @@ public final class LimitsBenchmark {
               List.of(),
               0,
               Optional.empty(),
-              false));
+              false,
+              0));
     }
   }
 

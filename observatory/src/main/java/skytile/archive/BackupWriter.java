@@ -130,10 +130,7 @@ public final class BackupWriter {
     require(held.fits(source.charter()), "holds a backup with other shards or tiles");
     held.orderLackedBy(source)
         .ifPresent(order -> require(false, "holds " + order + ", which its source lacks"));
-    require(
-        held.losses().stream()
-            .allMatch(loss -> source.losses().stream().anyMatch(it -> it.keeps(loss))),
-        "holds the record of a restore or a loss that its source lacks");
+    require(source.hasForksOf(held), "holds a timeline that its source has not come through");
   }
 
   private void require(boolean holds, String otherwise) {

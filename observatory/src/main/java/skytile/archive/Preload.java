@@ -112,12 +112,7 @@ public final class Preload implements AutoCloseable {
                     + " one load all the files, or start the cluster and ingest the later ones. To"
                     + " replace them, first delete that folder on every node.")
                 .formatted(folder.shards(), held.through()));
-        Optional<String> dropped =
-            held.orderLackedBy(contents)
-                .or(
-                    () ->
-                        Optional.of("--last-lost " + held.lastLostId())
-                            .filter(_ -> held.lastLostId() > contents.lastLostId()));
+        Optional<String> dropped = held.orderLackedBy(contents);
         if (dropped.isPresent()) {
           throw new BadInput(
               "%s has %s from an earlier load or restore, and this one lacks it. To do without it, first delete that folder on every node."

@@ -36,7 +36,7 @@ import skytile.world.FolderDisk;
  * </ol>
  *
  * @param address the node's
- * @param lastLostId as the operator states it, or 0
+ * @param reopens whether new exposures may take lost ids at once
  * @param despiteDamage whether the operator does without a lost tail or outlook
  */
 public record Promotion(
@@ -44,7 +44,7 @@ public record Promotion(
     ClusterFolder cluster,
     Address address,
     Map<String, String> settings,
-    long lastLostId,
+    boolean reopens,
     boolean despiteDamage) {
   /** In the cluster's folder, with the mirror's id. */
   private static final String ORIGIN = "promoted-from";
@@ -122,16 +122,18 @@ public record Promotion(
         "this promotion began with the address %s, not %s. Give the same again."
             .formatted(first, address));
     BadInput.require(
-        mirror.lastLostId().orElse(lastLostId) >= lastLostId,
-        "this promotion began without --last-lost %s. Leave it out, and once the cluster runs, POST to /v1/admin/last-lost/%s"
-            .formatted(lastLostId, lastLostId));
+        mirror.reopens().orElse(reopens) == reopens,
+        reopens
+            ? "this promotion began without --reopen. Leave it out, and once the cluster runs, run"
+                + " 'skytile reopen'."
+            : "this promotion began with --reopen. Give it again.");
     LocalSetup.change(cluster.dir(), settings);
   }
 
   private void handOver(StoppedMirror mirror) throws IOException {
     try (Preload preload = Preload.begin(List.of(node()))) {
       if (!mirror.isHandedOver()) {
-        Path shards = mirror.retire(lastLostId);
+        Path shards = mirror.retire(reopens);
         // Embedded brokers keep their topics, and their consumers' offsets.
         if (FolderDisk.exists(mirrorDir.resolve("kafka"))) {
           FolderDisk.move(mirrorDir.resolve("kafka"), cluster.kafka());

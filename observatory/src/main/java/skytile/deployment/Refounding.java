@@ -10,11 +10,9 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import skytile.node.DataFolder;
-import skytile.node.LossRecord;
 import skytile.node.Wiring;
 import skytile.node.settings.Setting;
 import skytile.node.settings.Settings;
-import skytile.save.ledger.Loss;
 import skytile.save.raft.LogState;
 import skytile.world.BadInput;
 
@@ -65,21 +63,12 @@ public final class Refounding {
           "node %s still has its log, in %s".formatted(node.nodeId(), DataFolder.logOf(node)));
     }
     List<Settings> renewed = renewed(plan.nodes());
-    Loss loss = Loss.at(System.currentTimeMillis(), 0);
+
     for (Settings node : renewed) {
       node.write();
-      if (isCopiedToItsMachine(node)) {
-        LossRecord.keep(node, loss);
-      }
     }
     plan.describe();
     return renewed;
-  }
-
-  /** A machine that is lost, with its record of losses, gets this folder of the plan afresh. */
-  private static boolean isCopiedToItsMachine(Settings node) {
-    return !node.isOnThisMachine()
-        && node.path(Setting.RUN_DIR).startsWith(node.file().resolveSibling(""));
   }
 
   /** No log is written until every node has the new id, so this can be cut short and repeated. */

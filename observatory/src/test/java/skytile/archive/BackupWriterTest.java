@@ -36,8 +36,9 @@ import skytile.exposure.Footprint;
 import skytile.exposure.RandomColumns;
 import skytile.exposure.Rider;
 import skytile.exposure.Visit;
-import skytile.save.ledger.Loss;
 import skytile.save.ledger.Outlook;
+import skytile.save.ledger.SurveyTimeline;
+import skytile.save.ledger.Timelines;
 import skytile.save.register.RegisterStore;
 import skytile.serve.backup.BackupContents;
 import skytile.serve.backup.BackupRoutes;
@@ -110,13 +111,13 @@ class BackupWriterTest {
             plain
                 .contents()
                 .with(new Outlook(4, none.edition(), List.of(), List.of(rider), List.of())));
-    SurveySnapshot afterLoss = with(plain, plain.contents().after(Loss.at(1, 0)));
+    SurveySnapshot afterLoss = forked(plain, 1);
 
     assertRefused(plain, survey(2, 4), "another history");
     assertRefused(plain, survey(2, 6), "another history");
     assertRefused(plain, survey(1, 3), "only through 3");
     assertRefused(waiting, survey(1, 5), "the withdrawal of exposure 2");
-    assertRefused(afterLoss, plain, "a restore or a loss");
+    assertRefused(afterLoss, plain, "a timeline that its source");
     assertRefused(
         plain, with(plain, plain.contents().withCharter(new Charter(10, 2, 4, 1))), "other shards");
 
@@ -127,19 +128,25 @@ class BackupWriterTest {
   }
 
   @Test
-  void aLossWhoseLastIdWasStatedLaterIsStillTheSameLoss() throws IOException {
+  void aBackupFollowsItsSurveyThroughForksButNotOntoAnotherBranch() throws IOException {
     SurveySnapshot plain = survey(1, 4);
-    SurveySnapshot restored = with(plain, plain.contents().after(new Loss(61_000, 0)));
-    SurveySnapshot stated = with(plain, plain.contents().after(new Loss(61_000, 5)));
     Path folder = root.resolve("backup");
 
-    write(restored, folder);
-    write(stated, folder);
+    write(plain, folder);
+    write(forked(plain, 1), folder);
+    write(forked(plain, 1, 2), folder);
 
-    assertThat(open(folder).contents().lastLostId()).isEqualTo(5);
-    assertRefused(stated, restored, "a restore or a loss");
-    assertRefused(
-        stated, with(plain, plain.contents().after(new Loss(61_001, 5))), "a restore or a loss");
+    assertThat(open(folder).contents().outlook().orElseThrow().timelines().all()).hasSize(3);
+    assertRefused(forked(plain, 1, 2), forked(plain, 1), "a timeline that its source");
+    assertRefused(forked(plain, 1), forked(plain, 3), "a timeline that its source");
+  }
+
+  private SurveySnapshot forked(SurveySnapshot survey, long... ids) {
+    Timelines timelines = Timelines.EARLIER;
+    for (long id : ids) {
+      timelines = timelines.forked(id, SurveyTimeline.Cause.RESTORE, 4, 0);
+    }
+    return with(survey, survey.contents().with(Outlook.EARLIER.with(timelines)));
   }
 
   @Test

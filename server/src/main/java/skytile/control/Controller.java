@@ -17,6 +17,7 @@ import java.util.stream.Stream;
 import skytile.cluster.ClusterClock;
 import skytile.cluster.ClusterMap;
 import skytile.cluster.Duty;
+import skytile.cluster.FeatureLevel;
 import skytile.cluster.GivenUp;
 import skytile.cluster.Peers;
 import skytile.cluster.Replication;
@@ -32,8 +33,11 @@ import skytile.save.access.NodeReport.Timeliness;
 import skytile.save.files.FileName;
 import skytile.save.files.LocalFiles;
 import skytile.save.ledger.Command;
+import skytile.save.ledger.Forks;
 import skytile.save.ledger.LedgerStateMachine;
 import skytile.save.ledger.Payload;
+import skytile.save.ledger.PlannedFork;
+import skytile.save.ledger.TimelineService;
 import skytile.save.ledger.Watermarks;
 import skytile.save.log.ReplicatedLog;
 import skytile.wire.Wire;
@@ -42,10 +46,25 @@ import skytile.world.World;
 
 /** Answers heartbeats, and runs a {@link LeaderDuties} for as long as this node leads. */
 public final class Controller {
-  /** The first entry of a new log, and any exposures that format 1 loaded offline. */
-  public record Founding(Command.Found entry, List<ExposureRecord> loaded) {
+  /**
+   * The first entry of a new log, and any exposures that format 1 loaded offline.
+   *
+   * @param fork empty unless a restore or a promotion filled the node
+   */
+  public record Founding(
+      Command.Found entry, List<ExposureRecord> loaded, Optional<PlannedFork> fork) {
     public Founding(ClusterMap map) {
-      this(new Command.Found(map, Optional.empty()), List.of());
+      this(new Command.Found(map, Optional.empty()), List.of(), Optional.empty());
+    }
+
+    private Command.Found withTimelines(long id, long millis, int reboots) {
+      long last =
+          loaded.isEmpty()
+              ? entry.base().map(it -> it.last().id()).orElse(0L)
+              : loaded.getLast().id();
+      return entry.map().has(FeatureLevel.TIMELINES)
+          ? entry.with(Forks.founding(entry.restored(), fork, last, id, millis, reboots))
+          : entry;
     }
   }
 
@@ -71,6 +90,7 @@ public final class Controller {
   private final ReplicatedLog log;
   private final Heartbeat heartbeat;
   private final HistoryCheck historyCheck;
+  private final TimelineService timelines;
   private final Supplier<Founding> founding;
   private final Replication replication;
   private final Duration deadAfter;
@@ -84,8 +104,6 @@ public final class Controller {
   private final IdentityHashMap<ClusterMap, byte[]> lastEncoded = new IdentityHashMap<>();
   private long foundingTerm;
   private Supplier<List<ClusterStatus.WaitingExposure>> waiting = List::of;
-  private Function<Command.Found, CompletableFuture<Command.Found>> amendFounding =
-      CompletableFuture::completedFuture;
 
   /**
    * Prepares to lead.
@@ -102,6 +120,7 @@ public final class Controller {
       ReplicatedLog log,
       Heartbeat heartbeat,
       HistoryCheck historyCheck,
+      TimelineService timelines,
       LocalFiles files,
       Supplier<Founding> founding,
       Replication replication,
@@ -119,6 +138,7 @@ public final class Controller {
     this.log = log;
     this.heartbeat = heartbeat;
     this.historyCheck = historyCheck;
+    this.timelines = timelines;
     this.founding = founding;
     this.replication = replication;
     this.deadAfter = deadAfter;
@@ -157,13 +177,6 @@ public final class Controller {
    */
   public void onPublished(Consumer<ExposureRecord> listener) {
     publishListeners.add(listener);
-  }
-
-  /**
-   * Lets a step add to the first entry. It ends on the control thread, and is retried if it fails.
-   */
-  public void beforeFounding(Function<Command.Found, CompletableFuture<Command.Found>> step) {
-    amendFounding = step;
   }
 
   /** Has the status list these. It comes before the start. */
@@ -284,11 +297,12 @@ public final class Controller {
         && stateMachine.ledger().map().isEmpty()) {
       foundingTerm = stateMachine.term();
       Founding first = founding.get();
+      Command.Found entry =
+          first.withTimelines(
+              world.random().nextLong(), world.loop().currentTimeMillis(), log.reboots());
       Futures.listen(
           world.loop(),
-          amendFounding
-              .apply(first.entry())
-              .thenCompose(entry -> stateMachine.found(entry, first.loaded())),
+          stateMachine.found(entry, first.loaded()),
           _ -> foundingTerm = 0,
           _ -> foundingTerm = 0);
     }
@@ -310,7 +324,9 @@ public final class Controller {
             .filter(map -> map.version() > report.mapVersion())
             .map(this::encoded);
     duties.ifPresent(current -> current.hear(report));
+    // No node may enter the epoch after a fork, and get its exposures, under the old timeline.
     return duties
+        .filter(_ -> !timelines.hasForkToLog())
         .map(
             current ->
                 new NodeReport.Bulletin(
@@ -324,7 +340,8 @@ public final class Controller {
                     current.absencesFor(report.node()),
                     clock.now(),
                     current.leastMemoryMib(),
-                    current.yielding()))
+                    current.yielding(),
+                    stateMachine.ledger().timelines().current().id()))
         .orElseGet(
             () ->
                 new NodeReport.Bulletin(
@@ -338,7 +355,8 @@ public final class Controller {
                     List.of(),
                     clock.now(),
                     0,
-                    List.of()));
+                    List.of(),
+                    0));
   }
 
   private CompletableFuture<ClusterStatus> status(Function<LeaderDuties, ClusterStatus> part) {

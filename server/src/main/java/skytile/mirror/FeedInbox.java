@@ -60,48 +60,25 @@ record FeedInbox(
     }
   }
 
-  /** Another history's orders and losses must not reach this mirror's backups or its promotion. */
+  /** Another history's orders and forks must not reach this mirror's backups or its promotion. */
   @Override
   public void expect(FeedNews news, long sentNanos) {
     Optional<Outlook> told = news.outlook();
     boolean hasAll = kinship.hasAllOfRegister(news);
-
-    if (told.isEmpty()) {
-      return;
-    }
-    if (hasAll) {
+    if (hasAll && told.isPresent()) {
       Optional<Long> asOfNanos = news.outlookAge().map(age -> sentNanos - age.toNanos());
-      whenTrue(
+      Futures.listen(
+          loop,
           register.hear(news.nextRecipe(), new DatedOutlook(told.get(), asOfNanos)),
-          () -> asOfNanos.ifPresent(this::wasCompleteAt));
-    } else if (!told.get().losses().isEmpty()) {
-      news.position()
-          .filter(at -> at.isStamped() && at.exposureId() < last())
-          .ifPresent(
-              at ->
-                  whenTrue(
-                      register.rows().continues(at),
-                      () -> register.hearOfLosses(told.get().losses())));
+          isKnown -> asOfNanos.filter(_ -> isKnown).ifPresent(this::wasCompleteAt),
+          _ -> {}); // the next news tries again
     }
   }
 
   private void wasCompleteAt(long nanos) {
     freshness.hasOrdersAsOf(nanos);
-    register.hadAllLossesAt(nanos, loop.nanoTime());
-    register.watch().signal();
-  }
 
-  /** After a failure, the next news tries again. */
-  private void whenTrue(CompletableFuture<Boolean> answer, Runnable then) {
-    Futures.listen(
-        loop,
-        answer,
-        holds -> {
-          if (holds) {
-            then.run();
-          }
-        },
-        _ -> {});
+    register.watch().signal();
   }
 
   @Override

@@ -35,7 +35,7 @@ final class Freshness {
   private static final Duration STUCK = Duration.ofSeconds(30);
 
   private static final String AWAITS_ORDERS =
-      "catching up: it has yet to hear the cluster's latest columns, withdrawals and losses";
+      "catching up: it has yet to hear the cluster's latest columns, withdrawals and forks";
 
   private final Scheduler loop;
   private final DiskWrites writes;
@@ -50,7 +50,7 @@ final class Freshness {
   /** The mirror holds all exposures that the cluster had at this time. */
   private volatile OptionalLong completeNanos = OptionalLong.empty();
 
-  /** The same for columns, withdrawals and losses, which may come without an exposure. */
+  /** The same for columns, withdrawals and forks, which may come without an exposure. */
   private volatile Optional<Long> ordersNanos = Optional.empty();
 
   private volatile long movedNanos;
@@ -86,14 +86,6 @@ final class Freshness {
   /** Hears that the cluster's outlook of that time is on disk. */
   void hasOrdersAsOf(long nanos) {
     ordersNanos = Optional.of(ordersNanos.filter(before -> before - nanos > 0).orElse(nanos));
-  }
-
-  /**
-   * Whether it hears of exposures again after an absence, and has yet to hear of the losses in it.
-   */
-  boolean awaitsOrders() {
-    return heard.filter(word -> isRecent(word.atNanos())).isPresent()
-        && ordersNanos.filter(this::isRecent).isEmpty();
   }
 
   Optional<Long> ordersNanos() {

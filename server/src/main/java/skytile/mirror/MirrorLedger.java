@@ -29,10 +29,10 @@ import skytile.save.access.NodeReport;
 import skytile.save.access.QuorumContact;
 import skytile.save.ledger.Lineage;
 import skytile.save.ledger.LoggedWithdrawal;
-import skytile.save.ledger.Loss;
 import skytile.save.ledger.Outlook;
 import skytile.save.ledger.RegisterView;
 import skytile.save.ledger.RowQuery;
+import skytile.save.ledger.Timelines;
 import skytile.save.ledger.Watermarks;
 import skytile.world.Futures;
 import skytile.world.Scheduler;
@@ -127,7 +127,8 @@ final class MirrorLedger implements LedgerClient {
         .thenComposeAsync(
             saved ->
                 reach(saved.exposureId())
-                    .thenCombine(hearOfColumns(saved), (_, _) -> saved.exposureId() > exposureId),
+                    .thenCombine(hearOfColumns(saved), (_, _) -> saved.exposureId() > exposureId)
+                    .thenCombine(hearOfTimeline(saved), (hadMore, _) -> hadMore),
             loop);
   }
 
@@ -144,6 +145,13 @@ final class MirrorLedger implements LedgerClient {
                     .columnsMark()
                     .equals(register.outlook().map(it -> it.edition().columnsMark())),
         "the cluster's columns");
+  }
+
+  private CompletableFuture<Void> hearOfTimeline(LastSaved saved) {
+    return await(
+        register.watch(),
+        () -> lastTimeline().equals(Optional.of(saved.timeline())),
+        "the cluster's timeline");
   }
 
   private static CompletableFuture<Void> await(Watch changes, BooleanSupplier hasIt, String what) {
@@ -319,7 +327,7 @@ final class MirrorLedger implements LedgerClient {
             () ->
                 new Unavailable(
                     "this mirror has no whole file register/outlook, so an upstream must give it"
-                        + " the survey's columns, withdrawals and losses: "
+                        + " the survey's columns, withdrawals and timelines: "
                         + freshness.whyBehind()));
   }
 
@@ -351,22 +359,19 @@ final class MirrorLedger implements LedgerClient {
         });
   }
 
-  /**
-   * The first exposure after a loss may overtake the news of that loss, whose place in the list may
-   * still be a forgotten one's.
-   */
   @Override
-  public CompletableFuture<List<Loss>> losses(int count) {
-    BooleanSupplier areKnown =
-        () ->
-            !freshness.awaitsOrders()
-                && register.outlook().filter(it -> it.losses().size() >= count).isPresent();
-    return read(_ -> register.watch().until(areKnown, WAIT_FOR_EXPOSURE))
-        .thenCompose(
-            _ ->
-                freshness.awaitsOrders()
-                    ? Futures.unavailable(freshness.whyBehind())
-                    : LedgerClient.super.losses(count));
+  public CompletableFuture<Timelines> timelines() {
+    return outlook().thenApply(Outlook::timelines);
+  }
+
+  @Override
+  public Optional<Long> lastTimeline() {
+    return register.timeline();
+  }
+
+  @Override
+  public void onTimeline(Runnable listener) {
+    loop.execute(() -> register.onOutlook(listener));
   }
 
   /** An upstream of a later release may name one that this mirror will stop at. */

@@ -16,31 +16,32 @@ import skytile.exposure.ExposureRecord;
 import skytile.exposure.RegisterRow;
 import skytile.exposure.Rider;
 import skytile.save.access.DatedOutlook;
+import skytile.save.ledger.EarlierLoss;
 import skytile.save.ledger.EarlierRelease;
-import skytile.save.ledger.Loss;
 import skytile.save.ledger.Outlook;
 import skytile.save.ledger.SurveyDeclarations;
+import skytile.save.ledger.SurveyTimeline;
+import skytile.save.ledger.Timelines;
 import skytile.save.register.RegisterStore;
 import skytile.world.Disk;
 import skytile.world.Scheduler;
 
 /**
  * A mirror's copy of the {@link Outlook}. Upstreams may lag behind each other, so it adds up what
- * they say: no loss is forgotten, and a rider waits until this mirror has the row that carries it.
- * The control thread owns it, but any thread may read it.
+ * they say: a rider waits until this mirror has the row that carries it. The control thread owns
+ * it, but any thread may read it.
+ *
+ * <p>Its rows are always the start of the timeline that it names. So it takes the timelines of an
+ * upstream only if that has all of its rows, and each new row may take it to another timeline.
  *
  * <p>A loss can take a waiting column back. An outlook that lacks one shows such a loss only if it
- * is surely newer than the news of that column. So what counts is its date, and not when it came.
- * Orders from after a later loss need no date. A mirror may hear of a loss without those, so it
- * keeps apart, and passes on, which loss its own orders are from after.
+ * is from after a later fork, or is surely newer than the news of that column. So what counts is
+ * its date, and not when it came.
  *
  * <p>Readers get only what is on disk. A mirror that is new, or has lost its copy, has none until
  * an upstream gives one that is as new as its rows.
  */
 final class MirrorOutlook {
-  /** The mirror's last exposure at some time. */
-  private record Held(long exposureId, long atNanos) {}
-
   private final Scheduler loop;
   private final long startNanos;
   private final Disk disk;
@@ -49,16 +50,8 @@ final class MirrorOutlook {
   private volatile Optional<Outlook> stored;
   private boolean isKeptTwice;
 
-  /**
-   * The rows up to this one are from before any loss that it has yet to hear of. It is stored as
-   * the outlook's last exposure.
-   */
-  private long settledThrough;
-
-  /** The time of the last loss of which it knows what orders it took, or 0. */
-  private double ordersAfterMjd;
-
-  private SurveyDeclarations declarations;
+  /** It had heard of its timeline by then. */
+  private long timelineHeardNanos;
 
   /** It had heard of all its columns by then. */
   private long columnsHeardNanos;
@@ -66,7 +59,7 @@ final class MirrorOutlook {
   /** The date of the last outlook that took a column back. An older one may still list that. */
   private Optional<Long> takenBackNanos = Optional.empty();
 
-  private Optional<Held> unsettled = Optional.empty();
+  private final List<Runnable> listeners = new ArrayList<>();
   private Optional<ExposureRecord> lastExpected = Optional.empty();
   private CompletableFuture<Void> written = CompletableFuture.completedFuture(null);
 
@@ -75,25 +68,10 @@ final class MirrorOutlook {
     this.loop = loop;
     startNanos = loop.nanoTime();
     columnsHeardNanos = startNanos;
+    timelineHeardNanos = startNanos;
     this.disk = disk;
     this.writes = writes;
-    // After a rewind, other rows may come under the later ids.
-    long end = register.end().exposureId();
-    latest =
-        OutlookFiles.read(disk, register)
-            .map(
-                it ->
-                    new Outlook(
-                        Math.min(it.lastSaved(), end),
-                        it.edition(),
-                        it.declared(),
-                        it.waiting(),
-                        cutAfter(end, it.losses()),
-                        it.ordersAfterMjd(),
-                        it.declarations()));
-    settledThrough = latest.map(Outlook::lastSaved).orElse(0L);
-    ordersAfterMjd = latest.map(MirrorOutlook::ordersAfterMjd).orElse(0.0);
-    declarations = new SurveyDeclarations(latest.map(Outlook::declarations).orElse(List.of()));
+    latest = OutlookFiles.read(disk, register);
     stored = latest;
     isKeptTwice = latest.filter(it -> OutlookFiles.bothHold(disk, it)).isPresent();
   }
@@ -108,8 +86,17 @@ final class MirrorOutlook {
                 it.declared(),
                 it.waiting(),
                 it.losses(),
-                it.ordersAfterMjd(),
+                it.begun(),
                 it.declarations()));
+  }
+
+  Optional<Long> timeline() {
+    return stored.map(it -> it.timelines().current().id());
+  }
+
+  /** Calls back as soon as readers get another outlook, before any row that waits for it. */
+  void onStored(Runnable listener) {
+    listeners.add(listener);
   }
 
   /** Completes once both files have all that it has heard, if it has an outlook at all. */
@@ -128,7 +115,17 @@ final class MirrorOutlook {
     Outlook theirs = told.outlook();
     long last = Math.max(lastHeld, lastExpected.map(ExposureRecord::id).orElse(0L));
     int newest = Math.max(recipe, lastExpected.map(ExposureRecord::recipe).orElse(0));
-    if (latest.isEmpty() && theirs.lastSaved() < last && newest > EarlierRelease.LAST_RECIPE) {
+    // The upstream was not held against rows that are being written.
+    boolean hasAllRows =
+        lastExpected.filter(it -> it.id() > lastHeld).stream()
+            .allMatch(
+                it ->
+                    theirs
+                        .timelines()
+                        .holding(lastHeld, it.id(), it.timeline())
+                        .equals(theirs.timelines()));
+    if (!hasAllRows
+        || (latest.isEmpty() && theirs.lastSaved() < last && newest > EarlierRelease.LAST_RECIPE)) {
       return false;
     }
     Outlook own = latest.orElse(theirs);
@@ -140,9 +137,9 @@ final class MirrorOutlook {
             : own;
     boolean takesBack = !hasColumnsOf(current, own);
     boolean isNews =
-        ordersAfterMjd(current) > ordersAfterMjd
+        current.forkedMillis() > own.forkedMillis()
             || (takesBack ? Optional.of(columnsHeardNanos) : takenBackBy(theirs))
-                .map(since -> told.asOfNanos().filter(asOf -> asOf - since >= 0).isPresent())
+                .map(told::isAsOf)
                 .orElse(true);
     Stream<Rider> waiting = own.waiting().stream();
     if (takesBack && isNews) {
@@ -150,24 +147,37 @@ final class MirrorOutlook {
       // Columns that are declared again may come in another order.
       waiting = waiting.filter(it -> !(it instanceof Rider.NewColumn));
     }
-    hearDeclarations(current);
     Outlook newer = isNews ? current : own;
-    ordersAfterMjd = Math.max(ordersAfterMjd, ordersAfterMjd(newer));
     keep(
         new Edition(Math.max(newest, own.edition().recipe()), newer.edition().columns()),
         newer.declared(),
         union(waiting, current),
-        sum(latest.map(Outlook::losses).orElse(List.of()), cutAfter(lastHeld, theirs.losses())));
+        withLaterHistory(own, current, told));
     return hasColumnsOf(newer, current);
   }
 
-  /** Their numbers are used again after a loss, so those from after the later loss count. */
-  private void hearDeclarations(Outlook theirs) {
-    SurveyDeclarations told = new SurveyDeclarations(theirs.declarations());
-    if (ordersAfterMjd(theirs) > ordersAfterMjd
-        || (!predatesALoss(theirs) && told.last() > declarations.last())) {
-      declarations = told;
-    }
+  /**
+   * With the timelines and declarations of the later. Declarations' numbers are used again after a
+   * fork, so they are compared only within a timeline.
+   */
+  private Outlook withLaterHistory(Outlook own, Outlook theirs, DatedOutlook told) {
+    SurveyTimeline mine = own.timelines().current();
+    SurveyTimeline other = theirs.timelines().current();
+    boolean isLater =
+        other.id() == mine.id()
+            ? other.cause() != SurveyTimeline.Cause.UNHEARD
+            : other.forkedMillis() > mine.forkedMillis() || told.isAsOf(timelineHeardNanos);
+    boolean declaresMore =
+        new SurveyDeclarations(theirs.declarations()).last()
+            > new SurveyDeclarations(own.declarations()).last();
+    return new Outlook(
+        0,
+        own.edition(),
+        own.declared(),
+        own.waiting(),
+        sum(own.losses(), theirs.losses()),
+        (isLater ? theirs : own).begun(),
+        (isLater && (declaresMore || !other.equals(mine)) ? theirs : own).declarations());
   }
 
   /** A loss since an outlook's orders may have taken a column back before this process began. */
@@ -185,53 +195,26 @@ final class MirrorOutlook {
   }
 
   private boolean predatesALoss(Outlook theirs) {
-    return ordersAfterMjd(theirs) < ordersAfterMjd;
-  }
-
-  private static double ordersAfterMjd(Outlook outlook) {
-    return outlook.ordersAfterMjd().orElseGet(() -> lastMjd(outlook.losses()));
-  }
-
-  private static double lastMjd(List<Loss> losses) {
-    return losses.stream().mapToDouble(Loss::mjd).max().orElse(0);
+    return theirs.forkedMillis() < latest.orElse(theirs).forkedMillis();
   }
 
   private static boolean hasColumnsOf(Outlook one, Outlook other) {
     return Collections.indexOfSubList(one.edition().columns(), other.edition().columns()) == 0;
   }
 
-  /**
-   * Takes those of an upstream that has only the start of this mirror's rows, as after a restore.
-   */
-  void hearOfLosses(List<Loss> theirs) {
-    latest.ifPresent(
-        own ->
-            keep(own.edition(), own.declared(), own.waiting().stream(), sum(own.losses(), theirs)));
-  }
-
-  /** Hears that it has all the losses that the cluster had at some time. */
-  void wasCompleteAt(long asOfNanos, long nowNanos, long lastHeld) {
-    if (unsettled.filter(it -> it.atNanos() - asOfNanos > 0).isEmpty()) {
-      unsettled.ifPresent(it -> settledThrough = it.exposureId());
-      unsettled = Optional.of(new Held(lastHeld, nowNanos));
-    }
-  }
-
-  private static List<Loss> cutAfter(long exposureId, List<Loss> losses) {
-    return losses.stream().map(it -> it.cutAfter(exposureId)).toList();
-  }
-
-  private List<Loss> sum(List<Loss> own, List<Loss> theirs) {
-    List<Loss> sum = new ArrayList<>(own.size() < theirs.size() ? theirs : own);
+  /** Its own rows may count losses that the cluster has forgotten. */
+  private static List<EarlierLoss> sum(List<EarlierLoss> own, List<EarlierLoss> theirs) {
+    List<EarlierLoss> sum = new ArrayList<>(own.size() < theirs.size() ? theirs : own);
     for (int at = 0; at < Math.min(own.size(), theirs.size()); at++) {
-      sum.set(at, own.get(at).orAfter(settledThrough, theirs.get(at)));
+      sum.set(at, own.get(at).or(theirs.get(at)));
     }
     return List.copyOf(sum);
   }
 
   /**
-   * Takes the columns of the rows after this mirror's last, which may overtake the news of them.
-   * Completes once they are on disk, since no alert of those rows can be built without them.
+   * Takes the columns and timelines of the rows after this mirror's last, which may overtake the
+   * news of them. Completes once they are on disk, since no alert of those rows can be built
+   * without them.
    */
   CompletableFuture<Void> expect(long lastHeld, List<RegisterRow> rows) {
     if (!rows.isEmpty()) {
@@ -249,7 +232,16 @@ final class MirrorOutlook {
                 own.declaredThrough(lastHeld).stream(),
                 ridersOf(rows).filter(Rider.Carried::isColumn))
             .toList();
-    if (recipe > own.edition().recipe() || !declared.equals(own.declaredThrough(last.id()))) {
+    Timelines timelines = own.timelines();
+    long previous = lastHeld;
+    for (RegisterRow row : rows) {
+      ExposureRecord next = row.head().exposure();
+      timelines = timelines.holding(previous, next.id(), next.timeline());
+      previous = next.id();
+    }
+    if (recipe > own.edition().recipe()
+        || !timelines.equals(own.timelines())
+        || !declared.equals(own.declaredThrough(last.id()))) {
       List<Column> foretold = own.edition().columns();
       Edition carried = Edition.of(recipe, declared.stream().map(Rider.Carried::rider));
       boolean wasForetold = Collections.indexOfSubList(foretold, carried.columns()) == 0;
@@ -257,7 +249,7 @@ final class MirrorOutlook {
           wasForetold ? new Edition(recipe, foretold) : carried,
           declared,
           own.waiting().stream(),
-          own.losses());
+          own.with(timelines));
     }
   }
 
@@ -270,7 +262,7 @@ final class MirrorOutlook {
                 own.edition(),
                 own.declared(),
                 own.waiting().stream().filter(it -> !labels.contains(it.label())),
-                own.losses()));
+                own));
   }
 
   private static Stream<Rider.Carried> ridersOf(List<RegisterRow> rows) {
@@ -279,7 +271,7 @@ final class MirrorOutlook {
 
   /** A column that the edition lacks was lost, and its name may since have gone to another. */
   private void keep(
-      Edition edition, List<Rider.Carried> declared, Stream<Rider> riders, List<Loss> losses) {
+      Edition edition, List<Rider.Carried> declared, Stream<Rider> riders, Outlook rest) {
     List<Rider> waiting =
         riders
             .filter(
@@ -289,13 +281,7 @@ final class MirrorOutlook {
             .toList();
     write(
         new Outlook(
-            losses.isEmpty() ? 0 : settledThrough,
-            edition,
-            declared,
-            waiting,
-            losses,
-            Optional.of(ordersAfterMjd).filter(it -> it < lastMjd(losses)),
-            declarations.changes()));
+            0, edition, declared, waiting, rest.losses(), rest.begun(), rest.declarations()));
   }
 
   private void write(Outlook next) {
@@ -308,11 +294,20 @@ final class MirrorOutlook {
     if (latest.filter(own -> hasColumnsOf(own, next)).isEmpty()) {
       columnsHeardNanos = loop.nanoTime();
     }
+    if (latest
+        .filter(own -> own.timelines().current().equals(next.timelines().current()))
+        .isEmpty()) {
+      timelineHeardNanos = loop.nanoTime();
+    }
     latest = Optional.of(next);
     isKeptTwice = true;
     written =
         written
             .thenCompose(_ -> writes.persist(() -> OutlookFiles.write(disk, next)))
-            .thenRun(() -> stored = Optional.of(next));
+            .thenRun(
+                () -> {
+                  stored = Optional.of(next);
+                  listeners.forEach(Runnable::run);
+                });
   }
 }

@@ -20,7 +20,6 @@ import skytile.exposure.RegisterRow;
 import skytile.publish.feed.FeedNews;
 import skytile.save.access.DatedOutlook;
 import skytile.save.ledger.Lineage;
-import skytile.save.ledger.Loss;
 import skytile.save.ledger.Outlook;
 import skytile.save.ledger.RegisterView;
 import skytile.save.register.RegisterKeeper;
@@ -99,12 +98,12 @@ final class MirrorRegister {
     return outlook.sync().thenRun(watch()::signal).thenApply(_ -> isKnown);
   }
 
-  void hadAllLossesAt(long asOfNanos, long nowNanos) {
-    outlook.wasCompleteAt(asOfNanos, nowNanos, end().exposureId());
+  Optional<Long> timeline() {
+    return outlook.timeline();
   }
 
-  void hearOfLosses(List<Loss> theirs) {
-    outlook.hearOfLosses(theirs);
+  void onOutlook(Runnable listener) {
+    outlook.onStored(listener);
   }
 
   LostTail lostTail() {

@@ -26,6 +26,7 @@ import skytile.save.ledger.Lineage;
 import skytile.save.ledger.Outlook;
 import skytile.save.ledger.RowQuery;
 import skytile.save.ledger.StoredHistory;
+import skytile.save.ledger.Timelines;
 import skytile.save.register.RegisterStore;
 import skytile.save.register.RegisterSummary;
 import skytile.store.replica.Tiling;
@@ -46,9 +47,8 @@ public final class Settlement {
    * Where a survey can go on from.
    *
    * @param outlook as of that position
-   * @param lastKnown the last exposure that the mirror has any trace of
    */
-  public record Outcome(Lineage position, Outlook outlook, long lastKnown) {}
+  public record Outcome(Lineage position, Outlook outlook) {}
 
   private record Sliced(Lineage place, List<Optional<Slice>> slices) {}
 
@@ -124,8 +124,8 @@ public final class Settlement {
     BadInput.require(
         outlook.isPresent(),
         "this mirror's file register/outlook and its spare are missing, damaged or unreadable. They"
-            + " have the withdrawals and columns that await an exposure, and the record of earlier"
-            + " losses."
+            + " have the withdrawals and columns that await an exposure, and the survey's"
+            + " timelines."
             + remedy);
   }
 
@@ -172,11 +172,7 @@ public final class Settlement {
         forEach(ahead, shard -> ShardCut.run(storage.shards(), shard, position, threads));
       }
     }
-    long lastKnown =
-        Math.max(
-            register.end().exposureId(),
-            Math.max(stored.furthest(), MirrorFiles.lastIn(storage.exposures())));
-    return new Outcome(position, outlookAt(position.exposureId()), lastKnown);
+    return new Outcome(position, outlookAt(position.exposureId()));
   }
 
   /** Side by side. After a failure it still waits for the others. */
@@ -284,12 +280,16 @@ public final class Settlement {
         RegisterSummary.of(register, through).riders().stream()
             .filter(Rider.Carried::isColumn)
             .toList();
+    // Where the survey forked is lost too, so a fork is taken to lie before all of its rows.
+    long timeline =
+        register.exposures(RowQuery.latest(through, 1)).getFirst().exposure().timeline();
     return new Outlook(
-        through,
-        Edition.of(Recipe.NEWEST, declared.stream().map(Rider.Carried::rider)),
-        declared,
-        List.of(),
-        List.of());
+            through,
+            Edition.of(Recipe.NEWEST, declared.stream().map(Rider.Carried::rider)),
+            declared,
+            List.of(),
+            List.of())
+        .with(Timelines.EARLIER.holding(0, through, timeline));
   }
 
   private boolean isHeld(Rider.Withdrawal order) {

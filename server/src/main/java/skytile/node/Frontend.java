@@ -114,6 +114,8 @@ final class Frontend {
     LedgerClient ledger = follower.ledger();
     ReplicaCalls replicas = follower.replicas();
     Subscribers subscribers = new Subscribers();
+    subscribers.hear(ledger.lastTimeline());
+    ledger.onTimeline(() -> subscribers.hear(ledger.lastTimeline()));
     return Stream.of(
             new Health(follower.peers().self(), world.loop(), ledger, warm, publisher).routes(),
             List.of(metrics.route()),
@@ -122,7 +124,8 @@ final class Frontend {
             new FeedRoutes(follower.feed(), ledger, replicas, subscribers).routes(),
             new RegistryRoutes(topics, ledger::freshRecipe).routes(),
             reads.apply(
-                new StreamRoutes(follower.streams(), follower.sender(), subscribers).routes()),
+                new StreamRoutes(follower.streams(), follower.sender(), subscribers, ledger)
+                    .routes()),
             reads.apply(PublicApi.reading(ledger, lookups, publisher)))
         .flatMap(List::stream)
         .toList();

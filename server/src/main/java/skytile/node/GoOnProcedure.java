@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import skytile.cluster.ClusterMap;
+import skytile.cluster.GivenUp;
 import skytile.cluster.Peers;
 import skytile.cluster.Request;
 import skytile.cluster.Timeouts;
@@ -16,7 +17,6 @@ import skytile.save.access.LedgerClient;
 import skytile.save.ledger.LedgerStateMachine;
 import skytile.save.ledger.Register;
 import skytile.save.raft.RatisLog;
-import skytile.serve.api.RejoinRoute;
 import skytile.world.BadInput;
 import skytile.world.Futures;
 import skytile.world.World;
@@ -50,7 +50,7 @@ public final class GoOnProcedure {
   private final ClusterLedger ledger;
   private final Register.OnDisk registers;
   private final FirstLoads loads;
-  private Optional<RejoinRoute.Order> latestOrder = Optional.empty();
+  private Optional<GivenUp> latestOrder = Optional.empty();
   private CompletableFuture<String> latest = CompletableFuture.completedFuture("");
 
   GoOnProcedure(
@@ -70,13 +70,10 @@ public final class GoOnProcedure {
   }
 
   /** Says what was done. An order that is repeated while it is under way is still one order. */
-  synchronized CompletableFuture<String> run(RejoinRoute.Order order) {
+  synchronized CompletableFuture<String> run(GivenUp order) {
     if (latest.isDone()) {
       latestOrder = Optional.of(order);
       latest = begin(order);
-      if (order.lastLostId() > 0) {
-        Futures.listen(latest, _ -> stateLastLost(order.lastLostId()), _ -> {});
-      }
     }
     return latestOrder.equals(Optional.of(order))
         ? latest
@@ -84,22 +81,10 @@ public final class GoOnProcedure {
             new BadInput("another go-on is under way, so this one was not taken"));
   }
 
-  /** It needs a leader, which may come long after the operator's command has given up. */
-  private void stateLastLost(long id) {
-    Futures.listen(
-        ledger.stateLastLost(id),
-        _ -> {},
-        failure -> {
-          if (!(failure instanceof BadInput)) {
-            world.loop().schedule(Timeouts.LATE, () -> stateLastLost(id));
-          }
-        });
-  }
-
   /** If the log has a leader, only lost exposure files can need the order. */
-  private CompletableFuture<String> begin(RejoinRoute.Order order) {
+  private CompletableFuture<String> begin(GivenUp order) {
     return log.goOn(
-            order.without(),
+            order,
             best ->
                 survivors()
                     .thenCompose(
@@ -113,7 +98,7 @@ public final class GoOnProcedure {
         .exceptionallyCompose(
             failure ->
                 Futures.cause(failure) instanceof RatisLog.HasLeader
-                    ? ledger.giveUpLostFiles(order.without())
+                    ? ledger.giveUpLostFiles(order)
                     : CompletableFuture.failedFuture(failure));
   }
 

@@ -22,6 +22,7 @@ import skytile.publish.kafka.KafkaSettings;
 import skytile.publish.kafka.Topic;
 import skytile.publish.stream.StreamLimits;
 import skytile.save.register.RegisterStore;
+import skytile.serve.api.TimelineRoutes;
 import skytile.serve.backup.BackupRoutes;
 import skytile.serve.feed.HttpUpstream;
 import skytile.serve.feed.MirrorRoutes;
@@ -124,6 +125,7 @@ public final class MirrorServer {
         options.https().map(only -> _ -> only),
         tokens,
         routes.stream().map(route -> guarded(ifWhole(route, mirror), options)).toList(),
+        () -> TimelineRoutes.headers(mirror.ledger()),
         HttpLimits.DEFAULT);
     LOG.info(LISTENS + " {}:{}", options.address().getHostString(), options.address().getPort());
     if (!options.address().getAddress().isLoopbackAddress()) {

@@ -31,11 +31,11 @@ import skytile.save.raft.RatisLog;
 import skytile.save.register.RegisterStore;
 import skytile.serve.api.CameraRoutes;
 import skytile.serve.api.ColumnRoutes;
-import skytile.serve.api.LastLostRoute;
 import skytile.serve.api.MemberRoutes;
 import skytile.serve.api.PointingRoute;
 import skytile.serve.api.PublicApi;
 import skytile.serve.api.RejoinRoute;
+import skytile.serve.api.TimelineRoutes;
 import skytile.serve.api.WithdrawalRoute;
 import skytile.serve.backup.BackupContents;
 import skytile.serve.backup.LoadCheck;
@@ -93,8 +93,6 @@ final class Node {
             data.heads(settings.get(Setting.HEAD_LOG_NIGHTS)),
             _ -> log,
             Wiring.services(settings, shards));
-    services.tellOfLosses(new LossRecord(settings)::hear);
-    services.foundWith(new FoundersLosses(world, services.peers(), log, settings));
     services.peers().health().disclose(ReadTimes.OF_PROCESS);
     services.start(
         LoadCheck.start(world, services.peers(), services.ledger(), settings.founders(), shards));
@@ -120,6 +118,7 @@ final class Node {
         https,
         settings.tokens(),
         routes(shards),
+        () -> TimelineRoutes.headers(services.ledger()),
         HttpLimits.DEFAULT);
     LOG.info("node {} listens on {}, for {}", self.id(), settings.listenHost(), settings.url());
     if (!Settings.isLoopback(settings.listenHost())) {
@@ -131,10 +130,7 @@ final class Node {
   private static boolean endsAnOutage(Settings settings, Disk shards) throws IOException {
     return settings.members().size() == 1
         && LogState.of(DataFolder.logOf(settings)) == LogState.FOUNDED
-        && BackupContents.read(shards)
-            .flatMap(BackupContents::outlook)
-            .filter(it -> !it.losses().isEmpty())
-            .isPresent();
+        && BackupContents.read(shards).flatMap(BackupContents::fork).isPresent();
   }
 
   /** Hands over the lead before a planned stop, which spares the others an election. */
@@ -155,7 +151,7 @@ final class Node {
     own.addAll(CameraRoutes.orders(ledger));
     own.add(ColumnRoutes.declaring(ledger));
     own.add(new WithdrawalRoute(ledger, frontend.lookups()).route());
-    own.add(LastLostRoute.of(ledger));
+    own.add(TimelineRoutes.reopening(ledger));
     own.add(PointingRoute.of(services.pointings()::announce));
     FirstLoads loads =
         new FirstLoads(world, services.peers(), shards, Wiring.firstMap(settings).voters());

@@ -3,7 +3,6 @@ package skytile.node;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import skytile.cluster.ClusterClock;
@@ -46,11 +45,11 @@ import skytile.save.files.QuorumWrites;
 import skytile.save.ledger.BacklogBound;
 import skytile.save.ledger.DeclarationService;
 import skytile.save.ledger.LedgerStateMachine;
-import skytile.save.ledger.Loss;
 import skytile.save.ledger.OutlookService;
 import skytile.save.ledger.PayloadWrites;
 import skytile.save.ledger.SaveRequests;
 import skytile.save.ledger.StoredHistory;
+import skytile.save.ledger.TimelineService;
 import skytile.save.log.ReplicatedLog;
 import skytile.save.register.RegisterKeeper;
 import skytile.save.register.RegisterSource;
@@ -162,7 +161,8 @@ public final class Services {
     resolver = new Resolver(world, stateMachine, venues, proposals, payloads);
     files.onArrival(resolver::foresee);
     DeclarationService _ = new DeclarationService(stateMachine, peers);
-    OutlookService outlook = new OutlookService(world.loop(), stateMachine, peers, log);
+    TimelineService timelines = new TimelineService(world, stateMachine, peers, log);
+    new OutlookService(stateMachine, peers, timelines);
     saves =
         new SaveRequests(
             world.loop(),
@@ -170,7 +170,7 @@ public final class Services {
             peers,
             clock,
             payloads,
-            outlook,
+            timelines,
             config.maxBacklog(),
             resolver::foresee);
     files.onArrival((name, _) -> saves.noteArrival(name));
@@ -215,6 +215,7 @@ public final class Services {
             log,
             heartbeat,
             historyCheck,
+            timelines,
             files,
             config.founding(),
             config.replication(),
@@ -258,16 +259,6 @@ public final class Services {
               controller.start();
             });
     stateMachine.start();
-  }
-
-  /** Calls back with the losses that the last exposure counts. It comes before the start. */
-  void tellOfLosses(Consumer<List<Loss>> listener) {
-    stateMachine.onChange(() -> listener.accept(stateMachine.ledger().lossesBeforeLast()));
-  }
-
-  /** Has a founding add the other machines' losses. It comes before the start. */
-  void foundWith(FoundersLosses losses) {
-    controller.beforeFounding(losses::addTo);
   }
 
   /** Hands over the lead, if this node has it, before a planned stop. */

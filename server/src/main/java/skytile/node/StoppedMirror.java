@@ -7,12 +7,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
-import java.util.OptionalLong;
+import java.util.Optional;
 import java.util.UUID;
 import skytile.cluster.Charter;
 import skytile.mirror.Mirror;
 import skytile.mirror.Settlement;
-import skytile.save.ledger.Loss;
+import skytile.save.ledger.PlannedFork;
+import skytile.save.ledger.SurveyTimeline;
 import skytile.save.register.RegisterStore;
 import skytile.serve.backup.BackupContents;
 import skytile.serve.backup.PromotedContents;
@@ -82,9 +83,9 @@ public final class StoppedMirror implements AutoCloseable {
         .orElseThrow(() -> new CorruptData(root.resolve(BackupContents.FILE) + " is missing"));
   }
 
-  /** The last exposure that is known to be lost, once that is fixed. */
-  public OptionalLong lastLostId() throws IOException {
-    return folder.isRetired() ? OptionalLong.of(contents().lastLostId()) : OptionalLong.empty();
+  /** Whether the survey is to be reopened at once, if that is fixed. */
+  public Optional<Boolean> reopens() throws IOException {
+    return folder.isRetired() ? contents().fork().map(PlannedFork::reopens) : Optional.empty();
   }
 
   /**
@@ -117,13 +118,13 @@ public final class StoppedMirror implements AutoCloseable {
 
   /**
    * Ends its life as a mirror, and gives the folder of its shards, as a restore would have left it.
-   *
-   * @param lastLostId as the operator states it, or 0
    */
-  public Path retire(long lastLostId) throws IOException {
+  public Path retire(boolean reopens) throws IOException {
     if (!folder.isRetired()) {
       folder.labelAsMirror(); // what follows writes in this release's format
-      settle(lastLostId).write(new FolderDisk(root));
+      settle()
+          .forking(new PlannedFork(SurveyTimeline.Cause.PROMOTION, reopens))
+          .write(new FolderDisk(root));
       folder.retire();
     }
     BackupContents contents = contents();
@@ -135,15 +136,11 @@ public final class StoppedMirror implements AutoCloseable {
     return folder.shards();
   }
 
-  private BackupContents settle(long lastLostId) {
+  private BackupContents settle() {
     Mirror.Storage storage = MirrorServer.storage(folder);
     Settlement settlement = settlement(storage);
     Settlement.Outcome outcome = settlement.run(this::keepShards);
-    return PromotedContents.of(
-        settlement.charter(),
-        storage.register(),
-        outcome,
-        Loss.at(System.currentTimeMillis(), lastLostId));
+    return PromotedContents.of(settlement.charter(), storage.register(), outcome);
   }
 
   /** No file of a store is ever changed in place, so links keep them as they are. */

@@ -83,7 +83,8 @@ public final class Wiring {
                     it ->
                         new Controller.Founding(
                             new Command.Found(firstMap(settings), it.base(), it.outlook()),
-                            it.register()))
+                            it.register(),
+                            it.fork()))
                 .orElseGet(() -> emptyFounding(settings, shards)),
         settings.replication(),
         new BacklogBound(

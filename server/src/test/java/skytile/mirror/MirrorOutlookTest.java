@@ -4,10 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -26,8 +24,9 @@ import skytile.exposure.RegisterRow;
 import skytile.exposure.Rider;
 import skytile.save.access.DatedOutlook;
 import skytile.save.ledger.LoggedDeclaration;
-import skytile.save.ledger.Loss;
 import skytile.save.ledger.Outlook;
+import skytile.save.ledger.SurveyTimeline;
+import skytile.save.ledger.Timelines;
 import skytile.save.register.RegisterStore;
 import skytile.save.register.Registers;
 import skytile.world.ManualClock;
@@ -36,6 +35,9 @@ import skytile.world.SimulatedDisk;
 class MirrorOutlookTest {
   private static final Rider REAL = new Rider.NewColumn(Column.parse("x:float"));
   private static final Rider WHOLE = new Rider.NewColumn(Column.parse("x:int"));
+
+  private static final Timelines FORKED =
+      Timelines.EARLIER.forked(1, SurveyTimeline.Cause.GO_ON, 0, 1000);
 
   private final ManualClock clock = new ManualClock();
   private final SimulatedDisk disk = new SimulatedDisk(1);
@@ -97,8 +99,8 @@ class MirrorOutlookTest {
     DatedOutlook old = current(waiting(0, REAL));
     outlook.hear(3, old, 0);
     clock.advance(Duration.ofSeconds(1));
-    Loss loss = new Loss(61_010, 0);
-    hear(waiting(0).after(loss), 0);
+
+    hear(waiting(0).with(FORKED), 0);
     assertThat(synced(0).waiting()).isEmpty();
 
     MirrorOutlook restarted =
@@ -108,7 +110,7 @@ class MirrorOutlookTest {
     clock.advance(Duration.ofSeconds(1));
     assertThat(OutlookFiles.read(disk, register).orElseThrow().waiting()).isEmpty();
 
-    restarted.hear(3, new DatedOutlook(waiting(0, WHOLE).after(loss), Optional.empty()), 0);
+    restarted.hear(3, new DatedOutlook(waiting(0, WHOLE).with(FORKED), Optional.empty()), 0);
     clock.advance(Duration.ofSeconds(1));
     assertThat(OutlookFiles.read(disk, register).orElseThrow().waiting()).containsExactly(WHOLE);
   }
@@ -119,23 +121,23 @@ class MirrorOutlookTest {
     Rider again = Rider.Withdrawal.of(row(1, 61_000), List.of(), "dew");
     Rider ofAnother = Rider.Withdrawal.of(row(1, 61_001), List.of(), "frost");
     hear(waiting(1, first), 0);
-    hear(waiting(1, again).after(new Loss(61_010, 0)), 0);
+    hear(waiting(1, again).with(FORKED), 0);
     assertThat(synced(0).waiting()).containsExactly(again);
 
-    hear(waiting(1, first), 0);
-    hear(waiting(1, ofAnother), 0);
+    outlook.hear(3, new DatedOutlook(waiting(1, first), Optional.empty()), 0);
+    hear(waiting(1, ofAnother).with(FORKED), 0);
     assertThat(synced(0).waiting()).containsExactly(again, ofAnother);
   }
 
   /** Each step is a declaration, a loss, a restart, or news from the cluster or a sister. */
   @Test
-  void noSisterBringsBackALostColumnOrTakesOneThatStandsHoweverItHeardOfTheLoss() {
+  void noSisterBringsBackALostColumnOrTakesOneThatStands() {
     for (int seed = 0; seed < 100; seed++) {
       SplittableRandom random = new SplittableRandom(seed);
       List<SimulatedDisk> disks = Stream.generate(() -> new SimulatedDisk(1)).limit(3).toList();
       List<MirrorOutlook> sisters = new ArrayList<>(disks.stream().map(this::startOn).toList());
       List<Rider> columns = new ArrayList<>();
-      List<Loss> losses = new ArrayList<>();
+      Timelines timelines = Timelines.EARLIER;
       Set<List<?>> dropped = new HashSet<>();
       sisters.forEach(it -> it.hear(3, current(waiting(0)), 0));
       for (int step = 0; step < 60; step++) {
@@ -148,18 +150,11 @@ class MirrorOutlookTest {
           case 0 -> columns.add(new Rider.NewColumn(Column.parse("c" + step + ":int")));
           case 1 -> {
             columns.subList(random.nextInt(columns.size() + 1), columns.size()).clear();
-            losses.add(new Loss(61_000 + step, 0));
+            timelines = timelines.forked(step + 1, SurveyTimeline.Cause.GO_ON, 0, step);
           }
           case 2 -> sisters.set(at, startOn(disks.get(at)));
-          case 3 -> own.hearOfLosses(List.copyOf(losses));
-          case 4 -> {
-            Edition edition = Edition.of(3, columns.stream());
-            own.hear(
-                3,
-                current(
-                    new Outlook(0, edition, List.of(), List.copyOf(columns), List.copyOf(losses))),
-                0);
-          }
+          case 3, 4 ->
+              own.hear(3, current(waiting(0, columns.toArray(Rider[]::new)).with(timelines)), 0);
           default -> own.hear(3, new DatedOutlook(other, Optional.empty()), 0);
         }
         clock.advance(Duration.ofSeconds(1));
@@ -225,36 +220,48 @@ class MirrorOutlookTest {
     assertThat(hear(waiting(5, REAL), 5)).isTrue();
   }
 
-  /** Each restore is from before all earlier losses, so the cluster lists only its own. */
   @Test
-  void aRowIsHeldAgainstTheLossThatItWasSavedAfterThoughTheClusterHasForgottenThat() {
-    SplittableRandom random = new SplittableRandom(1);
-    Map<ExposureRecord, Boolean> doubts = new HashMap<>();
-    long last = 0;
-    long nanos = 0;
-    for (int restore = 1; restore <= 20; restore++) {
-      Loss loss = new Loss(61_000 + 10 * restore, last + random.nextInt(3));
-      Outlook theirs = Outlook.EARLIER.after(loss);
-      if (restore > 1) {
-        doubts.put(row(++last, loss.mjd() - 1), true); // it overtakes the news
-      }
-      for (int count = 0; count < 6; count++) {
-        hear(theirs, last);
-        outlook.wasCompleteAt(++nanos, nanos, last);
-        if (count < 4) {
-          ExposureRecord next = row(++last, loss.mjd() + random.nextInt(-1, 4));
-          doubts.put(next, loss.mayHaveTaken(next));
-        }
-      }
+  void aRowThatOvertakesTheNewsOfAForkTakesItToThatTimelineFirst() {
+    DatedOutlook old = current(waiting(9));
+    outlook.hear(3, old, 0);
+    clock.advance(Duration.ofSeconds(1));
+    List<Optional<Long>> told = new ArrayList<>();
+    outlook.onStored(() -> told.add(outlook.timeline()));
 
-      Loss kept = synced(last).losses().getFirst();
-      doubts.forEach((row, isInDoubt) -> assertThat(kept.mayHaveTaken(row)).isEqualTo(isInDoubt));
-      assertThat(kept.keeps(new Loss(61_010, 0))).isTrue();
-    }
-    MirrorOutlook rewound =
-        new MirrorOutlook(clock, disk, register, new DiskWrites(Registers.worldOn(clock)));
-    assertThat(rewound.asOf(0).orElseThrow().losses().getFirst().mayHaveTaken(row(4, 61_100)))
-        .isTrue();
+    var _ = outlook.expect(0, firstRowIn(1)).thenRun(() -> told.add(Optional.empty()));
+    clock.advance(Duration.ofSeconds(1));
+    outlook.hear(3, old, 1);
+
+    assertThat(told).containsExactly(Optional.of(1L), Optional.empty());
+    assertThat(synced(1).timelines().current().cause()).isEqualTo(SurveyTimeline.Cause.UNHEARD);
+    hear(waiting(1).with(FORKED), 1);
+    assertThat(synced(1).timelines()).isEqualTo(FORKED);
+  }
+
+  @Test
+  void aLostRowFromAStaleUpstreamTakesItBackToThatRowsTimeline() {
+    hear(waiting(0).with(FORKED), 0);
+    var _ = outlook.expect(0, firstRowIn(0));
+
+    assertThat(hear(waiting(9).with(FORKED), 0)).as("while the row is being written").isFalse();
+    assertThat(synced(1).timelines()).isEqualTo(Timelines.EARLIER);
+  }
+
+  @Test
+  void currentNewsOutranksAForkWhoseClockWasAhead() {
+    hear(waiting(0).with(FORKED), 0);
+    clock.advance(Duration.ofSeconds(1));
+    Timelines sibling = Timelines.EARLIER.forked(2, SurveyTimeline.Cause.RESTORE, 0, 500);
+
+    outlook.hear(3, new DatedOutlook(waiting(0).with(sibling), Optional.empty()), 0);
+    assertThat(synced(0).timelines()).isEqualTo(FORKED);
+    hear(waiting(0).with(sibling), 0);
+    assertThat(synced(0).timelines()).isEqualTo(sibling);
+  }
+
+  private static List<RegisterRow> firstRowIn(long timeline) {
+    var first = new DecidedExposure(row(1, 61_000).savedIn(timeline), HistoryDigest.origin(2));
+    return List.of(new RegisterRow(first, true, new int[0], Coverage.NONE));
   }
 
   private static ExposureRecord row(long id, double mjd) {
@@ -267,8 +274,8 @@ class MirrorOutlookTest {
     hear(declaring(1), 0);
     assertThat(synced(0).declarations()).isEqualTo(declaring(2).declarations());
 
-    hear(declaring(1).after(Loss.at(clock.currentTimeMillis(), 0)), 0);
-    hear(declaring(2), 0);
+    hear(declaring(1).with(FORKED), 0);
+    outlook.hear(3, new DatedOutlook(declaring(2), Optional.empty()), 0);
     assertThat(synced(0).declarations()).isEqualTo(declaring(1).declarations());
   }
 

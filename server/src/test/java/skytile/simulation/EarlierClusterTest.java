@@ -80,7 +80,8 @@ class EarlierClusterTest {
                         List.of(),
                         new ClusterClock(machine.life, 1).now(),
                         0,
-                        List.of()));
+                        List.of(),
+                        0));
               });
     }
     List<Object> answers = new ArrayList<>();

@@ -237,7 +237,7 @@ final class EditionSimulation {
     long first = rows.stream().filter(it -> it.id() > undecided).findFirst().orElseThrow().id();
     operator.cutFrom(first);
     requireEachRiderOnce(operator.rows());
-    assertThat(operator.outlook().losses().getLast().lastLostId()).isEqualTo(idOf(ALL - 1));
+
     return rows;
   }
 
@@ -278,7 +278,7 @@ final class EditionSimulation {
     requireEachRiderOnce(operator.rows());
   }
 
-  /** A new exposure takes all that waits. If its id may have been lost, a resume needs a digest. */
+  /** A new exposure takes all that waits, and its readers resume in the new timeline. */
   private void goOnAfresh() {
     long last = idOf(ALL - 1);
     List<Rider> waiting = operator.outlook().waiting();
@@ -286,13 +286,18 @@ final class EditionSimulation {
     timeline.rest(Duration.ofSeconds(10));
     assertThat(outlookOf(mirror).waiting()).isNotEmpty().isEqualTo(waiting);
 
+    // A loss beside a member of release 4.1 is recorded as there, and its fork is open.
+    boolean isEarlierLoss = !operator.outlook().losses().isEmpty();
+    assertThat(operator.timelines().all()).hasSize(2);
+    assertThat(operator.timelines().awaitsReopen()).isNotEqualTo(isEarlierLoss);
+    operator.reopen();
     for (long id = last + 1; id <= last + 2; id++) {
       Exposure next = Exposure.blank(id, 61_100, Band.R, 1);
       assertThat(offer(next, id - 1, Optional.empty(), Optional.empty()))
           .isInstanceOfAny(Admission.Saved.class, Admission.AlreadySaved.class);
       timeline.rest(Duration.ofSeconds(1));
     }
-    Outlook _ = operator.answer(node -> node.ledger().stateLastLost(last + 1));
+
     timeline.rest(Duration.ofSeconds(10));
     if (witness.isPresent()) {
       marked =
@@ -307,13 +312,16 @@ final class EditionSimulation {
     assertThat(operator.rows().get(ALL).riders()).isEqualTo(waiting);
     assertThat(outlookOf(mirror)).isEqualTo(operator.outlook());
     assertThat(operator.outlook().waiting()).isEmpty();
-    assertThat(operator.outlook().losses()).hasSize(1);
+    Optional<Long> current = Optional.of(operator.timelines().current().id());
 
     for (Listener.Server server :
         List.of(mirror.asServer(), Listener.Server.of(site.machines.getFirst()))) {
-      assertThat(operator.refusesToResume(server, last + 1)).isTrue();
-      assertThat(operator.refusesToResume(server, last + 2)).isFalse();
-      assertThat(operator.refusesToResume(server, last)).as("it came with its receipt").isFalse();
+      assertThat(operator.refusesToResume(server, idOf(0))).isFalse();
+      assertThat(operator.refusesToResume(server, last + 1, current)).isFalse();
+      assertThat(operator.refusesToResume(server, last + 1, current.map(id -> ~id))).isTrue();
+      for (long id : List.of(last, last + 1)) {
+        assertThat(operator.refusesToResume(server, id)).isNotEqualTo(isEarlierLoss);
+      }
     }
     mirror.close();
   }

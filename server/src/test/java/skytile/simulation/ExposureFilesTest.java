@@ -556,8 +556,9 @@ class ExposureFilesTest {
   }
 
   private void replaceLost(Exposure other) {
-    assertThat(save(other)).asString().contains("known to be lost");
-    assertThat(ask(node -> node.ledger().save(other, other.id() - 1, true)))
+    assertThat(save(other)).isEqualTo(new Admission.AwaitsReopen(other.id() - 1));
+    ask(node -> node.ledger().reopen());
+    assertThat(ask(node -> node.ledger().save(other, other.id() - 1, false)))
         .isInstanceOf(Admission.Saved.class);
   }
 

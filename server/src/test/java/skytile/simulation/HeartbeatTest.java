@@ -79,7 +79,8 @@ class HeartbeatTest {
                     List.of(),
                     clock.now(),
                     0,
-                    List.of())));
+                    List.of(),
+                    0)));
     return peers;
   }
 }

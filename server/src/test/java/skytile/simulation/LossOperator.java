@@ -10,7 +10,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import skytile.cluster.GivenUp;
@@ -24,8 +23,10 @@ import skytile.publish.stream.ResumeDigest;
 import skytile.publish.stream.Selection;
 import skytile.publish.stream.StreamRange;
 import skytile.save.ledger.Command;
-import skytile.save.ledger.Loss;
 import skytile.save.ledger.Outlook;
+import skytile.save.ledger.PlannedFork;
+import skytile.save.ledger.SurveyTimeline;
+import skytile.save.ledger.Timelines;
 import skytile.save.log.ReplicatedLog;
 import skytile.serve.backup.BackupContents;
 import skytile.world.SimulatedDisk;
@@ -74,26 +75,25 @@ final class LossOperator {
   }
 
   /**
-   * Gives what founds a new log on the tiles, rows and outlook of now, after a loss up to the given
-   * id. A restore and a promotion both end so. Every node must have synced all that is saved.
+   * Gives what founds a new log on the tiles, rows and outlook of now, and forks the survey. A
+   * restore and a promotion both end so. Every node must have synced all that is saved.
    */
-  LongConsumer backup() {
+  Consumer<PlannedFork> backup() {
     List<SimulatedDisk> disks =
         site.machines.stream().flatMap(it -> Stream.of(it.disk, it.register)).toList();
     List<SimulatedDisk> copies = disks.stream().map(SimulatedDisk::copy).toList();
     BackupContents contents = contents();
-    return lastLostId ->
+    return fork ->
         restartAll(
             () -> {
               IntStream.range(0, disks.size()).forEach(at -> disks.get(at).restore(copies.get(at)));
               site.machines.forEach(it -> it.exposures.restore(new SimulatedDisk(0)));
               site.log.rollBack(0, 0);
-              Loss loss = Loss.at(site.machines.getFirst().life.currentTimeMillis(), lastLostId);
               site.founding =
                   new Controller.Founding(
-                      new Command.Found(
-                          site.first, contents.base(), contents.after(loss).outlook()),
-                      List.of());
+                      new Command.Found(site.first, contents.base(), contents.outlook()),
+                      List.of(),
+                      Optional.of(fork));
             });
   }
 
@@ -112,7 +112,12 @@ final class LossOperator {
     timeline.rest(Duration.ofSeconds(5));
   }
 
+  /** To a reader that names no timeline. */
   boolean refusesToResume(Listener.Server server, long exposureId) {
+    return refusesToResume(server, exposureId, Optional.empty());
+  }
+
+  boolean refusesToResume(Listener.Server server, long exposureId, Optional<Long> readIn) {
     Optional<Long> after = Optional.of(Ids.alertId(exposureId, 0));
     Selection.Bounds bounds =
         new Selection.Bounds(
@@ -120,6 +125,7 @@ final class LossOperator {
             Optional.empty(),
             after,
             Optional.empty(),
+            readIn.map(SurveyTimeline::text),
             exposureId,
             Double.POSITIVE_INFINITY,
             true);
@@ -145,6 +151,14 @@ final class LossOperator {
 
   List<ExposureRecord> rows() {
     return answer(node -> node.ledger().exposures(1, 0, 100));
+  }
+
+  Timelines timelines() {
+    return answer(node -> node.ledger().timelines());
+  }
+
+  void reopen() {
+    Timelines _ = answer(node -> node.ledger().reopen());
   }
 
   Outlook outlook() {

@@ -7,13 +7,15 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongConsumer;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import skytile.exposure.Band;
@@ -26,8 +28,9 @@ import skytile.exposure.RiderLabels;
 import skytile.exposure.UploadReceipt;
 import skytile.save.files.FileSettings;
 import skytile.save.ledger.Admission;
-import skytile.save.ledger.EarlierRelease;
-import skytile.save.ledger.Outlook;
+import skytile.save.ledger.PlannedFork;
+import skytile.save.ledger.SurveyTimeline.Cause;
+import skytile.save.ledger.Timelines;
 import skytile.simulation.Site.Machine;
 import skytile.world.BadInput;
 import skytile.world.Futures;
@@ -44,7 +47,7 @@ final class LossSimulation {
     BUNDLE,
     BUNDLE_RESENT,
     BUNDLE_ORDERED_AGAIN,
-    LOST_ID_REFUSED,
+    UPLOAD_AWAITED_REOPEN,
     REPLACEMENT_RESENT,
     ORIGINAL_RESENT_OVER_REPLACEMENT,
     LOSS_FORGOTTEN,
@@ -58,15 +61,18 @@ final class LossSimulation {
       UploadReceipt receipt,
       Optional<UploadReceipt> previous) {}
 
+  /** A timeline, and the last exposure that it kept. */
+  private record Fork(long id, long kept) {}
+
   /** What a cluster must have. */
-  private record Model(List<Issued> saved, Set<Rider> orders, List<Long> lastLostIds) {
+  private record Model(List<Issued> saved, Set<Rider> orders, List<Fork> forks) {
     Model copy() {
-      return new Model(
-          new ArrayList<>(saved), new LinkedHashSet<>(orders), new ArrayList<>(lastLostIds));
+      return new Model(new ArrayList<>(saved), new LinkedHashSet<>(orders), new ArrayList<>(forks));
     }
   }
 
-  private record Checkpoint(Runnable rollBack, Optional<LongConsumer> restore, Model model) {}
+  private record Checkpoint(
+      Runnable rollBack, Optional<Consumer<PlannedFork>> restore, Model model) {}
 
   /** Before any simulated loss. */
   private static final double MJD = 40_000;
@@ -82,7 +88,10 @@ final class LossSimulation {
   private final Set<Met> met = EnumSet.noneOf(Met.class);
   private Model model = new Model(List.of(), Set.of(), List.of()).copy();
   private Checkpoint checkpoint;
-  private boolean hasLeftLostHistory;
+  private boolean isClosed;
+
+  /** All that each timeline has had, which a reader there may have got. */
+  private final Map<Long, List<Issued>> histories = new LinkedHashMap<>();
 
   /** Whether reads hang, so that a backlog builds up. A restart would end that. */
   private boolean isHung;
@@ -96,6 +105,7 @@ final class LossSimulation {
     site.restartAll();
     operator = new LossOperator(site);
     sender = new KeptReceipts(site, 1);
+    began();
     sendAsNew();
     checkpoint = checkpoint();
   }
@@ -119,9 +129,21 @@ final class LossSimulation {
         default -> work();
       }
     }
+    if (model.forks.size() > 1 && random.nextInt(4) == 0) {
+      loseABundleButNotItsOrders();
+    }
     checkResumes();
     site.close();
     return met;
+  }
+
+  /** Random steps seldom come to this. */
+  private void loseABundleButNotItsOrders() {
+    order(Stream.generate(this::anyWithdrawal).limit(50).toList());
+    checkpoint = checkpoint();
+    sendAsNew();
+    goBack();
+    resend(issued.getLast());
   }
 
   private void work() {
@@ -176,22 +198,16 @@ final class LossSimulation {
   private void sendAsNew() {
     long id = nextId();
     Exposure table = Exposure.blank(id, MJD, random.nextBoolean() ? Band.R : Band.G, 1);
-    boolean isKnownLost =
-        !hasLeftLostHistory && model.lastLostIds.stream().anyMatch(last -> id <= last);
-    Admission answer = offer(table, Optional.empty(), false);
-    boolean isRefused = answer instanceof Admission.Conflict;
-    if (isRefused) {
-      assertThat(answer).asString().contains(EarlierRelease.OTHER_BYTES);
-      assertThat(model.lastLostIds).anyMatch(last -> id <= last);
-      met.add(Met.LOST_ID_REFUSED);
-      answer = offer(table, Optional.empty(), true);
-    }
-    if (isKnownLost && !isRefused) {
-      assertThat(versionsOf(id))
-          .as("a lost id gets no other bytes in silence")
-          .anyMatch(receiptIn(answer)::agreesWith);
-    } else {
-      hasLeftLostHistory = true;
+    Admission answer = offer(table, Optional.empty(), isClosed && random.nextBoolean());
+    if (isClosed) {
+      assertThat(answer)
+          .as("no id gets other bytes until an operator reopens the survey")
+          .isEqualTo(new Admission.AwaitsReopen(model.forks.getLast().kept));
+      met.add(Met.UPLOAD_AWAITED_REOPEN);
+      threatenLeader();
+      operator.reopen();
+      isClosed = false;
+      answer = offer(table, Optional.empty(), false);
     }
     keep(table, receiptIn(answer));
     assertThat(model.saved.stream().flatMap(it -> it.row.riders().stream()))
@@ -220,9 +236,9 @@ final class LossSimulation {
     }
     if (!versionsOf(lost.row.id()).stream().allMatch(lost.receipt::agreesWith)) {
       met.add(
-          lost.receipt.mayReplace()
-              ? Met.REPLACEMENT_RESENT
-              : Met.ORIGINAL_RESENT_OVER_REPLACEMENT);
+          lost.receipt.agreesWith(versionsOf(lost.row.id()).getFirst())
+              ? Met.ORIGINAL_RESENT_OVER_REPLACEMENT
+              : Met.REPLACEMENT_RESENT);
     }
   }
 
@@ -236,6 +252,8 @@ final class LossSimulation {
     Issued next = new Issued(table, row, receipt, lastReceipt());
     issued.add(next);
     model.saved.add(next);
+    assertThat(row.timeline()).isEqualTo(model.forks.getLast().id);
+    histories.put(row.timeline(), List.copyOf(model.saved));
     model.orders.removeIf(
         it -> it instanceof Rider.Withdrawal of && of.exposureId() == row.id() && !of.isOf(row));
     return row;
@@ -251,26 +269,22 @@ final class LossSimulation {
 
   private void goBack() {
     checkResumes();
-    long lastLost = random.nextBoolean() ? nextId() - 1 : 0;
-    if (model.lastLostIds.size() > checkpoint.model.lastLostIds.size()) {
+    if (model.forks.size() > checkpoint.model.forks.size()) {
       met.add(Met.LOSS_FORGOTTEN);
     }
     model = checkpoint.model.copy();
     if (restores && random.nextBoolean()) {
-      restore(lastLost);
+      restore(random.nextBoolean());
       return;
     }
     checkpoint.rollBack.run();
-    if (lastLost > 0) {
-      Outlook _ = operator.answer(node -> node.ledger().stateLastLost(lastLost));
-    }
-    lost(lastLost);
+    lost(false);
   }
 
-  private void restore(long lastLost) {
-    checkpoint.restore.orElseThrow().accept(lastLost);
+  private void restore(boolean reopens) {
+    checkpoint.restore.orElseThrow().accept(new PlannedFork(Cause.RESTORE, reopens));
     met.add(Met.RESTORE);
-    lost(lastLost);
+    lost(reopens);
     checkpoint = checkpoint(); // the old log is gone
   }
 
@@ -281,38 +295,58 @@ final class LossSimulation {
     IntStream.range(0, Math.min(site.maxBacklog, random.nextInt(2, 6))).forEach(_ -> work());
     isHung = false;
     long kept = operator.answer(node -> node.ledger().freshDecided());
-    long lastLost = nextId() - 1;
+
     operator.cutFrom(kept + 1);
     model.saved.removeIf(it -> it.row.id() > kept);
     met.add(Met.CUT);
-    lost(lastLost);
+    lost(false);
   }
 
-  private void lost(long lastKnown) {
-    site.timeline.note("lost all from %s on, known up to %s".formatted(nextId(), lastKnown));
-    model.lastLostIds.add(lastKnown);
-    hasLeftLostHistory = false;
+  private void lost(boolean isReopened) {
+    site.timeline.note("lost all from %s on".formatted(nextId()));
+    isClosed = !isReopened;
+    began();
     assertThat(operator.rows())
         .map(row -> UploadReceipt.of(row).orElseThrow())
         .isEqualTo(model.saved.stream().map(Issued::receipt).toList());
   }
 
-  /** Only if the record of a loss is lost too can an original hide that it had a replacement. */
+  /** The cluster must have just one more timeline, which no reader has ever seen. */
+  private void began() {
+    Timelines now = operator.timelines();
+    model.forks.add(new Fork(now.current().id(), model.saved.size()));
+    assertThat(now.all()).map(it -> new Fork(it.id(), it.forkedAfter())).isEqualTo(model.forks);
+    assertThat(now.awaitsReopen()).isEqualTo(isClosed);
+    assertThat(histories.put(now.current().id(), List.copyOf(model.saved))).isNull();
+  }
+
+  /** Readers of any timeline, lost or not, resume in each exposure. */
   private void checkResumes() {
     site.timeline.rest(Duration.ofSeconds(12));
     Listener.Server server = Listener.Server.of(site.machines.getFirst());
     for (Issued now : model.saved) {
-      List<UploadReceipt> versions = versionsOf(now.row.id());
-      boolean isRefused = operator.refusesToResume(server, now.row.id());
-      boolean isOriginal = now.receipt.equals(versions.getFirst());
-      if (!versions.stream().allMatch(now.receipt::agreesWith)) {
-        assertThat(isRefused || (isOriginal && met.contains(Met.LOSS_FORGOTTEN)))
-            .as("a reader of another exposure %s is told", now.row.id())
-            .isTrue();
-      } else if (!now.receipt.mayReplace() && model.lastLostIds.size() < 2) {
-        assertThat(isRefused).as("a reader of exposure %s is refused", now.row.id()).isFalse();
-      }
+      int id = (int) now.row.id();
+      assertThat(operator.refusesToResume(server, id))
+          .as("a reader of exposure %s that names no timeline is refused", id)
+          .isEqualTo(isPastAFork(0, id));
+      histories.forEach(
+          (timeline, history) -> {
+            if (history.size() >= id) {
+              int place = model.forks.stream().map(Fork::id).toList().indexOf(timeline);
+              boolean isRefused = operator.refusesToResume(server, id, Optional.of(timeline));
+              assertThat(isRefused || history.get(id - 1).receipt.agreesWith(now.receipt))
+                  .as("a reader of another exposure %s is told", id)
+                  .isTrue();
+              assertThat(isRefused)
+                  .as("a reader of exposure %s is refused", id)
+                  .isEqualTo(place < 0 || isPastAFork(place, id));
+            }
+          });
     }
+  }
+
+  private boolean isPastAFork(int place, long id) {
+    return model.forks.stream().skip(place + 1L).anyMatch(it -> it.kept < id);
   }
 
   private Admission offer(Exposure table, Optional<UploadReceipt> own, boolean jump) {

@@ -20,7 +20,10 @@ class LossSimulationTest {
 
   @Test
   void norDoesOneThatAlsoFoundsNewLogsOnBackups() {
-    run(8, true, EnumSet.of(Met.RESTORE, Met.CUT, Met.LOST_ID_REFUSED, Met.BUNDLE_ORDERED_AGAIN));
+    run(
+        8,
+        true,
+        EnumSet.of(Met.RESTORE, Met.CUT, Met.UPLOAD_AWAITED_REOPEN, Met.BUNDLE_ORDERED_AGAIN));
   }
 
   private static void run(long usualSeeds, boolean restores, Set<Met> due) {

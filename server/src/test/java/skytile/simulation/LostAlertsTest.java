@@ -75,6 +75,7 @@ class LostAlertsTest {
     site.log.rollBack(length, ReplicatedLog.TERMS_A_GO_ON);
     older.forEach(site::start);
     run(() -> false, Duration.ofSeconds(20));
+    ask(node -> node.ledger().reopen());
     expose(2, 300);
 
     assertThat(replay(gateway)).hasLineCount(2 * ROWS).isEqualTo(replay(older.getFirst()));

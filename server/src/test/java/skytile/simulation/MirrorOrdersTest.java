@@ -138,7 +138,8 @@ class MirrorOrdersTest {
             List.of(),
             0,
             Optional.of(new Premises(past, List.of(COLUMN), 0, edition.columnsMark())),
-            false);
+            false,
+            row.timeline());
     register.appendSynced(
         List.of(RegisterRow.bare(new DecidedExposure(carrier, past.then(carrier)), true)));
     Store shards = new SegmentStore(mirror.shardsDisk());

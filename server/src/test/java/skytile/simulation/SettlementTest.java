@@ -110,7 +110,7 @@ class SettlementTest {
 
     long expected = ids.get(gap - 1);
     assertThat(outcome.get().position().exposureId()).isEqualTo(expected);
-    assertThat(outcome.get().lastKnown()).isEqualTo(ids.getLast());
+
     assertThat(outcome.get().outlook().waiting())
         .isEqualTo(riders.subList(gap > WITH_RIDER ? 1 : 0, 2));
     assertThat(new SegmentStore(disk).history().shards()).containsExactly(outcome.get().position());

@@ -264,7 +264,9 @@ final class Site {
             List.of(),
             Optional.empty(),
             List.of(),
-            List.of());
+            List.of(),
+            Optional.empty(),
+            0);
     log.replaceWith(
         Wire.encode(new byte[] {StoredFormat.CURRENT}, Ledger.Snapshot.class, snapshot));
   }

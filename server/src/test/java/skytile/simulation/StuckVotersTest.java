@@ -65,7 +65,9 @@ class StuckVotersTest {
             List.of(),
             Optional.empty(),
             List.of(),
-            List.of());
+            List.of(),
+            Optional.empty(),
+            0);
     site.machines.forEach(it -> it.life.kill());
     site.log.replaceWith(
         Wire.encode(new byte[] {StoredFormat.CURRENT}, Ledger.Snapshot.class, snapshot));
@@ -77,8 +79,9 @@ class StuckVotersTest {
     String outcome = ask(node -> node.ledger().giveUpLostFiles(GivenUp.NOBODY));
     assertThat(outcome).startsWith("exposure 1 and");
     Admission refused = ask(node -> node.ledger().save(ROWS, 0, false));
-    assertThat(refused).as("it would get another recipe").isInstanceOf(Admission.Conflict.class);
-    Admission resent = ask(node -> node.ledger().save(ROWS, 0, true));
+    assertThat(refused).as("it would get another recipe").isEqualTo(new Admission.AwaitsReopen(0));
+    ask(node -> node.ledger().reopen());
+    Admission resent = ask(node -> node.ledger().save(ROWS, 0, false));
     assertThat(resent).isInstanceOf(Admission.Saved.class);
 
     assertThat(ask(node -> node.ledger().status()).watermarks())

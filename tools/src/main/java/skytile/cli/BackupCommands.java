@@ -2,7 +2,6 @@ package skytile.cli;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -25,11 +24,11 @@ import skytile.archive.SpreadPost;
 import skytile.client.Client;
 import skytile.cluster.Charter;
 import skytile.export.ParquetExport;
-import skytile.node.LossRecord;
 import skytile.node.settings.Setting;
 import skytile.node.settings.Settings;
 import skytile.save.ledger.EarlierRelease;
-import skytile.save.ledger.Loss;
+import skytile.save.ledger.PlannedFork;
+import skytile.save.ledger.SurveyTimeline;
 import skytile.save.register.RegisterStore;
 import skytile.save.register.SkyIndex;
 import skytile.serve.backup.BackupContents;
@@ -76,7 +75,7 @@ abstract class BackupCommands extends Subcommand implements Callable<Integer> {
   @Command(name = "restore", description = "Put a backup into a cluster before its first start.")
   static final class Restore extends BackupCommands {
     @Mixin private NewNodesOptions options = new NewNodesOptions();
-    @Mixin private LastLostOption lastLost = new LastLostOption();
+    @Mixin private ReopenOption reopen = new ReopenOption();
 
     @Override
     String run() throws IOException {
@@ -96,13 +95,9 @@ abstract class BackupCommands extends Subcommand implements Callable<Integer> {
         if (contents.endsInEarlierRelease()) {
           err().println(EarlierRelease.WARNING);
         }
-        List<Loss> earlier = new ArrayList<>();
-        for (Settings node : nodes) {
-          earlier.addAll(LossRecord.ofFormerClusters(node));
-        }
         try (Preload preload =
             contents.fits(charter) ? Preload.resume(nodes, contents) : Preload.begin(nodes)) {
-          preload.requireNoOther(contents.after(loss()));
+          preload.requireNoOther(contents);
           List<RegisterStore> registers = preload.registers();
           snapshot.copyRegister(registers);
           // That takes cores, while the shards take the disk.
@@ -127,14 +122,18 @@ abstract class BackupCommands extends Subcommand implements Callable<Integer> {
           }
           indexed.join();
 
-          preload.commit(contents.withCharter(charter).knowing(earlier).after(loss()));
+          preload.commit(
+              contents
+                  .withCharter(charter)
+                  .forking(new PlannedFork(SurveyTimeline.Cause.RESTORE, reopen.isGiven)));
         }
-        return "Restored " + contents.describe() + ". " + options.nextStep();
+        return "Restored "
+            + contents.describe()
+            + ". "
+            + reopen.outcome()
+            + " "
+            + options.nextStep();
       }
-    }
-
-    private Loss loss() {
-      return Loss.at(System.currentTimeMillis(), lastLost.id());
     }
   }
 

@@ -20,10 +20,6 @@ import skytile.world.Unavailable;
       "Exposures that it alone holds are lost, so bring it back instead if you can."
     })
 final class GoOnCommand extends Subcommand implements Callable<Integer> {
-  private static final String RESENT =
-      "A lost exposure that an earlier release decided can get other alert bytes, under the same"
-          + " alert ids, if it is sent again.";
-
   /** The order waits for a reading of the whole log. */
   private static final Duration ORDER_PATIENCE = Duration.ofMinutes(10);
 
@@ -47,7 +43,7 @@ final class GoOnCommand extends Subcommand implements Callable<Integer> {
       description = "The ids of the silent nodes that are given up. Each must be named.")
   private List<Integer> without = List.of();
 
-  @Mixin private LastLostOption lastLost = new LastLostOption();
+  @Mixin private ReopenOption reopen = new ReopenOption();
 
   @Option(
       names = "--wait",
@@ -59,68 +55,37 @@ final class GoOnCommand extends Subcommand implements Callable<Integer> {
   public Integer call() throws InterruptedException {
     if (!acceptLoss) {
       throw new BadInput(
-          "this loses any saved exposure that only a silent voter holds. "
-              + RESENT
-              + " To accept that, add --accept-loss, and name each silent voter with --without");
+          "this loses any saved exposure that only a silent voter holds. To accept that, add"
+              + " --accept-loss, and name each silent voter with --without");
     }
-    long lastLostId = lastLost.id();
-    err().println(RESENT);
     try (Client admin = cluster.admin()) {
-      Reply reply = order(admin);
+      Reply reply =
+          admin.postToOne(
+              "/v1/admin/go-on"
+                  + (without.isEmpty() ? "" : "?without=" + new GivenUp(without).asList()),
+              Duration.ofSeconds(waitSeconds),
+              ORDER_PATIENCE);
       if (!reply.isFinal()) {
         throw new Unavailable(
             "the order may or may not be carried out, so see `skytile status`: "
                 + reply
                 + "."
-                + lastLostAdvice());
+                + reopenAdvice());
       }
       String outcome = reply.succeeded().json().path("outcome").asText();
       JsonNode status = awaitWorking(admin, outcome);
       out().println(outcome + "; the last saved exposure is " + status.path("lastSaved"));
-      if (lastLostId > 0) {
-        stateLastLost(admin, lastLostId);
+      if (reopen.isGiven) {
+        out().println(ReopenCommand.reopen(cluster));
+        status = admin.json("/v1/status");
       }
       status.path("problems").forEach(problem -> out().println(problem.asText()));
       return 0;
     }
   }
 
-  /**
-   * A node of release 3 would give up silent voters unnamed, so it never gets an order that it
-   * takes.
-   */
-  private Reply order(Client admin) throws InterruptedException {
-    String named = "without=" + new GivenUp(without).asList();
-    Reply reply = post(admin, "lastLost=" + lastLost.id() + (without.isEmpty() ? "" : "&" + named));
-    if (reply.isOfUnknownParameter() && !without.isEmpty()) {
-      reply = post(admin, named);
-    }
-    BadInput.require(
-        !reply.isOfUnknownParameter(),
-        "the nodes that answer run an earlier release, so nothing was done. Use that release's"
-            + " go-on");
-    return reply;
-  }
-
-  private Reply post(Client admin, String query) throws InterruptedException {
-    return admin.postToOne(
-        "/v1/admin/go-on?" + query, Duration.ofSeconds(waitSeconds), ORDER_PATIENCE);
-  }
-
-  private String lastLostAdvice() {
-    return lastLost.id() == 0
-        ? ""
-        : " To make sure that --last-lost is recorded, POST to /v1/admin/last-lost/%s once the cluster works."
-            .formatted(lastLost.id());
-  }
-
-  /** The node does this too, but may be stopped first, or be of release 4.0. */
-  private void stateLastLost(Client admin, long id) throws InterruptedException {
-    Reply reply = admin.post("/v1/admin/last-lost/" + id, STATUS_PATIENCE);
-    if (reply.status() != 200) {
-      throw new Unavailable(
-          "the order is carried out, but not its --last-lost: " + reply + "." + lastLostAdvice());
-    }
+  private String reopenAdvice() {
+    return reopen.isGiven ? " The survey is not reopened: run `skytile reopen` once it works." : "";
   }
 
   /**
@@ -145,7 +110,7 @@ final class GoOnCommand extends Subcommand implements Callable<Integer> {
                         led
                             ? "some tiles have no replica that serves"
                             : "there is still no majority")
-                + lastLostAdvice());
+                + reopenAdvice());
       }
     }
   }

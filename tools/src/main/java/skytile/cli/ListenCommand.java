@@ -122,6 +122,8 @@ final class ListenCommand extends Subcommand implements Callable<Integer> {
       position.putAll(stream.position());
       position.remove("late"); // only another range needs it, and no option takes it
     } else {
+      Optional.ofNullable(stream.position().get("timeline"))
+          .ifPresent(id -> position.put("timeline", id));
       position.put("digest", lastAlertDigest);
       position.put("after", Long.toString(lastAlertId));
     }

@@ -55,6 +55,7 @@ public final class Main {
           WithdrawCommand.class,
           StatusCommand.class,
           GoOnCommand.class,
+          ReopenCommand.class,
           ResendCommand.class,
           SubscribersCommand.class,
           TokenCommand.class,

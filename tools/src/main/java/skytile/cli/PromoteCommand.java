@@ -55,7 +55,7 @@ final class PromoteCommand extends Subcommand implements Callable<Integer> {
   private boolean despiteDamage;
 
   @Mixin private SetOption settings = new SetOption();
-  @Mixin private LastLostOption lastLost = new LastLostOption();
+  @Mixin private ReopenOption reopen = new ReopenOption();
 
   @Override
   public Integer call() throws IOException {
@@ -63,23 +63,20 @@ final class PromoteCommand extends Subcommand implements Callable<Integer> {
     ClusterFolder cluster = new ClusterFolder(dir);
     Address address = ClusterCommand.address(host + ":" + basePort);
     BackupContents contents =
-        new Promotion(mirror, cluster, address, settings.values, lastLost.id(), despiteDamage)
+        new Promotion(mirror, cluster, address, settings.values, reopen.isGiven, despiteDamage)
             .run();
     if (contents.endsInEarlierRelease()) {
       err().println(EarlierRelease.WARNING);
     }
     out().println("Promoted " + contents.describe() + ".");
-    if (contents.lastLostId() > contents.through()) {
-      out()
-          .printf(
-              "The old cluster had at least exposure %s. Keep %s, which may have parts of those,"
-                  + " until they are back.%n",
-              contents.lastLostId(), mirror);
-    }
+    out()
+        .printf(
+            "Keep %s, which may have parts of later exposures, until those are back.%n", mirror);
     out()
         .printf(
             "The telescope must send all after exposure %s again, with the new token in %s%n",
             contents.through(), cluster.tokens().file(Tokens.Role.INGEST));
+    out().println(reopen.outcome());
     Settings node = cluster.nodes().getFirst();
     out()
         .println(

@@ -34,6 +34,12 @@ final class StreamOptions {
       description = "Fail unless the survey still has the history that an earlier run read.")
   private @Nullable String digest;
 
+  @Option(
+      names = "--timeline",
+      paramLabel = "ID",
+      description = "The timeline that an earlier run read, which --after needs past a fork.")
+  private @Nullable String timeline;
+
   @Option(names = "--no-follow", description = "End after what is published now.")
   private boolean noFollow;
 
@@ -116,6 +122,7 @@ final class StreamOptions {
     parameters.put("fromMjd", fromMjd);
     parameters.put("after", after);
     parameters.put("digest", digest);
+    parameters.put("timeline", timeline);
     parameters.put("follow", noFollow ? "false" : null);
     parameters.put("until", until);
     parameters.put("untilMjd", untilMjd);

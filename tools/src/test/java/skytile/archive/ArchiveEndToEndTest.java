@@ -189,6 +189,7 @@ class ArchiveEndToEndTest {
     succeeds(
         "restore",
         backup,
+        "--reopen",
         "--dir",
         restored,
         "--nodes",
@@ -222,7 +223,7 @@ class ArchiveEndToEndTest {
         Ports.freeBase(2),
         Map.of("warm-up", "false", "shards", "5", "tile-order", "7", "replicas", "1"));
     for (int node = 0; node < 2; node++) {
-      assertThat(succeeds("restore", backup, "--settings", settings(resharded, node)))
+      assertThat(succeeds("restore", backup, "--reopen", "--settings", settings(resharded, node)))
           .contains("5 shards at tile order 7");
     }
     try (LocalCluster _ = start(resharded);

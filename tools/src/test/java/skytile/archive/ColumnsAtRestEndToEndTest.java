@@ -76,7 +76,7 @@ class ColumnsAtRestEndToEndTest {
     Path restored = folder.resolve("restored");
     try (TestCluster cluster = TestCluster.create(restored, 3, Map.of("shards", "3"));
         TestMirror mirror = new TestMirror(folder.resolve("second-mirror"))) {
-      succeeds("restore", backup, "--dir", restored);
+      succeeds("restore", backup, "--reopen", "--dir", restored);
       cluster.local().start();
       mirror.start(cluster.endpoints().nodes());
       mirror.awaitReady();
@@ -88,7 +88,15 @@ class ColumnsAtRestEndToEndTest {
       mirror.awaitListening(PATIENCE);
       assertThat(check(mirror.client())).isEqualTo(alerts);
       mirror.kill();
-      succeeds("promote", mirror.dir(), "--dir", promoted, "--base-port", Ports.freeBase(2), QUICK);
+      succeeds(
+          "promote",
+          mirror.dir(),
+          "--reopen",
+          "--dir",
+          promoted,
+          "--base-port",
+          Ports.freeBase(2),
+          QUICK);
     }
 
     try (TestCluster cluster = TestCluster.open(promoted)) {

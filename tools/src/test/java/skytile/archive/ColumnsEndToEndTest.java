@@ -241,8 +241,9 @@ class ColumnsEndToEndTest {
       awaitSaying(second, "names the column rb:float, which this cluster lacks");
       succeeds("columns", "add", "extra:int", "id:long:history", "rb:float", "--dir", second);
       try (Client client = cluster.client()) {
-        observe(client, inbox, 5, "1", "2");
         assertThat(stream(client, 4)).isEqualTo(alerts);
+        succeeds("reopen", "--dir", second);
+        observe(client, inbox, 5, "1", "2");
         assertThat(client.json("/v1/columns").findValuesAsText("name"))
             .containsExactly("rb", "id", "extra");
       }

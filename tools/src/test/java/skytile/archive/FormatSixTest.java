@@ -27,4 +27,23 @@ class FormatSixTest extends StoredSurveyChecks {
     assertThat(client.json("/v1/exposures/1044").at("/withdrawn/reason").asText())
         .isEqualTo("wind");
   }
+
+  /**
+   * As release 4.1 answered: all after its backup were taken before the restore, and so in doubt.
+   */
+  @Override
+  void checkResumes(Client client) throws Exception {
+    for (long id : new long[] {3, 5, 1044}) {
+      String range = "/v1/alerts?history=false&until=" + id;
+      String first =
+          client
+              .get(range + "&from=" + id, "application/x-ndjson", PATIENCE)
+              .json()
+              .path("alertId")
+              .asText();
+      assertThat(client.get(range + "&after=" + first, "*/*", PATIENCE).status())
+          .as("exposure %s", id)
+          .isEqualTo(id == 3 ? 200 : 409);
+    }
+  }
 }

@@ -110,13 +110,14 @@ class PromotionGuideEndToEndTest {
       assertThat(client.get("/v1/alerts?until=4" + position, "*/*", Duration.ofSeconds(8)).status())
           .isEqualTo(503);
       watch(command("ingest"));
-      observe(5);
-      all = stream(client, 5);
       assertThat(stream(client, 4)).isEqualTo(alerts);
+      observe(5);
+      succeeds((Object) command("reopen"));
+      all = stream(client, 5);
       assertThat(stream(behind.client(), 5)).isEqualTo(all);
       assertThat(stream(ahead.client(), 5)).isEqualTo(all);
       assertThat(resume(client, position)).isEqualTo(200);
-      assertThat(resume(client, "&after=" + Ids.alertId(4, 0))).isEqualTo(200);
+      assertThat(resume(client, "&after=" + Ids.alertId(4, 0))).isEqualTo(409);
     }
     behind.kill();
     ahead.kill();
@@ -141,6 +142,7 @@ class PromotionGuideEndToEndTest {
     try (Client client = new Client(promoted);
         Client returned = old.client();
         Client oldToken = new Client(promoted.withToken(old.endpoints().token().orElseThrow()))) {
+      succeeds((Object) command("reopen"));
       save(client, 3, 101);
       save(client, 4, 100);
       assertThat(stream(client, 4)).isNotEqualTo(alerts);

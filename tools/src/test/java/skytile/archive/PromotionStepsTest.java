@@ -107,8 +107,7 @@ class PromotionStepsTest {
             .usingRecursiveComparison()
             .isEqualTo(expected);
       }
-      assertThat(succeeds(promote(mirror, cluster, port)))
-          .contains("through exposure " + HELD, "at least exposure " + (HELD + 2));
+      assertThat(succeeds(promote(mirror, cluster, port))).contains("through exposure " + HELD);
       assertThat(survey()).as("after step " + step).usingRecursiveComparison().isEqualTo(expected);
       assertThat(shards().resolveSibling("loading")).doesNotExist();
       assertThat(shards().resolve("register")).isDirectoryContaining("glob:**/tail.aside-?");
@@ -134,16 +133,14 @@ class PromotionStepsTest {
   void aSecondRunChangesNothingAndGoesNowhereElse() throws Exception {
     Path twin = folder.resolve("twin");
     PathUtils.copyDirectory(mirror, twin);
-    String said = succeeds(promote(mirror, cluster, port, "--last-lost=2000"));
+    String said = succeeds(promote(mirror, cluster, port));
     Map<Path, FileTime> before = files();
 
-    assertThat(succeeds(promote(mirror, cluster, port)))
-        .isEqualTo(said)
-        .contains("at least exposure 2000");
+    assertThat(succeeds(promote(mirror, cluster, port))).isEqualTo(said).contains("skytile reopen");
     assertThat(fails(promote(mirror, folder.resolve("other"), port))).contains("promoted already");
     assertThat(fails(promote(mirror, cluster, port + 1))).contains("began with the address");
-    assertThat(fails(promote(mirror, cluster, port, "--last-lost=2001")))
-        .contains("last-lost/2001");
+    assertThat(fails(promote(mirror, cluster, port, "--reopen")))
+        .contains("began without --reopen");
     assertThat(fails(promote(twin, cluster, port))).contains("already holds a cluster");
     assertThat(files()).isEqualTo(before);
   }
@@ -272,7 +269,7 @@ class PromotionStepsTest {
     try (Backup stored = new Backup(shards())) {
       SurveySnapshot snapshot = stored.snapshot(folder);
       List<Object> all =
-          new ArrayList<>(List.of(snapshot.contents().base(), snapshot.contents().lastLostId()));
+          new ArrayList<>(List.of(snapshot.contents().base(), snapshot.contents().fork()));
       snapshot.forEachRow(row -> all.add(row.head().digest() + " " + row.isPublished()));
       for (int shard : snapshot.allShards()) {
         ShardCopy.visits(

@@ -31,14 +31,10 @@ import skytile.world.LongRun;
 class ReceiptsEndToEndTest {
   private static final Duration PATIENCE = Duration.ofSeconds(90);
 
-  /** After any restore that this test will ever see. */
-  private static final double FUTURE_MJD = 99_000;
-
   @TempDir Path folder;
 
   @Test
-  void aResendWithItsReceiptGivesTheSameAlertsAndAnyOtherMakesAResumeNeedItsDigest()
-      throws Exception {
+  void aResendWithItsReceiptGivesTheSameAlertsAndAnyOtherWaitsForTheOperator() throws Exception {
     Path first = create("first");
     Path backup = folder.resolve("backup");
     List<String> receipts = new ArrayList<>(List.of(""));
@@ -53,7 +49,7 @@ class ReceiptsEndToEndTest {
     }
 
     Path second = create("second");
-    succeeds("restore", backup, "--last-lost", 4, "--dir", second);
+    succeeds("restore", backup, "--dir", second);
     Path later = folder.resolve("later");
     String replacement;
     try (LocalCluster _ = start(second);
@@ -67,14 +63,15 @@ class ReceiptsEndToEndTest {
           .isEqualTo(receipts.get(2));
       assertThat(stream(client, 2)).isEqualTo(alerts);
 
-      refuses(client, upload(3, 11), "up to 4 are known to be lost");
-      replacement = receipt(client, upload(3, 11).with("jump", true));
+      awaitsReopen(client, upload(3, 11));
+      succeeds("reopen", "--dir", second);
+      replacement = receipt(client, upload(3, 11));
       assertThat(replacement).isNotEqualTo(receipts.get(3));
-      refuses(client, future(4).with("previousReceipt", receipts.get(3)), "previousReceipt");
-      receipt(client, future(4));
-      refuses(client, future(4).with("previousReceipt", receipts.get(3)), "previousReceipt");
-      receipt(client, future(5));
-      assertThat(resumes(client, 5)).containsExactly(200, 200, 409, 409, 200);
+      refuses(client, upload(4, 10).with("previousReceipt", receipts.get(3)), "previousReceipt");
+      receipt(client, upload(4, 10));
+      refuses(client, upload(4, 10).with("previousReceipt", receipts.get(3)), "previousReceipt");
+      receipt(client, upload(5, 10));
+      assertThat(resumes(client, 5)).containsExactly(200, 409, 409, 409, 409);
       succeeds("backup", later, "--dir", second);
     }
 
@@ -82,17 +79,17 @@ class ReceiptsEndToEndTest {
     succeeds("restore", later, "--dir", third);
     try (LocalCluster _ = start(third);
         Client client = clientOf(third)) {
-      assertThat(resumes(client, 5)).containsExactly(200, 200, 409, 409, 200);
+      assertThat(resumes(client, 5)).containsExactly(200, 409, 409, 409, 409);
     }
 
-    // This backup knows nothing of the first loss, but the replacement's receipt does.
+    // This backup knows nothing of the first fork.
     Path fourth = create("fourth");
     succeeds("restore", backup, "--dir", fourth);
     try (LocalCluster _ = start(fourth);
         Client client = clientOf(fourth)) {
       receipt(client, upload(2, 10).with("receipt", receipts.get(2)));
       receipt(client, upload(3, 11).with("receipt", replacement));
-      assertThat(resumes(client, 3)).containsExactly(200, 200, 409);
+      assertThat(resumes(client, 3)).containsExactly(200, 409, 409);
     }
   }
 
@@ -105,14 +102,15 @@ class ReceiptsEndToEndTest {
     try (LocalCluster _ = start(whole);
         Client client = clientOf(whole)) {
       fourth = receipt(client, upload(4, 10));
-      fifth = receipt(client, upload(5, 10).with("jump", true).with("previousReceipt", fourth));
+      succeeds("reopen", "--dir", whole);
+      fifth = receipt(client, upload(5, 10).with("previousReceipt", fourth));
     }
 
     Path again = restore("backup-format-1-later", "again");
     try (LocalCluster _ = start(again);
         Client client = clientOf(again)) {
       assertThat(receipt(client, upload(4, 10).with("receipt", fourth))).isEqualTo(fourth);
-      refuses(client, upload(5, 10), "other alert bytes");
+      awaitsReopen(client, upload(5, 10));
       assertThat(receipt(client, upload(5, 10).with("receipt", fifth))).isEqualTo(fifth);
     }
 
@@ -120,7 +118,8 @@ class ReceiptsEndToEndTest {
     try (LocalCluster _ = start(shorter);
         Client client = clientOf(shorter)) {
       refuses(client, upload(4, 10).with("receipt", fourth), "only release 1");
-      receipt(client, upload(4, 10).with("jump", true));
+      succeeds("reopen", "--dir", shorter);
+      receipt(client, upload(4, 10));
       refuses(client, upload(4, 10).with("receipt", fourth), "its alerts may differ");
       refuses(client, upload(5, 10).with("receipt", fifth), "not those that its receipt names");
     }
@@ -171,10 +170,6 @@ class ReceiptsEndToEndTest {
     return new Upload(id, 61_000 + id, "r", Upload.CSV, table);
   }
 
-  private static Upload future(long id) {
-    return new Upload(id, FUTURE_MJD, "r", Upload.CSV, upload(id, 10).body()).with("jump", true);
-  }
-
   private static String receipt(Client client, Upload upload) throws InterruptedException {
     Outcome outcome = client.save(upload, PATIENCE);
     assertThat(outcome).isInstanceOf(Outcome.Saved.class);
@@ -190,6 +185,12 @@ class ReceiptsEndToEndTest {
               assertThat(refused.status()).isEqualTo(409);
               assertThat(refused.message()).contains(words);
             });
+  }
+
+  private static void awaitsReopen(Client client, Upload upload) throws InterruptedException {
+    assertThat(client.save(upload.with("jump", true), Duration.ofSeconds(5)))
+        .asString()
+        .contains("skytile reopen");
   }
 
   /** The status of a resume without a digest, within each exposure up to this one. */

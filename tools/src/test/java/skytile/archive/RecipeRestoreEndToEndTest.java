@@ -36,12 +36,8 @@ import skytile.exposure.ExposureFile;
 import skytile.exposure.Heading;
 import skytile.node.Ports;
 import skytile.node.TestCluster;
-import skytile.save.ledger.Outlook;
-import skytile.serve.backup.BackupContents;
 import skytile.table.UploadFormat;
 import skytile.table.UploadReader;
-import skytile.world.Disk;
-import skytile.world.FolderDisk;
 import skytile.world.Folders;
 import skytile.world.LongRun;
 
@@ -52,6 +48,7 @@ import skytile.world.LongRun;
 @LongRun
 class RecipeRestoreEndToEndTest {
   private static final Duration PATIENCE = Duration.ofSeconds(90);
+  private static final Duration BRIEFLY = Duration.ofSeconds(10);
   private static final Upload FOURTH =
       new Upload(4, 61_004, "r", Upload.CSV, "ra,dec,flux,fluxErr\n10,0,100,10\n".getBytes(UTF_8));
 
@@ -75,12 +72,9 @@ class RecipeRestoreEndToEndTest {
     Path again = restore("backup-format-1");
     try (LocalCluster _ = start(again);
         Client client = clientOf(again)) {
-      assertThat(client.save(FOURTH, PATIENCE))
-          .isInstanceOfSatisfying(
-              Outcome.Refused.class,
-              refused -> assertThat(refused.message()).contains("other alert bytes", "jump=true"));
-      Upload meant = new Upload(4, 61_004, "r", Upload.CSV, FOURTH.body(), Map.of("jump", "true"));
-      assertThat(((Outcome.Saved) client.save(meant, PATIENCE)).repeat()).isFalse();
+      assertThat(client.save(FOURTH, BRIEFLY)).asString().contains("skytile reopen");
+      succeeds("reopen", "--dir", again);
+      assertThat(((Outcome.Saved) client.save(FOURTH, PATIENCE)).repeat()).isFalse();
       assertThat(((Outcome.Saved) client.save(FOURTH, PATIENCE)).repeat()).isTrue();
       assertThat(stream(client, 3)).isEqualTo(firstThree);
       Ending fresh = fourth(client);
@@ -106,47 +100,33 @@ class RecipeRestoreEndToEndTest {
     PathUtils.deleteDirectory(dir.resolve("node-2/data/shards"));
     try (LocalCluster _ = start(dir);
         Client client = new Client(Endpoints.ofDirectory(dir).only(2))) {
-      assertThat(client.save(FOURTH, PATIENCE))
-          .isInstanceOfSatisfying(
-              Outcome.Refused.class,
-              refused -> assertThat(refused.message()).contains("other alert bytes"));
+      assertThat(client.save(FOURTH, BRIEFLY)).asString().contains("skytile reopen");
     }
   }
 
-  /**
-   * Without the loss that the restore records, the folders are those of a cluster that was upgraded
-   * in place.
-   */
   @Test
   void soItIsAfterAGoOn() throws Exception {
     Path dir = folder.resolve("upgraded");
     try (TestCluster cluster = TestCluster.create(dir, 3, Map.of("shards", "2"));
         Client client = cluster.client()) {
-      succeeds("restore", unzip("backup-format-1"), "--dir", dir);
-      for (int node = 0; node < 3; node++) {
-        Disk shards = new FolderDisk(cluster.dataDir(node).resolve("shards"));
-        BackupContents.read(shards).orElseThrow().with(Outlook.EARLIER).write(shards);
-      }
+      succeeds("restore", unzip("backup-format-1"), "--reopen", "--dir", dir);
       cluster.local().start();
       cluster.kill(0);
       cluster.reboot(1);
       cluster.restart(1);
       succeeds("go-on", "--accept-loss", "--without", 0, "--wait", 90, "--dir", dir);
 
-      assertThat(client.save(FOURTH, PATIENCE))
-          .isInstanceOfSatisfying(
-              Outcome.Refused.class,
-              refused -> assertThat(refused.message()).contains("other alert bytes"));
+      assertThat(client.save(FOURTH, BRIEFLY)).asString().contains("skytile reopen");
       var table = UploadReader.Part.whole(UploadFormat.CSV, ByteBuffer.wrap(FOURTH.body()));
       Exposure rows = UploadReader.read(new Heading(4, 61_004, Band.R), List.of(table)).whole();
       Path file = Files.write(folder.resolve("rows-4"), ExposureFile.encode(rows));
-      assertThat(fails("resend", file, "--dir", dir)).contains("other alert bytes", "--jump");
+      assertThat(fails("resend", file, "--dir", dir)).contains("skytile reopen");
       Exposure leap = UploadReader.read(new Heading(4, 60_000, Band.R), List.of(table)).whole();
       Path early = Files.write(folder.resolve("rows-4-early"), ExposureFile.encode(leap));
-      assertThat(fails("resend", early, "--dir", dir)).contains("other alert bytes");
+      assertThat(fails("resend", early, "--dir", dir)).contains("skytile reopen");
       Path marker = Files.createFile(folder.resolve("rows-4.unsure"));
-      assertThat(succeeds("resend", file, marker, "--jump", "--dir", dir))
-          .contains("exposure 4 is saved");
+      succeeds("reopen", "--dir", dir);
+      assertThat(succeeds("resend", file, marker, "--dir", dir)).contains("exposure 4 is saved");
       Upload fifth = new Upload(5, 61_005, "r", Upload.CSV, FOURTH.body());
       assertThat(client.save(fifth, PATIENCE)).isInstanceOf(Outcome.Saved.class);
     }

@@ -69,7 +69,8 @@ class RestoreEndToEndTest {
   void aWipedClusterIsRestoredInItsOwnFolderAndABackupThatSpansThatFails() throws Exception {
     Path dir = folder.resolve("cluster");
     LocalSetup.create(dir, 3, Ports.freeBase(3), Map.of("warm-up", "false", "shards", "2"));
-    assertThat(succeeds("restore", released, "--dir", dir)).contains("gets other alert bytes");
+    assertThat(succeeds("restore", released, "--reopen", "--dir", dir))
+        .contains("only if they are sent with their receipts");
     String token = LocalCluster.open(dir, LocalCluster.Lifetime.THIS_PROCESS).adminToken();
     try (Client client = clientOf(dir);
         Client admin = new Client(Endpoints.ofDirectory(dir).withToken(token))) {
@@ -85,7 +86,7 @@ class RestoreEndToEndTest {
       PathUtils.cleanDirectory(dir.resolve("node-1/data"));
       PathUtils.deleteDirectory(dir.resolve("node-2/data/log"));
       PathUtils.deleteDirectory(dir.resolve("node-2/data/shards"));
-      succeeds("restore", released, "--dir", dir);
+      succeeds("restore", released, "--reopen", "--dir", dir);
       try (LocalCluster _ = start(dir)) {
         assertThat(stream(client, 3)).isEqualTo(SHA_256_OF_ALERTS);
         saveFourth(client, 20);
@@ -107,7 +108,7 @@ class RestoreEndToEndTest {
   void aSubscriberThatHadReadPastTheBackupWaitsUntilTheExposuresAreSentAgain() throws Exception {
     Path dir = folder.resolve("cluster");
     LocalSetup.create(dir, 1, Ports.freeBase(1), Map.of("warm-up", "false", "shards", "2"));
-    succeeds("restore", released, "--dir", dir);
+    succeeds("restore", released, "--reopen", "--dir", dir);
     try (Client client = clientOf(dir);
         AlertStream stream = client.alerts(Subscription.range(4, 5).givingUpAfter(PATIENCE))) {
       try (LocalCluster _ = start(dir)) {
@@ -115,7 +116,7 @@ class RestoreEndToEndTest {
         while (!(stream.next().orElseThrow() instanceof StreamEvent.Alert)) {}
       }
       PathUtils.deleteDirectory(dir.resolve("node-0/data"));
-      succeeds("restore", released, "--dir", dir);
+      succeeds("restore", released, "--reopen", "--dir", dir);
       try (LocalCluster _ = start(dir)) {
         FutureTask<List<StreamEvent.Alert>> rest = new FutureTask<>(stream::nextAlerts);
         Thread.ofVirtual().start(rest);
@@ -134,7 +135,7 @@ class RestoreEndToEndTest {
     Path dir = folder.resolve("cluster");
     LocalSetup.create(
         dir, 1, Ports.freeBase(1), Map.of("warm-up", "false", "shards", "7", "tile-order", "13"));
-    succeeds("restore", released, "--dir", dir);
+    succeeds("restore", released, "--reopen", "--dir", dir);
     try (LocalCluster _ = start(dir);
         Client client = clientOf(dir)) {
       assertThat(stream(client, 3)).isEqualTo(SHA_256_OF_ALERTS);

@@ -46,7 +46,7 @@ abstract class StoredSurveyChecks {
   record Fixture(
       String file, String clusterId, long last, String sha256OfAlerts, boolean countsNewObjects) {}
 
-  private static final Duration PATIENCE = Duration.ofSeconds(90);
+  static final Duration PATIENCE = Duration.ofSeconds(90);
 
   @TempDir Path dir;
   private final Fixture fixture;
@@ -62,6 +62,9 @@ abstract class StoredSurveyChecks {
 
   /** The alerts once the watcher's exposure has taken the riders that waited, if any did. */
   void checkNextExposure(Client client) throws Exception {}
+
+  /** What the upgraded node and mirror say to resumes that have neither timeline nor digest. */
+  void checkResumes(Client client) throws Exception {}
 
   @BeforeEach
   void unpack() throws IOException {
@@ -93,6 +96,8 @@ abstract class StoredSurveyChecks {
       assertThat(mirror.client().json("/v1/exposures/" + (last + 1)).path("newObjects").isInt())
           .isTrue();
       assertThat(mirror.log()).doesNotContain("copied");
+      checkResumes(client);
+      checkResumes(mirror.client());
     }
     try (Stream<Path> all = Files.walk(dir)) {
       assertThat(all.map(Path::toString)).noneMatch(name -> name.contains("aside"));

@@ -1,6 +1,5 @@
 package skytile.archive;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static skytile.archive.ArchiveEndToEndTest.clientOf;
@@ -11,12 +10,8 @@ import static skytile.archive.ArchiveEndToEndTest.succeeds;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.UUID;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -25,8 +20,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import skytile.client.Client;
-import skytile.client.Outcome;
-import skytile.client.Upload;
 import skytile.cluster.Charter;
 import skytile.deployment.ClusterFolder;
 import skytile.deployment.LocalCluster;
@@ -36,14 +29,10 @@ import skytile.exposure.Column;
 import skytile.exposure.Edition;
 import skytile.exposure.Exposure;
 import skytile.exposure.ExposureRecord;
-import skytile.exposure.Ids;
 import skytile.exposure.Rider;
 import skytile.node.DataFolder;
-import skytile.node.LossRecord;
 import skytile.node.Ports;
-import skytile.node.settings.Setting;
 import skytile.node.settings.Settings;
-import skytile.save.ledger.Loss;
 import skytile.save.ledger.Outlook;
 import skytile.serve.backup.BackupContents;
 import skytile.serve.backup.BackupRoutes;
@@ -53,7 +42,6 @@ import skytile.store.shard.Store;
 import skytile.world.Await;
 import skytile.world.Disk;
 import skytile.world.FolderDisk;
-import skytile.world.KnownBug;
 import skytile.world.LongRun;
 
 /** Machines whose loads or restores differ in anything but their exposures. */
@@ -65,7 +53,7 @@ class UnlikeLoadsEndToEndTest {
   private Path dir;
 
   @Test
-  void theClusterGetsTheOrdersAndTheLastLostIdThatItsFounderLacked() throws Exception {
+  void theClusterGetsTheOrdersThatItsFounderLacked() throws Exception {
     Path backup = backup("backup", blank(1, Band.R));
     create("restored", 4); // the last is no voter, and so not the founder
     succeeds("restore", backup, "--dir", dir);
@@ -76,15 +64,15 @@ class UnlikeLoadsEndToEndTest {
         .with(
             new Outlook(1, Edition.of(3, Stream.of(column)), List.of(), List.of(column), List.of()))
         .write(later);
-    succeeds("restore", backup, "--settings", settings(3).file(), "--last-lost", 9);
-    assertThat(fails("restore", backup, "--settings", settings(3).file()))
-        .contains("--last-lost 9");
-    assertThat(fails("restore", shards(0), "--settings", settings(3).file(), "--last-lost", 9))
+    succeeds("restore", backup, "--settings", settings(3).file());
+    assertThat(fails("restore", shards(0), "--settings", settings(3).file()))
         .contains("the column rel");
 
     BackupContents now = onceHandedOn();
     assertThat(now.outlook().orElseThrow().waiting()).containsExactly(column);
-    assertThat(now.lastLostId()).isEqualTo(9);
+    assertThat(now.outlook().orElseThrow().timelines().all())
+        .as("one fork for all machines")
+        .hasSize(2);
   }
 
   @Test
@@ -111,7 +99,6 @@ class UnlikeLoadsEndToEndTest {
 
     BackupContents now = onceHandedOn();
     assertThat(now.outlook().orElseThrow().waiting()).containsExactly(orders.get(2), orders.get(4));
-    assertThat(now.lastLostId()).isEqualTo(6);
   }
 
   @Test
@@ -172,104 +159,6 @@ class UnlikeLoadsEndToEndTest {
 
     assertThat(fails("restore", backup, "--dir", dir))
         .contains("0 detections of exposure 2, and its register says 1");
-  }
-
-  @Test
-  void aRestoreKnowsOfAnEarlierOneInItsFolderIfThatSavedSomethingNew() throws Exception {
-    Path backup = backup("backup", blank(1, Band.R));
-    create("again", 1);
-    Upload original = secondAt(10);
-    succeeds("restore", backup, "--dir", dir);
-    // Without the restore's loss, this is the cluster that the backup came from.
-    BackupContents.read(new FolderDisk(backup)).orElseThrow().write(new FolderDisk(shards(0)));
-    Upload resent = original.withReceipts(saveAndResume(original, 200), Optional.empty());
-
-    wipeAndRestore(backup);
-    saveAndResume(resent, 200);
-    wipeAndRestore(backup);
-    assertThat(BackupContents.read(new FolderDisk(shards(0))).orElseThrow().losses()).hasSize(1);
-    saveAndResume(secondAt(20).with("jump", true), 409);
-    wipeAndRestore(backup);
-    saveAndResume(resent, 409);
-  }
-
-  /** Each voter has recorded a loss that no other bounds, so it does not matter which founds. */
-  @Test
-  void aFoundingHasTheLossesThatMostVotersRecorded() throws Exception {
-    Path backup = backup("backup", blank(1, Band.R));
-    create("missed", 4);
-    Loss common = new Loss(60_000.5, 0);
-    List<Loss> missed =
-        List.of(new Loss(60_001.5, 4), new Loss(60_002.5, 3), new Loss(60_003.5, 2));
-    Map<String, String> former = Map.of("cluster-id", new UUID(1, 1).toString());
-    for (int node = 0; node < 4; node++) {
-      LossRecord.keep(settings(node).with(former), common);
-      if (node < missed.size()) {
-        LossRecord.keep(settings(node).with(former), missed.get(node));
-      }
-      succeeds("restore", backup, "--settings", settings(node).file(), "--last-lost", 9);
-    }
-
-    List<Loss> losses = onceHandedOn().losses();
-    assertThat(losses.getFirst()).isEqualTo(common);
-    assertThat(losses.subList(1, losses.size() - 1))
-        .hasSizeGreaterThan(1)
-        .doesNotHaveDuplicates()
-        .isSubsetOf(missed);
-    assertThat(losses.getLast().lastLostId()).isEqualTo(9);
-  }
-
-  private static Upload secondAt(int ra) {
-    byte[] table = ("ra,dec,flux,fluxErr\n" + ra + ",0,100,10\n").getBytes(UTF_8);
-    return new Upload(2, 61_002, "r", Upload.CSV, table);
-  }
-
-  private void wipeAndRestore(Path backup) throws IOException {
-    Files.move(
-        settings(0).path(Setting.DATA_DIR), Files.createTempDirectory(root, "old").resolve("data"));
-    succeeds("restore", backup, "--dir", dir);
-  }
-
-  /** Gives the receipt, once a reader without a digest has had that status. */
-  private Optional<String> saveAndResume(Upload upload, int status) throws Exception {
-    Duration patience = Duration.ofSeconds(60);
-    try (var _ = start(dir);
-        Client client = clientOf(dir)) {
-      Outcome.Saved saved = (Outcome.Saved) client.save(upload, patience);
-      client.get("/v1/alerts?from=2&until=2", "*/*", patience).succeeded();
-      String resumed = "/v1/alerts?until=2&after=" + Ids.alertId(2, 0);
-      assertThat(client.get(resumed, "*/*", patience).status()).isEqualTo(status);
-      return saved.receipt();
-    }
-  }
-
-  @Test
-  @KnownBug(value = "second-restore-forgets-the-first", fails = "a reader of the other exposure 2")
-  void aReceiptDoesNotVouchForASecondRestoreOfOneBackup() throws Exception {
-    Path backup = backup("backup", blank(1, Band.R));
-    Duration patience = Duration.ofSeconds(60);
-    Map<Integer, String> receipts = new HashMap<>();
-    List<Integer> positions = List.of(10, 20, 10);
-    for (int round = 0; round < positions.size(); round++) {
-      create("round-" + round, 1);
-      succeeds("restore", backup, "--dir", dir);
-      try (var _ = start(dir);
-          Client client = clientOf(dir)) {
-        int ra = positions.get(round);
-        byte[] table = ("ra,dec,flux,fluxErr\n" + ra + ",0,100,10\n").getBytes(UTF_8);
-        // The first stands for the original, so it is taken after its cluster's own restore.
-        Upload upload =
-            new Upload(2, ra == 10 ? 99_000 : 61_002, "r", Upload.CSV, table)
-                .with("jump", true)
-                .withReceipts(Optional.ofNullable(receipts.get(ra)), Optional.empty());
-        receipts.put(ra, ((Outcome.Saved) client.save(upload, patience)).receipt().orElseThrow());
-        client.get("/v1/alerts?from=2&until=2", "*/*", patience).succeeded();
-        String resumed = "/v1/alerts?until=2&after=" + Ids.alertId(2, 0);
-        assertThat(client.get(resumed, "*/*", patience).status())
-            .as(round == 2 ? "a reader of the other exposure 2" : "set-up")
-            .isEqualTo(round == 0 ? 200 : 409);
-      }
-    }
   }
 
   @Test

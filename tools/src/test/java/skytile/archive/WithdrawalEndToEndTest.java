@@ -173,6 +173,7 @@ class WithdrawalEndToEndTest {
     succeeds(
         command,
         folder.resolve(source),
+        "--reopen",
         "--dir",
         heir,
         "--base-port",

@@ -4,9 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.Filter;
-import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpContext;
-import com.sun.net.httpserver.HttpHandlers;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -67,27 +65,6 @@ class GoOnCommandTest {
     answer(working, "/v1/status", 200, "{\"lastSaved\": 7}");
 
     assertThat(goOn(dir, cutOff, working).succeeds()).contains("exposure is 7");
-  }
-
-  @Test
-  void aNodeOfRelease3NeverGivesUpAVoterUnnamed(@TempDir Path dir) throws IOException {
-    HttpServer upgraded = node();
-    answer(upgraded, ORDER, 400, "{\"error\": \"add --without 2\"}");
-
-    goOn(dir, nodeOfRelease3(), upgraded).failsSaying("add --without 2");
-    goOn(dir, nodeOfRelease3()).failsSaying("nothing was done");
-  }
-
-  private static HttpServer nodeOfRelease3() throws IOException {
-    HttpServer node = node();
-    node.createContext(
-        ORDER,
-        HttpHandlers.handleOrElse(
-            request -> request.getRequestURI().getQuery() == null,
-            HttpHandlers.of(200, new Headers(), "{}"),
-            HttpHandlers.of(400, new Headers(), "{\"error\": \"unknown parameter 'lastLost'\"}")));
-    answer(node, "/v1/status", 200, "{}");
-    return node;
   }
 
   private static HttpServer node() throws IOException {

@@ -50,6 +50,7 @@ class LostFilesEndToEndTest {
       Path torn = Files.write(dir.resolve("torn"), new byte[99]);
       CommandRun.of("resend " + third + " " + torn, dir).failsSaying("no intact file of rows");
       CommandRun.of("resend " + third, dir).failsSaying("the last saved is 1");
+      CommandRun.of("reopen", dir).succeeds();
       assertThat(client.save(SteadyLoad.exposure(2), PATIENCE)).isInstanceOf(Outcome.Saved.class);
       assertThat(CommandRun.of("resend " + third, dir).succeeds()).contains("exposure 3 is saved");
       assertThat(alerts(client)).hasSize(900).containsExactlyElementsOf(before);

@@ -77,6 +77,7 @@ class LostHistoryEndToEndTest {
       Folders.copy(cluster.dataDir(0), aside.resolve("older"));
       cluster.restart(0);
       String receipt = save(cluster, 0, 2, 20);
+      String read = timeline(client);
       cluster.reboot(0);
       PathUtils.deleteDirectory(cluster.dataDir(0));
       Files.move(aside.resolve("older"), cluster.dataDir(0));
@@ -91,6 +92,29 @@ class LostHistoryEndToEndTest {
           .isInstanceOf(Outcome.Saved.class);
       assertThat(client.save(next, PATIENCE)).isInstanceOf(Outcome.Saved.class);
       assertThat(positions(cluster, 0, 2)).containsExactly(20.0);
+      assertThat(resume(client, 1, "&timeline=" + read)).isEqualTo(200);
+      assertThat(resume(client, 2, "&timeline=" + read)).isEqualTo(409);
+    }
+  }
+
+  @Test
+  void aSingleNodesRebootOnItsOwnFolderStopsNoSenderAndRefusesNoReader() throws Exception {
+    try (TestCluster cluster = TestCluster.start(dir, 1, SETTINGS);
+        Client client = cluster.client()) {
+      save(cluster, 0, 1, 10);
+      String first = timeline(client);
+      cluster.kill(0);
+      cluster.restart(0);
+      save(cluster, 0, 2, 20);
+      assertThat(timeline(client)).as("only the process restarted").isEqualTo(first);
+
+      cluster.reboot(0);
+      cluster.restart(0);
+      save(cluster, 0, 3, 30);
+
+      assertThat(timeline(client)).isNotEqualTo(first);
+      assertThat(resume(client, 2, "&timeline=" + first)).isEqualTo(200);
+      assertThat(resume(client, 3, "")).isEqualTo(200);
     }
   }
 
@@ -118,6 +142,7 @@ class LostHistoryEndToEndTest {
         assertThat(Duration.ofNanos(System.nanoTime() - beganNanos))
             .as("the time in which a silent node's streams end")
             .isGreaterThan(LedgerClient.IN_TOUCH);
+        admin.post("/v1/admin/reopen", PATIENCE).succeeded();
       }
       save(cluster, 2, 2, 30);
       assertThat(positions(cluster, 2, 2)).containsExactly(30.0);
@@ -147,7 +172,7 @@ class LostHistoryEndToEndTest {
       cluster.reboot(1);
       cluster.restart(1);
       cluster.restart(2);
-      CommandRun.of("go-on --accept-loss --without 0", dir).succeeds();
+      CommandRun.of("go-on --accept-loss --without 0 --reopen", dir).succeeds();
 
       save(cluster, 2, 2, 30);
       Await.until(
@@ -169,32 +194,29 @@ class LostHistoryEndToEndTest {
       cluster.reboot(1);
       cluster.restart(1);
       cluster.restart(2);
-      CommandRun.of("go-on --accept-loss --without 0 --last-lost 3", dir).succeeds();
-
+      assertThat(CommandRun.of("go-on --accept-loss --without 0", dir).succeeds())
+          .contains("skytile reopen");
       try (Client client = new Client(cluster.endpoints().only(2))) {
-        Upload other = upload(2, 30);
-        assertThat(client.save(other, PATIENCE)).asString().contains("known to be lost");
-        assertThat(client.save(other.with("jump", true), PATIENCE))
-            .isInstanceOf(Outcome.Saved.class);
-        assertThat(positions(cluster, 2, 2)).containsExactly(30.0);
-        String resumed = "/v1/alerts?until=2&after=" + Ids.alertId(2, 0);
-        assertThat(client.get(resumed, "application/x-ndjson", PATIENCE).status()).isEqualTo(409);
+        String lost = client.json("/v1/status").at("/timelines/0/id").asText();
+        assertThat(client.save(upload(2, 30).with("jump", true), Duration.ofSeconds(5)))
+            .asString()
+            .contains("skytile reopen");
+        assertThat(CommandRun.of("reopen", dir).succeeds())
+            .contains("open again", timeline(client));
+        save(cluster, 2, 2, 30);
 
-        for (long id = 3; id <= 4; id++) {
-          byte[] table = "ra,dec,flux,fluxErr\n40,0,100,10\n".getBytes(UTF_8);
-          Upload takenLater = new Upload(id, 99_000, "r", Upload.CSV, table).with("jump", true);
-          assertThat(client.save(takenLater, PATIENCE)).isInstanceOf(Outcome.Saved.class);
-          assertThat(positions(cluster, 2, id)).containsExactly(40.0);
-          resumed = "/v1/alerts?until=" + id + "&after=" + Ids.alertId(id, 0);
-          assertThat(client.get(resumed, "*/*", PATIENCE).status()).isEqualTo(id == 3 ? 409 : 200);
-        }
+        assertThat(resume(client, 1, "")).isEqualTo(200);
+        assertThat(resume(client, 1, "&timeline=" + lost)).isEqualTo(200);
+        assertThat(resume(client, 2, "")).isEqualTo(409);
+        assertThat(resume(client, 2, "&timeline=" + lost)).isEqualTo(409);
+        assertThat(resume(client, 2, "&timeline=" + timeline(client))).isEqualTo(200);
       }
     }
   }
 
   /** The caller is gone once the order is given, as when the command's wait runs out. */
   @Test
-  void theOrderAloneRecordsTheLastLostId() throws Exception {
+  void theOrderAloneForksTheSurvey() throws Exception {
     try (TestCluster cluster = TestCluster.start(dir, 3, SETTINGS)) {
       save(cluster, 2, 1, 10);
       cluster.kill(0);
@@ -202,17 +224,12 @@ class LostHistoryEndToEndTest {
       cluster.restart(1);
       try (Client admin =
           new Client(cluster.endpoints().only(2).withToken(cluster.local().adminToken()))) {
-        assertThat(
-                admin
-                    .postToOne("/v1/admin/go-on?without=0&lastLost=9", PATIENCE, PATIENCE)
-                    .status())
+        assertThat(admin.postToOne("/v1/admin/go-on?without=0", PATIENCE, PATIENCE).status())
             .isEqualTo(200);
         Await.until(
-            "the record",
+            "the fork",
             PATIENCE,
-            () ->
-                admin.post("/v1/admin/last-lost/1", PATIENCE).json().path("lastLost").asLong()
-                    == 9);
+            () -> admin.get("/v1/status", "*/*", PATIENCE).json().path("awaitsReopen").asBoolean());
       }
     }
   }
@@ -245,10 +262,25 @@ class LostHistoryEndToEndTest {
       cluster.kill(1);
       Files.move(cluster.dataDir(1).resolve("shards"), aside.resolve("shards"));
       cluster.restart(1);
-      assertThat(CommandRun.of("go-on --accept-loss", dir).succeeds())
+      assertThat(CommandRun.of("go-on --accept-loss --reopen", dir).succeeds())
           .contains("the last saved exposure is 1");
       save(cluster, 1, 2, 30);
     }
+  }
+
+  private static String timeline(Client client) throws InterruptedException {
+    return client
+        .get("/healthz", "*/*", PATIENCE)
+        .headers()
+        .firstValue("Skytile-Timeline")
+        .orElseThrow();
+  }
+
+  /** The status of a resume within an exposure. */
+  private static int resume(Client client, long id, String proof) throws InterruptedException {
+    return client
+        .get("/v1/alerts?until=" + id + "&after=" + Ids.alertId(id, 0) + proof, "*/*", PATIENCE)
+        .status();
   }
 
   private static Upload upload(long id, double ra) {

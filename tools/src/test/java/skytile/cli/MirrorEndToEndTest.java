@@ -268,7 +268,8 @@ class MirrorEndToEndTest {
     cluster.close();
 
     cluster = TestCluster.create(folder.resolve("restored"), 1, SETTINGS);
-    CommandRun.of("restore " + folder.resolve("backup"), folder.resolve("restored")).succeeds();
+    CommandRun.of("restore --reopen " + folder.resolve("backup"), folder.resolve("restored"))
+        .succeeds();
     cluster.local().start();
     client = cluster.client();
     assertThat(alerts(client, 7)).isEqualTo(alerts);

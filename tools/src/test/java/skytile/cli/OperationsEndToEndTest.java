@@ -125,7 +125,7 @@ class OperationsEndToEndTest {
           .isInstanceOf(Outcome.Saved.class);
       local().node(1).kill();
 
-      assertThat(run("go-on --accept-loss --without 1").succeeds())
+      assertThat(run("go-on --accept-loss --without 1 --reopen").succeeds())
           .contains("saved exposure is 1", "add-node");
       byte[] oneRow = "ra,dec,flux,fluxErr\n10,0,100,10\n".getBytes(UTF_8);
       Upload small = new Upload(2, 61_000, "r", Upload.CSV, oneRow).with("jump", true);

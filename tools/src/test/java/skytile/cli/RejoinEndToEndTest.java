@@ -112,7 +112,7 @@ class RejoinEndToEndTest {
     CommandRun.of("go-on --accept-loss", dir).failsSaying("add --without 0");
     CommandRun.of("go-on --accept-loss --without 2", dir).failsSaying("add --without 0");
     load.endOutage();
-    assertThat(CommandRun.of("go-on --accept-loss --without 0", dir).succeeds())
+    assertThat(CommandRun.of("go-on --accept-loss --without 0 --reopen", dir).succeeds())
         .contains("goes on from entry", "gives up node 0");
     awaitProgress(1);
     cluster.restart(0);

@@ -8,8 +8,9 @@ import skytile.save.access.LedgerClient;
  * How far the cluster is, by a quorum read.
  *
  * @param columnsMark names all that it has declared. Release 4.0 neither gives it nor passes it on
+ * @param timeline the id of its current one
  */
-public record LastSaved(long exposureId, Optional<Long> columnsMark) {
+public record LastSaved(long exposureId, Optional<Long> columnsMark, long timeline) {
   /** Asks a cluster's own ledger. */
   public static CompletableFuture<LastSaved> read(LedgerClient ledger) {
     return ledger
@@ -18,6 +19,8 @@ public record LastSaved(long exposureId, Optional<Long> columnsMark) {
             ledger.outlook(),
             (status, outlook) ->
                 new LastSaved(
-                    status.watermarks().lastSaved(), Optional.of(outlook.edition().columnsMark())));
+                    status.watermarks().lastSaved(),
+                    Optional.of(outlook.edition().columnsMark()),
+                    outlook.timelines().current().id()));
   }
 }

@@ -19,6 +19,7 @@ import skytile.exposure.ExposureRecord;
 import skytile.save.access.DatedOutlook;
 import skytile.save.access.DecidedExposures;
 import skytile.save.access.LedgerClient;
+import skytile.save.ledger.Outlook;
 import skytile.sky.Pointing;
 import skytile.world.Futures;
 import skytile.world.Scheduler;
@@ -81,7 +82,7 @@ final class NewsDesk {
               ledger
                   .heardOutlook()
                   .or(() -> read.getNow(Optional.empty()))
-                  .filter(_ -> ledger.decided().isKnown());
+                  .filter(it -> ledger.decided().isKnown() && isOfThisTimeline(it.outlook()));
           return new FeedNews(
               map.charter(),
               map.members().stream()
@@ -105,6 +106,11 @@ final class NewsDesk {
                       Optional.empty())));
         },
         loop);
+  }
+
+  /** One that was read before a fork must not vouch for exposures from after it. */
+  private boolean isOfThisTimeline(Outlook outlook) {
+    return ledger.lastTimeline().equals(Optional.of(outlook.timelines().current().id()));
   }
 
   private static List<DecidedExposure> withFewRiders(List<DecidedExposure> decided) {

@@ -1,13 +1,9 @@
 package skytile.publish.stream;
 
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import skytile.exposure.DecidedExposure;
-import skytile.exposure.ExposureRecord;
 import skytile.exposure.HistoryDigest;
-import skytile.exposure.Ids;
 import skytile.save.access.LedgerClient;
-import skytile.save.ledger.Loss;
 import skytile.world.BadInput;
 
 /**
@@ -75,42 +71,6 @@ public record ResumeDigest(long asOf, HistoryDigest digest) {
                         + " survey, or from history that was given up");
               }
             });
-  }
-
-  /**
-   * Fails with {@link OtherHistory} if a stream resumes within an exposure that may have replaced a
-   * lost one. A reader of either sends the same alert id, so only a digest tells which it has read,
-   * and only one that is as of that exposure or a later one.
-   */
-  static CompletableFuture<Void> requireIfInDoubt(Selection.Bounds bounds, LedgerClient ledger) {
-    long exposureId = bounds.after().map(Ids::exposureOf).orElse(0L);
-    if (bounds.digest().map(ResumeDigest::asOf).orElse(0L) >= exposureId) {
-      return CompletableFuture.completedFuture(null);
-    }
-    return ledger
-        .exposures(exposureId, 0, 1)
-        .thenCompose(
-            found ->
-                found.stream()
-                    .filter(saved -> saved.id() == exposureId)
-                    .filter(saved -> saved.mayReplace() || saved.lossesBefore() > 0)
-                    .map(
-                        saved ->
-                            ledger
-                                .losses(saved.lossesBefore())
-                                .thenAccept(losses -> requireNotTaken(saved, losses)))
-                    .findAny()
-                    .orElse(CompletableFuture.completedFuture(null)));
-  }
-
-  private static void requireNotTaken(ExposureRecord saved, List<Loss> losses) {
-    if (saved.mayReplace() || losses.stream().anyMatch(loss -> loss.mayHaveTaken(saved))) {
-      throw new OtherHistory(
-          ("exposure %s was saved after a go-on or a restore, and may have replaced a lost one with"
-               + " the same alert ids. Resuming there needs the digest that checkpoints=true gives"
-               + " before the exposure's first alert")
-              .formatted(saved.id()));
-    }
   }
 
   @Override

@@ -17,6 +17,7 @@ public record Selection(Bounds bounds, StreamPart share, Optional<Filter> filter
    *
    * @param after an alert's id
    * @param digest of the history that the subscriber has read so far
+   * @param timeline in which it has read, as it names that
    * @param until {@code Long.MAX_VALUE} for no end
    * @param untilMjd infinite for no end
    * @param follow false to end, at the latest, with what is published when the stream opens
@@ -26,9 +27,21 @@ public record Selection(Bounds bounds, StreamPart share, Optional<Filter> filter
       Optional<Double> fromMjd,
       Optional<Long> after,
       Optional<ResumeDigest> digest,
+      Optional<String> timeline,
       long until,
       double untilMjd,
       boolean follow) {
+    /** For a reader that names no timeline. */
+    public Bounds(
+        Optional<Long> from,
+        Optional<Double> fromMjd,
+        Optional<Long> after,
+        Optional<ResumeDigest> digest,
+        long until,
+        double untilMjd,
+        boolean follow) {
+      this(from, fromMjd, after, digest, Optional.empty(), until, untilMjd, follow);
+    }
 
     public static Bounds between(long from, long until) {
       return of(from, Optional.empty(), until);
@@ -41,7 +54,7 @@ public record Selection(Bounds bounds, StreamPart share, Optional<Filter> filter
     /** With {@code after} reduced to its exposure, so that streams that resume in one are equal. */
     Bounds byExposure() {
       Optional<Long> first = after.map(alertId -> Ids.alertId(Ids.exposureOf(alertId), 0));
-      return new Bounds(from, fromMjd, first, digest, until, untilMjd, follow);
+      return new Bounds(from, fromMjd, first, digest, timeline, until, untilMjd, follow);
     }
 
     /** The exposure before which it does not start; empty if it starts with the next to come. */

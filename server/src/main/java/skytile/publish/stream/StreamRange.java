@@ -130,7 +130,7 @@ public record StreamRange(
         .watermarks()
         .thenCompose(
             watermarks ->
-                ResumeDigest.requireIfInDoubt(bounds, ledger)
+                ResumeCheck.require(bounds, ledger)
                     .thenCompose(_ -> resolve(bounds, ledger, reads, watermarks)));
   }
 

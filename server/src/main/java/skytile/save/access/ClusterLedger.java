@@ -31,6 +31,8 @@ import skytile.save.ledger.Payload;
 import skytile.save.ledger.RequestIds;
 import skytile.save.ledger.SurveyDeclarations;
 import skytile.save.ledger.Terms;
+import skytile.save.ledger.TimelineService;
+import skytile.save.ledger.Timelines;
 import skytile.save.ledger.Watermarks;
 import skytile.world.Futures;
 import skytile.world.Scheduler;
@@ -78,22 +80,8 @@ public final class ClusterLedger implements LedgerClient {
       return completedFuture(new Admission.Conflict(mixUp.get()));
     }
     long id = exposure.id();
-    if (!terms.columns().isEmpty() && !has(FeatureLevel.EDITIONS)) {
-      // Below that level the ledger checks no terms, and no column counts.
-      return knowsEditions()
-          .thenCompose(
-              does ->
-                  does
-                      ? Futures.unavailable("this node has yet to hear of the upgrade")
-                      : completedFuture(new Admission.OtherColumns(List.of())));
-    }
-    if (!exposure.missingChips().isEmpty() && !has(FeatureLevel.EDITIONS)) {
-      return Futures.unavailable(
-          "missingChips needs release 4 on every node, and this node does not know yet that all"
-              + " have it. Send the exposure again once the upgrade is finished");
-    }
     return saves
-        .save(exposure, previous, jump, terms, has(FeatureLevel.EDITIONS))
+        .save(exposure, previous, jump, terms)
         .thenApply(
             answer -> {
               if (answer instanceof Admission.Saved) {
@@ -122,12 +110,33 @@ public final class ClusterLedger implements LedgerClient {
 
   /** Logs all of these that are not logged yet, or none. */
   public CompletableFuture<Outlook> add(List<Rider> riders) {
-    return order(new OutlookService.AddRiders(riders));
+    return leader.call(new OutlookService.AddRiders(riders), Timeouts.SLOW);
   }
 
-  /** Logs the operator's word that the last loss took the exposures up to this one. */
-  public CompletableFuture<Outlook> stateLastLost(long exposureId) {
-    return order(new OutlookService.StateLastLost(exposureId));
+  /** Lets uploads without a receipt in again after a fork, and gives the timelines before that. */
+  public CompletableFuture<Timelines> reopen() {
+    return askOfTimelines(new TimelineService.ReopenSurvey(), Timeouts.SLOW);
+  }
+
+  @Override
+  public CompletableFuture<Timelines> timelines() {
+    return askOfTimelines(new TimelineService.GetTimelines(), Timeouts.ANSWER);
+  }
+
+  private CompletableFuture<Timelines> askOfTimelines(Request<Timelines> request, Duration limit) {
+    return allHave(FeatureLevel.TIMELINES)
+        .thenCompose(
+            have -> have ? leader.call(request, limit) : completedFuture(Timelines.EARLIER));
+  }
+
+  @Override
+  public Optional<Long> lastTimeline() {
+    return heartbeat.timeline();
+  }
+
+  @Override
+  public void onTimeline(Runnable listener) {
+    loop.execute(() -> heartbeat.onAnswer(listener));
   }
 
   /** Logs a declaration or its removal, and gives all that there are then. */
@@ -142,44 +151,19 @@ public final class ClusterLedger implements LedgerClient {
                             + " it"));
   }
 
-  private CompletableFuture<Outlook> order(Request<Outlook> request) {
-    return knowsEditions()
-        .thenCompose(
-            does ->
-                does
-                    ? leader.call(request, Timeouts.SLOW)
-                    : Futures.unavailable(
-                        "this needs release 4 on every node; give the order again once all have"
-                            + " it"));
-  }
-
   @Override
   public CompletableFuture<Outlook> outlook() {
-    return knowsEditions()
-        .thenCompose(
-            does ->
-                does
-                    ? leader.call(new OutlookService.GetOutlook(), Timeouts.ANSWER)
-                    : completedFuture(Outlook.EARLIER));
+    return leader.call(new OutlookService.GetOutlook(), Timeouts.ANSWER);
   }
 
   @Override
   public CompletableFuture<List<LoggedWithdrawal>> withdrawals(long first, long last) {
-    return knowsEditions()
-        .thenCompose(
-            does ->
-                does
-                    ? leader.call(new OutlookService.GetWithdrawals(first, last), Timeouts.ANSWER)
-                    : completedFuture(List.of()));
+    return leader.call(new OutlookService.GetWithdrawals(first, last), Timeouts.ANSWER);
   }
 
   @Override
   public int nextRecipe() {
     return FeatureLevel.recipeAt(map().map(ClusterMap::featureLevel).orElse(FeatureLevel.OWN));
-  }
-
-  private boolean has(int level) {
-    return map().filter(known -> known.has(level)).isPresent();
   }
 
   /** The operator's order to go on without files that no node has. Says what was given up. */

@@ -8,4 +8,9 @@ import skytile.save.ledger.Outlook;
  *
  * @param asOfNanos it has all that the cluster had acknowledged by then; empty if that is not known
  */
-public record DatedOutlook(Outlook outlook, Optional<Long> asOfNanos) {}
+public record DatedOutlook(Outlook outlook, Optional<Long> asOfNanos) {
+  /** Whether it surely has all that the cluster had acknowledged by that time. */
+  public boolean isAsOf(long nanos) {
+    return asOfNanos.filter(asOf -> asOf - nanos >= 0).isPresent();
+  }
+}

@@ -85,6 +85,7 @@ public final class Heartbeat implements Supervision {
   private volatile int leader = NOBODY;
   private volatile Optional<ClusterMap> map = Optional.empty();
   private volatile Watermarks watermarks = Watermarks.NONE;
+  private volatile Optional<Long> timeline = Optional.empty();
 
   public Heartbeat(
       Scheduler loop,
@@ -173,6 +174,11 @@ public final class Heartbeat implements Supervision {
   /** The least {@code memory-mib} among this node and those that every exposure must fit. */
   public int leastMemoryMib() {
     return Math.min(leastMemoryMib, MemoryShare.PROCESS_MIB);
+  }
+
+  /** The id that a leader last gave. A node hears it before it enters the fork's epoch. */
+  Optional<Long> timeline() {
+    return timeline;
   }
 
   /** The watermarks as the leader last gave them. */
@@ -366,6 +372,7 @@ public final class Heartbeat implements Supervision {
         .ifPresent(next -> consider(Wire.decode(ClusterMap.class, next), bulletin.term()));
     if (bulletin.term() != 0
         && (!Epochs.isBefore(bulletin.term(), term) || !answeredWithin(Timeouts.SILENT))) {
+      timeline = Optional.of(bulletin.timeline());
       term = bulletin.term();
       diskNeed.noticeStall(watermarks, bulletin.watermarks());
       watermarks = bulletin.watermarks();

@@ -14,9 +14,9 @@ import skytile.exposure.ExposureRecord;
 import skytile.exposure.HistoryDigest;
 import skytile.save.ledger.Lineage;
 import skytile.save.ledger.LoggedWithdrawal;
-import skytile.save.ledger.Loss;
 import skytile.save.ledger.Outlook;
 import skytile.save.ledger.SurveyDeclarations;
+import skytile.save.ledger.Timelines;
 import skytile.save.ledger.Watermarks;
 import skytile.world.Unavailable;
 
@@ -156,11 +156,6 @@ public interface LedgerClient {
   /** The withdrawals of the exposures in a range of ids, in order. A quorum read. */
   CompletableFuture<List<LoggedWithdrawal>> withdrawals(long first, long last);
 
-  /** Whether all members do. */
-  default CompletableFuture<Boolean> knowsEditions() {
-    return allHave(FeatureLevel.EDITIONS);
-  }
-
   /**
    * Whether all members have this {@link FeatureLevel}. This node's map may be older than the
    * leader's, so a no takes a quorum read.
@@ -171,20 +166,17 @@ public interface LedgerClient {
         : freshMap().thenApply(map -> map.has(level));
   }
 
+  /** The timelines, after a quorum read. */
+  CompletableFuture<Timelines> timelines();
+
   /**
-   * The survey's first losses, as an exposure's premises count them. It fails as {@link
-   * Unavailable} where they are not known yet.
+   * The id of the current timeline as last heard, if any has been. It changes before any exposure
+   * of another timeline can be read here.
    */
-  default CompletableFuture<List<Loss>> losses(int count) {
-    return outlook()
-        .thenApply(
-            outlook -> {
-              if (outlook.losses().size() < count) {
-                throw new Unavailable("what the survey has lost is not known here yet");
-              }
-              return outlook.losses().subList(0, count);
-            });
-  }
+  Optional<Long> lastTimeline();
+
+  /** Calls back on the control thread whenever that may have changed. */
+  void onTimeline(Runnable listener);
 
   /** A saved exposure's edition. Unless it has no columns, this takes a quorum read. */
   default CompletableFuture<Edition> edition(ExposureRecord exposure) {

@@ -95,6 +95,7 @@ public record NodeReport(
    * @param leastMemoryMib of the nodes that vote or hold tiles, as far as they have reported it; or
    *     0
    * @param yielding the voters that hold less than another, and so should leave the lead to it
+   * @param timeline the id of the current one
    */
   public record Bulletin(
       long term,
@@ -107,7 +108,8 @@ public record NodeReport(
       List<PeerHealth.Absence> absences,
       Timestamp answeredAt,
       int leastMemoryMib,
-      List<Integer> yielding) {}
+      List<Integer> yielding,
+      long timeline) {}
 
   /**
    * How the cluster keeps its promise of a minute.

@@ -60,13 +60,8 @@ final class Saves {
     this.inlineBytes = inlineBytes;
   }
 
-  /**
-   * After a failure, the exposure may or may not be saved.
-   *
-   * @param isCheckedByLedger whether the feature level has the ledger check the terms
-   */
-  CompletableFuture<Admission> save(
-      Exposure exposure, long previous, boolean jump, Terms terms, boolean isCheckedByLedger) {
+  /** After a failure, the exposure may or may not be saved. */
+  CompletableFuture<Admission> save(Exposure exposure, long previous, boolean jump, Terms terms) {
     return CompletableFuture.supplyAsync(
             () -> ExposureRecord.of(exposure, EarlierRelease.LAST_RECIPE), world.workers())
         .thenCombine(
@@ -76,12 +71,7 @@ final class Saves {
                     new SaveRequests.CheckSave(record, previous, jump, Optional.of(terms)),
                     file.name(),
                     file.bytes()))
-        .thenCompose(
-            upload ->
-                isCheckedByLedger
-                    ? save(upload)
-                    : uploadReceipts.checkFirst(
-                        upload.check().exposure(), previous, terms, () -> save(upload)))
+        .thenCompose(this::save)
         .thenCompose(answer -> uploadReceipts.complete(exposure.id(), terms, answer));
   }
 
@@ -178,7 +168,8 @@ final class Saves {
         .map(
             it ->
                 switch (it) {
-                  case Admission.TooEarly _, Admission.Backlogged _ -> true;
+                  case Admission.TooEarly _, Admission.Backlogged _, Admission.AwaitsReopen _ ->
+                      true;
                   case Admission.AlreadySaved saved -> saved.requestId() == RequestIds.UNKNOWN;
                   case Admission.Saved _,
                       Admission.Conflict _,

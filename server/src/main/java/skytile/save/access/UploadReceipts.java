@@ -5,8 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
-import skytile.cluster.FeatureLevel;
 import skytile.cluster.Timeouts;
 import skytile.exposure.ExposureRecord;
 import skytile.exposure.HistoryDigest;
@@ -19,9 +17,8 @@ import skytile.world.Scheduler;
 import skytile.world.Unavailable;
 
 /**
- * Gives and checks the receipts that the ledger cannot: those of exposures without premises, and
- * all of them while the leader may be of release 3. It uses only reads that such a leader answers.
- * An ordinary upload at the feature level of editions needs none.
+ * Gives and checks the receipts that the ledger cannot: those of repeats, and of exposures without
+ * premises, whose past is a digest of decisions. An ordinary upload needs no read here.
  */
 final class UploadReceipts {
   /** In pauses of {@link Timeouts#RETRY}. */
@@ -44,75 +41,6 @@ final class UploadReceipts {
     this.ledger = ledger;
   }
 
-  /** Holds the terms against what is saved, as a ledger of the later level does, and then saves. */
-  CompletableFuture<Admission> checkFirst(
-      ExposureRecord next,
-      long previous,
-      Terms terms,
-      Supplier<CompletableFuture<Admission>> save) {
-    if (terms.receipt().isEmpty() && terms.previousReceipt().isEmpty()) {
-      return save.get();
-    }
-    return ledger
-        .exposures(Math.max(1, previous), 0, 2)
-        .thenCompose(
-            rows -> {
-              if (rows.stream().anyMatch(it -> it.id() > previous)) {
-                return save.get(); // it is a repeat, or too late
-              }
-              return rows.isEmpty() && previous > 0
-                  ? tooEarly(previous)
-                  : objection(next, previous, terms)
-                      .thenCompose(this::whileLevelIsLow)
-                      .thenCompose(why -> unless(why, save));
-            });
-  }
-
-  /** The level may have risen before this node heard, and then only the ledger can judge. */
-  private CompletableFuture<Optional<String>> whileLevelIsLow(Optional<String> objection) {
-    return objection.isEmpty()
-        ? completedFuture(objection)
-        : ledger
-            .freshMap()
-            .thenApply(map -> objection.filter(_ -> !map.has(FeatureLevel.EDITIONS)));
-  }
-
-  private CompletableFuture<Admission> tooEarly(long previous) {
-    return ledger
-        .ownStatus()
-        .thenApply(status -> status.watermarks().lastSaved())
-        .thenCompose(
-            last ->
-                last < previous
-                    ? completedFuture(new Admission.TooEarly(last))
-                    : Futures.unavailable(
-                        "exposure " + previous + " came just now; send it again"));
-  }
-
-  private CompletableFuture<Optional<String>> objection(
-      ExposureRecord next, long previous, Terms terms) {
-    // The past of a new exposure needs a decision, and only a resend's receipt is held against it.
-    CompletableFuture<HistoryDigest> past =
-        digestAsOf(terms.receipt().isPresent() ? previous : 0, WAITS_FOR_DECISION);
-    return past.thenCombine(
-        find(terms.previousReceipt().isPresent() ? previous : 0),
-        (digest, last) ->
-            terms
-                .objection(
-                    next,
-                    digest,
-                    it -> last.filter(it::agreesWith).isPresent(),
-                    EarlierRelease.LAST_RECIPE)
-                .or(() -> terms.otherContent(next)));
-  }
-
-  private static CompletableFuture<Admission> unless(
-      Optional<String> objection, Supplier<CompletableFuture<Admission>> otherwise) {
-    return objection
-        .map(why -> CompletableFuture.<Admission>completedFuture(new Admission.Conflict(why)))
-        .orElseGet(otherwise);
-  }
-
   /**
    * The answer with its receipt. Content that was saved before may have another past than the
    * sender's receipts name, which makes it a conflict.
@@ -121,11 +49,11 @@ final class UploadReceipts {
     return switch (answer) {
       case Admission.Saved(Optional<UploadReceipt> told) ->
           own(exposureId, terms, told)
-              .thenCompose(
+              .thenApply(
                   it ->
-                      unless(
-                          it.flatMap(terms::otherThan),
-                          () -> completedFuture(new Admission.Saved(it))));
+                      it.flatMap(terms::otherThan)
+                          .<Admission>map(Admission.Conflict::new)
+                          .orElse(new Admission.Saved(it)));
       case Admission.AlreadySaved(Optional<UploadReceipt> told, long requestId) ->
           own(exposureId, terms, told)
               .thenCombine(

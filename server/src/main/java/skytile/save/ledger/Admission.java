@@ -32,6 +32,9 @@ public sealed interface Admission {
   /** It cannot be saved as it was sent. */
   record Conflict(String reason) implements Admission {}
 
+  /** It has no receipt, and might take a lost id since the survey forked after this exposure. */
+  record AwaitsReopen(long forkedAfter) implements Admission {}
+
   /** The exposure that it must follow is not saved yet. */
   record TooEarly(long lastSaved) implements Admission {}
 

@@ -23,12 +23,25 @@ public sealed interface Command {
    *
    * @param base where the register that was loaded onto the nodes ends. If format 1 loaded them,
    *     the {@link FoundingBulk} has its rows instead
-   * @param restored the backup's, with the loss that a restore is
+   * @param restored the backup's
+   * @param forks empty before release 5
    */
-  record Found(ClusterMap map, Optional<Register.Base> base, Optional<Outlook> restored)
+  record Found(
+      ClusterMap map,
+      Optional<Register.Base> base,
+      Optional<Outlook> restored,
+      Optional<Forks> forks)
       implements Command {
     public Found(ClusterMap map, Optional<Register.Base> base) {
       this(map, base, Optional.empty());
+    }
+
+    public Found(ClusterMap map, Optional<Register.Base> base, Optional<Outlook> restored) {
+      this(map, base, restored, Optional.empty());
+    }
+
+    public Found with(Forks first) {
+      return new Found(map, base, restored, Optional.of(first));
     }
   }
 
@@ -210,8 +223,8 @@ public sealed interface Command {
   record Cut(int cuts, @Tag("mark") long deleteWatermark, long lastKept) implements Command {}
 
   /**
-   * Records a loss, if there has been a go-on or a cut since the last note. This command and those
-   * below need the feature level of editions.
+   * Records a loss as release 4 does, if there has been a go-on or a cut since the last note, and
+   * no timeline has begun. This command and those below need the feature level of editions.
    *
    * @param goOns how many the log has had
    * @param goOnsAtStart how many it had when the leader's process started. The first note after an
@@ -220,7 +233,7 @@ public sealed interface Command {
    */
   record NoteLoss(int goOns, int goOnsAtStart, double mjd) implements Command {}
 
-  /** The operator's word that the last loss took the exposures up to this one. */
+  /** Release 4's word of an operator that the last loss took the exposures up to this one. */
   record LostThrough(long exposureId) implements Command {}
 
   /** Adds riders to those that await the next exposure: all that are not logged yet, or none. */
@@ -228,4 +241,16 @@ public sealed interface Command {
 
   /** Takes effect if its number is the next. It needs the feature level of timelines. */
   record Declare(LoggedDeclaration declaration) implements Command {}
+
+  /**
+   * Forks the survey, unless its timelines account for these breaks. In a log of release 4, the
+   * first one gives that release's losses their forks instead. It needs the level of timelines.
+   *
+   * @param id random
+   * @param millis now
+   */
+  record BeginTimeline(long id, long millis, Forks.Breaks breaks) implements Command {}
+
+  /** Lets uploads without a receipt in again, if the survey is still on this timeline. */
+  record Reopen(long timeline) implements Command {}
 }

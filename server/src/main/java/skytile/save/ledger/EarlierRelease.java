@@ -6,9 +6,7 @@ import skytile.exposure.ExposureRecord;
 
 /**
  * A loss may leave a history that ends with an exposure of an earlier release. That release may
- * have published the next ones too, with bytes that this one would not give them. No node can tell
- * whether it did, so the sender must show a receipt, or say that it means to go on. After the first
- * exposure that is saved so, the history is another anyway.
+ * have published the next ones too, with bytes that this one would not give them.
  */
 public final class EarlierRelease {
   /** The recipe of releases 2 and 3, which every exposure gets that is saved without premises. */
@@ -17,16 +15,12 @@ public final class EarlierRelease {
   /** Words that only this refusal has. */
   public static final String OTHER_BYTES = "other alert bytes under the same ids";
 
-  private static final String REMEDY =
-      "To keep their bytes, send each with its receipt; or restore with that release, send them"
-          + " again there, and then upgrade. If it never had them, or other bytes will do, send"
-          + " them with jump=true (--jump).";
-
   /** For whoever restores such a history. */
   public static final String WARNING =
-      "An earlier release decided these exposures, and their alerts keep their bytes."
-          + " A later exposure that gets other alert bytes from this release is refused. "
-          + REMEDY;
+      "An earlier release decided these exposures, and their alerts keep their bytes. If it"
+          + " published later ones too, this release gives those the same bytes only if they are"
+          + " sent with their receipts. Without any, restore with that release, send them again"
+          + " there, and then upgrade.";
 
   private EarlierRelease() {}
 
@@ -39,9 +33,9 @@ public final class EarlierRelease {
         || (exposure.decision().isPresent() && exposure.newObjects().isEmpty());
   }
 
-  /** Why an upload that would get this recipe may not follow the last saved exposure. */
+  /** Why release 4 refused an upload that would get this recipe after the last saved exposure. */
   static Optional<String> objection(
-      Command.Save save, Optional<ExposureRecord> last, int recipe, List<Loss> losses) {
+      Command.Save save, Optional<ExposureRecord> last, int recipe, List<EarlierLoss> losses) {
     ExposureRecord next = save.exposure();
     return last.filter(it -> it.id() == save.previous() && decided(it, recipe))
         .filter(_ -> !save.jump() && save.given().receipt().isEmpty())
@@ -49,8 +43,9 @@ public final class EarlierRelease {
         .map(
             it ->
                 ("a restore or a go-on took this cluster back to exposure %s, of an earlier"
-                        + " release. If that release published exposure %s and those after it,"
-                        + " they would now get %s. %s")
-                    .formatted(it.id(), next.id(), OTHER_BYTES, REMEDY));
+                     + " release. If that release published exposure %s and those after it, they"
+                     + " would now get %s. Send each with its receipt, or if other bytes will do,"
+                     + " with jump=true (--jump).")
+                    .formatted(it.id(), next.id(), OTHER_BYTES));
   }
 }

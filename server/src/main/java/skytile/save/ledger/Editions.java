@@ -28,10 +28,11 @@ final class Editions {
 
   private final Register register;
   private final WaitingRiders riders;
-  private final Losses losses;
+  private final EarlierLosses losses;
   private final BooleanSupplier hasRecovery;
 
-  Editions(Register register, WaitingRiders riders, Losses losses, BooleanSupplier hasRecovery) {
+  Editions(
+      Register register, WaitingRiders riders, EarlierLosses losses, BooleanSupplier hasRecovery) {
     this.register = register;
     this.riders = riders;
     this.losses = losses;
@@ -67,17 +68,7 @@ final class Editions {
         .or(() -> terms.receipt().flatMap(this::missingRiders))
         .<Admission>map(Admission.Conflict::new)
         .or(() -> otherColumns(terms, riders.edition(recipe, ridersOf(save)).columns()))
-        .or(
-            () ->
-                terms
-                    .otherContent(save.exposure())
-                    .or(
-                        () ->
-                            hasRecovery.getAsBoolean()
-                                ? otherBytes(save, past, recipe)
-                                : EarlierRelease.objection(
-                                    save, register.last(), recipe, losses.known()))
-                    .map(Admission.Conflict::new));
+        .or(() -> terms.otherContent(save.exposure()).map(Admission.Conflict::new));
   }
 
   /**
@@ -103,10 +94,10 @@ final class Editions {
                     .formatted(receipt.exposureId(), receipt.recipe(), last.recipe()));
   }
 
-  /** Why an upload without a receipt may not be the next, though its sender could insist. */
-  Optional<String> otherBytes(Command.Save save, HistoryDigest past, int recipe) {
+  /** Why release 4 refused an upload without a receipt, though its sender could insist. */
+  Optional<String> earlierRefusal(Command.Save save, HistoryDigest past, int recipe) {
     return EarlierRelease.objection(save, register.last(), recipe, losses.known())
-        .or(() -> lostId(save, past, recipe));
+        .or(() -> hasRecovery.getAsBoolean() ? lostId(save, past, recipe) : Optional.empty());
   }
 
   /** After the first exposure that is saved all the same, the history is another anyway. */
@@ -132,20 +123,6 @@ final class Editions {
                     .flatMap(UploadReceipt::of)
                     .map(it -> " Its receipt was " + it)
                     .orElse("")));
-  }
-
-  /** Why the log, below feature level 3, would leave withdrawals out of this upload's alerts. */
-  Optional<String> lapse(Command.Save save) {
-    if (hasRecovery.getAsBoolean() || save.given().receipt().isPresent()) {
-      return Optional.empty();
-    }
-    return Optional.of(riders.dueAfter(save.previous()))
-        .filter(due -> RiderLabels.surplus(due) > 0)
-        .map(
-            due ->
-                ("a loss has left %s columns and withdrawals waiting, which is more than release"
-                        + " 4.0 gives one exposure. Upgrade every node, and send it again")
-                    .formatted(due.size()));
   }
 
   /** The riders that each label of a receipt stands for, or none if this cluster lacks them. */
@@ -209,7 +186,7 @@ final class Editions {
     }
     List<Rider> taken = ridersOf(save);
     long columnsMark = riders.edition(recipe, taken).columnsMark();
-    List<Loss> known = losses.known();
+    List<EarlierLoss> known = losses.known();
     if (!hasRecovery.getAsBoolean()) {
       return sent.under(
           recipe, new Premises(past, taken, receipt.isPresent() ? 0 : known.size(), columnsMark));

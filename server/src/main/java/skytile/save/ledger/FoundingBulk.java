@@ -28,6 +28,7 @@ public record FoundingBulk(
     return new Command.Found(
         rest.map(),
         rest.base().map(base -> new Register.Base(base.last(), base.alerts(), riders)),
-        restored);
+        restored,
+        rest.forks());
   }
 }

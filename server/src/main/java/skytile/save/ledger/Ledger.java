@@ -13,6 +13,7 @@ import skytile.cluster.ClusterMap;
 import skytile.cluster.FeatureLevel;
 import skytile.exposure.DecidedExposure;
 import skytile.exposure.ExposureRecord;
+import skytile.exposure.HistoryDigest;
 import skytile.exposure.Rider;
 import skytile.exposure.UploadReceipt;
 import skytile.save.files.Receipt;
@@ -41,9 +42,11 @@ public final class Ledger {
       List<Appended> appended,
       int cuts,
       List<Rider> waiting,
-      Optional<Losses.State> losses,
+      Optional<EarlierLosses.State> losses,
       List<RequestIds.SavedBy> requests,
-      List<LoggedDeclaration> declarations) {}
+      List<LoggedDeclaration> declarations,
+      Optional<Forks> forks,
+      long firstCutOff) {}
 
   /** When a leader put an unpublished exposure into the log. */
   public record Appended(long exposureId, Timestamp time) {}
@@ -56,9 +59,10 @@ public final class Ledger {
 
   private final Custody custody = new Custody();
   private final Register register = new Register();
-  private final Losses losses = new Losses(this::hasRecovery);
+  private final EarlierLosses losses = new EarlierLosses(this::hasRecovery);
   private final WaitingRiders riders =
-      new WaitingRiders(register, () -> hasRecovery() && !losses.known().isEmpty());
+      new WaitingRiders(
+          register, () -> (hasRecovery() && !losses.known().isEmpty()) || timelines().hasForked());
   private final Editions editions = new Editions(register, riders, losses, this::hasRecovery);
   private final RequestIds requests = new RequestIds();
   private final NavigableMap<Long, HeldExposure> held = new TreeMap<>();
@@ -69,6 +73,13 @@ public final class Ledger {
   private SurveyDeclarations declarations = SurveyDeclarations.NONE;
   private long lastPublished;
   private int cuts;
+
+  /** Empty until a log that an earlier release founded has begun its timelines. */
+  private Optional<Forks> forks = Optional.empty();
+
+  /** The first exposure that a cut took, or 0 once another is saved. */
+  private long firstCutOff;
+
   private AlertCounts alertCounts = AlertCounts.NONE;
 
   Ledger() {}
@@ -85,6 +96,8 @@ public final class Ledger {
     snapshot.losses().ifPresent(losses::restore);
     snapshot.requests().forEach(requests::put);
     declarations = new SurveyDeclarations(snapshot.declarations());
+    forks = snapshot.forks();
+    firstCutOff = snapshot.firstCutOff();
   }
 
   /** Empty while rows of format 1 are held, since those are read from the log's entries. */
@@ -107,7 +120,9 @@ public final class Ledger {
             riders.all(),
             Optional.of(losses.state()),
             requests.all(),
-            declarations.changes()));
+            declarations.changes(),
+            forks,
+            firstCutOff));
   }
 
   private void begin(ClusterMap founded, Optional<Register.Base> base, List<ExposureRecord> later) {
@@ -130,14 +145,9 @@ public final class Ledger {
     return has(FeatureLevel.RECOVERY);
   }
 
-  /** Whether there has been a loss, and no new exposure since. */
-  boolean isRecovering() {
-    return losses.mayBeRetraced(register.last());
-  }
-
   /** The first exposure that a cut took, if nothing has been saved since. */
   public Optional<Long> justCut() {
-    return losses.justCutAfter(lastSaved());
+    return Optional.of(firstCutOff).filter(id -> id > 0);
   }
 
   /** That of the next new exposure. */
@@ -152,7 +162,7 @@ public final class Ledger {
         register.riders().stream().filter(Rider.Carried::isColumn).toList(),
         riders.all(),
         losses.known(),
-        Optional.empty(),
+        forks.map(Forks::timelines),
         declarations.changes());
   }
 
@@ -164,13 +174,21 @@ public final class Ledger {
     return riders;
   }
 
-  /** Those since which the history may have become another. */
-  public List<Loss> lossesBeforeLast() {
-    int count = register.last().map(ExposureRecord::lossesBefore).orElse(0);
-    return losses.known().stream().limit(count).toList();
+  public Timelines timelines() {
+    return forks.map(Forks::timelines).orElse(Timelines.EARLIER);
   }
 
-  Losses losses() {
+  /** Whether a timeline has begun since each of these breaks. */
+  boolean accountsFor(Forks.Breaks breaks) {
+    return forks.filter(it -> it.accountFor(breaks)).isPresent();
+  }
+
+  /** Whether a log that has no timelines yet lacks a loss, if it has had so many go-ons. */
+  boolean hasLossToNote(int goOns) {
+    return forks.isEmpty() && !losses.areNoted(goOns);
+  }
+
+  EarlierLosses losses() {
     return losses;
   }
 
@@ -312,32 +330,27 @@ public final class Ledger {
     boolean comesNext = refusal.stream().allMatch(Admission.Backlogged.class::isInstance);
     return register
         .nextPast()
-        .filter(_ -> comesNext && has(FeatureLevel.EDITIONS))
-        .flatMap(past -> editions.refusal(save, past, recipe()))
+        .filter(_ -> save.previous() == lastSaved() && has(FeatureLevel.EDITIONS))
+        .flatMap(
+            past ->
+                comesNext
+                    ? editions.refusal(save, past, recipe()).or(() -> mayTakeLostId(save, past))
+                    : mayTakeLostId(save, past))
         .or(() -> refusal);
   }
 
-  /**
-   * Why a leader does not log an exposure that follows the last one, at any feature level.
-   *
-   * @param unlogged the losses that only the leader knows of
-   */
-  Optional<String> wrongBytes(Command.Save save, List<Loss> unlogged) {
-    return EarlierRelease.objection(save, register.last(), recipe(), unlogged)
-        .or(
-            () ->
-                register
-                    .nextPast()
-                    .filter(_ -> save.previous() == lastSaved())
-                    .flatMap(
-                        past ->
-                            editions
-                                .lapse(save)
-                                .or(() -> editions.otherBytes(save, past, recipe()))));
+  /** Why the next upload needs its receipt. A sender is told this before any need to jump. */
+  private Optional<Admission> mayTakeLostId(Command.Save save, HistoryDigest past) {
+    if (forks.isEmpty()) {
+      return editions.earlierRefusal(save, past, recipe()).map(Admission.Conflict::new);
+    }
+    return timelines().awaitsReopen() && save.given().receipt().isEmpty()
+        ? Optional.of(new Admission.AwaitsReopen(timelines().current().forkedAfter()))
+        : Optional.empty();
   }
 
   boolean isReadAsForeseen(Command.Save save) {
-    return !has(FeatureLevel.EDITIONS) || editions.isReadAsForeseen(save, recipe());
+    return editions.isReadAsForeseen(save, recipe());
   }
 
   private Admission repeat(ExposureRecord sent, ExposureRecord saved) {
@@ -349,11 +362,13 @@ public final class Ledger {
   }
 
   /**
-   * Whether no exposure can be given its premises for the moment: a loss has yet to be noted, or
-   * the last exposure has none and has yet to be decided.
+   * Whether no exposure can be given its premises for the moment: a cut has no fork yet, or the
+   * last exposure has none and has yet to be decided.
    */
   boolean lacksPremises() {
-    return has(FeatureLevel.EDITIONS) && (!losses.areNoted(0) || register.nextPast().isEmpty());
+    boolean followsCut =
+        forks.map(it -> it.noted().cuts() < cuts).orElseGet(() -> hasLossToNote(0));
+    return has(FeatureLevel.EDITIONS) && (followsCut || register.nextPast().isEmpty());
   }
 
   void found(Command.Found first, List<ExposureRecord> loaded) {
@@ -366,10 +381,13 @@ public final class Ledger {
         Outlook restored = first.restored().orElse(Outlook.EARLIER);
         riders.putBack(restored.waiting());
         declarations = new SurveyDeclarations(restored.declarations());
-        losses.restore(new Losses.State(restored.losses(), OptionalInt.of(0), 0, List.of(), false));
+        losses.restore(
+            new EarlierLosses.State(restored.losses(), OptionalInt.of(0), 0, List.of(), false));
       }
+      forks = first.forks();
       for (Rider rider : riders.all()) {
         if (hasRecovery()
+            && forks.isEmpty()
             && rider instanceof Rider.Withdrawal of
             && of.exposureId() > lastSaved()) {
           losses.lostThrough(of.exposureId());
@@ -382,6 +400,26 @@ public final class Ledger {
     if (map.isPresent() && next.version() == map.get().version() + 1) {
       map = Optional.of(next);
     }
+  }
+
+  void note(Command.NoteLoss note) {
+    if (forks.isEmpty()) {
+      losses.note(note);
+    }
+  }
+
+  void beginTimeline(Command.BeginTimeline begin) {
+    if (begin.breaks().cuts() == cuts && !hasLossToNote(begin.breaks().goOns())) {
+      forks =
+          Optional.of(
+              forks
+                  .map(it -> it.after(begin, lastSaved()))
+                  .orElseGet(() -> Forks.upgraded(begin, losses.known(), lastSaved())));
+    }
+  }
+
+  void reopen(Command.Reopen order) {
+    forks = forks.map(it -> it.after(order));
   }
 
   void declare(LoggedDeclaration next) {
@@ -401,11 +439,13 @@ public final class Ledger {
         && !lacksPremises()
         && refusal(save).isEmpty()
         && custody.log(rows, map.get().voters())) {
-      ExposureRecord exposure =
+      ExposureRecord assigned =
           has(FeatureLevel.EDITIONS)
               ? editions.assign(save, register.nextPast().orElseThrow(), recipe())
               : save.exposure();
+      ExposureRecord exposure = assigned.savedIn(timelines().current().id());
       register.put(exposure);
+      firstCutOff = 0;
       riders.saved(exposure, save.previous());
       losses.saved(exposure.id());
       requests.put(new RequestIds.SavedBy(exposure.id(), save.requestId()));
@@ -499,7 +539,8 @@ public final class Ledger {
     register.forget(cut.deleteWatermark());
     if (cut.lastKept() < lastSaved() && cut.lastKept() >= custody.deleteWatermark()) {
       cuts++;
-      if (has(FeatureLevel.EDITIONS)) {
+      firstCutOff = register.between(cut.lastKept(), lastSaved(), 1).getFirst().id();
+      if (has(FeatureLevel.EDITIONS) && forks.isEmpty()) {
         losses.cut(lastSaved(), register.between(cut.lastKept(), lastSaved(), Integer.MAX_VALUE));
       }
       List<Rider> stranded =

@@ -175,8 +175,10 @@ public final class LedgerStateMachine {
       case Command.RaiseWatermark raise -> ledger.raiseWatermark(raise);
       case Command.Trim trim -> ledger.release(trim.through());
       case Command.Cut cut -> ledger.cut(cut);
-      case Command.NoteLoss note -> ledger.losses().note(note);
+      case Command.NoteLoss note -> ledger.note(note);
       case Command.LostThrough lost -> ledger.losses().lostThrough(lost.exposureId());
+      case Command.BeginTimeline begin -> ledger.beginTimeline(begin);
+      case Command.Reopen order -> ledger.reopen(order);
       case Command.Ride ride -> ledger.riders().add(ride.riders());
       case Command.Declare declare -> ledger.declare(declare.declaration());
     }

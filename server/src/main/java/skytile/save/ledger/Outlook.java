@@ -1,6 +1,5 @@
 package skytile.save.ledger;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -17,9 +16,8 @@ import skytile.wire.StoredFormat;
  * @param edition of the next exposure that is saved as new
  * @param declared those of its columns that saved exposures carry, which come first
  * @param waiting the riders that await their exposure, in order
- * @param losses oldest first. An exposure's premises count them, so the list only grows
- * @param ordersAfterMjd only on a mirror that knows of a loss, but not yet which orders it took:
- *     the time of the last loss of which it knows that, or 0
+ * @param losses that release 4 recorded, oldest first. An exposure's premises count them
+ * @param begun the timelines, unless they are those that release 4 left
  * @param declarations the changes of {@link SurveyDeclarations}
  */
 public record Outlook(
@@ -27,20 +25,24 @@ public record Outlook(
     Edition edition,
     List<Rider.Carried> declared,
     List<Rider> waiting,
-    List<Loss> losses,
-    Optional<Double> ordersAfterMjd,
+    List<EarlierLoss> losses,
+    Optional<Timelines> begun,
     List<LoggedDeclaration> declarations) {
   /** That of every survey below the feature level of editions. */
   public static final Outlook EARLIER =
       new Outlook(
           0, new Edition(EarlierRelease.LAST_RECIPE, List.of()), List.of(), List.of(), List.of());
 
+  public Outlook {
+    begun = begun.filter(it -> !it.equals(Timelines.EARLIER));
+  }
+
   public Outlook(
       long lastSaved,
       Edition edition,
       List<Rider.Carried> declared,
       List<Rider> waiting,
-      List<Loss> losses) {
+      List<EarlierLoss> losses) {
     this(lastSaved, edition, declared, waiting, losses, Optional.empty(), List.of());
   }
 
@@ -71,37 +73,29 @@ public record Outlook(
                         || isHeld.test(of))
             .toList();
     return new Outlook(
-        exposureId,
-        edition,
-        declaredThrough(exposureId),
-        again,
-        losses.stream().map(it -> it.cutAfter(exposureId)).toList(),
-        Optional.empty(),
-        declarations);
+        exposureId, edition, declaredThrough(exposureId), again, losses, begun, declarations);
   }
 
-  /** With these too, before its last loss. That is the restore itself, which no row counts yet. */
-  public Outlook knowingBeforeLast(List<Loss> recorded) {
-    List<Loss> all = new ArrayList<>(losses);
-    int last = losses.size() - 1;
-    all.addAll(last, Loss.beyond(losses.subList(0, last), recorded));
-    return new Outlook(
-        lastSaved, edition, declared, waiting, List.copyOf(all), Optional.empty(), declarations);
+  public Timelines timelines() {
+    return begun.orElse(Timelines.EARLIER);
   }
 
-  public Outlook after(Loss loss) {
+  public Outlook with(Timelines others) {
     return new Outlook(
-        lastSaved,
-        edition,
-        declared,
-        waiting,
-        Stream.concat(losses.stream(), Stream.of(loss)).toList(),
-        Optional.empty(),
-        declarations);
+        lastSaved, edition, declared, waiting, losses, Optional.of(others), declarations);
+  }
+
+  /**
+   * When the survey last forked, or began. Of two outlooks, that of the later fork is the newer.
+   */
+  public long forkedMillis() {
+    return losses.stream()
+        .mapToLong(EarlierLoss::millis)
+        .reduce(timelines().current().forkedMillis(), Math::max);
   }
 
   /** The format in which to store or send it: the given one, unless release 4 must refuse it. */
   public byte formatOr(byte earlier) {
-    return declarations.isEmpty() ? earlier : StoredFormat.NOT_FOR_RELEASE_4;
+    return declarations.isEmpty() && begun.isEmpty() ? earlier : StoredFormat.NOT_FOR_RELEASE_4;
   }
 }

@@ -12,7 +12,6 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import skytile.cluster.ClusterClock;
-import skytile.cluster.FeatureLevel;
 import skytile.cluster.Peers;
 import skytile.cluster.Request;
 import skytile.cluster.Timeouts;
@@ -70,7 +69,7 @@ public final class SaveRequests {
   private final LedgerStateMachine stateMachine;
   private final ClusterClock clock;
   private final PayloadWrites writes;
-  private final OutlookService outlook;
+  private final TimelineService timelines;
   private final BacklogBound bound;
   private final BiConsumer<FileName, byte[]> onInline;
   private final NavigableMap<Long, ExposureRecord> inFlight = new TreeMap<>();
@@ -91,14 +90,14 @@ public final class SaveRequests {
       Peers peers,
       ClusterClock clock,
       PayloadWrites writes,
-      OutlookService outlook,
+      TimelineService timelines,
       BacklogBound bound,
       BiConsumer<FileName, byte[]> onInline) {
     this.loop = loop;
     this.stateMachine = stateMachine;
     this.clock = clock;
     this.writes = writes;
-    this.outlook = outlook;
+    this.timelines = timelines;
     this.bound = bound;
     this.maxBacklog = bound.exposures();
     this.onInline = onInline;
@@ -181,22 +180,11 @@ public final class SaveRequests {
         : completedFuture(refusalNow(save));
   }
 
-  /**
-   * The ledger's, and those that its feature level cannot apply. Wrong bytes come before any other
-   * conflict, since a sender that is told of a leap in time would add the jump that waives both.
-   */
   private Optional<Admission> refusalNow(Command.Save save) {
     if (isOutdated(save)) {
       return Optional.of(new Admission.OtherDeclarations());
     }
-    Ledger ledger = stateMachine.ledger();
-    Optional<Admission> refusal = ledger.refusal(save);
-    return refusal.stream().allMatch(Admission.Conflict.class::isInstance)
-        ? ledger
-            .wrongBytes(save, outlook.unloggable())
-            .<Admission>map(Admission.Conflict::new)
-            .or(() -> refusal)
-        : refusal;
+    return stateMachine.ledger().refusal(save);
   }
 
   private boolean isOutdated(Command.Save save) {
@@ -268,12 +256,9 @@ public final class SaveRequests {
   }
 
   private CompletableFuture<Optional<Admission>> save(SaveExposure request) {
-    boolean mayReplace =
-        request.terms().flatMap(Terms::receipt).isEmpty()
-            && outlook.mayReplaceUnlogged(request.exposure());
     Command.Save save =
         new Command.Save(
-            request.exposure().withMayReplace(mayReplace),
+            request.exposure(),
             followed(request.previous()),
             request.jump(),
             reckonBound(),
@@ -308,12 +293,7 @@ public final class SaveRequests {
   }
 
   private boolean lacksPremises() {
-    Ledger ledger = stateMachine.ledger();
-    // Below that level only the leader checks for wrong bytes, which needs the last row applied.
-    boolean goesAlone = !ledger.has(FeatureLevel.RECOVERY) && ledger.isRecovering();
-    return outlook.isLossUnnoted()
-        || ledger.lacksPremises()
-        || (goesAlone && !uncommitted().isEmpty());
+    return timelines.hasForkToLog() || stateMachine.ledger().lacksPremises();
   }
 
   /** What will be the last saved exposure, if all that are on their way are admitted. */
@@ -344,7 +324,7 @@ public final class SaveRequests {
     long id = save.exposure().id();
     if (lacksPremises()) {
       return Futures.unavailable(
-          "exposure %s must wait until a loss is logged, or until the one before it is settled"
+          "exposure %s must wait until a fork is logged, or until the one before it is settled"
               .formatted(id));
     }
     if (stateMachine.oneZoneCommitsAlone()) {

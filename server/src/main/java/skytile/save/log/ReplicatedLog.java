@@ -54,6 +54,14 @@ public interface ReplicatedLog {
     return 0;
   }
 
+  /**
+   * On the leader, how often a lone voter has taken this log at its word, as after a reboot. It may
+   * have been an old copy each time.
+   */
+  default int reboots() {
+    return 0;
+  }
+
   /** Starts to feed the listener, from this node's last snapshot. Returns at once. */
   void start(Listener listener);
 

@@ -99,6 +99,11 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
   }
 
   @Override
+  public int reboots() {
+    return session().map(it -> it.descent().reboots()).orElse(0);
+  }
+
+  @Override
   public void start(Listener listener) {
     ListenerCalls listenerCalls = new ListenerCalls(listener, this::stopNode);
     LogLifecycle lifecycle =

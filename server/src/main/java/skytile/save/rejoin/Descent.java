@@ -53,6 +53,11 @@ public record Descent(List<Break> breaks) {
     return breaks.stream().filter(Break::ordered).mapToLong(Break::id).reduce(0, (_, id) -> id);
   }
 
+  /** How many breaks no operator ordered. */
+  public int reboots() {
+    return (int) breaks.stream().filter(it -> !it.ordered()).count();
+  }
+
   boolean hasBeenThrough(long id) {
     return id == 0 || breaks.stream().anyMatch(it -> it.id() == id);
   }

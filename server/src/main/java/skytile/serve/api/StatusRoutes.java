@@ -19,6 +19,7 @@ import skytile.save.access.ClusterStatus;
 import skytile.save.access.Lapse;
 import skytile.save.access.LedgerClient;
 import skytile.save.ledger.LoggedWithdrawal;
+import skytile.save.ledger.Timelines;
 import skytile.save.ledger.Watermarks;
 import skytile.serve.http.Call;
 import skytile.serve.http.HttpError;
@@ -64,6 +65,7 @@ final class StatusRoutes {
   record StatusView(
       @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<String> error,
       @JsonUnwrapped Watermarks watermarks,
+      @JsonUnwrapped Optional<TimelineRoutes.View> timelines,
       double oldestWaitSeconds,
       List<String> problems,
       List<ClusterStatus.WaitingExposure> waiting,
@@ -74,12 +76,14 @@ final class StatusRoutes {
       @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<KafkaStatus> kafka) {
     static StatusView of(
         ClusterStatus status,
+        Optional<Timelines> timelines,
         List<Lapse> lapses,
         Optional<String> error,
         Optional<KafkaStatus> kafka) {
       return new StatusView(
           error,
           status.watermarks(),
+          timelines.map(TimelineRoutes.View::of),
           status.flow().oldestWaitSeconds(),
           status.problems(),
           status.waiting(),
@@ -149,14 +153,23 @@ final class StatusRoutes {
   private Response status() {
     Optional<CompletableFuture<KafkaStatus>> asked = kafka.map(Publisher::status);
     try {
-      ClusterStatus fresh = statusTurns.pass(() -> Call.await(ledger.status()));
+      var fresh =
+          statusTurns.pass(
+              () -> Call.await(ledger.status().thenCombine(ledger.timelines(), Map::entry)));
       return Response.json(
-          200, StatusView.of(fresh, ledger.lapses(), Optional.empty(), asked.map(Call::await)));
+          200,
+          StatusView.of(
+              fresh.getKey(),
+              Optional.of(fresh.getValue()),
+              ledger.lapses(),
+              Optional.empty(),
+              asked.map(Call::await)));
     } catch (Unavailable why) {
       return Response.json(
               503,
               StatusView.of(
                   ledger.lastStatus(),
+                  Optional.empty(),
                   ledger.lapses(),
                   Optional.ofNullable(why.getMessage()),
                   asked.map(Call::await)))

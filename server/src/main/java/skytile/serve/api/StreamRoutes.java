@@ -6,6 +6,7 @@ import io.micrometer.core.instrument.Metrics;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -30,6 +31,8 @@ import skytile.publish.stream.ResumeDigest;
 import skytile.publish.stream.Selection;
 import skytile.publish.stream.StreamRange;
 import skytile.publish.stream.Streams;
+import skytile.save.access.LedgerClient;
+import skytile.save.ledger.SurveyTimeline;
 import skytile.serve.http.BodyReader;
 import skytile.serve.http.Call;
 import skytile.serve.http.HttpError;
@@ -44,13 +47,14 @@ import skytile.world.Unavailable;
 /** The alert stream: {@code GET} and {@code POST /v1/alerts}. */
 public final class StreamRoutes {
   private static final String[] PARAMETERS =
-      "from fromMjd after digest until untilMjd follow part where history codec progress checkpoints stripe matches"
+      "from fromMjd after digest timeline until untilMjd follow part where history codec progress checkpoints stripe matches"
           .split(" ", -1);
   private static final Pattern PAIR = Pattern.compile("([0-9]{1,9})/([0-9]{1,9})");
   private static final int MAX_BODY_BYTES = MemoryShare.FILTER_BODIES.statedBytes();
   private static final double MAX_MJD = 1e6;
   private static final int MAX_DESCRIBED = 1024;
 
+  private final LedgerClient ledger;
   private final Streams streams;
   private final StreamSender sender;
   private final Subscribers subscribers;
@@ -66,7 +70,9 @@ public final class StreamRoutes {
 
   private final BodyReader bodies = new BodyReader(MAX_BODY_BYTES, MAX_BODY_BYTES);
 
-  public StreamRoutes(Streams streams, StreamSender sender, Subscribers subscribers) {
+  public StreamRoutes(
+      Streams streams, StreamSender sender, Subscribers subscribers, LedgerClient ledger) {
+    this.ledger = ledger;
     this.subscribers = subscribers;
     this.streams = streams;
     this.sender = sender;
@@ -109,6 +115,7 @@ public final class StreamRoutes {
     Selection.Bounds bounds = bounds(query);
     StreamPart share = pair(query, "part", StreamPart::new);
     boolean history = query.flag("history").orElse(true);
+    Optional<Long> timeline = ledger.lastTimeline();
     OpenStream subscription;
     // A body stays charged to the reader's budget until the stream's own limit takes over.
     try (BodyReader.Body body = bodies.open(call, 0)) {
@@ -122,10 +129,16 @@ public final class StreamRoutes {
               filter ->
                   open(call, new Selection(bounds, share, filter, history), describe(call, parts)));
     }
+    // A stream has the exposures of one timeline alone. One that is listed is cut at a fork.
+    if (timeline.isEmpty() || !timeline.equals(ledger.lastTimeline())) {
+      subscription.close();
+      throw new Unavailable("this server has only just heard of the survey's timeline");
+    }
     StreamFormat format = formatOfSchema.apply(subscription.start().schema());
     Map<String, String> headers = new TreeMap<>();
     headers.put(
         "Skytile-Stripes", Integer.toString(streams.offersStripes() ? Framing.MAX_STRIPES : 1));
+    headers.put(TimelineRoutes.HEADER, SurveyTimeline.text(timeline.get()));
     headers.put("Skytile-From", Long.toString(subscription.start().from()));
     if (!bounds.follow()) {
       headers.put("Skytile-Until", Long.toString(subscription.start().until()));
@@ -199,6 +212,7 @@ public final class StreamRoutes {
         query.decimal("fromMjd", 0, MAX_MJD),
         query.whole("after", 0, Long.MAX_VALUE),
         query.text("digest").map(ResumeDigest::parse),
+        query.text("timeline").filter(it -> !it.isEmpty()),
         query.whole("until", 0, Ids.MAX_EXPOSURE).orElse(Long.MAX_VALUE),
         query.decimal("untilMjd", 0, MAX_MJD).orElse(Double.POSITIVE_INFINITY),
         query.flag("follow").orElse(true));

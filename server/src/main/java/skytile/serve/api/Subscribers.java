@@ -6,6 +6,7 @@ import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
@@ -95,6 +96,8 @@ public final class Subscribers {
 
   private final Map<String, Long> limits = new TreeMap<>();
 
+  private Optional<Long> timeline = Optional.empty();
+
   public Subscribers() {
     new SubscriberMetrics(this::alertStreams).bindTo(Metrics.globalRegistry);
   }
@@ -144,6 +147,14 @@ public final class Subscribers {
     String id = HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong(), 12);
     open.put(id, new Entry(id, caller, filter, stream));
     Futures.whenDone(stream.closed(), () -> remove(id));
+  }
+
+  /** Cuts every stream of alerts, so that its reader resumes, if the survey has forked. */
+  public synchronized void hear(Optional<Long> current) {
+    if (!current.equals(timeline)) {
+      timeline = current;
+      cut(entries().stream().filter(entry -> entry.stream() instanceof Alerts).toList());
+    }
   }
 
   private Listing listing() {

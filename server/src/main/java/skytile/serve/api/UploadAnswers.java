@@ -43,6 +43,14 @@ final class UploadAnswers {
       case Admission.OtherDeclarations _ ->
           throw new Unavailable("the survey's declarations have just changed; send it again");
       case Admission.Conflict conflict -> throw new HttpError(409, conflict.reason());
+      case Admission.AwaitsReopen(long forkedAfter) -> {
+        String error =
+            ("the survey forked after exposure %s, so exposure %s might take the place of a lost"
+                    + " one. Send lost exposures again with their receipts. All others wait until"
+                    + " an operator runs 'skytile reopen'")
+                .formatted(forkedAfter, id);
+        yield Response.json(409, Map.of("error", error, "awaits", "reopen"));
+      }
       case Admission.TooEarly early -> {
         String error =
             "exposure %s must be saved before %s, and the last saved is %s; send it first, name another with previous=, or give it up with 'skytile skip'"

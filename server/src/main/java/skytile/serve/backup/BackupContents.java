@@ -16,8 +16,8 @@ import skytile.exposure.Rider;
 import skytile.save.ledger.AlertCounts;
 import skytile.save.ledger.EarlierRelease;
 import skytile.save.ledger.Lineage;
-import skytile.save.ledger.Loss;
 import skytile.save.ledger.Outlook;
+import skytile.save.ledger.PlannedFork;
 import skytile.save.ledger.Register;
 import skytile.save.ledger.SurveyDeclarations;
 import skytile.store.shard.CorruptData;
@@ -34,9 +34,10 @@ import skytile.world.Disk;
  * @param register exposures that the shards hold and that register lacks, up to the shards'
  *     position: all in format 1, and otherwise the last on a node that was spared a star grid
  * @param fromId where those start, or 0 if none is left out
- * @param outlook of a backup from release 4 on, and after a restore with that loss
+ * @param outlook of a backup from release 4 on
  * @param holders the nodes among which a machine that loaded by itself divided the shards, from
  *     release 4.1 on
+ * @param fork after a restore or a promotion
  */
 public record BackupContents(
     Charter charter,
@@ -45,12 +46,13 @@ public record BackupContents(
     long fromId,
     List<ExposureRecord> register,
     Optional<Outlook> outlook,
-    List<Integer> holders) {
+    List<Integer> holders,
+    Optional<PlannedFork> fork) {
   public static final String FILE = "contents";
 
   public static BackupContents empty(Charter charter) {
     return new BackupContents(
-        charter, Optional.empty(), 0, 0, List.of(), Optional.empty(), List.of());
+        charter, Optional.empty(), 0, 0, List.of(), Optional.empty(), List.of(), Optional.empty());
   }
 
   public static Optional<BackupContents> read(Disk folder) {
@@ -106,12 +108,12 @@ public record BackupContents(
     }
     Register.Base raised = new Register.Base(next, alerts().plus(next.exposure()), riders);
     return new BackupContents(
-        charter, Optional.of(raised), exposures + 1, fromId, register, outlook, holders);
+        charter, Optional.of(raised), exposures + 1, fromId, register, outlook, holders, fork);
   }
 
   /** With exposures that are in the shards alone. */
   public BackupContents sparing(long firstId, List<ExposureRecord> rest) {
-    return new BackupContents(charter, base, exposures, firstId, rest, outlook, holders);
+    return new BackupContents(charter, base, exposures, firstId, rest, outlook, holders, fork);
   }
 
   private AlertCounts alerts() {
@@ -126,30 +128,29 @@ public record BackupContents(
   }
 
   public BackupContents withCharter(Charter other) {
-    return new BackupContents(other, base, exposures, fromId, register, outlook, holders);
+    return new BackupContents(other, base, exposures, fromId, register, outlook, holders, fork);
   }
 
   public BackupContents dividedAmong(List<Integer> nodes) {
-    return new BackupContents(charter, base, exposures, fromId, register, outlook, nodes);
+    return new BackupContents(charter, base, exposures, fromId, register, outlook, nodes, fork);
   }
 
   public BackupContents with(Outlook next) {
     return new BackupContents(
-        charter, base, exposures, fromId, register, Optional.of(next), holders);
+        charter, base, exposures, fromId, register, Optional.of(next), holders, fork);
   }
 
-  /** What a restore of this leaves. */
-  public BackupContents after(Loss loss) {
-    return with(outlook.orElse(Outlook.EARLIER).after(loss));
-  }
-
-  /** With those of these losses that none of its own bounds, since they came after the backup. */
-  public BackupContents knowing(List<Loss> recorded) {
-    BackupContents all = this;
-    for (Loss loss : Loss.beyond(losses(), recorded)) {
-      all = all.after(loss);
-    }
-    return all;
+  /** What a restore or a promotion of this leaves. */
+  public BackupContents forking(PlannedFork planned) {
+    return new BackupContents(
+        charter,
+        base,
+        exposures,
+        fromId,
+        register,
+        outlook.or(() -> Optional.of(Outlook.EARLIER)),
+        holders,
+        Optional.of(planned));
   }
 
   /** An order, in words, that is declared or awaits an exposure here, and is unknown there. */
@@ -177,13 +178,13 @@ public record BackupContents(
     return outlook.map(Outlook::waiting).orElse(List.of());
   }
 
-  public List<Loss> losses() {
-    return outlook.map(Outlook::losses).orElse(List.of());
-  }
-
-  /** That of its last loss, or 0. */
-  public long lastLostId() {
-    return losses().stream().mapToLong(Loss::lastLostId).reduce(0, (_, later) -> later);
+  /** Whether its survey has come through every fork that the other knows of. */
+  public boolean hasForksOf(BackupContents other) {
+    Outlook own = outlook.orElse(Outlook.EARLIER);
+    Outlook theirs = other.outlook.orElse(Outlook.EARLIER);
+    return own.losses().size() >= theirs.losses().size()
+        && (!theirs.timelines().hasForked()
+            || own.timelines().has(theirs.timelines().current().id()));
   }
 
   /** Whether the release that decided its last exposure would give later ones other alerts. */

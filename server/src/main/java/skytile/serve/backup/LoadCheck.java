@@ -27,8 +27,7 @@ import skytile.world.World;
  * Each machine loads by itself, so one may have been given other exposures than the one that
  * founded the cluster. Shards that hold the start of the register are right, and merely behind; any
  * others stop the node. A load cannot always know its digest, so shards that pass are stamped here,
- * unless release 1 loaded them. Orders and a last lost id that only this machine was given are
- * handed to the cluster.
+ * unless release 1 loaded them. Orders that only this machine was given are handed to the cluster.
  */
 public final class LoadCheck {
   /** Asks which founders hold tiles, by that node's settings. */

@@ -10,13 +10,12 @@ import skytile.exposure.Rider;
 import skytile.save.access.ClusterLedger;
 import skytile.save.ledger.DeclarationService.Declare;
 import skytile.save.ledger.LoggedDeclaration;
-import skytile.save.ledger.Loss;
 import skytile.save.ledger.Outlook;
 import skytile.save.ledger.SurveyDeclarations;
 
 /**
- * The orders and the last lost id that one machine was loaded with. Backups of the same exposures
- * differ if an order came between them, so the cluster's founder may have lacked some.
+ * The orders that one machine was loaded with. Backups of the same exposures differ if an order
+ * came between them, so the cluster's founder may have lacked some.
  */
 record LoadedOrders(ClusterLedger ledger, BackupContents loaded) {
   /** Gives the cluster those that it lacks. Fails as {@code BadInput} if it refuses them. */
@@ -24,14 +23,7 @@ record LoadedOrders(ClusterLedger ledger, BackupContents loaded) {
     if (loaded.outlook().isEmpty()) {
       return completedFuture(null);
     }
-    return standing(loaded.waiting())
-        .thenCompose(this::add)
-        .thenCompose(theirs -> declareAfter(theirs).thenApply(_ -> theirs))
-        .thenCompose(
-            theirs ->
-                lastLostId() > lastLostId(theirs.losses())
-                    ? ledger.stateLastLost(lastLostId())
-                    : completedFuture(theirs));
+    return standing(loaded.waiting()).thenCompose(this::add).thenCompose(this::declareAfter);
   }
 
   private CompletableFuture<?> declareAfter(Outlook theirs) {
@@ -83,17 +75,5 @@ record LoadedOrders(ClusterLedger ledger, BackupContents loaded) {
             .exposures(of.exposureId(), 0, 1)
             .thenApply(next -> next.stream().allMatch(of::isOf))
         : completedFuture(true);
-  }
-
-  /** The withdrawal of a later exposure shows that one to be lost, as it does to a founder. */
-  private long lastLostId() {
-    return loaded.waiting().stream()
-        .mapToLong(it -> it instanceof Rider.Withdrawal of ? of.exposureId() : 0)
-        .filter(id -> id > loaded.through())
-        .reduce(lastLostId(loaded.losses()), Math::max);
-  }
-
-  private static long lastLostId(List<Loss> losses) {
-    return losses.stream().mapToLong(Loss::lastLostId).reduce(0, Math::max);
   }
 }

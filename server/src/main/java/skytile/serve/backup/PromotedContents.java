@@ -6,8 +6,6 @@ import skytile.cluster.Charter;
 import skytile.exposure.DecidedExposure;
 import skytile.mirror.Settlement;
 import skytile.save.ledger.Lineage;
-import skytile.save.ledger.Loss;
-import skytile.save.ledger.Outlook;
 import skytile.save.ledger.Register;
 import skytile.save.ledger.RowQuery;
 import skytile.save.register.RegisterStore;
@@ -22,19 +20,14 @@ import skytile.world.Unavailable;
 public final class PromotedContents {
   private PromotedContents() {}
 
-  /**
-   * Blocks while it reads the register.
-   *
-   * @param stated what the operator knows of this loss
-   */
+  /** Blocks while it reads the register. */
   public static BackupContents of(
-      Charter charter, RegisterStore register, Settlement.Outcome settled, Loss stated) {
+      Charter charter, RegisterStore register, Settlement.Outcome settled) {
     long through = settled.position().exposureId();
     try {
       return of(
           charter,
           settled,
-          stated,
           RegisterSummary.of(register, through),
           register.exposures(RowQuery.latest(through, 1)).getFirst());
     } catch (Unavailable e) {
@@ -43,28 +36,18 @@ public final class PromotedContents {
   }
 
   private static BackupContents of(
-      Charter charter,
-      Settlement.Outcome settled,
-      Loss stated,
-      RegisterSummary rows,
-      DecidedExposure last) {
+      Charter charter, Settlement.Outcome settled, RegisterSummary rows, DecidedExposure last) {
     Invariants.check(
         Lineage.of(last).equals(settled.position()), "the register leads to the shards");
-    Loss loss = stated.or(new Loss(0, settled.lastKnown() > last.id() ? settled.lastKnown() : 0));
-    Outlook outlook = settled.outlook();
-    // A row can overtake the news of a loss. Nothing bounds that one, so it covers every row.
-    while (outlook.losses().size() < rows.totals().losses()) {
-      outlook = outlook.after(loss.or(new Loss(0, last.id())));
-    }
     var base = new Register.Base(last, rows.totals().alerts(), rows.riders());
     return new BackupContents(
-            charter,
-            Optional.of(base),
-            rows.totals().exposures(),
-            0,
-            List.of(),
-            Optional.of(outlook),
-            List.of())
-        .after(loss);
+        charter,
+        Optional.of(base),
+        rows.totals().exposures(),
+        0,
+        List.of(),
+        Optional.of(settled.outlook()),
+        List.of(),
+        Optional.empty());
   }
 }

@@ -43,11 +43,12 @@ public final class MirrorRoutes {
     } else if (List.of("/v1/exposures", "/v1/coverage").contains(route.path())) {
       vouchForTime(ledger, call.query(), asOf);
     }
+    Optional<Long> timeline = ledger.lastTimeline();
     try {
       return answer(ledger, asOf, route, call);
     } catch (HttpError denial) {
       if ((denial.status() != NOT_FOUND && denial.status() != OTHER_HISTORY)
-          || !Call.await(ledger.catchUpPast(asOf))) {
+          || (!Call.await(ledger.catchUpPast(asOf)) && timeline.equals(ledger.lastTimeline()))) {
         throw denial;
       }
       if (!route.method().equals("GET")) {

@@ -297,6 +297,7 @@ final class Exchange implements Dispatcher.Client {
     if (isForAnyPage) {
       CrossOrigin.HEADERS.forEach(response.headers()::set);
     }
+    server.headers().get().forEach(response.headers()::set);
     own.forEach(response.headers()::set);
     HttpUtil.setKeepAlive(response, keepsAlive);
   }

@@ -8,9 +8,11 @@ import io.netty.util.ReferenceCountUtil;
 import io.netty.util.concurrent.Future;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,6 +34,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       Dispatcher dispatcher,
       Connections connections,
       EventLoops loops,
+      Supplier<Map<String, String>> headers,
       HttpLimits limits) {}
 
   private final Server server;

@@ -14,8 +14,10 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import skytile.cluster.security.Tokens;
 
 /** A node's HTTP/1.1 server. */
@@ -31,12 +33,14 @@ public final class HttpServer implements AutoCloseable {
    * Starts to listen.
    *
    * @param tls makes it HTTPS, with a certificate for each host name that a client may ask for
+   * @param headers for every answer that has not set them itself. It must not block
    */
   public HttpServer(
       InetSocketAddress address,
       Optional<Mapping<String, SslContext>> tls,
       Tokens tokens,
       List<Route> routes,
+      Supplier<Map<String, String>> headers,
       HttpLimits limits) {
     Connections connections = new Connections(limits);
     connections.fitToDescriptors();
@@ -45,7 +49,8 @@ public final class HttpServer implements AutoCloseable {
             connections::fitToDescriptors, 1, 1, TimeUnit.SECONDS);
     dispatcher = new Dispatcher(tokens, limits, connections.publicRequests());
     HttpConnection.Server shared =
-        new HttpConnection.Server(new Router(routes), dispatcher, connections, loops, limits);
+        new HttpConnection.Server(
+            new Router(routes), dispatcher, connections, loops, headers, limits);
     HttpDecoderConfig decoding =
         new HttpDecoderConfig()
             .setMaxInitialLineLength(HttpLimits.MAX_LINE_BYTES)

@@ -85,7 +85,12 @@ final class SendBenchmark {
     Tokens tokens = new Tokens(Files.createTempDirectory("tokens"));
     try (var http =
             new HttpServer(
-                loopback(0), Optional.empty(), tokens, List.of(route), HttpLimits.DEFAULT);
+                loopback(0),
+                Optional.empty(),
+                tokens,
+                List.of(route),
+                Map::of,
+                HttpLimits.DEFAULT);
         var plain = ServerSocketChannel.open().bind(loopback(0))) {
       plainPort = plain.socket().getLocalPort();
       for (int round = 0; round < 5; round++) {

@@ -25,13 +25,15 @@ import skytile.exposure.Ids;
 import skytile.exposure.Premises;
 import skytile.save.access.ClusterStatus;
 import skytile.save.access.LedgerClient;
-import skytile.save.ledger.Loss;
+import skytile.save.ledger.Outlook;
+import skytile.save.ledger.SurveyTimeline;
+import skytile.save.ledger.Timelines;
 import skytile.save.ledger.Watermarks;
 
 class StreamRangeTest {
   private static final ExposureRecord REPLACEMENT =
       new ExposureRecord(1, 61_000, Band.R, 1, new ContentHash(1, 1), new Footprint(0, 0, 0), 2)
-          .under(3, new Premises(HistoryDigest.origin(2), List.of(), 1, 0));
+          .under(3, new Premises(HistoryDigest.origin(2), List.of(), 0, 0));
 
   private static final HistoryDigest DIGEST = HistoryDigest.origin(2).then(REPLACEMENT);
   private static final Selection.Bounds RESUMED =
@@ -104,7 +106,11 @@ class StreamRangeTest {
       case "exposures" -> isReplaced ? List.of(REPLACEMENT) : List.of();
       case "freshRecipe" -> Recipe.of(3);
       case "digestAsOf" -> Optional.of(DIGEST).filter(_ -> isReplaced);
-      case "losses" -> List.of(new Loss(61_001, 0));
+
+      case "outlook" ->
+          isReplaced
+              ? Outlook.EARLIER.with(Timelines.EARLIER.forked(1, SurveyTimeline.Cause.GO_ON, 0, 1))
+              : Outlook.EARLIER;
       case "ownStatus" ->
           new ClusterStatus(
               new Watermarks(last, last, last, 0), 0, List.of(), new ClusterStatus.Tiles(1, 0, 0));

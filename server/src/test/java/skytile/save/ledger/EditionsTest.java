@@ -9,7 +9,6 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import skytile.cluster.Charter;
 import skytile.cluster.ClusterMap;
@@ -20,6 +19,7 @@ import skytile.exposure.Band;
 import skytile.exposure.Column;
 import skytile.exposure.ContentHash;
 import skytile.exposure.DecisionHash;
+import skytile.exposure.Edition;
 import skytile.exposure.Exposure;
 import skytile.exposure.ExposureRecord;
 import skytile.exposure.Footprint;
@@ -32,7 +32,7 @@ import skytile.wire.Wire;
 import skytile.world.KnownBug;
 import skytile.world.SimulatedDisk;
 
-/** The ledger's rules for editions, riders and losses, one at a time. */
+/** The ledger's rules for editions and riders, and those by which release 4's losses replay. */
 class EditionsTest {
   private static final ClusterMap MAP =
       Placement.found(new Charter(10, 2, 4, 1), List.of(new Member(0, "a", 1, "", true)));
@@ -160,7 +160,7 @@ class EditionsTest {
   }
 
   @Test
-  void besideRelease40PiledUpOrdersApplyInTurnButThisLeaderLogsNoSuchExposure() {
+  void besideRelease40PiledUpOrdersApplyInTurn() {
     SplittableRandom random = new SplittableRandom(1);
     Terms wide = new Terms(List.of(WIDTH), Optional.empty(), Optional.empty());
     List<Rider> withdrawals = new ArrayList<>();
@@ -179,8 +179,6 @@ class EditionsTest {
     ledger.cut(new Command.Cut(0, 0, 1));
     ledger.losses().note(new Command.NoteLoss(0, 0, NOW_MJD));
 
-    assertThat(ledger.wrongBytes(command(sent(2), wide), List.of()).orElseThrow())
-        .contains("2001 columns and withdrawals", "Upgrade every node");
     List<Rider> taken = new ArrayList<>();
     for (int id = 2; id <= 6; id++) {
       assertThat(save(id, wide)).isEmpty();
@@ -272,7 +270,7 @@ class EditionsTest {
 
       ledger = new Ledger(ledger.snapshot().orElseThrow());
       ledger.losses().note(new Command.NoteLoss(0, 0, NOW_MJD));
-      assertThat(ledger.outlook().losses()).containsExactly(new Loss(NOW_MJD, 3));
+      assertThat(ledger.outlook().losses()).containsExactly(new EarlierLoss(NOW_MJD, 3));
       ledger.save(command(isSame ? sent(2) : sent(2, 99), Terms.NONE), BYTES);
       save(3, Terms.NONE);
       assertThat(row(2).riders()).isEmpty();
@@ -298,13 +296,12 @@ class EditionsTest {
     ledger.riders().add(List.of(waiting));
     Outlook before = ledger.outlook();
 
-    Loss loss = new Loss(NOW_MJD, 9);
     SimulatedDisk disk = new SimulatedDisk(1);
-    contents.after(loss).write(disk);
+    contents.write(disk);
     BackupContents read = BackupContents.read(disk).orElseThrow();
     ledger = new Ledger();
     ledger.found(new Command.Found(MAP, read.base(), read.outlook()), List.of());
-    assertThat(ledger.outlook()).isEqualTo(before.after(loss));
+    assertThat(ledger.outlook()).isEqualTo(before);
     assertThat(ledger.outlook().waiting()).containsExactly(waiting);
   }
 
@@ -335,7 +332,7 @@ class EditionsTest {
   }
 
   @Test
-  void besideRelease40OnlyTheLeaderGuardsALostId() {
+  void onlyTheLedgerOfRelease41RefusesALostId() {
     for (int level : new int[] {FeatureLevel.EDITIONS, FeatureLevel.RECOVERY}) {
       ledger = founded(level);
       save(1, Terms.NONE);
@@ -346,8 +343,8 @@ class EditionsTest {
       ledger = new Ledger(ledger.snapshot().orElseThrow());
 
       Command.Save other = command(sent(2, 99), Terms.NONE);
-      String refusal = ledger.wrongBytes(other, List.of()).orElseThrow();
-      assertThat(refusal.endsWith(receipt)).isEqualTo(level == FeatureLevel.RECOVERY);
+      assertThat(ledger.refusal(other).toString().contains(receipt))
+          .isEqualTo(level == FeatureLevel.RECOVERY);
       ledger.save(other, BYTES);
       assertThat(ledger.lastSaved()).isEqualTo(level == FeatureLevel.RECOVERY ? 1 : 2);
     }
@@ -378,19 +375,79 @@ class EditionsTest {
     ledger.losses().note(new Command.NoteLoss(1, 0, NOW_MJD));
     ledger.cut(new Command.Cut(0, 0, 1));
     ledger.losses().note(new Command.NoteLoss(1, 0, NOW_MJD + 1));
-    assertThat(ledger.outlook().losses()).containsExactly(new Loss(NOW_MJD, 2));
+    assertThat(ledger.outlook().losses()).containsExactly(new EarlierLoss(NOW_MJD, 2));
   }
 
   @Test
   void aRestoredWithdrawalShowsThatItsExposureIsLost() {
     Rider withdrawal = Rider.Withdrawal.of(sent(3), List.of(), "clouds");
     Outlook restored =
-        ledger.outlook().cutAfter(0, Stream.of(withdrawal), _ -> true).after(new Loss(NOW_MJD, 0));
+        new Outlook(
+            0,
+            new Edition(3, List.of()),
+            List.of(),
+            List.of(withdrawal),
+            List.of(new EarlierLoss(NOW_MJD, 0)));
     ledger = new Ledger();
     ledger.found(new Command.Found(MAP, Optional.empty(), Optional.of(restored)), List.of());
     assertThat(save(1, Terms.NONE).orElseThrow())
         .asString()
         .contains("up to 3 are known to be lost");
+  }
+
+  @Test
+  void theLossesOfRelease41BecomeForksThatAreOpenAndRefuseNoReader() {
+    ledger = founded(FeatureLevel.RECOVERY);
+    save(1, Terms.NONE);
+    save(2, Terms.NONE);
+    ledger.cut(new Command.Cut(0, 0, 1));
+    ledger.remap(ledger.map().orElseThrow().withFeatureLevel(FeatureLevel.TIMELINES));
+    var begin = new Command.BeginTimeline(7, 0, new Forks.Breaks(0, 1, 3));
+    ledger.beginTimeline(begin);
+    assertThat(ledger.timelines()).as("until the loss is noted").isEqualTo(Timelines.EARLIER);
+    ledger.note(new Command.NoteLoss(0, 0, EarlierLoss.mjdAt(1_800_000_000_000L)));
+    assertThat(ledger.refusal(command(sent(2, 99), Terms.NONE)))
+        .asString()
+        .contains("known to be lost");
+
+    ledger.beginTimeline(begin);
+    ledger.beginTimeline(begin);
+    ledger = new Ledger(ledger.snapshot().orElseThrow());
+    ledger.save(command(sent(2, 99), Terms.NONE), BYTES);
+
+    assertThat(ledger.timelines().all())
+        .containsExactly(
+            SurveyTimeline.EARLIER,
+            new SurveyTimeline(8, SurveyTimeline.Cause.EARLIER_LOSS, 1, 1_800_000_000_000L));
+    assertThat(ledger.timelines().forkBefore(Optional.empty(), 2)).isEmpty();
+    assertThat(row(2).timeline()).isEqualTo(8);
+    assertThat(row(2).mayReplace()).as("a reader of the lost one is still told").isTrue();
+  }
+
+  @Test
+  void aCutClosesTheSurveyAndOnlyAnOrderForItsOwnTimelineReopensIt() {
+    ledger = new Ledger();
+    Forks first = Forks.founding(Optional.empty(), Optional.empty(), 0, 5, 0, 0);
+    ledger.found(new Command.Found(MAP, Optional.empty()).with(first), List.of());
+    save(1, Terms.NONE);
+    save(2, Terms.NONE);
+    Terms again = new Terms(List.of(), UploadReceipt.of(row(2)), Optional.empty());
+    ledger.cut(new Command.Cut(0, 0, 1));
+    save(2, again);
+    assertThat(ledger.lastSaved()).as("until the fork is logged").isOne();
+
+    ledger.beginTimeline(new Command.BeginTimeline(6, 0, new Forks.Breaks(0, 1, 0)));
+    ledger.reopen(new Command.Reopen(5));
+    ledger.beginTimeline(new Command.BeginTimeline(7, 0, new Forks.Breaks(0, 1, 1)));
+    ledger = new Ledger(ledger.snapshot().orElseThrow());
+
+    assertThat(save(1, Terms.NONE)).containsInstanceOf(Admission.AlreadySaved.class);
+    assertThat(save(3, Terms.NONE)).contains(new Admission.TooEarly(1));
+    assertThat(save(2, Terms.NONE)).contains(new Admission.AwaitsReopen(1));
+    assertThat(save(2, again)).isEmpty();
+    assertThat(save(3, Terms.NONE)).contains(new Admission.AwaitsReopen(1));
+    ledger.reopen(new Command.Reopen(7));
+    assertThat(save(3, Terms.NONE)).isEmpty();
   }
 
   private static Ledger founded(int level) {

@@ -76,7 +76,10 @@ class SurveyDeclarationsTest {
     bare.with(ledger.outlook().cutAfter(0, Stream.of(), _ -> true)).write(disk);
     byte[] stored = disk.read(BackupContents.FILE).orElseThrow();
     assertThat(Envelope.isInFormat(stored, StoredFormat.NOT_FOR_RELEASE_4)).isTrue();
-    BackupContents read = BackupContents.read(disk).orElseThrow().after(new Loss(61_500, 0));
+    BackupContents read =
+        BackupContents.read(disk)
+            .orElseThrow()
+            .forking(new PlannedFork(SurveyTimeline.Cause.RESTORE, false));
     assertThat(read.orderLackedBy(bare)).contains("a declaration of the topic n1");
     Ledger restored = new Ledger();
     restored.found(new Command.Found(MAP, read.base(), read.outlook()), List.of());

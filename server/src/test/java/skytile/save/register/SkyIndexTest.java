@@ -179,11 +179,10 @@ class SkyIndexTest {
       for (ExposureRecord row : rows) {
         alerts = alerts.plus(row);
       }
-      int losses = rows.stream().mapToInt(ExposureRecord::lossesBefore).max().orElseThrow();
       assertThat(RegisterSummary.of(load(), through))
           .isEqualTo(
               new RegisterSummary(
-                  new RowTotals(through, alerts, losses),
+                  new RowTotals(through, alerts),
                   rows.stream().flatMap(row -> Rider.Carried.by(row).stream()).toList()));
     }
     disk.delete(files(".page").get(5));

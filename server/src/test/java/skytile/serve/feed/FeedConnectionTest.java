@@ -8,6 +8,7 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -35,6 +36,7 @@ class FeedConnectionTest {
             Optional.of(_ -> https),
             Tokens.create(folder),
             List.of(),
+            Map::of,
             HttpLimits.DEFAULT)) {
       URI url = URI.create("https://" + host + ":" + server.port());
       FeedConnection connection =

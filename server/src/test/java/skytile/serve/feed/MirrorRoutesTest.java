@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import skytile.save.access.LedgerClient;
@@ -26,6 +27,7 @@ class MirrorRoutesTest {
                     switch (method.getName()) {
                       case "isStale" -> (long) arguments[0] < held;
                       case "mayTrail" -> true;
+                      case "lastTimeline" -> Optional.empty();
                       case "outlook" -> CompletableFuture.completedFuture(Outlook.EARLIER);
                       default -> CompletableFuture.completedFuture(held);
                     });

@@ -25,6 +25,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -274,7 +275,12 @@ class HttpLimitsTest {
     Metrics.addRegistry(metrics);
     try (var https =
         new HttpServer(
-            anywhere, Optional.of(never), Tokens.create(folder), List.of(), HttpLimits.DEFAULT)) {
+            anywhere,
+            Optional.of(never),
+            Tokens.create(folder),
+            List.of(),
+            Map::of,
+            HttpLimits.DEFAULT)) {
       for (int bytes = 0; bytes < HttpLimits.INPUT_BYTES / 2; bytes += hello.capacity()) {
         clients.add(new RawClient(https.port()).write(hello.array()));
       }

@@ -54,7 +54,7 @@ public final class ProbeServer implements AutoCloseable {
             Route.of("POST", "/parts", this::parts).withBody());
     List<Route> routes = Stream.concat(own.stream(), Stream.of(more)).toList();
     InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-    server = new HttpServer(address, Optional.empty(), tokens, routes, limits);
+    server = new HttpServer(address, Optional.empty(), tokens, routes, Map::of, limits);
     port = server.port();
   }
 

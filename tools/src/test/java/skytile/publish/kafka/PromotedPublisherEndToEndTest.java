@@ -77,7 +77,7 @@ class PromotedPublisherEndToEndTest {
     ClusterFolder folder = new ClusterFolder(dir.resolve("promoted"));
     Address address = new Address(Address.LOOPBACK, Ports.freeBase(1));
     Map<String, String> settings = Map.of("kafka", kafka, "warm-up", "false", "marks-dir", "marks");
-    assertThat(new Promotion(mirror.dir(), folder, address, settings, 0, false).run().through())
+    assertThat(new Promotion(mirror.dir(), folder, address, settings, true, false).run().through())
         .isEqualTo(1);
     TestCluster cluster = TestCluster.open(folder.dir());
     cluster.local().start();

@@ -12,10 +12,11 @@ import skytile.exposure.UploadReceipt;
 import skytile.wire.Tag;
 
 /**
- * The ledger's record of losses. A go-on shows only in the leader's term, and a cut has no time, so
- * the leader follows each with a {@link Command.NoteLoss}. Nothing is saved in between.
+ * Release 4's record of losses. It changes only until the log's first timeline begins: in a replay
+ * of old entries, and while a member runs release 4.1. Whether such an entry took effect depends on
+ * it, so its rules can never change.
  */
-final class Losses {
+final class EarlierLosses {
   /**
    * All of it.
    *
@@ -28,7 +29,7 @@ final class Losses {
    */
   @Tag("Losses")
   public record State(
-      List<Loss> known,
+      List<EarlierLoss> known,
       OptionalInt goOns,
       long cutOff,
       List<ExposureRecord> cutRows,
@@ -36,12 +37,12 @@ final class Losses {
 
   private final BooleanSupplier hasRecovery;
   private final NavigableMap<Long, ExposureRecord> cutRows = new TreeMap<>();
-  private final List<Loss> known = new ArrayList<>();
+  private final List<EarlierLoss> known = new ArrayList<>();
   private OptionalInt goOns = OptionalInt.empty();
   private long cutOff;
   private boolean isFresh;
 
-  Losses(BooleanSupplier hasRecovery) {
+  EarlierLosses(BooleanSupplier hasRecovery) {
     this.hasRecovery = hasRecovery;
   }
 
@@ -57,7 +58,7 @@ final class Losses {
     isFresh = state.isFresh();
   }
 
-  List<Loss> known() {
+  List<EarlierLoss> known() {
     return List.copyOf(known);
   }
 
@@ -68,7 +69,7 @@ final class Losses {
 
   /** The highest id that is known to be lost, or 0. */
   long lastLostId() {
-    return known.stream().mapToLong(Loss::lastLostId).max().orElse(0);
+    return known.stream().mapToLong(EarlierLoss::lastLostId).max().orElse(0);
   }
 
   /** The row that had this id until a cut. */
@@ -80,11 +81,6 @@ final class Losses {
   Optional<ExposureRecord> cutRow(UploadReceipt receipt) {
     return cutRow(receipt.exposureId())
         .filter(row -> UploadReceipt.of(row).filter(receipt::agreesWith).isPresent());
-  }
-
-  /** The first exposure past this id that a cut took, if nothing has been saved since. */
-  Optional<Long> justCutAfter(long lastSaved) {
-    return Optional.ofNullable(cutRows.higherKey(lastSaved)).filter(_ -> isFresh || cutOff > 0);
   }
 
   /**
@@ -114,7 +110,7 @@ final class Losses {
       cutRows.clear(); // others may have had their ids in the entries that are lost
     }
     if (note.goOns() > before || (cutOff > 0 && !isFresh)) {
-      known.add(new Loss(note.mjd(), cutOff));
+      known.add(new EarlierLoss(note.mjd(), cutOff));
       isFresh = hasRecovery.getAsBoolean();
     } else {
       lostThrough(cutOff); // no history lay between the two, so they are one loss
@@ -125,7 +121,7 @@ final class Losses {
 
   void lostThrough(long exposureId) {
     if (!known.isEmpty()) {
-      known.add(known.removeLast().or(new Loss(0, exposureId)));
+      known.add(known.removeLast().or(new EarlierLoss(0, exposureId)));
     }
   }
 }
