@@ -31,6 +31,7 @@ Each file says why no fix can go further.
 - [kafka-loss-before-the-upgrade-unseen](kafka-loss-before-the-upgrade-unseen.md)
 - [kafka-tombstone-stops-the-publisher](kafka-tombstone-stops-the-publisher.md)
 - [lost-exposures-still-streamed](lost-exposures-still-streamed.md)
+- [mirror-first-start-on-a-full-disk](mirror-first-start-on-a-full-disk.md)
 - [old-file-resent-with-other-alerts](old-file-resent-with-other-alerts.md)
 - [one-dead-and-one-rebooted-wait](one-dead-and-one-rebooted-wait.md)
 - [watcher-holds-the-queue](watcher-holds-the-queue.md)

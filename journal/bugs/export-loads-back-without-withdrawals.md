@@ -11,6 +11,6 @@
 | A list in every Parquet footer | It cannot be separated from the rows, but repeats every reason in every shard |
 | **One list beside the tables, and the marks where that is missing** | Chosen. The marks also serve the exports of release 4 |
 
-**Fix.** An export has `withdrawals.json`. `ExportedFiles` turns the given paths into the folders that have each row once, and finds the withdrawals. `DueWithdrawals` gives each before the exposure that first heeded it. `SkyMap` counts a HATS catalog's rows while they are sorted.
+**Fix.** An export has `withdrawals.json`. `ExportedFiles` turns the given paths into the folders that have each row once, and finds the withdrawals. `DueWithdrawals` gives each before the exposure that first heeded it, in a load and in `ingest`, which pauses there. `SkyMap` counts a HATS catalog's rows while they are sorted.
 
 **Tests.** In `test_exports.py`, both kinds of export load back to the same withdrawals and the same alerts, and the marks alone withdraw the same chips. `check_hats.py` holds the sky map against the rows.

@@ -24,3 +24,5 @@ One end is silent by design: a node that was started for a test or a demo halts,
 **An attempt to show it.** The node had been in an upgraded cluster with one replica, after two exposures of 2,000,000 detections. `ArchiveEndToEndTest.noNodeEndsThroughRepeatedBackupsBesideItsLargestUploads` has two nodes with one replica and the least memory.
 It takes four backups, each beside a replay and the largest upload that such a node accepts. Each must succeed, and both nodes must still run. It passed on three shared cores, at a load average of about 200.
 So it is an ordinary test, and **this bug has no expected failure**. We did not try the upgrade or the full size again.
+
+**For 5.0.0** we did not run the scene again. With no trace to go by, one more passing run would show nothing, and `ExitWatch` will give the status if it recurs.

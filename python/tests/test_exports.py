@@ -2,6 +2,7 @@
 
 import io
 import shutil
+import subprocess
 from contextlib import contextmanager
 
 import duckdb
@@ -14,6 +15,8 @@ import requests
 
 from cluster import SETTINGS, Cluster, free_ports, mirror_of
 from exported import OWN, TABLES, TYPES, ordered, run
+
+DECLARED = [f"{name}:{kind}" + ":history" * (name == "fine") for name, kind in OWN.items()]
 
 
 def test_detections_come_back_bit_for_bit(survey, plain):
@@ -112,8 +115,7 @@ def withdrawals(cluster):
 
 @contextmanager
 def loaded(folder, *inputs):
-    declared = [f"--declare={name}:{kind}" for name, kind in OWN.items()]
-    declared[-1] += ":history"
+    declared = [f"--declare={it}" for it in DECLARED]
     shape = ["--nodes=1", f"--base-port={free_ports(10)}", *(f"--set={it}" for it in SETTINGS)]
     run("load", "files", *inputs, *declared, *shape, "--set=shards=3", "--dir", folder)
     cluster = Cluster(folder, nodes=0, settings=())
@@ -134,6 +136,24 @@ def test_an_export_loads_back_with_each_withdrawal_at_its_place(survey, kind, re
         alerts = copy.streamed(2)
     assert any(it["nWithdrawn"] for it in alerts)
     assert repr(alerts) == repr(survey.streamed(2))
+
+
+def test_ingest_gives_them_between_the_exposures_and_can_be_repeated(survey, hats, tmp_path):
+    copy = Cluster(tmp_path / "cluster", 1, ["shards=3"])
+    try:
+        run("columns", "add", *DECLARED, "--dir", copy.folder)
+        token = ["--url", copy.urls[0], "--token", copy.described["ingestToken"]]
+        with pytest.raises(subprocess.CalledProcessError):
+            run("ingest", hats, *token)
+        assert copy.status()["lastSaved"] == 0
+
+        for _ in range(2):
+            run("ingest", hats, "--dir", copy.folder)
+        copy.last = 6
+        assert withdrawals(copy) == withdrawals(survey)
+        assert repr(copy.streamed(2)) == repr(survey.streamed(2))
+    finally:
+        copy.run("down")
 
 
 def test_without_its_list_the_marked_chips_are_withdrawn_all_the_same(plain, tmp_path):

@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.apache.commons.io.function.IOFunction;
 import org.apache.commons.io.function.Uncheck;
 import skytile.archive.PastWithdrawal;
 import skytile.table.Mapping;
@@ -40,14 +41,17 @@ public record ExportedFiles(List<Path> paths, List<PastWithdrawal> withdrawals) 
   private static final String NO_REASON = "withdrawn in the export that was loaded";
   private static final ObjectMapper JSON = new ObjectMapper();
 
-  public static ExportedFiles of(List<Path> given) throws IOException {
+  /** Looks at the files that the lister finds at any depth of a path. */
+  public static ExportedFiles of(List<Path> given, IOFunction<Path, List<Path>> lister)
+      throws IOException {
     List<Path> paths = given.stream().flatMap(ExportedFiles::rowsOf).toList();
     Set<Path> lists = new LinkedHashSet<>();
     SortedMap<Long, BitSet> marked = new TreeMap<>();
     for (Path path : paths) {
-      for (Path name : FolderDisk.filesUnder(path)) {
-        Path file = path.resolve(name).toAbsolutePath().normalize();
-        if (ParquetExport.isShardFile(file) || file.endsWith(ParquetExport.CHIPS)) {
+      for (Path found : lister.apply(path)) {
+        Path file = found.toAbsolutePath().normalize();
+        if (ParquetExport.isShardFile(file)
+            || file.endsWith(Path.of("coverage", ParquetExport.CHIPS))) {
           Optional<Path> list = listAbove(file);
           if (list.isPresent()) {
             lists.add(list.get());

@@ -16,6 +16,7 @@ import java.util.concurrent.FutureTask;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import skytile.client.Client;
+import skytile.export.ExportedFiles;
 import skytile.exposure.Band;
 import skytile.exposure.ContentHash;
 import skytile.exposure.Exposure;
@@ -33,9 +34,15 @@ public final class Ingest {
     Receipts of(Client.Status cluster) throws IOException;
   }
 
+  /** What these paths stand for, if any of them is an export or a part of one. */
+  public static ExportedFiles exported(List<Path> paths) throws IOException {
+    return ExportedFiles.of(paths, path -> Listing.below(path).named());
+  }
+
   /** The client and the encoder load while the files are read: each takes tenths of a second. */
   public static void run(
       List<Path> paths,
+      Withdrawing withdrawing,
       IngestSettings settings,
       Supplier<Client> opener,
       Duration patience,
@@ -70,7 +77,7 @@ public final class Ingest {
             delivery.staged().leftOut().forEach(output::note);
             inputs.awaitStillness();
             new Sender(client, patience, true, receipts, output)
-                .deliver(delivery, settings.has(Option.JUMP));
+                .deliver(delivery, settings.has(Option.JUMP), withdrawing);
             output.result(delivery.summary("saved"));
             return;
           }

@@ -108,7 +108,8 @@ final class Sender {
    * Returns once all is saved. Nothing new is sent if a repeat differs from what was saved, unless
    * it is just what an earlier release made of the same files.
    */
-  void deliver(Delivery delivery, boolean jump) throws IOException, InterruptedException {
+  void deliver(Delivery delivery, boolean jump, Withdrawing withdrawing)
+      throws IOException, InterruptedException {
     Staged staged = delivery.staged();
     Map<Long, Receipts.Sent> onTheirWay = new HashMap<>();
     Function<Step, Upload> encoder =
@@ -138,7 +139,7 @@ final class Sender {
           repeats = repeats.subList(repeats.indexOf(refusal.step), repeats.size());
         }
       }
-      send("saved", delivery.plan().fresh(), encoder, witness);
+      withdrawing.saveAmong(delivery.plan(), steps -> send("saved", steps, encoder, witness));
     } finally {
       receipts.sync();
     }

@@ -283,7 +283,7 @@ public final class Watcher {
     var to = new Delivery.Destination(Optional.of(client), lastSaved, columns, receipts());
     try (Delivery delivery = Delivery.of(stager.guess(columns.all()), stager, to)) {
       new Sender(client, PATIENCE, false, receipts(), output)
-          .deliver(delivery, settings.has(IngestSettings.Option.JUMP));
+          .deliver(delivery, settings.has(IngestSettings.Option.JUMP), Withdrawing.NONE);
       receipts().add(manifests);
       receipts().sync();
       unlogged.remove(id);

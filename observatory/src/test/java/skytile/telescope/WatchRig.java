@@ -98,6 +98,7 @@ final class WatchRig implements AutoCloseable {
   void ingest(Path path) throws Exception {
     Ingest.run(
         List.of(path),
+        Withdrawing.NONE,
         settings(),
         () -> new Client(connection.get().endpoints()),
         Duration.ofMinutes(1),

@@ -16,7 +16,9 @@ import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import skytile.archive.PastWithdrawal;
 import skytile.client.Client;
+import skytile.export.ExportedFiles;
 import skytile.telescope.Connection;
 import skytile.telescope.Ingest;
 import skytile.telescope.IngestOutput;
@@ -24,6 +26,7 @@ import skytile.telescope.IngestSettings;
 import skytile.telescope.Receipts;
 import skytile.telescope.Watcher;
 import skytile.telescope.WatcherMetrics;
+import skytile.telescope.Withdrawing;
 import skytile.world.BadInput;
 
 @Command(
@@ -97,8 +100,10 @@ final class IngestCommand extends Subcommand implements Callable<Integer> {
       watch(paths.getFirst(), output);
     } else if (!dryRun) {
       Duration patience = Duration.ofSeconds(patienceSeconds);
+      ExportedFiles input = Ingest.exported(paths);
       Ingest.run(
-          paths,
+          input.paths(),
+          withdrawing(input.withdrawals()),
           options.intake(),
           cluster::client,
           patience,
@@ -106,10 +111,26 @@ final class IngestCommand extends Subcommand implements Callable<Integer> {
           output);
     } else {
       try (Client client = cluster.isGiven() ? cluster.client() : null) {
-        Ingest.dryRun(paths, options.intake(), Optional.ofNullable(client), output);
+        Ingest.dryRun(
+            Ingest.exported(paths).paths(), options.intake(), Optional.ofNullable(client), output);
       }
     }
     return 0;
+  }
+
+  private Withdrawing withdrawing(List<PastWithdrawal> all) {
+    if (all.isEmpty()) {
+      return Withdrawing.NONE;
+    }
+    BadInput.require(
+        cluster.dir().isPresent(),
+        "this export has withdrawals, and only the administration token can give them again, so"
+            + " nothing was sent. Name the cluster with --dir, or load a new one with 'skytile load"
+            + " files'");
+    ClusterOptions admin = ClusterOptions.of(cluster.dir().orElseThrow());
+    return new Withdrawing(
+        all,
+        it -> admin.order(WithdrawCommand.target(it.exposureId(), it.chips(), it.reason(), true)));
   }
 
   private void watch(Path folder, IngestOutput output) throws IOException, InterruptedException {

@@ -67,7 +67,7 @@ final class LoadCommand extends Subcommand {
       throws IOException {
     List<Column> columns = declare.columns();
     nodes.announce();
-    ExportedFiles input = ExportedFiles.of(paths);
+    ExportedFiles input = Ingest.exported(paths);
     IngestOutput output = new IngestOutput(out(), err());
     Ingest.offline(
         input.paths(),

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.net.URLEncoder;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -51,17 +52,9 @@ final class WithdrawCommand extends Subcommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws InterruptedException {
-    String target =
-        "/v1/admin/withdrawals/%s?evenIfEmpty=%s&reason=%s%s"
-            .formatted(
-                exposureId,
-                evenIfEmpty,
-                URLEncoder.encode(Rider.Withdrawal.checkedReason(reason), UTF_8),
-                chips == null
-                    ? ""
-                    : "&chips="
-                        + Chips.format(Chips.parse("--chips", chips).stream().boxed().toList()));
-    JsonNode answer = cluster.order(target);
+    List<Integer> some =
+        chips == null ? List.of() : Chips.parse("--chips", chips).stream().boxed().toList();
+    JsonNode answer = cluster.order(target(exposureId, some, reason, evenIfEmpty));
     for (JsonNode order : answer.path("withdrawn").path("orders")) {
       JsonNode since = order.path("since");
       out()
@@ -78,6 +71,16 @@ final class WithdrawCommand extends Subcommand implements Callable<Integer> {
               "It has no detection and no coverage on chips " + list(answer.path("emptyChips")));
     }
     return 0;
+  }
+
+  /** The request for an order. With no chips, it is of them all. */
+  static String target(long exposureId, List<Integer> chips, String reason, boolean evenIfEmpty) {
+    return "/v1/admin/withdrawals/%s?evenIfEmpty=%s&reason=%s%s"
+        .formatted(
+            exposureId,
+            evenIfEmpty,
+            URLEncoder.encode(Rider.Withdrawal.checkedReason(reason), UTF_8),
+            chips.isEmpty() ? "" : "&chips=" + Chips.format(chips));
   }
 
   private static String list(JsonNode chips) {
