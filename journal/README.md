@@ -85,6 +85,7 @@ These are the newest, and overtake what other entries say of the resolver, of ch
 | [Whole and next](whole-and-next.md) | The watcher sends an entry only on evidence that it is complete and that none comes before it. Its signs of completeness are **overtaken** by [seals](seals.md) |
 | [Seals](seals.md) | The writer lists its files' hashes, the bytes that are hashed are those that are parsed, and a chip that misses its deadline is left out for good. **Overtaken** by [manifests](manifests.md) |
 | [Manifests](manifests.md) | The writer states which exposure its files are, that they are whole and what they follow, and all inference from names is deleted |
+| [The camera and chips](chips.md) | Declarations ride in the outlook, and the leader gathers chips in memory while each request waits for the save |
 | [False limits](false-limits.md) | A chip whose rows may be incomplete gives no limits, and the watcher asks the cluster whether to wait for coverage |
 | [Short commands](short-commands.md) | `listen --json` renders on four threads, and `ingest` overlaps its start; neither gives up the optimizing compiler |
 | [The HTTP server](http-server.md) | Netty moves the bytes, handlers block on threads, and public requests cannot use up what ingest needs |

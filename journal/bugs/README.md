@@ -606,6 +606,7 @@ Each file says why no fix can go further.
 
 ### The watcher and `ingest`
 
+- [dead-writers-stop-the-survey-unseen](dead-writers-stop-the-survey-unseen.md)
 - [band-in-name-holds-whole-exposure](band-in-name-holds-whole-exposure.md)
 - [chip-deadline-drops-a-sealed-chip](chip-deadline-drops-a-sealed-chip.md)
 - [chip-of-several-sealed-files](chip-of-several-sealed-files.md)

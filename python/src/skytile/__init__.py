@@ -6,11 +6,13 @@ from .parts import read_in_parts
 from .plot import plot_light_curve
 from .records import Alert, Detection, Match, SkyObject
 from .selection import Selection
+from .sending import ChipSender
 from .stream import BatchStream, Stream
 
 __all__ = [
     "Alert",
     "BatchStream",
+    "ChipSender",
     "Client",
     "Detection",
     "Match",

@@ -5,7 +5,6 @@ import warnings
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import closing
 from functools import partial
-from pathlib import Path
 from typing import TYPE_CHECKING, Any, Self, TypeVar, Unpack, cast
 
 import fastavro
@@ -15,7 +14,7 @@ from .arguments import Angle, Mjd
 from .connection import Connection, Node
 from .formats import Arrow
 from .look_ups import Headers, LookUps
-from .nodes import Nodes, Streamed, target_of
+from .nodes import Nodes, Streamed, local_nodes, target_of
 from .records import Alert, Detection, SkyObject
 from .selection import AnyPath, Selection, Watchlist, files_of
 from .stream import BatchStream, Stream
@@ -70,12 +69,8 @@ class Client:
     @classmethod
     def local(cls, folder: AnyPath) -> Self:
         """The cluster that ``skytile cluster up --dir FOLDER`` made."""
-        cluster = json.loads(Path(folder, "cluster.json").read_bytes())
-        ca, own = cluster.get("ca"), Path(folder, "secrets", "ca.pem")
-        if ca is not None:
-            # A folder that was copied or renamed has its own, and names that of its old place.
-            ca = own if Path(ca).match("secrets/ca.pem") and own.exists() else Path(folder, ca)
-        return cls([node["url"] for node in cluster["nodes"]], ca=ca)
+        urls, ca = local_nodes(folder)
+        return cls(urls, ca=ca)
 
     def alerts(
         self,

@@ -49,7 +49,7 @@ class Node(NamedTuple):
         with _as_a_cut(), closing(self.connect()) as link:
             for _ in range(2):
                 start = time.monotonic()
-                with self.watch.waiting(partial(_interrupt, link.sock)):
+                with self.watch.waiting(partial(interrupt_socket, link.sock)):
                     link.request("GET", urlsplit(self.url).path + "/healthz")
                     link.getresponse().read()
                 least = min(least, time.monotonic() - start)
@@ -124,7 +124,7 @@ class Connection:
 
     def interrupt(self) -> None:
         """Fails a read on another thread."""
-        _interrupt(self._socket)
+        interrupt_socket(self._socket)
 
     def close(self) -> None:
         self.closed = True
@@ -140,7 +140,7 @@ def _dial(link: http.client.HTTPConnection, ends: SimpleQueue[Exception | None])
         ends.put(failure)
 
 
-def _interrupt(link: socket.socket) -> None:
+def interrupt_socket(link: socket.socket) -> None:
     with suppress(OSError):
         # A TLS socket's own method would take its state from under the thread that reads.
         socket.socket.shutdown(link, socket.SHUT_RDWR)

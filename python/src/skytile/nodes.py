@@ -1,5 +1,6 @@
 """Asks whichever node answers."""
 
+import json
 import logging
 import os
 import random
@@ -8,6 +9,7 @@ from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from http import HTTPStatus
+from pathlib import Path
 from typing import TypeVar
 from urllib.parse import urlencode
 
@@ -143,6 +145,16 @@ class Nodes:
                 raise Unavailable(f"no node answered in {patience:g} s; the last was {last}")
             time.sleep(pause)
             pause = min(2 * pause, MAX_PAUSE_SECONDS)
+
+
+def local_nodes(folder: str | os.PathLike[str]) -> tuple[list[str], Path | None]:
+    """The URLs of a local cluster, and the certificate to trust."""
+    cluster = json.loads(Path(folder, "cluster.json").read_bytes())
+    ca, own = cluster.get("ca"), Path(folder, "secrets", "ca.pem")
+    if ca is not None:
+        # A folder that was copied or renamed has its own, and names that of its old place.
+        ca = own if Path(ca).match("secrets/ca.pem") and own.exists() else Path(folder, ca)
+    return [node["url"] for node in cluster["nodes"]], ca
 
 
 def target_of(path: str, query: Mapping[str, object]) -> str:

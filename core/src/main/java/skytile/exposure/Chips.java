@@ -4,6 +4,7 @@ import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.StringJoiner;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import skytile.world.BadInput;
@@ -20,20 +21,21 @@ public final class Chips {
 
   /** The name is that of the option or parameter, for the refusal. */
   public static BitSet parse(String name, String text) {
-    BadInput refusal =
-        new BadInput(
-            "%s '%s' is not a list of chips from 0 to %s, such as 0-199 or 0-3,7"
-                .formatted(name, text, Ids.MAX_CHIP));
+    Supplier<BadInput> refusal =
+        () ->
+            new BadInput(
+                "%s '%s' is not a list of chips from 0 to %s, such as 0-199 or 0-3,7"
+                    .formatted(name, text, Ids.MAX_CHIP));
     BitSet chips = new BitSet();
     for (String item : text.split(",", -1)) {
       Matcher range = RANGE.matcher(item);
       if (!range.matches()) {
-        throw refusal;
+        throw refusal.get();
       }
       int first = Integer.parseInt(range.group(1));
       int last = range.group(2) == null ? first : Integer.parseInt(range.group(2));
       if (first > last || last > Ids.MAX_CHIP) {
-        throw refusal;
+        throw refusal.get();
       }
       chips.set(first, last + 1);
     }
