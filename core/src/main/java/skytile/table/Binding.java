@@ -421,7 +421,7 @@ public final class Binding {
   public Row newRow() {
     Row row = new Row(table, slots.toIntArray());
     row.gather(Objects.requireNonNull(defaults).newEvidence());
-    row.declare(columns.length, declared.keys(), declared.found());
+    row.declare(columns.length, declared.found());
     row.keepAsText(Field.NAME.slot);
     constants.forEach((field, value) -> row.parse(field.slot, value));
     return row;

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -32,6 +33,8 @@ final class CsvHeaderSearch {
 
   private static final Pattern DECIMAL = Pattern.compile("[-+]?+[0-9]*+\\.?+[0-9]*+([eE].{1,4})?");
 
+  private static final Pattern PROSE = Pattern.compile(".*[:,]|[-+]?+[0-9][-+0-9.:]*+");
+
   /** A remark loses to any other line. Of two that have as many known names, the first. */
   private static final BinaryOperator<Line> BETTER =
       BinaryOperator.maxBy(
@@ -42,8 +45,16 @@ final class CsvHeaderSearch {
       return shape.knownNames();
     }
 
+    /** A header may name an aperture or a wavelength by its number, but has no little words. */
     boolean isRemark() {
-      return isComment && CsvComments.isRemark(shape);
+      List<String> words =
+          shape.columns().stream()
+              .flatMap(it -> Stream.of(StringUtils.split(it.name().toLowerCase(Locale.ROOT))))
+              .toList();
+      return isComment
+          && (words.stream().anyMatch(CsvShape.LITTLE_WORDS::contains)
+              || (words.stream().anyMatch(PROSE.asMatchPredicate())
+                  && NameHints.measurements(shape.columns()) < CsvShape.NEEDED_NAMES));
     }
   }
 
@@ -199,8 +210,7 @@ final class CsvHeaderSearch {
         && line.knownNames()
             >= Math.clamp(header.knownNames() - 1, CsvShape.ENOUGH, CsvShape.NEEDED_NAMES)
         && (header.isRemark() || !line.isRemark())
-        && !line.shape.agreesWith(header.shape)
-        && !new CsvComments(header.shape).agrees(line.shape);
+        && !line.shape.agreesWith(header.shape);
   }
 
   private void refuseSExtractor() {

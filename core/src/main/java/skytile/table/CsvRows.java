@@ -5,6 +5,7 @@ import de.siegmar.fastcsv.reader.RecordType;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -41,12 +42,12 @@ final class CsvRows extends CsvCallbackHandler<Row> {
   private final CsvShape shape;
   private final BitSet jsonColumns;
   private final List<LongValue> longValues = new ArrayList<>();
-  private final CsvComments comments;
   private final Totals totals;
   private final LaterHeaders laterHeaders;
   private final WordedLine worded;
   private final RowNames rowNames;
   private boolean isBelowARow;
+  private boolean isHeaderAComment;
   private boolean hasGap;
   private long firstRowLine;
 
@@ -55,11 +56,10 @@ final class CsvRows extends CsvCallbackHandler<Row> {
 
   private long damagedLine;
 
-  CsvRows(CsvHeader header, HeaderUnits units, BitSet jsonColumns, long linesToSkip, Row row) {
+  CsvRows(CsvHeader header, HeaderUnits units, Set<String> preamble, BitSet jsonColumns, long linesToSkip, Row row) {
     this.jsonColumns = jsonColumns;
     shape = header.shape();
-    comments = new CsvComments(shape);
-    laterHeaders = new LaterHeaders(header, comments, units);
+    laterHeaders = new LaterHeaders(shape, units, preamble);
     worded = new WordedLine(units.columns());
     rowNames = new RowNames(shape, linesToSkip > 0);
     totals = new Totals(shape, row);
@@ -150,11 +150,12 @@ final class CsvRows extends CsvCallbackHandler<Row> {
   protected void setComment(char[] chars, int offset, int length) {
     String text = new String(chars, offset, length);
     noteZeros(text);
-    if (comments.isPastLimit()) {
+    if (laterHeaders.isPastLimit()) {
       return;
     }
     if (skipping) {
-      laterHeaders.seeAboveHeader(line, text);
+      isHeaderAComment |= line == namesLine;
+      laterHeaders.seeAboveHeader(line, UnitLine.inComment(shape, text));
     }
     if (skipping || length == 0) {
       return;
@@ -162,17 +163,16 @@ final class CsvRows extends CsvCallbackHandler<Row> {
     if (text.stripLeading().startsWith("%ECSV")) {
       damage("another ECSV table begins here; send the tables apart");
     }
-    boolean isUnits = laterHeaders.see(line, text, isBelowARow);
-    if (evidence != null && !isUnits) {
-      evidence.seeComment(text, isBelowARow, comments::repeatsHeader);
+    boolean isOfAHeader = laterHeaders.see(line, text, isBelowARow || isHeaderAComment);
+    if (evidence != null && !isOfAHeader) {
+      evidence.seeComment(text, isBelowARow);
     }
     // No row may vanish because it starts with a #.
     if (error.reset(text).lookingAt()) {
       commentProblem = "its first value is a spreadsheet's error; correct it, or remove the row";
-    } else if (!isUnits
+    } else if (!isOfAHeader
         && row.takesAnyText(0)
-        && mayBeARow("#" + text)
-        && !comments.repeatsHeader(text)) {
+        && mayBeARow("#" + text)) {
       // Such as one with the name #1.
       commentProblem = "it may be a comment or a row; remove it, or quote its first value";
     }
@@ -184,7 +184,7 @@ final class CsvRows extends CsvCallbackHandler<Row> {
    * @param linesAbove counts the file's lines before this piece of it
    */
   void requireWhole(LongSupplier linesAbove) {
-    if (comments.isPastLimit()) {
+    if (laterHeaders.isPastLimit()) {
       throw new BadInput.TooLarge(
           "the comments that seem to name columns are past the limit of 2 MiB; remove them");
     }
@@ -310,7 +310,7 @@ final class CsvRows extends CsvCallbackHandler<Row> {
       return row.complete(commentProblem);
     }
     if (skipping && worded.lacksMeasurements()) {
-      laterHeaders.seeAboveHeader(line, worded.cells());
+      laterHeaders.seeAboveHeader(line, UnitLine.inCells(shape, separator, worded.cells()));
     }
     if (lastFilledField == 0) {
       return null;
@@ -321,7 +321,7 @@ final class CsvRows extends CsvCallbackHandler<Row> {
       noteOtherHeader();
       if (evidence != null && worded.lacksMeasurements()) {
         // It is a bad row, and may be skipped.
-        evidence.seeComment(String.join(" ", worded.cells()), true, _ -> false);
+        evidence.seeComment(String.join(" ", worded.cells()), true);
       }
     }
     if (!rowNames.hasSeenEnough()) {

@@ -3,6 +3,7 @@ package skytile.table;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -23,6 +24,12 @@ final class CsvShape {
 
   /** A position, a flux and its error. */
   static final int NEEDED_NAMES = 4;
+
+  /** These show a line to be a sentence. */
+  static final Set<String> LITTLE_WORDS =
+      Set.of(
+          "after", "and", "are", "as", "at", "be", "before", "by", "for", "from", "has", "have",
+          "in", "is", "not", "now", "of", "on", "or", "the", "then", "to", "was", "were", "with");
 
   private static final Pattern DATE =
       Pattern.compile("\"?([0-9]{4}-[0-9]{1,2}-|[0-9]{1,4}[/.][0-9]{1,2}[/.])[0-9]");
@@ -60,10 +67,6 @@ final class CsvShape {
   static CsvShape ofComment(char separator, String comment, Predicate<Column> isKnown) {
     String names = StringUtils.stripStart(comment, "#");
     return new CsvShape(separator, cellsOf(separator, names), isKnown);
-  }
-
-  CsvShape ofComment(char separator, String comment) {
-    return ofComment(separator, comment, isKnown);
   }
 
   /** The number of cells up to the last that is not blank. */
@@ -228,7 +231,7 @@ final class CsvShape {
 
   /** Whether the other, which is as wide, has each of these known names in the same place. */
   boolean agreesWith(CsvShape other) {
-    return Arrays.stream(known).allMatch(at -> isSame(columns.get(at), other.columns.get(at)));
+    return Arrays.stream(known).allMatch(at -> hasNameOf(at, other.columns.get(at).title()));
   }
 
   private static boolean isSame(Column one, Column other) {

@@ -5,11 +5,14 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.StringJoiner;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import org.apache.commons.lang3.Strings;
 import skytile.world.BadInput;
 
 /** A table of separated values with a header. */
@@ -22,6 +25,7 @@ final class CsvTable implements Table {
   private final MemorySegment bytes;
   private final CsvHeader header;
   private final BitSet jsonColumns = new BitSet();
+  private final Set<String> preamble = new HashSet<>();
   private final Mapping mapping;
 
   /** With what Astropy's header says of them. */
@@ -61,6 +65,7 @@ final class CsvTable implements Table {
             .toList();
     if (!FileFormat.startAsText(bytes, FileFormat.MAGIC_BYTES).contains("%ECSV")) {
       above.forEach(text::add);
+      above.forEach(line -> table.preamble.add(Strings.CS.removeStart(line, "#")));
       return table;
     }
     StringJoiner yaml = new StringJoiner("\n");
@@ -72,15 +77,19 @@ final class CsvTable implements Table {
       }
     }
     AstropyHeader astropy = AstropyHeader.parseEcsv(yaml.toString(), text, budget);
-    if (table.header.shape().knownNames() < CsvShape.ENOUGH) {
-      // No names showed the separator, but the columns' UCDs may.
-      table =
-          new CsvTable(
-              bytes,
-              mapping,
-              text,
-              name -> NameHints.isPosition(astropy.describe(List.of(name)).getFirst()));
-    }
+    // Where no names showed the separator, the columns' UCDs may.
+    return described(
+        table.header.shape().knownNames() >= CsvShape.ENOUGH
+            ? table
+            : new CsvTable(
+                bytes,
+                mapping,
+                text,
+                name -> NameHints.isPosition(astropy.describe(List.of(name)).getFirst())),
+        astropy);
+  }
+
+  private static Table described(CsvTable table, AstropyHeader astropy) {
     for (int at = 0; at < table.columns().size(); at++) {
       Column column = table.columns().get(at);
       table.jsonColumns.set(at, astropy.isJson(column));
@@ -89,7 +98,7 @@ final class CsvTable implements Table {
           "the ECSV header does not describe the column " + Row.quote(column.title()));
     }
     table.described = astropy.describe(table.columns());
-    table.metadata = Metadata.of(astropy.parameters(), text);
+    table.metadata = Metadata.of(astropy.parameters(), table.metadata.text());
     return table;
   }
 
@@ -174,6 +183,7 @@ final class CsvTable implements Table {
         new CsvRows(
             header,
             new HeaderUnits(header.shape(), described, mapping, row),
+            preamble,
             jsonColumns,
             linesToSkip,
             row);

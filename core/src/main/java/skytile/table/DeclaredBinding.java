@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import skytile.exposure.Column;
@@ -16,11 +15,10 @@ import skytile.world.BadInput;
  *
  * @param found in the order of a row's extras
  * @param columnOfSlot those of the fields, and then the slots that these add
- * @param keys of all the declared names, as {@link ColumnNames#key} gives them
  */
-record DeclaredBinding(List<DeclaredColumn> found, int[] columnOfSlot, Set<String> keys) {
+record DeclaredBinding(List<DeclaredColumn> found, int[] columnOfSlot) {
   static DeclaredBinding none(int[] ofFields) {
-    return new DeclaredBinding(List.of(), ofFields, Set.of());
+    return new DeclaredBinding(List.of(), ofFields);
   }
 
   /**
@@ -61,9 +59,7 @@ record DeclaredBinding(List<DeclaredColumn> found, int[] columnOfSlot, Set<Strin
                 number, wanted, source.name(), slot, mask, Conversion.asStored(source)));
       }
     }
-    Set<String> keys =
-        declared.stream().map(it -> ColumnNames.key(it.name())).collect(Collectors.toSet());
-    return new DeclaredBinding(found, slots.toIntArray(), keys);
+    return new DeclaredBinding(found, slots.toIntArray());
   }
 
   /** What is spelt just as another declared column is that one's alone. */

@@ -3,7 +3,6 @@ package skytile.table;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
 import skytile.table.Defaults.Watched;
 import skytile.table.FileText.Finding;
 
@@ -32,7 +31,6 @@ final class Evidence {
   private final Map<Doubt, Finding> firm = new EnumMap<>(Doubt.class);
 
   private final FileText sinceLastRow = new FileText();
-  private final FileText ofLine = new FileText();
 
   /** For each watched column, its last cell and what that raised. Most have one value. */
   private final String[] lastCells;
@@ -68,21 +66,10 @@ final class Evidence {
     return tally;
   }
 
-  /**
-   * Takes a line below the header that is no row.
-   *
-   * @param repeatsHeader is slow, and so is asked only of a line that raises a new doubt
-   */
-  void seeComment(String text, boolean isBelowARow, Predicate<String> repeatsHeader) {
+  /** Takes a line below the header that is no row. */
+  void seeComment(String text, boolean isBelowARow) {
     if (!defaults.areAllStated()) {
-      FileText seen = isBelowARow ? sinceLastRow : comments;
-      ofLine.findings().clear();
-      ofLine.add(text);
-      if (!ofLine.findings().isEmpty()
-          && !seen.findings().keySet().containsAll(ofLine.findings().keySet())
-          && !repeatsHeader.test(text)) {
-        seen.addAll(ofLine);
-      }
+      (isBelowARow ? sinceLastRow : comments).add(text);
     }
   }
 

@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import skytile.table.Declaration.Aspect;
 import skytile.table.Table.Column;
 
@@ -21,13 +22,28 @@ final class HeaderUnits {
    * @param named as its title alone declares it
    * @param declared with what a line of units or Astropy's header adds
    * @param given the user's unit, which goes before any line's; or empty
+   * @param ofSurvey what counts where nothing else says
    */
-  private record Used(int at, Field field, Column named, Column declared, String given) {
+  private record Used(int at, Field field, Column named, Column declared, String given, @Nullable String ofSurvey) {
     boolean allows(Column other) {
-      Set<String> theirs = meaning(field, other);
-      return theirs.equals(meaning(field, declared))
-          || (!given.isEmpty() && theirs.equals(meaning(field, named.with(Aspect.UNIT, given))));
+      Set<String> theirs = meaning(other);
+      return theirs.equals(meaning(declared))
+          || (!given.isEmpty() && theirs.equals(meaning(named.with(Aspect.UNIT, given))));
     }
+
+  /** What is declared that changes the values, in any spelling. */
+  Set<String> meaning(Column column) {
+    Declarations declared = new Declarations(field, column, List.of(), null);
+    declared.fallBackOn(ofSurvey);
+    return Stream.concat(
+            declared.all(Aspect.UNIT).stream()
+                .map(unit -> Objects.toString(Units.scale(field, unit), unit))
+                .filter(scale -> !scale.equals("1.0")),
+            Stream.of(Aspect.FRAME, Aspect.EQUINOX, Aspect.TIME_SCALE, Aspect.TIME_ORIGIN)
+                .flatMap(aspect -> declared.all(aspect).stream())
+                .filter(USUAL.asMatchPredicate().negate()))
+        .collect(Collectors.toSet());
+  }
 
     boolean allows(String unit) {
       return allows(named.with(Aspect.UNIT, unit));
@@ -35,10 +51,9 @@ final class HeaderUnits {
   }
 
   private final List<Used> used = new ArrayList<>();
-  private final Row row;
+  private final boolean areAllUsual;
 
   HeaderUnits(CsvShape header, List<Column> declared, Mapping mapping, Row row) {
-    this.row = row;
     for (int at : row.wantedColumns()) {
       Arrays.stream(Field.values())
           .filter(field -> field.slot == row.slotOf(at) && field.hasUnits())
@@ -47,9 +62,10 @@ final class HeaderUnits {
                 Field paired = field == Field.FLUX_ERR ? Field.FLUX : field.quantity();
                 String given =
                     mapping.units().getOrDefault(field, mapping.units().getOrDefault(paired, ""));
-                used.add(new Used(at, field, header.columns().get(at), declared.get(at), given));
+                used.add(new Used(at, field, header.columns().get(at), declared.get(at), given, mapping.surveyUnits().of(paired)));
               });
     }
+    areAllUsual = used.stream().allMatch(each -> each.meaning(each.declared).isEmpty() && each.meaning(Column.titled("")).isEmpty());
   }
 
   /** The columns that are read as a position, a brightness, a radius or a time. */
@@ -57,9 +73,9 @@ final class HeaderUnits {
     return used.stream().mapToInt(Used::at).toArray();
   }
 
-  /** Whether a column of this name would be read as one of the survey's own. */
-  boolean isDeclared(Column column) {
-    return row.isDeclared(column);
+  /** Whether a later header may spell out the default units, and still mean the same. */
+  boolean areAllUsual() {
+    return areAllUsual;
   }
 
   /** Whether rows under the header's bare names would be in other units. */
@@ -70,18 +86,5 @@ final class HeaderUnits {
   /** Of a line with a unit, or none, for each column. */
   boolean differFrom(List<String> units) {
     return used.stream().anyMatch(each -> !each.allows(units.get(each.at)));
-  }
-
-  /** What is declared that changes the values, in any spelling. */
-  private static Set<String> meaning(Field field, Column column) {
-    Declarations declared = new Declarations(field, column, List.of(), null);
-    return Stream.concat(
-            declared.all(Aspect.UNIT).stream()
-                .map(unit -> Objects.toString(Units.scale(field, unit), unit))
-                .filter(scale -> !scale.equals("1.0")),
-            Stream.of(Aspect.FRAME, Aspect.EQUINOX, Aspect.TIME_SCALE, Aspect.TIME_ORIGIN)
-                .flatMap(aspect -> declared.all(aspect).stream())
-                .filter(USUAL.asMatchPredicate().negate()))
-        .collect(Collectors.toSet());
   }
 }

@@ -4,7 +4,6 @@ import ch.randelshofer.fastdoubleparser.JavaDoubleParser;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import skytile.exposure.BadRow;
 import skytile.world.BadInput;
@@ -50,7 +49,6 @@ public final class Row {
   private final String[] texts;
   private int textSlot = ABSENT;
   private int firstDeclaredSlot = Integer.MAX_VALUE;
-  private Set<String> declaredKeys = Set.of();
   private long number;
   private long line;
   private @Nullable String defect;
@@ -195,17 +193,11 @@ public final class Row {
   /**
    * Says that the slots from this one on show a survey's own columns.
    *
-   * @param keys of the names of all that it has declared, whether or not the table has them
    * @param found those that the table has, of which some may share a field's slot
    */
-  void declare(int firstSlot, Set<String> keys, List<DeclaredColumn> found) {
+  void declare(int firstSlot, List<DeclaredColumn> found) {
     found.forEach(column -> feedsDeclared[column.slot()] = true);
     firstDeclaredSlot = firstSlot;
-    declaredKeys = keys;
-  }
-
-  boolean isDeclared(Table.Column column) {
-    return declaredKeys.contains(ColumnNames.key(ColumnNames.lastPart(column.name())));
   }
 
   boolean isDeclared(int slot) {

@@ -73,16 +73,11 @@ final class UnitLine {
         : Optional.empty();
   }
 
-  /** A quick test, for a file with millions of comments. */
-  static boolean hasAUnit(String text) {
-    return Arrays.stream(words(text)).anyMatch(UnitLine::isUnit);
-  }
-
   private static boolean hasLittleWords(String text) {
-    return Arrays.stream(words(lower(text))).anyMatch(CsvComments.LITTLE_WORDS::contains);
+    return Arrays.stream(words(lower(text))).anyMatch(CsvShape.LITTLE_WORDS::contains);
   }
 
-  static boolean isUnit(String text) {
+  private static boolean isUnit(String text) {
     return !text.isEmpty()
         && text.length() <= MAX_UNIT_CHARS
         && (Units.scale(Field.RA, text) != null || BRIGHTNESS.matcher(text).matches());

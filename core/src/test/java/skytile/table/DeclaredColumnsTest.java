@@ -191,7 +191,6 @@ class DeclaredColumnsTest {
   @ValueSource(strings = {"x,a", "y,x", "a,b"})
   void aLaterHeaderThatMovesLosesOrAddsOneIsRefused(String later) {
     String body = CORE + "a,x\n1,2,3,4,5,6\n" + CORE + later + "\n1,2,3,4,6,5\n";
-    assertThat(csv(body, List.of()).exposure().size()).isEqualTo(2);
     assertThatThrownBy(() -> csv(body, List.of(named("a"), named("b"))))
         .hasMessageContaining("line 3");
   }

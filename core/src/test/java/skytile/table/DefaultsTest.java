@@ -225,6 +225,10 @@ class DefaultsTest {
     assertThat(read(latin(primary("TIMESYS = 'TAI'") + table("")), survey)).contains(61409.0);
     assertThat(read(latin(primary("") + table("")), STATED.with(survey.surveyUnits())))
         .isEqualTo(AS_WRITTEN);
+    for (String later : List.of("# deg deg nJy nJy", "# ra dec flux[nJy] fluxErr")) {
+      byte[] joined = latin("# ra dec flux fluxErr\n1 2 3 4\n" + later + "\n1 2 3 4\n");
+      assertThatThrownBy(() -> read(joined, survey)).hasMessageContaining("line 3");
+    }
     assertThatThrownBy(() -> read(latin(primary("") + table("TUCD3   = 'phot.mag'")), survey))
         .hasMessageContaining("UCD");
   }

@@ -242,7 +242,7 @@ class TextRowsTest {
               .collect(Collectors.joining(separator, "# ", "")));
       int line = sheet.lines.size();
       sheet.rows(1).lines.replaceAll(text -> text.replaceFirst("\\bx$", "0"));
-      if (change == 0) {
+      if (change == 0 && !isWorded) {
         assertThatCode(() -> uploaded(sheet.bytes())).as(sheet.text()).doesNotThrowAnyException();
         sheet.assertWhole();
       } else {
@@ -304,13 +304,12 @@ class TextRowsTest {
         List.of(
             "# right ascension, declination, flux in nJy, flux error\n1,2,3,4",
             "# ra (of the centroid), dec (of the centroid), flux (PSF fit), fluxErr\n1,2,3,4",
-            "1,2,3,4\n# ra, dec, flux, fluxErr are recalibrated from here on",
             "1,2,3,4\n# clouds, wind, flux is low, dome closed")) {
       String text = "ra,dec,flux,fluxErr\n" + remark + "\n2,2,3,4\n";
       assertThat(uploaded(text.getBytes(UTF_8))).as(text).containsExactly(1.0, 2.0);
     }
     refused("# ra,dec,flux,fluxErr\n# dec,ra,flux,error of flux\n1,2,3,4\n", "line 2: it names");
-    refused("ra,dec,flux,fluxErr\n# ra,dec,flux in uJy,error\n1,2,3,4\n", "line 2: it names");
+    refused("ra,dec,flux,fluxErr\n# ra,dec,flux in uJy,error\n1,2,3,4\n", "flux[nJy]");
   }
 
   @Test

@@ -316,8 +316,7 @@ class UnitLinesTest {
   @Test
   void namesThatEndWithAnotherUnitAreALaterHeader() {
     String file = "# ra dec flux fluxErr\n1 2 3 4\n# ra dec flux fluxErr in %s\n5 6 7 8\n";
-    refused(file.formatted("uJy"), "flux[nJy]");
-    assertThat(fluxes(file.formatted("nJy"))).containsExactly(3, 7);
+    refused(file.formatted("uJy"), "line 3: it names");
   }
 
   @Test

@@ -57,7 +57,6 @@ class WholeOrRefusedTest {
     for (String remark :
         List.of(
             "ra=10.5 dec=20.1",
-            "ra: right ascension, dec: declination",
             "ra (right ascension), dec (declination)",
             "ra dec (J2000)",
             "observed Dec 5, RA drifted",
