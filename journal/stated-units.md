@@ -42,4 +42,20 @@ In return, every place of text now counts, and the rule fits in a sentence.
 - `AB` was on the list, and refused the sound `magsys=ab`. `zp*` would have caught `zphot`.
 - A column named `sign` or `m` seemed to show a split position anywhere. Detections have signs, so such bare names count only beside the coordinate.
 
-**What is left.** `CsvComments`, `WordedHeader` and `LaterHeaders` still read comments, but only to find a later header that changes the columns' order or stated units. A rule as flat as this one would refuse `# sorted by dec, ra` among rows.
+## The survey's units
+
+`skytile units` is one of the ledger's declarations, so the leader refuses an upload that was read under an older one. Senders learn it with the survey's columns, in one request.
+
+- **Nothing is converted twice.** Our senders' tables and exports state their units. Those of 4.1 do not, so Avro with our own sync marker, and a table with an export's columns, count as converted already.
+- **A resend stays a 200.** The declaration keeps every earlier statement. A refused upload whose id is saved, or that has a receipt, is read under each in turn, and only the saved content can be accepted. That also lets in what an earlier release saved and the scan now refuses.
+- **Choosing the units by the exposure's id lost.** It needs no trial, but a loss gives ids out again, and a new exposure would then be read under old units with no word.
+- **The time in a URL stays TAI.** The contract defines it so, and senders of 4.1 could not say that theirs is converted.
+
+**Not done.** Chips are compared under earlier units only while the saved exposure's file is held. `ingest` reads all its files under today's units first, so a saved file that is unreadable under them needs `--unit`.
+
+## Later headers
+
+With the scan in and the parsers of remarks out, the package had grown, from 11,128 lines to about 11,400. Three more classes read comments, to tell a later header from a remark, and then to decide whether a header in other words meant the same.
+The second question is gone: a line that could be a header must repeat the first, but for letter case, separators, numbering and the default units. `LaterHeaders` alone now does that.
+Every input that the tests had as refused still is. These were read and are now refused among rows: a header that renames a column that is not read, one in other words (`ra in deg, signal to noise`), and a remark that is mostly names (`ra, dec, flux, fluxErr are recalibrated`).
+A flatter rule lost: refusing any comment that names all the measurements would refuse `# dec > 0, ra > 180` in a watchlist.

@@ -13,6 +13,8 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.apache.commons.io.output.CountingOutputStream;
 import org.apache.parquet.bytes.BytesUtils;
 import org.apache.parquet.format.ColumnChunk;
@@ -34,11 +36,18 @@ public final class ParquetFooter {
   private final String name;
   private final List<SchemaElement> fields;
   private final List<RowGroup> groups = new ArrayList<>();
+  private final Map<String, String> notes = new TreeMap<>();
   private long offset = MAGIC.length;
 
   public ParquetFooter(String name, List<SchemaElement> fields) {
     this.name = name;
     this.fields = fields;
+  }
+
+  /** Adds entries to the file's metadata. */
+  public ParquetFooter with(Map<String, String> moreNotes) {
+    notes.putAll(moreNotes);
+    return this;
   }
 
   public static byte[] header() {
@@ -91,6 +100,7 @@ public final class ParquetFooter {
     if (!longsWithNulls.isEmpty()) {
       about.addToKey_value_metadata(new KeyValue("pandas").setValue(noteForPandas(longsWithNulls)));
     }
+    notes.forEach((key, note) -> about.addToKey_value_metadata(new KeyValue(key).setValue(note)));
     CountingOutputStream counted = new CountingOutputStream(out);
     try {
       Util.writeFileMetaData(about, counted);

@@ -56,7 +56,13 @@ final class CsvRows extends CsvCallbackHandler<Row> {
 
   private long damagedLine;
 
-  CsvRows(CsvHeader header, HeaderUnits units, Set<String> preamble, BitSet jsonColumns, long linesToSkip, Row row) {
+  CsvRows(
+      CsvHeader header,
+      HeaderUnits units,
+      Set<String> preamble,
+      BitSet jsonColumns,
+      long linesToSkip,
+      Row row) {
     this.jsonColumns = jsonColumns;
     shape = header.shape();
     laterHeaders = new LaterHeaders(shape, units, preamble);
@@ -170,9 +176,7 @@ final class CsvRows extends CsvCallbackHandler<Row> {
     // No row may vanish because it starts with a #.
     if (error.reset(text).lookingAt()) {
       commentProblem = "its first value is a spreadsheet's error; correct it, or remove the row";
-    } else if (!isOfAHeader
-        && row.takesAnyText(0)
-        && mayBeARow("#" + text)) {
+    } else if (!isOfAHeader && row.takesAnyText(0) && mayBeARow("#" + text)) {
       // Such as one with the name #1.
       commentProblem = "it may be a comment or a row; remove it, or quote its first value";
     }

@@ -16,6 +16,7 @@ import org.apache.avro.file.DataFileConstants;
 import org.apache.avro.file.DataFileWriter;
 import org.apache.avro.io.DatumWriter;
 import org.apache.avro.io.Encoder;
+import org.jspecify.annotations.Nullable;
 import skytile.exposure.Column;
 import skytile.exposure.Coverage;
 import skytile.exposure.Exposure;
@@ -78,7 +79,7 @@ public final class ExposureWriter {
     StringBuilder text =
         new StringBuilder(
             Field.OF_COVERAGE.stream()
-                .map(Field::label)
+                .map(ExposureWriter::title)
                 .collect(Collectors.joining(",", "", "\n")));
     for (Coverage.Chip chip : coverage.chips()) {
       text.append(chip.chip()).append(',').append(decimal(chip.limitFlux()));
@@ -90,8 +91,22 @@ public final class ExposureWriter {
     return text.toString().getBytes(US_ASCII);
   }
 
+  /** Such as "ra[deg][ICRS]", so that no survey's units are applied to it. */
+  private static String title(Field field) {
+    String unit = unitOf(field);
+    return field.label() + (unit == null ? "" : "[" + unit.replace(",", "][") + "]");
+  }
+
+  private static @Nullable String unitOf(Field field) {
+    return SurveyUnits.SAVED.of(field == Field.FLUX_ERR ? Field.FLUX : field);
+  }
+
   private static byte[] csv(Exposure exposure, List<Column> declared, int from, int to) {
-    StringBuilder text = new StringBuilder("chip,source,ra,dec,flux,fluxErr,flags");
+    StringBuilder text =
+        new StringBuilder(
+            Field.OF_DETECTION.stream()
+                .map(ExposureWriter::title)
+                .collect(Collectors.joining(",")));
     declared.forEach(column -> text.append(',').append(column.name()));
     text.append('\n');
     for (int row = from; row < to; row++) {
@@ -137,10 +152,26 @@ public final class ExposureWriter {
             .fields()
             .requiredInt("chip")
             .requiredInt("source")
-            .requiredDouble("ra")
-            .requiredDouble("dec")
-            .requiredFloat("flux")
-            .requiredFloat("fluxErr")
+            .name("ra")
+            .prop("unit", unitOf(Field.RA))
+            .type()
+            .doubleType()
+            .noDefault()
+            .name("dec")
+            .prop("unit", unitOf(Field.DEC))
+            .type()
+            .doubleType()
+            .noDefault()
+            .name("flux")
+            .prop("unit", unitOf(Field.FLUX))
+            .type()
+            .floatType()
+            .noDefault()
+            .name("fluxErr")
+            .prop("unit", unitOf(Field.FLUX_ERR))
+            .type()
+            .floatType()
+            .noDefault()
             .requiredInt("flags");
     for (Column column : declared) {
       Schema type = Schema.create(Schema.Type.valueOf(column.type().name()));

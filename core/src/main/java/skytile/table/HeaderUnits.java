@@ -24,26 +24,27 @@ final class HeaderUnits {
    * @param given the user's unit, which goes before any line's; or empty
    * @param ofSurvey what counts where nothing else says
    */
-  private record Used(int at, Field field, Column named, Column declared, String given, @Nullable String ofSurvey) {
+  private record Used(
+      int at, Field field, Column named, Column declared, String given, @Nullable String ofSurvey) {
     boolean allows(Column other) {
       Set<String> theirs = meaning(other);
       return theirs.equals(meaning(declared))
           || (!given.isEmpty() && theirs.equals(meaning(named.with(Aspect.UNIT, given))));
     }
 
-  /** What is declared that changes the values, in any spelling. */
-  Set<String> meaning(Column column) {
-    Declarations declared = new Declarations(field, column, List.of(), null);
-    declared.fallBackOn(ofSurvey);
-    return Stream.concat(
-            declared.all(Aspect.UNIT).stream()
-                .map(unit -> Objects.toString(Units.scale(field, unit), unit))
-                .filter(scale -> !scale.equals("1.0")),
-            Stream.of(Aspect.FRAME, Aspect.EQUINOX, Aspect.TIME_SCALE, Aspect.TIME_ORIGIN)
-                .flatMap(aspect -> declared.all(aspect).stream())
-                .filter(USUAL.asMatchPredicate().negate()))
-        .collect(Collectors.toSet());
-  }
+    /** What is declared that changes the values, in any spelling. */
+    Set<String> meaning(Column column) {
+      Declarations declared = new Declarations(field, column, List.of(), null);
+      declared.fallBackOn(ofSurvey);
+      return Stream.concat(
+              declared.all(Aspect.UNIT).stream()
+                  .map(unit -> Objects.toString(Units.scale(field, unit), unit))
+                  .filter(scale -> !scale.equals("1.0")),
+              Stream.of(Aspect.FRAME, Aspect.EQUINOX, Aspect.TIME_SCALE, Aspect.TIME_ORIGIN)
+                  .flatMap(aspect -> declared.all(aspect).stream())
+                  .filter(USUAL.asMatchPredicate().negate()))
+          .collect(Collectors.toSet());
+    }
 
     boolean allows(String unit) {
       return allows(named.with(Aspect.UNIT, unit));
@@ -62,10 +63,22 @@ final class HeaderUnits {
                 Field paired = field == Field.FLUX_ERR ? Field.FLUX : field.quantity();
                 String given =
                     mapping.units().getOrDefault(field, mapping.units().getOrDefault(paired, ""));
-                used.add(new Used(at, field, header.columns().get(at), declared.get(at), given, mapping.surveyUnits().of(paired)));
+                used.add(
+                    new Used(
+                        at,
+                        field,
+                        header.columns().get(at),
+                        declared.get(at),
+                        given,
+                        mapping.surveyUnits().of(paired)));
               });
     }
-    areAllUsual = used.stream().allMatch(each -> each.meaning(each.declared).isEmpty() && each.meaning(Column.titled("")).isEmpty());
+    areAllUsual =
+        used.stream()
+            .allMatch(
+                each ->
+                    each.meaning(each.declared).isEmpty()
+                        && each.meaning(Column.titled("")).isEmpty());
   }
 
   /** The columns that are read as a position, a brightness, a radius or a time. */

@@ -81,7 +81,8 @@ final class LaterHeaders {
     this.units = units;
     this.preamble = preamble;
     areUnitsApart = units.areApartFromNames();
-    headerWords = essence(header.columns().stream().map(Column::title).collect(Collectors.joining(" ")));
+    headerWords =
+        essence(header.columns().stream().map(Column::title).collect(Collectors.joining(" ")));
     enoughNames = Math.clamp(header.measuredColumns().length, 1, CsvShape.NEEDED_NAMES);
     stem =
         Pattern.compile(
@@ -221,8 +222,12 @@ final class LaterHeaders {
             .count();
     return (cells.size() == header.width() && Collections.disjoint(cells, CsvShape.LITTLE_WORDS))
         || (words.size() >= header.width() && 2 * named > cells.size())
-        || ",;\t|".chars().anyMatch(it -> StringUtils.countMatches(names, (char) it) == header.width() - 1)
-        || "'\"".chars().anyMatch(it -> StringUtils.countMatches(names, (char) it) == 2 * header.width());
+        || ",;\t|"
+            .chars()
+            .anyMatch(it -> StringUtils.countMatches(names, (char) it) == header.width() - 1)
+        || "'\""
+            .chars()
+            .anyMatch(it -> StringUtils.countMatches(names, (char) it) == 2 * header.width());
   }
 
   private boolean isMeasured(Column word) {

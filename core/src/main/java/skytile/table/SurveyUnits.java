@@ -32,6 +32,9 @@ public record SurveyUnits(Map<Field, String> statements) {
    * @throws BadInput unless a table of bare columns can be read under them
    */
   public static SurveyUnits parse(String text) {
+    if (text.isEmpty()) {
+      return NONE;
+    }
     List<Field> fields = List.of(Field.RA, Field.DEC, Field.FLUX, Field.MJD);
     SurveyUnits units = new SurveyUnits(Mapping.parse(text, fields));
     units.statements.forEach(

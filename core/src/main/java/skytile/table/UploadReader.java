@@ -112,7 +112,10 @@ public final class UploadReader {
       Optional<ByteBuffer> coverage,
       Mapping mapping,
       int maxRows) {
-    UploadReader upload = new UploadReader(parts, mapping, maxRows);
+    // The senders of 4.1 convert a file's units as ours do, but state none.
+    boolean isConverted = parts.stream().anyMatch(part -> ExposureWriter.isOwnAvro(part.bytes()));
+    UploadReader upload =
+        new UploadReader(parts, isConverted ? mapping.with(SurveyUnits.SAVED) : mapping, maxRows);
     List<Reading> readings =
         upload.stream(parts).map(upload::readPart).toList().stream().flatMap(List::stream).toList();
     List<BadInput> faults = new ArrayList<>();

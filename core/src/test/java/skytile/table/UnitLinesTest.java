@@ -315,8 +315,8 @@ class UnitLinesTest {
 
   @Test
   void namesThatEndWithAnotherUnitAreALaterHeader() {
-    String file = "# ra dec flux fluxErr\n1 2 3 4\n# ra dec flux fluxErr in %s\n5 6 7 8\n";
-    refused(file.formatted("uJy"), "line 3: it names");
+    String file = "# ra dec flux fluxErr\n1 2 3 4\n# ra dec flux fluxErr in uJy\n5 6 7 8\n";
+    refused(file, "line 3: it names");
   }
 
   @Test

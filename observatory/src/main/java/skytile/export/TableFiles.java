@@ -40,7 +40,8 @@ final class TableFiles {
 
   static ParquetFooter emptyFooter(Layout layout) {
     return new ParquetFooter(
-        layout.name(), layout.fields().stream().map(TableFiles::describe).toList());
+            layout.name(), layout.fields().stream().map(TableFiles::describe).toList())
+        .with(VoDescription.of(layout));
   }
 
   /** All files of a table name the same longs, since pandas heeds only the first. */

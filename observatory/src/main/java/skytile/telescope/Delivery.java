@@ -13,6 +13,7 @@ import skytile.client.Client;
 import skytile.client.Client.SavedExposure;
 import skytile.exposure.Chips;
 import skytile.exposure.Column;
+import skytile.table.UnitsHistory;
 import skytile.telescope.IngestSettings.Option;
 import skytile.telescope.Numbering.Step;
 import skytile.telescope.Receipts.Sent;
@@ -20,7 +21,7 @@ import skytile.telescope.SpooledExposure.Limits;
 import skytile.world.BadInput;
 
 /** Exposures that are read, numbered and found fit to send, by {@code ingest} or the watcher. */
-record Delivery(Staged staged, Numbering plan) implements Closeable {
+record Delivery(Staged staged, Numbering plan, UnitsHistory units) implements Closeable {
   /**
    * Where they are to go.
    *
@@ -30,7 +31,10 @@ record Delivery(Staged staged, Numbering plan) implements Closeable {
       Optional<Client> client, long lastSaved, SurveyColumns columns, Receipts receipts) {
     static Destination empty(List<Column> columns) {
       return new Destination(
-          Optional.empty(), 0, new SurveyColumns(columns, List.of()), Receipts.none());
+          Optional.empty(),
+          0,
+          new SurveyColumns(columns, List.of(), UnitsHistory.NONE),
+          Receipts.none());
     }
   }
 
@@ -68,7 +72,7 @@ record Delivery(Staged staged, Numbering plan) implements Closeable {
           step.group().restore(same.mjd(), same.missingChips());
         }
       }
-      return new Delivery(staged, plan);
+      return new Delivery(staged, plan, to.columns.units());
     } catch (InterruptedException | RuntimeException e) {
       staged.close();
       throw e;
@@ -91,7 +95,7 @@ record Delivery(Staged staged, Numbering plan) implements Closeable {
         }
       }
       return this;
-    } catch (RuntimeException e) {
+    } catch (IOException | RuntimeException e) {
       close();
       throw e;
     }
@@ -117,7 +121,7 @@ record Delivery(Staged staged, Numbering plan) implements Closeable {
   }
 
   /** What was saved and lost can only go again as it was, and so needs no other check. */
-  private boolean canBeAsSaved(Step step, Sent lost) {
+  private boolean canBeAsSaved(Step step, Sent lost) throws IOException {
     SpooledExposure group = step.group();
     if (!group.isAt(lost.mjd())) {
       return false;
@@ -130,7 +134,16 @@ record Delivery(Staged staged, Numbering plan) implements Closeable {
         return true;
       }
     }
-    return false;
+    return staged.tryEarlierUnits(group, units) && canBeAsSaved(step, lost);
+  }
+
+  /** Moves a repeat on to another way in which it may have been saved, if there is any. */
+  boolean tryEarlierReading(Step repeat) throws IOException {
+    if (repeat.group().tryEarlierLimits()) {
+      return true;
+    }
+    repeat.group().limits = Limits.AS_TODAY;
+    return staged.tryEarlierUnits(repeat.group(), units);
   }
 
   private void checkIsWhole(SpooledExposure group, IngestSettings settings) {

@@ -58,15 +58,15 @@ public final class Ingest {
             SurveyColumns.Asked.of(
                 client,
                 columns -> {
-                  if (!columns.all().isEmpty()) {
+                  if (!columns.changeNothing()) {
                     plain.cancel(true);
                   }
                 })) {
       Inputs inputs = listing.get();
-      Stager stager = new Stager(inputs.parcel(), settings);
-      Optional<Staged> early = unlessCancelled(plain);
+      Optional<Staged> early = readEarly(plain, asked);
       SurveyColumns columns = asked.await();
       while (true) {
+        Stager stager = new Stager(inputs.parcel(), settings).under(columns.units());
         try (Staged guessed = early.isPresent() ? early.get() : stager.guess(columns.all())) {
           Client.Status status = client.status();
           Receipts receipts = sentLog.of(status);
@@ -103,13 +103,23 @@ public final class Ingest {
     return task;
   }
 
-  private static Optional<Staged> unlessCancelled(FutureTask<Staged> reading)
-      throws InterruptedException, ExecutionException {
+  /** Empty if the survey's columns or units may give another reading, or end the refusal. */
+  private static Optional<Staged> readEarly(FutureTask<Staged> plain, SurveyColumns.Asked asked)
+      throws IOException, InterruptedException, ExecutionException {
     try {
-      return Optional.of(reading.get());
+      Staged staged = plain.get();
+      if (!asked.statesUnits()) {
+        return Optional.of(staged);
+      }
+      staged.close();
+    } catch (ExecutionException fault) {
+      if (!asked.statesUnits()) {
+        throw fault;
+      }
     } catch (CancellationException _) {
-      return Optional.empty();
+      // The survey's answer came first.
     }
+    return Optional.empty();
   }
 
   private static void checkOrder(Delivery delivery, Inputs inputs, IngestSettings settings) {
@@ -124,7 +134,6 @@ public final class Ingest {
       List<Path> paths, IngestSettings settings, Optional<Client> client, IngestOutput output)
       throws IOException, InterruptedException {
     Inputs inputs = Inputs.of(paths, output::note);
-    Stager stager = new Stager(inputs.parcel(), settings);
     Destination to =
         client.isPresent()
             ? new Destination(
@@ -133,6 +142,7 @@ public final class Ingest {
                 SurveyColumns.of(client.get()),
                 Receipts.none())
             : Destination.empty(List.of());
+    Stager stager = new Stager(inputs.parcel(), settings).under(to.columns().units());
     try (Delivery delivery = Delivery.of(stager.guess(to.columns().all()), stager, to)) {
       checkOrder(delivery, inputs, settings);
       Staged staged = delivery.staged();

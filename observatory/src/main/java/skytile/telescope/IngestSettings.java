@@ -41,6 +41,10 @@ public record IngestSettings(Mapping mapping, Set<Option> options, BitSet chips)
     return new IngestSettings(mapping.with(columns), options, chips);
   }
 
+  IngestSettings with(Mapping other) {
+    return new IngestSettings(other, options, chips);
+  }
+
   IngestSettings ignoringRemarks() {
     return new IngestSettings(mapping.ignoringRemarks(), options, chips);
   }

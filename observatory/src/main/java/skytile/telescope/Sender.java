@@ -133,7 +133,7 @@ final class Sender {
           send("compared", repeats, encoder, witness);
           break;
         } catch (Refusal refusal) {
-          if (refusal.status != 409 || !refusal.step.group().tryEarlierLimits()) {
+          if (refusal.status != 409 || !delivery.tryEarlierReading(refusal.step)) {
             throw refusal;
           }
           repeats = repeats.subList(repeats.indexOf(refusal.step), repeats.size());

@@ -14,6 +14,7 @@ import java.util.OptionalInt;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.commons.io.IOUtils;
 import skytile.exposure.Assembly;
 import skytile.exposure.BadRow;
 import skytile.exposure.CheckedExposure;
@@ -24,6 +25,8 @@ import skytile.exposure.Exposure;
 import skytile.exposure.Heading;
 import skytile.exposure.Ids;
 import skytile.exposure.RowBatch;
+import skytile.table.Mapping;
+import skytile.table.UnitsHistory;
 import skytile.telescope.FileReading.Source;
 import skytile.world.BadInput;
 
@@ -35,9 +38,14 @@ final class Staged implements Closeable {
   private final Spool spool;
   private final FileReading reading;
   private final Skipped skipped = new Skipped();
+  private final Mapping mapping;
+  private final EarlierUnits earlierUnits;
 
-  private Staged(Spool spool, IngestSettings settings, Map<Object, List<Column>> columns) {
+  private Staged(
+      Spool spool, Parcel parcel, IngestSettings settings, Map<Object, List<Column>> columns) {
     this.spool = spool;
+    mapping = settings.mapping();
+    earlierUnits = new EarlierUnits(earlier -> read(parcel, settings.with(earlier), columns));
     reading = new FileReading(spool, settings, columns, skipped);
   }
 
@@ -52,7 +60,7 @@ final class Staged implements Closeable {
     parcel.manifests().forEach(ExposureManifest::checkFilesAreThere);
     Spool spool = new Spool();
     try {
-      Staged staged = new Staged(spool, settings, columns);
+      Staged staged = new Staged(spool, parcel, settings, columns);
       staged.readFiles(parcel);
       spool.endAppending();
       ManifestGroups.join(parcel.manifests(), staged.reading);
@@ -174,7 +182,18 @@ final class Staged implements Closeable {
     return reading.sources.get(spooled.tables.first());
   }
 
+  /**
+   * Reads a saved exposure under the survey's next earlier units. Returns false if none is left.
+   */
+  boolean tryEarlierUnits(SpooledExposure spooled, UnitsHistory units) throws IOException {
+    return earlierUnits.tryNext(spooled, groups(), units.earlierMappings(mapping));
+  }
+
   Exposure exposure(SpooledExposure spooled, long id) {
+    return earlierUnits.exposure(spooled, id).orElseGet(() -> asRead(spooled, id));
+  }
+
+  private Exposure asRead(SpooledExposure spooled, long id) {
     CheckedExposure checked = check(spooled, id);
     Exposure exposure = checked.exposure();
     return switch (spooled.limits) {
@@ -250,6 +269,6 @@ final class Staged implements Closeable {
 
   @Override
   public void close() throws IOException {
-    spool.close();
+    IOUtils.close(earlierUnits, spool);
   }
 }

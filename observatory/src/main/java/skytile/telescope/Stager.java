@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import skytile.exposure.Column;
+import skytile.table.UnitsHistory;
 import skytile.world.BadInput;
 
 /**
@@ -13,6 +14,10 @@ import skytile.world.BadInput;
  * was wrong.
  */
 record Stager(Parcel parcel, IngestSettings settings) {
+  Stager under(UnitsHistory units) {
+    return new Stager(parcel, settings.with(units.applyTo(settings.mapping())));
+  }
+
   /** A fault under a guess may lie in a column that does not count, so it is not yet a refusal. */
   Staged guess(List<Column> likely) throws IOException {
     try {

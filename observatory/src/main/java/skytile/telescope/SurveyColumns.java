@@ -12,6 +12,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import skytile.client.Client;
 import skytile.exposure.Column;
+import skytile.table.UnitsHistory;
 import skytile.telescope.Numbering.Step;
 
 /**
@@ -21,8 +22,9 @@ import skytile.telescope.Numbering.Step;
  *
  * @param all those of the next new exposure
  * @param firstIds for each of the first of them, the saved exposure that it counts from
+ * @param units those of the usual columns, of which a cluster of 4.1 has none
  */
-public record SurveyColumns(List<Column> all, List<Long> firstIds) {
+public record SurveyColumns(List<Column> all, List<Long> firstIds, UnitsHistory units) {
   public static SurveyColumns of(Client client) throws InterruptedException {
     return in(client.json("/v1/columns", "columns"));
   }
@@ -42,7 +44,10 @@ public record SurveyColumns(List<Column> all, List<Long> firstIds) {
             .map(it -> it.path("firstExposureId"))
             .filter(JsonNode::isNumber)
             .map(JsonNode::asLong)
-            .toList());
+            .toList(),
+        new UnitsHistory(
+            answer.at("/units/stated").asText(),
+            answer.at("/units/earlier").valueStream().map(JsonNode::asText).toList()));
   }
 
   /** A request that runs while files are read, so that it delays no exposure. */
@@ -67,10 +72,24 @@ public record SurveyColumns(List<Column> all, List<Long> firstIds) {
       }
     }
 
+    /** False if there is no answer, so that a file's fault is still told. */
+    boolean statesUnits() throws InterruptedException {
+      try {
+        return !answer.get().units().stated().isEmpty();
+      } catch (ExecutionException _) {
+        return false;
+      }
+    }
+
     @Override
     public void close() {
       answer.cancel(true);
     }
+  }
+
+  /** Whether files read as they do before the cluster is asked. */
+  boolean changeNothing() {
+    return all.isEmpty() && units.stated().isEmpty();
   }
 
   public List<Column> ofSaved(long exposureId) {

@@ -273,12 +273,13 @@ public final class Watcher {
     long id = manifests.getFirst().id();
     // What was saved once may have remarks that an earlier release let in.
     boolean wasSaved = id <= lastSaved || receipts().has(id);
-    Stager stager =
-        new Stager(
-            Parcel.of(List.of(), manifests), wasSaved ? settings.ignoringRemarks() : settings);
     manifests.forEach(ExposureManifest::checkFilesAreThere);
     Client client = connection.get();
     SurveyColumns columns = SurveyColumns.of(client);
+    Stager stager =
+        new Stager(
+                Parcel.of(List.of(), manifests), wasSaved ? settings.ignoringRemarks() : settings)
+            .under(columns.units());
     askTheCluster();
     var to = new Delivery.Destination(Optional.of(client), lastSaved, columns, receipts());
     try (Delivery delivery = Delivery.of(stager.guess(columns.all()), stager, to)) {

@@ -36,6 +36,7 @@ import skytile.serve.api.PointingRoute;
 import skytile.serve.api.PublicApi;
 import skytile.serve.api.RejoinRoute;
 import skytile.serve.api.TimelineRoutes;
+import skytile.serve.api.UnitsRoutes;
 import skytile.serve.api.WithdrawalRoute;
 import skytile.serve.backup.BackupContents;
 import skytile.serve.backup.LoadCheck;
@@ -150,6 +151,7 @@ final class Node {
     own.addAll(PublicApi.ingest(ledger, services.heartbeat()::leastMemoryMib));
     own.addAll(CameraRoutes.orders(ledger));
     own.add(ColumnRoutes.declaring(ledger));
+    own.add(UnitsRoutes.stating(ledger));
     own.add(new WithdrawalRoute(ledger, frontend.lookups()).route());
     own.add(TimelineRoutes.reopening(ledger));
     own.add(PointingRoute.of(services.pointings()::announce));

@@ -53,6 +53,7 @@ public final class Main {
           SkipCommand.class,
           ColumnsCommand.class,
           WithdrawCommand.class,
+          UnitsCommand.class,
           StatusCommand.class,
           GoOnCommand.class,
           ReopenCommand.class,

@@ -39,6 +39,7 @@ import skytile.serve.http.Call;
 import skytile.serve.http.HttpError;
 import skytile.serve.http.Response;
 import skytile.serve.http.Route;
+import skytile.table.Mapping;
 import skytile.table.UploadReader;
 import skytile.world.BadInput;
 import skytile.world.Futures;
@@ -53,12 +54,24 @@ final class ChipRoute {
   /** Every chip of an exposure and its coverage can be read at once, however slowly some come. */
   private static final int READERS = 2 * (Ids.MAX_CHIP + 1);
 
+  /** No gathering has this ticket, so the saved exposure answers. */
+  private static final Pending ALREADY_SAVED = new Pending(0);
+
   private static final Executor WHILE_IN_TRANSIT =
       CompletableFuture.delayedExecutor(
           2 * Timeouts.HEARTBEAT.toMillis(), TimeUnit.MILLISECONDS, Runnable::run);
 
-  /** What is kept of a body that the leader has. */
-  private record HandedIn(ChipOutcome outcome, ChipDigest digest, UploadAnswers.Counts counts) {}
+  /**
+   * What is kept of a body that the leader has.
+   *
+   * @param digests of its rows, and then of those that it gave under the survey's earlier units
+   */
+  private record HandedIn(
+      ChipOutcome outcome, List<ChipDigest> digests, UploadAnswers.Counts counts) {
+    HandedIn asReadBefore() {
+      return new HandedIn(outcome, digests.subList(1, digests.size()), counts);
+    }
+  }
 
   private final ClusterLedger ledger;
   private final UploadContext context;
@@ -225,11 +238,32 @@ final class ChipRoute {
                 checked.givenCoverage(),
                 covers(tables, checked),
                 parameters.partialCoverage());
-        return new HandedIn(
-            Call.await(ledger.askLeader(new HandInChips(underAnyDeclarations(), read))),
-            ChipDigest.of(chips, checked.givenCoverage().outlines()),
-            UploadAnswers.Counts.of(rows, checked));
+        ChipOutcome outcome =
+            Call.await(ledger.askLeader(new HandInChips(underAnyDeclarations(), read)));
+        List<ChipDigest> digests =
+            new ArrayList<>(List.of(ChipDigest.of(chips, checked.givenCoverage().outlines())));
+        if (outcome.equals(ALREADY_SAVED)) {
+          digests.addAll(underEarlierUnits(tables));
+        }
+        return new HandedIn(outcome, digests, UploadAnswers.Counts.of(rows, checked));
       }
+    }
+
+    private List<ChipDigest> underEarlierUnits(UploadTables tables) {
+      List<ChipDigest> digests = new ArrayList<>();
+      for (Mapping earlier :
+          UnitsRoutes.unitsIn(declared).earlierMappings(Mapping.NONE.with(columns))) {
+        try {
+          CheckedExposure checked = tables.read(parameters.heading(), earlier, context);
+          List<ChipRows> chips =
+              ChipRows.of(
+                  checked.exposure(), tables.detections().isEmpty() ? new BitSet() : listed);
+          digests.add(ChipDigest.of(chips, checked.givenCoverage().outlines()));
+        } catch (BadInput _) {
+          // Then it was not saved under those.
+        }
+      }
+      return digests;
     }
 
     private ChipHeading underAnyDeclarations() {
@@ -289,7 +323,8 @@ final class ChipRoute {
             answer.completeExceptionally(new Unavailable("the client has left"));
         case Pending(long ticket) ->
             Futures.listen(
-                ledger.askLeader(new AwaitChips(underAnyDeclarations(), ticket, handed.digest())),
+                ledger.askLeader(
+                    new AwaitChips(underAnyDeclarations(), ticket, handed.digests().getFirst())),
                 next -> poll(handed, next, answer),
                 answer::completeExceptionally);
         case Faulty(String reason, boolean isTooLarge) ->
@@ -297,6 +332,8 @@ final class ChipRoute {
                 isTooLarge ? new BadInput.TooLarge(reason) : new BadInput(reason));
         case SendAgain(String reason) ->
             answer.completeExceptionally(new Unavailable(reason + "; send the chips again"));
+        case Settled(Admission.Conflict _, _) when handed.digests().size() > 1 ->
+            poll(handed.asReadBefore(), ALREADY_SAVED, answer);
         case Settled settled ->
             answer.completeAsync(() -> answerTo(settled, handed), Runnable::run);
       }

@@ -10,6 +10,7 @@ import skytile.exposure.Rider;
 import skytile.save.access.ClusterLedger;
 import skytile.save.access.LedgerClient;
 import skytile.save.ledger.Outlook;
+import skytile.save.ledger.SurveyDeclarations;
 import skytile.serve.http.Call;
 import skytile.serve.http.Query;
 import skytile.serve.http.Response;
@@ -65,6 +66,13 @@ public final class ColumnRoutes {
                         it.history(),
                         Optional.ofNullable(firstIds.get(new Rider.NewColumn(it)))))
             .toList();
-    return Response.json(200, Map.of("columns", columns));
+    // A sender reads its files under both, and so asks only once.
+    return Response.json(
+        200,
+        Map.of(
+            "columns",
+            columns,
+            "units",
+            UnitsRoutes.unitsIn(new SurveyDeclarations(outlook.declarations()))));
   }
 }

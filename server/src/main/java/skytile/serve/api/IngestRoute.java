@@ -21,8 +21,11 @@ import skytile.save.ledger.SurveyDeclarations;
 import skytile.save.ledger.Terms;
 import skytile.serve.http.BodyReader;
 import skytile.serve.http.Call;
+import skytile.serve.http.HttpError;
 import skytile.serve.http.Response;
 import skytile.serve.http.Route;
+import skytile.table.Mapping;
+import skytile.table.UnitsHistory;
 import skytile.world.BadInput;
 import skytile.world.Unavailable;
 
@@ -97,8 +100,41 @@ final class IngestRoute {
                     () -> it.read(heading, List.of(), context.heardDeclarations(), context)));
         throw mistakes.getFirst();
       }
-      return save(call, parameters.orElseThrow(), tables.orElseThrow(), body);
+      EarlierSender.refuse(call, tables.orElseThrow().detections());
+      return saveOrRepeat(parameters.orElseThrow(), tables.orElseThrow(), body);
     }
+  }
+
+  /**
+   * A saved exposure may have been read under other units, or when its text raised no doubt. Any
+   * reading of it is safe to offer, since only the one with the saved content is accepted.
+   */
+  private Response saveOrRepeat(
+      IngestParameters parameters, UploadTables tables, BodyReader.Body body) {
+    try {
+      return save(parameters, tables, body, Optional.empty());
+    } catch (BadInput | HttpError refusal) {
+      if (!(refusal instanceof BadInput.TooLarge) && isResend(parameters)) {
+        UnitsHistory units = UnitsRoutes.unitsIn(Call.await(context.freshDeclarations()));
+        List<Mapping> readings = new ArrayList<>(units.earlierMappings(Mapping.NONE));
+        readings.addFirst(units.applyTo(Mapping.NONE).ignoringRemarks());
+        for (Mapping earlier : readings) {
+          try {
+            body.hold(tables.heapBytes());
+            return save(parameters, tables, body, Optional.of(earlier));
+          } catch (BadInput | HttpError _) {
+            // The first refusal is the answer.
+          }
+        }
+      }
+      throw refusal;
+    }
+  }
+
+  private boolean isResend(IngestParameters parameters) {
+    long id = parameters.heading().id();
+    return parameters.receipt().isPresent()
+        || Call.await(finder.from(id)).stream().anyMatch(saved -> saved.id() == id);
   }
 
   /**
@@ -108,8 +144,10 @@ final class IngestRoute {
    * same goes for what else the survey has declared.
    */
   private Response save(
-      Call call, IngestParameters parameters, UploadTables tables, BodyReader.Body body) {
-    EarlierSender.refuse(call, tables.detections());
+      IngestParameters parameters,
+      UploadTables tables,
+      BodyReader.Body body,
+      Optional<Mapping> asBefore) {
     List<Column> columns = parameters.columns().orElse(context.usualColumns());
     boolean isGuess = parameters.columns().isEmpty();
     SurveyDeclarations declared = context.heardDeclarations();
@@ -117,7 +155,8 @@ final class IngestRoute {
       CheckedExposure checked;
       Exposure exposure;
       try {
-        checked = check(parameters, tables, columns, declared);
+        Mapping mapping = asBefore.orElse(UnitsRoutes.unitsIn(declared).applyTo(Mapping.NONE));
+        checked = check(parameters, tables, mapping.with(columns));
         body.hold(tables.heapBytes() + savingBytes(checked.exposure()));
         exposure = toSave(parameters, checked);
         requireWhole(parameters, tables, checked, exposure, declared);
@@ -166,12 +205,8 @@ final class IngestRoute {
   }
 
   /** Forgotten detections would pass for limits, but an earlier release may have saved them so. */
-  private CheckedExposure check(
-      IngestParameters parameters,
-      UploadTables tables,
-      List<Column> columns,
-      SurveyDeclarations declared) {
-    CheckedExposure checked = tables.read(parameters.heading(), columns, declared, context);
+  private CheckedExposure check(IngestParameters parameters, UploadTables tables, Mapping mapping) {
+    CheckedExposure checked = tables.read(parameters.heading(), mapping, context);
     if (tables.detections().isEmpty() && !wasSaved(checked.exposure(), parameters.receipt())) {
       throw new BadInput(
           "the body has coverage, but no table of detections; if there are none, add a part"

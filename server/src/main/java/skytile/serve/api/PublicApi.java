@@ -44,7 +44,10 @@ public final class PublicApi {
     ObjectAnswers objects = new ObjectAnswers(ledger, lookups);
     return Stream.of(
             new StatusRoutes(ledger, kafka).routes(),
-            List.of(ColumnRoutes.listing(ledger), CameraRoutes.showing(ledger)),
+            List.of(
+                ColumnRoutes.listing(ledger),
+                CameraRoutes.showing(ledger),
+                UnitsRoutes.showing(ledger)),
             new LookupRoutes(lookups).routes(),
             new ObjectRoutes(objects).routes(),
             new TapRoutes(new TapAnswers(objects)).routes(),

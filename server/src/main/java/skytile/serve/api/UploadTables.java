@@ -20,6 +20,7 @@ import skytile.serve.http.BodyReader;
 import skytile.serve.http.Call;
 import skytile.serve.http.HttpError;
 import skytile.serve.http.Part;
+import skytile.table.Mapping;
 import skytile.table.UploadFormat;
 import skytile.table.UploadReader;
 import skytile.world.BadInput;
@@ -157,16 +158,21 @@ record UploadTables(List<UploadReader.Part> detections, Optional<ByteBuffer> cov
   /** Blocks until there is memory for it. */
   CheckedExposure read(
       Heading heading, List<Column> columns, SurveyDeclarations declared, UploadContext context) {
+    return read(
+        heading, UnitsRoutes.unitsIn(declared).applyTo(Mapping.NONE.with(columns)), context);
+  }
+
+  CheckedExposure read(Heading heading, Mapping mapping, UploadContext context) {
     int memoryMib = context.leastMemoryMib();
     int most = MemoryShare.maxDetections(memoryMib);
     try {
       return BulkWork.parse(
           detections.stream().mapToLong(part -> part.bytes().remaining()).sum(),
           most,
-          !columns.isEmpty(),
+          !mapping.declared().isEmpty(),
           maxRows -> {
             context.bodies().awaitWithinBudget();
-            return UploadReader.read(heading, detections, coverage, columns, maxRows);
+            return UploadReader.read(heading, detections, coverage, mapping, maxRows);
           });
     } catch (BadInput.TooLarge past) {
       throw MemoryShare.explain(past, memoryMib);

@@ -1,0 +1,33 @@
+package skytile.table;
+
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * The {@link SurveyUnits} of a survey, as text. This is stored, so no component may be renamed.
+ *
+ * @param stated those of a new exposure, or empty
+ * @param earlier all others that a saved exposure may have been read under, the latest first
+ */
+public record UnitsHistory(String stated, List<String> earlier) {
+  public static final UnitsHistory NONE = new UnitsHistory("", List.of());
+
+  public UnitsHistory then(SurveyUnits next) {
+    String text = next.toString();
+    return new UnitsHistory(
+        text,
+        Stream.concat(Stream.of(stated), earlier.stream()).filter(it -> !it.equals(text)).toList());
+  }
+
+  /** The mapping for a new exposure. */
+  public Mapping applyTo(Mapping mapping) {
+    return mapping.with(SurveyUnits.parse(stated));
+  }
+
+  /** Those for a resend. Its text raises no doubt, since its saved content shows what is right. */
+  public List<Mapping> earlierMappings(Mapping mapping) {
+    return earlier.stream()
+        .map(it -> mapping.ignoringRemarks().with(SurveyUnits.parse(it)))
+        .toList();
+  }
+}

@@ -1,0 +1,71 @@
+package skytile.telescope;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.apache.commons.io.IOUtils;
+import org.apache.commons.io.function.IOFunction;
+import skytile.exposure.Exposure;
+import skytile.table.Mapping;
+import skytile.world.BadInput;
+
+/**
+ * The same files under units that the survey stated before. An exposure that was saved under those
+ * is a repeat only if it is read so again. The files are read once for each that is needed.
+ */
+final class EarlierUnits implements Closeable {
+  private final IOFunction<Mapping, Staged> reader;
+  private final Map<Mapping, Optional<Staged>> readings = new HashMap<>();
+  private final Map<SpooledExposure, Integer> tried = new HashMap<>();
+  private final Map<SpooledExposure, Twin> chosen = new HashMap<>();
+
+  private record Twin(Staged staged, SpooledExposure group) {}
+
+  EarlierUnits(IOFunction<Mapping, Staged> reader) {
+    this.reader = reader;
+  }
+
+  /** Moves one of these groups on to the next of the mappings. Returns false if none is left. */
+  boolean tryNext(SpooledExposure group, List<SpooledExposure> all, List<Mapping> mappings)
+      throws IOException {
+    for (int at; (at = tried.merge(group, 1, Integer::sum) - 1) < mappings.size(); ) {
+      Optional<Staged> staged =
+          read(mappings.get(at)).filter(it -> it.groups().size() == all.size());
+      if (staged.isPresent()) {
+        chosen.put(group, new Twin(staged.get(), staged.get().groups().get(all.indexOf(group))));
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private Optional<Staged> read(Mapping mapping) throws IOException {
+    if (!readings.containsKey(mapping)) {
+      try {
+        readings.put(mapping, Optional.of(reader.apply(mapping)));
+      } catch (BadInput notUnderThose) {
+        readings.put(mapping, Optional.empty());
+      }
+    }
+    return readings.getOrDefault(mapping, Optional.empty());
+  }
+
+  /** Empty unless the group has been moved on. */
+  Optional<Exposure> exposure(SpooledExposure group, long id) {
+    return Optional.ofNullable(chosen.get(group))
+        .map(
+            twin -> {
+              twin.group.restore(group.stamp.mjd(), group.missingChips);
+              twin.group.limits = group.limits;
+              return twin.staged.exposure(twin.group, id);
+            });
+  }
+
+  @Override
+  public void close() throws IOException {
+    IOUtils.close(readings.values().stream().flatMap(Optional::stream).toArray(Closeable[]::new));
+  }
+}

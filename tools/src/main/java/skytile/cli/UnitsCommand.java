@@ -1,0 +1,59 @@
+package skytile.cli;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Visibility;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import skytile.client.Client;
+import skytile.table.SurveyUnits;
+import skytile.world.BadInput;
+
+@Command(
+    name = "units",
+    description = {
+      "State the units of the survey's uploads, for all tables that do not state their own.",
+      "It replaces the last statement, and needs the admin token. With no argument, it prints that."
+    })
+final class UnitsCommand extends Subcommand implements Callable<Integer> {
+  @Mixin private ClusterOptions cluster = new ClusterOptions();
+
+  @Parameters(
+      paramLabel = "FIELD=UNIT",
+      showDefaultValue = Visibility.NEVER,
+      description = "For ra, dec, flux or mjd, such as flux=uJy, ra=deg,ICRS or mjd=UTC.")
+  private List<String> statements = List.of();
+
+  @Option(names = "--clear", description = "State nothing, so that the defaults count again.")
+  private boolean clear;
+
+  @Override
+  public Integer call() throws InterruptedException {
+    BadInput.require(!clear || statements.isEmpty(), "give either units or --clear, not both");
+    SurveyUnits given = SurveyUnits.parse(String.join(" ", statements));
+    JsonNode units =
+        statements.isEmpty() && !clear
+            ? declared()
+            : cluster.declare("units", Map.of("stated", given.toString()));
+    String stated = units.required("stated").asText();
+    out()
+        .println(
+            stated.isEmpty()
+                ? "The survey states no units."
+                : "Where a table does not say otherwise: " + stated);
+    if (stated.contains("mjd=")) {
+      out().println("A time in an upload's URL, in --mjd or in a path is always an MJD in TAI.");
+    }
+    return 0;
+  }
+
+  private JsonNode declared() throws InterruptedException {
+    try (Client client = cluster.client()) {
+      return client.json("/v1/units", "units").required("units");
+    }
+  }
+}
