@@ -51,6 +51,8 @@ In return, every place of text now counts, and the rule fits in a sentence.
 - **Choosing the units by the exposure's id lost.** It needs no trial, but a loss gives ids out again, and a new exposure would then be read under old units with no word.
 - **The time in a URL stays TAI.** The contract defines it so, and senders of 4.1 could not say that theirs is converted.
 
+**Checked with** the scripts of earlier bugs on files, watchlists and uploads: none changed its verdict, and none that was read is now refused. Three on the watcher fail on 4.1.0 too, since they write no seals. Of 63 variants of a ZTF table, none was misread. One showed that a units row with only dashes was refused, which is mended.
+
 **Not done.** Chips are compared under earlier units only while the saved exposure's file is held. `ingest` reads all its files under today's units first, so a saved file that is unreadable under them needs `--unit`.
 
 ## Later headers

@@ -79,7 +79,8 @@ record CsvHeader(CsvShape shape, long namesLine, long line, List<Column> columns
             record ->
                 (record.isComment()
                         ? UnitLine.inComment(shape, record.getField(0))
-                        : UnitLine.inCells(shape, separator(), record.getFields()))
+                        : UnitLine.inCells(shape, separator(), record.getFields())
+                            .or(() -> UnitLine.ofNone(record.getFields())))
                     .map(units -> withUnits(record.getStartingLineNumber(), units)))
         .orElse(this);
   }

@@ -73,6 +73,14 @@ final class UnitLine {
         : Optional.empty();
   }
 
+  /** A line with only dashes and empty cells, which gives no column a unit. */
+  static Optional<List<String>> ofNone(List<String> cells) {
+    String all = String.join("", cells);
+    return all.contains("-") && StringUtils.containsOnly(all, "- ")
+        ? Optional.of(List.of())
+        : Optional.empty();
+  }
+
   private static boolean hasLittleWords(String text) {
     return Arrays.stream(words(lower(text))).anyMatch(CsvShape.LITTLE_WORDS::contains);
   }

@@ -93,6 +93,13 @@ class UnitLinesTest {
   }
 
   @Test
+  void aLineOfDashesGivesNoUnit() {
+    assertThat(csv("n,ra,dec,flux,fluxErr\n,-,-,-,-\nA,1,2,3,4\n").whole().flux())
+        .containsExactly(3);
+    assertThatThrownBy(() -> cones("name,ra,dec\nA,-,-\nB,1,2\n")).hasMessageContaining("row 1");
+  }
+
+  @Test
   void aTimeInMjdAndAFactorInBracketsAreUnitsToo() {
     for (String units :
         List.of(
