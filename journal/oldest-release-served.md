@@ -35,6 +35,12 @@ An earlier sender names no release. It is known by Java's default `User-Agent` t
 - Kafka's publisher still knows how 4.0 read a filter, but only for what a topic already holds. Without that, its check of an inherited topic would take a flux of 0 for a gap, and halt.
 - `pagesIds`, `keys` and `premises=true` are still sent, because 4.1 takes their absence for an earlier caller.
 
+## Checks, and a mistake
+
+With a real 4.0.0, one node of release 5 among two earlier ones served nothing and said why, while they went on saving. After a stop of all three, the upgrade kept every promise. Two upgraded nodes served without the third, which then ended with status 70 when it was started on 4.0.0. No automated test makes a node of release 5 lead earlier voters and hand the lead back.
+
+We first also deleted the numeric `next` of a cone, whose comment said that it was for release 3. The web page begins its search with `next=0`, so that broke it, and it is back.
+
 ## What the tests lost
 
 `EditionSimulationTest` used to start at the level of release 3, and so lost and sent again exposures of recipe 2. No running cluster can save those any more, so it now starts at the level of 4.1. `EditionsTest` and `RecipeRestoreEndToEndTest` still cover the loss of such exposures.
