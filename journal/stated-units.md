@@ -61,3 +61,5 @@ With the scan in and the parsers of remarks out, the package had grown, from 11,
 The second question is gone: a line that could be a header must repeat the first, but for letter case, separators, numbering and the default units. `LaterHeaders` alone now does that.
 Every input that the tests had as refused still is. These were read and are now refused among rows: a header that renames a column that is not read, one in other words (`ra in deg, signal to noise`), and a remark that is mostly names (`ra, dec, flux, fluxErr are recalibrated`).
 A flatter rule lost: refusing any comment that names all the measurements would refuse `# dec > 0, ra > 180` in a watchlist.
+
+**The package did not get smaller:** it has 11,122 lines. Some 1,300 lines that read comments went. As many came for the scan in seven formats, split positions, UCDs and the survey's units. The rest is mostly the formats' readers. The next to go would be the guesses from names: `ColumnPairs`, `NameHints` and `TableChoice`.
