@@ -74,7 +74,8 @@ class SyncedCommandsEndToEndTest {
   void thoseThatReadOrChangeARunningCluster() throws Exception {
     Path dir = folder.resolve("cluster");
     String at = "--dir=" + dir;
-    try (TestCluster _ = TestCluster.start(dir, 1, Map.of("shards", "4"))) {
+    TestCluster cluster = TestCluster.start(dir, 1, Map.of("shards", "4"));
+    try {
       for (int id = 1; id <= 2; id++) {
         CommandRun.of("simulate", at, "--from=" + id, "--exposures=" + id).succeeds();
         assertSyncedBesideNodes("backup", folder.resolve("new/backup"), at);
@@ -85,6 +86,9 @@ class SyncedCommandsEndToEndTest {
       assertSyncedBesideNodes(
           "cluster", "add-node", "--stream-only", "127.0.0.1:" + Ports.freeBase(1), at);
       assertSyncedBesideNodes("cluster", "remove-node", 1, at);
+    } finally {
+      CommandRun.of("cluster", "down", at); // the added node is not among the test cluster's own
+      cluster.close();
     }
   }
 
