@@ -7,7 +7,7 @@ import pytest
 import requests
 
 import skytile
-from cluster import ROOT, Cluster, restored
+from cluster import ROOT, Cluster, free_ports
 from skytile.receipts import Receipts
 
 CHIPS = 3
@@ -73,9 +73,18 @@ def test_after_a_restore_the_kept_receipts_bring_back_the_same_alerts(start, tmp
     alerts = requests.get(f"{cluster.urls[0]}/v1/alerts?from=1&until=3").content
     cluster.run("down")
 
-    again = restored(tmp_path / "backup", tmp_path / "restored")
+    folder = tmp_path / "restored"
+    run("restore", tmp_path / "backup", "--dir", folder, "--nodes=1", "--base-port", free_ports(10))
+    again = Cluster(folder, nodes=None, settings=())
     try:
         assert send(again, tmp_path, 1, 1)["receipt"] == first["receipt"]
+        forgetful = tmp_path / "forgetful"
+        forgetful.mkdir()
+        assert send_all(again, forgetful, 1)["receipt"] == first["receipt"]
+        token = again.described["ingestToken"]
+        hasty = skytile.ChipSender(again.urls, token, receipts=forgetful / "hasty", patience=2)
+        with pytest.raises(skytile.Unavailable, match="reopen"):
+            hasty.send(2, 0, "ra,dec,flux,fluxErr\n", mjd=61_002, band="r")
         assert send_all(again, tmp_path, 2, chips=(0, 2)) == short
         assert send_all(again, tmp_path, 3) == third
         assert requests.get(f"{again.urls[0]}/v1/alerts?from=1&until=3").content == alerts
