@@ -93,11 +93,12 @@ class MirrorAloneEndToEndTest {
   }
 
   @Test
-  void itsConesGoOnFromAnIdSinceTheClustersNodesMayKnowNoOtherWay() throws Exception {
+  void itsConesGoOnFromAPageOrFromAnId() throws Exception {
     String cone = "/v1/objects?ra=0&dec=0&radius=648000&limit=";
     JsonNode second = page(cone + 2).requiredAt("/objects/1");
     String next = page(cone + 1).get("next").asText();
-    assertThat(next).isEqualTo(second.get("objectId").asText());
+    String id = second.get("objectId").asText();
+    assertThat(page(cone + "1&next=" + id).at("/objects/0")).isEqualTo(second);
     assertThat(page(cone + "1&next=" + next).at("/objects/0")).isEqualTo(second);
 
     String ordered = "/v1/objects?ra=0&dec=0&radius=648000&orderBy=dec&limit=";
