@@ -84,6 +84,7 @@
           <!-- For the nodes, brokers and commands that tests start. Netty watches every buffer for a leak. -->
           <environmentVariables>
             <JAVA_TOOL_OPTIONS>-XX:TieredStopAtLevel=${test.jit} -Dio.netty.leakDetection.samplingInterval=1</JAVA_TOOL_OPTIONS>
+            <XDG_STATE_HOME>${project.build.directory}/state</XDG_STATE_HOME>
           </environmentVariables>
           <!-- Only for classes marked @Execution(CONCURRENT), whose tests mostly wait. -->
           <properties>

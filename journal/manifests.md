@@ -29,6 +29,28 @@ The writer states all three in a manifest, and the guessing is deleted: 34 files
 
 `--chips` and `--coverage` stay, as checks of a few lines, since `load files` has no cluster to declare a camera in.
 
+## Chips
+
+The watcher has one open request, with all the chips that have come, and replaces it when more come. When the last comes it sends the exposure whole.
+A request for each new batch would read each chip once and not several times. It was not built: each batch has its own earliest time, which the cluster takes for a disagreement, and an exposure that never went whole has no hash to hold a resend against.
+If a crowded exposure's chips trickle in, the rereading delays its last upload by up to one reading. That is not measured.
+
+A chip with a fault is left out, so the deadline can pass without it. Holding the queue would keep the chip mendable, but the outcome would then depend on whether the other chips were already at the cluster, and over HTTP such a chip is left out too.
+
+## Receipts by default
+
+| where | why not |
+| --- | --- |
+| in `--dir` | It goes back with the cluster's folder, which is the very loss that it must show. And `--url` has none |
+| a file for each address | A new cluster there is tripped, and a restore elsewhere is not checked |
+| a file for each cluster id | A restore draws a new one |
+| **a file for each survey, in the user's state folder** | Chosen. The survey's first timeline is its id |
+
+Each batch of lines names its timeline. A receipt past a fork is then known to be lost: it goes with a resend of the same time, is never a `previousReceipt`, and does not stop a new exposure once the operator has reopened.
+A receipt of a timeline that the cluster does not descend from counts as lost only if it was written before the current one was first used. That tells the first of two restores of one backup from a trial restore beside the live survey.
+My first version took every fork for a known loss. A lone node forks at each reboot and stays open, so it gave a lost id to a new exposure, which `DefaultReceiptsEndToEndTest` showed. Only the forks that an operator orders now count.
+A survey that release 4 founded has no id, so its file goes by its address.
+
 ## What release 4 saved
 
 A chip still comes from the same names, so the same files give the same alert ids. Which chips of a coverage give limits is now decided by a simpler rule, which can differ from an earlier release's for odd layouts.

@@ -2,6 +2,7 @@ package skytile.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 
 /** What became of an upload. A refusal speaks for its own request, not for earlier ones. */
@@ -11,6 +12,11 @@ public sealed interface Outcome {
     /** For {@link Upload#withReceipts}. */
     public Optional<String> receipt() {
       return Optional.ofNullable(answer.path(Upload.RECEIPT).textValue());
+    }
+
+    /** The chips that the exposure is saved without. */
+    public List<Integer> missingChips() {
+      return answer.path("missingChips").valueStream().map(JsonNode::asInt).toList();
     }
   }
 

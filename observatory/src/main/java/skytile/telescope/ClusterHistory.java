@@ -1,7 +1,9 @@
 package skytile.telescope;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 
 /**
  * A cluster's line of descent, oldest first, by which a sender knows which of its receipts are of
@@ -11,16 +13,19 @@ record ClusterHistory(List<Timeline> all) {
   /** The id of every survey that a release before 5 founded. */
   static final String UNNAMED = "0".repeat(16);
 
+  /** At any other fork, such as a lone node's reboot, nobody has accepted a loss. */
+  private static final Set<String> ORDERED = Set.of("restore", "promotion", "go-on");
+
   record Timeline(String id, long forkedAfter) {}
 
   /** A node of release 4 lists none. */
   static ClusterHistory in(JsonNode status) {
-    List<Timeline> listed =
-        status
-            .path("timelines")
-            .valueStream()
-            .map(it -> new Timeline(it.required("id").asText(), it.path("forkedAfter").asLong()))
-            .toList();
+    List<Timeline> listed = new ArrayList<>();
+    for (JsonNode each : status.path("timelines")) {
+      if (listed.isEmpty() || ORDERED.contains(each.path("cause").asText())) {
+        listed.add(new Timeline(each.required("id").asText(), each.path("forkedAfter").asLong()));
+      }
+    }
     return new ClusterHistory(listed.isEmpty() ? List.of(new Timeline(UNNAMED, 0)) : listed);
   }
 

@@ -163,7 +163,7 @@ final class CoverageFiles {
     boolean asInVersion2 = exposure.limits == SpooledExposure.Limits.AS_IN_VERSION_2;
     CoverageRows rows = new CoverageRows();
     exposure.uncovered.stream().forEach(rows::skippedDetectionOn);
-    exposure.chipTables.ifPresent(rows::keepOnly);
+    exposure.chipTables.filter(_ -> !exposure.isAPart).ifPresent(rows::keepOnly);
     List<Position> corners = new ArrayList<>();
     for (Spool.Chain chain : exposure.coverage) {
       for (long index : spool.indexes(chain)) {

@@ -28,12 +28,24 @@ record Delivery(Staged staged, Numbering plan, UnitsHistory units) implements Cl
    * @param client none for a cluster that has no exposure yet
    */
   record Destination(
-      Optional<Client> client, long lastSaved, SurveyColumns columns, Receipts receipts) {
-    static Destination empty(List<Column> columns) {
+      Optional<Client> client,
+      long lastSaved,
+      SurveyColumns columns,
+      SurveyCamera camera,
+      Receipts receipts) {
+    static Destination of(Client client, long lastSaved, SurveyColumns columns, Receipts receipts)
+        throws InterruptedException {
+      return new Destination(
+          Optional.of(client), lastSaved, columns, SurveyCamera.of(client), receipts);
+    }
+
+    /** With no cluster to declare a camera, the given chips stand for it. */
+    static Destination empty(List<Column> columns, BitSet chips) {
       return new Destination(
           Optional.empty(),
           0,
           new SurveyColumns(columns, List.of(), UnitsHistory.NONE),
+          new SurveyCamera(chips, false, false),
           Receipts.none());
     }
   }
@@ -70,6 +82,7 @@ record Delivery(Staged staged, Numbering plan, UnitsHistory units) implements Cl
         SavedExposure same = saved.get(step.id());
         if (same != null && step.group().isAt(same.mjd())) {
           step.group().restore(same.mjd(), same.missingChips());
+          step.group().isAPart = lacksChips(step.group(), to);
         }
       }
       return new Delivery(staged, plan, to.columns.units());
@@ -77,6 +90,10 @@ record Delivery(Staged staged, Numbering plan, UnitsHistory units) implements Cl
       staged.close();
       throw e;
     }
+  }
+
+  private static boolean lacksChips(SpooledExposure group, Destination to) {
+    return group.comesByChip() && !group.lacking(to.camera.chips()).isEmpty();
   }
 
   private static Optional<Sent> lost(Step step, Receipts receipts) {
@@ -89,8 +106,8 @@ record Delivery(Staged staged, Numbering plan, UnitsHistory units) implements Cl
       for (Step step : plan.fresh()) {
         Optional<Sent> lost = lost(step, to.receipts);
         if (lost.isEmpty()) {
-          checkIsWhole(step.group(), settings);
-        } else if (!canBeAsSaved(step, lost.get())) {
+          checkIsWhole(step.group(), settings, to);
+        } else if (!canBeAsSaved(step, lost.get(), to)) {
           throw new BadInput(to.receipts.describe(lost.get()));
         }
       }
@@ -121,20 +138,23 @@ record Delivery(Staged staged, Numbering plan, UnitsHistory units) implements Cl
   }
 
   /** What was saved and lost can only go again as it was, and so needs no other check. */
-  private boolean canBeAsSaved(Step step, Sent lost) throws IOException {
+  private boolean canBeAsSaved(Step step, Sent lost, Destination to) throws IOException {
     SpooledExposure group = step.group();
     if (!group.isAt(lost.mjd())) {
       return false;
     }
     group.restore(lost.mjd(), lost.missingChips());
+    // The cluster holds some chips against their receipt, once it has the others.
+    group.isAPart = lacksChips(group, to);
     for (Limits limits : Limits.values()) {
       group.limits = limits;
-      if (lost.hash().isEmpty()
+      if (group.isAPart
+          || lost.hash().isEmpty()
           || lost.hash().get().equals(Sent.hashOf(staged.exposure(group, step.id())))) {
         return true;
       }
     }
-    return staged.tryEarlierUnits(group, units) && canBeAsSaved(step, lost);
+    return staged.tryEarlierUnits(group, units) && canBeAsSaved(step, lost, to);
   }
 
   /** Moves a repeat on to another way in which it may have been saved, if there is any. */
@@ -146,26 +166,43 @@ record Delivery(Staged staged, Numbering plan, UnitsHistory units) implements Cl
     return staged.tryEarlierUnits(repeat.group(), units);
   }
 
-  private void checkIsWhole(SpooledExposure group, IngestSettings settings) {
+  private void checkIsWhole(SpooledExposure group, IngestSettings settings, Destination to) {
     if (group.doubt.isPresent()) {
       throw new BadInput(
           "%s %s, and nothing says that this is all of it. Write a manifest with 'skytile seal', or add --whole"
               .formatted(group.stamp, group.doubt.get()));
     }
+    SurveyCamera camera = to.camera;
     BadInput.require(
-        !group.comesByChip(),
+        !group.comesByChip() || camera.isDeclared(),
         staged.fileOf(group) + " is one chip's, which needs a declared camera; see skytile camera");
-    BitSet lacking = group.lacking(settings.chips());
-    if (!lacking.isEmpty()) {
-      throw new BadInput(
-          "%s has no rows and no table for chip %s of the --chips; list a table with no rows for a quiet chip, or add the line 'missing %2$s' to its manifest"
-              .formatted(group.stamp, Chips.format(lacking.stream().boxed().toList())));
+    boolean lacksCoverage = camera.coverage() && group.coverage.isEmpty();
+    group.isAPart =
+        to.client.isPresent() && (lacksChips(group, to) || (group.comesByChip() && lacksCoverage));
+    if (!group.isAPart) {
+      checkHasAll(group, settings.chips(), "the --chips");
+      boolean isOneTable = group.tables.size() == 1 && group.chipTables.isEmpty();
+      boolean isSaidToBeWhole = settings.has(Option.WHOLE) && group.manifests.isEmpty();
+      if (!isOneTable || !(camera.oneTable() || isSaidToBeWhole)) {
+        checkHasAll(
+            group, camera.chips(), isOneTable ? "a camera without --one-table" : "the camera");
+      }
     }
     BadInput.require(
-        !settings.has(Option.COVERAGE) || !group.coverage.isEmpty(),
+        !group.coverage.isEmpty()
+            || (camera.coverage() ? group.isAPart : !settings.has(Option.COVERAGE)),
         group.stamp + " has no coverage, which --coverage demands; list it in the manifest");
     if (!settings.has(Option.PARTIAL_COVERAGE)) {
       group.checkCoverageFits();
+    }
+  }
+
+  private static void checkHasAll(SpooledExposure group, BitSet chips, String whose) {
+    BitSet lacking = group.lacking(chips);
+    if (!lacking.isEmpty()) {
+      throw new BadInput(
+          "%s has no rows and no table for chip %s of %s; list a table with no rows for a quiet chip, or add the line 'missing %2$s' to its manifest"
+              .formatted(group.stamp, Chips.format(lacking), whose));
     }
   }
 

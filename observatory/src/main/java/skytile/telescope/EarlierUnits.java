@@ -60,6 +60,7 @@ final class EarlierUnits implements Closeable {
             twin -> {
               twin.group.restore(group.stamp.mjd(), group.missingChips);
               twin.group.limits = group.limits;
+              twin.group.isAPart = group.isAPart;
               return twin.staged.exposure(twin.group, id);
             });
   }

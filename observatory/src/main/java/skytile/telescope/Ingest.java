@@ -70,14 +70,13 @@ public final class Ingest {
         try (Staged guessed = early.isPresent() ? early.get() : stager.guess(columns.all())) {
           Client.Status status = client.status();
           Receipts receipts = sentLog.of(status);
-          var to = new Destination(Optional.of(client), status.lastSaved(), columns, receipts);
+          var to = Destination.of(client, status.lastSaved(), columns, receipts);
           try (Delivery delivery = Delivery.of(guessed, stager, to)) {
             checkOrder(delivery, inputs, settings);
             delivery.reportLeftOut(output);
             delivery.staged().leftOut().forEach(output::note);
             inputs.awaitStillness();
-            new Sender(client, patience, true, receipts, output)
-                .deliver(delivery, settings.has(Option.JUMP), withdrawing);
+            new Sender(to, patience, true, settings, output).deliver(delivery, withdrawing);
             output.result(delivery.summary("saved"));
             return;
           }
@@ -136,12 +135,12 @@ public final class Ingest {
     Inputs inputs = Inputs.of(paths, output::note);
     Destination to =
         client.isPresent()
-            ? new Destination(
-                client,
+            ? Destination.of(
+                client.get(),
                 client.get().status().lastSaved(),
                 SurveyColumns.of(client.get()),
                 Receipts.none())
-            : Destination.empty(List.of());
+            : Destination.empty(List.of(), settings.chips());
     Stager stager = new Stager(inputs.parcel(), settings).under(to.columns().units());
     try (Delivery delivery = Delivery.of(stager.guess(to.columns().all()), stager, to)) {
       checkOrder(delivery, inputs, settings);
@@ -168,7 +167,7 @@ public final class Ingest {
         Delivery.of(
             Staged.read(inputs.parcel(), settings),
             new Stager(inputs.parcel(), settings),
-            Destination.empty(settings.mapping().declared()))) {
+            Destination.empty(settings.mapping().declared(), settings.chips()))) {
       checkOrder(delivery, inputs, settings);
       Staged staged = delivery.staged();
       List<Step> steps = delivery.plan().fresh();

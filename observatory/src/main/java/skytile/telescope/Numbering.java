@@ -14,6 +14,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import skytile.client.Client.SavedExposure;
 import skytile.exposure.Ids;
 import skytile.exposure.Jumps;
@@ -135,6 +136,10 @@ record Numbering(List<Step> repeats, List<Step> fresh) {
       }
     }
     return Optional.empty();
+  }
+
+  List<Step> all() {
+    return Stream.concat(repeats.stream(), fresh.stream()).toList();
   }
 
   Map<Long, Step> freshById() {

@@ -12,13 +12,16 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import skytile.client.Client;
+import skytile.client.Outcome;
 import skytile.client.Upload;
 import skytile.exposure.Chips;
 import skytile.exposure.Column;
@@ -52,29 +55,22 @@ public final class Receipts {
       Optional<String> hash,
       List<Integer> missingChips,
       Optional<String> receipt) {
-    static Sent of(String name, Exposure exposure) {
-      return new Sent(
-          name,
-          exposure.id(),
-          exposure.mjd(),
-          Optional.of(hashOf(exposure)),
-          exposure.missingChips(),
-          Optional.empty());
-    }
-
     static String hashOf(Exposure exposure) {
       ContentHash hash = ContentHash.of(exposure);
       return HexFormat.of().toHexDigits(hash.high()) + HexFormat.of().toHexDigits(hash.low());
     }
 
     Sent with(Optional<String> given) {
-      return new Sent(name, id, mjd, hash, missingChips, given.or(() -> receipt));
+      return new Sent(name, id, mjd, hash, missingChips, given);
     }
 
     boolean isAt(double time) {
       return Math.abs(mjd - time) < SpooledExposure.SAME_TIME_DAYS;
     }
   }
+
+  /** The sender of some chips knows the exposure's content only by this. */
+  private static final Pattern CONTENT_IN_RECEIPT = Pattern.compile("[0-9a-f]{32}");
 
   /** The lines between two that name a timeline. */
   private record Run(String survey, Optional<String> timeline, List<String> lines) {}
@@ -100,11 +96,18 @@ public final class Receipts {
     this.timelines = timelines;
   }
 
-  /** Those of this cluster in a log. With none, they last for one run. */
-  public static Receipts in(Optional<Path> file, Client.Status cluster) throws IOException {
-    Receipts receipts = new Receipts(file.map(LogFile::new), ClusterHistory.in(cluster.json()));
+  /** Those of this cluster in a log. */
+  public static Receipts in(Path file, Client.Status cluster) throws IOException {
+    Receipts receipts =
+        new Receipts(Optional.of(new LogFile(file)), ClusterHistory.in(cluster.json()));
     receipts.load();
     return receipts;
+  }
+
+  /** The id that a survey keeps through restores, unless a release before 5 founded it. */
+  public static Optional<String> surveyOf(Client.Status cluster) {
+    return Optional.of(ClusterHistory.in(cluster.json()).survey())
+        .filter(id -> id.matches("[0-9a-f]+") && !id.equals(ClusterHistory.UNNAMED));
   }
 
   static Receipts none() {
@@ -169,7 +172,10 @@ public final class Receipts {
   private void load(List<String> lines, long standsThrough) {
     Map<String, List<Integer>> missing = new HashMap<>();
     LogFile.matching(lines, "without", MJD + " (?<chips>[-,0-9]*)")
-        .forEach(line -> missing.put(line.group("name") + " " + line.group("mjd"), chipsIn(line)));
+        .forEach(
+            line ->
+                missing.put(
+                    line.group("name") + " " + line.group("mjd"), chipsIn(line.group("chips"))));
     Map<Long, Sent> all = new HashMap<>();
     LogFile.matching(lines, "saved", " -?[0-9]+" + ID + MJD)
         .forEach(line -> all.put(idIn(line), sentIn(line, Optional.empty(), missing)));
@@ -196,8 +202,7 @@ public final class Receipts {
     return Long.parseLong(line.group("id"));
   }
 
-  private static List<Integer> chipsIn(Matcher line) {
-    String list = line.group("chips");
+  private static List<Integer> chipsIn(String list) {
     return list.isEmpty() ? List.of() : Chips.parse(list).stream().boxed().toList();
   }
 
@@ -259,17 +264,25 @@ public final class Receipts {
   }
 
   /** Notes an exposure that was acknowledged, until the next {@link #sync}. */
-  public void add(String name, Exposure exposure, Optional<String> receipt) {
-    add(Sent.of(name, exposure).with(receipt));
-  }
-
-  void add(Sent sent) {
-    Sent known = standing.get(sent.id);
-    if (known != null
-        && known.hash.equals(sent.hash)
-        && known.with(sent.receipt).receipt.equals(known.receipt)) {
+  public void add(String name, Upload upload, Outcome.Saved saved) {
+    Matcher hash = CONTENT_IN_RECEIPT.matcher(saved.receipt().orElse(""));
+    Sent known = standing.get(upload.exposureId());
+    if (!hash.find() || (known != null && known.receipt.equals(saved.receipt()))) {
       return;
     }
+    // A node of release 4 does not repeat the missing chips in its answer.
+    List<Integer> missing =
+        saved.missingChips().isEmpty()
+            ? chipsIn(upload.parameters().getOrDefault("missingChips", ""))
+            : saved.missingChips();
+    Sent sent =
+        new Sent(
+            name,
+            upload.exposureId(),
+            upload.mjd(),
+            Optional.of(hash.group()),
+            missing,
+            saved.receipt());
     standing.put(sent.id, sent);
     if (!sent.missingChips.isEmpty()) {
       unsynced.append(
@@ -321,7 +334,24 @@ public final class Receipts {
         .formatted(lost.id, lost.name, lost.mjd, lastResort());
   }
 
-  public String lastResort() {
+  /** The refusal, with the way on if these receipts are what stands in the way. */
+  public Outcome.Refused withRemedy(Outcome.Refused refused) {
+    String message = refused.message();
+    if (refused.status() == 400 && message.contains("whole text of a receipt")) {
+      message +=
+          "\nThe exposure is not at fault: keep it. Either the cluster runs an earlier release than"
+              + " the one that gave that receipt, or its line in the sender's log is damaged. See"
+              + " \"Going back\" in docs/operators/upgrading.md.";
+    } else if (refused.status() == 409
+        && !refused.awaitsReopen()
+        && message.toLowerCase(Locale.ROOT).contains("receipt")
+        && !message.contains("jump")) {
+      message += lastResort();
+    }
+    return new Outcome.Refused(refused.status(), message, refused.awaitsReopen());
+  }
+
+  String lastResort() {
     return log.map(
             it ->
                 ("%nTo issue other alerts under the same ids, which stops subscribers and mirrors"

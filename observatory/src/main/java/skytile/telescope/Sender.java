@@ -4,11 +4,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
-import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -18,6 +14,7 @@ import java.util.function.Function;
 import skytile.client.Client;
 import skytile.client.Outcome;
 import skytile.client.Upload;
+import skytile.exposure.Chips;
 import skytile.exposure.Exposure;
 import skytile.telescope.Numbering.Step;
 import skytile.world.BadInput;
@@ -34,24 +31,12 @@ final class Sender {
 
   /** The cluster's final answer, with its HTTP status. */
   static final class Refusal extends BadInput {
-    private static final String UNREADABLE =
-        "\n"
-            + "The exposure is not at fault: keep it. Either the cluster runs an earlier release"
-            + " than the one that gave that receipt, or its line in the sender's log is damaged."
-            + " See \"Going back\" in docs/operators/upgrading.md.";
-
     final int status;
     final transient Step step;
 
-    Refusal(Step step, String which, int status, String message, String ifOfAReceipt) {
-      boolean isUnreadable = status == 400 && message.contains("whole text of a receipt");
-      boolean isOfAReceipt = status == 409 && message.toLowerCase(Locale.ROOT).contains("receipt");
-      // Where the cluster names jump as the way on, the log is not what stands in the way.
-      String remedy = isOfAReceipt && !message.contains("jump") ? ifOfAReceipt : "";
-      super(
-          "%s was refused (%s): %s%s"
-              .formatted(which, status, message, isUnreadable ? UNREADABLE : remedy));
-      this.status = status;
+    Refusal(Step step, String which, Outcome.Refused refused) {
+      super("%s was refused (%s): %s".formatted(which, refused.status(), refused.message()));
+      status = refused.status();
       this.step = step;
     }
   }
@@ -77,12 +62,14 @@ final class Sender {
     }
   }
 
-  private record Request(Step step, Upload upload, Future<Outcome> outcome) {}
+  record Request(Step step, Upload upload, Future<Outcome> outcome) {}
 
   private final Client client;
+  private final SurveyCamera camera;
+  private final Receipts receipts;
   private final Duration patience;
   private final boolean waitsForReopening;
-  private final Receipts receipts;
+  private final boolean jump;
   private final IngestOutput output;
 
   /**
@@ -92,14 +79,16 @@ final class Sender {
    * @param waitsForReopening false for a caller that has other things to try meanwhile
    */
   Sender(
-      Client client,
+      Delivery.Destination to,
       Duration patience,
       boolean waitsForReopening,
-      Receipts receipts,
+      IngestSettings settings,
       IngestOutput output) {
+    client = to.client().orElseThrow();
+    camera = to.camera();
+    receipts = to.receipts();
+    jump = settings.has(IngestSettings.Option.JUMP);
     this.waitsForReopening = waitsForReopening;
-    this.receipts = receipts;
-    this.client = client;
     this.patience = patience;
     this.output = output;
   }
@@ -108,24 +97,15 @@ final class Sender {
    * Returns once all is saved. Nothing new is sent if a repeat differs from what was saved, unless
    * it is just what an earlier release made of the same files.
    */
-  void deliver(Delivery delivery, boolean jump, Withdrawing withdrawing)
+  void deliver(Delivery delivery, Withdrawing withdrawing)
       throws IOException, InterruptedException {
     Staged staged = delivery.staged();
-    Map<Long, Receipts.Sent> onTheirWay = new HashMap<>();
-    Function<Step, Upload> encoder =
-        step -> {
-          Exposure exposure = staged.exposure(step.group(), step.id());
-          String name = FileNames.nameOf(staged.fileOf(step.group()));
-          onTheirWay.put(step.id(), Receipts.Sent.of(name, exposure));
-          // A receipt shows that its time was admitted once, and no jump gets other alerts past it.
-          return receipts
-              .attach(Uploads.checked(exposure, step.group().columns), step.previous())
-              .with("jump", jump || receipts.receiptOf(step.id(), exposure.mjd()).isPresent());
-        };
-    BiConsumer<Step, Outcome.Saved> witness =
-        (step, saved) -> {
-          receipts.add(Objects.requireNonNull(onTheirWay.remove(step.id())).with(saved.receipt()));
-          receipts.add(step.group().manifests);
+    Function<Step, Upload> encoder = step -> uploadOf(staged, step);
+    BiConsumer<Request, Outcome.Saved> witness =
+        (request, saved) -> {
+          SpooledExposure group = request.step.group();
+          receipts.add(FileNames.nameOf(staged.fileOf(group)), request.upload, saved);
+          receipts.add(group.manifests);
         };
     try {
       for (List<Step> repeats = delivery.plan().repeats(); !repeats.isEmpty(); ) {
@@ -145,6 +125,17 @@ final class Sender {
     }
   }
 
+  Upload uploadOf(Staged staged, Step step) {
+    SpooledExposure group = step.group();
+    Exposure exposure = staged.exposure(group, step.id());
+    // A receipt shows that its time was admitted once, and no jump gets other alerts past it.
+    Upload upload =
+        receipts
+            .attach(Uploads.checked(exposure, group.columns), step.previous())
+            .with("jump", jump || receipts.receiptOf(step.id(), exposure.mjd()).isPresent());
+    return group.isAPart ? upload.ofChips(Chips.format(group.present)) : camera.whole(upload);
+  }
+
   /**
    * Returns once each step is saved, and meanwhile reports progress with this verb.
    *
@@ -155,7 +146,7 @@ final class Sender {
       String verb,
       List<Step> steps,
       Function<Step, Upload> encoder,
-      BiConsumer<Step, Outcome.Saved> witness)
+      BiConsumer<Request, Outcome.Saved> witness)
       throws IOException, InterruptedException {
     long reportedNanos = System.nanoTime();
     ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
@@ -181,7 +172,7 @@ final class Sender {
           outcome = save(oldest.upload());
           window = 1;
         }
-        witness.accept(oldest.step(), saved(oldest.step(), outcome));
+        witness.accept(oldest, saved(oldest.step(), outcome));
         openBytes -= oldest.upload().body().length;
         if (oldest.step().isRenumbered()) {
           output.result("renumbered " + oldest.step().group().ownId + " -> " + oldest.step().id());
@@ -205,7 +196,8 @@ final class Sender {
         : client.save(upload, patience);
   }
 
-  private Outcome.Saved saved(Step step, Outcome outcome) {
+  /** Throws unless it is. */
+  Outcome.Saved saved(Step step, Outcome outcome) {
     String which = step.group().stamp + (step.keepsItsId() ? "" : ", sent as " + step.id() + ",");
     return switch (outcome) {
       case Outcome.Saved saved -> saved;
@@ -214,8 +206,7 @@ final class Sender {
       case Outcome.Refused(int status, String message, _)
           when status == 409 && message.startsWith("columns=") ->
           throw new OtherColumns(which + " was refused (409): " + message);
-      case Outcome.Refused(int status, String message, _) ->
-          throw new Refusal(step, which, status, message, receipts.lastResort());
+      case Outcome.Refused refused -> throw new Refusal(step, which, receipts.withRemedy(refused));
       case Outcome.TooEarly(long lastSaved) ->
           throw new OutOfTurn(
               "%s is not saved: it follows %s, and the last saved is %s. Send those between them first"

@@ -55,6 +55,9 @@ final class SpooledExposure {
 
   Limits limits = Limits.AS_TODAY;
 
+  /** Whether it is sent as only some chips, which the cluster joins with the others. */
+  boolean isAPart;
+
   /** The survey's own that its rows are read under. */
   List<Column> columns = List.of();
 
@@ -119,8 +122,8 @@ final class SpooledExposure {
     if (!savedWithout.isEmpty() || !manifests.isEmpty()) {
       stamp = new ExposureStamp(stamp.id(), savedMjd, stamp.band());
     }
-    missingChips = savedWithout;
     lateChips = savedWithout.stream().filter(chips::get).toList();
+    missingChips = savedWithout;
   }
 
   /** Moves on to what an earlier release made of its coverage. Returns false if none is left. */

@@ -6,16 +6,16 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.LongSupplier;
 import skytile.client.Client;
-import skytile.exposure.Chips;
 import skytile.telescope.FileHashes.Version;
 import skytile.telescope.Receipts.Sent;
 import skytile.world.BadInput;
@@ -32,24 +32,24 @@ public final class Watcher {
   /** How often the cluster, or an exposure that could not go, is tried while nothing changes. */
   private static final Duration RETRY = Duration.ofSeconds(2);
 
-  private static final Duration PATIENCE = Duration.ofSeconds(30);
-
   /** A try that failed, with all that it depended on in the folder. */
   private record Failure(List<Object> look, long nanos) {}
 
   private final Path folder;
   private final Path log;
-  private final IngestSettings settings;
   private final LongSupplier nanoTime;
   private final Connection connection;
   private final IngestOutput output;
   private final ManifestIndex index;
   private final WatcherReport report;
+  private final WatchedExposures exposures;
   private final Map<Long, Failure> failures = new HashMap<>();
-  private final Set<String> saidLeftOut = new HashSet<>();
 
   /** The ids with a manifest that the log lacks. */
   private final NavigableSet<Long> unlogged = new TreeSet<>();
+
+  /** Saved ids whose manifests could not be compared, since files are on their way or deleted. */
+  private final SequencedMap<Long, List<Object>> uncompared = new LinkedHashMap<>();
 
   private Optional<Receipts> receipts = Optional.empty();
   private long lastSaved;
@@ -70,12 +70,12 @@ public final class Watcher {
       throws IOException {
     this.folder = folder;
     this.log = log;
-    this.settings = settings;
     this.nanoTime = nanoTime;
     this.connection = connection;
     this.output = output;
     index = new ManifestIndex(folder, nanoTime);
     report = new WatcherReport(folder, nanoTime, output);
+    exposures = new WatchedExposures(settings, report, output);
     new LogFile(log).append("");
   }
 
@@ -104,6 +104,11 @@ public final class Watcher {
   void poll() throws IOException, InterruptedException {
     index.look();
     report.isWaiting(index.byId.higherKey(lastSaved) != null);
+    Optional<Long> answered = exposures.answered();
+    if (answered.isPresent()) {
+      takeAnswer(answered.get());
+    }
+    exposures.keepOnly(index.byId.keySet());
     if (receipts.isEmpty() || nanoTime.getAsLong() - askedNanos >= RETRY.toNanos()) {
       askTheCluster();
     }
@@ -128,6 +133,24 @@ public final class Watcher {
         id = unlogged.lower(id)) {
       compare(id);
     }
+    Map.Entry<Long, List<Object>> oldest = uncompared.pollFirstEntry();
+    if (oldest != null && oldest.getValue().equals(lookAt(read(oldest.getKey())))) {
+      uncompared.put(oldest.getKey(), oldest.getValue());
+    } else if (oldest != null) {
+      unlogged.add(oldest.getKey());
+    }
+  }
+
+  private void takeAnswer(long id) throws IOException, InterruptedException {
+    try {
+      exposures.takeAnswer(receipts());
+      report.saved();
+      askTheCluster();
+      unlogged.remove(id);
+      index.changed.add(id);
+    } catch (BadInput e) {
+      explain(id, e);
+    }
   }
 
   private Receipts receipts() {
@@ -142,7 +165,7 @@ public final class Watcher {
     Client.Status status = connection.get().status();
     boolean isAnother = receipts.isEmpty() || receipts().follow(status);
     if (receipts.isEmpty()) {
-      receipts = Optional.of(Receipts.in(Optional.of(log), status));
+      receipts = Optional.of(Receipts.in(log, status));
     }
     if (isAnother || status.lastSaved() < lastSaved) {
       index.changed.addAll(index.byId.keySet());
@@ -182,10 +205,15 @@ public final class Watcher {
       return false;
     }
     Path file = manifests.getFirst().file();
-    List<Object> look = lookAt(manifests);
+    List<Object> look = List.of(lastSaved, lookAt(manifests));
     Failure last = failures.get(id);
     boolean isUnchanged = last != null && last.look.equals(look);
-    if (last != null && isUnchanged && nanoTime.getAsLong() - last.nanos < RETRY.toNanos()) {
+    Optional<String> waiting = exposures.chipsThatWait(id);
+    if (isUnchanged && waiting.isPresent()) {
+      report.waitsAt(
+          file, "chip " + waiting.get() + " is sent, and the cluster waits for the rest");
+      return false;
+    } else if (last != null && isUnchanged && nanoTime.getAsLong() - last.nanos < RETRY.toNanos()) {
       return false;
     }
     try {
@@ -193,27 +221,42 @@ public final class Watcher {
       if (previous > lastSaved) {
         report.waitsAt(file, whyItWaitsFor(previous));
         // Only the cluster knows whether that id was skipped, and it reports an upload that waits.
-        if (!isUnchanged || receipts().has(previous)) {
+        if (!isUnchanged || !receipts().unnoticedAfter(lastSaved).isEmpty()) {
           return false;
         }
       }
-      deliver(manifests);
-      lastSaved = Math.max(lastSaved, id);
-      return true;
+      boolean isSaved = deliver(manifests);
+      lastSaved = isSaved ? Math.max(lastSaved, id) : lastSaved;
+      return isSaved;
     } catch (Sender.OutOfTurn _) {
       askTheCluster();
-    } catch (FileHashes.Mismatch
-        | ManifestGroups.NoRows
-        | Sender.OtherColumns
-        | Sender.AwaitsReopen e) {
-      report.waitsAt(file, String.valueOf(e.getMessage()));
     } catch (BadInput e) {
-      rethrowIfOfTheCluster(e);
-      report.holdsAt(file, String.valueOf(e.getMessage()));
+      explain(id, e);
     } finally {
       failures.put(id, new Failure(look, nanoTime.getAsLong()));
     }
     return false;
+  }
+
+  private void explain(long id, BadInput cause) throws IOException, InterruptedException {
+    rethrowIfOfTheCluster(cause);
+    if (cause instanceof Sender.Refusal) {
+      askTheCluster();
+    }
+    // If the deadline has saved it meanwhile, its manifests are compared with that.
+    if (id <= lastSaved || !index.byId.containsKey(id)) {
+      return;
+    }
+    Path manifest = FileNames.inOrder(index.byId.get(id).keySet()).getFirst();
+    String reason = String.valueOf(cause.getMessage());
+    switch (cause) {
+      case FileHashes.Mismatch _,
+          ManifestGroups.NoRows _,
+          Sender.OtherColumns _,
+          Sender.AwaitsReopen _ ->
+          report.waitsAt(manifest, reason);
+      default -> report.holdsAt(manifest, reason);
+    }
   }
 
   private String whyItWaitsFor(long previous) {
@@ -236,12 +279,13 @@ public final class Watcher {
   /** Checks manifests against the exposure that is saved under their id. They hold nothing up. */
   private void compare(long id) throws IOException, InterruptedException {
     List<ExposureManifest> manifests = read(id);
+    List<Object> look = lookAt(manifests);
     try {
       if (!manifests.isEmpty()) {
         deliver(manifests);
       }
     } catch (FileHashes.Mismatch | ManifestGroups.NoRows _) {
-      // The files of a saved exposure may be deleted, in any order.
+      uncompared.put(id, look);
     } catch (BadInput e) {
       rethrowIfOfTheCluster(e);
       report.refuse(id, manifests.getFirst().file(), String.valueOf(e.getMessage()));
@@ -258,8 +302,8 @@ public final class Watcher {
     return manifests;
   }
 
-  private List<Object> lookAt(List<ExposureManifest> manifests) throws IOException {
-    List<Object> look = new ArrayList<>(List.of(lastSaved));
+  private static List<Object> lookAt(List<ExposureManifest> manifests) throws IOException {
+    List<Object> look = new ArrayList<>();
     for (ExposureManifest manifest : manifests) {
       look.add(manifest.digest());
       for (Path file : manifest.hashes().keySet()) {
@@ -269,35 +313,16 @@ public final class Watcher {
     return look;
   }
 
-  private void deliver(List<ExposureManifest> manifests) throws IOException, InterruptedException {
-    long id = manifests.getFirst().id();
-    // What was saved once may have remarks that an earlier release let in.
-    boolean wasSaved = id <= lastSaved || receipts().has(id);
-    manifests.forEach(ExposureManifest::checkFilesAreThere);
+  private boolean deliver(List<ExposureManifest> manifests)
+      throws IOException, InterruptedException {
     Client client = connection.get();
     SurveyColumns columns = SurveyColumns.of(client);
-    Stager stager =
-        new Stager(
-                Parcel.of(List.of(), manifests), wasSaved ? settings.ignoringRemarks() : settings)
-            .under(columns.units());
     askTheCluster();
-    var to = new Delivery.Destination(Optional.of(client), lastSaved, columns, receipts());
-    try (Delivery delivery = Delivery.of(stager.guess(columns.all()), stager, to)) {
-      new Sender(client, PATIENCE, false, receipts(), output)
-          .deliver(delivery, settings.has(IngestSettings.Option.JUMP), Withdrawing.NONE);
-      receipts().add(manifests);
-      receipts().sync();
-      unlogged.remove(id);
-      delivery.reportLeftOut(output);
-      delivery.staged().leftOut().stream()
-          .filter(line -> saidLeftOut.add(line.replaceFirst(", as in .*", "")))
-          .forEach(output::note);
-      List<Integer> missing = delivery.staged().groups().getFirst().missingChips;
-      output.result(
-          report.nameOf(manifests.getFirst().file())
-              + ": "
-              + delivery.summary("saved")
-              + (missing.isEmpty() ? "" : ", without chip " + Chips.format(missing)));
+    boolean isSaved =
+        exposures.send(manifests, Delivery.Destination.of(client, lastSaved, columns, receipts()));
+    if (isSaved) {
+      unlogged.remove(manifests.getFirst().id());
     }
+    return isSaved;
   }
 }

@@ -36,6 +36,7 @@ final class WatcherReport {
   private final IngestOutput output;
   private final Map<Path, Note> waits = new HashMap<>();
   private final Map<Path, Note> passedOver = new HashMap<>();
+  private final Map<Path, Note> faultyChips = new HashMap<>();
   private final Set<Long> refusedIds = new HashSet<>();
   private String lastTrouble = "";
   private volatile Optional<Long> waitingSinceNanos = Optional.empty();
@@ -92,6 +93,11 @@ final class WatcherReport {
   /** For what needs a person. */
   void holdsAt(Path manifest, String reason) {
     say(note(waits, manifest, "holding the queue at " + nameOf(manifest) + ": " + reason));
+  }
+
+  /** For a chip that has a fault. */
+  void leavesOut(Path manifest, String reason) {
+    say(note(faultyChips, manifest, "not sending " + nameOf(manifest) + ": " + reason));
   }
 
   /** For manifests that contradict the exposure that has their id. */

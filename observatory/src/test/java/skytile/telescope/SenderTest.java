@@ -22,10 +22,12 @@ import org.junit.jupiter.api.Test;
 import skytile.client.Client;
 import skytile.client.Endpoints;
 import skytile.client.FakeNode;
+import skytile.client.Outcome;
 import skytile.client.Upload;
 import skytile.exposure.Band;
 import skytile.exposure.UploadReceipt;
 import skytile.table.ExposureStamp;
+import skytile.table.UnitsHistory;
 import skytile.telescope.Numbering.Step;
 
 /** The leader holds each upload for a while, and answers 425 to those behind it. */
@@ -59,16 +61,9 @@ class SenderTest {
 
   @Test
   void aReceiptThatTheClusterCannotReadIsNoFaultOfTheExposure() {
-    assertSparesTheExposure(
-        catchThrowable(() -> UploadReceipt.parse("receipt", "r9+later")).toString());
-  }
-
-  private static void assertSparesTheExposure(String answer) {
-    Step step = new Step(new SpooledExposure(new ExposureStamp(4, 61_000, Band.R), 0), 4, 3);
-
-    Sender.Refusal refusal = new Sender.Refusal(step, "it", 400, answer, "delete the log");
-
-    assertThat(refusal).hasMessageContaining("earlier release").hasMessageNotContaining("delete");
+    String answer = catchThrowable(() -> UploadReceipt.parse("receipt", "r9+later")).toString();
+    assertThat(Receipts.none().withRemedy(new Outcome.Refused(400, answer)).message())
+        .contains("earlier release");
   }
 
   private void send(long first, long last) throws IOException, InterruptedException {
@@ -86,7 +81,14 @@ class SenderTest {
             new Client(new Endpoints(List.of(node.url()), Optional.empty(), Optional.empty()))) {
       IngestOutput output =
           new IngestOutput(new PrintWriter(reported), new PrintWriter(Writer.nullWriter()));
-      new Sender(client, Duration.ofSeconds(30), true, Receipts.none(), output)
+      var to =
+          new Delivery.Destination(
+              Optional.of(client),
+              0,
+              new SurveyColumns(List.of(), List.of(), UnitsHistory.NONE),
+              SurveyCamera.NONE,
+              Receipts.none());
+      new Sender(to, Duration.ofSeconds(30), true, IngestSettings.DEFAULT, output)
           .send(
               "saved",
               steps,

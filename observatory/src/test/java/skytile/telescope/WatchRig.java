@@ -102,7 +102,7 @@ final class WatchRig implements AutoCloseable {
         settings(),
         () -> new Client(connection.get().endpoints()),
         Duration.ofMinutes(1),
-        status -> Receipts.in(Optional.of(log), status),
+        status -> Receipts.in(log, status),
         new IngestOutput(new PrintWriter(output), new PrintWriter(output)));
   }
 
@@ -163,7 +163,15 @@ final class WatchRig implements AutoCloseable {
       reply(
           exchange,
           200,
-          Map.of("lastSaved", last, "lastPublished", last, "backlog", 0, "timelines", timelines));
+          Map.of(
+              "lastSaved",
+              last,
+              "lastPublished",
+              last,
+              "backlog",
+              0,
+              "timelines",
+              listedTimelines()));
     } else if (path.equals("/v1/exposures")) {
       double fromMjd = Double.parseDouble(query.getOrDefault("fromMjd", "0"));
       double untilMjd = Double.parseDouble(query.getOrDefault("untilMjd", "1e6"));
@@ -198,11 +206,24 @@ final class WatchRig implements AutoCloseable {
         reply(
             exchange,
             201,
-            Map.of("detections", sent.size(), "exposureId", id, "receipt", "r" + id));
+            Map.of(
+                "detections",
+                sent.size(),
+                "exposureId",
+                id,
+                "receipt",
+                "r3." + id + "." + Receipts.Sent.hashOf(sent)));
       } else {
         reply(exchange, 409, Map.of("error", "other content"));
       }
     }
+  }
+
+  private List<Object> listedTimelines() {
+    return timelines.stream()
+        .<Object>map(
+            it -> Map.of("id", it.id(), "forkedAfter", it.forkedAfter(), "cause", "restore"))
+        .toList();
   }
 
   private static Map<String, Object> entry(Exposure each) {

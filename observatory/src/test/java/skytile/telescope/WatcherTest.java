@@ -75,8 +75,11 @@ class WatcherTest extends WatchedInbox {
     write(inbox, "late.csv", table(0, 1, 5));
     assertThat(shell(inbox, "rm e1.*")).isZero();
     manifest(inbox, "late", "exposure 1", "late.csv");
+    Files.delete(inbox.resolve("late.csv"));
     observe("e2", 2, "exposure 2");
     assertThat(rig.settle()).containsExactly(1, 2);
+    write(inbox, "late.csv", table(0, 1, 5));
+    rig.settle();
     assertThat(rig.output()).containsOnlyOnce("not sending late");
     assertThat(rig.watcher().report().refused()).isOne();
     Files.delete(inbox.resolve("late.done"));

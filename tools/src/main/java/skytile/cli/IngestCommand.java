@@ -6,7 +6,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
@@ -23,7 +22,6 @@ import skytile.telescope.Connection;
 import skytile.telescope.Ingest;
 import skytile.telescope.IngestOutput;
 import skytile.telescope.IngestSettings;
-import skytile.telescope.Receipts;
 import skytile.telescope.Watcher;
 import skytile.telescope.WatcherMetrics;
 import skytile.telescope.Withdrawing;
@@ -70,13 +68,7 @@ final class IngestCommand extends Subcommand implements Callable<Integer> {
       hidden = true)
   private @Nullable String removed;
 
-  @Option(
-      names = "--sent-log",
-      paramLabel = "FILE",
-      description =
-          "Where to keep the receipts, by which a cluster that has lost exposures is noticed."
-              + " Default: .skytile-sent in a watched folder, and otherwise nowhere.")
-  private @Nullable Path sentLog;
+  @Mixin private SentLogOption sentLog = new SentLogOption();
 
   @Option(
       names = "--metrics",
@@ -107,7 +99,7 @@ final class IngestCommand extends Subcommand implements Callable<Integer> {
           options.intake(),
           cluster::client,
           patience,
-          status -> Receipts.in(Optional.ofNullable(sentLog), status),
+          status -> sentLog.open(cluster, status),
           output);
     } else {
       try (Client client = cluster.isGiven() ? cluster.client() : null) {
@@ -139,7 +131,7 @@ final class IngestCommand extends Subcommand implements Callable<Integer> {
         !settings.has(IngestSettings.Option.GAPS) && !settings.has(IngestSettings.Option.WHOLE),
         "--gaps and --whole have no effect with --watch, since each manifest says what is whole,"
             + " and in its line 'previous' what it follows");
-    Path log = Objects.requireNonNullElse(sentLog, folder.resolve(".skytile-sent"));
+    Path log = sentLog.given().orElse(folder.resolve(".skytile-sent"));
     try (Connection connection = new Connection(cluster::client)) {
       Watcher watcher = new Watcher(folder, log, settings, System::nanoTime, connection, output);
       if (metrics != null) {

@@ -6,15 +6,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import skytile.alert.Recipe;
 import skytile.client.Client;
 import skytile.client.Outcome;
 import skytile.client.Upload;
@@ -27,6 +24,7 @@ import skytile.save.files.UnsureNames;
 import skytile.save.ledger.EarlierRelease;
 import skytile.telescope.Receipts;
 import skytile.telescope.Reopening;
+import skytile.telescope.SurveyCamera;
 import skytile.telescope.SurveyColumns;
 import skytile.telescope.Uploads;
 import skytile.wire.Wire;
@@ -60,12 +58,7 @@ final class ResendCommand extends Subcommand implements Callable<Integer> {
       description = "Send also what may have been published with other alert bytes.")
   private boolean jump;
 
-  @Option(
-      names = "--sent-log",
-      paramLabel = "FILE",
-      description =
-          "The watcher's log. Its receipts make sure of the same alerts, and new ones are added.")
-  private @Nullable Path sentLog;
+  @Mixin private SentLogOption sentLog = new SentLogOption();
 
   @Mixin private ClusterOptions cluster = new ClusterOptions();
 
@@ -85,12 +78,10 @@ final class ResendCommand extends Subcommand implements Callable<Integer> {
       }
     }
     try (Client client = cluster.client()) {
-      Receipts receipts = Receipts.in(Optional.ofNullable(sentLog), client.status());
+      Receipts receipts = sentLog.open(cluster, client.status());
       for (Checked next : byId.values()) {
         Exposure rows = read(next.file());
-        Outcome.Saved saved = send(client, rows, receipts);
-        receipts.add(String.valueOf(next.file().getFileName()), rows, saved.receipt());
-        receipts.sync();
+        Outcome.Saved saved = send(client, rows, receipts, next.file());
         out()
             .printf(
                 "exposure %s %s%n", rows.id(), saved.repeat() ? "was saved already" : "is saved");
@@ -117,7 +108,7 @@ final class ResendCommand extends Subcommand implements Callable<Integer> {
     return new BadInput(refusal);
   }
 
-  private Outcome.Saved send(Client client, Exposure rows, Receipts receipts)
+  private Outcome.Saved send(Client client, Exposure rows, Receipts receipts, Path file)
       throws IOException, InterruptedException {
     long id = rows.id();
     long lastSaved = client.status().lastSaved();
@@ -130,38 +121,35 @@ final class ResendCommand extends Subcommand implements Callable<Integer> {
         ("exposure %s has values in columns that do not count for it here. Send any earlier"
                 + " exposures, and declare the lost columns again, in the same order")
             .formatted(id));
-    Upload upload = receipts.attach(Uploads.checked(rows, columns), previous);
+    Upload upload =
+        SurveyCamera.of(client).whole(receipts.attach(Uploads.checked(rows, columns), previous));
     Outcome outcome = Reopening.waitOut(client::save, upload, PATIENCE, err()::println);
     // Its time and id were admitted once, so only other bytes need the operator's word.
     if (outcome instanceof Outcome.Refused refused
         && !refused.awaitsReopen()
         && (jump
             || receipts.receiptOf(id, rows.mjd()).isPresent()
-            || !mayChangeBytes(client, previous, refused))) {
+            || !refused.message().contains(EarlierRelease.OTHER_BYTES))) {
       outcome =
           Reopening.waitOut(client::save, upload.with("jump", true), PATIENCE, err()::println);
     }
     return switch (outcome) {
-      case Outcome.Saved saved -> saved;
+      case Outcome.Saved saved -> {
+        receipts.add(String.valueOf(file.getFileName()), upload, saved);
+        receipts.sync();
+        yield saved;
+      }
       case Outcome.TooEarly early ->
           throw new BadInput(
               ("exposure %s was not sent, since the last saved is %s. Send those between them"
                       + " first. If there are none, or they are lost, add --allow-gaps")
                   .formatted(id, early.lastSaved()));
       case Outcome.Refused refused ->
-          throw new BadInput("exposure " + id + " was refused: " + refused.message());
+          throw new BadInput(
+              "exposure " + id + " was refused: " + receipts.withRemedy(refused).message());
       case Outcome.Backlogged _, Outcome.Unknown _ ->
           throw new Unavailable("the cluster did not take exposure " + id + "; run this again");
     };
-  }
-
-  /** A leader of 4.0 names a leap in time first, so its refusal may hide the other reason. */
-  private static boolean mayChangeBytes(Client client, long previous, Outcome.Refused refused)
-      throws InterruptedException {
-    return refused.message().contains(EarlierRelease.OTHER_BYTES)
-        || (previous > 0
-            && refused.message().contains("jump")
-            && client.json("/v1/exposures/" + previous).path("recipe").asInt() < Recipe.NEWEST);
   }
 
   private static Exposure read(Path file) throws IOException {

@@ -15,6 +15,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import skytile.client.Client;
 import skytile.client.Outcome;
+import skytile.client.Upload;
 import skytile.exposure.Coverage;
 import skytile.exposure.Exposure;
 import skytile.survey.Announcer;
@@ -22,6 +23,9 @@ import skytile.survey.PipelineColumns;
 import skytile.survey.Player;
 import skytile.survey.SimulatedSurvey;
 import skytile.survey.TruthTable;
+import skytile.telescope.Receipts;
+import skytile.telescope.Reopening;
+import skytile.telescope.SurveyCamera;
 import skytile.telescope.Uploads;
 import skytile.verify.Recorder;
 import skytile.world.BadInput;
@@ -35,6 +39,8 @@ import skytile.world.BadInput;
     })
 final class SimulateCommand extends Subcommand implements Callable<Integer> {
   @Mixin private ClusterOptions cluster = new ClusterOptions();
+
+  @Mixin private SentLogOption sentLog = new SentLogOption();
 
   @Option(names = "--exposures", paramLabel = "N", description = "How many.")
   private int exposures = 10;
@@ -89,10 +95,12 @@ final class SimulateCommand extends Subcommand implements Callable<Integer> {
           recorder == null
               ? client::save
               : (upload, patience) -> recorder.save(client, upload, patience);
+      Receipts receipts = sentLog.open(cluster, client.status());
+      SurveyCamera camera = SurveyCamera.of(client);
       new Player(
               id -> Uploads.avro(survey.observe(id).withColumns(), PipelineColumns.ALL),
               id -> (long) ((id - from) * intervalSeconds * 1e9),
-              orWithoutCoverage(sender, survey),
+              orWithoutCoverage(keeping(receipts, camera, sender), survey),
               saved -> {
                 if (saved.exposureId() + 1 < from + exposures) {
                   announcer.announce(saved.exposureId() + 1);
@@ -107,6 +115,24 @@ final class SimulateCommand extends Subcommand implements Callable<Integer> {
     }
   }
 
+  /** Several threads send at once. */
+  private Player.Sender keeping(Receipts receipts, SurveyCamera camera, Player.Sender sender) {
+    return (bare, patience) -> {
+      Upload upload;
+      synchronized (receipts) {
+        upload = camera.whole(receipts.attach(bare, bare.exposureId() - 1));
+      }
+      Outcome outcome = Reopening.waitOut(sender::save, upload, patience, err()::println);
+      synchronized (receipts) {
+        if (outcome instanceof Outcome.Saved saved) {
+          receipts.add("simulate", upload, saved);
+          receipts.sync();
+        }
+        return outcome instanceof Outcome.Refused refused ? receipts.withRemedy(refused) : outcome;
+      }
+    };
+  }
+
   /**
    * The same exposure has no coverage if release 1 sent it, or if it came from the printed table.
    * Whatever else causes a conflict causes it again, so the second request never saves anything.
@@ -114,7 +140,9 @@ final class SimulateCommand extends Subcommand implements Callable<Integer> {
   private static Player.Sender orWithoutCoverage(Player.Sender sender, SimulatedSurvey survey) {
     return (upload, patience) -> {
       Outcome outcome = sender.save(upload, patience);
-      if (outcome instanceof Outcome.Refused refused && refused.status() == HTTP_CONFLICT) {
+      if (outcome instanceof Outcome.Refused refused
+          && refused.status() == HTTP_CONFLICT
+          && !refused.awaitsReopen()) {
         Exposure rows = survey.observe(upload.exposureId()).withColumns().with(Coverage.NONE);
         return sender.save(Uploads.avro(rows, PipelineColumns.ALL), patience);
       }

@@ -13,11 +13,27 @@ import skytile.cli.Main;
 /** One run of {@code skytile ingest}, in this process. */
 record IngestRun(int exitCode, String out, String err) {
   static IngestRun ingest(Object... arguments) {
+    return of("ingest", arguments);
+  }
+
+  /** All that another command prints, which must succeed. */
+  static String succeeds(String command, Object... arguments) {
+    IngestRun run = of(command, arguments);
+    return run.results() + run.err;
+  }
+
+  static String fails(String command, Object... arguments) {
+    return of(command, arguments).refusal();
+  }
+
+  private static IngestRun of(String command, Object[] arguments) {
     StringWriter out = new StringWriter();
     StringWriter err = new StringWriter();
+    Stream<Object> flat =
+        Stream.of(arguments)
+            .flatMap(it -> it instanceof Object[] more ? Stream.of(more) : Stream.of(it));
     String[] words =
-        Stream.concat(Stream.of("ingest"), Stream.of(arguments).map(String::valueOf))
-            .toArray(String[]::new);
+        Stream.concat(Stream.of(command), flat.map(String::valueOf)).toArray(String[]::new);
     int exitCode =
         Main.commandLine()
             .setOut(new PrintWriter(out, true))

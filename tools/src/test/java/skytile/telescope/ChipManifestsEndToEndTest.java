@@ -1,0 +1,189 @@
+package skytile.telescope;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static skytile.telescope.IngestRun.fails;
+import static skytile.telescope.IngestRun.succeeds;
+import static skytile.telescope.TestFiles.HEADER;
+import static skytile.telescope.TestFiles.manifest;
+import static skytile.telescope.TestFiles.write;
+
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import skytile.client.Client;
+import skytile.client.Client.SavedExposure;
+import skytile.node.TestCluster;
+import skytile.world.Await;
+import skytile.world.Folders;
+
+/**
+ * Manifests of single chips, and a declared camera, with a real node and a watcher that is stepped.
+ */
+@Timeout(300)
+class ChipManifestsEndToEndTest {
+  @TempDir Path dir;
+  private Path home;
+  private Path inbox;
+  private TestCluster cluster;
+  private Client client;
+  private Connection connection;
+  private Watcher watcher;
+  private final StringWriter said = new StringWriter();
+
+  @BeforeEach
+  void start() throws Exception {
+    home = dir.resolve("cluster");
+    inbox = Files.createDirectory(dir.resolve("inbox"));
+    cluster = TestCluster.start(home, 1);
+    client = cluster.client();
+    restartWatcher();
+  }
+
+  @AfterEach
+  void stop() throws Exception {
+    connection.close();
+    client.close();
+    cluster.close();
+  }
+
+  private void restartWatcher() throws Exception {
+    if (connection != null) {
+      connection.close();
+    }
+    connection = new Connection(cluster::client);
+    IngestOutput output = new IngestOutput(new PrintWriter(said), new PrintWriter(said));
+    Path log = inbox.resolve(".skytile-sent");
+    watcher = new Watcher(inbox, log, IngestSettings.DEFAULT, System::nanoTime, connection, output);
+  }
+
+  private void watchUntil(String what, Await.Condition<Exception> holds) throws Exception {
+    Await.until(
+        what,
+        () -> {
+          watcher.poll();
+          return holds.holds();
+        });
+  }
+
+  private void watchUntilItSays(String words) throws Exception {
+    watchUntil(words, () -> said.toString().contains(words));
+  }
+
+  /** Chip 1 is quiet, and each other has one row. */
+  private static String tableOf(int id, int chip) {
+    return HEADER + (chip == 1 ? "" : "%s,%s,r,%s,1,1,1\n".formatted(id, 60_000 + id, 1 + chip));
+  }
+
+  private Path finish(int id, int chip, String table) throws Exception {
+    String name = "e%s-%s".formatted(id, (char) ('a' + chip));
+    write(inbox, name + ".csv", table);
+    String lines = "exposure %s\\nchip %s\\nmjd %s\\nband r".formatted(id, chip, 60_000 + id);
+    return manifest(inbox, name, lines, name + ".csv");
+  }
+
+  private void finish(int id, int... chips) throws Exception {
+    for (int chip : chips) {
+      finish(id, chip, tableOf(id, chip));
+    }
+  }
+
+  private static SavedExposure saved(int id, int rows, Integer... missing) {
+    return new SavedExposure(id, 60_000 + id, "r", rows, List.of(missing));
+  }
+
+  @Test
+  void withoutADeadlineNoOrderOfChipsSavesAnExposureShort() throws Exception {
+    finish(1, 0);
+    watchUntilItSays("needs a declared camera");
+    succeeds("camera", "--chips=0-3", "--dir", home);
+    Random random = new Random(1);
+    List<Integer> turns = new ArrayList<>(IntStream.range(1, 24).boxed().toList());
+    Collections.shuffle(turns, random);
+    for (int turn : turns) {
+      finish(1 + turn / 4, turn % 4);
+      if (random.nextInt(6) == 0) {
+        restartWatcher();
+      }
+      watcher.poll();
+    }
+    watchUntil("all are saved", () -> client.status().lastSaved() == 6);
+    assertThat(client.exposures(1))
+        .isEqualTo(IntStream.rangeClosed(1, 6).mapToObj(id -> saved(id, 3)).toList());
+  }
+
+  @Test
+  void whatTheDeadlineGaveUpIsLeftOutAgainAfterALoss() throws Exception {
+    succeeds("camera", "--chips=0-3", "--deadline=1", "--dir", home);
+    cluster.kill(0);
+    Folders.copy(cluster.dataDir(0), dir.resolve("old"));
+    cluster.restart(0);
+    finish(1, 0, 1, 2);
+    watchUntilItSays("(id 1) by chips, without chip 3");
+    finish(2, 0, HEADER + "2,60002,r,1,91,1,1\n");
+    finish(2, 1, 2, 3);
+    watchUntilItSays("(id 2) by chips, without chip 0");
+    assertThat(said.toString()).containsOnlyOnce("not sending e2-a");
+    finish(1, 3);
+    watchUntilItSays("was saved without chip 3, whose rows are left out");
+
+    cluster.wipe(0);
+    cluster.reboot(0);
+    Folders.copy(dir.resolve("old"), cluster.dataDir(0));
+    cluster.restart(0);
+    restartWatcher();
+    finish(3, 0, 1, 2, 3);
+    watchUntil("all are back", () -> client.status().lastSaved() == 3);
+    assertThat(client.exposures(1)).containsExactly(saved(1, 2, 3), saved(2, 2, 0), saved(3, 3));
+    assertThat(said.toString()).doesNotContain("holding the queue");
+  }
+
+  @Test
+  void eachWorkerMayIngestItsOwnChip() throws Exception {
+    succeeds("camera", "--chips=0-2", "--dir", home);
+    for (int run = 0; run < 2; run++) {
+      List<CompletableFuture<IngestRun>> workers = new ArrayList<>();
+      for (int chip = 0; chip < 3; chip++) {
+        Path own = finish(1, chip, tableOf(1, chip));
+        workers.add(
+            CompletableFuture.supplyAsync(
+                () -> IngestRun.ingest(own, "--dir", home), Thread::startVirtualThread));
+      }
+      workers.forEach(worker -> worker.join().results());
+      assertThat(client.exposures(1)).containsExactly(saved(1, 2));
+    }
+  }
+
+  @Test
+  void theCameraOutranksAManifestOfTheWhole() throws Exception {
+    succeeds("camera", "--chips=0-2", "--dir", home);
+    for (int chip = 0; chip < 2; chip++) {
+      write(inbox, "e1/" + chip + ".csv", tableOf(1, chip));
+    }
+    assertThat(fails("ingest", inbox, "--whole", "--dir", home)).contains("chip 2 of the camera");
+    manifest(inbox, "e1", "exposure 1", "e1/*");
+    watchUntilItSays("no table for chip 2 of the camera");
+    manifest(inbox, "e1", "exposure 1\\nmissing 2", "e1/*");
+    watchUntilItSays("e1: saved");
+
+    Path cloudy = write(inbox, "e2.csv", tableOf(2, 0));
+    assertThat(fails("ingest", cloudy, "--dir", home)).contains("--one-table");
+    succeeds("ingest", cloudy, "--whole", "--dir", home);
+    succeeds("camera", "--chips=0-2", "--one-table", "--dir", home);
+    succeeds("skip", 3, "--dir", home);
+    TestFiles.writeSealed(inbox, "e4.csv", tableOf(4, 0));
+    watchUntilItSays("e4.csv: saved");
+    assertThat(client.exposures(1)).containsExactly(saved(1, 1, 2), saved(2, 1), saved(4, 1));
+  }
+}
