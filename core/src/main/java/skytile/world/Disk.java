@@ -98,6 +98,11 @@ public interface Disk {
       return read(position, length);
     }
 
+    /** The same, into the start of an array. */
+    default void readUnadvised(long position, int length, byte[] into) {
+      read(Extents.of(position, length), into);
+    }
+
     /** Takes a file that is synced out of the page cache. It is only a hint. */
     default void evict() {}
 

@@ -72,6 +72,11 @@ final class FileInput implements Disk.Input {
     return bytes;
   }
 
+  @Override
+  public void readUnadvised(long position, int length, byte[] into) {
+    copy(Extents.of(position, length), into);
+  }
+
   private void copy(Extents extents, byte[] into) {
     ByteBuffer buffer = BUFFER.get();
     for (int first = 0; first < extents.size(); ) {

@@ -261,6 +261,16 @@ public final class OpenFiles {
     }
 
     @Override
+    public void readUnadvised(long position, int length, byte[] into) {
+      var _ =
+          use(
+              held -> {
+                held.readUnadvised(position, length, into);
+                return held;
+              });
+    }
+
+    @Override
     public void evict() {
       var _ =
           use(

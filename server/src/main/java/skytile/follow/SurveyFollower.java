@@ -30,6 +30,7 @@ import skytile.save.access.LedgerClient;
 import skytile.save.access.SliceService;
 import skytile.save.access.Supervision;
 import skytile.save.register.RegisterKeeper;
+import skytile.spool.HistorySpool;
 import skytile.store.objects.ObjectTables;
 import skytile.store.objects.Standpoints;
 import skytile.store.objects.TableRoom;
@@ -80,6 +81,7 @@ public final class SurveyFollower {
   private final Feed feed;
   private final TableRoom objectTables;
   private final HeadLog heads;
+  private final HistorySpool spool;
 
   public SurveyFollower(
       World world,
@@ -115,7 +117,11 @@ public final class SurveyFollower {
     objectTables =
         new TableRoom(disks.shards().scratch(), disks.shards()::spareBytes, TableRoom.Sizes.USUAL);
     serveObjects(world);
-    streams = new Streams(world, ledger, replicas, limits);
+    var spoolRoom = new HistorySpool.Room(disks.shards().scratch(), disks.shards()::spareBytes);
+    spool =
+        new HistorySpool(
+            spoolRoom, MemoryShare.SPOOL_INDEX.bytes(), world.loop(), world.delivery());
+    streams = new Streams(world, ledger, replicas, limits, spool);
     heads =
         new HeadLog(
             disks.heads(),
@@ -149,6 +155,10 @@ public final class SurveyFollower {
 
   public TableRoom objectTables() {
     return objectTables;
+  }
+
+  public HistorySpool spool() {
+    return spool;
   }
 
   public HeadLog heads() {

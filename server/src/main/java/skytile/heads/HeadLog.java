@@ -50,7 +50,7 @@ public final class HeadLog {
   private static final int RECENT_SETS = 1024;
 
   /** The log has a file for so many bytes of its memory, since the heap holds their names. */
-  private static final int MEMORY_BYTES_A_FILE = 2048;
+  private static final int MEMORY_BYTES_A_FILE = 1024;
 
   /**
    * Where the files go, and for how long.

@@ -85,6 +85,10 @@ final class Frontend {
     metrics.gauge(
         "head.log.bytes", "What the head log takes of the disk", follower.heads()::diskBytes);
     metrics.gauge(
+        "spool.bytes",
+        "What the histories for late readers take of the disk",
+        follower.spool()::diskBytes);
+    metrics.gauge(
         "objects.table.bytes",
         "What the table of objects takes of the disk",
         follower.objectTables()::diskBytes);

@@ -47,7 +47,7 @@ final class HeadMaker {
   private static final int LEAST_PAGE_ROWS = 256;
 
   /** Before it is packed, a page takes at most about this part of the log's memory. */
-  private static final int PAGES_IN_MEMORY = 48;
+  private static final int PAGES_IN_MEMORY = 32;
 
   /** One exposure's turn. Neither future fails. */
   record Job(CompletableFuture<Void> begun, CompletableFuture<Void> underWay) {}

@@ -89,12 +89,12 @@ public record Heads(AlertKeys keys, Recipe recipe, byte[] bytes, int[] ends, byt
     return new Heads(keys.select(rows), recipe, some, someEnds);
   }
 
-  void copy(int row, AlertBytes.Builder out) {
+  public void copy(int row, AlertBytes.Builder out) {
     out.begin(end(row) - start(row)).put(bytes, start(row), end(row) - start(row));
     out.end();
   }
 
-  LightAlert alert(int row) {
+  public LightAlert alert(int row) {
     return new LightAlert(recipe.schema(), bytes, start(row), end(row));
   }
 

@@ -327,6 +327,37 @@ class CatchingUpTest {
     assertThat((double) heads / ROWS / last).isLessThan(1.03);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lateReadersThatNeverMeetShareTheSpoolAndLoseNothingWithIt(boolean isDamaged) {
+    start(1);
+    Site.Machine node = site.machines.getFirst();
+    new Reader(1, node);
+    new Reader(97, node);
+    expose(24);
+    site.timeline.rest(Duration.ofMinutes(1));
+    assertThat(spoolFiles(node)).as("for those who were on time").isEmpty();
+    long before = histories;
+
+    for (int each = 0; each < 12; each++) {
+      new Reader(each < 3 ? 1 : each % 3 + 1, node);
+      assertAllHaveEverything();
+      assertThat(spoolFiles(node).isEmpty()).as("for a lone replay").isEqualTo(each == 0);
+      for (String file : isDamaged && each == 5 ? spoolFiles(node) : List.<String>of()) {
+        node.disk.flipBit(file, site.timeline.random.nextInt(8 * 35));
+      }
+    }
+
+    // Each by itself would have had 8.5 of them read.
+    assertThat((double) (histories - before) / ROWS / last).isLessThan(isDamaged ? 5 : 2.5);
+    site.timeline.rest(Duration.ofMinutes(3));
+    assertThat(spoolFiles(node)).isEmpty();
+  }
+
+  private static List<String> spoolFiles(Site.Machine node) {
+    return node.disk.list().stream().filter(it -> it.startsWith("spool-")).toList();
+  }
+
   /** The alerts that all readers get in an interval, as the mean of some. */
   private double deliveredIn(int exposures) {
     int before = delivered();

@@ -18,12 +18,17 @@ import skytile.owner.TileOwners;
  * knows that the owners have logged them.
  */
 final class ChunkMaker implements Stock.Maker {
+  /** So few are walked along with their histories for less than a call for their heads costs. */
+  private static final int FEW_ROWS = 4;
+
   private final TileOwners owners;
   private final Sheets sheets;
+  private final SpooledAlerts spooled;
   private final boolean isLive;
   private final Counter builtBytes;
 
-  ChunkMaker(TileOwners owners, Sheets sheets, boolean isLive) {
+  ChunkMaker(TileOwners owners, Sheets sheets, SpooledAlerts spooled, boolean isLive) {
+    this.spooled = spooled;
     this.owners = owners;
     this.sheets = sheets;
     this.isLive = isLive;
@@ -39,7 +44,7 @@ final class ChunkMaker implements Stock.Maker {
 
   @Override
   public CompletableFuture<ChunkBytes> make(
-      Stock.Kind kind, int[] rows, AlertKeys keys, List<Pick> picks) {
+      Stock.Kind kind, int[] rows, AlertKeys keys, List<Pick> picks, boolean isLate) {
     Recipe recipe = kind.sheet().span().recipe();
     Optional<Heads> heads =
         sheets
@@ -47,7 +52,8 @@ final class ChunkMaker implements Stock.Maker {
             .map(it -> it.heads().select(rows))
             .or(() -> kept(rows, keys, recipe, picks));
     CompletableFuture<BuiltAlerts> built;
-    if (kind.history() && heads.isEmpty() && !sheets.wasLoadedLive(kind.sheet())) {
+    boolean areLogged = keys.size() > FEW_ROWS && sheets.wasLoadedLive(kind.sheet());
+    if (kind.history() && heads.isEmpty() && !areLogged) {
       built = owners.whole(keys, recipe, isLive);
     } else {
       built =
@@ -57,7 +63,7 @@ final class ChunkMaker implements Stock.Maker {
               .thenCompose(
                   it ->
                       kind.history()
-                          ? owners.whole(it, isLive)
+                          ? spooled.whole(kind.sheet(), rows, it, isLate)
                           : CompletableFuture.completedFuture(it.light()));
     }
     return built.thenApply(

@@ -205,10 +205,12 @@ final class Sheets {
       this.isLive = isLive;
       executor = isLive ? senders.first() : senders.forMany();
       listings =
-          new SharedCache<>(budget::keyBytes, it -> Math.min(it.heapBytes(), budget.keyBytes()));
+          new SharedCache<>(
+              halvedIfLive(budget.keyBytes()),
+              it -> Math.min(it.heapBytes(), budget.keyBytes() / 2));
       sheets =
           new SharedCache<>(
-              budget::sheetCacheBytes,
+              halvedIfLive(budget.sheetCacheBytes()),
               it -> Math.min(it.heapBytes(), budget.sheetCacheBytes() / LEAST_SHEETS));
       siftings = new Siftings(budget.sheetCacheBytes() / 2);
       int atOnce = Math.max(1, budget.fetches() / 2);
@@ -217,6 +219,11 @@ final class Sheets {
       screeningCalls = newQueue("screenings", atOnce);
 
       rowsOfCall = budget.keyBytes() / Sheet.KEY_BYTES / atOnce;
+    }
+
+    /** Both lanes' caches are full once streams are behind, and the collector then needs room. */
+    private LongSupplier halvedIfLive(long bytes) {
+      return () -> isLive ? bytes / 2 : bytes;
     }
 
     private LoadQueue newQueue(String name, int atOnce) {

@@ -72,8 +72,13 @@ final class Stock {
 
   /** Has a chunk built. */
   interface Maker {
-    /** The rows say where the keys lie in the sheet. Each is in one of the picks. */
-    CompletableFuture<ChunkBytes> make(Kind kind, int[] rows, AlertKeys keys, List<Pick> picks);
+    /**
+     * The rows say where the keys lie in the sheet. Each is in one of the picks.
+     *
+     * @param isLate whether it is for a stream that is behind, or trails
+     */
+    CompletableFuture<ChunkBytes> make(
+        Kind kind, int[] rows, AlertKeys keys, List<Pick> picks, boolean isLate);
   }
 
   /**
@@ -550,7 +555,10 @@ final class Stock {
       }
       Chunk chunk = new Chunk(shelf, rows, batch.getFirst());
       fetch(
-          chunk, () -> maker.make(shelf.kind, rows, keys.select(chosen), picks), bytes, isBatched);
+          chunk,
+          () -> maker.make(shelf.kind, rows, keys.select(chosen), picks, chunk.isByRota),
+          bytes,
+          isBatched);
     }
     return sorted.length;
   }

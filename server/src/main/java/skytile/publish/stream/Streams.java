@@ -24,6 +24,7 @@ import skytile.owner.LiveWaits;
 import skytile.owner.TileOwners;
 import skytile.save.access.LedgerClient;
 import skytile.save.ledger.Outlook;
+import skytile.spool.HistorySpool;
 import skytile.world.Futures;
 import skytile.world.Scheduler;
 import skytile.world.SharedPool;
@@ -48,6 +49,7 @@ public final class Streams implements AutoCloseable {
   private final LedgerClient ledger;
   private final LiveWaits waits;
   private final TileOwners owners;
+  private final HistorySpool spool;
   private final StreamSlots slots;
   private final StreamStarts starts;
   private final Scopes scopes;
@@ -73,8 +75,14 @@ public final class Streams implements AutoCloseable {
   /** They borrow from the live lane, whose chunks they make cheap to build again. */
   private final HotHistories histories = new HotHistories(MemoryShare.HOT_HISTORIES.bytes());
 
-  public Streams(World world, LedgerClient ledger, ReplicaCalls replicas, StreamLimits limits) {
+  public Streams(
+      World world,
+      LedgerClient ledger,
+      ReplicaCalls replicas,
+      StreamLimits limits,
+      HistorySpool spool) {
     this.world = world;
+    this.spool = spool;
     this.limits = limits;
     this.ledger = ledger;
     waits = new LiveWaits(world.loop()::nanoTime, world.delivery());
@@ -122,7 +130,9 @@ public final class Streams implements AutoCloseable {
   }
 
   private Stock newStock(boolean isLive, Sheets sheets, LongSupplier bytes, int fetches) {
-    ChunkMaker maker = new ChunkMaker(owners, sheets, isLive);
+    Executor reads = isLive ? world.delivery() : world.queries();
+    var spooled = new SpooledAlerts(owners, sheets, spool, limits.chunkBytes(), isLive, reads);
+    ChunkMaker maker = new ChunkMaker(owners, sheets, spooled, isLive);
     Executor executor = world.senders().forMany();
     var atOnce = new Stock.Fetches(fetches, Math.min(fetches, limits.replay().fetches()));
     return new Stock(maker, executor, world.loop(), bytes, atOnce, limits.chunkBytes());

@@ -324,7 +324,7 @@ class StockTest {
 
   private Stock stock(int chunks, int fetches) {
     Stock.Maker maker =
-        (_, rows, keys, _) -> {
+        (_, rows, keys, _, _) -> {
           built.add(IntStream.of(rows).boxed().toList());
           pending.add(new Fetch(keys, new CompletableFuture<>()));
           return pending.getLast().chunk;
