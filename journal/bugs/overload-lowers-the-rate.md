@@ -5,6 +5,8 @@
 **How it showed.** When exposures came faster than a node could deliver them, its bytes a second fell, in the end to a tenth. After a shortage of cores, whole streams stayed two or three minutes behind for as long as exposures came.
 The aim was eight tenths of the best rate, through two minutes at twice the load. [Lost heads, the collector and spare slabs](../catching-up.md#why-being-behind-was-still-dear) had been fixed before.
 
+The rules below did not cure it. [Delivery is being rebuilt](../delivery-at-any-lateness.md), and `bench scattered` shows how far that has come.
+
 ## Causes
 
 We profiled the nodes, and later counted the rows that each lane built.

@@ -11,3 +11,5 @@ The cost is one sheet's walk at a time, for as long as reads are late and still 
 **Files after `cluster down`.** Up to 4 GiB stayed until the next start, and went into any copy of the folder. A node or mirror that is told to stop now deletes them, and waits at most 2 s for that.
 
 **Test.** `SheetFilesTest`. Its case of a stuck disk now allows 1 s, where it allowed 11, and expects the files to serve again only after their rest.
+
+Those files have since gone, with their test. [The head log](../delivery-at-any-lateness.md) serves each page before it is written, which `HeadLogTest` checks with a stuck disk. It is read on the owner, so a slow read is hedged like any other.
