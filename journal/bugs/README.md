@@ -6,7 +6,6 @@ Each file says how a bug was found, its cause, its fix and its test. [Some cause
 
 These are [the known issues](../../README.md#known-issues).
 
-- [unacknowledged-upload-counted-as-late](unacknowledged-upload-counted-as-late.md)
 - [overload-lowers-the-rate](overload-lowers-the-rate.md)
 - [kafka-silent-broker-outlasts-take-over](kafka-silent-broker-outlasts-take-over.md)
 - [kafka-far-take-over-outlasts-leaders](kafka-far-take-over-outlasts-leaders.md)
@@ -100,6 +99,7 @@ Each file says why no fix can go further.
 - [restore-counts-no-detections](restore-counts-no-detections.md)
 - [restore-fills-a-plan](restore-fills-a-plan.md)
 - [restore-forgets-added-node](restore-forgets-added-node.md)
+- [unacknowledged-upload-counted-as-late](unacknowledged-upload-counted-as-late.md)
 - [second-restore-forgets-the-first](second-restore-forgets-the-first.md)
 - [restore-founder-drops-others-loss-records](restore-founder-drops-others-loss-records.md)
 - [restore-founder-drops-others-waiting-orders](restore-founder-drops-others-waiting-orders.md)

@@ -56,7 +56,7 @@ public final class ClusterClock {
 
   /** It can be negative where it rests on the time of day. */
   public Duration since(Timestamp then) {
-    Long offset = offsetNanos.get(then.process());
+    Long offset = isOwn(then) ? Long.valueOf(0) : offsetNanos.get(then.process());
     return offset == null
         ? Duration.ofMillis(loop.currentTimeMillis() - then.epochMillis())
         : Duration.ofNanos(loop.nanoTime() - (then.nanos() + offset));

@@ -40,6 +40,7 @@ import skytile.world.World;
  */
 final class LeaderDuties {
   private enum Task {
+    NOTE_ACKNOWLEDGED,
     PUBLISH,
     RAISE_WATERMARK,
     REMAP,
@@ -239,6 +240,7 @@ final class LeaderDuties {
         && headway.hasMoved()) {
       start(Task.TRY_LINK, () -> tryLink(map));
     }
+    noteAcknowledged();
     raiseWatermark(map);
     // The map says who should vote, so a change that a deposed leader began is finished here.
     List<Member> voters = votersOfMap();
@@ -369,6 +371,13 @@ final class LeaderDuties {
           .findFirst()
           .ifPresent(heir -> start(Task.HAND_OVER, () -> log.handOver(heir)));
     }
+  }
+
+  private void noteAcknowledged() {
+    timer
+        .note(stateMachine.ledger())
+        .filter(_ -> map().has(FeatureLevel.TIMELINES))
+        .ifPresent(note -> start(Task.NOTE_ACKNOWLEDGED, () -> stateMachine.record(note)));
   }
 
   private void publish() {

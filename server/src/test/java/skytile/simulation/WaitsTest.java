@@ -15,7 +15,6 @@ import skytile.exposure.Band;
 import skytile.exposure.Exposure;
 import skytile.exposure.ExposureRecord;
 import skytile.node.Services;
-import skytile.world.KnownBug;
 
 /** The recorded wait is the true one, whoever publishes the exposure and whatever follows. */
 class WaitsTest {
@@ -28,12 +27,16 @@ class WaitsTest {
     final long acknowledgedNanos;
 
     Story(Site site) {
+      this(site, HELD);
+    }
+
+    Story(Site site, Duration held) {
       this.site = site;
       site.timeline.rest(Duration.ofSeconds(20));
       site.machines.forEach(machine -> machine.life.hangReads());
       save(1);
       acknowledgedNanos = site.timeline.now();
-      site.timeline.rest(HELD);
+      site.timeline.rest(held);
       assertThat(ask(node -> node.ledger().status()).watermarks().backlog()).isEqualTo(1);
     }
 
@@ -121,28 +124,59 @@ class WaitsTest {
     story.site.close();
   }
 
-  /** The next leader cannot tell whether it was acknowledged, and must not hide a breach. */
+  /** It may have been acknowledged just before the outage, or not at all. */
   @Test
-  void anOutageThatMayHaveFollowedTheAcknowledgmentCountsAsWait() {
-    assertThat(waitOfAnUploadThatAnOutageCaught(ModelLog::commit))
-        .isBetween((double) HELD.toSeconds(), HELD.toSeconds() + 32.0);
+  void anOutageBeforeTheCommitIsNeverCountedAsAWait() {
+    assertThat(waitOfAnUploadThatAnOutageCaught(ModelLog::commit)).isEmpty();
   }
 
-  /** A fix needs to ask every voter, and the test above then needs one that stays silent. */
   @Test
-  @KnownBug(value = "unacknowledged-upload-counted-as-late", fails = "[the wait since the commit]")
-  void anOutageBeforeTheCommitIsNoWait() {
-    assertThat(waitOfAnUploadThatAnOutageCaught(ModelLog::commit))
-        .as("the wait since the commit")
-        .isLessThan((double) HELD.toSeconds());
+  void anOutageJustAfterTheAcknowledgmentIsCountedInFull() {
+    sites()
+        .limit(5)
+        .forEach(
+            site -> {
+              Story story = new Story(site, Duration.ofMillis(500));
+              site.machines.forEach(machine -> machine.life.kill());
+              site.timeline.rest(HELD);
+              site.machines.forEach(site::start);
+              double truth = story.awaitPublished();
+              assertThat(story.recorded().orElseThrow()).isBetween(97.0, truth + 1);
+              site.close();
+            });
+  }
+
+  @Test
+  void aLaterLeaderCountsFromALateCommitAndNotFromTheAppend() {
+    Site site = sites().findFirst().orElseThrow();
+    site.timeline.rest(Duration.ofSeconds(20));
+    site.machines.forEach(machine -> machine.life.hangReads());
+    site.log.stallsEntries = true;
+    var _ = site.any().services.ledger().save(Exposure.blank(1, 61_000, Band.R, 1), 0, false);
+    site.timeline.rest(Duration.ofSeconds(8));
+    site.log.stallsEntries = false;
+    long committedNanos = site.timeline.now();
+    site.timeline.rest(Duration.ofSeconds(10));
+    site.restartAll();
+
+    List<ExposureRecord> published = new ArrayList<>();
+    while (published.isEmpty()) {
+      site.insist(node -> node.ledger().latestPublished(1), published::addAll);
+      site.timeline.rest(Duration.ofMillis(100));
+    }
+    assertThat(published.getFirst().waitSeconds().orElseThrow())
+        .isBetween(9.0, (site.timeline.now() - committedNanos) / 1e9);
+    site.close();
   }
 
   @Test
   void aRestartedLeaderThatKnowsThatItAcknowledgedNothingCountsNoOutage() {
-    assertThat(waitOfAnUploadThatAnOutageCaught(ModelLog::commitAsOwn)).isLessThan(30);
+    assertThat(waitOfAnUploadThatAnOutageCaught(ModelLog::commitAsOwn).orElseThrow())
+        .isLessThan(30);
   }
 
-  private static double waitOfAnUploadThatAnOutageCaught(BiConsumer<ModelLog, byte[]> commit) {
+  private static OptionalDouble waitOfAnUploadThatAnOutageCaught(
+      BiConsumer<ModelLog, byte[]> commit) {
     Site site = sites().findFirst().orElseThrow();
     site.timeline.rest(Duration.ofSeconds(20));
     site.log.stallsEntries = true;
@@ -161,7 +195,7 @@ class WaitsTest {
     site.insist(node -> node.ledger().exposures(1, 0, 1), register::addAll);
     site.timeline.rest(Duration.ofSeconds(5));
     site.close();
-    return register.getFirst().waitSeconds().orElseThrow();
+    return register.getFirst().waitSeconds();
   }
 
   private static Stream<Story> stories() {

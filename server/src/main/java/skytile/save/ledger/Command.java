@@ -195,6 +195,12 @@ public sealed interface Command {
    */
   record Publish(long through, List<Wait> waits) implements Command {}
 
+  /**
+   * Says when unpublished exposures were acknowledged, so that any later leader can time them. It
+   * needs the feature level of timelines.
+   */
+  record NoteAcknowledged(List<Ledger.Appended> times) implements Command {}
+
   /** How long an exposure took from acknowledgment to publication. */
   record Wait(long exposureId, double seconds) {}
 

@@ -48,8 +48,8 @@ public final class Ledger {
       Optional<Forks> forks,
       long firstCutOff) {}
 
-  /** When a leader put an unpublished exposure into the log. */
-  public record Appended(long exposureId, Timestamp time) {}
+  /** When a leader put an unpublished exposure into the log or, once that is noted, answered it. */
+  public record Appended(long exposureId, Timestamp time, boolean isAcknowledgment) {}
 
   /** The slack keeps no more exposures than this, however small they are. */
   static final int MAX_SLACK_EXPOSURES = 4096;
@@ -67,7 +67,7 @@ public final class Ledger {
   private final RequestIds requests = new RequestIds();
   private final NavigableMap<Long, HeldExposure> held = new TreeMap<>();
 
-  private final NavigableMap<Long, Timestamp> appendedAt = new TreeMap<>();
+  private final NavigableMap<Long, Appended> appendedAt = new TreeMap<>();
 
   private Optional<ClusterMap> map = Optional.empty();
   private SurveyDeclarations declarations = SurveyDeclarations.NONE;
@@ -90,7 +90,7 @@ public final class Ledger {
     resetPublished(snapshot.watermarks().lastPublished());
     snapshot.custody().ifPresent(custody::restore);
     snapshot.held().forEach(one -> held.put(one.exposure().id(), one));
-    snapshot.appended().forEach(one -> appendedAt.put(one.exposureId(), one.time()));
+    snapshot.appended().forEach(one -> appendedAt.put(one.exposureId(), one));
     cuts = snapshot.cuts();
     riders.putBack(snapshot.waiting());
     snapshot.losses().ifPresent(losses::restore);
@@ -113,9 +113,7 @@ public final class Ledger {
             register.base(),
             Optional.of(custody.state()),
             List.copyOf(held.values()),
-            appendedAt.entrySet().stream()
-                .map(one -> new Appended(one.getKey(), one.getValue()))
-                .toList(),
+            List.copyOf(appendedAt.values()),
             cuts,
             riders.all(),
             Optional.of(losses.state()),
@@ -226,8 +224,8 @@ public final class Ledger {
     return alertCounts;
   }
 
-  /** When a leader put this unpublished exposure into the log, if the log says. */
-  public Optional<Timestamp> appendedAt(long exposureId) {
+  /** Empty if the exposure is published, or the log does not say. */
+  public Optional<Appended> appendedAt(long exposureId) {
     return Optional.ofNullable(appendedAt.get(exposureId));
   }
 
@@ -449,7 +447,9 @@ public final class Ledger {
       riders.saved(exposure, save.previous());
       losses.saved(exposure.id());
       requests.put(new RequestIds.SavedBy(exposure.id(), save.requestId()));
-      save.appendedAt().ifPresent(time -> appendedAt.put(exposure.id(), time));
+      save.appendedAt()
+          .ifPresent(
+              time -> appendedAt.put(exposure.id(), new Appended(exposure.id(), time, false)));
       held.put(exposure.id(), new HeldExposure(exposure, rows.payload(), Optional.empty()));
     }
   }
@@ -491,6 +491,13 @@ public final class Ledger {
     return has(FeatureLevel.EDITIONS)
         && decide.follows().isPresent()
         && !decide.follows().equals(register.digestAsOf(decide.after()));
+  }
+
+  void noteAcknowledged(Command.NoteAcknowledged note) {
+    for (Appended noted : note.times()) {
+      appendedAt.computeIfPresent(
+          noted.exposureId(), (_, old) -> old.isAcknowledgment() ? old : noted);
+    }
   }
 
   void publish(Command.Publish publish) {

@@ -171,6 +171,7 @@ public final class LedgerStateMachine {
       case Command.Rejoin rejoin -> ledger.custody().rejoin(rejoin.node());
       case Command.Save save -> ledger.save(save, save.rows().orElse(format1));
       case Command.Decide decide -> ledger.decide(decide, decide.decisions().orElse(format1));
+      case Command.NoteAcknowledged note -> ledger.noteAcknowledged(note);
       case Command.Publish publish -> ledger.publish(publish);
       case Command.RaiseWatermark raise -> ledger.raiseWatermark(raise);
       case Command.Trim trim -> ledger.release(trim.through());
