@@ -119,6 +119,11 @@ public final class SteadyLoad implements AutoCloseable {
     while (outcome instanceof Outcome.Unknown && patienceLeft().isPositive()) {
       outcome = client.save(upload, patienceLeft());
     }
+    // After a go-on it waits for the operator, within the same minute.
+    if (outcome instanceof Outcome.Refused it && it.awaitsReopen() && patienceLeft().isPositive()) {
+      Thread.sleep(100);
+      return save(upload);
+    }
     return outcome;
   }
 

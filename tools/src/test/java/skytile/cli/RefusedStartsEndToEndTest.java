@@ -100,6 +100,7 @@ class RefusedStartsEndToEndTest {
       cluster.start();
 
       assertThat(client.status().lastPublished()).isEqualTo(1);
+      CommandRun.of("reopen", dir).succeeds();
       assertThat(client.save(SteadyLoad.exposure(2), PATIENCE)).isInstanceOf(Outcome.Saved.class);
     }
   }
