@@ -372,7 +372,10 @@ public final class Controller {
         .thenCompose(
             _ ->
                 duties
-                    .map(current -> completedFuture(part.apply(current).with(waiting.get())))
+                    .map(
+                        current ->
+                            completedFuture(
+                                part.apply(current).with(waiting.get(), timelines.problem())))
                     .orElseGet(LedgerStateMachine::notLeading));
   }
 }

@@ -6,7 +6,6 @@ import skytile.cluster.ClusterMap;
 import skytile.cluster.Member;
 import skytile.cluster.Replication;
 import skytile.cluster.Zones;
-import skytile.save.ledger.Timelines;
 
 /** Sentences on what makes a map less safe than it looks, where only an operator can mend it. */
 final class Hazards {
@@ -20,14 +19,6 @@ final class Hazards {
                     + " restart them in turn, or set replicas-chosen=true to keep it so.")
                 .formatted(map.charter().replicas(), possible))
         : Optional.empty();
-  }
-
-  static Optional<String> awaitsReopen(Timelines timelines) {
-    return Optional.of(
-            ("The survey forked after exposure %s, and saves only uploads with their receipts. Once"
-                    + " the lost exposures are back, or given up, run 'skytile reopen'.")
-                .formatted(timelines.current().forkedAfter()))
-        .filter(_ -> timelines.awaitsReopen());
   }
 
   /** A raise does not wait for a node that stays away, so its settings may have missed one. */

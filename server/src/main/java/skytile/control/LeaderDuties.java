@@ -206,7 +206,6 @@ final class LeaderDuties {
 
   private List<String> hazards(ClusterMap map, List<Integer> inLog, List<Integer> due) {
     return Stream.of(
-            Hazards.awaitsReopen(stateMachine.ledger().timelines()),
             Hazards.tooFewReplicas(map, replication),
             Hazards.lowReplicasSetting(map, reports),
             Hazards.lostHalfOfTwo(map, log.voters(), reports)

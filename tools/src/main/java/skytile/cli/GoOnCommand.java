@@ -78,6 +78,8 @@ final class GoOnCommand extends Subcommand implements Callable<Integer> {
       if (reopen.isGiven) {
         out().println(ReopenCommand.reopen(cluster));
         status = admin.json("/v1/status");
+      } else if (status.path("awaitsReopen").asBoolean()) {
+        out().println(ReopenOption.CLOSED);
       }
       status.path("problems").forEach(problem -> out().println(problem.asText()));
       return 0;

@@ -66,6 +66,9 @@ final class StatusCommand extends Subcommand implements Callable<Integer> {
     out.printf(
         "exposures  saved through %s, published through %s, backlog %s%n",
         status.path("lastSaved"), status.path("lastPublished"), status.path("backlog"));
+    if (status.path("awaitsReopen").asBoolean()) {
+      out.println("forked     " + ReopenOption.CLOSED);
+    }
     for (JsonNode one : status.path("waiting")) {
       String chips = one.path("chips").asText();
       out.printf(

@@ -201,6 +201,8 @@ class LostHistoryEndToEndTest {
         assertThat(client.save(upload(2, 30).with("jump", true), Duration.ofSeconds(5)))
             .asString()
             .contains("skytile reopen");
+        assertThat(client.json("/v1/status").path("problems").toString())
+            .contains("skytile reopen");
         assertThat(CommandRun.of("reopen", dir).succeeds())
             .contains("open again", timeline(client));
         save(cluster, 2, 2, 30);

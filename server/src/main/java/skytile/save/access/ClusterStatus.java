@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import skytile.cluster.ClusterMap;
 import skytile.cluster.Member;
 import skytile.cluster.Timeouts;
@@ -56,9 +57,10 @@ public record ClusterStatus(
     this(watermarks, leader, nodes, tiles, new Flow(0, 0, true));
   }
 
-  public ClusterStatus with(List<WaitingExposure> unsaved) {
-    return new ClusterStatus(
-        watermarks, leader, nodes, tiles, flow, leaderFailure, hazards, unsaved);
+  /** With what holds senders up. */
+  public ClusterStatus with(List<WaitingExposure> unsaved, Optional<String> closure) {
+    List<String> all = Stream.concat(closure.stream(), hazards.stream()).toList();
+    return new ClusterStatus(watermarks, leader, nodes, tiles, flow, leaderFailure, all, unsaved);
   }
 
   /**

@@ -184,7 +184,11 @@ public final class SaveRequests {
     if (isOutdated(save)) {
       return Optional.of(new Admission.OtherDeclarations());
     }
-    return stateMachine.ledger().refusal(save);
+    Optional<Admission> refusal = stateMachine.ledger().refusal(save);
+    refusal
+        .filter(Admission.AwaitsReopen.class::isInstance)
+        .ifPresent(_ -> timelines.heldUpAnUpload());
+    return refusal;
   }
 
   private boolean isOutdated(Command.Save save) {

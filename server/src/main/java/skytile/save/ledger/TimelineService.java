@@ -26,6 +26,9 @@ public final class TimelineService {
   private final ReplicatedLog log;
   private boolean isLogging;
 
+  /** The last timeline in which an upload was told to await the reopening. */
+  private Optional<SurveyTimeline> heldUpIn = Optional.empty();
+
   public TimelineService(
       World world, LedgerStateMachine stateMachine, Peers peers, ReplicatedLog log) {
     this.world = world;
@@ -39,6 +42,24 @@ public final class TimelineService {
   /** Whether this leader has a fork to log, before which it may save and announce nothing. */
   public boolean hasForkToLog() {
     return dueEntry(0).isPresent();
+  }
+
+  void heldUpAnUpload() {
+    heldUpIn = Optional.of(timelines().current());
+  }
+
+  /**
+   * For the status. A closed survey is no problem until it holds a sender up, as a trial never
+   * does.
+   */
+  public Optional<String> problem() {
+    return heldUpIn
+        .filter(it -> it.equals(timelines().current()) && timelines().awaitsReopen())
+        .map(
+            it ->
+                ("The survey forked after exposure %s, and has refused an upload without a receipt."
+                        + " Once the lost exposures are back, or given up, run 'skytile reopen'.")
+                    .formatted(it.forkedAfter()));
   }
 
   /** A quorum read, which fails while a fork has yet to be logged. */
