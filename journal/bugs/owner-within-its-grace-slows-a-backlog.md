@@ -11,4 +11,18 @@ In the simulation, the rest of a backlog took 0.6 s with a frozen owner, and 2.2
 
 **Cost.** The exposures under way are matched again, once for each rest. The trial on real processes was not repeated.
 
+**It came back, because the fix had rested on one seed.** Unrelated changes shifted the simulation's random draws, and the test failed. Over ten other sites, an owner that stopped for 180 ms in every 200 cost 1.2 to 1.8 s
+against a frozen one's 0.6 to 1.05. In the run that we traced it was never found. The pings began only when one decision had been open for 200 ms, and such an owner lets a decision through just that often.
+They now begin after 50 ms, which is the least lag that counts, and repeat every 200 as before. These are the simulated milliseconds over the ten sites:
+
+| it stops for | pings from 200 ms | from 50 ms |
+| --- | --- | --- |
+| good | 625 to 1,051 | 615 to 906 |
+| 100 ms | 716 to 1,061 | 526 to 640 |
+| 180 ms | 1,209 to 1,790 | 768 to 791 |
+| 250 ms | 975 to 1,506 | 992 to 1,014 |
+| 300 ms | 1,127 to 1,163 | 1,125 to 1,163, and once 1,747 |
+
+Three late pings take three pauses, so pauses of 300 ms stay near the test's bound of twice a frozen owner's cost, and one site of the ten is past it. We did not trace that one. A ping for each decision that takes over 50 ms is the new cost.
+
 **Test.** `OwnerMatchingTest.anOwnerThatStuttersCostsUnderTwiceAsMuchAsOneThatFreezes`.

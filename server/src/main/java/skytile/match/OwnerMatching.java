@@ -200,7 +200,7 @@ public final class OwnerMatching {
           Duration patience =
               Timeouts.SLOW.plus(Barrier.graceFor(job.detections()).multipliedBy(2));
           foremost = decision;
-          pingWhileOpen(decision, mandate.owners());
+          pingWhileOpen(decision, mandate.owners(), OwnerPings.LAG);
           Futures.listen(
               loop,
               Futures.within(loop, patience, call, () -> "its decision has not come"),
@@ -242,15 +242,18 @@ public final class OwnerMatching {
     }
   }
 
-  /** Giving a node up costs all the work under way, so a ping gets longer here than elsewhere. */
-  private void pingWhileOpen(CompletableFuture<Matched> decision, Owners owners) {
+  /**
+   * The first pings must come as soon as a lag could count. An owner that stops after each decision
+   * is then found early in its pause, however short that is.
+   */
+  private void pingWhileOpen(CompletableFuture<Matched> decision, Owners owners, Duration after) {
     Futures.unlessDone(
         loop,
-        Timeouts.HEARTBEAT,
+        after,
         decision,
         () -> {
           pings.pingAll(owners.nodes(), lapse -> end(decision, lapse));
-          pingWhileOpen(decision, owners);
+          pingWhileOpen(decision, owners, Timeouts.HEARTBEAT);
         });
   }
 

@@ -18,8 +18,10 @@ import skytile.world.Scheduler;
  * rows answers pings as soon as the others do. The control thread owns this.
  */
 final class OwnerPings {
+  /** Giving a node up costs all the work under way, so a ping gets longer here than elsewhere. */
   private static final Duration LIMIT = Timeouts.HEARTBEAT.multipliedBy(3);
-  private static final Duration LAG = Timeouts.RETRY;
+
+  static final Duration LAG = Timeouts.RETRY;
 
   /** Each is sent after the last was answered, so one pause to collect garbage counts once. */
   private static final int LATE_IN_A_ROW = 3;

@@ -227,7 +227,7 @@ class OwnerMatchingTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {180, 250, 300})
+  @ValueSource(ints = {100, 180, 250, 300})
   void anOwnerThatStuttersCostsUnderTwiceAsMuchAsOneThatFreezes(int stopMillis) {
     long frozen = backlogMillis(Duration.ofMinutes(1));
 
