@@ -67,3 +67,8 @@ The rest is reading, and writing and parsing heads. Switching single formulas of
 
 One run at a6eecf54, over 48 million detections, with three nodes and the reader on 24 cores. A filter on `flux` read 22.8 million rows a second over the whole survey, and 19.6 over its last quarter, at 0.7 core-µs a row.
 A watchlist of 10,000 read 17.6 million a second. A box in `ra` and `dec` took 0.6 s, as a cone of its size did.
+
+## Spans that were asked for together failed together
+
+`ScreeningCostTest` allows four spans to be given up when a filter suddenly passes everything. A shift in the simulation's random draws made it five. The trace showed that a convoy asks for up to four spans ahead, all of one
+length. When that length is too long, each is screened and given up in turn, and a race decides whether the last is begun. So once a span has been too long, only one is asked for ahead. The test keeps its bound, and runs under six timings.

@@ -87,8 +87,12 @@ class ScreeningCostTest {
     assertThat(built).isZero();
   }
 
-  @Test
-  void aLongSpanIsGivenUpWhenEverythingBeginsToPass() {
+  /** Each draw that is skipped gives the calls another timing. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5})
+  void aLongSpanIsGivenUpWhenEverythingBeginsToPass(int skippedDraws) {
+    site.timeline.random.longs(skippedDraws).forEach(_ -> {});
+
     assertThat(replay("flux > 50")).hasSize(50 * STARS).doesNotHaveDuplicates();
     assertThat(givenUp).isBetween(1, 4);
     assertThat(listed).allMatch(alerts -> alerts <= 5 * STARS);

@@ -241,7 +241,8 @@ final class Convoy implements Requester {
       var _ =
           outline(next, party)
               .thenAccept(found -> found.ifPresent(it -> load(party, next, it, 0, count)));
-      left -= 1 + (int) (last.rows() / sheets.sheetRows(last.recipe()));
+      left -=
+          strides.isRisky(last) ? left : 1 + (int) (last.rows() / sheets.sheetRows(last.recipe()));
       rest = after(last, rest);
     }
   }

@@ -124,6 +124,11 @@ final class Strides {
     }
   }
 
+  /** Whether it may be too long, as one has been. More of its length would then fail with it. */
+  boolean isRisky(Span span) {
+    return mostGrowth == WARY_GROWTH && span.screening().isPresent() && span.exposures().size() > 1;
+  }
+
   /** Unlike the other calls, any thread may make this one. */
   void noteTooLong(Span span) {
     tooManyRows.accumulateAndGet(span.wantedDetections(), Math::min);
