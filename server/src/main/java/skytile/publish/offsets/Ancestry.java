@@ -1,0 +1,40 @@
+package skytile.publish.offsets;
+
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.OptionalLong;
+import java.util.stream.IntStream;
+
+/** The timelines that a survey has come through, oldest first, as far as offsets depend on them. */
+public record Ancestry(List<Start> timelines) {
+  /**
+   * Where a timeline began. Every node must have the same values.
+   *
+   * @param afterExposure the last exposure that it took over, or 0
+   */
+  public record Start(long id, long afterExposure, long millis) {}
+
+  public long current() {
+    return timelines.getLast().id();
+  }
+
+  /** The last exposure of a timeline that no fork has replaced. Empty for an unknown timeline. */
+  OptionalLong sharedThrough(long timeline) {
+    return placeOf(timeline).stream().mapToLong(place -> keptByForksFrom(place + 1)).findAny();
+  }
+
+  /** The last exposure that the fork at this place kept, and every later one too. */
+  long keptByForksFrom(int place) {
+    return timelines.stream()
+        .skip(place)
+        .mapToLong(Start::afterExposure)
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  OptionalInt placeOf(long timeline) {
+    return IntStream.range(0, timelines.size())
+        .filter(place -> timelines.get(place).id() == timeline)
+        .findAny();
+  }
+}

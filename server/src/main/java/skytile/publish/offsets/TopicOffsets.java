@@ -1,0 +1,125 @@
+package skytile.publish.offsets;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import skytile.publish.offsets.OffsetPlace.InExposure;
+import skytile.world.Bisection;
+import skytile.world.Invariants;
+
+/**
+ * The offsets of a topic's partitions, as of one moment. They are a function of the topic's origin,
+ * the survey's timelines and the counts, so nodes agree on them without a word. It never changes,
+ * and any thread may ask it. A call may block on the disk.
+ */
+public final class TopicOffsets {
+  private final TopicCounts counts;
+  private final List<OffsetRange> ranges;
+
+  /** For each range whose fork the counts have reached, the rank at which each part enters it. */
+  private final List<long[]> firstRanks;
+
+  private TopicOffsets(TopicCounts counts, List<OffsetRange> ranges, List<long[]> known) {
+    this.counts = counts;
+    this.ranges = ranges;
+    firstRanks = new ArrayList<>(known);
+    for (OffsetRange range : ranges.subList(known.size(), ranges.size())) {
+      if (range.afterExposure() <= counts.through()) {
+        firstRanks.add(counts.totalsThrough(range.afterExposure()));
+        requireRoomBefore(firstRanks.size() - 1);
+      }
+    }
+  }
+
+  /** From the stored counts, less those of exposures that a fork has replaced. */
+  public static TopicOffsets open(
+      CountFiles files, int parts, TopicOrigin origin, Ancestry ancestry) {
+    List<OffsetRange> ranges = OffsetRange.of(origin, ancestry);
+    TopicCounts counts = TopicCounts.open(files, parts, origin.fromExposure(), ancestry);
+    return new TopicOffsets(counts, ranges, List.of(new long[parts]));
+  }
+
+  /**
+   * With more exposures of the same timeline. Only one thread may call, on the newest value.
+   *
+   * @param through the last exposure that has now been counted, with or without alerts
+   */
+  public TopicOffsets plus(List<ExposureCount> more, long through) {
+    return new TopicOffsets(counts.plus(more, through), ranges, firstRanks);
+  }
+
+  /** Stores the last page too, so that a restart need not count it again. */
+  public void save() {
+    counts.save();
+  }
+
+  /** The survey's timeline. These offsets say nothing about a later one. */
+  public long timeline() {
+    return ranges.getLast().timeline();
+  }
+
+  public long countedThrough() {
+    return counts.through();
+  }
+
+  /** The same for every partition. */
+  public long start() {
+    return ranges.getFirst().firstOffset();
+  }
+
+  public long end(int part) {
+    return endOf(firstRanks.size() - 1, part);
+  }
+
+  public OffsetPlace find(int part, long offset) {
+    int reached = firstRanks.size();
+    int range = Bisection.first(reached, it -> endOf(it, part) > offset);
+    if (range == reached) {
+      return new OffsetPlace.PastEnd();
+    }
+    long first = ranges.get(range).firstOffset();
+    return offset < first
+        ? new OffsetPlace.InGap(first)
+        : exposureOf(range, part, firstRanks.get(range)[part] + offset - first);
+  }
+
+  /** The first exposure at or after a time that has an alert in the partition. */
+  public Optional<InExposure> firstFrom(int part, long millis) {
+    long rank = counts.totalBefore(part, millis);
+    int range = Bisection.first(firstRanks.size(), it -> endRank(it, part) > rank);
+    return range == firstRanks.size()
+        ? Optional.empty()
+        : Optional.of(exposureOf(range, part, rank));
+  }
+
+  private InExposure exposureOf(int range, int part, long rank) {
+    TopicCounts.Ranks ranks = counts.around(part, rank);
+    return new InExposure(
+        ranges.get(range).timeline(),
+        ranks.exposureId(),
+        ranks.millis(),
+        offsetOf(range, part, ranks.first()),
+        offsetOf(range, part, ranks.end()));
+  }
+
+  private long endOf(int range, int part) {
+    return offsetOf(range, part, endRank(range, part));
+  }
+
+  private long endRank(int range, int part) {
+    return range + 1 < firstRanks.size() ? firstRanks.get(range + 1)[part] : counts.total(part);
+  }
+
+  private long offsetOf(int range, int part, long rank) {
+    return ranges.get(range).firstOffset() + rank - firstRanks.get(range)[part];
+  }
+
+  /** The offset just before a range must be free, since the marker that leads there takes it. */
+  private void requireRoomBefore(int range) {
+    for (int part = 0; part < firstRanks.get(range).length; part++) {
+      Invariants.check(
+          endOf(range - 1, part) < ranges.get(range).firstOffset(),
+          "a fork's clock was so far behind that its offsets are already in use");
+    }
+  }
+}

@@ -1,0 +1,115 @@
+package skytile.publish.topic;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import skytile.limit.Holder;
+import skytile.publish.offsets.OffsetPlace;
+import skytile.publish.offsets.OffsetPlace.InExposure;
+import skytile.publish.offsets.TopicOffsets;
+import skytile.publish.pull.Pull;
+import skytile.publish.pull.PulledAlert;
+import skytile.publish.pull.Subscriptions;
+import skytile.world.Futures;
+import skytile.world.Invariants;
+import skytile.world.Unavailable;
+
+/**
+ * Reads one partition for one client. It keeps a stream open for as long as the client asks for
+ * consecutive offsets, and checks every alert against the counts. One thread at a time may use it,
+ * and no call waits for an alert. Close it after a failure.
+ */
+public final class PartitionReader implements AutoCloseable {
+  private static final int TAKE_BYTES = 64 << 10;
+
+  private final CountedTopic topic;
+  private final int partition;
+  private final Subscriptions subscriptions;
+  private final Holder client;
+  private final Deque<PulledAlert> taken = new ArrayDeque<>();
+  private @Nullable CompletableFuture<Pull<PulledAlert>> stream;
+
+  /** Of the offsets by which the stream was opened. */
+  private long timeline;
+
+  /** Of the stream's next alert. */
+  private long nextOffset;
+
+  PartitionReader(CountedTopic topic, int partition, Subscriptions subscriptions, Holder client) {
+    this.topic = topic;
+    this.partition = partition;
+    this.subscriptions = subscriptions;
+    this.client = client;
+  }
+
+  /**
+   * The alerts from an offset on that are ready, up to the end of its exposure. They stay next
+   * until {@link #pass} is called.
+   *
+   * @param place where these offsets have that offset
+   */
+  public List<NumberedAlert> peek(TopicOffsets offsets, InExposure place, long offset) {
+    if (stream == null || offset != nextOffset || offsets.timeline() != timeline) {
+      close();
+      int skipped = Math.toIntExact(offset - place.firstOffset());
+      stream =
+          subscriptions.alerts(
+              topic.definition().alertsOf(partition), place.exposureId(), skipped, client);
+      timeline = offsets.timeline();
+      nextOffset = offset;
+    }
+    if (taken.isEmpty() && stream.isDone() && stream.join().ready().isDone()) {
+      stream.join().ready().join();
+      Pull.Batch<PulledAlert> batch = stream.join().take(TAKE_BYTES);
+      if (!topic.isCurrent(offsets)) {
+        throw new Unavailable("the survey has begun another timeline");
+      }
+      taken.addAll(batch.items());
+      requireAgreement(!taken.isEmpty() || batch.completeThrough() < place.exposureId());
+    }
+    List<NumberedAlert> ready = new ArrayList<>();
+    for (PulledAlert alert : taken) {
+      if (offset + ready.size() < place.endOffset()) {
+        requireAgreement(alert.exposureId() == place.exposureId());
+        ready.add(new NumberedAlert(offset + ready.size(), place, alert));
+      }
+    }
+    return ready;
+  }
+
+  /** Moves past so many of the alerts that {@link #peek} gave. */
+  public void pass(int alerts) {
+    for (int passed = 0; passed < alerts; passed++) {
+      taken.remove();
+    }
+    nextOffset += alerts;
+  }
+
+  /**
+   * Ends once {@link #peek} may have more, after it gave nothing at an {@link OffsetPlace} in an
+   * exposure. Never cancel it.
+   */
+  public CompletableFuture<?> ready() {
+    if (stream == null) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return stream.state() == CompletableFuture.State.SUCCESS ? stream.join().ready() : stream;
+  }
+
+  /** Ends its stream. It may be used again. */
+  @Override
+  public void close() {
+    if (stream != null) {
+      Futures.listen(stream, Pull::close, _ -> {});
+    }
+    stream = null;
+    taken.clear();
+  }
+
+  private void requireAgreement(boolean agree) {
+    Invariants.check(agree, "a topic's counts and its alerts disagree");
+  }
+}

@@ -1,0 +1,16 @@
+package skytile.publish.topic;
+
+import java.util.concurrent.CompletableFuture;
+import skytile.publish.offsets.Ancestry;
+
+/** What topics must know of the ledger. Any thread may call, and the futures are quorum reads. */
+public interface SurveyHistory {
+  /** Fails as {@code Unavailable} while the place or the time of some fork is unknown here. */
+  CompletableFuture<Ancestry> ancestry();
+
+  /** Turns false before any exposure of another timeline can be read on this node. */
+  boolean isOn(long timeline);
+
+  /** No node has served an exposure past this one. */
+  CompletableFuture<Long> lastDecided();
+}

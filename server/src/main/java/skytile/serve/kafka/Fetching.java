@@ -1,0 +1,98 @@
+package skytile.serve.kafka;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.FetchResponseData.FetchableTopicResponse;
+import org.apache.kafka.common.protocol.Errors;
+import skytile.publish.topic.FutureWaits;
+
+/**
+ * One fetch, which takes from its partitions in turn and waits while it has nothing.
+ *
+ * <p>It ignores the client's limit for each partition, which at its default would hold a far reader
+ * to a megabyte for each round trip. It also ignores the least size: alerts come in bursts, and
+ * waiting would only add the next exposure's. It offers no fetch session.
+ */
+final class Fetching {
+  /** How long an answer that has some records waits for others that are being built. */
+  private static final Duration LINGER = Duration.ofMillis(20);
+
+  private final KafkaFront front;
+  private final OpenPartitions open;
+  private final KafkaAnswer answer;
+  private final FetchRequestData request;
+  private final List<FetchedPartition> partitions = new ArrayList<>();
+
+  Fetching(KafkaFront front, OpenPartitions open, KafkaAnswer answer, FetchRequestData request) {
+    this.front = front;
+    this.open = open;
+    this.answer = answer;
+    this.request = request;
+  }
+
+  FetchResponseData run(CompletableFuture<?> abandoned) {
+    var response = new FetchResponseData();
+    if (request.sessionId() != 0) {
+      return response.setErrorCode(Errors.FETCH_SESSION_ID_NOT_FOUND.code());
+    }
+    Set<TopicPartition> seen = new HashSet<>();
+    for (var topic : request.topics()) {
+      var ofTopic = new FetchableTopicResponse().setTopic(topic.topic());
+      for (var asked : topic.partitions()) {
+        if (seen.add(new TopicPartition(topic.topic(), asked.partition()))) {
+          var partition = new FetchedPartition(front, open, topic.topic(), asked);
+          partitions.add(partition);
+          ofTopic.partitions().add(partition.response());
+        }
+      }
+      response.responses().add(ofTopic);
+    }
+    open.closeUnused();
+    gather(abandoned);
+    partitions.forEach(FetchedPartition::finish);
+    return response;
+  }
+
+  private void gather(CompletableFuture<?> abandoned) {
+    long waitMillis = Math.clamp(request.maxWaitMs(), 0, KafkaLimits.MAX_FETCH_WAIT.toMillis());
+    long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(waitMillis);
+    long maxBytes = Math.min(request.maxBytes(), KafkaLimits.MAX_FETCH_BYTES);
+    while (true) {
+      List<CompletableFuture<?>> news = new ArrayList<>(List.of(abandoned));
+      boolean hasMore = false;
+      boolean isBuilding = false;
+      boolean isOver = false;
+      for (FetchedPartition partition : partitions) {
+        switch (partition.step(answer, maxBytes)) {
+          case FetchedPartition.Step.Added _ -> hasMore = true;
+          case FetchedPartition.Step.Stopped _ -> isOver = true;
+          case FetchedPartition.Step.AtEnd(var counted) -> news.add(counted);
+          case FetchedPartition.Step.Building(var built) -> {
+            isBuilding = true;
+            news.add(built);
+          }
+        }
+      }
+      long leftNanos = deadlineNanos - System.nanoTime();
+      if (answer.reserved() > 0 && leftNanos > LINGER.toNanos()) {
+        deadlineNanos = System.nanoTime() + LINGER.toNanos();
+        leftNanos = LINGER.toNanos();
+      }
+      boolean isWorthWaiting = leftNanos > 0 && (answer.reserved() == 0 || isBuilding);
+      if (isOver || abandoned.isDone() || !(hasMore || isWorthWaiting)) {
+        return;
+      }
+      if (!hasMore) {
+        FutureWaits.forAny(news, leftNanos);
+      }
+    }
+  }
+}

@@ -1,0 +1,49 @@
+package skytile.serve.kafka;
+
+import java.time.Duration;
+import skytile.limit.Limiter;
+import skytile.limit.MemoryShare;
+
+/**
+ * What Kafka's clients may take of a node. At a limiter's bound, {@link skytile.limit.FairShare}
+ * chooses whose connection is closed.
+ *
+ * @param input bytes of requests, as they arrive and once they are decoded
+ * @param unsent bytes of answers that their clients have yet to read
+ * @param maxAlertBytes a larger alert stops its partition with an error
+ * @param stall a client that keeps the node waiting this long is among the first to be evicted
+ * @param idle and after this long it is closed in any case
+ */
+public record KafkaLimits(
+    Limiter connections,
+    Limiter input,
+    Limiter unsent,
+    int maxAlertBytes,
+    Duration stall,
+    Duration idle) {
+  /** Holds a fetch from 7,000 partitions. */
+  static final int MAX_REQUEST_BYTES = 256 << 10;
+
+  /** Of any one array in a request, such as its topics or a topic's partitions. */
+  static final int MAX_ELEMENTS = 2048;
+
+  /** The most that one byte of a request takes as objects. */
+  static final int DECODED_BYTES_A_BYTE = 64;
+
+  /** An answer is larger only by its first alert. */
+  static final int MAX_FETCH_BYTES = 8 << 20;
+
+  static final Duration MAX_FETCH_WAIT = Duration.ofSeconds(30);
+
+  /** For this process's {@code memory-mib}. */
+  public static KafkaLimits ofProcess() {
+    int unsentBytes = MemoryShare.UNSENT_ANSWERS.statedBytes();
+    return new KafkaLimits(
+        new Limiter("Kafka connections", MemoryShare.maxStreams(MemoryShare.PROCESS_MIB)),
+        new Limiter("bytes of Kafka requests", MemoryShare.REQUESTS.statedBytes()),
+        new Limiter("bytes of Kafka answers", unsentBytes),
+        unsentBytes / 2,
+        Duration.ofSeconds(3),
+        Duration.ofMinutes(10));
+  }
+}

@@ -1,0 +1,110 @@
+package skytile.serve.kafka;
+
+import java.nio.ByteBuffer;
+import java.util.EnumMap;
+import java.util.Map;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.ByteBufferAccessor;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.ApiVersionsRequest;
+import org.apache.kafka.common.requests.RequestHeader;
+import org.apache.kafka.common.requests.RequestUtils;
+import skytile.world.BadInput;
+
+/** A decoded request, of a kind and a version that is served. */
+record KafkaRequest(RequestHeader header, AbstractRequest body) {
+  private record Versions(int first, int last) {}
+
+  /**
+   * The library refuses an array of more elements than there are bytes left, so understating those
+   * bounds every array before it is read. Its keyed arrays take quadratic time if keys repeat.
+   */
+  private static final class ShortArrays extends ByteBufferAccessor {
+    ShortArrays(ByteBuffer bytes) {
+      super(bytes);
+    }
+
+    @Override
+    public int remaining() {
+      return Math.min(super.remaining(), KafkaLimits.MAX_ELEMENTS);
+    }
+  }
+
+  private static final Map<ApiKeys, Versions> SERVED = new EnumMap<>(ApiKeys.class);
+
+  static {
+    // It is always refused. But unless it is listed, librdkafka silently reads nothing.
+    serve(ApiKeys.PRODUCE, 3, 7);
+    serve(ApiKeys.FETCH, 4, 12);
+    serve(ApiKeys.LIST_OFFSETS, 1, 6);
+    serve(ApiKeys.METADATA, 0, 12);
+    serve(ApiKeys.API_VERSIONS, 0, 4);
+    serve(ApiKeys.OFFSET_FOR_LEADER_EPOCH, 2, 4);
+  }
+
+  private static void serve(ApiKeys key, int first, int last) {
+    SERVED.put(key, new Versions(first, last));
+  }
+
+  /** Throws {@link BadInput} for any other bytes. */
+  static KafkaRequest decode(ByteBuffer bytes) {
+    try {
+      RequestHeader header = RequestHeader.parse(bytes);
+      if (isServed(header)) {
+        var body = new ShortArrays(bytes);
+        return new KafkaRequest(
+            header,
+            AbstractRequest.parseRequest(header.apiKey(), header.apiVersion(), body).request);
+      }
+      // A newer client must be told which versions to fall back to, in the oldest form.
+      BadInput.require(
+          header.apiKey() == ApiKeys.API_VERSIONS,
+          "version %s of %s is not served".formatted(header.apiVersion(), header.apiKey()));
+      return new KafkaRequest(
+          header, new ApiVersionsRequest(new ApiVersionsRequestData(), (short) 0));
+    } catch (RuntimeException e) {
+      throw new BadInput("a request cannot be read: " + e.getMessage());
+    }
+  }
+
+  private static boolean isServed(RequestHeader header) {
+    Versions served = SERVED.get(header.apiKey());
+    return served != null
+        && header.apiVersion() >= served.first
+        && header.apiVersion() <= served.last;
+  }
+
+  short version() {
+    return body.version();
+  }
+
+  /** The answer if this is a request for the versions. */
+  ApiVersionsResponseData versions() {
+    var answer = new ApiVersionsResponseData();
+    SERVED.forEach(
+        (key, served) ->
+            answer
+                .apiKeys()
+                .add(
+                    new ApiVersionsResponseData.ApiVersion()
+                        .setApiKey(key.id)
+                        .setMinVersion((short) served.first)
+                        .setMaxVersion((short) served.last)));
+    return answer.setErrorCode(
+        (isServed(header) ? Errors.NONE : Errors.UNSUPPORTED_VERSION).code());
+  }
+
+  /** The answer that fails all of it. */
+  ApiMessage refusal(Throwable why) {
+    return body.getErrorResponse(0, why).data();
+  }
+
+  ByteBuffer encode(ApiMessage answer) {
+    var head = header.toResponseHeader();
+    return RequestUtils.serialize(head.data(), head.headerVersion(), answer, version());
+  }
+}

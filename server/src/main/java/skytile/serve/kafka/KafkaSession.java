@@ -1,0 +1,87 @@
+package skytile.serve.kafka;
+
+import java.net.InetAddress;
+import java.nio.ByteBuffer;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.ApiVersionsRequest;
+import org.apache.kafka.common.requests.FetchRequest;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
+import org.apache.kafka.common.requests.MetadataRequest;
+import org.apache.kafka.common.requests.OffsetsForLeaderEpochRequest;
+import org.apache.kafka.common.requests.ProduceRequest;
+import skytile.limit.Holder;
+import skytile.world.BadInput;
+
+/** Answers the requests of one connection. They come one at a time, and may block their thread. */
+final class KafkaSession implements AutoCloseable {
+  private final KafkaFront front;
+  private final Holder client;
+  private final CompletableFuture<Void> abandoned = new CompletableFuture<>();
+  private final OpenPartitions partitions;
+
+  KafkaSession(KafkaFront front, Holder client, InetAddress address) {
+    this.front = front;
+    this.client = client;
+    partitions = new OpenPartitions(client);
+  }
+
+  /** It throws if the connection must be closed. */
+  KafkaAnswer answer(ByteBuffer bytes) {
+    KafkaLimits limits = front.limits();
+    long decodedBytes = (long) bytes.remaining() * KafkaLimits.DECODED_BYTES_A_BYTE;
+    KafkaAnswer answer = new KafkaAnswer(limits.unsent(), client);
+    try (var _ = limits.input().await(client, decodedBytes, 0, limits.stall())) {
+      KafkaRequest request = KafkaRequest.decode(bytes);
+      answer.set(request.encode(handle(request, answer)));
+      return answer;
+    } catch (RuntimeException e) {
+      answer.close();
+      throw e;
+    }
+  }
+
+  /** Ends the wait of a request in progress, since the client has gone. Any thread may call. */
+  void abandon() {
+    abandoned.complete(null);
+  }
+
+  /** For when no request is in progress. */
+  @Override
+  public void close() {
+    partitions.close();
+  }
+
+  private ApiMessage handle(KafkaRequest request, KafkaAnswer answer) {
+    return switch (request.body()) {
+      case ApiVersionsRequest _ -> request.versions();
+      case MetadataRequest it -> new MetadataAnswers(front).metadata(it);
+      case ListOffsetsRequest it -> new OffsetAnswers(front).list(it);
+      case OffsetsForLeaderEpochRequest it -> new OffsetAnswers(front).endsOfEpochs(it);
+      case FetchRequest it -> new Fetching(front, partitions, answer, it.data()).run(abandoned);
+      case ProduceRequest it -> refuse(it.data());
+      default -> throw new IllegalStateException(request.header().apiKey() + " has no handler");
+    };
+  }
+
+  private static ProduceResponseData refuse(ProduceRequestData request) {
+    BadInput.require(request.acks() != 0, "a producer that reads no answer cannot be refused");
+    var answer = new ProduceResponseData();
+    for (var topic : request.topicData()) {
+      var ofTopic = new ProduceResponseData.TopicProduceResponse().setName(topic.name());
+      for (var partition : topic.partitionData()) {
+        ofTopic
+            .partitionResponses()
+            .add(
+                new ProduceResponseData.PartitionProduceResponse()
+                    .setIndex(partition.index())
+                    .setErrorCode(Errors.TOPIC_AUTHORIZATION_FAILED.code()));
+      }
+      answer.responses().add(ofTopic);
+    }
+    return answer;
+  }
+}

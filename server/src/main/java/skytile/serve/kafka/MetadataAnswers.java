@@ -1,0 +1,93 @@
+package skytile.serve.kafka;
+
+import java.util.List;
+import java.util.Optional;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBroker;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.MetadataRequest;
+import skytile.publish.topic.CountedTopic;
+import skytile.publish.topic.TopicDefinition;
+import skytile.serve.kafka.BrokerView.Broker;
+
+/** Tells one request of the nodes and the topics, from one view. No request makes a topic. */
+final class MetadataAnswers {
+  private final KafkaFront front;
+  private final BrokerView view;
+
+  MetadataAnswers(KafkaFront front) {
+    this.front = front;
+    view = front.view().get();
+  }
+
+  MetadataResponseData metadata(MetadataRequest request) {
+    var answer =
+        new MetadataResponseData()
+            .setClusterId(view.clusterId())
+            .setControllerId(view.coordinator());
+    for (Broker node : view.live()) {
+      answer
+          .brokers()
+          .add(
+              new MetadataResponseBroker()
+                  .setNodeId(node.id())
+                  .setHost(node.host())
+                  .setPort(node.port()));
+    }
+    if (request.isAllTopics()) {
+      front.topics().all().forEach(topic -> answer.topics().add(describe(topic)));
+    } else {
+      // Each topic is described once, or a small request could ask for a huge answer.
+      List<MetadataRequestTopic> asked = request.data().topics();
+      asked.stream()
+          .flatMap(it -> find(it).stream())
+          .distinct()
+          .forEach(topic -> answer.topics().add(describe(topic)));
+      asked.stream()
+          .filter(it -> find(it).isEmpty())
+          .distinct()
+          .forEach(it -> answer.topics().add(unknown(it)));
+    }
+    return answer;
+  }
+
+  private Optional<CountedTopic> find(MetadataRequestTopic asked) {
+    return asked.topicId().equals(Uuid.ZERO_UUID)
+        ? Optional.ofNullable(asked.name()).flatMap(front.topics()::find)
+        : front.topics().find(KafkaFront.idOf(asked.topicId()));
+  }
+
+  private static MetadataResponseTopic unknown(MetadataRequestTopic asked) {
+    boolean isByName = asked.topicId().equals(Uuid.ZERO_UUID);
+    return new MetadataResponseTopic()
+        .setName(asked.name() == null ? "" : asked.name())
+        .setTopicId(asked.topicId())
+        .setErrorCode(
+            (isByName ? Errors.UNKNOWN_TOPIC_OR_PARTITION : Errors.UNKNOWN_TOPIC_ID).code());
+  }
+
+  private MetadataResponseTopic describe(CountedTopic topic) {
+    TopicDefinition definition = topic.definition();
+    var described =
+        new MetadataResponseTopic()
+            .setName(definition.name())
+            .setTopicId(KafkaFront.idOf(definition));
+    for (int partition = 0; partition < definition.partitions(); partition++) {
+      int leader = view.leaderOf(topic.id(), partition);
+      described
+          .partitions()
+          .add(
+              new MetadataResponsePartition()
+                  .setPartitionIndex(partition)
+                  .setLeaderId(leader)
+                  .setLeaderEpoch(view.epoch())
+                  .setReplicaNodes(List.of(leader))
+                  .setIsrNodes(List.of(leader)));
+    }
+    return described;
+  }
+}

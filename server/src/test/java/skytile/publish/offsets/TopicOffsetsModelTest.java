@@ -1,0 +1,295 @@
+package skytile.publish.offsets;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import skytile.publish.offsets.OffsetPlace.InExposure;
+import skytile.world.SimulatedDisk;
+import skytile.world.Unavailable;
+
+/**
+ * A survey grows, forks, and is restored from old backups, while nodes count it at their own pace,
+ * lose power and rot. Every offset that any node gives out is held against all the others.
+ */
+class TopicOffsetsModelTest {
+  private static final int PARTS = 3;
+  private static final int PAGE_CELLS = 4 * (CountPage.FIRST_PART + PARTS);
+
+  /** An exposure as one timeline saved it. */
+  private record Saved(long timeline, ExposureCount count) {}
+
+  private record Alert(Saved exposure, int index) {}
+
+  private record History(List<Ancestry.Start> timelines, List<Saved> exposures) {
+    long last() {
+      return exposures.isEmpty() ? 0 : exposures.getLast().count.exposureId();
+    }
+
+    long current() {
+      return timelines.getLast().id();
+    }
+  }
+
+  /** A consumer that has stopped at an offset, with all that it has read. */
+  private record Stopped(int part, long timeline, long offset, List<Alert> read) {}
+
+  private SplittableRandom random = new SplittableRandom(0);
+  private long millis = Instant.parse("2027-01-01T00:00:00Z").toEpochMilli();
+  private History history = new History(List.of(new Ancestry.Start(1, 0, millis)), List.of());
+  private TopicOrigin origin = TopicOrigin.FOUNDING;
+  private final Map<List<Long>, Alert> named = new HashMap<>();
+  private final List<Stopped> consumers = new ArrayList<>();
+
+  static IntStream seeds() {
+    return IntStream.range(0, Integer.getInteger("offsets.seeds", 150));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void offsetsAreTheSameEverywhereDenseNeverReusedAndResumeAtTheFork(int seed) {
+    random = new SplittableRandom(seed);
+    List<Counter> nodes = Stream.generate(Counter::new).limit(3).toList();
+    List<History> backups = new ArrayList<>(List.of(history));
+    for (int step = 0; step < 120; step++) {
+      millis += random.nextInt(1000, 100_000);
+      Counter node = nodes.get(random.nextInt(nodes.size()));
+      switch (random.nextInt(20)) {
+        case 0 -> fork(history, random.nextInt(history.exposures.size() + 1));
+        case 1 -> backups.add(history);
+        case 2 -> {
+          History backup = backups.get(random.nextInt(backups.size()));
+          fork(backup, backup.exposures.size());
+        }
+        case 3 -> node.crash();
+        case 4 -> node.disk.flipBit();
+        case 5 -> node.disk.loseFile();
+        case 6 -> node.offsets.ifPresent(TopicOffsets::save);
+        case 7 -> {
+          if (seed % 3 == 0) {
+            makeAgain();
+          }
+        }
+        case 8, 9, 10, 11, 12 -> expose();
+        default -> node.countAndCheck(random.nextLong(history.last() + 1) + 3);
+      }
+    }
+    for (Counter node : nodes) {
+      node.countAndCheck(Long.MAX_VALUE);
+    }
+  }
+
+  @Test
+  void aRestartCountsOnlyWhatWasNotStoredAndAForkOnlyWhatItReplaced() {
+    IntStream.range(0, 30).forEach(_ -> expose());
+    Counter node = new Counter();
+    node.countAndCheck(Long.MAX_VALUE);
+    node.current().save();
+    long stored = history.last();
+    expose();
+
+    node.crash();
+    assertThat(node.current().countedThrough()).isEqualTo(stored);
+    fork(history, 11);
+    assertThat(node.current().countedThrough()).isEqualTo(history.last());
+  }
+
+  @Test
+  void aForkWhoseClockIsBehindStillJumpsHigher() {
+    IntStream.range(0, 9).forEach(_ -> expose());
+    Counter node = new Counter();
+    for (int forks = 0; forks < 3; forks++) {
+      node.countAndCheck(Long.MAX_VALUE);
+      long end = node.current().end(0);
+      millis -= 3_600_000;
+      fork(history, history.exposures.size() - 2);
+      assertThat(node.current().end(0)).isGreaterThan(end);
+      expose();
+    }
+  }
+
+  @Test
+  void aTopicOfATimelineThatIsNotKnownHasNoOffsets() {
+    origin = new TopicOrigin(1, millis, OptionalLong.of(77));
+    assertThatThrownBy(new Counter()::current).isInstanceOf(Unavailable.class);
+  }
+
+  private void expose() {
+    List<Integer> counts = random.ints(PARTS, -2, 4).map(it -> Math.max(0, it)).boxed().toList();
+    var count = new ExposureCount(history.last() + random.nextInt(1, 4), millis++, counts);
+    history =
+        new History(
+            history.timelines, plus(history.exposures, new Saved(history.current(), count)));
+  }
+
+  private void fork(History from, int kept) {
+    History cut = new History(from.timelines, from.exposures.subList(0, kept));
+    var start = new Ancestry.Start(random.nextLong(), cut.last(), millis);
+    history = new History(plus(from.timelines, start), cut.exposures);
+    if (origin.madeIn().isPresent() && !knows(origin.madeIn().getAsLong())) {
+      makeAgain(); // the backup is older than the topic
+    }
+  }
+
+  private void makeAgain() {
+    origin =
+        new TopicOrigin(
+            1 + random.nextLong(history.last() + 2), millis, OptionalLong.of(history.current()));
+    // To the new topic they have read nothing, so they must get all of it.
+    consumers.replaceAll(it -> new Stopped(it.part, history.current(), it.offset, List.of()));
+  }
+
+  private boolean knows(long timeline) {
+    return history.timelines.stream().anyMatch(it -> it.id() == timeline);
+  }
+
+  private List<Alert> expected(int part, long through) {
+    return history.exposures.stream()
+        .filter(it -> it.count.exposureId() >= origin.fromExposure())
+        .filter(it -> it.count.exposureId() <= through)
+        .flatMap(
+            it -> IntStream.range(0, it.count.byPart().get(part)).mapToObj(n -> new Alert(it, n)))
+        .toList();
+  }
+
+  private static <T> List<T> plus(List<T> list, T more) {
+    return Stream.concat(list.stream(), Stream.of(more)).toList();
+  }
+
+  /** One node. */
+  private final class Counter {
+    SimulatedDisk disk = new SimulatedDisk(random.nextLong());
+    TopicOrigin counted = origin;
+    Optional<TopicOffsets> offsets = Optional.empty();
+
+    void crash() {
+      disk.powerCut();
+      offsets = Optional.empty();
+    }
+
+    TopicOffsets current() {
+      if (!counted.equals(origin)) {
+        counted = origin;
+        disk = new SimulatedDisk(random.nextLong());
+        offsets = Optional.empty();
+      }
+      if (offsets.isEmpty() || offsets.get().timeline() != history.current()) {
+        var files = new CountFiles(disk, PAGE_CELLS);
+        var ancestry = new Ancestry(history.timelines);
+        offsets = Optional.of(TopicOffsets.open(files, PARTS, origin, ancestry));
+      }
+      return offsets.get();
+    }
+
+    void countAndCheck(long wanted) {
+      for (int lostPages = 0; ; lostPages++) {
+        try {
+          TopicOffsets known = current();
+          long through = Math.min(wanted, history.last());
+          List<ExposureCount> more =
+              history.exposures.stream()
+                  .map(Saved::count)
+                  .filter(it -> it.exposureId() > known.countedThrough())
+                  .filter(it -> it.exposureId() <= through)
+                  .filter(it -> it.byPart().stream().anyMatch(n -> n > 0))
+                  .toList();
+          offsets = Optional.of(known.plus(more, through));
+          check(offsets.get(), random.nextInt(PARTS));
+          return;
+        } catch (Unavailable lostPage) {
+          assertThat(lostPages).as("a lost page is counted again").isLessThan(20);
+          offsets = Optional.empty();
+        }
+      }
+    }
+  }
+
+  private void check(TopicOffsets offsets, int part) {
+    List<Alert> all = expected(part, offsets.countedThrough());
+    List<Alert> read = new ArrayList<>();
+    long end = read(offsets, part, offsets.start(), read);
+    assertThat(read).isEqualTo(all);
+    assertThat(end).as("a reader's lag ends at 0").isEqualTo(offsets.end(part));
+
+    long time = all.isEmpty() ? 0 : all.get(random.nextInt(all.size())).exposure.count.millis();
+    long from = time + random.nextInt(-1, 2);
+    assertThat(offsets.firstFrom(part, from).map(it -> named.get(key(part, it.firstOffset()))))
+        .isEqualTo(all.stream().filter(it -> it.exposure.count.millis() >= from).findFirst());
+
+    if (offsets.countedThrough() >= history.last()) {
+      consumers.stream().filter(it -> it.part == part).forEach(it -> resume(it, offsets, all));
+    }
+    consumers.add(new Stopped(part, history.current(), end, read));
+  }
+
+  /** It gets just the alerts of the present history that it lacks. */
+  private void resume(Stopped consumer, TopicOffsets offsets, List<Alert> all) {
+    List<Alert> rest = new ArrayList<>();
+    assertThat(read(offsets, consumer.part, consumer.offset, rest))
+        .isEqualTo(offsets.end(consumer.part));
+    List<Alert> lacking = all.stream().filter(it -> !consumer.read.contains(it)).toList();
+    if (knows(consumer.timeline)) {
+      assertThat(rest).isEqualTo(lacking);
+    } else {
+      // Its timeline is forgotten, so it resumes at the first fork that came after its own.
+      assertThat(rest).containsAll(savedAfter(consumer.offset, consumer.part, all));
+    }
+  }
+
+  private List<Alert> savedAfter(long offset, int part, List<Alert> all) {
+    return named.entrySet().stream()
+        .filter(it -> it.getKey().getFirst() == part && it.getKey().getLast() >= offset)
+        .map(Map.Entry::getValue)
+        .filter(all::contains)
+        .filter(it -> it.exposure.timeline == history.current())
+        .toList();
+  }
+
+  /** Reads as a consumer does, and returns where it ends. */
+  private long read(TopicOffsets offsets, int part, long from, List<Alert> into) {
+    Optional<InExposure> last = Optional.empty();
+    for (long offset = from; ; ) {
+      switch (offsets.find(part, offset)) {
+        case OffsetPlace.PastEnd _ -> {
+          return offset;
+        }
+        case OffsetPlace.InGap(long next) -> {
+          assertThat(next).isGreaterThan(offset);
+          assertThat(named).as("the marker's offset").doesNotContainKey(key(part, next - 1));
+          offset = next;
+        }
+        case InExposure place -> {
+          if (last.isPresent() && last.get().timeline() == place.timeline()) {
+            assertThat(last.get().endOffset()).as("dense").isGreaterThanOrEqualTo(offset);
+          }
+          Saved exposure =
+              history.exposures.stream()
+                  .filter(it -> it.count.exposureId() == place.exposureId())
+                  .findAny()
+                  .orElseThrow();
+          Alert alert = new Alert(exposure, (int) (offset - place.firstOffset()));
+          assertThat(named.computeIfAbsent(key(part, offset), _ -> alert)).isEqualTo(alert);
+          into.add(alert);
+          last = Optional.of(place);
+          offset++;
+        }
+      }
+    }
+  }
+
+  private static List<Long> key(long part, long offset) {
+    return List.of(part, offset);
+  }
+}

@@ -1,0 +1,212 @@
+package skytile.serve.kafka;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.ByteBuffer;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TopicAuthorizationException;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import skytile.publish.offsets.TopicOrigin;
+import skytile.publish.topic.TopicDefinition;
+import skytile.world.Await;
+
+/** Stock consumers read a made-up survey from three fronts, through forks and lost nodes. */
+class KafkaConsumersTest {
+  private static final List<TopicPartition> ALL = TestFronts.partitionsOf(TopicDefinition.ALERTS);
+  private static final int PARTS = ALL.size();
+
+  /** So that a reset would fail the test, and not quietly read on. */
+  private static final Map<String, Object> NO_RESET =
+      Map.of("auto.offset.reset", "none", "fetch.max.wait.ms", 100);
+
+  private final MadeUpSurvey survey = new MadeUpSurvey();
+  private final TestFronts fronts = new TestFronts(3, survey, survey, KafkaLimits::ofProcess);
+
+  @AfterEach
+  void close() throws InterruptedException {
+    fronts.close();
+    Await.until("every stream to be closed", () -> survey.openPulls() == 0);
+  }
+
+  @Test
+  void offsetsAreDenseAndEachPartitionNeedsOneStreamHoweverSmallTheFetches() throws Exception {
+    expose(20);
+    IntStream.range(0, 1000).forEach(_ -> survey.expose(0, 0));
+    try (var consumer = fronts.consumer(Map.of("fetch.max.bytes", 700, "fetch.max.wait.ms", 5))) {
+      consumer.assign(ALL);
+      ConsumedRecords got = new ConsumedRecords().readToEnd(consumer);
+      expose(3);
+      got.readToEnd(consumer);
+
+      for (int part = 0; part < PARTS; part++) {
+        List<ByteBuffer> expected = survey.values(part, PARTS, 1);
+        assertThat(got.values(part)).isNotEmpty().isEqualTo(expected);
+        assertThat(got.of(part).stream().map(ConsumerRecord::offset))
+            .isEqualTo(LongStream.range(0, expected.size()).boxed().toList());
+      }
+      assertThat(survey.alertPulls()).isEqualTo(PARTS);
+    }
+  }
+
+  @Test
+  void aSeekByOffsetOrByTimeFindsItsAlert() throws Exception {
+    expose(10);
+    TopicPartition third = ALL.get(3);
+    List<ByteBuffer> all = survey.values(3, PARTS, 1);
+    try (var consumer = fronts.consumer(NO_RESET)) {
+      consumer.assign(List.of(third));
+      for (int offset : List.of(17, 2, all.size() - 1)) {
+        consumer.seek(third, offset);
+        assertThat(new ConsumedRecords().readToEnd(consumer).values(3))
+            .isEqualTo(all.subList(offset, all.size()));
+      }
+
+      var found = consumer.offsetsForTimes(Map.of(third, MadeUpSurvey.millisOf(6) + 1)).get(third);
+      consumer.seek(third, found.offset());
+      ConsumedRecords got = new ConsumedRecords().readToEnd(consumer);
+      assertThat(got.values(3)).isEqualTo(survey.values(3, PARTS, 7));
+      assertThat(List.of(found.timestamp(), got.of(3).getFirst().timestamp()))
+          .containsOnly(MadeUpSurvey.millisOf(7));
+      assertThat(consumer.offsetsForTimes(Map.of(third, MadeUpSurvey.millisOf(11))).get(third))
+          .isNull();
+    }
+  }
+
+  @Test
+  void aLiveConsumerGetsAllOfAHistoryThatWasLostTwice() throws Exception {
+    expose(8);
+    try (var consumer = fronts.consumer(NO_RESET)) {
+      consumer.assign(ALL);
+      consumer.seekToBeginning(ALL);
+      new ConsumedRecords().readToEnd(consumer);
+
+      for (int kept : List.of(5, 3)) {
+        long timeline = survey.forkAfter(kept);
+        // With nothing after the fork, only the marker can bring the lag to 0.
+        assertThat(new ConsumedRecords().readToEnd(consumer).of(0)).isEmpty();
+        expose(2);
+        ConsumedRecords got = new ConsumedRecords().readToEnd(consumer);
+        for (int part = 0; part < PARTS; part++) {
+          assertThat(got.values(part)).isEqualTo(survey.values(part, PARTS, kept + 1));
+        }
+        byte[] named = got.of(0).getFirst().headers().lastHeader("skytile-timeline").value();
+        assertThat(new String(named, US_ASCII)).isEqualTo(HexFormat.of().toHexDigits(timeline));
+      }
+    }
+  }
+
+  @Test
+  void librdkafkaResumesALostOffsetAtTheForkAndFindsTheEnd() throws Exception {
+    expose(8);
+    long lost = survey.values(2, PARTS, 1).size() - 1L;
+    survey.forkAfter(4);
+    String[] resume = {"-C", "-t", "alerts", "-p", "2", "-o", String.valueOf(lost)};
+    assertThat(Kcat.toEnd(fronts.addresses(), resume)).isEmpty();
+
+    expose(6);
+    awaitCounted();
+    assertThat(Kcat.values(Kcat.toEnd(fronts.addresses(), resume), 2))
+        .isEqualTo(survey.values(2, PARTS, 5));
+    List<Kcat.Read> whole = Kcat.toEnd(fronts.addresses(), "-C", "-t", "alerts");
+    for (int part = 0; part < PARTS; part++) {
+      assertThat(Kcat.values(whole, part)).isEqualTo(survey.values(part, PARTS, 1));
+    }
+  }
+
+  @Test
+  void anOffsetOfAnEarlierTopicResumesAtTheStartOfTheOneThatIsMadeAgain() throws Exception {
+    expose(6);
+    fronts.serve(madeAt(1_800_000_000_000L, 1));
+    TopicPartition only = new TopicPartition("own", 0);
+    long stoppedAt;
+    try (var consumer = fronts.consumer(Map.of())) {
+      consumer.assign(List.of(only));
+      new ConsumedRecords().readToEnd(consumer);
+      stoppedAt = consumer.position(only);
+    }
+
+    fronts.serve(madeAt(1_800_000_001_000L, 3));
+    try (var consumer = fronts.consumer(NO_RESET)) {
+      consumer.assign(List.of(only));
+      consumer.seek(only, stoppedAt);
+      assertThat(new ConsumedRecords().readToEnd(consumer).values(0))
+          .isEqualTo(survey.values(0, 1, 3));
+    }
+  }
+
+  @Test
+  void aConsumerThatIsAheadOfTheNodeWaits() throws Exception {
+    expose(1);
+    int ahead = survey.values(0, PARTS, 1).size() + 3;
+    int behind = ALL.size() - 2; // its partition has the same leader, so they share their fetches
+    try (var consumer = fronts.consumer(NO_RESET)) {
+      consumer.assign(List.of(ALL.getFirst(), ALL.get(behind)));
+      consumer.seek(ALL.getFirst(), ahead);
+      consumer.seek(ALL.get(behind), 0);
+      ConsumedRecords got = new ConsumedRecords().readAtLeast(1, consumer);
+      expose(4);
+      List<ByteBuffer> all = survey.values(0, PARTS, 1);
+      assertThat(got.readToEnd(consumer).values(0)).isEqualTo(all.subList(ahead, all.size()));
+    }
+  }
+
+  @Test
+  void theLossOfANodeNeitherLosesNorRepeatsAnAlert() throws Exception {
+    expose(30);
+    try (var consumer = fronts.consumer(Map.of("fetch.max.bytes", 5000, "max.poll.records", 9))) {
+      consumer.assign(ALL);
+      assertThat(consumer.partitionsFor("alerts").stream().map(it -> it.leader().id()).distinct())
+          .hasSize(3);
+      ConsumedRecords got = new ConsumedRecords().readAtLeast(50, consumer);
+      fronts.kill(1);
+      expose(5);
+      got.readToEnd(consumer);
+      for (int part = 0; part < PARTS; part++) {
+        assertThat(got.values(part)).isEqualTo(survey.values(part, PARTS, 1));
+      }
+    }
+  }
+
+  @Test
+  void aProducerIsRefusedAndMakesNoTopic() {
+    Map<String, Object> settings =
+        Map.of("bootstrap.servers", fronts.addresses(), "enable.idempotence", false);
+    try (var producer =
+            new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer());
+        var consumer = fronts.consumer(Map.of())) {
+      assertThatThrownBy(producer.send(new ProducerRecord<>("alerts", "forged"))::get)
+          .hasCauseInstanceOf(TopicAuthorizationException.class);
+      assertThat(consumer.partitionsFor("other")).isEmpty();
+      assertThat(consumer.listTopics()).containsOnlyKeys("alerts");
+    }
+  }
+
+  private void awaitCounted() {
+    try (var consumer = fronts.consumer(Map.of())) {
+      assertThat(consumer.endOffsets(ALL)).hasSize(PARTS);
+    }
+  }
+
+  private static TopicDefinition madeAt(long millis, long from) {
+    var origin = new TopicOrigin(from, millis, OptionalLong.empty());
+    return new TopicDefinition("own", 1, origin, Optional.empty(), true);
+  }
+
+  private void expose(int exposures) {
+    IntStream.range(0, exposures).forEach(_ -> survey.expose(60, 200));
+  }
+}
