@@ -45,6 +45,9 @@ They have no place, only a time and a last id, and each row counts the losses be
 
 Timelines appear only at the new feature level, and an old survey's id is all zeros, which clients leave out. So no client sends `timeline=` to a node of 4.1.
 
+At first an upgraded survey kept the zeros until it forked. An independent test on real processes showed two joins from that: Python's `stream.timeline` was empty there, and a single node that booted on its folder from before the upgrade had the same id again. So the upgrade itself now begins a timeline.
+The same test showed that any matching digest passed `from=`, even one far behind it, beside a timeline that showed the loss. The digest must now reach the position, and clients leave the timeline out while they wait at a start in the future.
+
 ## A single node on an old folder
 
 Nothing on such a machine differs from a reboot at the time of the copy. The guard already counts that start as [a break](breaks-in-the-log.md), so it now also begins a timeline. Closing the survey would stop a telescope at each reboot, and refusing a bare `after=` would punish readers of a survey that lost nothing. So that fork is open, and binds only readers that name a timeline.

@@ -98,7 +98,7 @@ def test_a_file_of_the_first_release_opens_and_gains_a_digest(cluster, client, t
     file.write_text(f"0/1 after={expected[4]}".ljust(46) + "\n")
     with client.alerts(position_file=file) as stream:
         assert ids(itertools.islice(stream, 2)) == expected[5:7]
-    _, after, digest, _ = file.read_text().split()
+    _, after, digest, _timeline, _crc = file.read_text().split()
     assert after == f"after={expected[5]}"
     assert digest.startswith(f"digest={cluster.last}-")
 

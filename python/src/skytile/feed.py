@@ -100,7 +100,7 @@ class Feed:
         query = self.query | dict(more)
         if self._is_pinned:
             query |= {"from": None, "after": None, "digest": self.position.digest}
-            query["timeline"] = self.position.timeline
+            query["timeline"] = None if self.position.is_in_the_future else self.position.timeline
             query[self.position.name] = self.position.value
         target = target_of("/v1/alerts", query)
         connection = Connection(node, target, self._encoding.media_type, self._files)

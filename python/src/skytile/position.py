@@ -36,8 +36,17 @@ class Position(NamedTuple):
     @property
     def has_begun_an_exposure(self) -> bool:
         """The mark before an exposure's first alert has that exposure's digest."""
+        return self.is_inside_an_exposure or self._digest_as_of >= self.value
+
+    @property
+    def is_in_the_future(self) -> bool:
+        """With a timeline, such a start would claim to have read all before it."""
+        return not self.is_inside_an_exposure and 0 <= self._digest_as_of < self.complete_through
+
+    @property
+    def _digest_as_of(self) -> int:
         as_of = (self.digest or "").partition("-")[0]
-        return self.is_inside_an_exposure or (as_of.isdecimal() and int(as_of) >= self.value)
+        return int(as_of) if as_of.isdecimal() else -1
 
     @property
     def complete_through(self) -> int:

@@ -89,8 +89,11 @@ public final class StreamPosition {
 
   /** The mark before an exposure's first alert has that exposure's digest. */
   boolean hasBegunAnExposure() {
-    return isInsideAnExposure()
-        || NumberUtils.toLong(StringUtils.substringBefore(digest, '-'), -1) >= fromExposure;
+    return isInsideAnExposure() || digestAsOf() >= fromExposure;
+  }
+
+  private long digestAsOf() {
+    return NumberUtils.toLong(StringUtils.substringBefore(digest, '-'), -1);
   }
 
   /** Whether a mark has said that nothing is left. A connection's end proves nothing. */
@@ -109,7 +112,9 @@ public final class StreamPosition {
     if (!digest.isEmpty()) {
       start.put("digest", digest);
     }
-    if (!timeline.isEmpty()) {
+    // With a timeline, a start in the future would claim to have read all before it.
+    boolean isAhead = afterAlert == 0 && !digest.isEmpty() && digestAsOf() < fromExposure - 1;
+    if (!timeline.isEmpty() && !isAhead) {
       start.put("timeline", timeline);
     }
     return start;

@@ -288,7 +288,7 @@ final class EditionSimulation {
 
     // A loss beside a member of release 4.1 is recorded as there, and its fork is open.
     boolean isEarlierLoss = !operator.outlook().losses().isEmpty();
-    assertThat(operator.timelines().all()).hasSize(2);
+    assertThat(operator.timelines().all()).as("with that of the upgrade").hasSize(3);
     assertThat(operator.timelines().awaitsReopen()).isNotEqualTo(isEarlierLoss);
     operator.reopen();
     for (long id = last + 1; id <= last + 2; id++) {

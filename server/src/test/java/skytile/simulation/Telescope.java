@@ -162,10 +162,7 @@ final class Telescope {
                   .isGreaterThanOrEqualTo(knownSaved);
               send(index);
             }
-            case Admission.AwaitsReopen _ -> {
-              // It keeps no receipts, so after a go-on it needs the operator.
-              site.insist(node -> node.ledger().reopen(), _ -> send(index));
-            }
+            case Admission.AwaitsReopen closed -> throw new AssertionError(closed);
             case Admission.Backlogged _ -> site.timeline.after(300 * MILLI, () -> send(index));
           }
         });

@@ -44,6 +44,8 @@ class FormatSixTest extends StoredSurveyChecks {
       assertThat(client.get(range + "&after=" + first, "*/*", PATIENCE).status())
           .as("exposure %s", id)
           .isEqualTo(id == 3 ? 200 : 409);
+      String next = range + "&timeline=0000000000000000&from=" + (id + 1);
+      assertThat(client.get(next, "*/*", PATIENCE).status()).isEqualTo(id == 3 ? 200 : 409);
     }
   }
 }

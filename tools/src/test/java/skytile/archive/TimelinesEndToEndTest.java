@@ -89,6 +89,16 @@ class TimelinesEndToEndTest {
       assertThat(status(client, "/v1/alerts?until=2&from=3&timeline=" + first)).isEqualTo(409);
       assertThat(status(client, "/v1/alerts?until=2&from=2&timeline=" + first)).isEqualTo(200);
 
+      String stale = "&digest=" + digestOf(client, 1);
+      assertThat(status(client, "/v1/alerts?until=2&from=3&timeline=" + first + stale))
+          .isEqualTo(409);
+      try (AlertStream ahead = client.alerts(Subscription.range(9, 9))) {
+        ahead.next();
+        assertThat(ahead.position())
+            .as("it has read nothing up to there")
+            .containsOnlyKeys("from", "digest");
+      }
+
       String after = "--after=" + Ids.alertId(2, 0);
       assertThat(fails("listen", after, "--until=2", "--dir", twice)).contains("forked after");
       succeeds("listen", after, "--timeline", own, "--until=2", "--dir", twice);

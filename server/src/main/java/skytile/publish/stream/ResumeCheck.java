@@ -25,24 +25,23 @@ final class ResumeCheck {
   /** Fails with {@link OtherHistory}. Any digest among the bounds has been found to match. */
   static CompletableFuture<Void> require(Selection.Bounds bounds, LedgerClient ledger) {
     Optional<Long> inside = bounds.after().map(Ids::exposureOf);
-    boolean isProved = bounds.digest().filter(it -> it.asOf() >= inside.orElse(0L)).isPresent();
+    // Without a timeline, from= looks like a new reader.
+    long through =
+        Math.max(inside.orElse(0L), bounds.timeline().flatMap(_ -> bounds.from()).orElse(0L) - 1);
+    boolean isProved = bounds.digest().filter(it -> it.asOf() >= through).isPresent();
     if (isProved || (inside.isEmpty() && bounds.timeline().isEmpty())) {
       return completedFuture(null);
     }
-    long through = Math.max(inside.orElse(0L), bounds.from().orElse(0L) - 1);
     return ledger
         .outlook()
         .thenCompose(
             outlook -> {
               Optional<SurveyTimeline> read =
                   bounds.timeline().map(it -> known(it, outlook.timelines()));
-              outlook
-                  .timelines()
-                  .forkBefore(read, read.isPresent() ? through : inside.orElseThrow())
-                  .ifPresent(fork -> refuse(fork, ledger));
-              return inside.isEmpty() || read.filter(it -> it.id() != 0).isPresent()
+              outlook.timelines().forkBefore(read, through).ifPresent(fork -> refuse(fork, ledger));
+              return read.filter(it -> it.id() != 0).isPresent()
                   ? completedFuture(null)
-                  : requireNotInDoubt(inside.get(), outlook, ledger);
+                  : requireNotInDoubt(through, outlook, ledger);
             });
   }
 

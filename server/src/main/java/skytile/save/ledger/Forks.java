@@ -38,6 +38,7 @@ public record Forks(Timelines timelines, Breaks noted) {
       int reboots) {
     Timelines first =
         restored
+            .filter(it -> planned.isPresent() || !it.losses().isEmpty() || it.begun().isPresent())
             .map(it -> it.timelines().after(it.losses(), id, lastSaved))
             .orElse(Timelines.founded(id, millis));
     if (planned.isPresent()) {
@@ -47,9 +48,13 @@ public record Forks(Timelines timelines, Breaks noted) {
     return new Forks(first, new Breaks(0, 0, reboots));
   }
 
-  /** Those that a log of release 4 goes on with. */
+  /** Those that a log of release 4 goes on with. It too may be an old copy, so it gets a new id. */
   static Forks upgraded(Command.BeginTimeline begin, List<EarlierLoss> losses, long lastSaved) {
-    return new Forks(Timelines.EARLIER.after(losses, begin.id(), lastSaved), begin.breaks());
+    return new Forks(
+        Timelines.EARLIER
+            .after(losses, begin.id(), lastSaved)
+            .forked(begin.id(), Cause.UPGRADE, lastSaved, begin.millis()),
+        begin.breaks());
   }
 
   boolean accountFor(Breaks breaks) {

@@ -22,6 +22,8 @@ public record SurveyTimeline(long id, Cause cause, long forkedAfter, long forked
     REBOOT,
     /** Release 4 recorded a loss, but not where. Its rows tell which of them are in doubt. */
     EARLIER_LOSS,
+    /** A survey of release 4 went on under release 5, and got an id of its own. */
+    UPGRADE,
     /** A mirror got one of its exposures before any news of it. */
     UNHEARD
   }
@@ -38,12 +40,12 @@ public record SurveyTimeline(long id, Cause cause, long forkedAfter, long forked
    * Whether a reader from before this fork may have got other alerts past it.
    *
    * @param namesTimeline false for a reader that does not say where it has read. Nearly every
-   *     reboot loses nothing, so it is not held against such a reader
+   *     reboot and upgrade loses nothing, so they are not held against such a reader
    */
   boolean mayHaveReplaced(boolean namesTimeline) {
     return switch (cause) {
       case RESTORE, PROMOTION, GO_ON, UNHEARD -> true;
-      case REBOOT -> namesTimeline;
+      case REBOOT, UPGRADE -> namesTimeline;
       case FOUNDING, EARLIER_LOSS -> false;
     };
   }

@@ -25,8 +25,9 @@ public record Timelines(List<SurveyTimeline> all, boolean awaitsReopen) {
     return all.getLast();
   }
 
+  /** Whether the survey may ever have lost an exposure. */
   public boolean hasForked() {
-    return all.size() > 1;
+    return all.stream().anyMatch(it -> it.cause() != Cause.FOUNDING && it.cause() != Cause.UPGRADE);
   }
 
   public boolean has(long id) {
@@ -52,7 +53,7 @@ public record Timelines(List<SurveyTimeline> all, boolean awaitsReopen) {
    */
   Timelines after(List<EarlierLoss> losses, long seed, long lastSaved) {
     Timelines next = this;
-    for (int at = 0; at < losses.size() && !hasForked(); at++) {
+    for (int at = 0; at < losses.size() && equals(EARLIER); at++) {
       next = next.forked(seed + 1 + at, Cause.EARLIER_LOSS, lastSaved, losses.get(at).millis());
     }
     return next;

@@ -418,10 +418,28 @@ class EditionsTest {
     assertThat(ledger.timelines().all())
         .containsExactly(
             SurveyTimeline.EARLIER,
-            new SurveyTimeline(8, SurveyTimeline.Cause.EARLIER_LOSS, 1, 1_800_000_000_000L));
+            new SurveyTimeline(8, SurveyTimeline.Cause.EARLIER_LOSS, 1, 1_800_000_000_000L),
+            new SurveyTimeline(7, SurveyTimeline.Cause.UPGRADE, 1, 1_800_000_000_001L));
     assertThat(ledger.timelines().forkBefore(Optional.empty(), 2)).isEmpty();
-    assertThat(row(2).timeline()).isEqualTo(8);
+    assertThat(row(2).timeline()).isEqualTo(7);
     assertThat(row(2).mayReplace()).as("a reader of the lost one is still told").isTrue();
+  }
+
+  @Test
+  void twoUpgradesOfOneFolderShareNoTimelineAndALoadGetsItsOwn() {
+    var breaks = new Forks.Breaks(0, 0, 1);
+    Timelines first =
+        Forks.upgraded(new Command.BeginTimeline(7, 0, breaks), List.of(), 3).timelines();
+    Timelines again =
+        Forks.upgraded(new Command.BeginTimeline(9, 0, breaks), List.of(), 3).timelines();
+
+    assertThat(again.has(first.current().id())).isFalse();
+    assertThat(again.forkBefore(Optional.of(SurveyTimeline.EARLIER), 4)).isPresent();
+    assertThat(again.forkBefore(Optional.empty(), 4)).isEmpty();
+    assertThat(again.hasForked() || again.awaitsReopen()).isFalse();
+    assertThat(
+            Forks.founding(Optional.of(Outlook.EARLIER), Optional.empty(), 3, 5, 0, 0).timelines())
+        .isEqualTo(Timelines.founded(5, 0));
   }
 
   @Test
