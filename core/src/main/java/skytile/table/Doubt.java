@@ -14,8 +14,8 @@ enum Doubt {
       "deg",
       """
       h, hr, hrs, hour, hours, hourangle, sidereal, as time, time units, by 15, times 15, ra 15,
-      15 ra, heure, heures, hora, horas, stunden, uren, godzin*, \u0447\u0430\u0441*,
-      *\u5c0f\u65f6*\
+      15 ra, heure, heures, hora, horas, ore, stunden, uren, timmar, tunti*, tunteina, godzin*,
+      \u0447\u0430\u0441*, *\u5c0f\u65f6*\
       """),
   RADIANS(
       Field.RA,
@@ -33,7 +33,8 @@ enum Doubt {
       1950 positions, system 1950, frame 1950, besselian, precessed, jnow, j now, apparent place,
       apparent places, apparent position, apparent positions, apparent coordinates, apparent ra,
       frame apparent, system apparent, cirs, tete, teme, gcrs, altaz, galactic, supergalactic,
-      *ecliptic, pixel coordinates, frame gal, system gal, sys gal\
+      *ecliptic, pixel coordinates, frame gal, system gal, sys gal, polar distance, colatitude,
+      co latitude, are offsets, as offsets, dec offsets from the, dec relative to the\
       """),
   EQUINOX(Field.RA, "ICRS", "*equinox*", 2000),
   FLUX_UNIT(
@@ -44,11 +45,17 @@ enum Doubt {
       electron, electrons, e-, e/s, e/sec, photons, erg, ergs, cgs, w m, watt, watts, photfnu,
       photflam, fluxcal, vega, vegamag, instrumental, uncalibrated, not calibrated, be calibrated,
       yet calibrated, before calibration, without calibration, not applied, raw flux, raw fluxes,
-      are raw, is raw, convert, be converted, unconverted, not been converted, arbitrar*, rescaled, normalized, normalised,
-      image units, detector units, native units, the units, relative flux, log flux, log 10,
-      logarithm*, surface brightness, per pixel, a variance, inverse variance, in percent,
-      a percentage, fractional, thousands, times 1000, x 1000,
-      flux/1000, 1000 njy\
+      are raw, is raw, convert, be converted, unconverted, not been converted, arbitrar*,
+      rescaled, normalized, normalised, image units, detector units, native units, the units,
+      relative flux, log flux, log 10, logarithm*, surface brightness, per pixel, a variance,
+      inverse variance, in percent, a percentage, fractional, thousands, times 1000, x 1000,
+      flux/1000, 1000 njy, not njy, not in njy, in the ab system, boosted, amplified, doubled,
+      halved, twofold, tenfold, hundredfold, thousandfold, by ten, of ten, by a hundred,
+      by a thousand, by a million, times ten, times 10, times 100, flux x 10, flux x 100,
+      relative fluxes, relative aperture, relative photometry, differential photometry,
+      comparison star, relative to the reference star, relative to a reference star,
+      as luminosity, a luminosity, luminosities, holds the weight, is the weight, is a weight,
+      are weights, z\u00e4hlrate*, zaehlrate*, cuentas, conteggi, willk\u00fcrlich*\
       """),
   MAGNITUDES(Field.FLUX, "nJy", "mag, mags, magnitud*, abmag, stmag, mmag"),
   ZERO_POINT(
@@ -76,8 +83,10 @@ enum Doubt {
       *utc, ut, tt, tdb, tdt, tcb, tcg, gps, gmt, hjd, bjd, hmjd, bmjd, barycent*, heliocent*,
       local time, universal time, terrestrial time, 50000 subtracted, minus 50000, mjd 50000,
       start of exposure, start of the exposure, end of exposure, end of the exposure,
-      exposure start,
-      shutter open, shutter opening\
+      exposure start, shutter open, shutter opening, shutter close, shutter closing, civil time,
+      standard time, summer time, daylight saving, chilean time, chile time, hawaii time,
+      hawaiian time, pacific time, mountain time, eastern time, european time, observatory time,
+      is jd, actually jd, really jd, reduced jd, reduced julian, truncated julian, rjd, tjd\
       """),
   RADIUS_UNIT(
       Field.RADIUS,
@@ -95,7 +104,8 @@ enum Doubt {
           """
           njy, nano jy, nanojy, nanojansk*, nano jansk*, e- adu, e adu, electrons adu, electrons per adu, e- per adu, e- dn, e dn, electrons dn, mas yr, h band,
           equinox icrs, zp err, not scaled, galactic plane, galactic bulge, galactic centre,
-          galactic center, galactic halo, galactic disk, galactic extinction, galactic novae\
+          galactic center, galactic halo, galactic disk, galactic extinction, galactic novae,
+          a luminosity distance, as luminosity distance, is the weight map, is the weight image\
           """);
 
   /** The quantity, which is safe from this doubt once it is stated. */

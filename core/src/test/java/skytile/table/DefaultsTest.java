@@ -12,6 +12,8 @@ import static skytile.table.TextPlaces.table;
 
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -30,6 +32,7 @@ class DefaultsTest {
   private static final List<Field> FIELDS =
       List.of(Field.RA, Field.DEC, Field.FLUX, Field.FLUX_ERR, Field.MJD, Field.RADIUS);
   private static final List<Double> AS_WRITTEN = List.of(1.5, 0.5, 3.0, 4.0, 61409.0, 5.0);
+  private static final Path REMARKS = Path.of("core/src/test/resources/skytile/table");
   private static final Mapping STATED = units("ra=deg,ICRS flux=nJy mjd=TAI radius=arcsec");
 
   /** By the statement that settles them. */
@@ -87,6 +90,25 @@ class DefaultsTest {
                 .isEqualTo(AS_WRITTEN);
           }
         });
+  }
+
+  @Test
+  void everyRemarkThatRelease4DoubtedIsRefusedUntilTheUnitsAreStated() throws IOException {
+    for (String remark : Files.readAllLines(REMARKS.resolve("doubtful-remarks.txt"))) {
+      byte[] file = ("# " + remark + "\n" + NAMES + "\n" + ROW + "\n").getBytes(UTF_8);
+      assertThatThrownBy(() -> read(file, Mapping.NONE), "%s", remark)
+          .hasMessageContaining("state the true unit");
+      assertThat(read(file, STATED)).as(remark).isEqualTo(AS_WRITTEN);
+    }
+  }
+
+  @Test
+  void anOrdinaryRemarkChangesNothing() throws IOException {
+    for (String remark : Files.readAllLines(REMARKS.resolve("harmless-remarks.txt"))) {
+      assertThat(read("# " + remark + "\nra,dec,flux,fluxErr,mjd\n1.5,0.5,3,4,61409\n"))
+          .as(remark)
+          .isEqualTo(AS_WRITTEN.subList(0, 5));
+    }
   }
 
   @Test
