@@ -6,6 +6,7 @@ Each file says how a bug was found, its cause, its fix and its test. [Some cause
 
 These are [the known issues](../../README.md#known-issues).
 
+- [old-chip-with-a-receipt-is-not-compared](old-chip-with-a-receipt-is-not-compared.md)
 - [overload-lowers-the-rate](overload-lowers-the-rate.md)
 - [kafka-silent-broker-outlasts-take-over](kafka-silent-broker-outlasts-take-over.md)
 - [kafka-far-take-over-outlasts-leaders](kafka-far-take-over-outlasts-leaders.md)
@@ -609,6 +610,7 @@ Each file says why no fix can go further.
 - [dead-writers-stop-the-survey-unseen](dead-writers-stop-the-survey-unseen.md)
 - [band-in-name-holds-whole-exposure](band-in-name-holds-whole-exposure.md)
 - [chip-deadline-drops-a-sealed-chip](chip-deadline-drops-a-sealed-chip.md)
+- [chip-repeated-before-its-decision-refused](chip-repeated-before-its-decision-refused.md)
 - [chip-of-several-sealed-files](chip-of-several-sealed-files.md)
 - [chips-any-gives-limits-on-a-missing-chip](chips-any-gives-limits-on-a-missing-chip.md)
 - [chips-any-sends-loose-chips-early](chips-any-sends-loose-chips-early.md)

@@ -216,9 +216,10 @@ public final class ChipService {
 
   private CompletableFuture<Standing> judge(ChipHeading sent) {
     long id = sent.heading().id();
+    // The register's view has only decided exposures.
     CompletableFuture<List<ExposureRecord>> rows =
-        id > stateMachine.ledger().lastSaved()
-            ? completedFuture(List.of())
+        id > stateMachine.ledger().lastDecided()
+            ? completedFuture(stateMachine.ledger().register().between(id - 1, id, 1))
             : stateMachine.register().records(RowQuery.between(id - 1, id, 1));
     return rows.thenCompose(
         found -> {
