@@ -56,7 +56,17 @@ A survey that release 4 founded has no id, so its file goes by its address.
 A chip still comes from the same names, so the same files give the same alert ids. Which chips of a coverage give limits is now decided by a simpler rule, which can differ from an earlier release's for odd layouts.
 So a repeat that gets a 409, or a lost exposure whose hash differs from the log's, is tried with each earlier choice (`SpooledExposure.Limits`). Its missing chips and its time are always those that it was saved with.
 
+## What was checked
+
+The real ZTF and Rubin tables give one alert for each of their 20,267 and 31,845 rows, with that row's time, band, position and flux. Where 4.1.0 had saved them, this release finds all 13,637 and 1,460 exposures saved.
+A watcher of 4.1.0 sent four layouts without ids, one with a `.missing` file and one past its deadline. With manifests added, the new watcher found each saved, and refused a copy under a new id.
+
+Three outside scripts no longer reach their cases, since they ingest chips' files without `--whole`, or use seals: `ingest-saves-one-chip-of-many-despite-chips`, `missing-chips-saved-by-default` and `late-chip-saves-a-visit-twice`. I changed no copy of them.
+`FilesTest`, `ChipManifestsEndToEndTest` and `IngestEndToEndTest` have their scenes. The scripts that use markers, `--settle` or `--trust-renames` test what has gone.
+
 ## Not done
+
+`telescope` has about 6,000 lines, against a hope of 4,000. The watcher with its manifests is about a third of that. The rest reads and numbers plain files, keeps receipts, and reads a saved exposure as an earlier release or earlier units did.
 
 A sender reads its whole log at each start. That is about 150 bytes an exposure, and 16 more for each manifest.
 

@@ -329,8 +329,9 @@ public final class Receipts {
 
   String describe(Sent lost) {
     return ("the cluster has lost exposure %s, which was sent from %s with mjd %s, and this is not"
-            + " what was saved. Send those files again as they were, or, if an earlier release"
-            + " read them otherwise, send them with that.%s")
+            + " what was saved. Send those files again as they were, with the same options, and"
+            + " repeat any 'skytile units' that was lost too. If an earlier release read them"
+            + " otherwise, send them with that.%s")
         .formatted(lost.id, lost.name, lost.mjd, lastResort());
   }
 

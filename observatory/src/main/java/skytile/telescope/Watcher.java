@@ -216,20 +216,19 @@ public final class Watcher {
     } else if (last != null && isUnchanged && nanoTime.getAsLong() - last.nanos < RETRY.toNanos()) {
       return false;
     }
+    long previous = manifests.getFirst().previous();
     try {
-      long previous = manifests.getFirst().previous();
-      if (previous > lastSaved) {
-        report.waitsAt(file, whyItWaitsFor(previous));
-        // Only the cluster knows whether that id was skipped, and it reports an upload that waits.
-        if (!isUnchanged || !receipts().unnoticedAfter(lastSaved).isEmpty()) {
-          return false;
-        }
+      // Only the cluster knows whether its previous was skipped, and it reports an upload that
+      // waits.
+      if (previous > lastSaved && !isUnchanged) {
+        return false;
       }
       boolean isSaved = deliver(manifests);
       lastSaved = isSaved ? Math.max(lastSaved, id) : lastSaved;
       return isSaved;
     } catch (Sender.OutOfTurn _) {
       askTheCluster();
+      report.hasWaitedAt(file, whyItWaitsFor(id, previous));
     } catch (BadInput e) {
       explain(id, e);
     } finally {
@@ -259,12 +258,13 @@ public final class Watcher {
     }
   }
 
-  private String whyItWaitsFor(long previous) {
-    Optional<Sent> lost = receipts().lostAfter(lastSaved).stream().findFirst();
+  private String whyItWaitsFor(long id, long previous) {
+    Optional<Sent> lost =
+        receipts().lostAfter(lastSaved).stream().findFirst().filter(it -> it.id() < id);
     return lost.isPresent()
         ? "the cluster has lost exposure %s, which was sent from %s; put that back, with a manifest.%s"
             .formatted(lost.get().id(), lost.get().name(), receipts().lastResort())
-        : "it follows exposure %s, which has no manifest here, and the last saved is %s. If that never comes, run skytile skip, or give this one the line 'previous %2$s'"
+        : "it follows exposure %s, which has no manifest here, and the last saved is %s. If that never comes, or was skipped before a loss, run skytile skip %1$s"
             .formatted(previous, lastSaved);
   }
 

@@ -90,6 +90,11 @@ final class WatcherReport {
     }
   }
 
+  /** The same, where the wait has been long enough. */
+  void hasWaitedAt(Path manifest, String reason) {
+    say(note(waits, manifest, "waiting at " + nameOf(manifest) + ": " + reason));
+  }
+
   /** For what needs a person. */
   void holdsAt(Path manifest, String reason) {
     say(note(waits, manifest, "holding the queue at " + nameOf(manifest) + ": " + reason));

@@ -119,6 +119,20 @@ class ResendingTest extends WatchedInbox {
   }
 
   @Test
+  void aSkipThatWasLostTooIsAskedFor() throws Exception {
+    observe(1, 3);
+    rig.skipped = 2;
+    assertThat(rig.settle()).containsExactly(1, 3);
+    assertThat(rig.output()).doesNotContain("waiting at");
+    rig.restoreTo(1);
+    rig.skipped = -1;
+    assertThat(rig.settle()).containsExactly(1);
+    assertThat(lastHold()).contains("skytile skip 2").doesNotContain("delete");
+    rig.skipped = 2;
+    assertThat(rig.settle()).containsExactly(1, 3);
+  }
+
+  @Test
   void anotherSurveysReceiptsAreNotHeldAgainstANewOne() throws Exception {
     observe(1, 2);
     assertThat(rig.settle()).hasSize(2);
