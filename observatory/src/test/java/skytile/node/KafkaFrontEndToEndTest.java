@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -27,10 +26,9 @@ import skytile.client.Subscription;
 import skytile.client.Upload;
 import skytile.filter.Where;
 import skytile.mirror.Mirror;
-import skytile.publish.offsets.Ancestry;
 import skytile.publish.offsets.TopicOrigin;
 import skytile.publish.stream.StreamLimits;
-import skytile.publish.topic.SurveyHistory;
+import skytile.publish.topic.LedgerHistory;
 import skytile.publish.topic.TopicDefinition;
 import skytile.serve.feed.HttpUpstream;
 import skytile.serve.kafka.ConsumedRecords;
@@ -74,7 +72,10 @@ class KafkaFrontEndToEndTest {
           threads;
           var fronts =
               new TestFronts(
-                  2, historyOf(mirror), mirror.follower().subscriptions(), KafkaLimits::ofProcess);
+                  2,
+                  new LedgerHistory(mirror.ledger()),
+                  mirror.follower().subscriptions(),
+                  KafkaLimits::ofProcess);
           var consumer = fronts.consumer(Map.of())) {
         fronts.serve(TopicDefinition.ALERTS, OWN);
         consumer.assign(TestFronts.partitionsOf(TopicDefinition.ALERTS));
@@ -124,26 +125,6 @@ class KafkaFrontEndToEndTest {
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0)));
     mirror.start();
     return mirror;
-  }
-
-  private static SurveyHistory historyOf(Mirror mirror) {
-    return new SurveyHistory() {
-      @Override
-      public CompletableFuture<Ancestry> ancestry() {
-        return CompletableFuture.completedFuture(
-            new Ancestry(List.of(new Ancestry.Start(0, 0, 0))));
-      }
-
-      @Override
-      public boolean isOn(long timeline) {
-        return timeline == 0;
-      }
-
-      @Override
-      public CompletableFuture<Long> lastDecided() {
-        return mirror.ledger().freshDecided();
-      }
-    };
   }
 
   /** The same stars each time, so that their histories grow. */

@@ -5,6 +5,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.SocketChannel;
+import io.netty.handler.codec.DecoderException;
 import io.netty.handler.timeout.IdleStateEvent;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -172,6 +173,7 @@ final class KafkaConnection extends SimpleChannelInboundHandler<ByteBuf> impleme
     if (cause instanceof BadInput
         || cause instanceof Unavailable
         || cause instanceof IOException
+        || cause instanceof DecoderException
         || !channel.isActive()) {
       LOG.debug("closing the Kafka connection from {}: {}", origin.address(), cause.toString());
     } else {

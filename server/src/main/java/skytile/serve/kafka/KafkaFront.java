@@ -1,5 +1,6 @@
 package skytile.serve.kafka;
 
+import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Supplier;
 import org.apache.kafka.common.Uuid;
@@ -8,6 +9,7 @@ import org.apache.kafka.common.record.internal.RecordBatch;
 import skytile.publish.topic.CountedTopic;
 import skytile.publish.topic.ServedTopics;
 import skytile.publish.topic.TopicDefinition;
+import skytile.serve.coordinator.ConsumerGroups;
 
 /**
  * What all of a node's Kafka connections share.
@@ -16,7 +18,12 @@ import skytile.publish.topic.TopicDefinition;
  * @param view gives the newest, without blocking
  */
 public record KafkaFront(
-    int self, Supplier<BrokerView> view, ServedTopics topics, KafkaLimits limits) {
+    int self,
+    Supplier<BrokerView> view,
+    ServedTopics topics,
+    ConsumerGroups groups,
+    KafkaLogins logins,
+    KafkaLimits limits) {
   /**
    * The topic, if this node leads that partition of it. Otherwise it throws the {@code
    * ApiException} that sends the client to look again.
@@ -25,10 +32,7 @@ public record KafkaFront(
    */
   CountedTopic led(String name, int partition, int epoch) {
     CountedTopic topic =
-        topics
-            .find(name)
-            .filter(it -> partition >= 0 && partition < it.definition().partitions())
-            .orElseThrow(Errors.UNKNOWN_TOPIC_OR_PARTITION::exception);
+        find(name, partition).orElseThrow(Errors.UNKNOWN_TOPIC_OR_PARTITION::exception);
     BrokerView now = view.get();
     if (epoch != RecordBatch.NO_PARTITION_LEADER_EPOCH && epoch != now.epoch()) {
       throw (epoch < now.epoch() ? Errors.FENCED_LEADER_EPOCH : Errors.UNKNOWN_LEADER_EPOCH)
@@ -38,6 +42,13 @@ public record KafkaFront(
       throw Errors.NOT_LEADER_OR_FOLLOWER.exception();
     }
     return topic;
+  }
+
+  /** The topic, if it has that partition. */
+  Optional<CountedTopic> find(String name, int partition) {
+    return topics
+        .find(name)
+        .filter(it -> partition >= 0 && partition < it.definition().partitions());
   }
 
   static UUID idOf(Uuid id) {

@@ -44,6 +44,20 @@ record KafkaRequest(RequestHeader header, AbstractRequest body) {
     serve(ApiKeys.METADATA, 0, 12);
     serve(ApiKeys.API_VERSIONS, 0, 4);
     serve(ApiKeys.OFFSET_FOR_LEADER_EPOCH, 2, 4);
+    serve(ApiKeys.SASL_HANDSHAKE, 0, 1);
+    serve(ApiKeys.SASL_AUTHENTICATE, 0, 2);
+    serve(ApiKeys.FIND_COORDINATOR, 0, 4);
+    serve(ApiKeys.JOIN_GROUP, 0, 9);
+    serve(ApiKeys.SYNC_GROUP, 0, 5);
+    serve(ApiKeys.HEARTBEAT, 0, 4);
+    serve(ApiKeys.LEAVE_GROUP, 0, 5);
+    serve(ApiKeys.CONSUMER_GROUP_HEARTBEAT, 0, 1);
+    serve(ApiKeys.OFFSET_COMMIT, 2, 9);
+    serve(ApiKeys.OFFSET_FETCH, 1, 9);
+    serve(ApiKeys.LIST_GROUPS, 0, 5);
+    serve(ApiKeys.DESCRIBE_GROUPS, 0, 5);
+    serve(ApiKeys.CONSUMER_GROUP_DESCRIBE, 0, 1);
+    serve(ApiKeys.DELETE_GROUPS, 0, 2);
   }
 
   private static void serve(ApiKeys key, int first, int last) {

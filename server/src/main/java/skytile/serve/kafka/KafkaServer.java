@@ -7,17 +7,24 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.socket.SocketChannel;
+import io.netty.handler.ssl.SniHandler;
+import io.netty.handler.ssl.SslContext;
 import io.netty.handler.timeout.IdleStateHandler;
+import io.netty.util.Mapping;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import skytile.serve.http.Sockets;
 import skytile.world.Niceness;
 
 /** A node's listener for Kafka's protocol. */
 public final class KafkaServer implements AutoCloseable {
+  private static final int HANDSHAKE_MILLIS = 10_000;
+  private static final int MAX_HELLO_BYTES = 16 << 10;
+
   private final EventLoopGroup loops =
       new MultiThreadIoEventLoopGroup(
           Runtime.getRuntime().availableProcessors(),
@@ -25,8 +32,13 @@ public final class KafkaServer implements AutoCloseable {
           Sockets.handlers());
   private final InetSocketAddress address;
 
-  /** Starts to listen. */
-  public KafkaServer(InetSocketAddress address, KafkaFront front) {
+  /**
+   * Starts to listen.
+   *
+   * @param tls has a certificate for each host name that a client may ask for
+   */
+  public KafkaServer(
+      InetSocketAddress address, Optional<Mapping<String, SslContext>> tls, KafkaFront front) {
     loops.forEach(loop -> loop.execute(Niceness.DELIVERY::applyToThisThread));
     ChannelFuture bound =
         new ServerBootstrap()
@@ -39,6 +51,12 @@ public final class KafkaServer implements AutoCloseable {
                   @Override
                   protected void initChannel(SocketChannel channel) {
                     Sockets.tune(channel);
+                    tls.ifPresent(
+                        byName ->
+                            channel
+                                .pipeline()
+                                .addLast(
+                                    new SniHandler(byName, MAX_HELLO_BYTES, HANDSHAKE_MILLIS)));
                     long idleMillis = front.limits().idle().toMillis();
                     channel
                         .pipeline()

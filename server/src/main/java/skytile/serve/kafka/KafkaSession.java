@@ -5,6 +5,9 @@ import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.message.SaslAuthenticateResponseData;
+import org.apache.kafka.common.network.ClientInformation;
+import org.apache.kafka.common.network.ListenerName;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ApiVersionsRequest;
@@ -13,6 +16,12 @@ import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.OffsetsForLeaderEpochRequest;
 import org.apache.kafka.common.requests.ProduceRequest;
+import org.apache.kafka.common.requests.RequestContext;
+import org.apache.kafka.common.requests.SaslAuthenticateRequest;
+import org.apache.kafka.common.requests.SaslHandshakeRequest;
+import org.apache.kafka.common.security.auth.KafkaPrincipal;
+import org.apache.kafka.common.security.auth.SecurityProtocol;
+import org.apache.kafka.common.utils.Utils;
 import skytile.limit.Holder;
 import skytile.world.BadInput;
 
@@ -21,12 +30,16 @@ final class KafkaSession implements AutoCloseable {
   private final KafkaFront front;
   private final Holder client;
   private final CompletableFuture<Void> abandoned = new CompletableFuture<>();
+  private final InetAddress address;
   private final OpenPartitions partitions;
+  private final SaslLogin login;
 
   KafkaSession(KafkaFront front, Holder client, InetAddress address) {
     this.front = front;
     this.client = client;
+    this.address = address;
     partitions = new OpenPartitions(client);
+    login = new SaslLogin(front.logins());
   }
 
   /** It throws if the connection must be closed. */
@@ -35,8 +48,14 @@ final class KafkaSession implements AutoCloseable {
     long decodedBytes = (long) bytes.remaining() * KafkaLimits.DECODED_BYTES_A_BYTE;
     KafkaAnswer answer = new KafkaAnswer(limits.unsent(), client);
     try (var _ = limits.input().await(client, decodedBytes, 0, limits.stall())) {
-      KafkaRequest request = KafkaRequest.decode(bytes);
-      answer.set(request.encode(handle(request, answer)));
+      if (login.awaitsBareToken()) {
+        SaslAuthenticateResponseData reply = login.answer(Utils.toArray(bytes));
+        BadInput.require(reply.errorCode() == Errors.NONE.code(), "the login has failed");
+        answer.set(ByteBuffer.wrap(reply.authBytes()));
+      } else {
+        KafkaRequest request = KafkaRequest.decode(bytes);
+        answer.set(request.encode(handle(request, answer)));
+      }
       return answer;
     } catch (RuntimeException e) {
       answer.close();
@@ -58,13 +77,35 @@ final class KafkaSession implements AutoCloseable {
   private ApiMessage handle(KafkaRequest request, KafkaAnswer answer) {
     return switch (request.body()) {
       case ApiVersionsRequest _ -> request.versions();
+      case SaslHandshakeRequest it -> login.begin(it);
+      case SaslAuthenticateRequest it -> login.answer(it.data().authBytes());
+      default -> serve(request, login.name(), answer);
+    };
+  }
+
+  private ApiMessage serve(KafkaRequest request, String name, KafkaAnswer answer) {
+    return switch (request.body()) {
       case MetadataRequest it -> new MetadataAnswers(front).metadata(it);
       case ListOffsetsRequest it -> new OffsetAnswers(front).list(it);
       case OffsetsForLeaderEpochRequest it -> new OffsetAnswers(front).endsOfEpochs(it);
       case FetchRequest it -> new Fetching(front, partitions, answer, it.data()).run(abandoned);
       case ProduceRequest it -> refuse(it.data());
-      default -> throw new IllegalStateException(request.header().apiKey() + " has no handler");
+      default -> new GroupAnswers(front, contextOf(request), name, abandoned).answer(request);
     };
+  }
+
+  /** The coordinator takes only the header and the address from it. */
+  private RequestContext contextOf(KafkaRequest request) {
+    SecurityProtocol protocol = SecurityProtocol.PLAINTEXT;
+    return new RequestContext(
+        request.header(),
+        "",
+        address,
+        KafkaPrincipal.ANONYMOUS,
+        ListenerName.forSecurityProtocol(protocol),
+        protocol,
+        ClientInformation.EMPTY,
+        false);
   }
 
   private static ProduceResponseData refuse(ProduceRequestData request) {

@@ -15,6 +15,7 @@ import org.apache.kafka.common.record.internal.EndTransactionMarker;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.MemoryRecordsBuilder;
 import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 import skytile.publish.pull.PulledAlert;
 import skytile.publish.topic.NumberedAlert;
 
@@ -33,6 +34,8 @@ final class RecordBatches {
 
   /** A marker must name some producer. */
   private static final long PRODUCER = 1;
+
+  private static final short MARKER_VERSION = 1;
 
   private RecordBatches() {}
 
@@ -64,10 +67,32 @@ final class RecordBatches {
     return batch.build();
   }
 
-  /** The end of a transaction that never was. Every client steps past it, and shows nothing. */
+  /**
+   * The end of a transaction that never was, which every client steps past without showing it.
+   *
+   * <p>Its key has a version that librdkafka does not know, and so drops on arrival. One that it
+   * knows is queued, and closing the consumer commits its offset, past alerts that are unread.
+   */
   static MemoryRecords marker(long offset, int epoch) {
-    var commit = new EndTransactionMarker(ControlRecordType.COMMIT, 0);
-    return MemoryRecords.withEndTransactionMarker(offset, 0, epoch, PRODUCER, (short) 0, commit);
+    MemoryRecordsBuilder batch =
+        MemoryRecords.builder(
+            ByteBuffer.allocate(BATCH_BYTES + RECORD_BYTES),
+            RecordBatch.MAGIC_VALUE_V2,
+            Compression.NONE,
+            TimestampType.CREATE_TIME,
+            offset,
+            RecordBatch.NO_TIMESTAMP,
+            PRODUCER,
+            (short) 0,
+            RecordBatch.NO_SEQUENCE,
+            /* isTransactional= */ true,
+            /* isControlBatch= */ true,
+            epoch);
+    ControlRecordType commit = ControlRecordType.COMMIT;
+    ByteBuffer key = ByteBuffer.allocate(4).putShort(MARKER_VERSION).putShort(commit.type()).flip();
+    ByteBuffer value = new EndTransactionMarker(commit, 0).serializeValue();
+    batch.appendControlRecordWithOffset(offset, new SimpleRecord(0, key, value));
+    return batch.build();
   }
 
   static MemoryRecords joined(List<MemoryRecords> batches) {

@@ -8,6 +8,7 @@ import java.util.Map;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.DisconnectException;
 import skytile.world.Await;
 
 /** What consumers have got, in order. */
@@ -24,9 +25,7 @@ public final class ConsumedRecords {
         HANG,
         () -> {
           while (poll(consumer) > 0) {}
-          Map<TopicPartition, Long> ends = consumer.endOffsets(consumer.assignment());
-          return !ends.isEmpty()
-              && ends.keySet().stream().allMatch(it -> consumer.position(it) == ends.get(it));
+          return hasNoLag(consumer);
         });
     return this;
   }
@@ -50,5 +49,15 @@ public final class ConsumedRecords {
 
   public List<ByteBuffer> values(int partition) {
     return of(partition).stream().map(ConsumerRecord::value).toList();
+  }
+
+  private static boolean hasNoLag(Consumer<Long, ByteBuffer> consumer) {
+    try {
+      Map<TopicPartition, Long> ends = consumer.endOffsets(consumer.assignment());
+      return !ends.isEmpty()
+          && ends.keySet().stream().allMatch(it -> consumer.position(it) == ends.get(it));
+    } catch (DisconnectException askedADeadNode) {
+      return false; // with the newer group protocol, the client does not ask again by itself
+    }
   }
 }

@@ -118,7 +118,7 @@ class KafkaConsumersTest {
     assertThat(Kcat.toEnd(fronts.addresses(), resume)).isEmpty();
 
     expose(6);
-    awaitCounted();
+    fronts.awaitCounted();
     assertThat(Kcat.values(Kcat.toEnd(fronts.addresses(), resume), 2))
         .isEqualTo(survey.values(2, PARTS, 5));
     List<Kcat.Read> whole = Kcat.toEnd(fronts.addresses(), "-C", "-t", "alerts");
@@ -192,12 +192,6 @@ class KafkaConsumersTest {
           .hasCauseInstanceOf(TopicAuthorizationException.class);
       assertThat(consumer.partitionsFor("other")).isEmpty();
       assertThat(consumer.listTopics()).containsOnlyKeys("alerts");
-    }
-  }
-
-  private void awaitCounted() {
-    try (var consumer = fronts.consumer(Map.of())) {
-      assertThat(consumer.endOffsets(ALL)).hasSize(PARTS);
     }
   }
 

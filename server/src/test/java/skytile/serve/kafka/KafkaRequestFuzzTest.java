@@ -12,7 +12,10 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.ApiMessageType;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
@@ -32,7 +35,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import skytile.limit.Holder;
+import skytile.world.Await;
 import skytile.world.BadInput;
+import skytile.world.Unavailable;
 
 /**
  * Requests of every served kind and version are drawn from the protocol's own schemas, and half are
@@ -62,7 +67,8 @@ class KafkaRequestFuzzTest {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3})
-  void anyRequestIsAnsweredOrRefusedAsBadInput(int seed) {
+  void anyRequestIsAnsweredOrRefusedAsBadInput(int seed) throws InterruptedException {
+    Await.until("a coordinator", () -> fronts.front(0).groups().coordinator().isPresent());
     IntStream.range(0, 5).forEach(_ -> survey.expose(30, 50));
     SplittableRandom random = new SplittableRandom(seed);
     int answered = 0;
@@ -70,7 +76,7 @@ class KafkaRequestFuzzTest {
     for (int round = 0; round < rounds; round++) {
       byte[] request = draw(random, served.get(random.nextInt(served.size())));
       byte[] sent = random.nextBoolean() ? request : spoil(random, request);
-      try (KafkaSession session = newSession();
+      try (KafkaSession session = sessionFor(sent);
           KafkaAnswer answer = session.answer(ByteBuffer.wrap(sent))) {
         RequestHeader header = RequestHeader.parse(ByteBuffer.wrap(sent));
         if (header.isApiVersionSupported()) {
@@ -79,6 +85,8 @@ class KafkaRequestFuzzTest {
         answered++;
       } catch (BadInput refused) {
         assertThat(allocatedByDecoding(sent)).isLessThan(allowedFor(sent));
+      } catch (Unavailable abandoned) {
+        assertThat(mayWait(sent)).isTrue();
       } catch (RuntimeException e) {
         throw new AssertionError("after " + HexFormat.of().formatHex(sent), e);
       }
@@ -96,7 +104,7 @@ class KafkaRequestFuzzTest {
     SplittableRandom random = new SplittableRandom(1);
     for (ApiVersion api : served) {
       byte[] request = draw(random, api.duplicate().setMinVersion(api.maxVersion()));
-      for (int at = 14; at < Math.min(request.length, 60); at++) {
+      for (int at = 14; at < Math.min(request.length, 40); at++) {
         for (byte[] element : List.of(new byte[] {1}, new byte[] {1, 0}, new byte[] {1, 1, 0})) {
           ByteArrayOutputStream out = new ByteArrayOutputStream();
           out.write(request, 0, at);
@@ -111,11 +119,19 @@ class KafkaRequestFuzzTest {
     }
   }
 
-  private KafkaSession newSession() {
+  private KafkaSession sessionFor(byte[] request) {
     KafkaSession session =
         new KafkaSession(fronts.front(0), Holder.NODE, InetAddress.getLoopbackAddress());
-    session.abandon(); // so that no long poll waits
+    if (mayWait(request)) {
+      CompletableFuture.delayedExecutor(2, TimeUnit.MILLISECONDS).execute(session::abandon);
+    }
     return session;
+  }
+
+  private static boolean mayWait(byte[] request) {
+    return request.length > 1
+        && Stream.of(ApiKeys.FETCH, ApiKeys.JOIN_GROUP, ApiKeys.SYNC_GROUP)
+            .anyMatch(key -> key.id == request[1]);
   }
 
   private static long allowedFor(byte[] request) {

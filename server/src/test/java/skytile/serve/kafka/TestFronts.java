@@ -1,5 +1,6 @@
 package skytile.serve.kafka;
 
+import io.netty.handler.ssl.SslContext;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
@@ -7,6 +8,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
@@ -18,24 +20,41 @@ import skytile.publish.pull.Subscriptions;
 import skytile.publish.topic.ServedTopics;
 import skytile.publish.topic.SurveyHistory;
 import skytile.publish.topic.TopicDefinition;
+import skytile.serve.coordinator.ConsumerGroups;
 import skytile.serve.kafka.BrokerView.Broker;
 import skytile.world.SimulatedDisk;
 
 /** Some Kafka fronts on one survey, in this process. Each has its own counts and limits. */
 public final class TestFronts implements AutoCloseable {
+  static final int MAX_GROUP_BYTES = 64 << 10;
+
+  private final SharedCoordinatorStore store = new SharedCoordinatorStore();
   private final List<KafkaFront> fronts = new ArrayList<>();
   private final List<KafkaServer> servers = new ArrayList<>();
   private volatile BrokerView view;
 
   public TestFronts(
       int count, SurveyHistory survey, Subscriptions alerts, Supplier<KafkaLimits> limits) {
+    this(count, survey, alerts, limits, Optional.empty(), (_, _) -> Optional.empty());
+  }
+
+  TestFronts(
+      int count,
+      SurveyHistory survey,
+      Subscriptions alerts,
+      Supplier<KafkaLimits> limits,
+      Optional<SslContext> tls,
+      KafkaLogins logins) {
     view = new BrokerView("test", 0, List.of(), 0);
     List<Broker> brokers = new ArrayList<>();
     for (int id = 0; id < count; id++) {
       var topics = new ServedTopics(survey, alerts, _ -> new SimulatedDisk(1));
-      fronts.add(new KafkaFront(id, () -> view, topics, limits.get()));
+      int self = id;
+      var groups =
+          new ConsumerGroups(store, MAX_GROUP_BYTES, topics, () -> view.coordinator() == self);
+      fronts.add(new KafkaFront(id, () -> view, topics, groups, logins, limits.get()));
       var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-      servers.add(new KafkaServer(address, fronts.getLast()));
+      servers.add(new KafkaServer(address, tls.map(only -> _ -> only), fronts.getLast()));
       brokers.add(new Broker(id, "127.0.0.1", servers.getLast().port(), true));
     }
     view = new BrokerView("test", 1, brokers, 0);
@@ -64,8 +83,21 @@ public final class TestFronts implements AutoCloseable {
     return new KafkaConsumer<>(all, new LongDeserializer(), new ByteBufferDeserializer());
   }
 
-  public Admin admin() {
-    return Admin.create(Map.of("bootstrap.servers", addresses()));
+  public Admin admin(Map<String, Object> settings) {
+    Map<String, Object> all = new HashMap<>(settings);
+    all.put("bootstrap.servers", addresses());
+    return Admin.create(all);
+  }
+
+  /** Returns once each partition's leader has counted all that is decided. */
+  void awaitCounted() {
+    try (var consumer = consumer(Map.of())) {
+      var _ = consumer.endOffsets(partitionsOf(TopicDefinition.ALERTS));
+    }
+  }
+
+  SharedCoordinatorStore store() {
+    return store;
   }
 
   /** Cuts a front's connections, and gives its work to the others. */
@@ -88,6 +120,7 @@ public final class TestFronts implements AutoCloseable {
   @Override
   public void close() {
     servers.forEach(KafkaServer::close);
+    fronts.forEach(front -> front.groups().close());
     fronts.forEach(front -> front.topics().close());
   }
 }

@@ -1,0 +1,37 @@
+package skytile.publish.topic;
+
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import skytile.publish.offsets.Ancestry;
+import skytile.save.access.LedgerClient;
+import skytile.save.ledger.SurveyTimeline;
+import skytile.world.Unavailable;
+
+/** The history as a node's or a mirror's ledger has it. */
+public record LedgerHistory(LedgerClient ledger) implements SurveyHistory {
+  @Override
+  public CompletableFuture<Ancestry> ancestry() {
+    return ledger
+        .timelines()
+        .thenApply(
+            known -> new Ancestry(known.all().stream().map(LedgerHistory::startOf).toList()));
+  }
+
+  @Override
+  public boolean isOn(long timeline) {
+    return ledger.lastTimeline().equals(Optional.of(timeline));
+  }
+
+  @Override
+  public CompletableFuture<Long> lastDecided() {
+    return ledger.freshDecided();
+  }
+
+  /** A mirror makes up the time of a fork that it has not heard of, and offsets rest on that. */
+  private static Ancestry.Start startOf(SurveyTimeline timeline) {
+    if (timeline.cause() == SurveyTimeline.Cause.UNHEARD) {
+      throw new Unavailable("this mirror has yet to hear when its timeline began");
+    }
+    return new Ancestry.Start(timeline.id(), timeline.forkedAfter(), timeline.forkedMillis());
+  }
+}

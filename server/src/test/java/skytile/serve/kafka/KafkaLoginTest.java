@@ -1,0 +1,171 @@
+package skytile.serve.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Path;
+import java.security.NoSuchAlgorithmException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.SaslAuthenticationException;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.SaslAuthenticateRequestData;
+import org.apache.kafka.common.message.SaslAuthenticateResponseData;
+import org.apache.kafka.common.message.SaslHandshakeRequestData;
+import org.apache.kafka.common.message.SaslHandshakeResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.security.plain.PlainLoginModule;
+import org.apache.kafka.common.security.scram.ScramCredential;
+import org.apache.kafka.common.security.scram.ScramLoginModule;
+import org.apache.kafka.common.security.scram.internals.ScramFormatter;
+import org.apache.kafka.common.security.scram.internals.ScramMechanism;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import skytile.cluster.security.Authority;
+import skytile.cluster.security.NodeIdentity;
+import skytile.cluster.security.Tls;
+import skytile.publish.topic.TopicDefinition;
+
+/**
+ * SASL and TLS. The logins are "fink" and "lasair", whose passwords are their names and "-token".
+ */
+class KafkaLoginTest {
+  private static final TopicPartition FIRST = new TopicPartition("alerts", 0);
+
+  private final MadeUpSurvey survey = new MadeUpSurvey();
+
+  @ParameterizedTest
+  @ValueSource(strings = {"PLAIN", "SCRAM-SHA-256", "SCRAM-SHA-512"})
+  void bothClientsReadOverTlsWithTheRightPasswordOnly(String mechanism, @TempDir Path folder)
+      throws Exception {
+    survey.expose(100, 3000);
+    NodeIdentity identity = Authority.create(folder).issue(0, List.of(), folder);
+    var tls = Optional.of(Tls.https(identity.certificate(), identity.key()));
+    String authority = identity.ca().toString();
+    try (var fronts =
+        new TestFronts(1, survey, survey, KafkaLimits::ofProcess, tls, KafkaLoginTest::known)) {
+      for (String name : List.of("fink", "lasair", "nobody")) {
+        Map<String, Object> settings = login(mechanism, name, "fink-token");
+        settings.put("security.protocol", "SASL_SSL");
+        settings.put("ssl.truststore.type", "PEM");
+        settings.put("ssl.truststore.location", authority);
+        try (var consumer = fronts.consumer(settings)) {
+          if (name.equals("fink")) {
+            consumer.assign(TestFronts.partitionsOf(TopicDefinition.ALERTS));
+            assertThat(new ConsumedRecords().readToEnd(consumer).values(0))
+                .isEqualTo(survey.values(0, 8, 1));
+          } else {
+            assertThatThrownBy(consumer::listTopics)
+                .isInstanceOf(SaslAuthenticationException.class);
+          }
+        }
+      }
+      Stream<String> settings =
+          Stream.of(
+              "security.protocol=SASL_SSL",
+              "ssl.ca.location=" + authority,
+              "sasl.mechanism=" + mechanism,
+              "sasl.username=fink",
+              "sasl.password=fink-token");
+      String[] arguments =
+          Stream.concat(
+                  settings.flatMap(it -> Stream.of("-X", it)), Stream.of("-C", "-t", "alerts"))
+              .toArray(String[]::new);
+      assertThat(Kcat.toEnd(fronts.addresses(), arguments)).hasSize(100);
+    }
+  }
+
+  @Test
+  void noLoginSeesOrChangesTheGroupsOfAnother() throws Exception {
+    try (TestFronts fronts = plain()) {
+      List<Map<String, Object>> users =
+          List.of(
+              login("PLAIN", "fink", "fink-token"),
+              login("SCRAM-SHA-256", "lasair", "lasair-token"),
+              new HashMap<>());
+      for (int user = 0; user < users.size(); user++) {
+        try (Admin admin = fronts.admin(users.get(user))) {
+          assertThat(admin.listGroups().all().get()).isEmpty();
+          for (String group : List.of("g", "fink/g")) {
+            var offsets = Map.of(FIRST, new OffsetAndMetadata(user));
+            admin.alterConsumerGroupOffsets(group, offsets).all().get();
+          }
+        }
+      }
+      for (int user = 0; user < users.size(); user++) {
+        users.get(user).put("group.id", "g");
+        try (var consumer = fronts.consumer(users.get(user))) {
+          assertThat(consumer.committed(Set.of(FIRST)).get(FIRST).offset()).isEqualTo(user);
+        }
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\0fink\0wrong", "\0fink\0", "lasair\0fink\0fink-token", "", "\0\0\0"})
+  void aFailedLoginIsServedNothing(String token) throws Exception {
+    try (TestFronts fronts = plain();
+        var client = new RawKafkaClient(fronts.port(0))) {
+      client.ask(handshake(), 1, SaslHandshakeResponseData.class);
+      var attempt = new SaslAuthenticateRequestData().setAuthBytes(token.getBytes(UTF_8));
+      assertThat(client.ask(attempt, 2, SaslAuthenticateResponseData.class).errorCode())
+          .isEqualTo(Errors.SASL_AUTHENTICATION_FAILED.code());
+
+      client.send(RawKafkaClient.bytesOf(new MetadataRequestData(), 12));
+      assertThat(client.isClosedUnanswered()).isTrue();
+    }
+  }
+
+  @Test
+  void anOldClientSendsItsTokenWithNoHeader() throws Exception {
+    try (TestFronts fronts = plain();
+        var client = new RawKafkaClient(fronts.port(0))) {
+      client.ask(handshake(), 0, SaslHandshakeResponseData.class);
+      client.send("fink\0fink\0fink-token".getBytes(UTF_8));
+
+      assertThat(client.receive().remaining()).isZero();
+      assertThat(client.ask(new MetadataRequestData(), 12, MetadataResponseData.class).brokers())
+          .hasSize(1);
+    }
+  }
+
+  private TestFronts plain() {
+    return new TestFronts(
+        1, survey, survey, KafkaLimits::ofProcess, Optional.empty(), KafkaLoginTest::known);
+  }
+
+  private static SaslHandshakeRequestData handshake() {
+    return new SaslHandshakeRequestData().setMechanism("PLAIN");
+  }
+
+  private static Map<String, Object> login(String mechanism, String name, String password) {
+    Class<?> module = mechanism.equals("PLAIN") ? PlainLoginModule.class : ScramLoginModule.class;
+    String jaas =
+        "%s required username=\"%s\" password=\"%s\";".formatted(module.getName(), name, password);
+    return new HashMap<>(
+        Map.of(
+            "security.protocol", "SASL_PLAINTEXT",
+            "sasl.mechanism", mechanism,
+            "sasl.jaas.config", jaas));
+  }
+
+  private static Optional<ScramCredential> known(String name, ScramMechanism mechanism) {
+    try {
+      return Optional.of(new ScramFormatter(mechanism).generateCredential(name + "-token", 4096))
+          .filter(_ -> Set.of("fink", "lasair").contains(name));
+    } catch (NoSuchAlgorithmException e) {
+      throw new AssertionError(e);
+    }
+  }
+}
