@@ -1,13 +1,10 @@
 package skytile.matching;
 
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
-import java.util.function.Function;
 import skytile.exposure.Decision;
+import skytile.matching.MainObjects.Match;
 
 /**
  * A detection is <i>split</i> if it is outside its source's main object, and <i>merged</i> if its
@@ -18,8 +15,6 @@ import skytile.exposure.Decision;
  */
 record MatchErrors(int counted, int split, int merged, int wrong, int wrongDoubted, int doubted) {
   static final double DOUBT = 0.9;
-
-  private record Match(long source, long object) {}
 
   static MatchErrors of(List<KnownExposure> survey, MatchRule rule) throws InterruptedException {
     List<Match> matches = new ArrayList<>();
@@ -33,10 +28,7 @@ record MatchErrors(int counted, int split, int merged, int wrong, int wrongDoubt
         }
       }
     }
-    Map<Match, Integer> counts = new LinkedHashMap<>();
-    matches.forEach(match -> counts.merge(match, 1, Integer::sum));
-    Map<Long, Match> ofSource = commonest(counts, Match::source);
-    Map<Long, Match> ofObject = commonest(counts, Match::object);
+    MainObjects main = new MainObjects(matches);
     int split = 0;
     int merged = 0;
     int wrong = 0;
@@ -44,8 +36,8 @@ record MatchErrors(int counted, int split, int merged, int wrong, int wrongDoubt
     int doubted = 0;
     for (int at = 0; at < matches.size(); at++) {
       Match match = matches.get(at);
-      boolean isSplit = !match.equals(ofSource.get(match.source));
-      boolean isMerged = !match.equals(ofObject.get(match.object));
+      boolean isSplit = main.isSplit(match);
+      boolean isMerged = main.isMerged(match);
       split += isSplit ? 1 : 0;
       merged += isMerged ? 1 : 0;
       wrong += isSplit || isMerged ? 1 : 0;
@@ -53,16 +45,6 @@ record MatchErrors(int counted, int split, int merged, int wrong, int wrongDoubt
       doubted += doubts.get(at) ? 1 : 0;
     }
     return new MatchErrors(matches.size(), split, merged, wrong, wrongDoubted, doubted);
-  }
-
-  /** Ties go to the match that was made first. */
-  private static Map<Long, Match> commonest(Map<Match, Integer> counts, Function<Match, Long> of) {
-    Map<Long, Match> best = new HashMap<>();
-    counts.forEach(
-        (match, count) ->
-            best.merge(
-                of.apply(match), match, (a, b) -> count > counts.getOrDefault(a, 0) ? b : a));
-    return best;
   }
 
   int errors() {
