@@ -22,9 +22,11 @@ public final class Association {
   private final Exposure exposure;
   private final Detections detections;
   private final Scale scale;
+  private final Rule rule;
   private final BitSet chips = new BitSet();
 
-  private Association(Exposure exposure, Scale scale) {
+  private Association(Exposure exposure, Scale scale, Rule rule) {
+    this.rule = rule;
     this.exposure = exposure;
     this.detections = new Detections(SkyRows.of(exposure), scale);
     this.scale = scale;
@@ -33,9 +35,9 @@ public final class Association {
     }
   }
 
-  /** Does all the work that does not depend on the known objects. */
-  public static Association prepare(Exposure exposure, double radiusArcsec) {
-    return new Association(exposure, Scale.ofRadius(radiusArcsec));
+  /** Does all the work that does not depend on the known objects, by this recipe's {@link Rule}. */
+  public static Association prepare(Exposure exposure, double radiusArcsec, int recipe) {
+    return new Association(exposure, Scale.ofRadius(radiusArcsec), Rule.ofRecipe(recipe));
   }
 
   public Exposure exposure() {
@@ -67,7 +69,8 @@ public final class Association {
   static KnownObjects thinned(KnownObjects piece, List<Detections> readers, Scale scale) {
     Catalog known = new Catalog(piece, scale);
     BitSet read = new BitSet(piece.size());
-    for (PairedRows paired : Chunks.map(readers, some -> PairedRows.of(some, known))) {
+    Rule either = Rule.BY_COUNT; // both have the same candidates
+    for (PairedRows paired : Chunks.map(readers, some -> PairedRows.of(some, known, either))) {
       for (int detection = 0; detection < paired.detections().size(); detection++) {
         paired.markObjects(detection, read);
       }
@@ -83,7 +86,7 @@ public final class Association {
   /** The same, from objects that were made ready. */
   public Decision decide(Catalog known) {
     Invariants.check(known.scale().equals(scale), "a catalog is made for one match radius");
-    Seam all = new Seam(this, List.of(), PairedRows.of(detections, known), List.of());
+    Seam all = new Seam(this, List.of(), PairedRows.of(detections, known, rule), List.of());
     return all.settle(all.fit(List.of()), List.of()).decision();
   }
 
@@ -96,7 +99,8 @@ public final class Association {
   PairedRows pair(int[] some, List<KnownObjects> lent) {
     return PairedRows.of(
         new Detections(detections.columns().at(some), scale),
-        new Catalog(KnownObjects.sum(lent), scale));
+        new Catalog(KnownObjects.sum(lent), scale),
+        rule);
   }
 
   Detections detections() {

@@ -1,11 +1,14 @@
 package skytile.association;
 
+import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import skytile.sky.Vector;
 
 /**
@@ -20,8 +23,9 @@ public final class Calibration {
    *
    * @param onTheSky three for each misfit: its gap along the axes of the sky's own frame, which a
    *     pole does not turn, in micro-arcseconds. Rounding keeps their order, and so their median
+   * @param census empty under {@link Rule#BY_COUNT}
    */
-  public record Gaps(Misfits plain, int[] onTheSky) {}
+  public record Gaps(Misfits plain, int[] onTheSky, Optional<OneOffs.Census> census) {}
 
   /**
    * The shifts of the second pass, as in {@link Fit}.
@@ -42,14 +46,15 @@ public final class Calibration {
 
   private record FirstPass(double variance, int[] shift) {}
 
-  private static final int ENOUGH_PAIRS = 30;
+  /** The fewest values from which a statistic is taken. */
+  static final int ENOUGH = 30;
 
   /** A chip with this few pairs gets a shift of its own only if that fits so many times better. */
   private static final int FEW_PAIRS = 5;
 
   private static final double GAIN_WITH_FEW = 10;
   private static final double DEFAULT_VARIANCE = 0.3 * 0.3;
-  private static final double LEAST_VARIANCE = 0.05 * 0.05;
+  static final double LEAST_VARIANCE = 0.05 * 0.05;
   private static final int CLIPPING_ROUNDS = 3;
 
   /** A squared shift, over the variance. With normal errors, one begins to help at about 0.4. */
@@ -62,6 +67,7 @@ public final class Calibration {
   private final int allPairs;
   private final List<FirstPass> first;
   private final Trial trial;
+  private final Optional<OneOffs> oneOffs;
 
   /**
    * Takes in the first pass.
@@ -75,6 +81,8 @@ public final class Calibration {
     pairs = new int[present.length()];
     Arrays.setAll(pairs, chip -> count(plain, Chips.only(chip)));
     allPairs = Arrays.stream(pairs).sum();
+    List<OneOffs.Census> counted = gaps.stream().flatMap(one -> one.census().stream()).toList();
+    oneOffs = counted.isEmpty() ? Optional.empty() : Optional.of(OneOffs.of(counted, pairs.length));
     first =
         statistics(
             chips -> new FirstPass(clippedVariance(sample(plain, chips)), medianShift(chips)),
@@ -98,16 +106,16 @@ public final class Calibration {
 
   /** The fit if no shift helps, unless one is so large beside its chip's scatter that it may. */
   Optional<Fit> guess(Scale scale) {
-    Fit fit = new Fit(new int[3 * pairs.length], new double[pairs.length]);
+    double[] variances = new double[pairs.length];
     double unitSquared = scale.unitMicroarcsec() * scale.unitMicroarcsec();
     for (int chip = present.nextSetBit(0); chip >= 0; chip = present.nextSetBit(chip + 1)) {
       Vector shift = Fit.shift(trial.tried(), chip);
       if (shift.dot(shift) / unitSquared > HARMLESS_SHIFT * first.get(chip).variance()) {
         return Optional.empty();
       }
-      fit.variances()[chip] = Math.max(LEAST_VARIANCE, first.get(chip).variance());
+      variances[chip] = Math.max(LEAST_VARIANCE, first.get(chip).variance());
     }
-    return Optional.of(fit);
+    return Optional.of(finish(new int[3 * pairs.length], variances, _ -> plain));
   }
 
   /** Takes in the second pass. A chip without detections gets no shift. */
@@ -116,37 +124,65 @@ public final class Calibration {
     List<Misfits> own = again.stream().map(Shifted::own).toList();
     List<Double> shifted =
         statistics(chips -> clippedVariance(sample(tried, chips)), DEFAULT_VARIANCE);
-    Fit fit = new Fit(new int[3 * pairs.length], new double[pairs.length]);
+    int[] shifts = new int[3 * pairs.length];
+    double[] variances = new double[pairs.length];
+    BitSet helped = new BitSet();
     for (int chip = present.nextSetBit(0); chip >= 0; chip = present.nextSetBit(chip + 1)) {
       double unshifted = first.get(chip).variance();
       boolean helps = shifted.get(chip) < unshifted / 2;
       double variance = Math.max(LEAST_VARIANCE, helps ? shifted.get(chip) : unshifted);
-      fit.variances()[chip] = variance;
+      variances[chip] = variance;
+      helped.set(chip, helps);
       if (isThin(chip)
           && median(helps ? tried : plain, chip)
               > GAIN_WITH_FEW * Math.max(median(own, chip), variance)) {
-        System.arraycopy(trial.own(), 3 * chip, fit.shifts(), 3 * chip, 3);
+        System.arraycopy(trial.own(), 3 * chip, shifts, 3 * chip, 3);
       } else if (helps) {
-        System.arraycopy(trial.tried(), 3 * chip, fit.shifts(), 3 * chip, 3);
+        System.arraycopy(trial.tried(), 3 * chip, shifts, 3 * chip, 3);
       }
     }
-    return fit;
+    return finish(shifts, variances, chip -> helped.get(chip) ? tried : plain);
+  }
+
+  /** Adds how the scatter follows the strength, given the misfits that each variance came from. */
+  private Fit finish(int[] shifts, double[] variances, IntFunction<List<Misfits>> misfitsOfChip) {
+    if (oneOffs.isEmpty()) {
+      return new Fit(shifts, variances, new double[0], oneOffs);
+    }
+    List<DoubleArrayList> byGrade =
+        Stream.generate(DoubleArrayList::new).limit(Detections.GRADES).toList();
+    for (int chip = present.nextSetBit(0); chip >= 0; chip = present.nextSetBit(chip + 1)) {
+      for (Misfits misfits : misfitsOfChip.apply(chip)) {
+        for (int at = misfits.start(chip); at < misfits.start(chip + 1); at++) {
+          if (misfits.grades()[at] != Misfits.UNGRADED) {
+            byGrade.get(misfits.grades()[at]).add(misfits.values()[at] / variances[chip]);
+          }
+        }
+      }
+    }
+    double[] ofGrades =
+        byGrade.stream()
+            .mapToDouble(
+                some ->
+                    some.size() < ENOUGH ? 1 : clippedVariance(new Sample(some.toDoubleArray())))
+            .toArray();
+    return new Fit(shifts, variances, ofGrades, oneOffs);
   }
 
   private boolean isThin(int chip) {
-    return pairs[chip] >= FEW_PAIRS && pairs[chip] < ENOUGH_PAIRS;
+    return pairs[chip] >= FEW_PAIRS && pairs[chip] < ENOUGH;
   }
 
   /** A statistic of each chip. A chip with too few pairs takes the whole exposure's. */
   private <T> List<T> statistics(Function<Chips, T> statistic, T otherwise) {
-    boolean isWholeNeeded = present.stream().anyMatch(chip -> pairs[chip] < ENOUGH_PAIRS);
+    boolean isWholeNeeded = present.stream().anyMatch(chip -> pairs[chip] < ENOUGH);
     T whole =
-        isWholeNeeded && allPairs >= ENOUGH_PAIRS
+        isWholeNeeded && allPairs >= ENOUGH
             ? statistic.apply(new Chips(0, pairs.length))
             : otherwise;
     IntStream chips = IntStream.range(0, pairs.length);
     return (Chunks.count(allPairs) > 1 ? chips.parallel() : chips)
-        .mapToObj(chip -> pairs[chip] < ENOUGH_PAIRS ? whole : statistic.apply(Chips.only(chip)))
+        .mapToObj(chip -> pairs[chip] < ENOUGH ? whole : statistic.apply(Chips.only(chip)))
         .toList();
   }
 

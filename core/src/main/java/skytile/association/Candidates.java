@@ -13,13 +13,17 @@ import skytile.sky.Vector;
 final class Candidates {
   static final int MOST = 8;
 
+  private static final double MOST_PULL = 30;
+
   private final Detections detections;
   private final Catalog known;
   private final Scale scale;
+  private final Rule rule;
   private final int[] starts;
   private final int[] objects;
 
-  Candidates(Detections detections, Catalog known, Scale scale) {
+  Candidates(Detections detections, Catalog known, Scale scale, Rule rule) {
+    this.rule = rule;
     this.detections = detections;
     this.known = known;
     this.scale = scale;
@@ -91,6 +95,41 @@ final class Candidates {
     return known.count(objects[pair]);
   }
 
+  long lastExposure(int pair) {
+    return known.lastExposure(objects[pair]);
+  }
+
+  /** Its candidates with one detection. If all are such, one may be its own, and is left out. */
+  int oneOffs(int detection) {
+    int count = 0;
+    for (int pair = start(detection); pair < end(detection); pair++) {
+      count += count(pair) == 1 ? 1 : 0;
+    }
+    return count > 0 && count == end(detection) - start(detection) ? count - 1 : count;
+  }
+
+  /** Of its one-off with the highest id, which it must have. */
+  long exposureOfLastOneOff(int detection) {
+    int pair = end(detection) - 1;
+    while (count(pair) != 1) {
+      pair--;
+    }
+    return lastExposure(pair);
+  }
+
+  /** The square units about a detection in which every anchor is that of a candidate. */
+  double area(int detection) {
+    if (end(detection) - start(detection) < MOST) {
+      return Math.PI * (Scale.REACH * Scale.REACH);
+    }
+    double furthest = 0;
+    for (int pair = start(detection); pair < end(detection); pair++) {
+      furthest =
+          Math.max(furthest, detections.chordSquared(detection, known.anchor(objects[pair])));
+    }
+    return Math.PI * scale.lengthSquared(furthest);
+  }
+
   /** How much the centroid's own error widens the variance of a gap. */
   double widening(int pair) {
     return 1 + 1 / count(pair);
@@ -128,7 +167,8 @@ final class Candidates {
     }
 
     /**
-     * Measures the pair with the least gap (ties: lower object id). The detection must have one.
+     * Measures the pair with the least gap for its {@link #pull} (ties: lower object id). The
+     * detection must have one.
      */
     int measureNearest(int detection, Vector shift) {
       int best = start(detection);
@@ -136,8 +176,9 @@ final class Candidates {
       double bestEast = 0;
       double bestNorth = 0;
       for (int pair = best; pair < end(detection); pair++) {
-        if (measure(detection, pair, shift) < least) {
-          least = squared();
+        double distance = measure(detection, pair, shift) / pull(pair);
+        if (distance < least) {
+          least = distance;
           best = pair;
           bestEast = east;
           bestNorth = north;
@@ -147,6 +188,18 @@ final class Candidates {
       east = bestEast;
       north = bestNorth;
       return best;
+    }
+
+    /** In an old field some junk is always near, and must not hide that a chip is off. */
+    private double pull(int pair) {
+      return rule == Rule.BY_AGE ? Math.min(count(pair), MOST_PULL) : 1;
+    }
+
+    /** How far the centroid is from the anchor. */
+    double driftSquared() {
+      double toEast = known.centroidEast(object);
+      double toNorth = known.centroidNorth(object);
+      return toEast * toEast + toNorth * toNorth;
     }
 
     double squared() {

@@ -14,13 +14,14 @@ public final class Catalog {
   /**
    * What one that is {@linkplain #ready ready} takes for each object, in a field of any density.
    */
-  public static final int BYTES_AN_OBJECT = 64;
+  public static final int BYTES_AN_OBJECT = 72;
 
   // An object's values lie together. Its count is written last, and publishes the others.
   private static final int CENTROID_EAST = 3;
   private static final int CENTROID_NORTH = 4;
-  private static final int COUNT = 5;
-  private static final int VALUES = 6;
+  private static final int LAST_EXPOSURE = 5;
+  private static final int COUNT = 6;
+  private static final int VALUES = 7;
   private static final VarHandle VALUE = MethodHandles.arrayElementVarHandle(double[].class);
 
   private final KnownObjects known;
@@ -97,6 +98,10 @@ public final class Catalog {
     return values[VALUES * object + COUNT];
   }
 
+  long lastExposure(int object) {
+    return (long) values[VALUES * object + LAST_EXPOSURE];
+  }
+
   /**
    * Brings objects into the processor's cache. A loop that does nothing else has many misses under
    * way at once, where the rule's own loops would wait for each.
@@ -123,6 +128,7 @@ public final class Catalog {
     values[at + 2] = anchor.z();
     values[at + CENTROID_EAST] = east * kept;
     values[at + CENTROID_NORTH] = north * kept;
+    values[at + LAST_EXPOSURE] = (double) known.lastExposures()[object]; // ids have 35 bits
     VALUE.setRelease(values, at + COUNT, count);
   }
 }

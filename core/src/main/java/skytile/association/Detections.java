@@ -6,6 +6,11 @@ import skytile.sky.Vector;
 
 /** {@link SkyRows} as the rule reads them: one by one, and indexed by place. */
 final class Detections {
+  /** The strengths at which the second and each later grade begins. */
+  private static final double[] GRADES_FROM = {7, 12, 25};
+
+  static final int GRADES = GRADES_FROM.length + 1;
+
   private final SkyRows columns;
   private final double[] xyz;
   private final CellIndex index;
@@ -22,6 +27,15 @@ final class Detections {
 
   int crowd(int detection) {
     return columns.crowds()[detection];
+  }
+
+  /** From 0 for the weakest. Each grade has a scatter of its own. */
+  int grade(int detection) {
+    int grade = 0;
+    for (double from : GRADES_FROM) {
+      grade += columns.strengths()[detection] >= from ? 1 : 0;
+    }
+    return grade;
   }
 
   int chip(int detection) {

@@ -13,6 +13,7 @@ final class Entanglement extends NearestSearch {
   private final Detections detections;
   private final Candidates candidates;
   private final Odds odds;
+  private final BitSet seeds;
   private final BitSet found = new BitSet();
   private final IntArrayList open = new IntArrayList();
 
@@ -22,9 +23,10 @@ final class Entanglement extends NearestSearch {
   private final int[] claimant;
   private int seeker;
 
-  private Entanglement(PairedRows paired, Odds odds) {
+  private Entanglement(BitSet seeds, PairedRows paired, Odds odds) {
     super(paired.detections().index());
     this.odds = odds;
+    this.seeds = seeds;
     detections = paired.detections();
     candidates = paired.candidates();
     lastClaim = new int[paired.known().size()];
@@ -32,7 +34,7 @@ final class Entanglement extends NearestSearch {
     claimant = new int[candidates.pairs()];
     for (int detection = 0; detection < detections.size(); detection++) {
       for (int pair = candidates.start(detection); pair < candidates.end(detection); pair++) {
-        if (odds.of(pair) > 1) {
+        if (mayClaim(detection, pair)) {
           claimant[pair] = detection;
           claimBefore[pair] = lastClaim[candidates.object(pair)];
           lastClaim[candidates.object(pair)] = pair + 1;
@@ -43,7 +45,7 @@ final class Entanglement extends NearestSearch {
 
   /** These detections, and all that a chain of links leads to. */
   static BitSet of(BitSet seeds, PairedRows paired, Odds odds) {
-    Entanglement all = new Entanglement(paired, odds);
+    Entanglement all = new Entanglement(seeds, paired, odds);
     seeds.stream().forEach(all::add);
     double twinChordSquared = paired.scale().chordSquared(Scale.TWIN);
     while (!all.open.isEmpty()) {
@@ -54,9 +56,14 @@ final class Entanglement extends NearestSearch {
     return all.found;
   }
 
+  /** A seed may lack candidates here, which sway its odds, but never whether they are above 0. */
+  private boolean mayClaim(int detection, int pair) {
+    return odds.of(pair) > (seeds.get(detection) ? 0 : 1);
+  }
+
   private void addRivals() {
     for (int pair = candidates.start(seeker); pair < candidates.end(seeker); pair++) {
-      if (odds.of(pair) > 1) {
+      if (mayClaim(seeker, pair)) {
         int object = candidates.object(pair);
         for (int claim = lastClaim[object]; claim > 0; claim = claimBefore[claim - 1]) {
           add(claimant[claim - 1]);

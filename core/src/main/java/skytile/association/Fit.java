@@ -1,6 +1,7 @@
 package skytile.association;
 
 import java.util.Arrays;
+import java.util.Optional;
 import skytile.sky.Vector;
 
 /**
@@ -8,10 +9,15 @@ import skytile.sky.Vector;
  *
  * @param shifts an x, y and z in micro-arcseconds
  * @param variances along one axis, in squared units of length
+ * @param ofGrades what each grade of strength multiplies those by. Like the one-offs, it is empty
+ *     under {@link Rule#BY_COUNT}
  */
-public record Fit(int[] shifts, double[] variances) {
+public record Fit(int[] shifts, double[] variances, double[] ofGrades, Optional<OneOffs> oneOffs) {
+  /** For two fits of one exposure, whose one-offs do not depend on the shifts. */
   public boolean isSameAs(Fit other) {
-    return Arrays.equals(shifts, other.shifts) && Arrays.equals(variances, other.variances);
+    return Arrays.equals(shifts, other.shifts)
+        && Arrays.equals(variances, other.variances)
+        && Arrays.equals(ofGrades, other.ofGrades);
   }
 
   Vector shift(int chip) {

@@ -10,9 +10,9 @@ import java.util.function.IntPredicate;
  * Detections join known objects, best claim first (ties: lower object id, then lower alert id).
  *
  * <p>A pair makes two claims, each of which counts only above 1: its odds, to take the object if
- * that is free, and those over {@link Odds#TWIN_COST}, to share it with a taker that is a twin. A
- * claim that is the best of both its detection and its object succeeds, whatever else happens. Most
- * are, so only the other detections' claims are sorted.
+ * that is free, and {@linkplain Odds#ofTwin those of a twin}, to share it with a taker that is a
+ * twin. A claim that is the best of both its detection and its object succeeds, whatever else
+ * happens. Most are, so only the other detections' claims are sorted.
  */
 final class Joining {
   static final int NONE = -1;
@@ -147,8 +147,8 @@ final class Joining {
   /** A claim is its object, its row, and a bit that says whether it is a twin's. */
   private void addClaims(int detection, LongArrayList ranks, LongArrayList claims) {
     for (int pair = candidates.start(detection); pair < candidates.end(detection); pair++) {
-      for (int asTwin = 0; asTwin <= 1; asTwin++) {
-        double strength = asTwin == 1 ? odds.of(pair) / Odds.TWIN_COST : odds.of(pair);
+      for (int asTwin = 0; asTwin <= 1 && odds.of(pair) > 1; asTwin++) {
+        double strength = asTwin == 1 ? odds.ofTwin(detection, pair) : odds.of(pair);
         if (strength > 1) {
           ranks.add(-Double.doubleToRawLongBits(strength));
           claims.add(
@@ -174,8 +174,6 @@ final class Joining {
       return sameId;
     }
     // No image resolves sources this dense, so a full place founds no more objects.
-    return candidates.anchoredWithin(detection, radiusChordSquared) == Candidates.MOST
-        ? candidates.object(odds.nearestPair(detection))
-        : NONE;
+    return odds.isFull(detection) ? candidates.object(odds.nearestPair(detection)) : NONE;
   }
 }

@@ -6,8 +6,10 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.function.Function;
+import java.util.function.LongBinaryOperator;
 import java.util.function.ObjIntConsumer;
-import java.util.stream.IntStream;
+import java.util.function.Supplier;
 import skytile.exposure.Decision;
 import skytile.exposure.Exposure;
 import skytile.exposure.Ids;
@@ -18,20 +20,30 @@ import skytile.world.Bisection;
 
 /**
  * What the rule needs to know of some objects, as columns by strictly rising id. The counts and the
- * sums of any pieces of a light curve add up to those of the whole.
+ * sums of any pieces of a light curve add up to those of the whole, and the latest of their last
+ * exposures is the whole's.
  *
  * @param eastSums of the detections' shifted offsets in the {@link AnchorPlane}
+ * @param lastExposures the id of the last exposure in which each has a detection
  */
-public record KnownObjects(long[] ids, long[] counts, long[] eastSums, long[] northSums) {
+public record KnownObjects(
+    long[] ids, long[] counts, long[] eastSums, long[] northSums, long[] lastExposures) {
   public static final KnownObjects NONE = blank(0);
 
+  /** Release 4.1 sends no last exposures, and no recipe that it knows reads them. */
+  public KnownObjects {
+    lastExposures = lastExposures.length == 0 ? new long[ids.length] : lastExposures;
+  }
+
   public static KnownObjects blank(int size) {
-    return new KnownObjects(new long[size], new long[size], new long[size], new long[size]);
+    return new KnownObjects(
+        new long[size], new long[size], new long[size], new long[size], new long[size]);
   }
 
   /** What one decided exposure adds to its objects. */
   public static KnownObjects addedBy(Exposure exposure, Decision decision) {
     return ofSightings(
+        exposure.id(),
         exposure.size(),
         (rows, row) ->
             rows.sight(
@@ -43,7 +55,7 @@ public record KnownObjects(long[] ids, long[] counts, long[] eastSums, long[] no
   }
 
   /** Adds up so many detections, for each of which the caller calls {@link #sight}. */
-  static KnownObjects ofSightings(int count, ObjIntConsumer<KnownObjects> fill) {
+  static KnownObjects ofSightings(long exposureId, int count, ObjIntConsumer<KnownObjects> fill) {
     KnownObjects rows = blank(count);
     Chunks.forEach(
         count,
@@ -52,7 +64,7 @@ public record KnownObjects(long[] ids, long[] counts, long[] eastSums, long[] no
             fill.accept(rows, row);
           }
         });
-    return rows.sortedAndAdded();
+    return rows.sortedAndAdded().seenIn(exposureId);
   }
 
   void sight(int row, long id, Vector anchor, Vector direction, Vector shift) {
@@ -87,11 +99,18 @@ public record KnownObjects(long[] ids, long[] counts, long[] eastSums, long[] no
       }
     }
     int rows = size;
-    long[][] columns = new long[4][];
-    IntStream each = IntStream.range(0, columns.length);
-    (Chunks.count(rows) > 1 ? each.parallel() : each)
-        .forEach(column -> columns[column] = gather(stretches, column, rows));
-    return new KnownObjects(columns[0], columns[1], columns[2], columns[3]);
+    List<Supplier<long[]>> gathers =
+        List.of(
+            () -> gather(stretches, rows, KnownObjects::ids, Math::max),
+            () -> gather(stretches, rows, KnownObjects::counts, Long::sum),
+            () -> gather(stretches, rows, KnownObjects::eastSums, Long::sum),
+            () -> gather(stretches, rows, KnownObjects::northSums, Long::sum),
+            () -> gather(stretches, rows, KnownObjects::lastExposures, Math::max));
+    long[][] columns =
+        (Chunks.count(rows) > 1 ? gathers.parallelStream() : gathers.stream())
+            .map(Supplier::get)
+            .toArray(long[][]::new);
+    return new KnownObjects(columns[0], columns[1], columns[2], columns[3], columns[4]);
   }
 
   /** Rows of a part, and the row of the sum at which they begin. */
@@ -101,15 +120,18 @@ public record KnownObjects(long[] ids, long[] counts, long[] eastSums, long[] no
     }
   }
 
-  private static long[] gather(List<Stretch> stretches, int column, int rows) {
+  private static long[] gather(
+      List<Stretch> stretches,
+      int rows,
+      Function<KnownObjects, long[]> column,
+      LongBinaryOperator join) {
     long[] all = new long[rows];
     for (Stretch stretch : stretches) {
-      KnownObjects part = stretch.part();
-      long[] values = new long[][] {part.ids, part.counts, part.eastSums, part.northSums}[column];
-      long earlier = column == 0 ? 0 : all[stretch.target()];
+      long[] values = column.apply(stretch.part());
+      long earlier = all[stretch.target()];
       System.arraycopy(
           values, stretch.from(), all, stretch.target(), stretch.to() - stretch.from());
-      all[stretch.target()] += earlier;
+      all[stretch.target()] = join.applyAsLong(earlier, all[stretch.target()]);
     }
     return all;
   }
@@ -131,11 +153,20 @@ public record KnownObjects(long[] ids, long[] counts, long[] eastSums, long[] no
       all.counts[filled] = (counts[left] & takesLeft) + (other.counts[right] & takesRight);
       all.eastSums[filled] = (eastSums[left] & takesLeft) + (other.eastSums[right] & takesRight);
       all.northSums[filled] = (northSums[left] & takesLeft) + (other.northSums[right] & takesRight);
+      all.lastExposures[filled] =
+          Math.max(lastExposures[left] & takesLeft, other.lastExposures[right] & takesRight);
       left -= (int) takesLeft;
       right -= (int) takesRight;
     }
     filled = all.copy(filled, this, left, size());
     return all.resized(all.copy(filled, other, right, other.size()));
+  }
+
+  /** The same objects, as one exposure's detections add to them. */
+  public KnownObjects seenIn(long exposureId) {
+    long[] exposures = new long[size()];
+    Arrays.fill(exposures, exposureId);
+    return new KnownObjects(ids, counts, eastSums, northSums, exposures);
   }
 
   /** The rows at these places, which rise. */
@@ -146,6 +177,7 @@ public record KnownObjects(long[] ids, long[] counts, long[] eastSums, long[] no
       some.counts[row] = counts[places[row]];
       some.eastSums[row] = eastSums[places[row]];
       some.northSums[row] = northSums[places[row]];
+      some.lastExposures[row] = lastExposures[places[row]];
     }
     return some;
   }
@@ -178,6 +210,7 @@ public record KnownObjects(long[] ids, long[] counts, long[] eastSums, long[] no
     System.arraycopy(from.counts, start, counts, filled, end - start);
     System.arraycopy(from.eastSums, start, eastSums, filled, end - start);
     System.arraycopy(from.northSums, start, northSums, filled, end - start);
+    System.arraycopy(from.lastExposures, start, lastExposures, filled, end - start);
     return filled + end - start;
   }
 
@@ -200,6 +233,7 @@ public record KnownObjects(long[] ids, long[] counts, long[] eastSums, long[] no
             Arrays.copyOfRange(ids, from, to),
             Arrays.copyOfRange(counts, from, to),
             Arrays.copyOfRange(eastSums, from, to),
-            Arrays.copyOfRange(northSums, from, to));
+            Arrays.copyOfRange(northSums, from, to),
+            Arrays.copyOfRange(lastExposures, from, to));
   }
 }

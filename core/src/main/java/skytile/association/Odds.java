@@ -1,12 +1,20 @@
 package skytile.association;
 
+import org.jspecify.annotations.Nullable;
+
 /** How much likelier a detection is to be each of its candidates than to be a new source. */
 final class Odds {
   /** A twin, one source reported twice, is taken to be this much rarer than a single report. */
-  static final double TWIN_COST = 100;
+  private static final double TWIN_COST = 100;
+
+  /** In recipe 4 a higher count makes a twin no likelier, or it would swallow close neighbours. */
+  private static final double TWINS_MOST_COUNT = 5;
 
   /** The weight of an object's having moved on, against its staying at its centroid. */
   private static final double MOVERS = 0.3;
+
+  /** The share of a mover's squared drift by which its place ahead is in doubt, in recipe 4. */
+  private static final double DRIFT_DOUBT = 0.01;
 
   /** How much rarer than a perfect match a close neighbour is that has no object of its own. */
   private static final double HIDDEN_NEIGHBOUR_COST = 300;
@@ -14,19 +22,34 @@ final class Odds {
   /** New sources for each square unit, where there is over one detection for each. */
   private static final double PILE_UP = 3;
 
+  /** The same where there is one for every 30, which is ten times as many as in the plane. */
+  private static final double THRONG = 0.1;
+
   private static final double CELL_SQUARE_ARCSEC = 664;
 
   private final Detections detections;
   private final Candidates candidates;
   private final Fit calibration;
   private final Scale scale;
+  private final double radiusChordSquared;
+  private final double halfRadiusChordSquared;
   private final double[] ofPair;
+
+  /** Null under {@link Rule#BY_COUNT}. */
+  private final @Nullable AgedWeights aged;
 
   Odds(Detections detections, Candidates candidates, Fit calibration, Scale scale) {
     this.detections = detections;
     this.candidates = candidates;
     this.calibration = calibration;
     this.scale = scale;
+    radiusChordSquared = scale.chordSquared(Scale.RADIUS);
+    halfRadiusChordSquared = scale.chordSquared(Scale.RADIUS / 2);
+    aged =
+        calibration
+            .oneOffs()
+            .map(oneOffs -> new AgedWeights(detections, candidates, calibration, oneOffs))
+            .orElse(null);
     ofPair = new double[candidates.pairs()];
     Chunks.forEach(detections.size(), (_, from, to) -> weigh(from, to));
   }
@@ -36,14 +59,24 @@ final class Odds {
     Candidates.Gap gap = candidates.new Gap();
     for (int detection = from; detection < to; detection++) {
       for (int pair = candidates.start(detection); pair < candidates.end(detection); pair++) {
-        double squared =
-            gap.measure(detection, pair, calibration.shift(detections.chip(detection)));
-        double variance = variance(detection, pair);
-        double fit =
-            withinRadius(squared, variance) + MOVERS * withinRadius(gap.aheadSquared(), variance);
-        ofPair[pair] = candidates.count(pair) * fit / newSources(detection);
+        ofPair[pair] = odds(detection, pair, fit(gap, detection, pair), 1);
       }
     }
+  }
+
+  /** How well the detection's place suits the object, be that still or moving. */
+  private double fit(Candidates.Gap gap, int detection, int pair) {
+    double squared = gap.measure(detection, pair, calibration.shift(detections.chip(detection)));
+    double variance = variance(detection, pair);
+    double aheadVariance = aged == null ? variance : variance + DRIFT_DOUBT * gap.driftSquared();
+    return withinRadius(squared, variance)
+        + MOVERS * withinRadius(gap.aheadSquared(), aheadVariance);
+  }
+
+  /** The odds by the object's count, over a cost. Recipe 4 holds them to what its age allows. */
+  private double odds(int detection, int pair, double fit, double cost) {
+    double byCount = candidates.count(pair) * fit / newSources(detection) / cost;
+    return aged == null || fit == 0 ? byCount : Math.min(byCount, aged.most(detection, pair) * fit);
   }
 
   private double variance(int detection) {
@@ -51,7 +84,9 @@ final class Odds {
   }
 
   private double variance(int detection, int pair) {
-    return variance(detection) * candidates.widening(pair);
+    return aged == null
+        ? variance(detection) * candidates.widening(pair)
+        : aged.variance(detection, pair);
   }
 
   private static double withinRadius(double squared, double variance) {
@@ -61,6 +96,25 @@ final class Odds {
   /** Above 0 just where the detection is within the radius of the centroid or the place ahead. */
   double of(int pair) {
     return ofPair[pair];
+  }
+
+  /** The odds that the detection is a second report of the pair's object. They are no higher. */
+  double ofTwin(int detection, int pair) {
+    double surplus = aged == null ? 1 : Math.max(1, candidates.count(pair) / TWINS_MOST_COUNT);
+    return odds(detection, pair, fit(candidates.new Gap(), detection, pair), TWIN_COST * surplus);
+  }
+
+  /**
+   * Whether as many anchors as a detection may have candidates lie within the radius of it. Ten
+   * years of junk can fill the radius, so recipe 4 asks for four times that density, except in a
+   * throng.
+   */
+  boolean isFull(int detection) {
+    boolean isStrict = aged != null && newSources(detection) <= THRONG;
+    return candidates.end(detection) - candidates.start(detection) == Candidates.MOST
+        && candidates.anchoredWithin(
+                detection, isStrict ? halfRadiusChordSquared : radiusChordSquared)
+            == Candidates.MOST;
   }
 
   /** Whether a detection that joined no object is a second report of a founder this near. */
@@ -91,8 +145,8 @@ final class Odds {
     for (int pair = candidates.start(detection); pair < candidates.end(detection); pair++) {
       if (candidates.object(pair) == object) {
         chosen = ofPair[pair];
-        double perfect = candidates.count(pair) * density(0, variance(detection, pair));
-        hidden = perfect / newSources(detection) / HIDDEN_NEIGHBOUR_COST;
+        hidden =
+            odds(detection, pair, density(0, variance(detection, pair)), 1) / HIDDEN_NEIGHBOUR_COST;
       }
       all += ofPair[pair];
     }

@@ -9,8 +9,8 @@ import skytile.association.Calibration.Trial;
 final class OwnedPiece {
   /** The answer for the seam, and what the rows that it does not hand back add to the objects. */
   record Settlement(Piece.Settled answer, Verdicts verdicts, int[] kept) {
-    KnownObjects added() {
-      return verdicts.addedBy(kept);
+    KnownObjects added(long exposureId) {
+      return verdicts.addedBy(exposureId, kept);
     }
   }
 
@@ -19,9 +19,9 @@ final class OwnedPiece {
   private final BitSet border = new BitSet();
   private final Piece.Measured measured;
 
-  OwnedPiece(Piece piece, Detections detections, KnownObjects objects, Scale scale) {
+  OwnedPiece(Piece piece, Detections detections, KnownObjects objects, Scale scale, Rule rule) {
     this.objects = objects;
-    paired = PairedRows.of(detections, new Catalog(objects, scale));
+    paired = PairedRows.of(detections, new Catalog(objects, scale), rule);
     Arrays.stream(piece.border()).forEach(border::set);
     measured = new Piece.Measured(paired.measure(border), lend(piece.border()));
   }
@@ -36,8 +36,8 @@ final class OwnedPiece {
 
   /**
    * Applies the rule to all its rows, and hands back those for which that may be wrong. A border
-   * row's candidates here include all of its true ones in this piece, with their true odds, so no
-   * link is missed. Solitude reaches beyond any border, so the few rows that ask go back too.
+   * row's candidates here include all of its true ones in this piece, so no link is missed.
+   * Solitude reaches beyond any border, so the few rows that ask go back too.
    */
   Settlement settle(Fit fit) {
     BitSet unsure = (BitSet) border.clone();

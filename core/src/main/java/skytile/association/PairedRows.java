@@ -2,6 +2,7 @@ package skytile.association;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Optional;
 import java.util.function.IntPredicate;
 import skytile.association.Calibration.Gaps;
 import skytile.association.Calibration.Shifted;
@@ -10,9 +11,10 @@ import skytile.exposure.Ids;
 import skytile.sky.Vector;
 
 /** Some detections with their candidates among some objects, and the gaps between them. */
-record PairedRows(Detections detections, Catalog known, Candidates candidates, Scale scale) {
+record PairedRows(
+    Detections detections, Catalog known, Candidates candidates, Scale scale, Rule rule) {
   private static final int[] NO_SHIFTS = new int[3 * (Ids.MAX_CHIP + 1)];
-  private static final Misfits NO_MISFITS = new Misfits(0, new int[1], new double[0]);
+  private static final Misfits NO_MISFITS = new Misfits(0, new int[1], new double[0], new byte[0]);
 
   private interface GapReader {
     void read(int place, Candidates.Gap gap);
@@ -21,9 +23,10 @@ record PairedRows(Detections detections, Catalog known, Candidates candidates, S
   /** Misfits that are yet to be filled in, and each detection's place there, or -1. */
   private record Layout(Misfits misfits, int[] places) {}
 
-  static PairedRows of(Detections detections, Catalog known) {
+  static PairedRows of(Detections detections, Catalog known, Rule rule) {
     Scale scale = known.scale();
-    return new PairedRows(detections, known, new Candidates(detections, known, scale), scale);
+    return new PairedRows(
+        detections, known, new Candidates(detections, known, scale, rule), scale, rule);
   }
 
   /** The calibration's first pass, over all detections but some. */
@@ -38,7 +41,10 @@ record PairedRows(Detections detections, Catalog known, Candidates candidates, S
           onTheSky[3 * place + 1] = (int) Math.rint(along.y() * unit);
           onTheSky[3 * place + 2] = (int) Math.rint(along.z() * unit);
         };
-    return new Gaps(fill(layout, NO_SHIFTS, keep), onTheSky);
+    return new Gaps(
+        fill(layout, NO_SHIFTS, keep),
+        onTheSky,
+        rule == Rule.BY_AGE ? Optional.of(OneOffs.Census.of(this, leftOut)) : Optional.empty());
   }
 
   /** Its second pass, over the same. */
@@ -90,7 +96,8 @@ record PairedRows(Detections detections, Catalog known, Candidates candidates, S
         new Misfits(
             firstChip,
             Arrays.copyOfRange(starts, firstChip, lastChip + 2),
-            new double[starts[lastChip + 1]]),
+            new double[starts[lastChip + 1]],
+            new byte[starts[lastChip + 1]]),
         places);
   }
 
@@ -108,6 +115,10 @@ record PairedRows(Detections detections, Catalog known, Candidates candidates, S
               int pair =
                   gap.measureNearest(detection, Fit.shift(shifts, detections.chip(detection)));
               values[place] = gap.squared() / candidates.widening(pair);
+              layout.misfits().grades()[place] =
+                  candidates.count(pair) < Misfits.GRADED_FROM_COUNT
+                      ? Misfits.UNGRADED
+                      : (byte) detections.grade(detection);
               reader.read(place, gap);
             }
           }

@@ -89,7 +89,7 @@ public final class Seam {
 
     /** What the seam's rows add to their objects, which may be any owner's. */
     public KnownObjects addedBySeam() {
-      return verdicts.addedBy(places);
+      return verdicts.addedBy(whole.exposure().id(), places);
     }
 
     public Decision decision() {

@@ -18,9 +18,11 @@ public final class Share {
   private final List<Piece> pieces;
   private final List<Detections> detections;
   private final Scale scale;
+  private final Rule rule;
   private final SearchArea area;
 
-  public Share(List<Piece> pieces, double radiusArcsec) {
+  public Share(List<Piece> pieces, double radiusArcsec, int recipe) {
+    rule = Rule.ofRecipe(recipe);
     this.pieces = pieces;
     scale = Scale.ofRadius(radiusArcsec);
     detections = Chunks.map(pieces, piece -> new Detections(piece.rows(), scale));
@@ -57,7 +59,7 @@ public final class Share {
                   own,
                   unsettled.stream().anyMatch(rows::areWithin)
                       ? Optional.empty()
-                      : Optional.of(new OwnedPiece(piece, rows, own, scale)));
+                      : Optional.of(new OwnedPiece(piece, rows, own, scale, rule)));
             }));
   }
 
@@ -84,7 +86,9 @@ public final class Share {
           .measured()
           .filter(_ -> change.size() == 0)
           .orElseGet(
-              () -> new OwnedPiece(piece, draft.detections(), draft.objects().plus(change), scale));
+              () ->
+                  new OwnedPiece(
+                      piece, draft.detections(), draft.objects().plus(change), scale, rule));
     }
   }
 
@@ -122,8 +126,8 @@ public final class Share {
     }
 
     /** What those verdicts add to their objects, all of which are in this owner's tiles. */
-    public KnownObjects added() {
-      return KnownObjects.sum(Chunks.map(pieces, OwnedPiece.Settlement::added));
+    public KnownObjects added(long exposureId) {
+      return KnownObjects.sum(Chunks.map(pieces, piece -> piece.added(exposureId)));
     }
   }
 }

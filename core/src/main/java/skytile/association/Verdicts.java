@@ -70,8 +70,9 @@ final class Verdicts {
   }
 
   /** What these detections add to their objects. */
-  KnownObjects addedBy(int[] some) {
+  KnownObjects addedBy(long exposureId, int[] some) {
     return KnownObjects.ofSightings(
+        exposureId,
         some.length,
         (rows, at) -> {
           int detection = some[at];

@@ -1,5 +1,7 @@
 package skytile.association;
 
+import static skytile.association.Scenes.RECIPE;
+
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
@@ -51,7 +53,7 @@ final class AssociationBenchmark {
     positions.sort((a, b) -> Long.compare(AwkwardSky.id(a) >> 42, AwkwardSky.id(b) >> 42));
     Exposure exposure =
         Scenes.exposure(positions, _ -> RANDOM.nextDouble(100), row -> row * 200 / detections);
-    SearchArea area = Association.prepare(exposure, 2).area();
+    SearchArea area = Association.prepare(exposure, 2, RECIPE).area();
     KnownObjects answer = Scenes.inArea(anchors, area);
     System.out.printf(
         "%d detections, %d objects: %d ranges hold %d anchors%n",
@@ -110,7 +112,7 @@ final class AssociationBenchmark {
     OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
     long cpu = system.getProcessCpuTime();
     long start = System.nanoTime();
-    Association association = Association.prepare(exposure, radius);
+    Association association = Association.prepare(exposure, radius, RECIPE);
     long prepared = System.nanoTime();
     Decision decision = association.decide(anchors);
     long decided = System.nanoTime();

@@ -1,6 +1,7 @@
 package skytile.association;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static skytile.association.Scenes.RECIPE;
 import static skytile.sky.AwkwardSky.id;
 import static skytile.sky.AwkwardSky.offset;
 
@@ -24,11 +25,13 @@ import skytile.sky.Vector;
 class AssociationTest {
   private static final Position HOME = new Position(150, -20);
   private static final double[] RADII = {0.1, 0.5, 1, 2, 2, 5, 10};
-  private static final double[] FLUXES = {5, -5, 7, 0, Double.NaN, Double.POSITIVE_INFINITY, 20};
+  private static final double[] FLUXES = {
+    5, -5, 7, 0, Double.NaN, Double.POSITIVE_INFINITY, 20, 25
+  };
 
   @Test
   void anEmptyExposureAsksForNothing() {
-    Association none = Association.prepare(Scenes.exposure(List.of(), _ -> 1), 2);
+    Association none = Association.prepare(Scenes.exposure(List.of(), _ -> 1), 2, RECIPE);
     assertThat(none.area().ranges()).isEmpty();
     assertThat(none.decide(Scenes.seenOnce(7)).objectIds()).isEmpty();
   }
@@ -36,19 +39,22 @@ class AssociationTest {
   @Test
   void theLikelierOfTwoSourcesTakesTheObjectAndOnlyItsTwinSharesIt() {
     KnownObjects often =
-        new KnownObjects(new long[] {id(HOME)}, new long[] {50}, new long[1], new long[1]);
+        new KnownObjects(
+            new long[] {id(HOME)}, new long[] {50}, new long[1], new long[1], new long[] {1});
     List<Position> row = List.of(east(0.7), east(0.1), east(0.2), east(-0.45));
-    assertThat(Association.prepare(Scenes.exposure(row, _ -> 1), 2).decide(often).objectIds())
+    assertThat(
+            Association.prepare(Scenes.exposure(row, _ -> 1), 2, RECIPE).decide(often).objectIds())
         .containsExactly(id(east(0.7)), id(HOME), id(HOME), id(east(-0.45)));
   }
 
   @Test
   void anEarlyDuplicateDoesNotStealFromAnOftenSeenObject() {
     KnownObjects often =
-        new KnownObjects(new long[] {id(HOME)}, new long[] {50}, new long[1], new long[1]);
+        new KnownObjects(
+            new long[] {id(HOME)}, new long[] {50}, new long[1], new long[1], new long[] {1});
     KnownObjects both = KnownObjects.sum(List.of(often, Scenes.seenOnce(id(east(0.5)))));
     Decision decision =
-        Association.prepare(Scenes.exposure(List.of(east(0.35)), _ -> 1), 2).decide(both);
+        Association.prepare(Scenes.exposure(List.of(east(0.35)), _ -> 1), 2, RECIPE).decide(both);
     assertThat(decision.objectIds()).containsExactly(id(HOME));
     assertThat(Byte.toUnsignedInt(decision.confidences()[0])).isBetween(230, 254);
   }
@@ -66,7 +72,7 @@ class AssociationTest {
                     offset(AwkwardSky.within(stars.get(row), 0.15, random), row < 200 ? 0 : 1.9, 1))
             .toList();
     Exposure exposure = Scenes.exposure(seen, _ -> 1, row -> row / 200);
-    Decision decision = Association.prepare(exposure, 2).decide(known);
+    Decision decision = Association.prepare(exposure, 2, RECIPE).decide(known);
     assertThat(decision.objectIds()).isEqualTo(stars.stream().mapToLong(AwkwardSky::id).toArray());
     assertThat(decision.shift(0)).isEqualTo(Decision.NO_SHIFT);
     assertThat(Math.sqrt(decision.shift(1).dot(decision.shift(1)))).isBetween(1.85e6, 1.95e6);
@@ -85,7 +91,8 @@ class AssociationTest {
             .mapToObj(row -> offset(stars.get(row), offArcsec[chip.applyAsInt(row)], 1))
             .toList();
     Decision decision =
-        Association.prepare(Scenes.exposure(seen, _ -> 1, chip), 2).decide(Scenes.seenOnce(ids));
+        Association.prepare(Scenes.exposure(seen, _ -> 1, chip), 2, RECIPE)
+            .decide(Scenes.seenOnce(ids));
     assertThat(decision.objectIds()).isEqualTo(ids);
     assertThat(decision.shift(1)).isEqualTo(Decision.NO_SHIFT);
     assertThat(Math.sqrt(decision.shift(2).dot(decision.shift(2)))).isBetween(1.75e6, 1.85e6);
@@ -110,7 +117,7 @@ class AssociationTest {
           KnownObjects.addedBy(first, new Decision(new long[] {anchor}, new byte[1], shift));
       for (double apart : new double[] {59.99, 60.01}) {
         Exposure both = Scenes.exposure(List.of(at, AwkwardSky.at(at, apart, random)), _ -> 1);
-        assertThat(Association.prepare(both, 2).decide(known).objectIds()[0])
+        assertThat(Association.prepare(both, 2, RECIPE).decide(known).objectIds()[0])
             .as("%s, %s arcsec from the next", at, apart)
             .isEqualTo(apart > 60 ? anchor : id(at));
       }
@@ -121,7 +128,7 @@ class AssociationTest {
   void aTwinsTwinFoundsItsOwnObject() {
     List<Position> chain = List.of(east(0), east(0.08), east(0.16), east(0.24));
     assertThat(
-            Association.prepare(Scenes.exposure(chain, row -> row), 2)
+            Association.prepare(Scenes.exposure(chain, row -> row), 2, RECIPE)
                 .decide(KnownObjects.NONE)
                 .objectIds())
         .containsExactly(id(east(0.08)), id(east(0.08)), id(east(0.24)), id(east(0.24)));
@@ -177,7 +184,7 @@ class AssociationTest {
     for (List<Position> pair : List.of(List.of(north, south), List.of(south, north))) {
       List<Position> rows = List.of(new Position(0, 0), pair.getFirst(), pair.getLast());
       long[] objects =
-          Association.prepare(Scenes.exposure(rows, row -> row), 2)
+          Association.prepare(Scenes.exposure(rows, row -> row), 2, RECIPE)
               .decide(KnownObjects.NONE)
               .objectIds();
       assertThat(objects).containsExactly(id(rows.get(1)), id(rows.get(1)), id(rows.get(2)));
@@ -209,7 +216,8 @@ class AssociationTest {
               .sorted()
               .distinct()
               .toArray();
-      SearchArea area = Association.prepare(Scenes.exposure(List.of(at), _ -> 1), radius).area();
+      SearchArea area =
+          Association.prepare(Scenes.exposure(List.of(at), _ -> 1), radius, RECIPE).area();
       assertThat(Scenes.inArea(Scenes.seenOnce(rim), area).ids())
           .as("%s, radius %s", at, radius)
           .isEqualTo(rim);
@@ -245,7 +253,7 @@ class AssociationTest {
   void aChainOfEverStrongerTwinsNeedsNoDeepStack() {
     List<Position> line = IntStream.range(0, 100_000).mapToObj(i -> east(0.07 * i)).toList();
     long[] objects =
-        Association.prepare(Scenes.exposure(line, row -> row), 2)
+        Association.prepare(Scenes.exposure(line, row -> row), 2, RECIPE)
             .decide(KnownObjects.NONE)
             .objectIds();
     assertThat(IntStream.range(0, line.size()))
@@ -271,7 +279,7 @@ class AssociationTest {
                     .limit((long) (perVisitAndMost[0] * squareArcsec))
                     .toList(),
                 _ -> random.nextDouble(100));
-        known = Scenes.after(known, pile, Association.prepare(pile, 2).decide(known));
+        known = Scenes.after(known, pile, Association.prepare(pile, 2, RECIPE).decide(known));
       }
       assertThat(known.size() / squareArcsec).isBetween(0.5, perVisitAndMost[1]);
     }
@@ -306,11 +314,16 @@ class AssociationTest {
           .subList(0, Math.min(chipRows, positions.size()))
           .replaceAll(at -> offset(at, off, 2));
       Exposure exposure =
-          Scenes.exposure(
-              positions, _ -> FLUXES[random.nextInt(FLUXES.length)], row -> 2 * (row / chipRows));
-      Association association = Association.prepare(exposure, radius);
+          Scenes.numbered(
+              visit + 1,
+              Scenes.exposure(
+                  positions,
+                  _ -> FLUXES[random.nextInt(FLUXES.length)],
+                  row -> 2 * (row / chipRows)));
+      int recipe = random.nextInt(3, 5);
+      Association association = Association.prepare(exposure, radius, recipe);
       long[] ranges = association.area().ranges();
-      Decision expected = PlainRule.decide(exposure, anchors, radius);
+      Decision expected = PlainRule.decide(exposure, anchors, radius, recipe);
       String name = "seed %s, visit %s".formatted(seed, visit);
       assertThat(association.decide(anchors))
           .as(name)
@@ -338,7 +351,8 @@ class AssociationTest {
   }
 
   private static long[] decide(List<Position> positions, double radius, long... anchors) {
-    Association association = Association.prepare(Scenes.exposure(positions, _ -> 1), radius);
+    Association association =
+        Association.prepare(Scenes.exposure(positions, _ -> 1), radius, RECIPE);
     return association
         .decide(Scenes.inArea(Scenes.seenOnce(anchors), association.area()))
         .objectIds();

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import skytile.exposure.Decision;
 import skytile.exposure.Exposure;
@@ -22,7 +23,7 @@ final class PlainRule {
   private static final double MICROARCSEC = 648_000e6 / Math.PI;
   private static final Vector ZERO = new Vector(0, 0, 0);
 
-  private record Known(long id, Vector anchor, double n, double east, double north) {
+  private record Known(long id, Vector anchor, double n, double east, double north, long last) {
     Vector eastAxis() {
       double cosDec = Math.sqrt(anchor.x() * anchor.x() + anchor.y() * anchor.y());
       return new Vector(-anchor.y() / cosDec, anchor.x() / cosDec, 0);
@@ -49,8 +50,13 @@ final class PlainRule {
   private final long[] crowd;
   private final Vector[] shift = new Vector[256];
   private final double[] variance = new double[256];
+  private final boolean weighsAge;
+  private final double[] factor = new double[4];
+  private final double[] chipDensity = new double[256];
+  private final long[] marks;
 
-  private PlainRule(Exposure exposure, KnownObjects known, double radiusArcsec) {
+  private PlainRule(Exposure exposure, KnownObjects known, double radiusArcsec, int recipe) {
+    weighsAge = recipe >= 4;
     this.exposure = exposure;
     unit = radiusArcsec / 2;
     at = rows().mapToObj(row -> Vector.of(exposure.ra()[row], exposure.dec()[row])).toList();
@@ -70,10 +76,44 @@ final class PlainRule {
     long[] cells = rows().mapToLong(row -> Healpix.parent(ownId(row), 13)).toArray();
     crowd =
         Arrays.stream(cells).map(c -> Arrays.stream(cells).filter(d -> d == c).count()).toArray();
+    rows().map(this::chip).distinct().forEach(chip -> chipDensity[chip] = densityOfChip(chip));
+    long[] x =
+        rows()
+            .filter(row -> ones(row) > 0)
+            .mapToLong(
+                row -> candidates.get(row).stream().filter(o -> o.n == 1).toList().getLast().last)
+            .sorted()
+            .toArray();
+    marks =
+        IntStream.rangeClosed(1, x.length < 30 ? 0 : 7)
+            .mapToLong(j -> x[x.length - 1 - x.length / (1 << j)])
+            .toArray();
   }
 
-  static Decision decide(Exposure exposure, KnownObjects known, double radiusArcsec) {
-    PlainRule rule = new PlainRule(exposure, known, radiusArcsec);
+  private long ones(int row) {
+    long ones = candidates.get(row).stream().filter(o -> o.n == 1).count();
+    return Math.max(0, Math.min(ones, candidates.get(row).size() - 1L));
+  }
+
+  private double area(int row) {
+    double q = MICROARCSEC / (unit * 1e6);
+    double[] chords =
+        candidates.get(row).stream()
+            .mapToDouble(o -> at.get(row).chordSquared(o.anchor))
+            .sorted()
+            .toArray();
+    return Math.PI * (chords.length < 8 ? 9 : chords[7] * q * q);
+  }
+
+  private double densityOfChip(int chip) {
+    int[] own = rows().filter(row -> chip(row) == chip).toArray();
+    int[] sample = own.length >= 30 ? own : rows().toArray();
+    long parts = Arrays.stream(sample).mapToLong(row -> (long) Math.rint(area(row) * 1024)).sum();
+    return Arrays.stream(sample).mapToLong(this::ones).sum() / ((parts + 1) / 1024.0);
+  }
+
+  static Decision decide(Exposure exposure, KnownObjects known, double radiusArcsec, int recipe) {
+    PlainRule rule = new PlainRule(exposure, known, radiusArcsec, recipe);
     int[] shifts = rule.calibrate();
     long[] objects = rule.join(known);
     byte[] confidences = new byte[objects.length];
@@ -93,7 +133,12 @@ final class PlainRule {
     double north = known.northSums()[i] / n / (unit * 1e6);
     double kept = Math.min(1, 3 / Math.sqrt(east * east + north * north));
     return new Known(
-        known.ids()[i], Healpix.centreVector(known.ids()[i]), n, east * kept, north * kept);
+        known.ids()[i],
+        Healpix.centreVector(known.ids()[i]),
+        n,
+        east * kept,
+        north * kept,
+        known.lastExposures()[i]);
   }
 
   private int[] calibrate() {
@@ -105,10 +150,13 @@ final class PlainRule {
     }
     List<Gap> shifted = nearestGaps();
     int[] shifts = {};
+    List<Gap> graded = new ArrayList<>();
     for (int chip : chips) {
       boolean helps = scatter(shifted, chip) < scatter(plain, chip) / 2;
       variance[chip] = Math.max(0.05 * 0.05, scatter(helps ? shifted : plain, chip));
       shift[chip] = helps ? shift[chip] : ZERO;
+      (helps ? shifted : plain)
+          .stream().filter(gap -> chip(gap.row) == chip && gap.object.n >= 3).forEach(graded::add);
       shiftSmallChip(chip, plain.stream().filter(gap -> chip(gap.row) == chip).toList());
       if (shift[chip].dot(shift[chip]) > 0) {
         shifts = Arrays.copyOf(shifts, 3 * chip + 3);
@@ -117,7 +165,20 @@ final class PlainRule {
         shifts[3 * chip + 2] = (int) shift[chip].z();
       }
     }
+    Arrays.setAll(
+        factor, grade -> factorOf(graded.stream().filter(gap -> grade(gap.row) == grade).toList()));
     return shifts;
+  }
+
+  private double factorOf(List<Gap> gaps) {
+    return gaps.size() < 30
+        ? 1
+        : scatter(gaps.stream().mapToDouble(gap -> value(gap) / variance[chip(gap.row)]));
+  }
+
+  private int grade(int row) {
+    double strength = Exposure.strength(exposure.flux()[row], exposure.fluxErr()[row]);
+    return (int) IntStream.of(7, 12, 25).filter(from -> strength >= from).count();
   }
 
   private List<Gap> nearestGaps() {
@@ -127,7 +188,9 @@ final class PlainRule {
   private Optional<Gap> nearestGap(int row) {
     return candidates.get(row).stream()
         .map(o -> gap(row, o))
-        .min(Comparator.comparingDouble(Gap::squared));
+        .min(
+            Comparator.comparingDouble(
+                gap -> gap.squared() / (weighsAge ? Math.min(gap.object.n, 30) : 1)));
   }
 
   private void shiftSmallChip(int chip, List<Gap> plain) {
@@ -167,25 +230,27 @@ final class PlainRule {
 
   private double scatter(List<Gap> gaps, int chip) {
     return sample(gaps, chip)
-        .map(some -> some.stream().mapToDouble(PlainRule::value).sorted().toArray())
-        .map(
-            x -> {
-              double m = x[x.length / 4];
-              for (int round = 0; round < 3; round++) {
-                double limit = 8 * m;
-                m = x[(int) Arrays.stream(x).filter(value -> value <= limit).count() / 2];
-              }
-              return 1.5 * m;
-            })
+        .map(some -> scatter(some.stream().mapToDouble(PlainRule::value)))
         .orElse(0.3 * 0.3);
+  }
+
+  private static double scatter(DoubleStream values) {
+    double[] x = values.sorted().toArray();
+    double m = x[x.length / 4];
+    for (int round = 0; round < 3; round++) {
+      double limit = 8 * m;
+      m = x[(int) Arrays.stream(x).filter(value -> value <= limit).count() / 2];
+    }
+    return 1.5 * m;
   }
 
   private long[] join(KnownObjects known) {
     List<Claim> claims = new ArrayList<>();
     for (int row = 0; row < at.size(); row++) {
       for (Known object : candidates.get(row)) {
+        double twinCost = weighsAge ? 100 * Math.max(1, object.n / 5) : 100;
         claims.add(new Claim(odds(row, object), object.id, row, false));
-        claims.add(new Claim(odds(row, object) / 100, object.id, row, true));
+        claims.add(new Claim(odds(row, object, fit(row, object), twinCost), object.id, row, true));
       }
     }
     claims.removeIf(claim -> claim.strength <= 1);
@@ -208,6 +273,7 @@ final class PlainRule {
     double minute = Vector.chordSquaredOf(60);
     for (int row : rows().filter(each -> objects[each] == NONE).toArray()) {
       List<Known> own = candidates.get(row);
+      double full = weighsAge && alpha(row) <= 0.1 ? 1 : 2;
       if (own.size() == 1
           && at.stream().filter(v -> v.chordSquared(at.get(row)) < minute).count() == 1
           && (odds(row, own.getFirst()) > 0
@@ -219,12 +285,8 @@ final class PlainRule {
       } else if (own.size() == 8
           && own.stream()
               .allMatch(
-                  o -> at.get(row).chordSquared(o.anchor) <= Vector.chordSquaredOf(2 * unit))) {
-        objects[row] =
-            own.stream()
-                .min(Comparator.comparingDouble(o -> gap(row, o).squared()))
-                .orElseThrow()
-                .id;
+                  o -> at.get(row).chordSquared(o.anchor) <= Vector.chordSquaredOf(full * unit))) {
+        objects[row] = nearestGap(row).orElseThrow().object.id;
       }
     }
     return objects;
@@ -237,7 +299,7 @@ final class PlainRule {
     for (Known object : candidates.get(row)) {
       if (object.id == objectId) {
         chosen = odds(row, object);
-        neighbour = object.n * near(row, object, 0) / alpha(row) / 300;
+        neighbour = odds(row, object, near(0, variance(row, object)), 1) / 300;
       }
       all += odds(row, object);
     }
@@ -283,15 +345,40 @@ final class PlainRule {
   }
 
   private double odds(int row, Known object) {
-    Gap gap = gap(row, object);
-    Gap ahead = new Gap(row, object, gap.east - object.east, gap.north - object.north);
-    return object.n
-        * (near(row, object, gap.squared()) + 0.3 * near(row, object, ahead.squared()))
-        / alpha(row);
+    return odds(row, object, fit(row, object), 1);
   }
 
-  private double near(int row, Known object, double squared) {
-    return squared > 4 ? 0 : density(squared, variance[chip(row)] * (1 + 1 / object.n));
+  private double odds(int row, Known object, double fit, double cost) {
+    double byCount = object.n * fit / alpha(row) / cost;
+    return weighsAge ? Math.min(byCount, most(row, object) * fit) : byCount;
+  }
+
+  private double most(int row, Known object) {
+    double rho = Math.max(0.0001, Math.max(chipDensity[chip(row)], (ones(row) - 2) / area(row)));
+    double freshness =
+        Math.pow(2, (double) Arrays.stream(marks).filter(m -> m < object.last).count());
+    double merit = 1 + 2 * (object.n - 1) + 0.15 * (freshness - 1);
+    double reach = 1 + 0.001 * (object.n - 1) / (rho * rho);
+    return Math.max(merit * reach / (10 * rho / (1 + rho)), 18 * variance[chip(row)]);
+  }
+
+  private double fit(int row, Known object) {
+    Gap gap = gap(row, object);
+    Gap ahead = new Gap(row, object, gap.east - object.east, gap.north - object.north);
+    double doubt = weighsAge ? 0.01 * new Gap(row, object, object.east, object.north).squared() : 0;
+    return near(gap.squared(), variance(row, object))
+        + 0.3 * near(ahead.squared(), variance(row, object) + doubt);
+  }
+
+  private double variance(int row, Known object) {
+    double ofChip = variance[chip(row)];
+    double w = factor[grade(row)];
+    double own = Math.max(0.05 * 0.05, ofChip * Math.min(w, Math.max(1, 0.6 * w)));
+    return weighsAge ? own + Math.max(own, ofChip) / object.n : ofChip * (1 + 1 / object.n);
+  }
+
+  private static double near(double squared, double variance) {
+    return squared > 4 ? 0 : density(squared, variance);
   }
 
   private static double density(double squared, double variance) {

@@ -15,10 +15,27 @@ import skytile.sky.Position;
 
 /** Exposures made of bare positions. */
 public final class Scenes {
+  /** That of the rule which the scenes are decided by, unless a test tries both. */
+  static final int RECIPE = 4;
+
   private Scenes() {}
 
   public static Exposure exposure(List<Position> positions, IntToDoubleFunction fluxOfRow) {
     return exposure(positions, fluxOfRow, _ -> 0);
+  }
+
+  /** The same rows under another id. */
+  static Exposure numbered(long id, Exposure rows) {
+    return new Exposure(
+        id,
+        rows.mjd(),
+        rows.band(),
+        rows.keys(),
+        rows.ra(),
+        rows.dec(),
+        rows.flux(),
+        rows.fluxErr(),
+        rows.flags());
   }
 
   /** Chips must not fall from row to row. */
@@ -50,7 +67,8 @@ public final class Scenes {
     long[] ids = Arrays.stream(anchors).sorted().distinct().toArray();
     long[] counts = new long[ids.length];
     Arrays.fill(counts, 1);
-    return new KnownObjects(ids, counts, new long[ids.length], new long[ids.length]);
+    return new KnownObjects(
+        ids, counts, new long[ids.length], new long[ids.length], counts.clone());
   }
 
   /** What tiles would answer. */
@@ -76,7 +94,8 @@ public final class Scenes {
         pick.apply(known.ids()),
         pick.apply(known.counts()),
         pick.apply(known.eastSums()),
-        pick.apply(known.northSums()));
+        pick.apply(known.northSums()),
+        pick.apply(known.lastExposures()));
   }
 
   static KnownObjects after(KnownObjects known, Exposure exposure, Decision decision) {

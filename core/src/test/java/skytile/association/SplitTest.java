@@ -1,6 +1,7 @@
 package skytile.association;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static skytile.association.Scenes.RECIPE;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
@@ -62,9 +63,35 @@ class SplitTest {
               stars.stream().map(star -> AwkwardSky.within(star, 0.2, random)).toList(),
               _ -> 1,
               row -> row / 500);
-      Decision whole = Association.prepare(exposure, 2).decide(owners.known.getLast());
+      Decision whole = Association.prepare(exposure, 2, RECIPE).decide(owners.known.getLast());
       owners.check(exposure, whole, "visit " + visit);
       assertThat(owners.seamRows).isBetween(200L, 2000L);
+    }
+  }
+
+  @Test
+  void ownersAgreeWithThePlainRuleAmongOneOffsOfEveryAge() {
+    IntStream.range(0, 12).parallel().forEach(SplitTest::age);
+  }
+
+  /** Stars among junk that grows denser than a detection's candidates can show. */
+  private static void age(int seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    Position centre = AwkwardSky.place(random);
+    double spread = 15 << random.nextInt(3);
+    List<Position> stars =
+        Stream.generate(() -> AwkwardSky.within(centre, spread, random)).limit(60).toList();
+    Owners owners = new Owners(random, 13, random.nextInt(2, 9), 1 << random.nextInt(8), 2);
+    for (int visit = 1; visit <= 40; visit++) {
+      List<Position> positions =
+          Stream.concat(
+                  stars.stream()
+                      .filter(_ -> random.nextInt(4) > 0)
+                      .map(star -> AwkwardSky.within(star, 0.3, random)),
+                  Stream.generate(() -> AwkwardSky.within(centre, spread, random)).limit(50))
+              .toList();
+      Exposure exposure = Scenes.exposure(positions, _ -> random.nextInt(5, 14), row -> row / 40);
+      owners.check(Scenes.numbered(visit, exposure), "seed %s, visit %s".formatted(seed, visit));
     }
   }
 
@@ -104,7 +131,10 @@ class SplitTest {
           .subList(0, Math.min(random.nextBoolean() ? chipRows : count, positions.size()))
           .replaceAll(at -> AwkwardSky.offset(at, off, 2));
       Exposure exposure =
-          Scenes.exposure(positions, _ -> random.nextInt(4), row -> 2 * (row / chipRows));
+          Scenes.numbered(
+              10L * visit + 1,
+              Scenes.exposure(positions, _ -> 9 * random.nextInt(4), row -> 2 * (row / chipRows)));
+      owners.recipe = visit < seed % 7 - 1 ? 3 : 4;
       decisions.add(owners.check(exposure, "seed %s, visit %s".formatted(seed, visit)));
     }
     return decisions;
@@ -119,6 +149,7 @@ class SplitTest {
     final List<KnownObjects> known = new ArrayList<>(List.of(KnownObjects.NONE));
     final List<List<KnownObjects>> addedByOwner = new ArrayList<>();
     long seamRows;
+    int recipe = RECIPE;
 
     Owners(SplittableRandom random, int order, int owners, int pieceRows, double radius) {
       this.random = random;
@@ -132,13 +163,13 @@ class SplitTest {
     }
 
     Decision check(Exposure exposure, String name) {
-      Decision expected = PlainRule.decide(exposure, known.getLast(), radius);
+      Decision expected = PlainRule.decide(exposure, known.getLast(), radius, recipe);
       check(exposure, expected, name);
       return expected;
     }
 
     void check(Exposure exposure, Decision expected, String name) {
-      Split split = Association.prepare(exposure, radius).split(tiling, pieceRows);
+      Split split = Association.prepare(exposure, radius, recipe).split(tiling, pieceRows);
       List<Share.Measured> shares =
           IntStream.range(0, tiling.owners()).mapToObj(owner -> measure(split, owner)).toList();
       Seam seam = split.seam(all(shares, Share.Measured::answers));
@@ -155,7 +186,7 @@ class SplitTest {
       seamRows = outcome.addedBySeam().size();
       addedByOwner.add(
           IntStream.range(0, tiling.owners())
-              .mapToObj(owner -> settled.get(owner).added().plus(ofSeam.get(owner)))
+              .mapToObj(owner -> settled.get(owner).added(exposure.id()).plus(ofSeam.get(owner)))
               .toList());
       KnownObjects added = KnownObjects.addedBy(exposure, expected);
       assertThat(addedByOwner.getLast().stream().map(Owners::columns).toArray())
@@ -166,7 +197,7 @@ class SplitTest {
 
     Share.Measured measure(Split split, int owner) {
       int asOf = random.nextInt(known.size());
-      Share share = new Share(split.piecesOf(owner), radius);
+      Share share = new Share(split.piecesOf(owner), radius, recipe);
       KnownObjects stored = share.area().select(tiling.byOwner(known.get(asOf)).get(owner));
       Cone anywhere = new Cone(new Position(0, 0).vector(), random.nextDouble(180 * 3600));
       return share
@@ -175,7 +206,9 @@ class SplitTest {
     }
 
     static long[][] columns(KnownObjects some) {
-      return new long[][] {some.ids(), some.counts(), some.eastSums(), some.northSums()};
+      return new long[][] {
+        some.ids(), some.counts(), some.eastSums(), some.northSums(), some.lastExposures()
+      };
     }
 
     static <S, T> List<T> all(List<S> shares, Function<S, List<T>> step) {

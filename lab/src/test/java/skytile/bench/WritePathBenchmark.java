@@ -14,6 +14,7 @@ import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.commons.io.file.PathUtils;
+import skytile.alert.Recipe;
 import skytile.association.Association;
 import skytile.association.KnownObjects;
 import skytile.cluster.Charter;
@@ -92,7 +93,9 @@ final class WritePathBenchmark {
     long after = shards.getFirst().applied();
     Exposure rows = time("decode", () -> ExposureFile.decodeRows(file));
     ExposureBatch batch =
-        time("prepare", () -> new ExposureBatch(charter, List.of(Association.prepare(rows, 2))));
+        time(
+            "prepare",
+            () -> new ExposureBatch(charter, List.of(Association.prepare(rows, 2, Recipe.NEWEST))));
     List<KnownObjects> proposed =
         time(
             "propose",

@@ -29,8 +29,8 @@ final class AgedCheck implements Callable<Integer> {
   @Override
   public Integer call() throws InterruptedException {
     IO.println(
-        "| scene | rule | supernovae: false history | split | rare: split | flare stars: split"
-            + " | variables: split + merged | movers: split | wide: split | pairs: split + merged |");
+        "| scene | rule | supernovae: false history | split | rare: split | flare stars: split |"
+            + " variables: split + merged | movers: split | wide: split | pairs: split + merged |");
     IO.println("| --- ".repeat(10) + "|");
     var scenes = AgedSky.scenes(seed);
     for (String name : names.isEmpty() ? scenes.keySet() : names) {
@@ -40,12 +40,13 @@ final class AgedCheck implements Callable<Integer> {
       }
       AgedSky.Survey survey = scene.get();
       print(name, "like Rubin's", new AgedErrors(survey, DistanceRule.likeRubins()));
-      print(name, "recipe 3", new AgedErrors(survey, MatchRule.shipped()));
+      print(name, "recipe 3", new AgedErrors(survey, MatchRule.shipped(3)));
+      print(name, "recipe 4", new AgedErrors(survey, MatchRule.shipped(4)));
     }
     return 0;
   }
 
-  static void print(String scene, String rule, AgedErrors errors) {
+  private static void print(String scene, String rule, AgedErrors errors) {
     IO.println(
         String.format(
             Locale.ROOT,

@@ -17,8 +17,10 @@ import skytile.survey.TangentPlane;
  */
 final class AgedSky {
   enum Kind {
-    /** Seen at one visit, anywhere or beside a bright star. */
+    /** Seen at one visit, anywhere. */
     JUNK,
+    /** The same, beside a bright star. */
+    HALO,
     /** Seen at most of 5 to 30 visits in a row. */
     SUPERNOVA,
     /** Seen at 2 to 5 visits. */
@@ -68,6 +70,7 @@ final class AgedSky {
   private double seeing = 0.8;
   private double outliers = 0.01;
   private double visitsOff;
+  private double brightness = 1;
 
   /** The crowding is 1 for an ordinary field, and 10 for the galactic plane. */
   AgedSky(long seed, double crowding) {
@@ -82,6 +85,10 @@ final class AgedSky {
       scenes.put(field, () -> sky.get().observe());
       scenes.put(field + "-even", () -> sky.get().astrometry(0.1, 0, 0).junk(150, 0).observe());
       scenes.put(field + "-poor", () -> sky.get().astrometry(0.05, 1.1, 0.03).observe());
+      scenes.put(
+          field + "-bright", () -> sky.get().astrometry(0.02, 1.1, 0.01).brighter(4).observe());
+      scenes.put(field + "-blurred", () -> sky.get().astrometry(0.12, 1.1, 0.01).observe());
+      scenes.put(field + "-bright-junk", () -> sky.get().brighter(4).junk(450, 0.1).observe());
       scenes.put(field + "-junk", () -> sky.get().junk(450, 0.4).observe());
       scenes.put(field + "-off", () -> sky.get().visitsOff(0.05).observe());
     }
@@ -103,6 +110,12 @@ final class AgedSky {
   AgedSky junk(int rowsAVisit, double shareRoundBrightStars) {
     junkAVisit = rowsAVisit;
     haloShare = shareRoundBrightStars;
+    return this;
+  }
+
+  /** Variables are so many times stronger than other sources, and so are placed better. */
+  AgedSky brighter(double times) {
+    brightness = times;
     return this;
   }
 
@@ -161,7 +174,7 @@ final class AgedSky {
   private IntToDoubleFunction varying(double leastDuty) {
     double duty = leastDuty * Math.pow(0.9 / leastDuty, random.nextDouble());
     IntToDoubleFunction snr = steadily();
-    return visit -> random.nextDouble() < duty ? snr.applyAsDouble(visit) : 0;
+    return visit -> random.nextDouble() < duty ? brightness * snr.applyAsDouble(visit) : 0;
   }
 
   private IntToDoubleFunction seenAt(int count, IntToDoubleFunction snr) {
@@ -195,11 +208,10 @@ final class AgedSky {
     }
     for (int i = 0; i < junkAVisit; i++) {
       Source star = sources.get(random.nextInt(BRIGHT_STARS));
-      int id = number(Kind.JUNK);
       rows.add(
           random.nextDouble() < haloShare
-              ? night.row(id, star.x, star.y, HALO_ARCSEC, snr())
-              : night.row(id, anywhere(), anywhere(), 0, snr()));
+              ? night.row(number(Kind.HALO), star.x, star.y, HALO_ARCSEC, snr())
+              : night.row(number(Kind.JUNK), anywhere(), anywhere(), 0, snr()));
     }
     return rows;
   }

@@ -1,6 +1,5 @@
 package skytile.matching;
 
-import java.util.List;
 import skytile.association.Association;
 import skytile.association.KnownObjects;
 import skytile.exposure.Decision;
@@ -11,14 +10,14 @@ interface MatchRule {
   Decision decide(Exposure exposure) throws InterruptedException;
 
   /** The code that a node runs, at the default radius. */
-  static MatchRule shipped() {
+  static MatchRule shipped(int recipe) {
     return new MatchRule() {
       private KnownObjects known = KnownObjects.NONE;
 
       @Override
       public Decision decide(Exposure exposure) {
-        Decision decision = Association.prepare(exposure, 2).decide(known);
-        known = KnownObjects.sum(List.of(known, KnownObjects.addedBy(exposure, decision)));
+        Decision decision = Association.prepare(exposure, 2, recipe).decide(known);
+        known = known.plus(KnownObjects.addedBy(exposure, decision));
         return decision;
       }
     };

@@ -21,7 +21,7 @@ import skytile.sky.Vector;
 @Command(
     name = "matching-check",
     mixinStandardHelpOptions = true,
-    description = "Counts the association rule's errors beside those of two rules of distance.")
+    description = "Counts the association rule's errors beside those of earlier and simpler rules.")
 final class MatchingCheck implements Callable<Integer> {
   @Parameters(
       description =
@@ -49,20 +49,22 @@ final class MatchingCheck implements Callable<Integer> {
       return 0;
     }
     IO.println(
-        "| case | detections | recipe 1 | like Rubin's | recipe 2 | ratio | doubted | far |");
-    IO.println("| --- ".repeat(8) + "|");
+        "| case | detections | recipe 1 | like Rubin's | recipe 3 | recipe 4 | 4 over 3 | doubted |"
+            + " far |");
+    IO.println("| --- ".repeat(9) + "|");
     for (String name : names.isEmpty() ? MatchingCases.simulated(seed).keySet() : names) {
       List<KnownExposure> survey = survey(name);
-      MatchErrors old = MatchErrors.of(survey, DistanceRule.recipe1());
-      MatchErrors ours = MatchErrors.of(survey, MatchRule.shipped());
+      MatchErrors old = MatchErrors.of(survey, MatchRule.shipped(3));
+      MatchErrors ours = MatchErrors.of(survey, MatchRule.shipped(4));
       IO.println(
           String.format(
               Locale.ROOT,
-              "| %s | %,d | %s | %s | %s | %s | %s | %.2f |",
+              "| %s | %,d | %s | %s | %s | %s | %s | %s | %.2f |",
               Path.of(name).getFileName(),
               ours.counted(),
-              old,
+              MatchErrors.of(survey, DistanceRule.recipe1()),
               MatchErrors.of(survey, DistanceRule.likeRubins()),
+              old,
               ours,
               old.errors() == 0
                   ? ""

@@ -6,11 +6,14 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import skytile.exposure.Decision;
+import skytile.matching.AgedSky.Kind;
 import skytile.matching.KnownExposure.Row;
 import skytile.sky.Position;
 
-/** Small forms of the cases of {@link MatchingCheck}. */
+/** Small forms of the cases of {@link MatchingCheck}, and two scenes of {@link AgedCheck}. */
 class MatchingTest {
   private static final int VISITS = 40;
 
@@ -51,10 +54,23 @@ class MatchingTest {
     assertThat(ours.doubted() - ours.wrongDoubted()).isLessThan(ours.counted() / 5);
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, 8, 1, 3, 0.1", "10, 22, 3.5, 15, 0.2"})
+  void inYearTenNewSourcesAreNewAndOldOnesStayWhole(
+      double crowding, double falseHistories, double supernovae, double rare, double variables)
+      throws InterruptedException {
+    AgedErrors errors = new AgedErrors(new AgedSky(9, crowding).observe(), MatchRule.shipped(4));
+    assertThat(errors.falseHistories(Kind.SUPERNOVA)).isLessThan(falseHistories);
+    assertThat(errors.split(Kind.SUPERNOVA)).isLessThan(supernovae);
+    assertThat(errors.split(Kind.RARE)).isLessThan(rare);
+    assertThat(errors.split(Kind.VARIABLE)).isLessThan(variables);
+    assertThat(errors.merged(Kind.VARIABLE)).isLessThan(variables);
+  }
+
   private static MatchErrors assertBeatsBoth(SkyModel sky, double shareOfRecipe1)
       throws InterruptedException {
     List<KnownExposure> survey = sky.observe(VISITS);
-    MatchErrors ours = MatchErrors.of(survey, MatchRule.shipped());
+    MatchErrors ours = MatchErrors.of(survey, MatchRule.shipped(4));
     assertThat((double) ours.errors())
         .isLessThan(shareOfRecipe1 * MatchErrors.of(survey, DistanceRule.recipe1()).errors())
         .isLessThan(MatchErrors.of(survey, DistanceRule.likeRubins()).errors());

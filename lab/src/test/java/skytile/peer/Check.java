@@ -13,6 +13,7 @@ import org.apache.avro.io.DecoderFactory;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import skytile.alert.Recipe;
 import skytile.association.Association;
 import skytile.bench.BenchFilter;
 import skytile.exposure.Decision;
@@ -100,7 +101,9 @@ final class Check {
   /** Also adds the exposure to the catalog, as the peer matched it. */
   Outcome finish(List<BenchFilter> filters, long[] selected) {
     long[] ours =
-        catalog.associate(Association.prepare(exposure, DatabaseSession.RADIUS_ARCSEC)).objectIds();
+        catalog
+            .associate(Association.prepare(exposure, DatabaseSession.RADIUS_ARCSEC, Recipe.NEWEST))
+            .objectIds();
     int differing = 0;
     for (int row = 0; row < seen.length; row++) {
       require(seen[row] != null, "never came", exposure.alertId(row));

@@ -13,6 +13,7 @@ import java.util.concurrent.Future;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import skytile.alert.Recipe;
 import skytile.association.Association;
 import skytile.bench.Bench;
 import skytile.bench.BenchFilter;
@@ -64,7 +65,9 @@ record Peer(
             Gatherers.mapConcurrent(
                 4,
                 each ->
-                    new Prepared(each, Association.prepare(each, DatabaseSession.RADIUS_ARCSEC))))
+                    new Prepared(
+                        each,
+                        Association.prepare(each, DatabaseSession.RADIUS_ARCSEC, Recipe.NEWEST))))
         .forEachOrdered(each -> catalog.add(each.exposure, catalog.associate(each.association)));
     long[] ids = catalog.objectIds();
     database.any().createTables();

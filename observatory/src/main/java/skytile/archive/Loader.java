@@ -147,7 +147,7 @@ public final class Loader {
   private Prepared prepare(Exposure exposure) {
     return new Prepared(
         ExposureRecord.of(exposure, Recipe.NEWEST),
-        Association.prepare(exposure, charter.matchRadiusArcsec()));
+        Association.prepare(exposure, charter.matchRadiusArcsec(), Recipe.NEWEST));
   }
 
   private static ExposureRecord decided(ExposureRecord saved, Exposure rows, Decision decision) {

@@ -128,8 +128,13 @@ public record StarGrid(long objects, int emptyExposures) {
     }
     long[] counts = new long[found.size()];
     Arrays.fill(counts, 1);
+    long[] exposures =
+        found
+            .longStream()
+            .map(id -> emptyExposures + 1 + (Healpix.parent(id, ORDER) >> ROW_BITS))
+            .toArray();
     return new KnownObjects(
-        found.toLongArray(), counts, new long[counts.length], new long[counts.length]);
+        found.toLongArray(), counts, new long[counts.length], new long[counts.length], exposures);
   }
 
   private long cell(long exposureId, int key) {

@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import skytile.alert.Recipe;
 import skytile.association.Association;
 import skytile.association.KnownObjects;
 import skytile.association.Scenes;
@@ -96,7 +97,8 @@ class LoaderTest {
   void theObjectsAreThoseOfTheRuleAppliedToTheWholeCatalog() {
     KnownObjects catalog = KnownObjects.NONE;
     for (Exposure exposure : crowded(1)) {
-      Decision decided = Association.prepare(exposure, CHARTER.matchRadiusArcsec()).decide(catalog);
+      Decision decided =
+          Association.prepare(exposure, CHARTER.matchRadiusArcsec(), Recipe.NEWEST).decide(catalog);
       catalog = KnownObjects.sum(List.of(catalog, KnownObjects.addedBy(exposure, decided)));
     }
     List<KnownObjects> loaded =
@@ -161,7 +163,7 @@ class LoaderTest {
     for (int id : List.of(1, 342, 683, 1024, 2048, 4097, 8193, 12_288)) {
       Exposure some = grid.exposure(id, fine, shard -> shard == 0);
       long[] ids = grid.decision(some).objectIds();
-      Association association = Association.prepare(some, 3);
+      Association association = Association.prepare(some, 3, Recipe.NEWEST);
       long[] others =
           Arrays.stream(grid.objectsIn(association.area().ranges()).ids())
               .filter(anchor -> Arrays.binarySearch(ids, anchor) < 0)

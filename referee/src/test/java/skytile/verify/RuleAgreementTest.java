@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import skytile.alert.Recipe;
 import skytile.association.Association;
 import skytile.association.KnownObjects;
 import skytile.exposure.Band;
@@ -46,7 +47,7 @@ class RuleAgreementTest {
       long[] objectIds = Arrays.stream(expected.objects()).mapToLong(each -> each.id).toArray();
       Decision decision = Decision.ofRecipe1(objectIds);
       if (id > lastOfRecipe1) {
-        decision = Association.prepare(exposure, radiusArcsec).decide(known);
+        decision = Association.prepare(exposure, radiusArcsec, Recipe.NEWEST).decide(known);
         for (int row = 0; row < objectIds.length; row++) {
           var shift = decision.shift(sent.chip(row));
           Point wanted = expected.shifts()[row];

@@ -113,7 +113,7 @@ final class Story {
         publish(exposure, byRecipe1(exposure), OF_RECIPE_1);
       } else {
         Schema schema = lastOfRecipe1 > 0 && id <= lastOfRecipe1 + 3 ? OF_RECIPE_2 : OF_RECIPE_3;
-        publish(exposure, Association.prepare(exposure, 2).decide(known), schema);
+        publish(exposure, Association.prepare(exposure, 2, Recipe.NEWEST).decide(known), schema);
       }
     }
     streams.add(new Stream(Subscription.live(), alerts));

@@ -31,6 +31,9 @@ final class Batch {
   /** The rows that it was begun on, if those were still being saved. */
   final Optional<FileName> foreseen;
 
+  /** Those that its exposures are matched by. For rows that are being saved, it is a guess. */
+  final List<Integer> recipes;
+
   /** If it is matched at the owners, the chain that ends with it. */
   Optional<OwnerMatching.Chain> chain = Optional.empty();
 
@@ -52,6 +55,7 @@ final class Batch {
       long through,
       long bulk,
       Optional<FileName> foreseen,
+      List<Integer> recipes,
       CompletableFuture<HistoryDigest> follows,
       int cuts,
       Scheduler loop,
@@ -60,6 +64,7 @@ final class Batch {
     this.through = through;
     this.bulk = bulk;
     this.foreseen = foreseen;
+    this.recipes = recipes;
     end =
         matched.thenCompose(
             made -> follows.thenCombine(saved, (digest, records) -> chain(digest, records, made)));

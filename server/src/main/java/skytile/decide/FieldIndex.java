@@ -31,8 +31,8 @@ import skytile.world.World;
 public final class FieldIndex {
   private record Announced(Pointing pointing, long heardNanos) {}
 
-  /** What a load is good for. */
-  private record Tag(Announced field, long asOf, int cuts) {}
+  /** What a load is good for. Tiles of 4.1 do not give all that a later recipe reads. */
+  private record Tag(Announced field, long asOf, int cuts, int recipe) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(FieldIndex.class);
 
@@ -80,7 +80,7 @@ public final class FieldIndex {
   /** The field that is ready for the exposure after this one, if there is any. */
   Optional<ReadyField> after(long exposureId) {
     return loaded
-        .filter(tag -> tag.asOf() == exposureId && tag.cuts() == stateMachine.ledger().cuts())
+        .filter(tag -> tag.equals(tagOf(tag.field(), exposureId)))
         .flatMap(
             tag ->
                 Optional.ofNullable(catalog.get())
@@ -110,11 +110,14 @@ public final class FieldIndex {
   }
 
   private Optional<Tag> wanted() {
-    Ledger ledger = stateMachine.ledger();
     return fields.stream()
         .findFirst()
         .filter(_ -> stateMachine.leads())
-        .map(field -> new Tag(field, ledger.lastDecided(), ledger.cuts()));
+        .map(field -> tagOf(field, stateMachine.ledger().lastDecided()));
+  }
+
+  private Tag tagOf(Announced field, long asOf) {
+    return new Tag(field, asOf, stateMachine.ledger().cuts(), stateMachine.ledger().recipe());
   }
 
   private boolean isIdle() {

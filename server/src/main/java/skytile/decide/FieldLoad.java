@@ -46,7 +46,7 @@ final class FieldLoad {
 
   /** The tiles' answers are held until the catalog is made from them. */
   private static final long MAX_OBJECTS =
-      MemoryShare.FIELD_INDEX.bytes() / (Catalog.BYTES_AN_OBJECT + 3 * Long.BYTES);
+      MemoryShare.FIELD_INDEX.bytes() / (Catalog.BYTES_AN_OBJECT + 4 * Long.BYTES);
 
   private final World world;
   private final ReplicaCalls replicas;

@@ -48,10 +48,11 @@ public final class LostDecisions {
     long after =
         before == 0 ? ledger.register().start().exposureId() : held.get(before - 1).exposure().id();
     Precedents past = new Precedents(after, List.of());
+    List<Integer> recipes = batch.stream().map(one -> one.exposure().recipe()).toList();
     CompletableFuture<byte[]> redone =
         Futures.all(batch.stream().map(stateMachine.payloads()::exposure).toList())
             .thenComposeAsync(
-                rows -> proposals.rule(ledger.map().orElseThrow().charter(), past, rows),
+                rows -> proposals.rule(ledger.map().orElseThrow().charter(), past, rows, recipes),
                 world.loop())
             .thenApplyAsync(
                 ruling -> {

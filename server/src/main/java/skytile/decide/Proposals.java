@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import skytile.association.Association;
 import skytile.association.KnownObjects;
 import skytile.association.SearchArea;
@@ -38,14 +39,19 @@ public final class Proposals {
     this.replicas = replicas;
   }
 
-  /** The tiles answer as of the last commit. Only the rule itself waits for the pending rulings. */
-  CompletableFuture<Ruling> rule(Charter charter, Precedents past, List<Exposure> exposures) {
-    return decide(charter, past, exposures)
+  /**
+   * The tiles answer as of the last commit. Only the rule itself waits for the pending rulings.
+   *
+   * @param recipes one for each exposure
+   */
+  CompletableFuture<Ruling> rule(
+      Charter charter, Precedents past, List<Exposure> exposures, List<Integer> recipes) {
+    return decide(charter, past, exposures, recipes)
         .thenApply(decisions -> new Ruling(exposures, decisions));
   }
 
   private CompletableFuture<List<Decision>> decide(
-      Charter charter, Precedents past, List<Exposure> exposures) {
+      Charter charter, Precedents past, List<Exposure> exposures, List<Integer> recipes) {
     long asOf = past.committed();
     Optional<ReadyField> ready = index.after(asOf).filter(_ -> past.pending().isEmpty());
     return BulkWork.decide(
@@ -53,8 +59,11 @@ public final class Proposals {
         world.workers(),
         () -> {
           List<Association> prepared =
-              exposures.stream()
-                  .map(one -> Association.prepare(one, charter.matchRadiusArcsec()))
+              IntStream.range(0, exposures.size())
+                  .mapToObj(
+                      at ->
+                          Association.prepare(
+                              exposures.get(at), charter.matchRadiusArcsec(), recipes.get(at)))
                   .toList();
           return ready
               .filter(field -> prepared.size() == 1 && field.serves(prepared.getFirst()))

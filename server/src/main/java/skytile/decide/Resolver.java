@@ -38,7 +38,7 @@ import skytile.world.World;
  * Has each detection given its object. It runs beside the leader, as a pipeline of {@link Batch}es:
  * each is matched, a majority of the voters stores its decisions, and the log records them. Only
  * the matching waits for the batch before. Rows that are still being saved are matched too, and
- * count if the ledger then saves those very rows next.
+ * count if the ledger then saves those very rows next, under the recipe that they were matched by.
  *
  * <p>An entry names the digest of the history that it was worked out on, and is void after any
  * other. So entries may be appended before their predecessors commit, and a change of leader cannot
@@ -187,13 +187,18 @@ public final class Resolver {
     for (Batch batch : pipeline) {
       if (!batch.saved.isDone() && batch.after < ledger.lastSaved()) {
         List<HeldExposure> next = ledger.held(batch.after, Long.MAX_VALUE, 1, 0);
-        if (next.stream().noneMatch(held -> hasRows(held, batch.foreseen.orElseThrow()))) {
+        if (!recipesOf(next).equals(batch.recipes)
+            || !hasRows(next.getFirst(), batch.foreseen.orElseThrow())) {
           dropFrom(batch);
           return;
         }
         saved(batch, next);
       }
     }
+  }
+
+  private static List<Integer> recipesOf(List<HeldExposure> held) {
+    return held.stream().map(one -> one.exposure().recipe()).toList();
   }
 
   private static boolean hasRows(HeldExposure held, FileName name) {
@@ -260,7 +265,8 @@ public final class Resolver {
     if (!hasRoomFor(venue, bulk)) {
       return false;
     }
-    Batch batch = begin(after, held.getLast().exposure().id(), bulk, Optional.empty());
+    Batch batch =
+        begin(after, held.getLast().exposure().id(), bulk, Optional.empty(), recipesOf(held));
     if (venue instanceof AtOwners(Chain chain)) {
       sendToOwners(batch, chain, Job.of(held.getFirst()));
     } else {
@@ -285,9 +291,18 @@ public final class Resolver {
       return false;
     }
     offers.remove(next.getKey());
-    Batch batch = begin(after, next.getKey(), offer.bulk(), Optional.of(offer.name()));
+    Batch batch =
+        begin(
+            after,
+            next.getKey(),
+            offer.bulk(),
+            Optional.of(offer.name()),
+            List.of(ledger.recipe()));
     if (venue instanceof AtOwners(Chain chain)) {
-      sendToOwners(batch, chain, Job.unsaved(offer.name(), offer.bytes(), (int) offer.bulk()));
+      sendToOwners(
+          batch,
+          chain,
+          Job.unsaved(offer.name(), offer.bytes(), (int) offer.bulk(), ledger.recipe()));
     } else {
       matchHere(
           batch,
@@ -316,12 +331,14 @@ public final class Resolver {
     return leastMib == 0 ? MAX_BULK : Math.min(MAX_BULK, MemoryShare.maxDetections(leastMib));
   }
 
-  private Batch begin(long after, long through, long bulk, Optional<FileName> foreseen) {
+  private Batch begin(
+      long after, long through, long bulk, Optional<FileName> foreseen, List<Integer> recipes) {
     var follows =
         pipeline.isEmpty()
             ? completedFuture(stateMachine.ledger().register().digestAsOf(after).orElseThrow())
             : pipeline.getLast().end;
-    Batch batch = new Batch(after, through, bulk, foreseen, follows, cuts, world.loop(), writes);
+    Batch batch =
+        new Batch(after, through, bulk, foreseen, recipes, follows, cuts, world.loop(), writes);
     pipeline.add(batch);
     Futures.listen(
         world.loop(),
@@ -373,7 +390,9 @@ public final class Resolver {
             pipeline.subList(0, place).stream().map(one -> one.ruling).toList());
     Futures.listen(
         Futures.attempt(
-            () -> proposals.rule(ledger.map().orElseThrow().charter(), past, exposures)),
+            () ->
+                proposals.rule(
+                    ledger.map().orElseThrow().charter(), past, exposures, batch.recipes)),
         batch.ruling::complete,
         batch.ruling::completeExceptionally);
     batch.asked.complete(null);

@@ -61,7 +61,8 @@ public final class Coordinator {
     owners = mandate.owners().nodes();
     tiling = mandate.owners().tiling();
     split =
-        Association.prepare(exposure, mandate.owners().charter().matchRadiusArcsec())
+        Association.prepare(
+                exposure, mandate.owners().charter().matchRadiusArcsec(), mandate.recipe())
             .split(tiling, mandate.owners().pieceRows());
     withPieces = owners.stream().filter(node -> rowsOf(node) > 0).toList();
     barrier = new Barrier(world.loop(), owners.stream().mapToInt(this::rowsOf).max().orElse(0));

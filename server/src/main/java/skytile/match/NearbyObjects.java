@@ -31,8 +31,8 @@ public final class NearbyObjects {
    * How many objects a piece may have, and how many the rule can take beside so many detections.
    */
   public record Room(int piece, long whole, long detections) {
-    private static final long PIECE_BYTES_AN_OBJECT = 288;
-    private static final long BYTES_AN_OBJECT = 108;
+    private static final long PIECE_BYTES_AN_OBJECT = 336;
+    private static final long BYTES_AN_OBJECT = 124;
     private static final long BYTES_A_DETECTION = 200;
 
     /** Rather than leave an exposure waiting, a decision takes most of the heap from the caches. */

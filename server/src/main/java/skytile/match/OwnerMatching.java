@@ -35,7 +35,8 @@ public final class OwnerMatching {
    *
    * @param hash of its rows
    */
-  public record Job(long id, String hash, Payload rows, int detections, Footprint footprint) {
+  public record Job(
+      long id, String hash, Payload rows, int detections, Footprint footprint, int recipe) {
     public static Job of(HeldExposure held) {
       ExposureRecord saved = held.exposure();
       return new Job(
@@ -43,17 +44,19 @@ public final class OwnerMatching {
           saved.hash().toString(),
           held.detections(),
           saved.detections(),
-          saved.footprint());
+          saved.footprint(),
+          saved.recipe());
     }
 
     /** Until it is decoded, it may lie anywhere. */
-    public static Job unsaved(FileName name, byte[] file, int detections) {
+    public static Job unsaved(FileName name, byte[] file, int detections, int recipe) {
       return new Job(
           name.exposureId(),
           name.toString(),
           new Payload.Inline(file),
           detections,
-          new Footprint(0, 0, 180));
+          new Footprint(0, 0, 180),
+          recipe);
     }
   }
 
@@ -138,14 +141,15 @@ public final class OwnerMatching {
       List<Begun> since = recent.stream().filter(one -> one.id() > base.exposureId()).toList();
       Mandate mandate =
           new Mandate(
-              last.then(job.id(), job.hash()),
+              last.then(job.id(), job.hash(), job.recipe()),
               owners,
               base,
               last.exposureId(),
               since.stream()
                   .map(Begun::exposure)
                   .filter(one -> overlap(one.footprint(), job.footprint()))
-                  .toList());
+                  .toList(),
+              job.recipe());
       CompletableFuture<Matched> decision = send(mandate, job, allMatched);
       Begun own =
           new Begun(new Earlier(mandate.turn(), job.footprint()), committed, loop.nanoTime());

@@ -123,7 +123,7 @@ public final class ShareService {
   private CompletableFuture<Share.Measured> measured(Measure call, long rows, Requester requester) {
     Mandate mandate = call.mandate();
     Charter charter = mandate.owners().charter();
-    Share share = new Share(call.pieces(), charter.matchRadiusArcsec());
+    Share share = new Share(call.pieces(), charter.matchRadiusArcsec(), mandate.recipe());
     Map<Integer, Patches> own = NearbyObjects.byShard(charter, share.area());
     own.keySet().removeIf(shard -> mandate.owners().ofShard().get(shard) != self);
     Past past = pastOf(mandate);
@@ -220,7 +220,9 @@ public final class ShareService {
   /** What it adds is worked out while the coordinator decides the seam. */
   private List<Piece.Settled> settle(Settle call, Open kept) {
     Share.Settled settled = kept.share().settle(call.fit());
-    var _ = kept.added(call.isGuess()).completeAsync(settled::added, world.workers());
+    var _ =
+        kept.added(call.isGuess())
+            .completeAsync(() -> settled.added(call.turn().exposureId()), world.workers());
     return settled.answers();
   }
 
@@ -231,7 +233,8 @@ public final class ShareService {
             ? kept(call.turn()).added(call.byGuess())
             : completedFuture(KnownObjects.NONE);
     Futures.listen(own, added.byOwner()::complete, added.byOwner()::completeExceptionally);
-    added.bySeam().complete(call.added());
+    // A coordinator of 4.1 names no exposure, and one of recipe 4 may come to read this.
+    added.bySeam().complete(call.added().seenIn(call.turn().exposureId()));
     return close(call.turn());
   }
 

@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import skytile.alert.Recipe;
 import skytile.association.Association;
 import skytile.association.KnownObjects;
 import skytile.association.Scenes;
@@ -91,7 +92,8 @@ class NearbyObjectsTest {
 
   private static ExposureBatch batchOf(List<Exposure> exposures) {
     return new ExposureBatch(
-        CHARTER, exposures.stream().map(one -> Association.prepare(one, 2)).toList());
+        CHARTER,
+        exposures.stream().map(one -> Association.prepare(one, 2, Recipe.NEWEST)).toList());
   }
 
   private static List<byte[]> encoded(List<Decision> decisions) {

@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import skytile.alert.Recipe;
 import skytile.association.Association;
 import skytile.association.KnownObjects;
 import skytile.cluster.ByShard;
@@ -103,7 +104,8 @@ class FieldIndexTest {
       exposure.dec()[row] = field.decDeg() + random.nextDouble(-0.01, 0.012);
     }
     Decision expected =
-        Association.prepare(exposure, site.first.charter().matchRadiusArcsec()).decide(known);
+        Association.prepare(exposure, site.first.charter().matchRadiusArcsec(), Recipe.NEWEST)
+            .decide(known);
     known = known.plus(KnownObjects.addedBy(exposure, expected));
 
     proposals = 0;

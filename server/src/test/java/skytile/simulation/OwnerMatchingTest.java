@@ -19,6 +19,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import skytile.alert.Recipe;
 import skytile.association.Association;
 import skytile.association.KnownObjects;
 import skytile.cluster.Charter;
@@ -273,7 +274,8 @@ class OwnerMatchingTest {
             new Owners(charter, Collections.nCopies(charter.shards(), 0), 1),
             Lineage.of(EXPOSURES, new HistoryDigest(1, 2)),
             EXPOSURES,
-            List.of());
+            List.of(),
+            Recipe.NEWEST);
     List<Throwable> refusals = new ArrayList<>();
     Backlog.of(
         site,
@@ -300,8 +302,10 @@ class OwnerMatchingTest {
     Owners newer = new Owners(charter, Collections.nCopies(charter.shards(), 0), 1);
     Turn first = new Turn(1, 1, 1);
     var overlap = new Mandate.Earlier(first, new Footprint(0, 0, 180));
-    Mandate late = new Mandate(new Turn(1, 0, 0), earlier, Lineage.NONE, 0, List.of());
-    Mandate second = new Mandate(new Turn(2, 1, 1), newer, Lineage.NONE, 1, List.of(overlap));
+    Mandate late =
+        new Mandate(new Turn(1, 0, 0), earlier, Lineage.NONE, 0, List.of(), Recipe.NEWEST);
+    Mandate second =
+        new Mandate(new Turn(2, 1, 1), newer, Lineage.NONE, 1, List.of(overlap), Recipe.NEWEST);
     Backlog.of(
         site,
         backlog -> {
@@ -402,7 +406,7 @@ class OwnerMatchingTest {
       KnownObjects known = KnownObjects.NONE;
       for (long id = 1; id <= EXPOSURES; id++) {
         Exposure exposure = exposure(id, site.timeline.random);
-        Decision decision = Association.prepare(exposure, 2).decide(known);
+        Decision decision = Association.prepare(exposure, 2, Recipe.NEWEST).decide(known);
         known = known.plus(KnownObjects.addedBy(exposure, decision));
         expected.add(Optional.of(DecisionHash.of(exposure, decision)));
         site.timeline.after(id * MILLI, () -> send(exposure));

@@ -273,6 +273,7 @@ final class Simulation {
           sums.counts(),
           sums.eastSums(),
           sums.northSums(),
+          sums.lastExposures(),
           visits
         });
   }

@@ -149,7 +149,7 @@ public final class Ledger {
   }
 
   /** That of the next new exposure. */
-  int recipe() {
+  public int recipe() {
     return FeatureLevel.recipeAt(map.orElseThrow().featureLevel());
   }
 

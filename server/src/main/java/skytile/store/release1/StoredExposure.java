@@ -52,7 +52,7 @@ final class StoredExposure {
     if (hasStranger || found < rows.size() || !ContentHash.of(byKey).equals(registered.hash())) {
       return differs("has other detections in the shards than in the register");
     }
-    long[] anchors = founders.in(Association.prepare(byKey, radiusArcsec).area(), rows.id());
+    long[] anchors = founders.in(Association.prepare(byKey, radiusArcsec, 1).area(), rows.id());
     long[] stored = Arrays.stream(order).mapToLong(row -> objectIds[row]).toArray();
     return Arrays.equals(stored, FirstRule.decide(byKey, anchors, radiusArcsec))
         ? Optional.empty()

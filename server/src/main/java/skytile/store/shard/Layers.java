@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.LongPredicate;
 import java.util.function.ObjIntConsumer;
@@ -153,7 +154,8 @@ record Layers(List<? extends Layer> layers) implements AutoCloseable {
   }
 
   /**
-   * Of a run's histories it reads only what is later than the exposure, or all if it has no sums.
+   * Of a run's histories it reads only the pieces that end after the exposure, or all if it has no
+   * sums.
    */
   KnownObjects objects(SearchArea area, long through, int limit) {
     RunningSums sums = new RunningSums(Math.min(limit, 3 * area.size()));
@@ -161,7 +163,7 @@ record Layers(List<? extends Layer> layers) implements AutoCloseable {
       switch (layer) {
         case MemoryLayer memory -> memory.addSums(area, through, sums);
         case PackedRun run when run.region().through() <= through ->
-            IndexSums.add(run, area, limit, sums);
+            IndexSums.add(run, area, through, limit, sums);
         case PackedRun run -> sums.addAll(sumsBefore(run, area, through));
         case PlainRun run ->
             sums.addAll(new Layers(List.of(run)).sumHistories(area, through, limit));
@@ -176,37 +178,43 @@ record Layers(List<? extends Layer> layers) implements AutoCloseable {
   /** The index's sums, less what the exposures after this one added. */
   private static KnownObjects sumsBefore(PackedRun run, SearchArea area, long through) {
     RunningSums sums = new RunningSums(area.size());
-    IndexSums.add(run, area, Integer.MAX_VALUE, sums);
+    IndexSums.Unfinished rest = IndexSums.add(run, area, through, Integer.MAX_VALUE, sums);
+    sums.addAll(
+        new Layers(List.of(run))
+            .sumHistories(
+                rest.objectIds().toLongArray(),
+                rest.afterIds().toLongArray(),
+                run.region().through(),
+                Integer.MAX_VALUE,
+                curves -> OffsetSums.takenBack(curves, through)));
     KnownObjects all = sums.finish();
-    Region since = Region.ofExposures(through, run.region().through());
-    KnownObjects later = new Layers(List.of(run)).sumHistories(all.ids(), since, Integer.MAX_VALUE);
-    for (int row = 0, at = 0; row < later.size(); row++) {
-      at = Arrays.binarySearch(all.ids(), at, all.size(), later.ids()[row]);
-      all.counts()[at] -= later.counts()[row];
-      all.eastSums()[at] -= later.eastSums()[row];
-      all.northSums()[at] -= later.northSums()[row];
-    }
     return all.at(IntStream.range(0, all.size()).filter(at -> all.counts()[at] > 0).toArray());
   }
 
   private KnownObjects sumHistories(SearchArea area, long through, int limit) {
     long[] inRanges = anchors(area.ranges(), Long.MAX_VALUE, Integer.MAX_VALUE);
     long[] ids = Arrays.stream(area.find(inRanges)).mapToLong(at -> inRanges[at]).toArray();
-    return sumHistories(ids, Region.ofExposures(0, through), limit);
+    return sumHistories(ids, new long[ids.length], through, limit, OffsetSums::of);
   }
 
-  private KnownObjects sumHistories(long[] ids, Region exposures, int limit) {
+  /** Of each object's detections past an id of its own. It moves those ids on as it reads. */
+  private KnownObjects sumHistories(
+      long[] ids,
+      long[] afterIds,
+      long through,
+      int limit,
+      Function<LightCurves, KnownObjects> sumOfPage) {
     RunningSums sums = new RunningSums(0);
-    long afterId = CurveReader.WHOLE;
+    Region exposures = Region.ofExposures(0, through);
     for (int next = 0; next < ids.length && sums.objects() <= limit; ) {
       CurveReader reader =
           new CurveReader(
               layers, exposures.around(ids), SeekHints.keys(ids), ExtrasWanted.NONE, PAGE_BYTES);
       while (next < ids.length && !reader.isFull()) {
-        afterId = reader.take(ids[next], afterId);
-        next += afterId == CurveReader.WHOLE ? 1 : 0;
+        afterIds[next] = reader.take(ids[next], afterIds[next]);
+        next += afterIds[next] == CurveReader.WHOLE ? 1 : 0;
       }
-      sums.addAll(OffsetSums.of(reader.read(false)));
+      sums.addAll(sumOfPage.apply(reader.read(false)));
     }
     return sums.finish();
   }

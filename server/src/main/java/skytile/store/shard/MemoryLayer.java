@@ -148,7 +148,8 @@ final class MemoryLayer implements Layer {
     for (int entry : area.find(ids)) {
       if (exposureId(entry) <= through) {
         long[] offsets = held(entry).places().offsets();
-        sums.add(ids[entry], 1, offsets[2 * row(entry)], offsets[2 * row(entry) + 1]);
+        sums.add(
+            ids[entry], 1, offsets[2 * row(entry)], offsets[2 * row(entry) + 1], exposureId(entry));
       }
     }
   }

@@ -10,8 +10,8 @@ import skytile.sky.RadixSort;
  * Adds up rows by object. They come in any order, since merging each level's would copy them all.
  */
 final class RunningSums {
-  /** For each object: its count, and its sums along east and north. */
-  private static final int SUMS = 3;
+  /** For each object: its count, its sums along east and north, and its last exposure. */
+  private static final int SUMS = 4;
 
   private final Long2IntOpenHashMap places;
   private long[] ids;
@@ -24,7 +24,7 @@ final class RunningSums {
     sums = new long[SUMS * expectedObjects];
   }
 
-  void add(long id, long count, long eastSum, long northSum) {
+  void add(long id, long count, long eastSum, long northSum, long exposureId) {
     int at = Math.min(places.size(), places.putIfAbsent(id, places.size()));
     if (at == ids.length) {
       ids = Arrays.copyOf(ids, 2 * at + 16);
@@ -34,11 +34,17 @@ final class RunningSums {
     sums[SUMS * at] += count;
     sums[SUMS * at + 1] += eastSum;
     sums[SUMS * at + 2] += northSum;
+    sums[SUMS * at + 3] = Math.max(sums[SUMS * at + 3], exposureId);
   }
 
   void addAll(KnownObjects rows) {
     for (int row = 0; row < rows.size(); row++) {
-      add(rows.ids()[row], rows.counts()[row], rows.eastSums()[row], rows.northSums()[row]);
+      add(
+          rows.ids()[row],
+          rows.counts()[row],
+          rows.eastSums()[row],
+          rows.northSums()[row],
+          rows.lastExposures()[row]);
     }
   }
 
@@ -55,6 +61,7 @@ final class RunningSums {
       all.counts()[row] = sums[SUMS * order[row]];
       all.eastSums()[row] = sums[SUMS * order[row] + 1];
       all.northSums()[row] = sums[SUMS * order[row] + 2];
+      all.lastExposures()[row] = sums[SUMS * order[row] + 3];
     }
     Arrays.fill(sums, 0, SUMS * order.length, 0);
     places.clear();

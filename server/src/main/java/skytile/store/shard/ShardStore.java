@@ -103,8 +103,8 @@ public interface ShardStore extends AutoCloseable {
   long[] detectedAfter(long[] ranges, long after, int limit);
 
   /**
-   * The objects in an area, with their counts and sums exactly as of an exposure that has been
-   * applied: the first {@code limit} of them. Usually only the index is read.
+   * The objects in an area, with their counts, sums and last exposures exactly as of an exposure
+   * that has been applied: the first {@code limit} of them. Usually only the index is read.
    */
   KnownObjects objects(SearchArea area, long through, int limit);
 

@@ -439,7 +439,11 @@ final class ModelShard {
         .mapToObj(
             at ->
                 List.of(
-                    sums.ids()[at], sums.counts()[at], sums.eastSums()[at], sums.northSums()[at]));
+                    sums.ids()[at],
+                    sums.counts()[at],
+                    sums.eastSums()[at],
+                    sums.northSums()[at],
+                    sums.lastExposures()[at]));
   }
 
   private static boolean isIn(long[] ranges, long id) {
