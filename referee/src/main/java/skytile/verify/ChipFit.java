@@ -8,12 +8,16 @@ import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** A chip's shift and variance in one exposure: step 2 of docs/reference/association.md. */
-record ChipFit(Point shift, double variance) {
-  private static final int CHIPS = 256;
-  private static final int MIN_SAMPLE = 30;
+/**
+ * A chip's shift and variance in one exposure: step 2 of docs/reference/association.md.
+ *
+ * @param commonShift the shift before a chip with few values was given its own
+ */
+record ChipFit(Point shift, double variance, Point commonShift) {
+  static final int CHIPS = 256;
+  static final int MIN_SAMPLE = 30;
   private static final double UNMEASURED_SCATTER = 0.3 * 0.3;
-  private static final double MIN_VARIANCE = 0.05 * 0.05;
+  static final double MIN_VARIANCE = 0.05 * 0.05;
   private static final int MIN_SMALL_SAMPLE = 5;
   private static final double SMALL_SAMPLE_GAIN = 10;
 
@@ -38,10 +42,22 @@ record ChipFit(Point shift, double variance) {
         fits,
         chip ->
             shifted[chip] < plain[chip] / 2
-                ? new ChipFit(trial[chip], Math.max(shifted[chip], MIN_VARIANCE))
-                : new ChipFit(Point.ZERO, Math.max(plain[chip], MIN_VARIANCE)));
+                ? new ChipFit(trial[chip], Math.max(shifted[chip], MIN_VARIANCE), trial[chip])
+                : new ChipFit(Point.ZERO, Math.max(plain[chip], MIN_VARIANCE), Point.ZERO));
     Arrays.setAll(fits, chip -> samples.refitIfSmall(chip, fits[chip], unshifted));
     return fits;
+  }
+
+  static double scatter(double[] sorted) {
+    double middle = sorted[sorted.length / 4];
+    for (int round = 0; round < 3; round++) {
+      int within = 0;
+      while (within < sorted.length && sorted[within] <= 8 * middle) {
+        within++;
+      }
+      middle = sorted[within / 2];
+    }
+    return 1.5 * middle;
   }
 
   /** Statistics over the rows that have a candidate. */
@@ -74,7 +90,7 @@ record ChipFit(Point shift, double variance) {
     }
 
     double[] scatters(Pairing.Gap[] gaps) {
-      return byChip(gaps, Pairing.Gap::misfit, Samples::scatter, UNMEASURED_SCATTER);
+      return byChip(gaps, Pairing.Gap::misfit, ChipFit::scatter, UNMEASURED_SCATTER);
     }
 
     ChipFit refitIfSmall(int chip, ChipFit common, Pairing.Gap[] unshifted) {
@@ -90,7 +106,7 @@ record ChipFit(Point shift, double variance) {
       Point shift = new Point(own[0], own[1], own[2]);
       double least = Math.max(misfit(chip, shift), common.variance);
       return misfit(chip, common.shift) > SMALL_SAMPLE_GAIN * least
-          ? new ChipFit(shift, common.variance)
+          ? new ChipFit(shift, common.variance, common.shift)
           : common;
     }
 
@@ -117,18 +133,6 @@ record ChipFit(Point shift, double variance) {
           gap -> along(gap, component),
           sorted -> Math.rint(sorted[sorted.length / 2] * unit),
           0);
-    }
-
-    private static double scatter(double[] sorted) {
-      double middle = sorted[sorted.length / 4];
-      for (int round = 0; round < 3; round++) {
-        int within = 0;
-        while (within < sorted.length && sorted[within] <= 8 * middle) {
-          within++;
-        }
-        middle = sorted[within / 2];
-      }
-      return 1.5 * middle;
     }
 
     /** A statistic of each chip's sorted values, or of the exposure's where a chip has too few. */

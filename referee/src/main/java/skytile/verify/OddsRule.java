@@ -9,16 +9,16 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
+import skytile.verify.Weighing.Odds;
 
 /**
- * Recipe 2's rule for one exposure. It is written from docs/reference/association.md alone, step by
- * step, and the order of each floating-point operation is part of the rule.
+ * The rule of recipes 2 to 4 for one exposure. It is written from docs/reference/association.md
+ * alone, step by step, and the order of each floating-point operation is part of the rule.
  */
 final class OddsRule {
-  private static final int MAX_CANDIDATES = 8;
-  private static final double MAX_GAP_SQUARED = 4;
-  private static final double TWIN_ODDS = 100;
-  private static final double MOVER_WEIGHT = 0.3;
+  static final int MAX_CANDIDATES = 8;
+  private static final int MAX_PULL = 30;
+  private static final double PILE_UP_DENSITY = 3;
   private static final double HIDDEN_RARITY = 300;
   private static final double ALONE_ARCSEC = 60;
 
@@ -36,6 +36,7 @@ final class OddsRule {
   private final ReferenceCatalog catalog;
   private final SentExposure sent;
   private final Point[] directions;
+  private final boolean weighsAge;
   private final double unitArcsec;
   private final double unit;
   private final double reachLimit;
@@ -49,11 +50,17 @@ final class OddsRule {
   private final ChipFit[] fits;
 
   /** In the shape of {@link #candidates}. */
-  private final double[][] odds;
+  private final Odds[][] odds;
 
   private final ReferenceObject[] joined;
 
-  OddsRule(ReferenceCatalog catalog, double radiusArcsec, SentExposure sent, Point[] directions) {
+  OddsRule(
+      ReferenceCatalog catalog,
+      double radiusArcsec,
+      SentExposure sent,
+      Point[] directions,
+      boolean weighsAge) {
+    this.weighsAge = weighsAge;
     this.catalog = catalog;
     this.sent = sent;
     this.directions = directions;
@@ -67,10 +74,9 @@ final class OddsRule {
     }
     candidates = sent.rows().mapToObj(this::findCandidates).toList();
     fits = ChipFit.all(sent, candidates, unit);
-    odds =
-        sent.rows()
-            .mapToObj(row -> candidates.get(row).stream().mapToDouble(this::oddsOf).toArray())
-            .toArray(double[][]::new);
+    Weighing weighing =
+        weighsAge ? new AgeWeighing(sent, candidates, fits, unit) : Weighing.BY_COUNT;
+    odds = sent.rows().mapToObj(row -> weigh(row, weighing)).toArray(Odds[][]::new);
     joined = new ReferenceObject[sent.size()];
   }
 
@@ -93,7 +99,8 @@ final class OddsRule {
         object -> {
           double chordSquared = directions[row].chordSquared(object.anchor);
           if (chordSquared <= reachLimit) {
-            near.add(new Pairing(row, directions[row], object, chordSquared));
+            int pull = weighsAge ? Math.min(object.detections, MAX_PULL) : 1;
+            near.add(new Pairing(row, directions[row], object, chordSquared, pull));
           }
         });
     if (near.size() > MAX_CANDIDATES) {
@@ -104,28 +111,15 @@ final class OddsRule {
     return List.copyOf(near);
   }
 
-  /** Step 3. */
-  private double oddsOf(Pairing pairing) {
-    Pairing.Gap gap = pairing.gap(fit(pairing.row()).shift(), unit);
-    double variance = fit(pairing.row()).variance() * gap.widening();
-    return pairing.object().detections
-        * (cutOff(gap.squared(), variance) + MOVER_WEIGHT * cutOff(gap.aheadSquared(), variance))
-        / newSourceDensity(pairing.row());
-  }
-
-  private double hiddenNeighbour(Pairing pairing) {
-    Pairing.Gap gap = pairing.gap(fit(pairing.row()).shift(), unit);
-    return pairing.object().detections
-        * cutOff(0, fit(pairing.row()).variance() * gap.widening())
-        / newSourceDensity(pairing.row())
-        / HIDDEN_RARITY;
-  }
-
-  private static double cutOff(double gapSquared, double variance) {
-    return gapSquared > MAX_GAP_SQUARED ? 0 : studentT(gapSquared, variance);
-  }
-
   /** Step 4. */
+  private Odds[] weigh(int row, Weighing weighing) {
+    return candidates.get(row).stream()
+        .map(each -> each.gap(fit(row).shift(), unit))
+        .map(gap -> weighing.of(row, gap, fit(row).variance(), newSourceDensity(row)))
+        .toArray(Odds[]::new);
+  }
+
+  /** Step 5. */
   private void join() {
     double twinLimit = Point.chordSquared(0.5 * unitArcsec);
     IdentityHashMap<ReferenceObject, Point> takers = new IdentityHashMap<>(sent.size());
@@ -147,8 +141,8 @@ final class OddsRule {
             (row, out) -> {
               for (int i = 0; i < odds[row].length; i++) {
                 ReferenceObject object = candidates.get(row).get(i).object();
-                out.accept(new Claim(odds[row][i], object, row, false));
-                out.accept(new Claim(odds[row][i] / TWIN_ODDS, object, row, true));
+                out.accept(new Claim(odds[row][i].plain(), object, row, false));
+                out.accept(new Claim(odds[row][i].asTwin(), object, row, true));
               }
             })
         .filter(claim -> claim.odds > 1)
@@ -156,7 +150,7 @@ final class OddsRule {
         .toList();
   }
 
-  /** Step 5. */
+  /** Step 6. */
   private void placeLeftovers() {
     Neighbourhood all = new Neighbourhood(ALONE_ARCSEC);
     Arrays.stream(directions).forEach(all::add);
@@ -182,8 +176,10 @@ final class OddsRule {
       return;
     }
     Pairing.Gap nearest = Pairing.nearest(near, fit(row).shift(), unit);
-    boolean allWithinRadius = near.stream().allMatch(each -> each.chordSquared() <= radiusLimit);
-    if (near.size() == 1 && (odds[row][0] > 0 || allWithinRadius) && isAlone(row, all)) {
+    double farthest = Pairing.farthest(near);
+    if (near.size() == 1
+        && (odds[row][0].plain() > 0 || farthest <= radiusLimit)
+        && isAlone(row, all)) {
       joined[row] = nearest.object();
       return;
     }
@@ -194,32 +190,34 @@ final class OddsRule {
             joined[row] = object;
           }
         });
-    if (joined[row] == null && near.size() == MAX_CANDIDATES && allWithinRadius) {
+    boolean isTight = weighsAge && newSourceDensity(row) <= PILE_UP_DENSITY;
+    double fullLimit = isTight ? Point.chordSquared(unitArcsec) : radiusLimit;
+    if (joined[row] == null && near.size() == MAX_CANDIDATES && farthest <= fullLimit) {
       joined[row] = nearest.object();
     }
   }
 
-  /** Step 6. */
+  /** Step 7. */
   private boolean isTwin(int row, int founder, double chordSquared) {
     double unitsPerRadian = ReferenceObject.MICROARCSEC / unit;
     double distanceSquared = chordSquared * unitsPerRadian * unitsPerRadian;
     double density = newSourceDensity(row);
     double variance = fit(row).variance() + fit(founder).variance();
     return distanceSquared < 0.1 * 0.1
-        || studentT(distanceSquared, variance) / density > TWIN_ODDS
-        || density > 3;
+        || Weighing.studentT(distanceSquared, variance) / density > Weighing.TWIN_RARITY
+        || density > PILE_UP_DENSITY;
   }
 
-  /** Step 7. */
+  /** Step 8. */
   private float confidence(int row) {
     double all = 1;
     double hidden = 0;
     double chosen = joined[row] == null ? 1 : 0;
     for (int i = 0; i < odds[row].length; i++) {
-      all += odds[row][i];
+      all += odds[row][i].plain();
       if (candidates.get(row).get(i).object() == joined[row]) {
-        chosen = odds[row][i];
-        hidden = hiddenNeighbour(candidates.get(row).get(i));
+        chosen = odds[row][i].plain();
+        hidden = odds[row][i].atCentroid() / HIDDEN_RARITY;
       }
     }
     return (float) Math.rint(255 * (chosen / (all + hidden))) / 255f;
@@ -235,10 +233,5 @@ final class OddsRule {
 
   private double newSourceDensity(int row) {
     return 0.002 + 3.0 * (crowd(row) - 1) * unitArcsec * unitArcsec / 664;
-  }
-
-  private static double studentT(double gapSquared, double variance) {
-    double t = 1 + gapSquared / (4 * variance);
-    return 1 / (2 * Math.PI * variance * t * t * t);
   }
 }

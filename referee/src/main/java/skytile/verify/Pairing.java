@@ -4,8 +4,13 @@ import static skytile.verify.ReferenceObject.offset;
 
 import java.util.List;
 
-/** A detection and one of its candidates. {@code chordSquared} is to the object's anchor. */
-record Pairing(int row, Point direction, ReferenceObject object, double chordSquared) {
+/**
+ * A detection and one of its candidates.
+ *
+ * @param chordSquared to the object's anchor
+ * @param pull what its squared gap is divided by when the nearest candidate is chosen
+ */
+record Pairing(int row, Point direction, ReferenceObject object, double chordSquared, int pull) {
 
   /** From the object's centroid to the detection, in units of half the match radius. */
   record Gap(
@@ -14,6 +19,11 @@ record Pairing(int row, Point direction, ReferenceObject object, double chordSqu
     double aheadSquared() {
       return (east - centreEast) * (east - centreEast)
           + (north - centreNorth) * (north - centreNorth);
+    }
+
+    /** From the anchor to the centroid. */
+    double driftSquared() {
+      return centreEast * centreEast + centreNorth * centreNorth;
     }
 
     /** What it gives to a chip's scatter. */
@@ -45,13 +55,20 @@ record Pairing(int row, Point direction, ReferenceObject object, double chordSqu
         north * tether);
   }
 
-  /** The least gap of one detection's pairings, which must be some, and by rising object id. */
+  /** The greatest squared chord of one detection's pairings, which must be some. */
+  static double farthest(List<Pairing> pairings) {
+    return pairings.stream().mapToDouble(Pairing::chordSquared).max().orElseThrow();
+  }
+
+  /** The gap of the nearest of one detection's pairings, which must be some, by rising id. */
   static Gap nearest(List<Pairing> pairings, Point shift, double unit) {
     Gap least = pairings.getFirst().gap(shift, unit);
-    for (int i = 1; i < pairings.size(); i++) {
-      Gap gap = pairings.get(i).gap(shift, unit);
-      if (gap.squared() < least.squared()) {
+    double leastRemoteness = least.squared() / pairings.getFirst().pull;
+    for (Pairing pairing : pairings.subList(1, pairings.size())) {
+      Gap gap = pairing.gap(shift, unit);
+      if (gap.squared() / pairing.pull < leastRemoteness) {
         least = gap;
+        leastRemoteness = gap.squared() / pairing.pull;
       }
     }
     return least;

@@ -38,7 +38,7 @@ final class ReferenceCatalog {
             .toArray(Point[]::new);
     return switch (recipe) {
       case 1 -> new NearestAnchorRule(this, radiusArcsec, sent, directions).apply();
-      case 2, 3 -> new OddsRule(this, radiusArcsec, sent, directions).apply();
+      case 2, 3, 4 -> new OddsRule(this, radiusArcsec, sent, directions, recipe >= 4).apply();
       default -> throw new IllegalArgumentException("the verifier does not know recipe " + recipe);
     };
   }
@@ -47,7 +47,7 @@ final class ReferenceCatalog {
     long[] digests = sent.rows().mapToLong(sent::digest).toArray();
     for (int row = 0; row < digests.length; row++) {
       assignment.objects[row].append(
-          digests[row], assignment.directions[row], assignment.shifts[row]);
+          sent.exposureId(), digests[row], assignment.directions[row], assignment.shifts[row]);
       if (sent.columns().isPresent()) {
         assignment.objects[row].historyColumns += sent.columns().get().inHistory()[row];
       }

@@ -8,6 +8,7 @@ final class ReferenceObject {
   final long id;
   final Point anchor;
   int detections;
+  long lastExposure;
   long history = DetectionDigest.EMPTY;
 
   /** The sum of the digests of its detections' columns that histories have. */
@@ -35,9 +36,10 @@ final class ReferenceObject {
     return (long) Math.rint(axis.dot(direction) * MICROARCSEC) - (long) Math.rint(axis.dot(shift));
   }
 
-  void append(long digest, Point direction, Point shift) {
+  void append(long exposureId, long digest, Point direction, Point shift) {
     Axes axes = axes();
     detections++;
+    lastExposure = exposureId;
     history = DetectionDigest.append(history, digest);
     eastSum += offset(axes.east, direction, shift);
     northSum += offset(axes.north, direction, shift);

@@ -65,7 +65,7 @@ public record SentExposure(
     return Comparator.<Integer>comparingDouble(this::strength).reversed().thenComparing(row -> row);
   }
 
-  private double strength(int row) {
+  double strength(int row) {
     return strength(flux[row], fluxErr[row]);
   }
 
