@@ -21,11 +21,12 @@ import skytile.survey.ForVerifier;
 
 /**
  * The server's rule and the verifier's were written apart, from one page. They must give the same
- * bits on random scenes: sparse and piled up, with twins, shifted chips and a past under recipe 1.
+ * bits on random scenes: sparse and piled up, with twins, shifted chips junk, and a past under
+ * earlier recipes.
  */
 class RuleAgreementTest {
   private static final int SEEDS = Integer.getInteger("agreement.seeds", 100);
-  private static final int VISITS = 8;
+  private static final int VISITS = 12;
 
   @Test
   void bothGiveTheSameObjectsConfidencesAndShifts() {
@@ -39,15 +40,17 @@ class RuleAgreementTest {
     ReferenceCatalog catalog = new ReferenceCatalog(radiusArcsec);
     KnownObjects known = KnownObjects.NONE;
     int lastOfRecipe1 = random.nextInt(-3, 4);
+    int lastOfRecipe3 = random.nextInt(-6, VISITS + 1);
     for (int id = 1; id <= VISITS; id++) {
+      int recipe = id <= lastOfRecipe1 ? 1 : id <= lastOfRecipe3 ? 3 : 4;
       Exposure exposure = scene.observe(id);
       SentExposure sent = ForVerifier.sent(exposure);
-      ReferenceCatalog.Assignment expected = catalog.associate(sent, id <= lastOfRecipe1 ? 1 : 2);
+      ReferenceCatalog.Assignment expected = catalog.associate(sent, recipe);
       catalog.append(sent, expected);
       long[] objectIds = Arrays.stream(expected.objects()).mapToLong(each -> each.id).toArray();
       Decision decision = Decision.ofRecipe1(objectIds);
       if (id > lastOfRecipe1) {
-        decision = Association.prepare(exposure, radiusArcsec, Recipe.NEWEST).decide(known);
+        decision = Association.prepare(exposure, radiusArcsec, recipe).decide(known);
         for (int row = 0; row < objectIds.length; row++) {
           var shift = decision.shift(sent.chip(row));
           Point wanted = expected.shifts()[row];
@@ -69,7 +72,10 @@ class RuleAgreementTest {
     private final SplittableRandom random;
     private final double unit;
     private final int chips;
+    private final Position centre;
+    private final double reach;
     private final List<Position> stars;
+    private final int junk;
 
     private record Sighting(int chip, Position at) {}
 
@@ -77,13 +83,14 @@ class RuleAgreementTest {
       this.random = random;
       this.unit = unit;
       chips = 1 + random.nextInt(6);
-      Position centre = AwkwardSky.place(random);
+      centre = AwkwardSky.place(random);
       int count = (int) logUniform(1, 700);
-      double reach = unit * Math.sqrt(count) * logUniform(0.05, 60);
+      reach = unit * Math.sqrt(count) * logUniform(0.05, 60);
       stars =
           IntStream.range(0, count)
               .mapToObj(_ -> AwkwardSky.within(centre, reach, random))
               .toList();
+      junk = random.nextBoolean() ? 0 : (int) logUniform(1, 2 * count);
     }
 
     Exposure observe(int id) {
@@ -104,13 +111,16 @@ class RuleAgreementTest {
           }
         }
       }
+      for (int row = 0; row < junk; row++) {
+        rows.add(new Sighting(random.nextInt(chips), AwkwardSky.within(centre, reach, random)));
+      }
       rows.sort(Comparator.comparingInt(Sighting::chip));
       Exposure exposure = Exposure.blank(id, 61_000 + id, Band.R, rows.size());
       for (int row = 0; row < rows.size(); row++) {
         exposure.keys()[row] = rows.get(row).chip << 20 | row;
         exposure.ra()[row] = rows.get(row).at.raDeg();
         exposure.dec()[row] = rows.get(row).at.decDeg();
-        exposure.flux()[row] = (float) random.nextInt(-4, 5);
+        exposure.flux()[row] = (float) (random.nextInt(-4, 5) * random.nextInt(1, 13));
         exposure.fluxErr()[row] = (float) random.nextInt(3);
       }
       return exposure;
