@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import skytile.alert.Recipe;
 import skytile.world.Unavailable;
 
 /** A cluster's public HTTP interface, on whichever node answers. Safe for any number of threads. */
@@ -25,9 +26,14 @@ public final class Client implements AutoCloseable {
 
   /** One entry of {@code /v1/exposures}. */
   public record SavedExposure(
-      long exposureId, double mjd, String band, int alerts, List<Integer> missingChips) {
+      long exposureId,
+      double mjd,
+      String band,
+      int alerts,
+      List<Integer> missingChips,
+      int recipe) {
     public SavedExposure(long exposureId, double mjd, String band, int alerts) {
-      this(exposureId, mjd, band, alerts, List.of());
+      this(exposureId, mjd, band, alerts, List.of(), Recipe.NEWEST);
     }
   }
 
@@ -224,7 +230,8 @@ public final class Client implements AutoCloseable {
                 each.required("mjd").asDouble(),
                 each.required("band").asText(),
                 each.required("alerts").asInt(),
-                each.path("missingChips").valueStream().map(JsonNode::asInt).toList()));
+                each.path("missingChips").valueStream().map(JsonNode::asInt).toList(),
+                each.path("recipe").asInt(1)));
       }
       if (!page.hasNonNull("next") || all.getLast().exposureId() >= untilId) {
         all.removeIf(each -> each.exposureId() > untilId);

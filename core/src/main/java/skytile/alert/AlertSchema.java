@@ -109,7 +109,7 @@ public final class AlertSchema {
     Stream<Recipe> widening =
         IntStream.rangeClosed(1, declared.size())
             .mapToObj(count -> Recipe.of(new Edition(Recipe.NEWEST, declared.subList(0, count))));
-    return Stream.concat(Recipe.ALL.stream(), widening).map(Recipe::schema).toList();
+    return Stream.concat(Recipe.ALL.stream(), widening).map(Recipe::schema).distinct().toList();
   }
 
   /** Refuses a new column whose schema would have an earlier schema's id. */

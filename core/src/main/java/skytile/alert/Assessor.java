@@ -201,9 +201,7 @@ final class Assessor {
             twins.flux[primary],
             Summary.of(history, mjd, band),
             outburst.score(history, mjd, band, twins.flux[primary], twins.fluxErr[primary]),
-            recipe.isFirst()
-                ? RiseRate.NONE
-                : RiseRate.of(history, mjd, band, recipe.countsPrimaries()),
+            recipe.isFirst() ? RiseRate.NONE : RiseRate.of(history, mjd, band, recipe),
             limits.before(
                 objectId, anchor, twins.exposureId[own], mjd, detectedIn, known, withdrawals),
             PreviousDetections.before(history, mjd),

@@ -166,7 +166,7 @@ public final class ObjectState {
             twins.flux[primary],
             summary,
             score,
-            trail.riseRate(mjd, band, recipe.countsPrimaries()),
+            trail.riseRate(mjd, band, recipe),
             mark.limit(),
             previous.clone(),
             Optional.empty());

@@ -22,13 +22,17 @@ import skytile.world.Unavailable;
  */
 public final class Recipe {
   /** The latest that this release can build. */
-  public static final int NEWEST = 3;
+  public static final int NEWEST = 4;
+
+  /** Recipe 4 changes only values, so readers see no new schema. */
+  private static final AlertSchema THIRD_SCHEMA = new AlertSchema(read("alert-3.avsc"));
 
   static final List<Recipe> ALL =
       List.of(
           new Recipe(1, new AlertSchema(read("alert-1.avsc"), 1)),
           new Recipe(2, new AlertSchema(read("alert-2.avsc"), 2)),
-          new Recipe(3, new AlertSchema(read("alert-3.avsc"))));
+          new Recipe(3, THIRD_SCHEMA),
+          new Recipe(4, THIRD_SCHEMA));
 
   /** A survey adds one for each column at most. */
   private static final Map<Edition, Recipe> WITH_COLUMNS = new ConcurrentHashMap<>();
@@ -93,6 +97,11 @@ public final class Recipe {
   /** Whether an exposure counts once in a summary, by its {@link Primaries primary} detection. */
   boolean countsPrimaries() {
     return version >= 3;
+  }
+
+  /** Whether a {@link RiseRate} may start from another band, where its own has no flux. */
+  boolean comparesBands() {
+    return version < 4;
   }
 
   /** Recipes 1 and 2 know of no withdrawals. */

@@ -2,8 +2,8 @@ package skytile.alert;
 
 /**
  * How fast an object has brightened, in magnitudes a day, since a detection of an earlier night.
- * That is one in the same band if there is any, so that colour plays no part. The formula is in
- * docs/reference/alerts.md.
+ * That is one in the same band, so that colour plays no part. Recipes 2 and 3 fall back on another.
+ * The formula is in docs/reference/alerts.md.
  *
  * @param sinceFlux NaN if there is no such detection
  */
@@ -12,12 +12,10 @@ record RiseRate(float sinceFlux, double days) {
 
   private static final double LONGEST_DAYS = 30;
 
-  /**
-   * Of a history that is sorted by time.
-   *
-   * @param takesFirst whether the first of some detections with one time counts, or the last
-   */
-  static RiseRate of(History history, double mjd, int band, boolean takesFirst) {
+  /** Of a history that is sorted by time. */
+  static RiseRate of(History history, double mjd, int band, Recipe recipe) {
+    // Whether the first of some detections with one time counts, or the last.
+    boolean takesFirst = recipe.countsPrimaries();
     RiseRate inBand = NONE;
     RiseRate inOtherBand = NONE;
     for (int row = history.earlier - 1; row >= 0; row--) {
@@ -34,7 +32,7 @@ record RiseRate(float sinceFlux, double days) {
         }
       }
     }
-    return Double.isNaN(inBand.days) ? inOtherBand : inBand;
+    return Double.isNaN(inBand.days) && recipe.comparesBands() ? inOtherBand : inBand;
   }
 
   /** Whether a detection of this age, which comes before it in the history, takes its place. */

@@ -79,9 +79,9 @@ final class Trail {
     return Float.NaN;
   }
 
-  RiseRate riseRate(double nowMjd, int itsBand, boolean takesFirst) {
+  RiseRate riseRate(double nowMjd, int itsBand, Recipe recipe) {
     History before = new History(mjd, band, flux, firstWithin(nowMjd, Past.NIGHT_GAP_DAYS));
-    return RiseRate.of(before, nowMjd, itsBand, takesFirst);
+    return RiseRate.of(before, nowMjd, itsBand, recipe);
   }
 
   int heapBytes() {

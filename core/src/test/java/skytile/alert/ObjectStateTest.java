@@ -142,7 +142,7 @@ class ObjectStateTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {2, 3})
+  @ValueSource(ints = {2, 3, 4})
   void givesTheBytesOfTheWalk(int recipe) {
     long alerts = 0;
     long fromState = 0;

@@ -55,7 +55,7 @@ import skytile.sky.Healpix;
 import skytile.world.Bisection;
 
 @ParameterizedClass
-@ValueSource(ints = {1, 2, 3})
+@ValueSource(ints = {1, 2, 3, 4})
 class RecipeTest {
   private static final double RA = 359.9999;
   private static final double DEC = -30;
@@ -65,7 +65,8 @@ class RecipeTest {
       List.of(
           "c2dbb777683549cae6a43e69f6806caa90d4ed82601b62d5f791f5caeee340c4",
           "044866e312d158854aaf7a449cd628b6dd5784ab3d775e0dc91e2624af2ae961",
-          "114835eda8d85b93f764a36e1a6af510eab8a2f060cccc99ce0e78e7ec5a2849");
+          "114835eda8d85b93f764a36e1a6af510eab8a2f060cccc99ce0e78e7ec5a2849",
+          "7128ebbafb2b536963d8b191046e1af7f53c9272a244227fab5c3fd0edf11f7d");
 
   private record Seen(
       long id, double mjd, Band band, double dec, float flux, float err, int flags) {
@@ -312,7 +313,8 @@ class RecipeTest {
 
   @Test
   void aSchemaKeepsItsId() {
-    assertThat(recipe.schema().id()).isEqualTo(List.of(1, 2, 1257425589).get(recipe.version() - 1));
+    assertThat(recipe.schema().id())
+        .isEqualTo(List.of(1, 2, 1257425589, 1257425589).get(recipe.version() - 1));
   }
 
   /** Half of them end in an outburst. */
@@ -513,7 +515,8 @@ class RecipeTest {
                     s -> seen.mjd - s.mjd > 0.5 && seen.mjd - s.mjd <= 30 && Float.isFinite(s.flux))
                 .toList();
     return Stream.concat(
-            latestFirst.stream().filter(s -> s.band == seen.band), latestFirst.stream())
+            latestFirst.stream().filter(s -> s.band == seen.band),
+            latestFirst.stream().filter(_ -> recipe.version() < 4))
         .findFirst()
         .filter(s -> s.flux > 0 && seen.flux > 0 && Float.isFinite(seen.flux))
         .map(

@@ -112,6 +112,8 @@ final class AdmissionAudit {
   }
 
   private static boolean fits(SentExposure sent, SavedExposure saved) {
-    return saved.equals(new SavedExposure(sent.exposureId(), sent.mjd(), sent.band(), sent.size()));
+    return saved.equals(
+        new SavedExposure(
+            sent.exposureId(), sent.mjd(), sent.band(), sent.size(), List.of(), saved.recipe()));
   }
 }

@@ -68,7 +68,9 @@ public record Audit(
       int recipe = 1;
       for (SavedExposure exposure : saved) {
         long id = exposure.exposureId();
-        recipe = Math.max(recipe, nextRecipe(streams));
+        // A record that 4.1 made lists no recipes. Its schemas tell them, which recipe 4's does
+        // not.
+        recipe = exposure.recipe() > 0 ? exposure.recipe() : Math.max(recipe, nextRecipe(streams));
         Optional<SentExposure> content = admissions.content(exposure, previous);
         if (content.isPresent()) {
           verifier.saved(content.get(), recipe);

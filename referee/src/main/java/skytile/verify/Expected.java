@@ -16,6 +16,7 @@ import java.util.function.LongFunction;
 /** What each alert of one saved exposure must say, and the bytes that it first came with. */
 final class Expected {
   private final SentExposure sent;
+  private final int recipe;
   private final ReferenceObject[] objects;
   private final float[] confidences;
   private final ReceivedAlert.LastLimit[] limits;
@@ -30,11 +31,13 @@ final class Expected {
   /** Notes the objects' histories, which must not yet hold this exposure. */
   Expected(
       SentExposure sent,
+      int recipe,
       ReferenceCatalog.Assignment assignment,
       ReceivedAlert.LastLimit[] limits,
       LongFunction<List<Long>> withdrawnOf) {
     this.limits = limits;
     this.sent = sent;
+    this.recipe = recipe;
     objects = assignment.objects();
     confidences = assignment.confidences();
     nHistory = Arrays.stream(objects).mapToInt(object -> object.detections).toArray();
@@ -115,7 +118,7 @@ final class Expected {
                   .formatted(who, id, added.names(), own.names()));
     }
     if (isHistoryRight && isListRight && !light && alert.summary().isPresent()) {
-      List<String> mistakes = alert.summary().get().mistakes(sent.flux()[primaryRows[row]]);
+      List<String> mistakes = alert.summary().get().mistakes(sent.flux()[primaryRows[row]], recipe);
       findings.check(
           SUMMARY, mistakes.isEmpty(), () -> "%s: in alert %s, %s".formatted(who, id, mistakes));
     }

@@ -89,7 +89,7 @@ public record ReceivedAlert(
   private static final int ALERTS_PER_TASK = 256;
   private static final String CONFIDENCE = "matchConfidence";
 
-  /** The recipe of alerts with this schema, by the fields that each recipe brought. */
+  /** The first recipe with this schema, by the fields that each recipe brought. */
   static int recipe(Schema schema) {
     return schema.getField(CONFIDENCE) == null ? 1 : schema.getField("nWithdrawn") == null ? 2 : 3;
   }

@@ -14,8 +14,9 @@ import java.util.stream.Stream;
 import org.apache.avro.generic.GenericRecord;
 
 /**
- * Works out a whole alert's summary and {@code score} again from its own history, by recipe 3. It
- * is written from docs/reference/alerts.md alone, and takes the alert's word for what is withdrawn.
+ * Works out a whole alert's summary and {@code score} again from its own history, by recipe 3 or 4.
+ * It is written from docs/reference/alerts.md alone, and takes the alert's word for what is
+ * withdrawn.
  */
 public final class ReferenceSummary {
   private record Seen(long id, double mjd, String band, float flux, float fluxErr, int flags) {
@@ -53,6 +54,7 @@ public final class ReferenceSummary {
   private final float flux180;
   private final float rateFlux;
   private final double rateDays;
+  private final boolean isRateInBand;
 
   ReferenceSummary(GenericRecord alert) {
     Seen own = Seen.of(alert.get("detection"));
@@ -92,16 +94,17 @@ public final class ReferenceSummary {
     flux180 = oldestFlux(own, earlier, 180);
     Optional<Seen> start = startOfRate(own, earlier);
     rateFlux = start.map(Seen::flux).orElse(Float.NaN);
+    isRateInBand = start.filter(it -> it.band.equals(own.band)).isPresent();
     rateDays = own.mjd - start.map(Seen::mjd).orElse(Double.NaN);
   }
 
   /** Names the fields that are wrong, given the flux of the primary in the alert's exposure. */
-  List<String> mistakes(float flux) {
+  List<String> mistakes(float flux, int recipe) {
     List<String> all = new ArrayList<>(wrong);
     boolean isFinite = Float.isFinite(flux);
     double peak = isFinite && !(highest >= flux) ? flux : highest;
     double rate =
-        isFinite && flux > 0 && rateFlux > 0
+        isFinite && flux > 0 && rateFlux > 0 && (isRateInBand || recipe == 3)
             ? 2.5 * Math.log10((double) flux / rateFlux) / rateDays
             : Double.NaN;
     compare("peakFlux", peakFlux, peak, 0, all);

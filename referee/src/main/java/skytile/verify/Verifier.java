@@ -66,6 +66,7 @@ public final class Verifier {
     Expected expected =
         new Expected(
             sent,
+            recipe,
             assignment,
             limits.before(sent, assignment.objects()),
             id -> withdrawnOf(id, sent.exposureId()));

@@ -39,6 +39,7 @@ import skytile.coverage.LastLimits;
 import skytile.exposure.Coverage;
 import skytile.exposure.Decision;
 import skytile.exposure.Exposure;
+import skytile.exposure.Ids;
 import skytile.exposure.LightCurves;
 import skytile.exposure.Withdrawals;
 import skytile.sky.Healpix;
@@ -87,12 +88,15 @@ final class Story {
   private KnownObjects known = KnownObjects.NONE;
   private long nowMillis;
 
+  private final long lastOfRecipe1;
+
   Story(long seed) {
     this(seed, 0);
   }
 
   /** Of a survey that was upgraded after this exposure, and again three exposures later. */
   Story(long seed, long lastOfRecipe1) {
+    this.lastOfRecipe1 = lastOfRecipe1;
     SimulatedSurvey survey = new SimulatedSurvey(new SurveyPlan(seed, 50, 1, 0, 6, 1, true));
     for (long id = 1; id <= EXPOSURES; id++) {
       Exposure exposure = survey.observe(id).exposure();
@@ -108,15 +112,22 @@ final class Story {
                   ? rows
                   : rows.withCoverage(ExposureWriter.write(exposure.coverage())),
               201));
-      register.add(new SavedExposure(id, exposure.mjd(), band, exposure.size()));
-      if (id <= lastOfRecipe1) {
+      int recipe = recipeOf(id);
+      register.add(new SavedExposure(id, exposure.mjd(), band, exposure.size(), List.of(), recipe));
+      if (recipe == 1) {
         publish(exposure, byRecipe1(exposure), OF_RECIPE_1);
       } else {
-        Schema schema = lastOfRecipe1 > 0 && id <= lastOfRecipe1 + 3 ? OF_RECIPE_2 : OF_RECIPE_3;
-        publish(exposure, Association.prepare(exposure, 2, Recipe.NEWEST).decide(known), schema);
+        Decision decision = Association.prepare(exposure, 2, recipe).decide(known);
+        publish(exposure, decision, recipe == 2 ? OF_RECIPE_2 : OF_RECIPE_3);
       }
     }
     streams.add(new Stream(Subscription.live(), alerts));
+  }
+
+  /** An upgraded survey has three exposures of each recipe between the first and the newest. */
+  private int recipeOf(long id) {
+    long later = lastOfRecipe1 == 0 ? Recipe.NEWEST : Math.ceilDiv(id - lastOfRecipe1, 3);
+    return Math.clamp(1 + later, 1, Recipe.NEWEST);
   }
 
   /** The index of an alert in mid-stream that has no twin, and a history of two or more. */
@@ -281,7 +292,7 @@ final class Story {
                 .add(detection(exposure, row)));
   }
 
-  private static GenericRecord build(long object, long alertId, List<GenericRecord> curve) {
+  private GenericRecord build(long object, long alertId, List<GenericRecord> curve) {
     try {
       ByteArrayOutputStream records = new ByteArrayOutputStream();
       for (GenericRecord detection : curve) {
@@ -292,7 +303,7 @@ final class Story {
       LightCurves curves =
           LightCurves.ofRecipe1(ids, records.toByteArray(), new int[] {records.size()});
       byte[] alert =
-          Recipe.of(3)
+          Recipe.of(recipeOf(Ids.exposureOf(alertId)))
               .build(ids, new long[] {alertId}, curves, LastLimits.NONE, Withdrawals.NONE, false)
               .bytes(0);
       return new GenericDatumReader<GenericRecord>(BUILT)

@@ -14,7 +14,9 @@ public final class FeatureLevel {
   /** Release 4.1: what keeps the answers right after a retry, a loss and a resend. */
   public static final int RECOVERY = 3;
 
-  /** Release 5: timelines, declarations, and all else that a member of 4.1 must not skip. */
+  /**
+   * Release 5: timelines, declarations, recipe 4, and all else that a member of 4.1 must not skip.
+   */
   public static final int TIMELINES = 4;
 
   /**
@@ -32,6 +34,6 @@ public final class FeatureLevel {
 
   /** The recipe of a new exposure. A replay of the log asks too, so no answer may ever change. */
   public static int recipeAt(int level) {
-    return level >= EDITIONS ? 3 : 2;
+    return level >= TIMELINES ? 4 : level >= EDITIONS ? 3 : 2;
   }
 }

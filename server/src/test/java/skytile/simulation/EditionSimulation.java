@@ -108,7 +108,7 @@ final class EditionSimulation {
       rollBack.run();
     }
     assertThat(before).extracting(ExposureRecord::recipe).isSorted();
-    assertThat(before).allMatch(it -> it.premises().isPresent() == (it.recipe() == 3));
+    assertThat(before).allMatch(it -> it.premises().isPresent() == (it.recipe() >= 3));
 
     refuseOtherHistories(before.get(KEPT - 1));
     sendAgain(early);

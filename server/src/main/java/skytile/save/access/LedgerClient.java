@@ -200,11 +200,11 @@ public interface LedgerClient {
   /** The recipe of the next new exposure, as last heard. */
   int nextRecipe();
 
-  /** The same with its columns, after a quorum read. Only the newest recipe has any. */
+  /** The same with its columns, after a quorum read. */
   default CompletableFuture<Recipe> freshRecipe() {
     return outlook()
         .thenApply(outlook -> outlook.edition().columns())
-        .thenApply(it -> Recipe.of(new Edition(it.isEmpty() ? nextRecipe() : Recipe.NEWEST, it)));
+        .thenApply(it -> Recipe.of(new Edition(nextRecipe(), it)));
   }
 
   /** The map, after a quorum read. */

@@ -124,7 +124,8 @@ public final class RegistryRoutes {
       return answer(call, schemasUpTo(latest), each -> each.id() == id, none);
     }
     int number = NumberUtils.toInt(version);
-    List<Form> schemas = number <= Recipe.NEWEST ? known : schemasUpTo(latest());
+    boolean hasNoColumns = number <= AlertSchema.all(List.of()).size();
+    List<Form> schemas = hasNoColumns ? known : schemasUpTo(latest());
     return answer(call, schemas, each -> each.version() == number, none);
   }
 

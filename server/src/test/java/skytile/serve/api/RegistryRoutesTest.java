@@ -53,7 +53,7 @@ class RegistryRoutesTest {
                   .readTree(Recipe.of(recipe).schema().avro().toString())
                   .toPrettyString())) {
         JsonNode found = lookUp(schema).json();
-        assertThat(found.path("version").asInt()).isEqualTo(recipe);
+        assertThat(found.path("version").asInt()).isEqualTo(Math.min(recipe, 3));
         assertThat(found.path("id").asInt()).isEqualTo(Recipe.of(recipe).schema().id());
         RawClient.Answer byId =
             RawClient.send(server.port, "GET /schemas/ids/" + found.path("id"), new byte[0]);
