@@ -18,6 +18,7 @@ import skytile.verify.Weighing.Odds;
 final class OddsRule {
   static final int MAX_CANDIDATES = 8;
   private static final int MAX_PULL = 30;
+  private static final double THRONG_DENSITY = 0.1;
   private static final double PILE_UP_DENSITY = 3;
   private static final double HIDDEN_RARITY = 300;
   private static final double ALONE_ARCSEC = 60;
@@ -190,7 +191,7 @@ final class OddsRule {
             joined[row] = object;
           }
         });
-    boolean isTight = weighsAge && newSourceDensity(row) <= PILE_UP_DENSITY;
+    boolean isTight = weighsAge && newSourceDensity(row) <= THRONG_DENSITY;
     double fullLimit = isTight ? Point.chordSquared(unitArcsec) : radiusLimit;
     if (joined[row] == null && near.size() == MAX_CANDIDATES && farthest <= fullLimit) {
       joined[row] = nearest.object();
