@@ -42,7 +42,7 @@ final class AgeWeighing implements Weighing {
     double most = Math.max(merit * reach / (10 * rho / (1 + rho)), 18 * chipVariance);
     return new Odds(
         Math.min(n * fit / newSourceDensity, most * fit),
-        Math.min(n * fit / newSourceDensity / TWIN_RARITY, most * fit),
+        Math.min(n * fit / newSourceDensity / (TWIN_RARITY * Math.max(1, n / 5.0)), most * fit),
         Math.min(n * exactFit / newSourceDensity, most * exactFit));
   }
 
