@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import skytile.alert.Recipe;
 import skytile.exposure.Band;
 import skytile.exposure.Column;
 import skytile.exposure.DecidedExposure;
@@ -120,7 +121,7 @@ class MirrorOrdersTest {
     RegisterStore register = register(disk);
     mirror.kill();
     HistoryDigest past = register.end().digest().orElseThrow();
-    Edition edition = Edition.of(3, Stream.of(COLUMN));
+    Edition edition = Edition.of(Recipe.NEWEST, Stream.of(COLUMN));
     ExposureRecord row = register.exposures(RowQuery.latest(next.id(), 1)).getFirst().exposure();
     ExposureRecord carrier =
         new ExposureRecord(
@@ -130,7 +131,7 @@ class MirrorOrdersTest {
             0,
             row.hash(),
             row.footprint(),
-            3,
+            Recipe.NEWEST,
             row.decision(),
             row.waitSeconds(),
             Optional.empty(),
