@@ -1,8 +1,8 @@
 """Queues a follow-up observation for each young transient, once, however often it is killed.
 
-A young transient is an object that is seen for the second night, in the same place and brighter.
-That leaves out asteroids and cosmic rays. While a survey is young, every variable star is new too,
-so objects that were first seen in its first weeks do not count.
+A young transient is an object that is seen for the second night, in the same place, and brighter
+if both nights have one band. That leaves out asteroids and cosmic rays. While a survey is young,
+every variable star is new too, so objects that were first seen in its first weeks do not count.
 
 The position file means that no alert is missed, and that at worst the last one comes again. The
 queue's primary key then drops that one. A scheduler reads the queue, and marks rows done.
@@ -15,7 +15,7 @@ import time
 import skytile
 
 YOUNG = (
-    "isPrimary AND nNights = 2 AND mjd - firstMjd < 5 AND riseRate > 0"
+    "isPrimary AND nNights = 2 AND mjd - firstMjd < 5 AND flux > 0 AND coalesce(riseRate, 1) > 0"
     " AND separationArcsec < 0.5 AND flags = 0"
 )
 

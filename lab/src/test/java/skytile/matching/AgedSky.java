@@ -230,7 +230,7 @@ final class AgedSky {
     }
 
     Row row(int source, double x, double y, double error, double snr) {
-      int chip = (int) ((y + ditherY) / CHIP_SIDE) * 16 + (int) ((x + ditherX) / CHIP_SIDE);
+      int chip = 16 * (int) ((y + ditherY) / CHIP_SIDE) + (int) ((x + ditherX) / CHIP_SIDE);
       double east = x + off * Math.cos(offAngle) + error * random.nextGaussian();
       double north = y + off * Math.sin(offAngle) + error * random.nextGaussian();
       return new Row(source, chip, plane.direction(east, north).position(), snr);

@@ -59,8 +59,9 @@ class FormatFiveTest extends StoredSurveyChecks {
 
   @Override
   void checkNextExposure(Client client) throws Exception {
+    assertThat(client.json("/v1/exposures/1048").path("recipe").asInt()).isEqualTo(4);
     assertThat(stream(client, 1048))
-        .isEqualTo("3ff4337003001deb391c7ace58f48ed7c7b8f944a53f13c916ff1c7fbb674c93");
+        .isEqualTo("02a6918b3c3bcec63b3637148cd7a155212ecbbe80a76ab3a1ac74438c6a62ae");
   }
 
   private static String words(JsonNode object, String... keys) {

@@ -300,7 +300,8 @@ class EditionsTest {
     contents.write(disk);
     BackupContents read = BackupContents.read(disk).orElseThrow();
     ledger = new Ledger();
-    ledger.found(new Command.Found(MAP, read.base(), read.outlook()), List.of());
+    ClusterMap same = MAP.withFeatureLevel(FeatureLevel.EDITIONS);
+    ledger.found(new Command.Found(same, read.base(), read.outlook()), List.of());
     assertThat(ledger.outlook()).isEqualTo(before);
     assertThat(ledger.outlook().waiting()).containsExactly(waiting);
   }
@@ -408,7 +409,7 @@ class EditionsTest {
     ledger.note(new Command.NoteLoss(0, 0, EarlierLoss.mjdAt(1_800_000_000_000L)));
     assertThat(ledger.refusal(command(sent(2, 99), Terms.NONE)))
         .asString()
-        .contains("known to be lost");
+        .contains("of an earlier release", "other alert bytes");
 
     ledger.beginTimeline(begin);
     ledger.beginTimeline(begin);

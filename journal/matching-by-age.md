@@ -1,0 +1,3 @@
+# Matching in year ten
+
+The measurements follow in the next commit.
