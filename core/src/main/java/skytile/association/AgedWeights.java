@@ -34,11 +34,15 @@ final class AgedWeights {
   private final Fit fit;
   private final OneOffs oneOffs;
 
+  /** For each detection, or 0 until it is first needed. Threads that race write the same. */
+  private final double[] densities;
+
   AgedWeights(Detections detections, Candidates candidates, Fit fit, OneOffs oneOffs) {
     this.detections = detections;
     this.candidates = candidates;
     this.fit = fit;
     this.oneOffs = oneOffs;
+    densities = new double[detections.size()];
   }
 
   /** Of a gap. A strong detection's object may have been placed by weak ones. */
@@ -60,7 +64,10 @@ final class AgedWeights {
 
   /** The most that the pair's object may weigh among the one-offs there. */
   double most(int detection, int pair) {
-    double density = density(detection);
+    if (densities[detection] == 0) {
+      densities[detection] = density(detection);
+    }
+    double density = densities[detection];
     double returns = candidates.count(pair) - 1;
     double merit =
         1

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import skytile.alert.Recipe;
 import skytile.client.Client;
 import skytile.client.Client.SavedExposure;
 import skytile.node.TestCluster;
@@ -100,7 +101,7 @@ class ChipManifestsEndToEndTest {
   }
 
   private static SavedExposure saved(int id, int rows, Integer... missing) {
-    return new SavedExposure(id, 60_000 + id, "r", rows, List.of(missing));
+    return new SavedExposure(id, 60_000 + id, "r", rows, List.of(missing), Recipe.NEWEST);
   }
 
   @Test
