@@ -56,6 +56,9 @@ final class Processes {
     }
   }
 
+  /** A node that uses less of a core than this is idle. */
+  private static final double IDLE_CORES = 0.5;
+
   private record Reading(double coreSeconds, long bytesRead, long bytesWritten) {}
 
   /** The latest of each node, which outlasts its death. */
@@ -126,6 +129,16 @@ final class Processes {
         .filter(line -> line.startsWith(name))
         .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")))
         .sum();
+  }
+
+  /** Waits until the nodes have done what a load has left them, such as heads and merges. */
+  void awaitIdle(long deadlineNanos) throws IOException, InterruptedException {
+    double cores = Double.POSITIVE_INFINITY;
+    while (cores > IDLE_CORES * readings.size() && System.nanoTime() - deadlineNanos < 0) {
+      Usage before = usage();
+      Thread.sleep(Duration.ofMillis(500));
+      cores = 2 * usage().since(before).coreSeconds();
+    }
   }
 
   /** Empties the nodes' own caches. */

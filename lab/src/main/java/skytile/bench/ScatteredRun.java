@@ -40,9 +40,6 @@ record ScatteredRun(
   private static final double BACK = 9.0 / 19;
   private static final int SAMPLES = 190;
 
-  /** The nodes have finished what the loading left them once they use under this much of a core. */
-  private static final double IDLE_CORES = 0.25;
-
   /** Each filter takes the objects of 100 of these remainders. */
   private static final int MODULUS = 9973;
 
@@ -54,7 +51,7 @@ record ScatteredRun(
     List<Upload> uploads =
         LongStream.rangeClosed(from, until).parallel().mapToObj(script::upload).toList();
     SplittableRandom random = new SplittableRandom(options.seed);
-    awaitIdle();
+    processes.awaitIdle(options.pace.deadlineNanos());
     ScatteredFigures figures;
     List<StreamFollower> followers;
     try (Following following = new Following()) {
@@ -106,16 +103,6 @@ record ScatteredRun(
       all.add(new Taste(Taste.Group.NARROW, selection, false, Taste.Encoding.AVRO, "null", 0));
     }
     return all;
-  }
-
-  private void awaitIdle() throws IOException, InterruptedException {
-    long deadlineNanos = options.pace.deadlineNanos();
-    double cores = Double.POSITIVE_INFINITY;
-    while (cores > IDLE_CORES && System.nanoTime() - deadlineNanos < 0) {
-      Processes.Usage before = processes.usage();
-      TimeUnit.SECONDS.sleep(1);
-      cores = processes.usage().since(before).coreSeconds();
-    }
   }
 
   private ScatteredFigures measure(Following following, List<Upload> uploads, long from)
