@@ -32,10 +32,14 @@ final class HeadFollower {
   private final Shards shards;
   private final HeadLog log;
   private final HeadMaker maker;
+  private final HeadMaker behind;
   private final NavigableSet<Long> waiting = new TreeSet<>();
 
   /** Those that wait up to this one have been given to the maker for a reader's sake. */
   private long hurriedThrough;
+
+  /** Readers have taken the states past these. They must be walked, and so give way. */
+  private long overtakenBefore;
 
   // The control thread owns these.
   private long seen = -1;
@@ -47,7 +51,9 @@ final class HeadFollower {
       ReplicaCalls replicas,
       Shards shards,
       HeadLog log,
-      HeadMaker maker) {
+      HeadMaker maker,
+      HeadMaker behind) {
+    this.behind = behind;
     this.loop = loop;
     this.ledger = ledger;
     this.replicas = replicas;
@@ -72,6 +78,8 @@ final class HeadFollower {
               .toList();
       if (earlier.size() <= MOST_AHEAD_OF_A_READER) {
         earlier.forEach(id -> maker.make(id, owned));
+      } else {
+        overtakenBefore = exposureId;
       }
       hurriedThrough = exposureId;
     }
@@ -131,7 +139,7 @@ final class HeadFollower {
   }
 
   private synchronized HeadMaker.Job start(long exposureId) {
-    HeadMaker.Job job = maker.make(exposureId, owned());
+    HeadMaker.Job job = (exposureId < overtakenBefore ? behind : maker).make(exposureId, owned());
     waiting.remove(exposureId);
     return job;
   }

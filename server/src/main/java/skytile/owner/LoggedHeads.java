@@ -56,7 +56,7 @@ public final class LoggedHeads {
     this.source = source;
     live = new HeadMaker(log, shards, ledger, source, recipes, true);
     behind = new HeadMaker(log, shards, ledger, source, recipes, false);
-    follower = new HeadFollower(loop, ledger, replicas, shards, log, live);
+    follower = new HeadFollower(loop, ledger, replicas, shards, log, live, behind);
   }
 
   /** What the log has of an exposure that some shards have applied. It blocks. */

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -128,6 +129,27 @@ class HeadLogSimulationTest {
   }
 
   @Test
+  void aBacklogOfHeadsGivesWayToALiveReaderAndIsMadeLater() {
+    start(1);
+    Site.Machine node = site.machines.getFirst();
+    node.life.starveDelivery(Duration.ofMillis(500));
+    IntStream.range(0, 100).forEach(_ -> save(1, 0, 0.001));
+    site.timeline.rest(Duration.ofSeconds(5));
+    node.life.starveQueries(Duration.ofMinutes(2));
+    List<Long> live = read(node, ANY, last + 1, Long.MAX_VALUE);
+    expose(1, 0, 0.001);
+    site.timeline.rest(Duration.ofSeconds(30));
+    assertThat(live).containsExactly(Ids.alertId(last, 0));
+
+    node.life.starveDelivery(Duration.ZERO);
+    site.timeline.rest(Duration.ofSeconds(30));
+    assertThat(node.heads.list()).as("while queries get no core").hasSizeLessThan((int) last - 30);
+    node.life.starveQueries(Duration.ZERO);
+    site.timeline.rest(Duration.ofMinutes(5));
+    assertThat(node.heads.list()).hasSize((int) last);
+  }
+
+  @Test
   void theHeadsOfAnotherHistoryNeverServe() {
     start(1);
     expose(3);
@@ -210,6 +232,10 @@ class HeadLogSimulationTest {
 
   /** Each whole alert must have the bytes that it first had. */
   private List<Long> read(Site.Machine node, String condition, long until) {
+    return read(node, condition, 1, until);
+  }
+
+  private List<Long> read(Site.Machine node, String condition, long from, long until) {
     List<Long> ids = new ArrayList<>();
     Set<Object> checked = new HashSet<>();
     Taker taker =
@@ -225,7 +251,10 @@ class HeadLogSimulationTest {
             });
     var selection =
         new Selection(
-            Bounds.between(1, until), StreamPart.WHOLE, Optional.of(Where.parse(condition)), true);
+            Bounds.between(from, until),
+            StreamPart.WHOLE,
+            Optional.of(Where.parse(condition)),
+            true);
     node.life.execute(
         () -> {
           var _ =
@@ -248,6 +277,11 @@ class HeadLogSimulationTest {
   }
 
   private void expose(int rows, float moreFlux, double daysApart) {
+    save(rows, moreFlux, daysApart);
+    site.timeline.rest(Duration.ofSeconds(3));
+  }
+
+  private void save(int rows, float moreFlux, double daysApart) {
     Band band = ++last % 2 == 0 ? Band.G : Band.R;
     Exposure exposure = Exposure.blank(last, 61_000 + last * daysApart, band, rows);
     for (int row = 0; row < rows; row++) {
@@ -256,7 +290,8 @@ class HeadLogSimulationTest {
       exposure.flux()[row] = last + (row == 0 ? moreFlux : 0);
       exposure.fluxErr()[row] = 1;
     }
-    site.insist(node -> node.ledger().save(exposure, exposure.id() - 1, false), _ -> {});
-    site.timeline.rest(Duration.ofSeconds(3));
+    CompletableFuture<Object> saved = new CompletableFuture<>();
+    site.insist(node -> node.ledger().save(exposure, exposure.id() - 1, false), saved::complete);
+    site.timeline.runUntil(saved::isDone, Duration.ofMinutes(1));
   }
 }

@@ -20,6 +20,7 @@ final class Life implements Scheduler {
   private long extraUpkeepNanos;
   private long extraFileNanos;
   private long queryWaitNanos;
+  private long deliveryWaitNanos;
   private boolean areReadsStuck;
   private boolean areFilesStuck;
   private boolean isUpkeepStuck;
@@ -40,7 +41,7 @@ final class Life implements Scheduler {
         this::read,
         this::onFiles,
         this::inBackground,
-        this::read,
+        this::deliver,
         this::query,
         pool(MILLI)::execute,
         pool(MILLI)::execute,
@@ -87,6 +88,19 @@ final class Life implements Scheduler {
   /** Each step of a look-up or a replay waits this long for a core, and other work does not. */
   void starveQueries(Duration wait) {
     queryWaitNanos = wait.toNanos();
+  }
+
+  /** The same for each step of live delivery. */
+  void starveDelivery(Duration wait) {
+    deliveryWaitNanos = wait.toNanos();
+  }
+
+  private void deliver(Runnable task) {
+    if (deliveryWaitNanos == 0) {
+      read(task);
+    } else {
+      timeline.after(deliveryWaitNanos, () -> read(task));
+    }
   }
 
   /** No flush or merge ends from now on. */
