@@ -20,10 +20,22 @@ The readers leave one by one over 50 s, and come back together. Every file leave
 | --- | --- | --- | --- |
 | 4.1.0 | 17.6 | 41; 0.70 | 66 s |
 | with the head log alone | 18.5 | 34; 0.84 | 45 s |
-| with the spool too | 18.2 | 27; 1.0 | 28 s, after 80 s |
-| with the live lane's caches halved too | 12.6 | 25; 1.1 | 17 s |
+| with the spool too | 18.2 | 29; 0.98 | 28 s, after 80 s |
+| with the live lane's caches halved too | 12.6 | 26; 1.12 | 17 s |
+| **as it is now,** with fewer states and pages in memory too | 16.8 | 26; 1.07 | 20 s |
 
-The calm figure moves between 13 and 19 with the machine's other load. The last three runs were stopped before their check.
+The calm figure moves between 13 and 19 with the machine's other load. Every reader was checked in the first run and the last, and the other three were stopped before that.
+
+So the crowd now gains on the present, but is not on time within the minute. In the first 10 s back an alert still costs 137 core-µs, while sheets are loaded again, the spool fills and the collector is short of room.
+Afterwards the old scheduler keeps two groups, and the rear's sheets are spooled though nobody follows it. Parts A and B below remove both causes.
+
+| what the head log costs elsewhere, one run each | 4.1.0 | now |
+| --- | --- | --- |
+| a backlog with no reader, on 3x2: detections a second; core-µs each | 643,000; 7.5 | 462,000; 12.5 |
+| the same, delivered in three parts | 370,000; 14.6 | 324,000; 18.1 |
+| `bench paced` on 1x4, with 12,500 alerts a second and 600 filters: 99th percentile; core-seconds | 0.11 s; 22.3 | 0.11 s; 23.0 |
+
+The first two are `bench rate --detections 40000 --fields 20`. Nobody wanted those heads before, and a whole stream of short histories still walks them a second time.
 
 ## The design
 
@@ -62,9 +74,9 @@ The previous detections are 96 bytes more before packing, and mostly incompressi
 | core-ns for a filter on one or two fields | 19 to 49 | 135 to 160 |
 
 **Order.** Running states need exposures in order, and the old code let requests come in any, which took `RecentHeads` and two trailing owners. Now `HeadMaker` is one chain of jobs, and a job passes over the shards that the log has by its turn.
-`HeadFollower` adds one job at a time, so a live reader never queues behind a follower that lags by hours. A reader who comes before the follower has up to 32 earlier exposures made first.
+`HeadFollower` adds one job at a time, so a live reader never queues behind a follower that lags by hours. A reader who comes before the follower has up to 32 earlier exposures made first. With more, those are overtaken, and are walked later in the pool of queries.
 
-**Threads and bounds.** Jobs run in the live delivery pool, below saving and deciding, so heads fall behind in a backlog and never slow the telescope. Four pages are under way at once. One task at a time writes.
+**Threads and bounds.** Jobs run in the live delivery pool, below saving and deciding, so heads fall behind in a backlog. On full cores they still take a share from it, as the table above shows. Four pages are under way at once. One task at a time writes.
 Pages that wait for it take at most half of the log's 64 MiB, and past that their file is given up. Files take a quarter of what would be spare without them, which is checked every second, and the earliest exposure goes first.
 Thirty nights are counted back from the last exposure's. A file stays an hour in any case, since a survey that is played quickly passes 30 nights while its readers are seconds behind.
 
@@ -118,6 +130,8 @@ A scan of stored nights needs 20 to 50 core-ns a row and 121 bytes from the disk
 - That a component may start a task when it is built. That drew from the simulation's random numbers, and seven tests got other surveys than they were written for. The log now starts when the node first hears from a leader.
 - That a sheet in the cache has its heads. Those of late whole streams do not, so at first they never filled the spool.
 - That the caches no longer needed halving once the sheets' files had gone. With 400 MB live in a heap of 512, the collector took 30% of the cores in the first 20 s after the readers' return. The live lane's are now always halved.
+- That a follower which lags is harmless. `bench paced` loads 2,121 visits in seconds, and its readers then took the states past all that were left. Walking those took 79 core-seconds for 22, and the 99th percentile went from 0.11 s to 0.33.
+  Overtaken exposures now give way, and the benchmark waits until the nodes are idle, which is how the figure above was taken. The work is still done, and the wait beside it has not been timed again.
 
 ## What remains
 
@@ -139,7 +153,8 @@ Three people can work side by side, since A, B and C meet only at `HeadPage` and
 3. Give each column its own checksum, so that a scan reads only what it names. Read declared columns without unpacking rows.
 4. Group small exposures in one file. Each now costs a listing of every owned shard, and a file.
 5. Take look-ups by id, `/v1/outbursts` and the table of objects from the log.
-6. After a restart the follower begins at the present. Let it make what it missed when the node is idle, and likewise for a loaded survey's last nights.
+6. Have a whole stream of short histories use the logged heads, or let one walk give both, and find where the other 4 core-µs of an unread head go.
+7. After a restart the follower begins at the present, and it passes over shards that are catching up. Let it make what it missed when the node is idle, and likewise for a loaded survey's last nights.
 
 **C. One spool** (`spool`, `publish.send`)
 
@@ -149,4 +164,4 @@ Three people can work side by side, since A, B and C meet only at `HeadPage` and
 4. On three nodes each server fills its own spool from the owner. Measure that with a cold field, and with fields that never return.
 5. Very long histories and rendered formats bypass it. Decide whether they should.
 
-Not yet measured: three nodes, a real night, `bench paced`, a crowded exposure's wait, and what making heads for nobody costs a backlog.
+Not yet measured: scattered readers on three nodes or a mirror, fields that never return, a real night, `bench paced` at full size, and a crowded exposure's wait.
