@@ -65,6 +65,7 @@ Each file says why no fix can go further.
 - [rise-rate-from-a-twin](rise-rate-from-a-twin.md)
 - [scs-gives-other-last-digits](scs-gives-other-last-digits.md)
 - [send-window-starves-late-brokers](send-window-starves-late-brokers.md)
+- [several-chips-without-a-column-saved-as-one](several-chips-without-a-column-saved-as-one.md)
 - [skipped-row-of-another-chip-leaves-limits](skipped-row-of-another-chip-leaves-limits.md)
 - [swapped-sky-file-changes-limits](swapped-sky-file-changes-limits.md)
 - [upload-of-coverage-alone-gives-false-limits](upload-of-coverage-alone-gives-false-limits.md)

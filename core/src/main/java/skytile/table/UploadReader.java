@@ -38,8 +38,14 @@ public final class UploadReader {
    * One table of a body. Its bytes, on the heap or off it, are not used once {@link #read} returns.
    *
    * @param chip empty for a body that is a single table
+   * @param isOfSeveralChips whether its request says so. Its rows must then name theirs
    */
-  public record Part(OptionalInt chip, UploadFormat format, ByteBuffer bytes) {
+  public record Part(
+      OptionalInt chip, UploadFormat format, ByteBuffer bytes, boolean isOfSeveralChips) {
+    public Part(OptionalInt chip, UploadFormat format, ByteBuffer bytes) {
+      this(chip, format, bytes, false);
+    }
+
     public static Part whole(UploadFormat format, ByteBuffer bytes) {
       return new Part(OptionalInt.empty(), format, bytes);
     }
@@ -194,6 +200,9 @@ public final class UploadReader {
         rows += reading.batch.size();
         lines += reading.lines;
       }
+      BadInput.require(
+          !part.isOfSeveralChips() || rows == 0 || binding.has(Field.CHIP),
+          "the path lists several chips, so the table needs a chip column");
       return readings;
     } catch (BadInput e) {
       return List.of(new Reading(new RowBatch(part.label(), 0), 0, located(part, e)));

@@ -281,7 +281,7 @@ final class ChipRoute {
       if (!mistakes.isEmpty()) {
         throw mistakes.getFirst();
       }
-      return listed.cardinality() == 1 ? tables.ofChip(listed.nextSetBit(0)) : tables;
+      return listed.isEmpty() ? tables : tables.ofChips(listed);
     }
 
     private void requireListed(UploadTables tables, CheckedExposure checked) {

@@ -135,15 +135,17 @@ record UploadTables(List<UploadReader.Part> detections, Optional<ByteBuffer> cov
         .filter(_ -> detections.stream().allMatch(it -> it.chip().isPresent()));
   }
 
-  /** The same, where a single table holds this chip alone. */
-  UploadTables ofChip(int chip) {
+  /** The same, where a single table holds just these chips. */
+  UploadTables ofChips(BitSet chips) {
+    boolean isOne = chips.cardinality() == 1;
+    OptionalInt chip = isOne ? OptionalInt.of(chips.nextSetBit(0)) : OptionalInt.empty();
     return new UploadTables(
         detections.stream()
             .map(
                 it ->
                     it.chip().isPresent()
                         ? it
-                        : new UploadReader.Part(OptionalInt.of(chip), it.format(), it.bytes()))
+                        : new UploadReader.Part(chip, it.format(), it.bytes(), !isOne))
             .toList(),
         coverage);
   }

@@ -92,6 +92,10 @@ class ChipsEndToEndTest {
     run(0, "camera", "--chips", "0-3");
     assertRefused(put(0, id + "/chips/4", "", rows(4)), 400, "not 4");
     assertRefused(put(0, id + "/chips/0-1", "", rows(0, 2)), 400, "chips 2, which the path");
+    assertRefused(
+        put(0, id + "/chips/0-3", "", "ra,dec,flux,fluxErr\n10.5,0.5,100,5\n"),
+        400,
+        "needs a chip column");
     assertRefused(put(0, (id + 5) + "/chips/0", "", rows(0)), 425, "must be saved before");
     List<Future<Answer>> answers =
         List.of(later(0, id, "0", rows(0)), later(1, id, "1-2", rows(2)));
