@@ -20,7 +20,7 @@ Release 4's own test remarks were run through both readers, above bare columns. 
 | 113 doubtful remarks, passed over | 0 | 21 | 15 |
 
 The 13 name a real unit, as `sky background in ADU` and `written 03:15 UTC` do. The 15 name none that a list could hold, as in `flux was boosted tenfold` and `mjd uses Chilean time`. Release 4 caught those only by refusing unknown words beside a column's name, which is what refused sound files.
-The list was then widened until it refused all 113, with none of the 132 newly refused. Its new words are kinds of wording: factors in words, civil times, other Julian dates, and fluxes relative to a star. Both sets of remarks are now a test. The list is fitted to them, so that score says little of new wording.
+The list was then widened until it refused all 113, with none of the 132 newly refused. Its new words are kinds of wording: factors in words, civil times, other Julian dates, and fluxes relative to a star. Both sets of remarks are now a test. The list is fitted to them, so that score says little of new wording: of 30 remarks that were then written to get past it, 26 did. Some of those now have a phrase. The rest, such as `flux * 1000` and `RA and Dec in arcsec`, have only words that sound files use too.
 Bare `weight`, `luminosity`, `JD`, `reference star` and `AB system` were left out, since ordinary headers and columns have them. They count only in phrases.
 In return, every place of text now counts, and the rule fits in a sentence.
 

@@ -34,7 +34,8 @@ enum Doubt {
       apparent places, apparent position, apparent positions, apparent coordinates, apparent ra,
       frame apparent, system apparent, cirs, tete, teme, gcrs, altaz, galactic, supergalactic,
       *ecliptic, pixel coordinates, frame gal, system gal, sys gal, polar distance, colatitude,
-      co latitude, are offsets, as offsets, dec offsets from the, dec relative to the\
+      co latitude, are offsets, as offsets, dec offsets from the, dec relative to the,
+      positions of date, coordinates of date, topocentric apparent\
       """),
   EQUINOX(Field.RA, "ICRS", "*equinox*", 2000),
   FLUX_UNIT(
@@ -55,7 +56,8 @@ enum Doubt {
       relative fluxes, relative aperture, relative photometry, differential photometry,
       comparison star, relative to the reference star, relative to a reference star,
       as luminosity, a luminosity, luminosities, holds the weight, is the weight, is a weight,
-      are weights, z\u00e4hlrate*, zaehlrate*, cuentas, conteggi, willk\u00fcrlich*\
+      are weights, z\u00e4hlrate*, zaehlrate*, cuentas, conteggi, willk\u00fcrlich*, luptitude*,
+      flux in ppm, si units, flux x 1 e, flux in 1 e, flux in 10\
       """),
   MAGNITUDES(Field.FLUX, "nJy", "mag, mags, magnitud*, abmag, stmag, mmag"),
   ZERO_POINT(
@@ -86,7 +88,8 @@ enum Doubt {
       exposure start, shutter open, shutter opening, shutter close, shutter closing, civil time,
       standard time, summer time, daylight saving, chilean time, chile time, hawaii time,
       hawaiian time, pacific time, mountain time, eastern time, european time, observatory time,
-      is jd, actually jd, really jd, reduced jd, reduced julian, truncated julian, rjd, tjd\
+      is jd, actually jd, really jd, reduced jd, reduced julian, truncated julian, rjd, tjd,
+      clt, clst, is the start time, exposure begin, at readout\
       """),
   RADIUS_UNIT(
       Field.RADIUS,

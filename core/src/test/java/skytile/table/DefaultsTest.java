@@ -43,12 +43,13 @@ class DefaultsTest {
           "ra=ICRS",
           "B1950;FK4;equinox 2027.5;EQUINOX=1950;epoch 1950.0;equinox of date;Galactic;ecliptic",
           "flux=nJy",
-          "uJy;{mu}Jy;[mJy];MJY;micro-Janskys;10^-6 Jy;nanomaggies;ADU;ADUs;e-/s;e-;counts;"
-              + "erg/s/cm2/Hz;AB magnitudes;ZP=25;MAGZP = 26.4;PHOTZP 30;zero point;ZEROPT: 27;"
-              + "FLUXMAG0 = 6E10;ZP 31.4 or 25;FLXSCALE 0.5;in units of 1000;Vega;log flux;"
-              + "raw flux (gain 1.6 e-/ADU);to be converted by gain 1.6 e-/ADU",
+          "flux x 1e3;uJy;{mu}Jy;[mJy];MJY;micro-Janskys;10^-6"
+              + " Jy;nanomaggies;ADU;ADUs;e-/s;e-;counts;erg/s/cm2/Hz;AB magnitudes;ZP=25;MAGZP ="
+              + " 26.4;PHOTZP 30;zero point;ZEROPT: 27;FLUXMAG0 = 6E10;ZP 31.4 or 25;FLXSCALE"
+              + " 0.5;in units of 1000;Vega;log flux;raw flux (gain 1.6 e-/ADU);to be converted by"
+              + " gain 1.6 e-/ADU",
           "mjd=TAI",
-          "UTC;(TT);UT1;TDB;HJD;barycentric;MJD-50000;start of exposure",
+          "CLT;UTC;(TT);UT1;TDB;HJD;barycentric;MJD-50000;start of exposure",
           "radius=arcsec",
           "arcmin;arc-minutes;degrees;[deg];pixels;kpc");
 
