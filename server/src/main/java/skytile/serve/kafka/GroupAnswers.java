@@ -1,8 +1,11 @@
 package skytile.serve.kafka;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.message.ConsumerGroupDescribeResponseData;
 import org.apache.kafka.common.message.DeleteGroupsResponseData;
@@ -175,10 +178,25 @@ final class GroupAnswers {
 
   private List<OffsetFetchResponseGroup> committed(OffsetFetchRequest request) {
     List<OffsetFetchRequestGroup> asked = request.groups();
-    if (asked.stream().map(OffsetFetchRequestGroup::groupId).distinct().count() < asked.size()) {
-      throw Errors.INVALID_REQUEST.exception();
+    requireNoRepeat(asked.stream().map(OffsetFetchRequestGroup::groupId));
+    for (OffsetFetchRequestGroup group : asked) {
+      if (group.topics() != null) {
+        requireNoRepeat(
+            group.topics().stream()
+                .flatMap(
+                    it ->
+                        it.partitionIndexes().stream()
+                            .map(at -> new TopicPartition(it.name(), at))));
+      }
     }
     return asked.stream().map(group -> committed(group, request.version())).toList();
+  }
+
+  /** With repeats, a small request could ask for an answer far larger than all that is stored. */
+  private static void requireNoRepeat(Stream<?> asked) {
+    if (!asked.allMatch(new HashSet<Object>()::add)) {
+      throw Errors.INVALID_REQUEST.exception();
+    }
   }
 
   private OffsetFetchResponseGroup committed(OffsetFetchRequestGroup asked, short version) {

@@ -19,6 +19,8 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
+import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -136,6 +138,48 @@ class KafkaGroupsTest {
         assertThat(new ConsumedRecords().readToEnd(consumer).values(0))
             .isEqualTo(survey.values(0, 1, (int) from));
       }
+    }
+  }
+
+  @Test
+  void twoMembersDivideThePartitions() throws Exception {
+    Map<String, Object> settings = Map.of("group.id", "g", "heartbeat.interval.ms", 100);
+    try (var one = fronts.consumer(settings);
+        var other = fronts.consumer(settings)) {
+      ConsumedRecords got = new ConsumedRecords();
+      one.subscribe(List.of("alerts"));
+      other.subscribe(List.of("alerts"));
+      Await.until(
+          "four partitions each",
+          HANG,
+          () ->
+              got.poll(one) + got.poll(other) == 0
+                  && one.assignment().size() == 4
+                  && other.assignment().size() == 4);
+      expose(2);
+      got.readToEnd(one).readToEnd(other);
+
+      for (int part = 0; part < ALL.size(); part++) {
+        assertThat(got.values(part)).isEqualTo(survey.values(part, ALL.size(), 1));
+      }
+    }
+  }
+
+  /** Each answer would carry the commit's text, of up to 4 KiB, for four bytes of the request. */
+  @Test
+  void anOffsetThatIsAskedForManyTimesIsNotAnswered() throws Exception {
+    Await.until("a coordinator", HANG, () -> commit("g", 5) == Errors.NONE);
+    var topic =
+        new OffsetFetchRequestData.OffsetFetchRequestTopics()
+            .setName("alerts")
+            .setPartitionIndexes(List.of(0));
+    var group = new OffsetFetchRequestData.OffsetFetchRequestGroup().setGroupId("g");
+    var request =
+        new OffsetFetchRequestData().setGroups(List.of(group.setTopics(List.of(topic, topic))));
+    try (var client = new RawKafkaClient(fronts.port(0))) {
+      assertThat(client.ask(request, 8, OffsetFetchResponseData.class).groups())
+          .singleElement()
+          .matches(it -> it.errorCode() == Errors.INVALID_REQUEST.code());
     }
   }
 

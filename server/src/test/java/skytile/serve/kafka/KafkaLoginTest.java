@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
 import java.security.NoSuchAlgorithmException;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -23,11 +25,15 @@ import org.apache.kafka.common.message.SaslAuthenticateResponseData;
 import org.apache.kafka.common.message.SaslHandshakeRequestData;
 import org.apache.kafka.common.message.SaslHandshakeResponseData;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.SaslHandshakeRequest;
 import org.apache.kafka.common.security.plain.PlainLoginModule;
 import org.apache.kafka.common.security.scram.ScramCredential;
 import org.apache.kafka.common.security.scram.ScramLoginModule;
 import org.apache.kafka.common.security.scram.internals.ScramFormatter;
 import org.apache.kafka.common.security.scram.internals.ScramMechanism;
+import org.apache.kafka.common.security.scram.internals.ScramMessages.ClientFinalMessage;
+import org.apache.kafka.common.security.scram.internals.ScramMessages.ClientFirstMessage;
+import org.apache.kafka.common.security.scram.internals.ScramMessages.ServerFirstMessage;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -36,6 +42,7 @@ import skytile.cluster.security.Authority;
 import skytile.cluster.security.NodeIdentity;
 import skytile.cluster.security.Tls;
 import skytile.publish.topic.TopicDefinition;
+import skytile.world.BadInput;
 
 /**
  * SASL and TLS. The logins are "fink" and "lasair", whose passwords are their names and "-token".
@@ -138,6 +145,42 @@ class KafkaLoginTest {
       assertThat(client.ask(new MetadataRequestData(), 12, MetadataResponseData.class).brokers())
           .hasSize(1);
     }
+  }
+
+  @Test
+  void noSpoiltMessageOfScramLogsInOrFailsOtherwise() throws Exception {
+    ScramMechanism mechanism = ScramMechanism.SCRAM_SHA_256;
+    ScramFormatter hashes = new ScramFormatter(mechanism);
+    ScramCredential credential = known("fink", mechanism).orElseThrow();
+    byte[] salted = hashes.saltedPassword("fink-token", credential.salt(), credential.iterations());
+    var handshake = new SaslHandshakeRequestData().setMechanism(mechanism.mechanismName());
+    SplittableRandom random = new SplittableRandom(1);
+    for (int round = 0; round < 3000; round++) {
+      SaslLogin login =
+          new SaslLogin((name, _) -> Optional.of(credential).filter(_ -> name.equals("fink")));
+      login.begin(new SaslHandshakeRequest(handshake, (short) 1));
+      var opening = new ClientFirstMessage("fink", "nonce", Map.of());
+      var challenged =
+          login.answer(round % 3 == 1 ? spoil(random, opening.toBytes()) : opening.toBytes());
+      if (challenged.errorCode() == Errors.NONE.code()) {
+        var challenge = new ServerFirstMessage(challenged.authBytes());
+        var last = new ClientFinalMessage("n,,".getBytes(UTF_8), challenge.nonce());
+        last.proof(hashes.clientProof(salted, opening, challenge, last));
+        login.answer(round % 3 == 2 ? spoil(random, last.toBytes()) : last.toBytes());
+      }
+      if (round % 3 == 0) {
+        assertThat(login.name()).isEqualTo("fink");
+      } else {
+        assertThatThrownBy(login::name).as("round %s", round).isInstanceOf(BadInput.class);
+      }
+    }
+  }
+
+  /** It spares the last two bytes, which hold Base64's padding and may change with no effect. */
+  private static byte[] spoil(SplittableRandom random, byte[] message) {
+    int at = random.nextInt(message.length - 2);
+    message[at] = (byte) (message[at] ^ random.nextInt(1, 256));
+    return random.nextBoolean() ? message : Arrays.copyOf(message, at);
   }
 
   private TestFronts plain() {

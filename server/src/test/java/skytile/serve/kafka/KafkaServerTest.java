@@ -134,11 +134,13 @@ class KafkaServerTest {
   void clientsThatStallInARequestOrAnAnswerGiveWayToOneThatReads() throws Exception {
     IntStream.range(0, 40).forEach(_ -> survey.expose(40, 10_000));
     awaitCounted(40);
+    // Alone, so that its answer is larger than what the kernel takes for a socket.
+    connect().send(RawKafkaClient.bytesOf(fetch(8, -1), 12));
+    Await.until("an answer to fill the share", () -> limits.unsent().used() > 7 << 20);
     for (int stalled = 0; stalled < 4; stalled++) {
       connect().send(RawKafkaClient.bytesOf(fetch(8, -1), 12));
       connect().write(ByteBuffer.allocate(100_000).putInt(KafkaLimits.MAX_REQUEST_BYTES).array());
     }
-    Await.until("the answers to fill their share", () -> limits.unsent().used() > 7 << 20);
     while (clients.size() < 30) {
       connect();
     }
