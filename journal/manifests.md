@@ -21,7 +21,7 @@ The writer states all three in a manifest, and the guessing is deleted: 34 files
 | question | options | choice |
 | --- | --- | --- |
 | 9 says `previous 7`, and 8 has a manifest too | always 9; always hold for a person; 8 if it can go | 8 if it can go, and else 9. Sending 8 loses nothing, since 9's line can be mended. Holding would let a broken 8 stop a pipeline that has given it up |
-| A manifest contradicts the exposure that has its id | hold the queue, as release 4 did; report it | Report it, with an alarm. Release 4 held because later entries might be short in the same way, and now each states its own wholeness |
+| A manifest contradicts the exposure that has its id | hold the queue, as release 4 did; report it | Report it, with an alarm. Release 4 held because later entries might be short in the same way, and now each states its own wholeness. That was too bold for one of another time: an independent test restarted the count, and the new 3 followed the old 2. Its successor is now held |
 | A listed file has an unknown ending | only hash it; refuse it; read it | Read it. Hashing loses the rows of `1.dat`, and refusing stops every `sha256sum e8/*` that takes in a log. If it holds no table it is passed over, unless its ending or its chip shows that it should |
 | A lone file's column has one chip | always whole; always a part | A part unless the chip is 0, which is also what a table without the column has. A cloudy exposure with one detection then needs `--whole` |
 | What `seal` takes for the same exposure | the same name; the same bytes; the same time and band | The time and band, and the bytes only where the files give no time. Names are used again, and by bytes a mended file would get a new id, and leave the old one waiting for ever |
@@ -47,7 +47,7 @@ A chip with a fault is left out, so the deadline can pass without it. Holding th
 | **a file for each survey, in the user's state folder** | Chosen. The survey's first timeline is its id |
 
 Each batch of lines names its timeline. A receipt past a fork is then known to be lost: it goes with a resend of the same time, is never a `previousReceipt`, and does not stop a new exposure once the operator has reopened.
-A receipt of a timeline that the cluster does not descend from counts as lost only if it was written before the current one was first used. That tells the first of two restores of one backup from a trial restore beside the live survey.
+A receipt of a timeline that the cluster does not descend from counts as lost only if it was written before the current one was first used. It never displaces a receipt of the cluster's own line, which an independent test showed a trial's doing. That tells the first of two restores of one backup from a trial restore beside the live survey.
 My first version took every fork for a known loss. A lone node forks at each reboot and stays open, so it gave a lost id to a new exposure, which `DefaultReceiptsEndToEndTest` showed. Only the forks that an operator orders now count.
 A survey that release 4 founded has no id, so its file goes by its address.
 

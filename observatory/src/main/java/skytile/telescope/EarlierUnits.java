@@ -58,7 +58,9 @@ final class EarlierUnits implements Closeable {
     return Optional.ofNullable(chosen.get(group))
         .map(
             twin -> {
-              twin.group.restore(group.stamp.mjd(), group.missingChips);
+              // Another time scale gives another time.
+              SpooledExposure timed = twin.group.isAt(group.stamp.mjd()) ? group : twin.group;
+              twin.group.restore(timed.stamp.mjd(), group.missingChips);
               twin.group.limits = group.limits;
               twin.group.isAPart = group.isAPart;
               return twin.staged.exposure(twin.group, id);

@@ -3,6 +3,7 @@ package skytile.telescope;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -32,7 +33,8 @@ record FirstRow(ExposureStamp stamp, OptionalInt onlyChip) {
 
   static Optional<FirstRow> of(List<Path> files, Mapping given) throws IOException {
     Mapping mapping = given.ignoringRemarks();
-    for (Path file : files.stream().filter(FileNames::isTable).toList()) {
+    for (Path file :
+        files.stream().sorted(Comparator.comparing(it -> !FileNames.isTable(it))).toList()) {
       List<Optional<FirstRow>> tables = new ArrayList<>();
       try {
         TableFile.read(

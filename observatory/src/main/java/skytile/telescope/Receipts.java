@@ -140,13 +140,18 @@ public final class Receipts {
     manifests.clear();
     // What another timeline got while this one was in use, as in a trial restore, was never lost.
     boolean isInUse = timelines.all().size() == 1;
+    Map<Long, Sent> ofOtherBranches = new HashMap<>();
     for (Run run : runs) {
       String timeline = run.timeline.orElse(timelines.current());
       isInUse |= run.timeline.equals(Optional.of(timelines.current()));
       if (run.survey.equals(timelines.survey()) && (timelines.includes(timeline) || !isInUse)) {
-        load(run.lines, timelines.sharedThrough(timeline));
+        load(
+            run.lines,
+            timelines.sharedThrough(timeline),
+            timelines.includes(timeline) ? forked : ofOtherBranches);
       }
     }
+    ofOtherBranches.forEach(forked::putIfAbsent);
     List<String> old = runs.getFirst().lines;
     LogFile.matching(old, "saved", " .*")
         .forEach(line -> entriesOfRelease4.put(LogFile.nameIn(line), Optional.empty()));
@@ -169,7 +174,7 @@ public final class Receipts {
     return runs;
   }
 
-  private void load(List<String> lines, long standsThrough) {
+  private void load(List<String> lines, long standsThrough, Map<Long, Sent> lost) {
     Map<String, List<Integer>> missing = new HashMap<>();
     LogFile.matching(lines, "without", MJD + " (?<chips>[-,0-9]*)")
         .forEach(
@@ -186,7 +191,7 @@ public final class Receipts {
             line ->
                 all.computeIfPresent(
                     idIn(line), (_, sent) -> sent.with(Optional.of(line.group("receipt")))));
-    all.forEach((id, sent) -> (id <= standsThrough ? standing : forked).put(id, sent));
+    all.forEach((id, sent) -> (id <= standsThrough ? standing : lost).put(id, sent));
     LogFile.matching(lines, "manifests", ID + " (?<digests>(?:[0-9a-f]{16})++)")
         .filter(line -> idIn(line) <= standsThrough)
         .map(line -> line.group("digests"))

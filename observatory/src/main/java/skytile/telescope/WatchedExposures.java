@@ -1,6 +1,7 @@
 package skytile.telescope;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -10,6 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
+import skytile.client.Client.SavedExposure;
 import skytile.client.Outcome;
 import skytile.client.Upload;
 import skytile.exposure.Chips;
@@ -50,14 +52,14 @@ final class WatchedExposures {
   /**
    * Returns whether the exposure is saved. If not, some of its chips may now wait at the cluster.
    */
-  boolean send(List<ExposureManifest> manifests, Destination to)
+  boolean send(List<ExposureManifest> manifests, boolean haveChanged, Destination to)
       throws IOException, InterruptedException {
     long id = manifests.getFirst().id();
     // What was saved once may have remarks that an earlier release let in.
     IngestSettings own =
         id <= to.lastSaved() || to.receipts().has(id) ? settings.ignoringRemarks() : settings;
     IngestSettings rules = own.with(to.columns().units().applyTo(own.mapping()));
-    try (Delivery delivery = read(manifests, rules, to)) {
+    try (Delivery delivery = read(manifests, haveChanged, rules, to)) {
       Step step = delivery.plan().all().getFirst();
       Sender sender = new Sender(to, PATIENCE, false, settings, output);
       if (step.group().isAPart) {
@@ -82,8 +84,11 @@ final class WatchedExposures {
     }
   }
 
-  /** A chip whose files have not come, or have a fault, is left out as if its writer had failed. */
-  private Delivery read(List<ExposureManifest> manifests, IngestSettings rules, Destination to)
+  /**
+   * A chip whose copy has stalled, or that has a fault, is left out as if its writer had failed.
+   */
+  private Delivery read(
+      List<ExposureManifest> manifests, boolean haveChanged, IngestSettings rules, Destination to)
       throws IOException, InterruptedException {
     Stager stager = new Stager(Parcel.of(List.of(), manifests), rules);
     Staged staged;
@@ -95,7 +100,7 @@ final class WatchedExposures {
       }
       List<ExposureManifest> sound = new ArrayList<>();
       for (ExposureManifest manifest : manifests) {
-        if (isSound(manifest, rules)) {
+        if (isSound(manifest, haveChanged, rules)) {
           sound.add(manifest);
         }
       }
@@ -109,7 +114,8 @@ final class WatchedExposures {
   }
 
   /** Any other manifest may be the whole exposure's or its coverage's, which must be waited for. */
-  private boolean isSound(ExposureManifest manifest, IngestSettings rules) throws IOException {
+  private boolean isSound(ExposureManifest manifest, boolean haveChanged, IngestSettings rules)
+      throws IOException {
     try {
       if (!manifest.chips().isEmpty()) {
         Staged.read(Parcel.of(List.of(), List.of(manifest)), rules).close();
@@ -118,11 +124,32 @@ final class WatchedExposures {
     } catch (ManifestGroups.NoRows quiet) {
       return true;
     } catch (FileHashes.Mismatch notCopiedYet) {
+      if (haveChanged) {
+        // It may be in transit, so no deadline may run until the folder has been still.
+        closeChips();
+        throw notCopiedYet;
+      }
       return false;
     } catch (BadInput fault) {
       report.leavesOut(manifest.file(), String.valueOf(fault.getMessage()));
       return false;
     }
+  }
+
+  /** Whether any of these is plainly of another exposure than the one that is saved. */
+  boolean areOfAnotherTime(List<ExposureManifest> manifests, List<SavedExposure> saved)
+      throws IOException {
+    for (ExposureManifest manifest : manifests) {
+      List<Path> files = manifest.hashes().keySet().stream().filter(Files::isRegularFile).toList();
+      Optional<Double> mjd =
+          FirstRow.of(files, settings.mapping()).map(row -> row.stamp().mjd()).or(manifest::mjd);
+      if (mjd.isPresent()
+          && saved.stream()
+              .anyMatch(it -> Math.abs(it.mjd() - mjd.get()) > SpooledExposure.SAME_TIME_DAYS)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private void hold(Delivery delivery, Sender sender, Destination to) {

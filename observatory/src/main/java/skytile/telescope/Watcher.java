@@ -51,6 +51,11 @@ public final class Watcher {
   /** Saved ids whose manifests could not be compared, since files are on their way or deleted. */
   private final SequencedMap<Long, List<Object>> uncompared = new LinkedHashMap<>();
 
+  /**
+   * Manifests of other exposures than those saved under their ids, as when a count begins again.
+   */
+  private final Map<Long, Path> rivals = new HashMap<>();
+
   private Optional<Receipts> receipts = Optional.empty();
   private long lastSaved;
   private long askedNanos;
@@ -114,6 +119,7 @@ public final class Watcher {
     }
     for (long id : index.changed) {
       report.forgetRefusal(id);
+      rivals.remove(id);
       if (!manifestsOf(id).stream().allMatch(it -> receipts().hasManifest(it.digest()))) {
         unlogged.add(id);
       }
@@ -217,13 +223,20 @@ public final class Watcher {
       return false;
     }
     long previous = manifests.getFirst().previous();
+    if (rivals.containsKey(previous)) {
+      report.holdsAt(
+          file,
+          "it may follow %s, which is not the exposure %s that is saved; number them anew, or delete that"
+              .formatted(rivals.get(previous), previous));
+      return false;
+    }
     try {
       // Only the cluster knows whether its previous was skipped, and it reports an upload that
       // waits.
       if (previous > lastSaved && !isUnchanged) {
         return false;
       }
-      boolean isSaved = deliver(manifests);
+      boolean isSaved = deliver(manifests, !isUnchanged);
       lastSaved = isSaved ? Math.max(lastSaved, id) : lastSaved;
       return isSaved;
     } catch (Sender.OutOfTurn _) {
@@ -282,13 +295,19 @@ public final class Watcher {
     List<Object> look = lookAt(manifests);
     try {
       if (!manifests.isEmpty()) {
-        deliver(manifests);
+        deliver(manifests, false);
       }
     } catch (FileHashes.Mismatch | ManifestGroups.NoRows _) {
       uncompared.put(id, look);
     } catch (BadInput e) {
       rethrowIfOfTheCluster(e);
-      report.refuse(id, manifests.getFirst().file(), String.valueOf(e.getMessage()));
+      List<ExposureManifest> unsent =
+          manifests.stream().filter(it -> !receipts().hasManifest(it.digest())).toList();
+      Path file = (unsent.isEmpty() ? manifests : unsent).getFirst().file();
+      report.refuse(id, file, String.valueOf(e.getMessage()));
+      if (exposures.areOfAnotherTime(unsent, connection.get().exposures(id, id))) {
+        rivals.put(id, file);
+      }
     }
     unlogged.remove(id);
   }
@@ -313,13 +332,16 @@ public final class Watcher {
     return look;
   }
 
-  private boolean deliver(List<ExposureManifest> manifests)
+  private boolean deliver(List<ExposureManifest> manifests, boolean haveChanged)
       throws IOException, InterruptedException {
     Client client = connection.get();
     SurveyColumns columns = SurveyColumns.of(client);
     askTheCluster();
     boolean isSaved =
-        exposures.send(manifests, Delivery.Destination.of(client, lastSaved, columns, receipts()));
+        exposures.send(
+            manifests,
+            haveChanged,
+            Delivery.Destination.of(client, lastSaved, columns, receipts()));
     if (isSaved) {
       unlogged.remove(manifests.getFirst().id());
     }

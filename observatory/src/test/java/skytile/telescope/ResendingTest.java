@@ -159,6 +159,20 @@ class ResendingTest extends WatchedInbox {
   }
 
   @Test
+  void norDoesItDisplaceWhatTheSurveyLost() throws Exception {
+    observe(1, 2);
+    rig.ingest(inbox);
+    rig.restoreTo(1);
+    rig.fork();
+    rig.awaitsReopen = false;
+    rig.ingest(write(dir, "trial.csv", table(2, 9, 0)));
+    rig.timelines.removeLast();
+    rig.restoreTo(1);
+    rig.fork();
+    assertThat(rig.settle()).as(rig.output()).containsExactly(1, 2);
+  }
+
+  @Test
   void aSecondRestoreOfOneBackupGetsWhatTheFirstHad() throws Exception {
     observe(1);
     rig.settle();

@@ -101,6 +101,13 @@ class SealerTest {
   }
 
   @Test
+  void aTableOfAnyEndingGivesItsId() throws Exception {
+    write(dir, "e7/a.log", "all went well\n");
+    write(dir, "e7/b.cat", table(7, 7, 0));
+    assertThat(number("e7")).isEqualTo(7);
+  }
+
+  @Test
   void aStatedIdMustBeTheTables() throws Exception {
     write(dir, "e7.csv", table(7, 7, 0));
     assertThatThrownBy(() -> seal(stating(8, 7), "e7.csv")).hasMessageContaining("exposure 7");

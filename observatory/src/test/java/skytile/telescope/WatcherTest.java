@@ -102,6 +102,19 @@ class WatcherTest extends WatchedInbox {
   }
 
   @Test
+  void aCountThatBeginsAgainOvertakesNothing() throws Exception {
+    observe("old", 1, "exposure 1");
+    assertThat(rig.settle()).containsExactly(1);
+    observe("new1", 11, "exposure 1");
+    observe("new2", 12, "exposure 2");
+    assertThat(rig.settle()).containsExactly(1);
+    assertThat(rig.output()).contains("not sending new1", "holding the queue at new2");
+    observe("new1", 11, "exposure 2");
+    observe("new2", 12, "exposure 3");
+    assertThat(rig.settle()).containsExactly(1, 11, 12);
+  }
+
+  @Test
   void oneNameMayServeEveryExposure() throws Exception {
     for (int id = 1; id <= 3; id++) {
       observe("latest", id, "exposure " + id);
