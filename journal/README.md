@@ -112,7 +112,7 @@ These are the newest, and overtake what other entries say of the resolver, of ch
 
 | entry | what it decided |
 | --- | --- |
-| [Matching by the odds](matching-by-odds.md) | Recipe 2 measures each chip's scatter and offset, and weighs each object against a new source |
+| [Matching by the odds](matching-by-odds.md) | Recipe 2 measures each chip's scatter and offset, and weighs each object against a new source. **Partly overtaken** by [matching in year ten](matching-by-age.md) |
 | [Matching in year ten](matching-by-age.md) | Recipe 4 weighs an object by its count and age, against the one-offs that have piled up around it |
 | [Checking the association rule](matching-check.md) | Other populations found five causes of error. Poor astrometry, and visits that are off, still miss their aims |
 | [Three sums for the outburst score](outburst-refit.md) | The least of three sums of ramps finds 45% by half rise, where one sum found 35% |

@@ -30,8 +30,9 @@ final class AgedCheck implements Callable<Integer> {
   public Integer call() throws InterruptedException {
     IO.println(
         "| scene | rule | supernovae: false history | split | rare: split | flare stars: split |"
-            + " variables: split + merged | movers: split | wide: split | pairs: split + merged |");
-    IO.println("| --- ".repeat(10) + "|");
+            + " variables: split + merged | movers: split | wide: split | pairs: split + merged |"
+            + " junk in a variable |");
+    IO.println("| --- ".repeat(11) + "|");
     var scenes = AgedSky.scenes(seed);
     for (String name : names.isEmpty() ? scenes.keySet() : names) {
       Supplier<AgedSky.Survey> scene = scenes.get(name);
@@ -50,7 +51,8 @@ final class AgedCheck implements Callable<Integer> {
     IO.println(
         String.format(
             Locale.ROOT,
-            "| %s | %s | %.1f | %.2f | %.1f | %.2f | %.3f + %.3f | %.1f | %.1f | %.1f + %.1f |",
+            "| %s | %s | %.1f | %.2f | %.1f | %.2f | %.3f + %.3f | %.1f | %.1f | %.1f + %.1f | %.2f"
+                + " |",
             scene,
             rule,
             errors.falseHistories(Kind.SUPERNOVA),
@@ -62,6 +64,7 @@ final class AgedCheck implements Callable<Integer> {
             errors.split(Kind.MOVER),
             errors.split(Kind.WIDE),
             errors.split(Kind.PAIR),
-            errors.merged(Kind.PAIR)));
+            errors.merged(Kind.PAIR),
+            errors.junkInHistory(Kind.VARIABLE)));
   }
 }

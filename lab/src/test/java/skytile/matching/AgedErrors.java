@@ -19,6 +19,8 @@ final class AgedErrors {
     int merged;
     int firsts;
     int firstsWithHistory;
+    int sources;
+    int junkHeld;
   }
 
   private final Map<Kind, Tally> tallies = new EnumMap<>(Kind.class);
@@ -51,6 +53,12 @@ final class AgedErrors {
       tally.split += main.isSplit(match) ? 1 : 0;
       tally.merged += main.isMerged(match) ? 1 : 0;
     }
+    survey.kinds().forEach(kind -> tally(kind).sources++);
+    for (Match match : matches) {
+      if (survey.kinds().get((int) match.source()) == Kind.JUNK) {
+        tally(survey.kinds().get((int) main.sourceOf(match.object()))).junkHeld++;
+      }
+    }
   }
 
   private Tally tally(Kind kind) {
@@ -60,6 +68,11 @@ final class AgedErrors {
   /** Sources whose first detection joined an older object. */
   double falseHistories(Kind kind) {
     return 100.0 * tally(kind).firstsWithHistory / tally(kind).firsts;
+  }
+
+  /** How many pieces of evenly spread junk each such source's objects hold after all visits. */
+  double junkInHistory(Kind kind) {
+    return (double) tally(kind).junkHeld / tally(kind).sources;
   }
 
   double split(Kind kind) {

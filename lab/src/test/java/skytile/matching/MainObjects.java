@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 
 /** Each source's commonest object, and each object's commonest source. Ties go to the first. */
@@ -28,6 +29,10 @@ final class MainObjects {
   /** Whether its object is mostly another source's. */
   boolean isMerged(Match match) {
     return !match.equals(ofObject.get(match.object));
+  }
+
+  long sourceOf(long object) {
+    return Objects.requireNonNull(ofObject.get(object)).source;
   }
 
   private Map<Long, Match> commonest(Function<Match, Long> of) {
