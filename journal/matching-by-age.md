@@ -53,7 +53,8 @@ Each cell is recipe 3, then recipe 4. A scene has 600 late supernovae, so a shar
 On seed 11, the errors of `MatchingCheck` are these multiples of recipe 3's: clusters 0.54 to 0.80, the plane 0.65, an ordinary field 0.80, poor astrometry 0.74 to 0.93, visits and chips that are off 0.36 to 0.99,
 movers 0.69 to 0.98, and close pairs 0.78 and 0.82. The real ZTF and Rubin tables have the same errors as before, and their scatter in a full field gives 0.87 and 0.82. Over five more seeds, before the last two small changes, the worst was 1.03.
 
-NEWCOMERS
+`newcomers.py`, a scene by another hand, ran through a real node. My copy has a tenth of the area at the same densities, 500 transients, and one node.
+It gave 7.8% of false histories in the ordinary field and 11% in the crowd, where the full scene had given 27% to 34% and about 85% on 4.1.0. Of the transients' detections, 0.1% and 0.2% were split off.
 
 ## What each term gains, and what lost
 
