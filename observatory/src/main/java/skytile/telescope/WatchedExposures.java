@@ -52,14 +52,14 @@ final class WatchedExposures {
   /**
    * Returns whether the exposure is saved. If not, some of its chips may now wait at the cluster.
    */
-  boolean send(List<ExposureManifest> manifests, boolean haveChanged, Destination to)
+  boolean send(List<ExposureManifest> manifests, Destination to)
       throws IOException, InterruptedException {
     long id = manifests.getFirst().id();
     // What was saved once may have remarks that an earlier release let in.
-    IngestSettings own =
-        id <= to.lastSaved() || to.receipts().has(id) ? settings.ignoringRemarks() : settings;
+    boolean isNew = id > to.lastSaved() && !to.receipts().has(id);
+    IngestSettings own = isNew ? settings : settings.ignoringRemarks();
     IngestSettings rules = own.with(to.columns().units().applyTo(own.mapping()));
-    try (Delivery delivery = read(manifests, haveChanged, rules, to)) {
+    try (Delivery delivery = read(manifests, isNew, rules, to)) {
       Step step = delivery.plan().all().getFirst();
       Sender sender = new Sender(to, PATIENCE, false, settings, output);
       if (step.group().isAPart) {
@@ -84,11 +84,9 @@ final class WatchedExposures {
     }
   }
 
-  /**
-   * A chip whose copy has stalled, or that has a fault, is left out as if its writer had failed.
-   */
+  /** A chip that has a fault is left out as if its writer had failed. */
   private Delivery read(
-      List<ExposureManifest> manifests, boolean haveChanged, IngestSettings rules, Destination to)
+      List<ExposureManifest> manifests, boolean isNew, IngestSettings rules, Destination to)
       throws IOException, InterruptedException {
     Stager stager = new Stager(Parcel.of(List.of(), manifests), rules);
     Staged staged;
@@ -100,7 +98,7 @@ final class WatchedExposures {
       }
       List<ExposureManifest> sound = new ArrayList<>();
       for (ExposureManifest manifest : manifests) {
-        if (isSound(manifest, haveChanged, rules)) {
+        if (isSound(manifest, isNew, rules)) {
           sound.add(manifest);
         }
       }
@@ -114,7 +112,7 @@ final class WatchedExposures {
   }
 
   /** Any other manifest may be the whole exposure's or its coverage's, which must be waited for. */
-  private boolean isSound(ExposureManifest manifest, boolean haveChanged, IngestSettings rules)
+  private boolean isSound(ExposureManifest manifest, boolean isNew, IngestSettings rules)
       throws IOException {
     try {
       if (!manifest.chips().isEmpty()) {
@@ -124,9 +122,8 @@ final class WatchedExposures {
     } catch (ManifestGroups.NoRows quiet) {
       return true;
     } catch (FileHashes.Mismatch notCopiedYet) {
-      if (haveChanged) {
-        // It may be in transit, so no deadline may run until the folder has been still.
-        closeChips();
+      if (isNew) {
+        // Its writer has finished, so it is in transit, and no deadline may begin without it.
         throw notCopiedYet;
       }
       return false;

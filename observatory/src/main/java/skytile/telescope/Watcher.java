@@ -236,7 +236,7 @@ public final class Watcher {
       if (previous > lastSaved && !isUnchanged) {
         return false;
       }
-      boolean isSaved = deliver(manifests, !isUnchanged);
+      boolean isSaved = deliver(manifests);
       lastSaved = isSaved ? Math.max(lastSaved, id) : lastSaved;
       return isSaved;
     } catch (Sender.OutOfTurn _) {
@@ -295,7 +295,7 @@ public final class Watcher {
     List<Object> look = lookAt(manifests);
     try {
       if (!manifests.isEmpty()) {
-        deliver(manifests, false);
+        deliver(manifests);
       }
     } catch (FileHashes.Mismatch | ManifestGroups.NoRows _) {
       uncompared.put(id, look);
@@ -332,16 +332,13 @@ public final class Watcher {
     return look;
   }
 
-  private boolean deliver(List<ExposureManifest> manifests, boolean haveChanged)
+  private boolean deliver(List<ExposureManifest> manifests)
       throws IOException, InterruptedException {
     Client client = connection.get();
     SurveyColumns columns = SurveyColumns.of(client);
     askTheCluster();
     boolean isSaved =
-        exposures.send(
-            manifests,
-            haveChanged,
-            Delivery.Destination.of(client, lastSaved, columns, receipts()));
+        exposures.send(manifests, Delivery.Destination.of(client, lastSaved, columns, receipts()));
     if (isSaved) {
       unlogged.remove(manifests.getFirst().id());
     }

@@ -151,6 +151,17 @@ class ChipManifestsEndToEndTest {
   }
 
   @Test
+  void aChipWhoseManifestHasComeIsWaitedFor() throws Exception {
+    succeeds("camera", "--chips=0-3", "--deadline=0.1", "--dir", home);
+    finish(1, 0, 1, 2, 3);
+    write(inbox, "e1-d.csv", HEADER);
+    watchUntilItSays("e1-d.csv does not have the bytes");
+    finish(1, 3);
+    watchUntilItSays("saved 1 exposure");
+    assertThat(client.exposures(1)).containsExactly(saved(1, 3));
+  }
+
+  @Test
   void eachWorkerMayIngestItsOwnChip() throws Exception {
     succeeds("camera", "--chips=0-2", "--dir", home);
     for (int run = 0; run < 2; run++) {
