@@ -3,6 +3,7 @@ package skytile.verify;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import de.siegmar.fastcsv.reader.CsvReader;
+import de.siegmar.fastcsv.reader.NamedCsvRecord;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -11,6 +12,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -40,6 +42,7 @@ final class UploadBodies {
       long inHistory) {}
 
   private static final Pattern BOUNDARY = Pattern.compile("(?i)^multipart/.*boundary=\"?([^\";]+)");
+  private static final Pattern SAVED_UNITS = Pattern.compile("\\[(deg|ICRS|nJy)]");
   private static final Pattern NAME = Pattern.compile("(?i); *name=\"?([^\";\r]*)");
 
   private final List<SentChip> coverage = new ArrayList<>();
@@ -99,15 +102,30 @@ final class UploadBodies {
       return;
     }
     try (var csv = CsvReader.builder().detectBomHeader(true).ofNamedCsvRecord(in)) {
-      csv.forEach(
-          row ->
-              rows.accept(
-                  name ->
-                      row.findField(name)
-                          .filter(cell -> !cell.isBlank())
-                          .map(String::strip)
-                          .orElse(null)));
+      Map<String, String> titles = new HashMap<>();
+      for (NamedCsvRecord row : csv) {
+        if (titles.isEmpty()) {
+          for (String title : row.getHeader()) {
+            titles.put(nameIn(title), title);
+          }
+        }
+        rows.accept(
+            name ->
+                row.findField(titles.getOrDefault(name, name))
+                    .filter(cell -> !cell.isBlank())
+                    .map(String::strip)
+                    .orElse(null));
+      }
     }
+  }
+
+  /** A title may state the units that are saved, as "ra[deg][ICRS]" does. Nothing is converted. */
+  private static String nameIn(String title) throws IOException {
+    String name = SAVED_UNITS.matcher(title).replaceAll("");
+    if (name.contains("[")) {
+      throw new IOException("cannot check an upload with the column " + title);
+    }
+    return name;
   }
 
   private void cover(Function<String, @Nullable Object> cells) {
