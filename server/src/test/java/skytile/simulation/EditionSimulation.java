@@ -38,7 +38,14 @@ import skytile.world.SimulatedDisk;
  */
 final class EditionSimulation {
   /** What a run met, to show that the seeds reach what they are meant to. */
-  record Outcome(boolean wasCut, long lostRiders, int lacks, long terms, int trims, long marked) {}
+  record Outcome(
+      boolean wasCut,
+      long lostOfRecipe3,
+      long lostRiders,
+      int lacks,
+      long terms,
+      int trims,
+      long marked) {}
 
   /** It never reports, and so holds the level back as a node of release 4.1 would. */
   static final Member OLD_NODE = new Member(90, "0", 8090, "", false);
@@ -121,6 +128,7 @@ final class EditionSimulation {
     List<ExposureRecord> lost = before.subList(KEPT, ALL);
     return new Outcome(
         isCut,
+        lost.stream().filter(it -> it.recipe() == 3).count(),
         lost.stream().mapToLong(it -> it.riders().size()).sum(),
         sender.lacks.size(),
         site.log.terms() % ReplicatedLog.TERMS_A_GO_ON,

@@ -38,6 +38,7 @@ class EditionSimulationTest {
         List.of(
             it -> it.wasCut() && it.lostRiders() > 0,
             it -> !it.wasCut() && it.lostRiders() > 0 && it.lacks() > 0,
+            it -> it.lostOfRecipe3() > 0 && it.lostRiders() > 0,
             it -> it.terms() > 5 && it.trims() > 0);
     for (Predicate<Outcome> aim : aims) {
       assertThat(outcomes).filteredOn(aim).hasSizeGreaterThanOrEqualTo((int) seeds / 30);
