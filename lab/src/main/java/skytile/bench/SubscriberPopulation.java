@@ -100,13 +100,16 @@ final class SubscriberPopulation {
    */
   private static Selection trigger(String site) {
     return where(
-        "isPrimary AND nNights = 2 AND mjd - firstMjd < 5 AND riseRate > 0 AND separationArcsec <"
-            + " 0.5 AND flags = 0 AND hoursVisible(%s, 0) > 1".formatted(site),
+        // Recipe 4 has no rate across bands, where half used to pass.
+        "isPrimary AND nNights = 2 AND mjd - firstMjd < 5"
+            + " AND (riseRate > 0 OR (riseRate IS NULL AND objectId % 2 = 0))"
+            + " AND separationArcsec < 0.5 AND flags = 0 AND hoursVisible(%s, 0) > 1"
+                .formatted(site),
         a ->
             a.isPrimary
                 && a.nNights == 2
                 && a.ageDays < 5
-                && a.riseRate > 0
+                && (a.riseRate > 0 || (Double.isNaN(a.riseRate) && a.objectId % 2 == 0))
                 && a.separationArcsec < 0.5
                 && a.flags == 0);
   }
