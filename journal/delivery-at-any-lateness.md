@@ -29,6 +29,10 @@ The calm figure moves between 13 and 19 with the machine's other load. Every rea
 So the crowd now gains on the present, but is not on time within the minute. In the first 10 s back an alert still costs 137 core-µs, while sheets are loaded again, the spool fills and the collector is short of room.
 Afterwards the old scheduler keeps two groups, and the rear's sheets are spooled though nobody follows it. Parts A and B below remove both causes.
 
+**At a higher load it still collapses.** With `--interval 0.53`, which takes about 75% of the node, the rate while behind was 0.40 of the calm one, and 0.41 on 4.1.0. The rear went from 50 s to 83, and to 95 on 4.1.0.
+The first 30 s back were worse than before, at 50 MB/s for 160. Neither run was checked or profiled. The likely cause is that sheets leave the cache between a reader's turns, and cost more to load from the owners than from their old files.
+Profile that run first.
+
 | what the head log costs elsewhere, one run each | 4.1.0 | now |
 | --- | --- | --- |
 | a backlog with no reader, on 3x2: detections a second; core-µs each | 643,000; 7.5 | 462,000; 12.5 |
@@ -132,6 +136,7 @@ A scan of stored nights needs 20 to 50 core-ns a row and 121 bytes from the disk
 - That the caches no longer needed halving once the sheets' files had gone. With 400 MB live in a heap of 512, the collector took 30% of the cores in the first 20 s after the readers' return. The live lane's are now always halved.
 - That a follower which lags is harmless. `bench paced` loads 2,121 visits in seconds, and its readers then took the states past all that were left. Walking those took 79 core-seconds for 22, and the 99th percentile went from 0.11 s to 0.33.
   Overtaken exposures now give way, and the benchmark waits until the nodes are idle, which is how the figure above was taken. The work is still done, and the wait beside it has not been timed again.
+  Waiting for idle nodes makes `bench paced` lighter than the run that was slow. So that run stands as a fault until it is repeated without the wait.
 
 ## What remains
 
