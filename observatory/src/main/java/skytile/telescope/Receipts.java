@@ -81,8 +81,12 @@ public final class Receipts {
   /** What the cluster must have, unless it has lost exposures and does not know. */
   private final NavigableMap<Long, Sent> standing = new TreeMap<>();
 
-  /** What it lost at a fork. It then takes nothing without a receipt, until it is reopened. */
-  private final NavigableMap<Long, Sent> forked = new TreeMap<>();
+  /**
+   * What it lost at a fork. It then takes nothing without a receipt, until it is reopened. An id
+   * may have had several exposures, newest first, and nothing here tells a trial's from the
+   * survey's.
+   */
+  private final NavigableMap<Long, List<Sent>> forked = new TreeMap<>();
 
   private final LongSet manifests = new LongOpenHashSet();
 
@@ -140,18 +144,13 @@ public final class Receipts {
     manifests.clear();
     // What another timeline got while this one was in use, as in a trial restore, was never lost.
     boolean isInUse = timelines.all().size() == 1;
-    Map<Long, Sent> ofOtherBranches = new HashMap<>();
     for (Run run : runs) {
       String timeline = run.timeline.orElse(timelines.current());
       isInUse |= run.timeline.equals(Optional.of(timelines.current()));
       if (run.survey.equals(timelines.survey()) && (timelines.includes(timeline) || !isInUse)) {
-        load(
-            run.lines,
-            timelines.sharedThrough(timeline),
-            timelines.includes(timeline) ? forked : ofOtherBranches);
+        load(run.lines, timelines.sharedThrough(timeline));
       }
     }
-    ofOtherBranches.forEach(forked::putIfAbsent);
     List<String> old = runs.getFirst().lines;
     LogFile.matching(old, "saved", " .*")
         .forEach(line -> entriesOfRelease4.put(LogFile.nameIn(line), Optional.empty()));
@@ -174,7 +173,7 @@ public final class Receipts {
     return runs;
   }
 
-  private void load(List<String> lines, long standsThrough, Map<Long, Sent> lost) {
+  private void load(List<String> lines, long standsThrough) {
     Map<String, List<Integer>> missing = new HashMap<>();
     LogFile.matching(lines, "without", MJD + " (?<chips>[-,0-9]*)")
         .forEach(
@@ -191,7 +190,13 @@ public final class Receipts {
             line ->
                 all.computeIfPresent(
                     idIn(line), (_, sent) -> sent.with(Optional.of(line.group("receipt")))));
-    all.forEach((id, sent) -> (id <= standsThrough ? standing : lost).put(id, sent));
+    for (Sent sent : all.values()) {
+      if (sent.id <= standsThrough) {
+        standing.put(sent.id, sent);
+      } else {
+        forked.computeIfAbsent(sent.id, _ -> new ArrayList<>()).addFirst(sent);
+      }
+    }
     LogFile.matching(lines, "manifests", ID + " (?<digests>(?:[0-9a-f]{16})++)")
         .filter(line -> idIn(line) <= standsThrough)
         .map(line -> line.group("digests"))
@@ -225,7 +230,9 @@ public final class Receipts {
   /** What was saved under this id. After a fork, one of another time is a new exposure. */
   Optional<Sent> of(long id, double mjd) {
     return Optional.ofNullable(standing.get(id))
-        .or(() -> Optional.ofNullable(forked.get(id)).filter(sent -> sent.isAt(mjd)));
+        .or(
+            () ->
+                forked.getOrDefault(id, List.of()).stream().filter(it -> it.isAt(mjd)).findFirst());
   }
 
   /** Whether anything was ever saved under this id. */
@@ -240,9 +247,9 @@ public final class Receipts {
 
   /** All that it has lost, by rising id. */
   Collection<Sent> lostAfter(long lastSaved) {
-    NavigableMap<Long, Sent> lost = new TreeMap<>(forked.tailMap(lastSaved, false));
-    lost.putAll(standing.tailMap(lastSaved, false));
-    return lost.values();
+    NavigableMap<Long, List<Sent>> lost = new TreeMap<>(forked.tailMap(lastSaved, false));
+    unnoticedAfter(lastSaved).forEach(sent -> lost.put(sent.id, List.of(sent)));
+    return lost.values().stream().flatMap(List::stream).toList();
   }
 
   /** An upload that follows this id, with the receipts that are known of it and of that. */

@@ -173,6 +173,22 @@ class ResendingTest extends WatchedInbox {
   }
 
   @Test
+  void aSecondRestoreGetsWhatReplacedAnExposureThatWasGivenUp() throws Exception {
+    observe(1, 2);
+    assertThat(rig.settle()).hasSize(2);
+    assertThat(shell(inbox, "rm e2.*")).isZero();
+    rig.restoreTo(1);
+    rig.fork();
+    rig.awaitsReopen = false;
+    writeSealed(inbox, "other.csv", table(2, 9, 0));
+    assertThat(rig.settle()).as(rig.output()).containsExactly(1, 9);
+    rig.timelines.removeLast();
+    rig.restoreTo(1);
+    rig.fork();
+    assertThat(rig.settle()).as("before any reopening").containsExactly(1, 9);
+  }
+
+  @Test
   void aSecondRestoreOfOneBackupGetsWhatTheFirstHad() throws Exception {
     observe(1);
     rig.settle();
