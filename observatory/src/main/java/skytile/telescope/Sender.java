@@ -128,6 +128,7 @@ final class Sender {
   Upload uploadOf(Staged staged, Step step) {
     SpooledExposure group = step.group();
     Exposure exposure = staged.exposure(group, step.id());
+    group.detections = exposure.size(); // Late chips are left out by now.
     // A receipt shows that its time was admitted once, and no jump gets other alerts past it.
     Upload upload =
         receipts

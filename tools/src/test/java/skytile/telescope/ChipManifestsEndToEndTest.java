@@ -147,7 +147,9 @@ class ChipManifestsEndToEndTest {
     finish(3, 0, 1, 2, 3);
     watchUntil("all are back", () -> client.status().lastSaved() == 3);
     assertThat(client.exposures(1)).containsExactly(saved(1, 2, 3), saved(2, 2, 0), saved(3, 3));
-    assertThat(said.toString()).doesNotContain("holding the queue");
+    assertThat(said.toString())
+        .contains("(id 1) with 2 detections")
+        .doesNotContain("holding the queue");
   }
 
   @Test
