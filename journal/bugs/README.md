@@ -195,6 +195,7 @@ Each file says why no fix can go further.
 - [kafka-topics-without-ids-share-one-filter](kafka-topics-without-ids-share-one-filter.md)
 - [kafka-unclean-election-under-a-running-publisher](kafka-unclean-election-under-a-running-publisher.md)
 - [kafka-whole-comparison-begins-wrongly](kafka-whole-comparison-begins-wrongly.md)
+- [leader-blamed-for-a-lost-file](leader-blamed-for-a-lost-file.md)
 - [leader-cut-from-brokers-stops-kafka](leader-cut-from-brokers-stops-kafka.md)
 - [leader-that-is-behind-stops-kafka](leader-that-is-behind-stops-kafka.md)
 - [mid-upgrade-snapshot-loses-kafka-alerts](mid-upgrade-snapshot-loses-kafka-alerts.md)

@@ -25,6 +25,7 @@ import skytile.save.access.NodeReport;
 import skytile.save.access.NodeReport.Timeliness;
 import skytile.save.files.LocalFiles;
 import skytile.save.ledger.Command;
+import skytile.save.ledger.Custody;
 import skytile.save.ledger.Ledger;
 import skytile.save.ledger.LedgerStateMachine;
 import skytile.save.ledger.TileQuorum;
@@ -297,11 +298,25 @@ final class LeaderDuties {
     Ledger ledger = stateMachine.ledger();
     if (headway.observe(ledger.lastPublished(), ledger.lastSaved())) {
       ownDuties.published();
-    } else if (ledger.lastPublished() < ledger.lastSaved() && !reports.hasLiveReplicas(map)) {
+    } else if (ledger.lastPublished() < ledger.lastSaved() && noLeaderCouldPublish(map)) {
       headway.excuse();
     } else if (headway.isOverdue()) {
       ownDuties.stalled();
     }
+  }
+
+  /** A shard is dead, or no voter has the rows that must be decided next. */
+  private boolean noLeaderCouldPublish(ClusterMap map) {
+    Ledger ledger = stateMachine.ledger();
+    return !reports.hasLiveReplicas(map)
+        || (ledger.lastPublished() == ledger.lastDecided()
+            && ledger
+                .custody()
+                .logged()
+                .filter(it -> it.file().name().exposureId() > ledger.lastDecided())
+                .min(Comparator.comparingLong(Custody.Logged::number))
+                .filter(next -> reports.allVotersLack(map, next.number()))
+                .isPresent());
   }
 
   /**

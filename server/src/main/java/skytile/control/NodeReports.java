@@ -161,6 +161,17 @@ final class NodeReports {
         .anyMatch(last -> last.report().files().unobtainable().contains(name));
   }
 
+  /** Whether every voter has just said that this is the first logged file that it lacks. */
+  boolean allVotersLack(ClusterMap map, long fileNumber) {
+    return map.voters().stream()
+        .allMatch(
+            node ->
+                fresh(node)
+                    .map(last -> last.report().files())
+                    .filter(files -> files.missing() > 0 && files.firstMissing() == fileNumber)
+                    .isPresent());
+  }
+
   /** Whether a voter has just said that its disk is nearly full. */
   boolean isShortOfSpace(ClusterMap map) {
     return map.voters().stream()

@@ -265,6 +265,18 @@ class ExposureFilesTest {
   }
 
   @Test
+  void noLeaderIsBlamedForAFileThatAllHaveLost() {
+    loseTheRowsOfExposure2();
+    int leading = site.log.leader().orElseThrow();
+
+    for (int turn = 0; turn < 30; turn++) {
+      rest(10);
+      assertThat(site.log.leader()).hasValue(leading);
+      assertThat(status().leaderFailure()).isEmpty();
+    }
+  }
+
+  @Test
   void goOnCutsTheLedgerBackAndSetsTheIntactFilesAside() {
     assertThat(ask(node -> node.ledger().giveUpLostFiles(GivenUp.NOBODY)))
         .isInstanceOf(BadInput.class);
