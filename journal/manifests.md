@@ -35,6 +35,10 @@ The watcher has one open request, with all the chips that have come, and replace
 A request for each new batch would read each chip once and not several times. It was not built: each batch has its own earliest time, which the cluster takes for a disagreement, and an exposure that never went whole has no hash to hold a resend against.
 If a crowded exposure's chips trickle in, the rereading delays its last upload by up to one reading. That is not measured.
 
+A chip whose manifest had come before its bytes was lost, if earlier chips had started the deadline. Closing their request does not help, since the leader keeps the rows of a sender that has left.
+So the watcher opens a request for the remaining chips and withholds its body, which the cluster already takes for chips in transit. A route that only announces chips would do the same with more API.
+A copy that never ends now holds the exposure, and shows as `waiting at` and in `skytile_watcher_held_seconds`. The request takes its time and band from the watcher's own open chips, so without those it holds nothing off.
+
 A chip with a fault is left out, so the deadline can pass without it. Holding the queue would keep the chip mendable, but the outcome would then depend on whether the other chips were already at the cluster, and over HTTP such a chip is left out too.
 
 ## Receipts by default

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.SubmissionPublisher;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -93,6 +94,24 @@ public final class Client implements AutoCloseable {
         return outcome;
       }
       Thread.sleep(pause.orElseThrow());
+    }
+  }
+
+  /**
+   * Keeps an upload's chips in transit, so that no deadline gives them up. It opens their request
+   * and withholds the body, until the thread is interrupted. The request is renewed often, since a
+   * node ends one whose body is silent, and its answer may not be read before the body is sent.
+   */
+  public void keepInTransit(Upload chips) throws InterruptedException {
+    Function<URI, HttpRequest> put =
+        node ->
+            authorized(request(node, chips.target()))
+                .header("Content-Type", Upload.AVRO)
+                .PUT(HttpRequest.BodyPublishers.fromPublisher(new SubmissionPublisher<>(), 1))
+                .build();
+    while (true) {
+      var _ = failover.ask(put, SILENCE, SILENCE, _ -> true, _ -> {});
+      Thread.sleep(Failover.PAUSE_AFTER_A_ROUND);
     }
   }
 

@@ -5,16 +5,19 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import skytile.client.Client.SavedExposure;
 import skytile.client.Outcome;
 import skytile.client.Upload;
 import skytile.exposure.Chips;
+import skytile.table.UploadReader;
 import skytile.telescope.Delivery.Destination;
 import skytile.telescope.Numbering.Step;
 import skytile.world.BadInput;
@@ -25,7 +28,8 @@ import skytile.world.Unavailable;
  *
  * <p>An exposure that has all its chips goes whole. Until then, those that have come are in one
  * open request, which is replaced as more come. The cluster holds that, and alone decides when its
- * deadline has passed.
+ * deadline has passed. While files are still being copied, the other chips are kept in transit,
+ * which holds the deadline off.
  */
 final class WatchedExposures {
   private static final Duration PATIENCE = Duration.ofSeconds(30);
@@ -42,6 +46,7 @@ final class WatchedExposures {
   private final IngestOutput output;
   private final Set<String> saidLeftOut = new HashSet<>();
   private Optional<OpenChips> open = Optional.empty();
+  private Optional<Thread> transit = Optional.empty();
 
   WatchedExposures(IngestSettings settings, WatcherReport report, IngestOutput output) {
     this.settings = settings;
@@ -81,7 +86,24 @@ final class WatchedExposures {
       to.receipts().sync();
       say(delivery, delivery.summary("saved"), step.group().missingChips);
       return true;
+    } catch (FileHashes.Mismatch notCopiedYet) {
+      if (chipsThatWait(id).isPresent()) {
+        transit = Optional.of(keepTheRestInTransit(open.orElseThrow(), to));
+      }
+      throw notCopiedYet;
     }
+  }
+
+  private static Thread keepTheRestInTransit(OpenChips sent, Destination to) {
+    BitSet rest = sent.step.group().lacking(to.camera().chips());
+    Upload coming =
+        sent.upload.ofChips(rest.isEmpty() ? UploadReader.COVERAGE : Chips.format(rest));
+    Callable<Void> keep =
+        () -> {
+          to.client().orElseThrow().keepInTransit(coming);
+          return null;
+        };
+    return Thread.ofVirtual().name("chips-in-transit").start(new FutureTask<>(keep));
   }
 
   /** A chip that has a fault is left out as if its writer had failed. */
@@ -162,6 +184,8 @@ final class WatchedExposures {
   private void closeChips() {
     open.ifPresent(chips -> chips.outcome.cancel(true));
     open = Optional.empty();
+    transit.ifPresent(Thread::interrupt);
+    transit = Optional.empty();
   }
 
   /** Takes back chips whose exposure is not among these, since its manifests are deleted. */
@@ -171,9 +195,10 @@ final class WatchedExposures {
     }
   }
 
-  /** The chips of this exposure that wait at the cluster, if any do. */
+  /** The chips of this exposure that wait at the cluster, unless they wait for a copy here. */
   Optional<String> chipsThatWait(long id) {
-    return open.filter(chips -> chips.step.id() == id).flatMap(chips -> chips.upload.chips());
+    return open.filter(chips -> chips.step.id() == id && transit.isEmpty())
+        .flatMap(chips -> chips.upload.chips());
   }
 
   /** The id of the exposure whose chips have their answer, if they have. */
@@ -184,7 +209,7 @@ final class WatchedExposures {
   /** Logs that answer, or throws it as a whole upload's would be thrown. */
   void takeAnswer(Receipts receipts) throws IOException, InterruptedException {
     OpenChips chips = open.orElseThrow();
-    open = Optional.empty();
+    closeChips();
     try {
       Outcome.Saved saved = chips.sender.saved(chips.step, chips.outcome.get());
       receipts.add(FileNames.nameOf(fileOf(chips.delivery)), chips.upload, saved);

@@ -164,6 +164,38 @@ class ChipManifestsEndToEndTest {
   }
 
   @Test
+  void aChipThatIsBeingCopiedHoldsOffTheDeadlineThatOthersBegan() throws Exception {
+    beginToCopyTheLastChip();
+    finish(1, 3);
+    watchUntilItSays("saved 1 exposure");
+    assertThat(client.exposures(1)).containsExactly(saved(1, 3));
+  }
+
+  @Test
+  void aCopyThatNeverEndsIsGivenUpByDeletingItsManifest() throws Exception {
+    Files.delete(beginToCopyTheLastChip());
+    watchUntilItSays("(id 1) by chips, without chip 3");
+    assertThat(client.exposures(1)).containsExactly(saved(1, 2, 3));
+  }
+
+  /** Returns its manifest, once the watcher has reported the wait and a deadline's time is over. */
+  private Path beginToCopyTheLastChip() throws Exception {
+    succeeds("camera", "--chips=0-3", "--dir", home);
+    finish(1, 0, 1, 2);
+    watchUntilItSays("chip 0-2 is sent");
+    Path manifest = finish(1, 3, tableOf(1, 3));
+    write(inbox, "e1-d.csv", HEADER);
+    watchUntilItSays("e1-d.csv does not have the bytes");
+    succeeds("camera", "--chips=0-3", "--deadline=2", "--dir", home);
+    double longer = watcher.report().heldSeconds() + 4;
+    watchUntil(
+        "the deadline's time is over",
+        () -> watcher.report().heldSeconds() > longer || client.status().lastSaved() > 0);
+    assertThat(client.exposures(1)).isEmpty();
+    return manifest;
+  }
+
+  @Test
   void eachWorkerMayIngestItsOwnChip() throws Exception {
     succeeds("camera", "--chips=0-2", "--dir", home);
     for (int run = 0; run < 2; run++) {

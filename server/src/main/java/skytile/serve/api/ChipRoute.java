@@ -209,7 +209,7 @@ final class ChipRoute {
 
     private CompletableFuture<HandedIn> transfer() {
       CompletableFuture<HandedIn> handed = CompletableFuture.supplyAsync(this::handIn, readers);
-      keepAnnouncing(new AnnounceChips(sent()), handed);
+      keepAnnouncing(new AnnounceChips(underAnyDeclarations()), handed);
       return handed;
     }
 
