@@ -144,9 +144,6 @@ record Delivery(Staged staged, Numbering plan, UnitsHistory units) implements Cl
       return false;
     }
     group.restore(lost.mjd(), lost.missingChips());
-    if (!group.lateChips.isEmpty()) {
-      group.detections = staged.exposure(group, step.id()).size();
-    }
     // The cluster holds some chips against their receipt, once it has the others.
     group.isAPart = lacksChips(group, to);
     for (Limits limits : Limits.values()) {
