@@ -138,6 +138,28 @@ A scan of stored nights needs 20 to 50 core-ns a row and 121 bytes from the disk
   Overtaken exposures now give way, and the benchmark waits until the nodes are idle, which is how the figure above was taken. The work is still done, and the wait beside it has not been timed again.
   Waiting for idle nodes makes `bench paced` lighter than the run that was slow. So that run stands as a fault until it is repeated without the wait.
 
+## A filter that waited in vain
+
+`CatchingUpTest.aFilterKeepsTheMinuteBesideASlowWholeStreamAndALightOneThatRunsAhead` gives a filter of a seventh 50 s for a backlog of 30 exposures, and it began to fail. We suspected the spool, and the heads that give way.
+Neither has any part in it. We timed the filter after skipping 0 to 15 of the simulation's random draws.
+
+| build | timings | the filter's seconds | over 50 s |
+| --- | --- | --- | --- |
+| 4.1.0 | 8 | 44.5 to 51.2 | 2 |
+| with the head log and the spool | 16 | 49.4 to 51.2 | 14 |
+| the same with nothing spooled, or with no heads giving way | 4 each | just as with them | 4 |
+| with no `Pacing` | 16 | 41.2 to 47.7 | 0 |
+| filters may lose 5 s, and not 10 | 16 | 47.4 to 50.7 | 2 |
+| filters may lose 3 s | 16 | 46.2 to 49.4 | 0 |
+| no wait for a whole stream that is five exposures back | 16 | 41.2 to 47.7 | 0 |
+| **no wait for one that is five back, and has spent 2 s on its exposure** | 16 | 40.4 to 47.2 | 0 |
+
+So 4.1.0 had the fault too, and passed by its timing. We did not find out why the mean has risen by 2 s since.
+`Pacing` judged by the exposures' ages whether a whole stream was near, and in a backlog those are all alike. The filter waited for a stream that was about six exposures back and took 4 s for each. It lost its 10 s, and went on alone before that stream had come.
+
+With a smaller loss allowed, one or two of the tests of overload fail. The distance alone passes them all, but at a quick cadence five exposures are only a second or two, and filters that far ahead should still wait.
+The chosen rule left a simulated overload at two exposures a second exactly as it was, in two timings. It has not been timed on a real node.
+
 ## What remains
 
 Three people can work side by side, since A, B and C meet only at `HeadPage` and `Pull`. Measure each step with `bench scattered` at intervals of 0.7 and 0.53 s, and with `bench paced`.

@@ -1,12 +1,22 @@
 package skytile.publish.stream;
 
+import java.time.Duration;
 import skytile.owner.StreamPart;
 
 /** A stream that takes every alert with its history, as {@link Pacing} sees it. */
 final class WholeStream implements Pacing.Pacer {
+  /** Filters that are fewer exposures ahead wait for it, whatever its pace. */
+  private static final int FAR = 5;
+
+  /** At this much for an exposure, coming that far takes all the time that filters may lose. */
+  private static final Duration SLOW = Pacing.MOST_LOST.dividedBy(FAR);
+
   private final Streams streams;
   private final OpenStream stream;
   private volatile StreamPoint built;
+
+  /** When it came to the exposure that it is in. */
+  private volatile long enteredNanos;
 
   /** Whether it has been on time, and has fallen behind since through no fault of its reader. */
   private volatile boolean isBlameless;
@@ -16,6 +26,7 @@ final class WholeStream implements Pacing.Pacer {
     this.streams = streams;
     this.stream = stream;
     built = stream.start().position();
+    enteredNanos = streams.loop().nanoTime();
     judge();
     streams.pacing().add(this);
     stream.whenStopped(
@@ -34,6 +45,9 @@ final class WholeStream implements Pacing.Pacer {
   /** Notes that its chunks up to a point have been built. Any thread may call it. */
   void reach(StreamPoint point) {
     synchronized (this) {
+      if (point.exposureId() > exposureId()) {
+        enteredNanos = streams.loop().nanoTime();
+      }
       built = point.compareTo(built) > 0 ? point : built;
     }
     if (isLive()) {
@@ -80,6 +94,12 @@ final class WholeStream implements Pacing.Pacer {
         && built.compareTo(point) < 0
         && isBlameless
         && stream.isPrompt()
-        && !streams.cameLongAfter(point.exposureId(), exposureId());
+        && !streams.cameLongAfter(point.exposureId(), exposureId())
+        && !isTooSlowFor(point);
+  }
+
+  /** A backlog's exposures all came at once, so their ages do not tell how far apart they are. */
+  private boolean isTooSlowFor(StreamPoint point) {
+    return point.exposureId() - exposureId() >= FAR && streams.loop().hasPassed(SLOW, enteredNanos);
   }
 }
