@@ -192,6 +192,7 @@ These are the newest, and overtake what other entries say of the resolver, of ch
 | [A gauge for steady loads](paced-bench.md) | Thousands of subscribers are checked after the clock stops; the figures from before the owners kept any state |
 | [Modules](modules.md) | The build has modules, of which `lab` holds what no survey runs, and the server's folders follow an exposure |
 | [The suite's time](test-time.md) | Tests' processes skip the optimizing compiler, all modules share one queue, and two cores run the suite without its long runs |
+| [Steady tests](steady-tests.md) | Each test has its own cores and ports, and waits through one helper. Simulations of one seed had hidden three faults |
 | [The peer](peer.md) | The comparison is with tuned PostgreSQL, Q3C and Kafka: we meet the target in processor time, and miss it in wait |
 | [The floor of plain sockets](socket-floor.md) | No `sendfile`: it cannot encrypt, and gains little for one subscriber |
 | [A night over far links](far-night.md) | Checksums from a second cluster check it. Mirrors now spread over the nodes, and keep a congested feed. That feed is **overtaken** by [the pulled one](pulled-feed.md) |
