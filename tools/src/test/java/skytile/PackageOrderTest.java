@@ -18,8 +18,8 @@ class PackageOrderTest {
       List.of(
 """
           world avro wire sky exposure coverage table association alert arrow filter adql client limit buffer cluster save.log save.rejoin
-          save.raft save.files save.ledger save.register save.access save.chips store.shard store.release1 store.replica store.objects match decide control heads owner spool publish.stream
-          publish.pull publish.offsets publish.topic publish.send publish.lookup publish.objects publish.kafka publish.feed follow mirror.feed mirror cluster.security cluster.transport serve.http serve.api
+          save.raft save.files save.ledger save.register save.access save.chips store.shard store.release1 store.replica store.objects match decide control heads owner spool
+          publish.range publish.sheet publish.chunk publish.stream publish.pull publish.offsets publish.topic publish.send publish.lookup publish.objects publish.kafka publish.feed follow mirror.feed mirror cluster.security cluster.transport serve.http serve.api
           serve.backup serve.feed serve.coordinator serve.kafka node.settings node broker deployment archive export telescope verify survey bench cli\
 """
               .split("\\s"));

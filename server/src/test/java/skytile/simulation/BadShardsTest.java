@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 import skytile.exposure.Band;
 import skytile.exposure.Exposure;
 import skytile.owner.StreamPart;
-import skytile.publish.stream.Selection;
+import skytile.publish.range.Selection;
 
 class BadShardsTest {
   /** Neither disk takes a write, so no repair can end the fault. */

@@ -18,7 +18,7 @@ import skytile.exposure.Exposure;
 import skytile.owner.AlertSource;
 import skytile.owner.AlertSource.BuildAlerts;
 import skytile.owner.StreamPart;
-import skytile.publish.stream.Selection;
+import skytile.publish.range.Selection;
 
 /** Which replica builds the alerts that a subscriber of node 0 takes. All three hold all shards. */
 class ColdReadsTest {

@@ -19,10 +19,10 @@ import skytile.exposure.Exposure;
 import skytile.exposure.Ids;
 import skytile.filter.Where;
 import skytile.owner.StreamPart;
-import skytile.publish.stream.ChunkBytes;
+import skytile.publish.chunk.ChunkBytes;
+import skytile.publish.range.Selection;
+import skytile.publish.range.Selection.Bounds;
 import skytile.publish.stream.OpenStream;
-import skytile.publish.stream.Selection;
-import skytile.publish.stream.Selection.Bounds;
 import skytile.publish.stream.Subscriber;
 
 /**

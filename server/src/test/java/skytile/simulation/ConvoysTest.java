@@ -26,14 +26,14 @@ import skytile.exposure.Ids;
 import skytile.filter.Where;
 import skytile.limit.Holder;
 import skytile.limit.Origin;
+import skytile.limit.StreamLimits;
 import skytile.owner.AlertSource;
 import skytile.owner.AlertSource.BuildAlerts;
 import skytile.owner.StreamPart;
-import skytile.publish.stream.ChunkBytes;
+import skytile.publish.chunk.ChunkBytes;
+import skytile.publish.range.Selection;
+import skytile.publish.range.Selection.Bounds;
 import skytile.publish.stream.OpenStream;
-import skytile.publish.stream.Selection;
-import skytile.publish.stream.Selection.Bounds;
-import skytile.publish.stream.StreamLimits;
 import skytile.publish.stream.Subscriber;
 
 /** Many live streams on one node. A row's flux is its key. */

@@ -29,9 +29,9 @@ import skytile.owner.AlertSource;
 import skytile.owner.AlertSource.BuildAlerts;
 import skytile.owner.AlertSource.ListAlerts;
 import skytile.owner.StreamPart;
+import skytile.publish.range.Selection;
 import skytile.publish.send.AvroContainer;
 import skytile.publish.send.Framing;
-import skytile.publish.stream.Selection;
 import skytile.world.KnownBug;
 
 /** Many readers on a node whose budgets hold one listing, and less than one full block. */

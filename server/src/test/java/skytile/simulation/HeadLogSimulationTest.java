@@ -25,8 +25,8 @@ import skytile.exposure.Exposure;
 import skytile.exposure.Ids;
 import skytile.filter.Where;
 import skytile.owner.StreamPart;
-import skytile.publish.stream.Selection;
-import skytile.publish.stream.Selection.Bounds;
+import skytile.publish.range.Selection;
+import skytile.publish.range.Selection.Bounds;
 import skytile.world.SimulatedDisk;
 
 /** Each head is worked out once, and no state of the head log changes an alert. */

@@ -15,7 +15,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import skytile.node.Services;
 import skytile.owner.StreamPart;
-import skytile.publish.stream.Selection;
+import skytile.publish.range.Selection;
 import skytile.save.access.ClusterStatus;
 import skytile.save.ledger.Admission;
 import skytile.world.SimulatedDisk;

@@ -15,9 +15,9 @@ import org.junit.jupiter.api.Test;
 import skytile.exposure.Band;
 import skytile.exposure.Exposure;
 import skytile.owner.StreamPart;
-import skytile.publish.stream.ChunkBytes;
+import skytile.publish.chunk.ChunkBytes;
+import skytile.publish.range.Selection;
 import skytile.publish.stream.OpenStream;
-import skytile.publish.stream.Selection;
 import skytile.publish.stream.Streams;
 import skytile.publish.stream.Subscriber;
 

@@ -19,9 +19,9 @@ import skytile.exposure.Band;
 import skytile.exposure.Exposure;
 import skytile.node.Services;
 import skytile.owner.StreamPart;
+import skytile.publish.range.Selection;
 import skytile.publish.send.Framing;
 import skytile.publish.send.JsonLines;
-import skytile.publish.stream.Selection;
 import skytile.save.log.MustRestart;
 import skytile.save.log.ReplicatedLog;
 

@@ -18,9 +18,9 @@ import skytile.exposure.Band;
 import skytile.exposure.Exposure;
 import skytile.limit.Origin;
 import skytile.owner.StreamPart;
+import skytile.publish.range.Selection;
 import skytile.publish.send.AvroContainer;
 import skytile.publish.send.Framing;
-import skytile.publish.stream.Selection;
 
 /** Readers that know no rule but to resume after a cut, on the first of three nodes. */
 class OwnLinkTest {

@@ -25,7 +25,7 @@ import skytile.owner.AlertSource;
 import skytile.owner.AlertSource.BuildAlerts;
 import skytile.owner.AlertSource.ListAlerts;
 import skytile.owner.StreamPart;
-import skytile.publish.stream.Selection;
+import skytile.publish.range.Selection;
 
 /** Subscribers come with new conditions, and leave at once. */
 class PassingFiltersTest {

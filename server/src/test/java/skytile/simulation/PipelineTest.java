@@ -22,7 +22,7 @@ import skytile.alert.Recipe;
 import skytile.exposure.Band;
 import skytile.exposure.Exposure;
 import skytile.owner.StreamPart;
-import skytile.publish.stream.Selection;
+import skytile.publish.range.Selection;
 import skytile.save.ledger.Admission;
 import skytile.simulation.Site.Machine;
 import skytile.survey.ForVerifier;

@@ -26,12 +26,12 @@ import skytile.exposure.Exposure;
 import skytile.exposure.Ids;
 import skytile.filter.Where;
 import skytile.owner.StreamPart;
+import skytile.publish.range.ResumeDigest;
+import skytile.publish.range.Selection;
+import skytile.publish.range.Selection.Bounds;
 import skytile.publish.send.AvroContainer;
 import skytile.publish.send.Framing;
 import skytile.publish.send.StreamSender;
-import skytile.publish.stream.ResumeDigest;
-import skytile.publish.stream.Selection;
-import skytile.publish.stream.Selection.Bounds;
 
 /** The blocks and checkpoints of streams that go back for blocks which were dropped. */
 class RewoundStreamsTest {

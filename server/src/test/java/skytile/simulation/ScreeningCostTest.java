@@ -24,7 +24,7 @@ import skytile.owner.AlertSource;
 import skytile.owner.LongCurves;
 import skytile.owner.Screener;
 import skytile.owner.StreamPart;
-import skytile.publish.stream.Selection;
+import skytile.publish.range.Selection;
 import skytile.world.Futures;
 
 /** What a screened replay has listed and built. Every exposure sees the same stars. */

@@ -16,7 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import skytile.filter.Filter;
 import skytile.filter.Where;
 import skytile.owner.StreamPart;
-import skytile.publish.stream.Selection;
+import skytile.publish.range.Selection;
 import skytile.world.Futures;
 import skytile.world.KnownBug;
 

@@ -38,10 +38,10 @@ import skytile.owner.AlertSource;
 import skytile.owner.AlertSource.BuildAlerts;
 import skytile.owner.AlertSource.ListAlerts;
 import skytile.owner.StreamPart;
+import skytile.publish.chunk.ChunkBytes;
+import skytile.publish.range.Selection;
 import skytile.publish.send.AvroContainer;
 import skytile.publish.send.Framing;
-import skytile.publish.stream.ChunkBytes;
-import skytile.publish.stream.Selection;
 
 /** What a stream costs a node, and its reader, beside the alerts that it is sent. */
 class StreamCostTest {

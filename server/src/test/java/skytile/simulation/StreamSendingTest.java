@@ -29,15 +29,15 @@ import skytile.exposure.Exposure;
 import skytile.filter.Filter;
 import skytile.filter.Watchlist;
 import skytile.filter.Where;
+import skytile.limit.StreamLimits;
 import skytile.owner.StreamPart;
+import skytile.publish.range.Selection;
 import skytile.publish.send.ArrowStream;
 import skytile.publish.send.AvroContainer;
 import skytile.publish.send.Framing;
 import skytile.publish.send.JsonLines;
 import skytile.publish.send.StreamFormat;
 import skytile.publish.send.StreamSender;
-import skytile.publish.stream.Selection;
-import skytile.publish.stream.StreamLimits;
 import skytile.save.access.ClusterStatus;
 import skytile.world.Futures;
 

@@ -29,8 +29,8 @@ import skytile.publish.pull.PulledAlert;
 import skytile.publish.pull.StreamSubscriptions;
 import skytile.publish.pull.Subscriptions;
 import skytile.publish.pull.WantedAlerts;
-import skytile.publish.stream.Selection;
-import skytile.publish.stream.Selection.Bounds;
+import skytile.publish.range.Selection;
+import skytile.publish.range.Selection.Bounds;
 import skytile.world.BadInput;
 import skytile.world.Unavailable;
 

@@ -3,7 +3,7 @@ package skytile.simulation;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import skytile.publish.stream.ChunkBytes;
+import skytile.publish.chunk.ChunkBytes;
 import skytile.publish.stream.Subscriber;
 
 /** A subscriber that takes one alert at a time, and notes its id and its chunk. */

@@ -10,8 +10,8 @@ import org.apache.avro.io.Decoder;
 import org.apache.avro.io.DecoderFactory;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import skytile.exposure.Ids;
+import skytile.publish.chunk.LongAlert;
 import skytile.publish.lookup.Lookups;
-import skytile.publish.stream.LongAlert;
 import skytile.wire.Checksum;
 
 /** An alert as a partition holds it. Its bytes are not kept, since each partition's may be huge. */

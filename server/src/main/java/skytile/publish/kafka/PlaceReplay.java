@@ -8,10 +8,10 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import skytile.owner.StreamPart;
-import skytile.publish.stream.ChunkBytes;
-import skytile.publish.stream.LongAlert;
+import skytile.publish.chunk.ChunkBytes;
+import skytile.publish.chunk.LongAlert;
+import skytile.publish.range.Selection;
 import skytile.publish.stream.OpenStream;
-import skytile.publish.stream.Selection;
 import skytile.publish.stream.Streams;
 import skytile.publish.stream.Subscriber;
 

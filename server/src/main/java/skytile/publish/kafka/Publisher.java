@@ -15,7 +15,7 @@ import skytile.cluster.Peers;
 import skytile.cluster.Timeouts;
 import skytile.exposure.HistoryDigest;
 import skytile.publish.lookup.Lookups;
-import skytile.publish.stream.Selection;
+import skytile.publish.range.Selection;
 import skytile.publish.stream.Streams;
 import skytile.save.access.LedgerClient;
 import skytile.world.Disk;

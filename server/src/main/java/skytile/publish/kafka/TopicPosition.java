@@ -7,7 +7,7 @@ import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import skytile.exposure.HistoryDigest;
 import skytile.exposure.Ids;
-import skytile.publish.stream.Selection;
+import skytile.publish.range.Selection;
 
 /**
  * How far a topic has come. Its fields are a stored format.

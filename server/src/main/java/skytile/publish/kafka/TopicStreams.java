@@ -13,8 +13,8 @@ import java.util.concurrent.Executor;
 import skytile.exposure.Column;
 import skytile.filter.Filter;
 import skytile.owner.StreamPart;
+import skytile.publish.range.Selection;
 import skytile.publish.stream.OpenStream;
-import skytile.publish.stream.Selection;
 import skytile.publish.stream.Streams;
 import skytile.world.BadInput;
 

@@ -6,9 +6,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import skytile.alert.AlertSchema;
-import skytile.publish.stream.ChunkBytes;
-import skytile.publish.stream.LongAlert;
-import skytile.publish.stream.LongHistories;
+import skytile.publish.chunk.ChunkBytes;
+import skytile.publish.chunk.LongAlert;
+import skytile.publish.chunk.LongHistories;
 import skytile.publish.stream.OpenStream;
 import skytile.publish.stream.Subscriber;
 

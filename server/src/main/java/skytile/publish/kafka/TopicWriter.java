@@ -19,7 +19,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skytile.exposure.HistoryDigest;
 import skytile.exposure.Ids;
-import skytile.publish.stream.Selection;
+import skytile.publish.range.Selection;
 import skytile.world.Unavailable;
 
 /**

@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
 import skytile.alert.Nights;
 import skytile.exposure.ExposureRecord;
 import skytile.publish.lookup.OutburstRanking.Candidate;
-import skytile.publish.stream.Selection;
+import skytile.publish.range.Selection;
 
 /**
  * Ranks slow outbursts over the last nights. A score takes the object's whole history to compute,

@@ -1,8 +1,8 @@
 package skytile.publish.pull;
 
 import skytile.exposure.Ids;
-import skytile.publish.stream.ChunkBytes;
-import skytile.publish.stream.LongAlert;
+import skytile.publish.chunk.ChunkBytes;
+import skytile.publish.chunk.LongAlert;
 import skytile.publish.stream.OpenStream;
 
 /** Copies a stream's alerts to the heap, so that a slow caller pins nothing that is shared. */

@@ -2,7 +2,7 @@ package skytile.publish.pull;
 
 import skytile.alert.AlertSchema;
 import skytile.exposure.Ids;
-import skytile.publish.stream.LongHistories;
+import skytile.publish.chunk.LongHistories;
 
 /** One alert as Avro, which belongs to whoever took it. */
 public sealed interface PulledAlert {

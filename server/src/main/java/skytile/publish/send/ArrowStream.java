@@ -13,7 +13,7 @@ import skytile.alert.MatchedAlert;
 import skytile.alert.Section;
 import skytile.arrow.ArrowEncoder;
 import skytile.arrow.BatchSections;
-import skytile.publish.stream.LongAlert;
+import skytile.publish.chunk.LongAlert;
 
 /**
  * An Arrow IPC stream, with a record batch for each block. Progress is a batch of no rows, whose

@@ -26,7 +26,7 @@ import skytile.alert.AlertSchema;
 import skytile.alert.MatchPages;
 import skytile.alert.MatchedAlert;
 import skytile.alert.Section;
-import skytile.publish.stream.LongAlert;
+import skytile.publish.chunk.LongAlert;
 
 /**
  * An Avro object container. Its sync marker is fixed, so that every node sends the same bytes.

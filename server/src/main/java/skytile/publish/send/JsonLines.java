@@ -14,7 +14,7 @@ import skytile.alert.MatchedAlert;
 import skytile.alert.Section;
 import skytile.buffer.SlabRanges;
 import skytile.exposure.DetectionLayout;
-import skytile.publish.stream.LongAlert;
+import skytile.publish.chunk.LongAlert;
 
 /** One JSON object a line. */
 public record JsonLines(AlertSchema schema, boolean hasProgress, boolean hasMatches)

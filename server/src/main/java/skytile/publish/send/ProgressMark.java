@@ -1,6 +1,6 @@
 package skytile.publish.send;
 
-import skytile.publish.stream.ResumeDigest;
+import skytile.publish.range.ResumeDigest;
 
 /**
  * What a {@code Progress} record says.

@@ -5,8 +5,8 @@ import skytile.alert.AlertSchema;
 import skytile.alert.Recipe;
 import skytile.exposure.DecidedExposure;
 import skytile.exposure.ExposureRecord;
-import skytile.publish.stream.ResumeDigest;
-import skytile.publish.stream.StreamRange;
+import skytile.publish.range.ResumeDigest;
+import skytile.publish.range.StreamRange;
 
 /** Knows what one stream's next {@link ProgressMark} says. */
 final class ProgressTracker {

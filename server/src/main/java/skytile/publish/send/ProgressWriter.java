@@ -9,7 +9,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import skytile.alert.AlertSchema;
 import skytile.exposure.DecidedExposure;
-import skytile.publish.stream.StreamRange;
+import skytile.publish.range.StreamRange;
 
 /**
  * Queues all of a stream but its alerts: the header, the progress marks and the trailer.

@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
-import skytile.publish.stream.ChunkBytes;
+import skytile.publish.chunk.ChunkBytes;
 
 /**
  * Takes a rewound stream's alerts until it is back where it was. Those of its dropped blocks are

@@ -8,7 +8,7 @@ import skytile.alert.AlertSchema;
 import skytile.alert.MatchPages;
 import skytile.alert.MatchedAlert;
 import skytile.alert.Section;
-import skytile.publish.stream.LongAlert;
+import skytile.publish.chunk.LongAlert;
 
 /** How a stream's alerts become bytes, a block at a time. Safe on any thread. */
 public sealed interface StreamFormat permits ArrowStream, AvroContainer, JsonLines {

@@ -7,9 +7,9 @@ import java.util.function.Function;
 import java.util.function.LongSupplier;
 import skytile.alert.AlertSchema;
 import skytile.limit.Origin;
+import skytile.limit.StreamLimits;
 import skytile.publish.stream.Loan;
 import skytile.publish.stream.OpenStream;
-import skytile.publish.stream.StreamLimits;
 import skytile.world.World;
 
 /** Takes a node's streams from their alerts' bytes to their sockets. Any thread may use it. */

@@ -4,7 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import skytile.buffer.SlabRanges;
-import skytile.publish.stream.LongHistories;
+import skytile.publish.chunk.LongHistories;
 
 /** Something in an {@link Outbox}, under its lock. */
 abstract sealed class Unsent {

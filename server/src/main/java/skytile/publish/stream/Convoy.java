@@ -13,6 +13,13 @@ import org.jspecify.annotations.Nullable;
 import skytile.alert.Recipe;
 import skytile.cluster.Requester;
 import skytile.exposure.DecidedExposure;
+import skytile.publish.chunk.ChunkBytes;
+import skytile.publish.range.StreamPoint;
+import skytile.publish.sheet.Outline;
+import skytile.publish.sheet.Sheet;
+import skytile.publish.sheet.Sheets;
+import skytile.publish.sheet.Span;
+import skytile.publish.sheet.Strides;
 import skytile.world.Futures;
 
 /**
@@ -24,9 +31,6 @@ import skytile.world.Futures;
  * <p>Its steps run one at a time: each arranges for the next, or lets the convoy rest.
  */
 final class Convoy implements Requester {
-  /** How many sheets are loaded ahead. */
-  static final int SHEETS_AHEAD = 4;
-
   /** Filters that together take under one alert in so many cost the whole streams little. */
   private static final int LITTLE = 8;
 
@@ -140,7 +144,8 @@ final class Convoy implements Requester {
 
     Span plain =
         Span.first(exposures, recipe, party.range(), party::reaches, streams.scopes().of(party));
-    return strides.widen(plain, exposures, party, streams.lastScreenable());
+    return strides.widen(
+        plain, exposures, party.screen(), party.range(), party::reaches, streams.lastScreenable());
   }
 
   private void seatNewcomers() {
@@ -217,7 +222,7 @@ final class Convoy implements Requester {
         && !takesLittle
         && at.exposures().size() == 1
         && streams.wholeFront().exposureId().filter(streams::isLateAt).isPresent()
-        && sheet.keys().allCurveBytes() < (long) Stock.LONG_BYTES * sheet.keys().size();
+        && sheet.keys().allCurveBytes() < (long) ChunkBytes.LONG_BYTES * sheet.keys().size();
   }
 
   private Pacing.Standing standing(Party party, Span at, Sheet.Key sheet) {
@@ -231,8 +236,8 @@ final class Convoy implements Requester {
 
   /** Asks for the next sheets of this span, and of those that follow it. */
   private void loadAhead(Party party, Span at, Outline known, int from) {
-    load(party, at, known, from, SHEETS_AHEAD);
-    int left = SHEETS_AHEAD - (known.sheets() - from);
+    load(party, at, known, from, Sheets.AHEAD);
+    int left = Sheets.AHEAD - (known.sheets() - from);
     List<DecidedExposure> rest = after(at, ahead);
     for (Span last = at; left > 0 && !rest.isEmpty() && !party.range().mayEndAt(last.last()); ) {
       last = firstSpan(rest, party);

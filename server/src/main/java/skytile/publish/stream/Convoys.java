@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import skytile.filter.FilterIndex;
+import skytile.publish.range.StreamPoint;
+import skytile.publish.sheet.Sheets;
 import skytile.publish.stream.Convoy.Seat;
 import skytile.world.Scheduler;
 

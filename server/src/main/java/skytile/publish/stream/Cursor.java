@@ -9,6 +9,9 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import skytile.exposure.DecidedExposure;
 import skytile.owner.AlertKeys;
+import skytile.publish.range.StreamPoint;
+import skytile.publish.sheet.Sheet;
+import skytile.publish.sheet.Span;
 import skytile.world.Futures;
 
 /**

@@ -12,6 +12,10 @@ import skytile.filter.Filter;
 import skytile.filter.FilterIndex;
 import skytile.owner.AlertKeys;
 import skytile.owner.Heads;
+import skytile.publish.range.StreamPoint;
+import skytile.publish.sheet.Outline;
+import skytile.publish.sheet.Sheet;
+import skytile.publish.sheet.Span;
 import skytile.publish.stream.Convoy.Seat;
 
 /** Gives each member of a convoy its pick of one sheet. */

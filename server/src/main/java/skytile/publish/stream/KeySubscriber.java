@@ -1,6 +1,7 @@
 package skytile.publish.stream;
 
 import skytile.owner.AlertKeys;
+import skytile.publish.chunk.ChunkBytes;
 
 /** A subscriber that is told which alerts it would get, and for which none is built. */
 public interface KeySubscriber extends Subscriber {

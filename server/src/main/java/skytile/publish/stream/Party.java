@@ -12,6 +12,8 @@ import skytile.exposure.ExposureRecord;
 import skytile.filter.Filter;
 import skytile.limit.Origin;
 import skytile.owner.StreamPart;
+import skytile.publish.range.StreamRange;
+import skytile.publish.sheet.Sheets;
 import skytile.publish.stream.Convoy.Seat;
 import skytile.sky.Cone;
 import skytile.world.SharedPool;

@@ -1,10 +1,17 @@
 package skytile.publish.stream;
 
+import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import skytile.alert.Recipe;
 import skytile.owner.AlertKeys;
 import skytile.owner.Heads;
+import skytile.publish.range.StreamPoint;
+import skytile.publish.sheet.Sheet;
+import skytile.publish.sheet.Span;
 
 /**
  * What a stream takes of a sheet, which may be nothing. It has its own keys, and so outlasts the
@@ -31,6 +38,31 @@ record Pick(
   static Pick nothing(Span span, StreamPoint end) {
     var noSheet = new Sheet.Key(span.key(), 0, 0);
     return new Pick(span, noSheet, AlertKeys.NONE, new int[0], false, false, null, end);
+  }
+
+  /** The heads of some rows, if the picks have kept them all. */
+  static Optional<Heads> kept(int[] rows, AlertKeys keys, Recipe recipe, List<Pick> picks) {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    int[] ends = new int[rows.length];
+    for (int at = 0; at < rows.length; at++) {
+      if (!addHead(rows[at], picks, bytes)) {
+        return Optional.empty();
+      }
+      ends[at] = bytes.size();
+    }
+    return Optional.of(new Heads(keys, recipe, bytes.toByteArray(), ends));
+  }
+
+  private static boolean addHead(int row, List<Pick> picks, ByteArrayOutputStream out) {
+    for (Pick pick : picks) {
+      Heads heads = pick.heads();
+      int index = Arrays.binarySearch(pick.rows(), row);
+      if (heads != null && index >= 0) {
+        out.write(heads.bytes(), heads.start(index), heads.end(index) - heads.start(index));
+        return true;
+      }
+    }
+    return false;
   }
 
   int size() {

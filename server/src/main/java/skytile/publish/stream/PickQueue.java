@@ -8,6 +8,7 @@ import skytile.exposure.ExposureRecord;
 import skytile.filter.Filter;
 import skytile.filter.FilterIndex;
 import skytile.owner.StreamPart;
+import skytile.publish.range.StreamPoint;
 
 /**
  * What one stream has been dealt and has not sent. Its {@link Convoy} adds picks, and its {@link

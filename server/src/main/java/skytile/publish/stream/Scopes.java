@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import skytile.owner.ListScope;
 import skytile.owner.StreamPart;
+import skytile.publish.range.Selection;
 import skytile.save.access.LedgerClient;
 
 /**

@@ -3,6 +3,8 @@ package skytile.publish.stream;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import skytile.publish.sheet.Sheet;
+import skytile.publish.sheet.Span;
 import skytile.world.Scheduler;
 
 /**

@@ -24,7 +24,10 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import skytile.alert.AlertSchema;
+import skytile.limit.Rota;
 import skytile.owner.AlertKeys;
+import skytile.publish.chunk.ChunkBytes;
+import skytile.publish.sheet.Sheet;
 import skytile.world.Futures;
 import skytile.world.Invariants;
 import skytile.world.Scheduler;
@@ -55,9 +58,6 @@ final class Stock {
 
   /** So does finding a history whose neighbours are not wanted. */
   private static final int SCATTERED_ROW_BYTES = 24 << 10;
-
-  /** A longer alert is sent from where it lies, whatever lies beside it. */
-  static final int LONG_BYTES = 16 << 10;
 
   private static final Comparator<Order> FAIRLY =
       comparingLong((Order it) -> it.rank).thenComparingLong(it -> it.number);
@@ -324,7 +324,9 @@ final class Stock {
     private @Nullable Chunk find(int index) {
       Chunk chunk = shelf.byRow.get(pick.rows()[index]);
       boolean isScattered = chunk != null && pick.isDense() && !chunk.isDense;
-      return isScattered && shelf.kind.cost(pick.keys(), index) < LONG_BYTES ? null : chunk;
+      return isScattered && shelf.kind.cost(pick.keys(), index) < ChunkBytes.LONG_BYTES
+          ? null
+          : chunk;
     }
 
     private boolean isInStock() {

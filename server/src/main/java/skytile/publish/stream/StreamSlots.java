@@ -9,6 +9,8 @@ import skytile.filter.Filter;
 import skytile.limit.Holder;
 import skytile.limit.Limiter;
 import skytile.limit.Origin;
+import skytile.limit.StreamLimits;
+import skytile.publish.range.Selection;
 import skytile.world.Unavailable;
 
 /** Counts a node's open streams against its limits. Any thread may use it. */

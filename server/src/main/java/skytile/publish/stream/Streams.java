@@ -18,10 +18,19 @@ import skytile.filter.FilterIndex;
 import skytile.filter.Screen;
 import skytile.limit.Holder;
 import skytile.limit.MemoryShare;
+import skytile.limit.StreamLimits;
 import skytile.owner.HotHistories;
 import skytile.owner.ListScope;
 import skytile.owner.LiveWaits;
 import skytile.owner.TileOwners;
+import skytile.publish.chunk.ChunkMaker;
+import skytile.publish.chunk.KnownWithdrawals;
+import skytile.publish.chunk.LongHistories;
+import skytile.publish.chunk.SpooledAlerts;
+import skytile.publish.range.Selection;
+import skytile.publish.sheet.Recipes;
+import skytile.publish.sheet.Screens;
+import skytile.publish.sheet.Sheets;
 import skytile.save.access.LedgerClient;
 import skytile.save.ledger.Outlook;
 import skytile.spool.HistorySpool;
@@ -104,7 +113,7 @@ public final class Streams implements AutoCloseable {
     withdrawals = new KnownWithdrawals(replicas);
     outlooks = new SharedReads<>(world.loop(), LedgerClient::outlook);
 
-    Sheets sheets = new Sheets(world, owners, filters, scopes, limits);
+    Sheets sheets = new Sheets(world, owners, filters, scopes::hasLiveFilters, limits);
     starts = new StreamStarts(ledger, owners, sheets, world.loop());
     pacing = new Pacing(world.loop());
     convoys = new Convoys(this, world.loop(), filters, sheets, limits.live().sheetCacheBytes());
@@ -132,7 +141,16 @@ public final class Streams implements AutoCloseable {
   private Stock newStock(boolean isLive, Sheets sheets, LongSupplier bytes, int fetches) {
     Executor reads = isLive ? world.delivery() : world.queries();
     var spooled = new SpooledAlerts(owners, sheets, spool, limits.chunkBytes(), isLive, reads);
-    ChunkMaker maker = new ChunkMaker(owners, sheets, spooled, isLive);
+    ChunkMaker chunks = new ChunkMaker(owners, sheets, spooled, isLive);
+    Stock.Maker maker =
+        (kind, rows, keys, picks, isLate) ->
+            chunks.make(
+                kind.sheet(),
+                kind.history(),
+                rows,
+                keys,
+                () -> Pick.kept(rows, keys, kind.sheet().span().recipe(), picks),
+                isLate);
     Executor executor = world.senders().forMany();
     var atOnce = new Stock.Fetches(fetches, Math.min(fetches, limits.replay().fetches()));
     return new Stock(maker, executor, world.loop(), bytes, atOnce, limits.chunkBytes());

@@ -3,6 +3,8 @@ package skytile.publish.stream;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import skytile.exposure.DecidedExposure;
+import skytile.publish.chunk.ChunkBytes;
+import skytile.publish.chunk.LongAlert;
 
 /** Where a subscription's alerts go. Every call comes on its executor, and must not block. */
 public interface Subscriber {

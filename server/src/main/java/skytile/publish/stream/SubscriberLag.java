@@ -2,6 +2,7 @@ package skytile.publish.stream;
 
 import java.time.Duration;
 import java.util.List;
+import skytile.publish.range.StreamRange;
 
 /**
  * Whether a subscriber keeps up, and so belongs in the live lane. It need never reach the newest
@@ -17,9 +18,6 @@ final class SubscriberLag {
 
   /** A subscriber that comes over from a failed node may have missed this many exposures. */
   private static final int NEARLY_CURRENT = 2;
-
-  /** An hour's worth, so that subscribers who merely reconnect are never refused as replays. */
-  static final int REPLAY_EXPOSURES = 120;
 
   private final boolean startsAsReplay;
 
@@ -37,12 +35,12 @@ final class SubscriberLag {
    * Classes a new stream by how many exposures it starts behind. Ids may have gaps, so they are no
    * measure of that.
    *
-   * @param ahead the ids of the exposures from its start on, or more than {@link #REPLAY_EXPOSURES}
-   *     of them
+   * @param ahead the ids of the exposures from its start on, or more than {@link
+   *     StreamRange#REPLAY_EXPOSURES} of them
    * @param firstRecent the first exposure that a subscriber may have missed while it moved here
    */
   SubscriberLag(List<Long> ahead, long lastPublished, long firstRecent, long nowNanos) {
-    startsAsReplay = countBefore(ahead, lastPublished) > REPLAY_EXPOSURES;
+    startsAsReplay = countBefore(ahead, lastPublished) > StreamRange.REPLAY_EXPOSURES;
     goal = startsAsReplay ? lastPublished : Math.min(lastPublished, firstRecent);
     goalNanos = nowNanos;
     withTheNodeNanos = nowNanos - GRACE_NANOS;

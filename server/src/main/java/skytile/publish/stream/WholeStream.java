@@ -2,6 +2,8 @@ package skytile.publish.stream;
 
 import java.time.Duration;
 import skytile.owner.StreamPart;
+import skytile.publish.range.Selection;
+import skytile.publish.range.StreamPoint;
 
 /** A stream that takes every alert with its history, as {@link Pacing} sees it. */
 final class WholeStream implements Pacing.Pacer {

@@ -9,7 +9,7 @@ import skytile.publish.lookup.Lookups;
 import skytile.publish.lookup.OutburstRanking.Candidate;
 import skytile.publish.lookup.OutburstReplay;
 import skytile.publish.lookup.OutburstSearch;
-import skytile.publish.stream.Selection;
+import skytile.publish.range.Selection;
 import skytile.save.access.LedgerClient;
 import skytile.serve.http.Call;
 import skytile.serve.http.Response;

@@ -7,7 +7,7 @@ import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.junit.jupiter.api.Test;
 import skytile.alert.LongHistory;
 import skytile.alert.Recipe;
-import skytile.publish.stream.LongAlert;
+import skytile.publish.chunk.LongAlert;
 
 class TopicSubscriberTest {
   @Test

@@ -18,7 +18,7 @@ import skytile.exposure.ExposureRecord;
 import skytile.exposure.Footprint;
 import skytile.exposure.Ids;
 import skytile.publish.lookup.OutburstRanking.Candidate;
-import skytile.publish.stream.Selection;
+import skytile.publish.range.Selection;
 import skytile.world.Unavailable;
 
 class OutburstSearchTest {

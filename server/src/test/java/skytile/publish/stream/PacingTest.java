@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import skytile.publish.range.StreamPoint;
 import skytile.publish.stream.Pacing.Standing;
 import skytile.world.ManualClock;
 

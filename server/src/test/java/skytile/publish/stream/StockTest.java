@@ -27,9 +27,15 @@ import skytile.exposure.ExposureRecord;
 import skytile.exposure.HistoryDigest;
 import skytile.exposure.Ids;
 import skytile.limit.Origin;
+import skytile.limit.Rota;
 import skytile.owner.AlertKeys;
 import skytile.owner.BuiltAlerts;
 import skytile.owner.ListScope;
+import skytile.publish.chunk.ChunkBytes;
+import skytile.publish.range.StreamPoint;
+import skytile.publish.sheet.Outline;
+import skytile.publish.sheet.Sheet;
+import skytile.publish.sheet.Span;
 import skytile.world.ManualClock;
 import skytile.world.Unavailable;
 

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import skytile.publish.range.StreamRange;
 
 class SubscriberLagTest {
   private static final long SECOND = 1_000_000_000;
@@ -58,7 +59,7 @@ class SubscriberLagTest {
   private static SubscriberLag starting(long from, long lastPublished, long step) {
     List<Long> ahead =
         LongStream.iterate(from, id -> id <= lastPublished, id -> id + step)
-            .limit(SubscriberLag.REPLAY_EXPOSURES + 1)
+            .limit(StreamRange.REPLAY_EXPOSURES + 1)
             .boxed()
             .toList();
     return new SubscriberLag(ahead, lastPublished, Long.MAX_VALUE, 0);

@@ -1,0 +1,392 @@
+package skytile.publish.sheet;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Metrics;
+import java.util.LinkedHashSet;
+import java.util.Optional;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.apache.commons.lang3.ArrayUtils;
+import skytile.alert.Recipe;
+import skytile.cluster.Requester;
+import skytile.cluster.SharedCache;
+import skytile.exposure.Ids;
+import skytile.filter.FilterIndex;
+import skytile.limit.Limiter;
+import skytile.limit.LoadQueue;
+import skytile.limit.Origin;
+import skytile.limit.Rota;
+import skytile.limit.RotaLoads;
+import skytile.limit.StreamLimits;
+import skytile.owner.AlertKeys;
+import skytile.owner.Heads;
+import skytile.owner.ListScope;
+import skytile.owner.TileOwners;
+import skytile.sky.Ranges;
+import skytile.world.Futures;
+import skytile.world.SharedPool;
+import skytile.world.World;
+
+/**
+ * Gets listings and sheets from the tile owners, and caches them. Nobody holds one across a wait,
+ * so the caches bound them all. Any thread may use it.
+ *
+ * <p>There is a lane for live streams and one for the others, each with its own caches and its own
+ * limit on calls. A sheet is loaded in the live lane only once. So whoever needs it again cannot
+ * push out or delay the sheets of those who keep up. One that has left the caches comes from the
+ * owners' head logs again.
+ */
+public final class Sheets {
+  /** How many sheets a stream has loaded ahead. */
+  public static final int AHEAD = 4;
+
+  /** More than are loaded in the minute for which a stream may lag and still be live. */
+  private static final int REMEMBERED_SHEETS = 16_384;
+
+  /** A cache holds at least this many, so that those loaded ahead do not push out the next. */
+  private static final int LEAST_SHEETS = 16;
+
+  private static final int FULL_ROW_BYTES = 512;
+  private static final int LEAST_ROWS = 1024;
+  private static final int MOST_ROWS = 16_384;
+
+  /** The cache holds at least this many screened listings. */
+  private static final int LEAST_SCREENED = 8;
+
+  private static final int MOST_SCREENED = 1 << 18;
+
+  /** For whom something is loaded. */
+  public record Asker(Requester requester, Origin origin, boolean isLive, boolean isReplay) {
+    Rota.Place at(Span.Key span, int sheet) {
+      return new Rota.Place(origin, isReplay, span.first(), sheet);
+    }
+  }
+
+  /** A sheet from before all owners knew the previous detections is not found once they do. */
+  private record Kind(Sheet.Key sheet, boolean hasHeads, boolean hasPrevious) {}
+
+  private final TileOwners owners;
+  private final FilterIndex filters;
+  private final BooleanSupplier hasLiveFilters;
+
+  private final Screens screens = new Screens();
+  private final DeepFields deepFields = new DeepFields();
+  private final SharedPool senders;
+  private final LongSupplier nanoTime;
+  private final int sheetRows;
+  private final int mostScreened;
+  private final Lane live;
+  private final Lane behind;
+  private final SequencedSet<Sheet.Key> loadedLive = new LinkedHashSet<>();
+  private volatile long newestLive;
+
+  /** The sheets whose heads the owners are working out for the live lane. */
+  private final Set<Sheet.Key> coming = ConcurrentHashMap.newKeySet();
+
+  public Sheets(
+      World world,
+      TileOwners owners,
+      FilterIndex filters,
+      BooleanSupplier hasLiveFilters,
+      StreamLimits limits) {
+    this.hasLiveFilters = hasLiveFilters;
+    this.owners = owners;
+    this.filters = filters;
+    senders = world.senders();
+    nanoTime = world.loop()::nanoTime;
+    long sheetBytes = limits.replay().sheetCacheBytes() / LEAST_SHEETS;
+    int leastRows = Math.min(LEAST_ROWS, limits.chunkBytes() / Sheet.KEY_BYTES);
+    sheetRows = Math.clamp(sheetBytes / FULL_ROW_BYTES, leastRows, MOST_ROWS);
+    mostScreened =
+        Math.clamp(limits.replay().keyBytes() / Sheet.KEY_BYTES / LEAST_SCREENED, 1, MOST_SCREENED);
+    live = new Lane(true, limits.live());
+    behind = new Lane(false, limits.replay());
+    behind.listings.alsoRead(live.listings);
+    behind.sheets.alsoRead(live.sheets);
+  }
+
+  /** The most rows that a sheet has. Declared columns make them fewer, and the sheet no larger. */
+  public int sheetRows(Recipe recipe) {
+    return Math.ceilDiv(
+        sheetRows * FULL_ROW_BYTES, FULL_ROW_BYTES + recipe.schema().detection().maxAddedBytes());
+  }
+
+  public static Counter builtBytes(boolean isLive) {
+    return Counter.builder("skytile.stream.fetched.bytes")
+        .description("Bytes of alerts that were built for this node's streams")
+        .tag("lane", isLive ? "live" : "replay")
+        .register(Metrics.globalRegistry);
+  }
+
+  public Screens screens() {
+    return screens;
+  }
+
+  /** About the most alerts that a screened span of several exposures has. */
+  public int mostScreened() {
+    return mostScreened;
+  }
+
+  /** The newest exposure whose heads live streams have asked for. */
+  public long newestLive() {
+    return newestLive;
+  }
+
+  /**
+   * Whether a stream at this sheet is right behind the live heads, and more are queuing at the
+   * owners. One sheet at a time shows only that they come as fast as somebody takes them.
+   */
+  public synchronized boolean awaitsHeadsAfter(Sheet.Key sheet) {
+    return coming.stream().filter(it -> it.span().last() >= sheet.span().last()).count() > 1
+        && loadedLive.reversed().stream().limit(1 + AHEAD).anyMatch(sheet::equals);
+  }
+
+  /** Comes once the span is published. */
+  public CompletableFuture<Outline> outline(Span span, Asker asker) {
+    Lane lane = asker.isLive ? live : behind;
+    return lane.listing(span, asker).thenApply(Listing::outline);
+  }
+
+  private Kind kind(Sheet.Key key, boolean hasHeads) {
+    return new Kind(key, hasHeads, hasHeads && owners.knowPrevious());
+  }
+
+  /** The object of an alert, if a cached listing of its whole exposure has it. */
+  public Optional<Long> objectOf(long alertId, Recipe recipe) {
+    long exposureId = Ids.exposureOf(alertId);
+    return behind
+        .listings
+        .peek(new Span.Key(exposureId, exposureId, recipe, ListScope.ALL, ""))
+        .flatMap(
+            listing -> {
+              int row = ArrayUtils.indexOf(listing.keys.alertIds(), alertId);
+              return row < 0 ? Optional.empty() : Optional.of(listing.keys.objectIds()[row]);
+            });
+  }
+
+  /** A sheet, if it is cached. One with heads also serves those who need none. */
+  public Optional<Sheet> find(Sheet.Key key, boolean needsHeads) {
+    Optional<Sheet> full = behind.sheets.peek(kind(key, true));
+    return needsHeads || full.isPresent() ? full : behind.sheets.peek(kind(key, false));
+  }
+
+  /** Ends when the sheet has entered a cache. It may be gone by the time that the caller looks. */
+  public CompletableFuture<?> load(
+      Span span, Outline outline, int index, boolean needsHeads, Asker asker) {
+    Kind kind = kind(outline.key(index), needsHeads);
+    if (find(kind.sheet, needsHeads).isPresent()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    boolean isAgain = needsHeads && wasLoadedLive(kind.sheet);
+    Lane lane = asker.isLive && !isAgain ? live : behind;
+    // Only once it is cached, or another convoy would take a sheet on its way for a dropped one.
+    return lane.sheet(span, outline, kind, asker)
+        .thenRun(lane.isLive && needsHeads ? () -> noteLoadedLive(kind.sheet) : () -> {});
+  }
+
+  public synchronized boolean wasLoadedLive(Sheet.Key key) {
+    return loadedLive.contains(key);
+  }
+
+  private synchronized void noteLoadedLive(Sheet.Key key) {
+    newestLive = Math.max(newestLive, key.span().last());
+    loadedLive.add(key);
+    if (loadedLive.size() > REMEMBERED_SHEETS) {
+      loadedLive.removeFirst();
+    }
+  }
+
+  private record Listing(AlertKeys keys, boolean isMeasured, Outline outline) {
+    long heapBytes() {
+      return 1024 + (long) Sheet.KEY_BYTES * keys.size();
+    }
+  }
+
+  private final class Lane {
+    final boolean isLive;
+    final Executor executor;
+    final SharedCache<Span.Key, Listing> listings;
+    final SharedCache<Kind, Sheet> sheets;
+    final Siftings siftings;
+
+    // Heads and screens can take long, and a listing should not wait for those of another stream.
+    final LoadQueue listingCalls;
+    final LoadQueue sheetCalls;
+    final LoadQueue screeningCalls;
+
+    /** A larger listing counts as several calls, which bounds the memory of those on their way. */
+    final long rowsOfCall;
+
+    Lane(boolean isLive, StreamLimits.Budget budget) {
+      this.isLive = isLive;
+      executor = isLive ? senders.first() : senders.forMany();
+      listings =
+          new SharedCache<>(
+              halvedIfLive(budget.keyBytes()),
+              it -> Math.min(it.heapBytes(), budget.keyBytes() / 2));
+      sheets =
+          new SharedCache<>(
+              halvedIfLive(budget.sheetCacheBytes()),
+              it -> Math.min(it.heapBytes(), budget.sheetCacheBytes() / LEAST_SHEETS));
+      siftings = new Siftings(budget.sheetCacheBytes() / 2);
+      int atOnce = Math.max(1, budget.fetches() / 2);
+      listingCalls = newQueue("listings", atOnce);
+      sheetCalls = newQueue("sheets", atOnce);
+      screeningCalls = newQueue("screenings", atOnce);
+
+      rowsOfCall = budget.keyBytes() / Sheet.KEY_BYTES / atOnce;
+    }
+
+    /** Both lanes' caches are full once streams are behind, and the collector then needs room. */
+    private LongSupplier halvedIfLive(long bytes) {
+      return () -> isLive ? bytes / 2 : bytes;
+    }
+
+    private LoadQueue newQueue(String name, int atOnce) {
+      return isLive
+          ? new LoadQueue.InOrder(new Limiter(name, atOnce), executor)
+          : new RotaLoads(atOnce, executor);
+    }
+
+    CompletableFuture<Listing> listing(Span span, Asker asker) {
+      Span.Key key = span.key();
+      // Finding the histories' lengths is most of a listing's cost, and heads tell them too.
+      boolean getsHeads = (isLive && hasLiveFilters.getAsBoolean()) || deepFields.has(span);
+      Supplier<CompletableFuture<Listing>> job =
+          () -> {
+            long startNanos = nanoTime.getAsLong();
+            return list(span, key, getsHeads, span.exposures().size() > 1 ? mostScreened : 0)
+                .thenApply(
+                    keys -> {
+                      deepFields.note(span, keys);
+                      boolean paysForHeads = getsHeads || keys.hasLongHistories();
+                      return new Listing(
+                          keys,
+                          !getsHeads,
+                          new Outline(
+                              key,
+                              keys,
+                              span.sheetRows(keys.size(), sheetRows(key.recipe())),
+                              paysForHeads,
+                              deepFields.has(span),
+                              nanoTime.getAsLong() - startNanos));
+                    });
+          };
+      // A screen bounds the listing of several exposures, but may pass all of a single one.
+      long calls = 1 + span.rows() / rowsOfCall;
+      boolean isScreened = span.screening().isPresent();
+      return inTurn(
+          listings,
+          key,
+          isScreened ? screeningCalls : listingCalls,
+          isScreened && span.exposures().size() > 1 ? 1 : calls,
+          asker.requester,
+          asker.at(key, 0),
+          job);
+    }
+
+    CompletableFuture<Sheet> sheet(Span span, Outline outline, Kind kind, Asker asker) {
+      Supplier<CompletableFuture<Sheet>> job =
+          () ->
+              keys(span, outline, kind.sheet.index(), kind.hasHeads)
+                  .thenCompose(keys -> sheet(keys, kind));
+      Rota.Place place = asker.at(outline.span(), kind.sheet.index());
+      return inTurn(sheets, kind, sheetCalls, 1, asker.requester, place, job);
+    }
+
+    private CompletableFuture<Sheet> sheet(AlertKeys keys, Kind kind) {
+      return kind.hasHeads
+          ? heads(keys, kind.sheet).thenApplyAsync(heads -> sheet(heads.measured()), executor)
+          : CompletableFuture.completedFuture(new Sheet(keys, null, siftings));
+    }
+
+    private CompletableFuture<Heads> heads(AlertKeys keys, Sheet.Key sheet) {
+      Span.Key span = sheet.span();
+      // Many small exposures of the past are walked together for less than each costs to log.
+      boolean wantsAll = span.isCommon() && (isLive || span.first() == span.last());
+      CompletableFuture<Heads> heads = owners.heads(keys, span.recipe(), isLive, wantsAll);
+      if (isLive) {
+        coming.add(sheet);
+        Futures.whenDone(heads, () -> coming.remove(sheet));
+      }
+      return heads;
+    }
+
+    /** Live sheets are sifted as they come, side by side, and not in their convoy's turn. */
+    private Sheet sheet(Heads heads) {
+      Sheet sheet = new Sheet(heads.keys(), heads, siftings);
+      builtBytes(isLive).increment(heads.start(heads.size()));
+      if (!isLive || hasLiveFilters.getAsBoolean()) {
+        // A filter takes an object now and then, and its history must not have gaps by then.
+        senders.forMany().execute(() -> owners.follow(heads));
+      }
+      if (isLive) {
+        sheet.sift(filters);
+      }
+      return sheet;
+    }
+
+    private CompletableFuture<AlertKeys> keys(
+        Span span, Outline outline, int index, boolean getsHeads) {
+      return behind
+          .listings
+          .peek(outline.span())
+          .filter(listing -> listing.isMeasured || getsHeads)
+          .map(listing -> CompletableFuture.completedFuture(listing.keys))
+          .orElseGet(() -> list(span, outline.around(index), getsHeads, 0))
+          .thenApply(keys -> outline.cut(index, keys));
+    }
+
+    /** Lists a span, or a part of it. Only a limit lets a screening fail as too long. */
+    private CompletableFuture<AlertKeys> list(
+        Span span, Span.Key part, boolean unmeasured, int limit) {
+      if (span.screening().isEmpty()) {
+        return list(part, unmeasured);
+      }
+      Screening screening = span.screening().get();
+      long[] exposures = Ranges.between(screening.exposures(), part.first(), part.last() + 1);
+      return owners
+          .screen(exposures, part.recipe(), part.scope(), screens.named(screening.screen()), limit)
+          .thenApplyAsync(
+              lists -> AlertKeys.merge(lists.orElseThrow(Strides.TooLong::new)), executor);
+    }
+
+    private CompletableFuture<AlertKeys> list(Span.Key span, boolean unmeasured) {
+      return owners
+          .list(span.first(), span.last(), span.recipe(), span.scope(), isLive, unmeasured)
+          .thenApplyAsync(AlertKeys::merge, executor);
+    }
+
+    /** Drops a job that nobody wants by its turn, so the limit on streams bounds waiting work. */
+    private static <K, V> CompletableFuture<V> inTurn(
+        SharedCache<K, V> cache,
+        K key,
+        LoadQueue calls,
+        long weight,
+        Requester asker,
+        Rota.Place place,
+        Supplier<CompletableFuture<V>> job) {
+      CompletableFuture<V> value =
+          cache.get(
+              key,
+              asker,
+              all ->
+                  calls.run(
+                      key,
+                      weight,
+                      place,
+                      () ->
+                          all.hasLeft()
+                              ? Futures.unavailable("its subscribers have left")
+                              : job.get()));
+      calls.join(key, place);
+      return value;
+    }
+  }
+}
