@@ -34,8 +34,8 @@ class WireTagsTest {
           """
           exposure.ExposureFile$PackedRows exposure.ExposureFile$PackedDecision save.raft.LogSnapshot
           save.raft.LogFolder$Owner save.raft.Roster$Stored save.rejoin.HighWaterMark save.ledger.LogEntry
-          save.ledger.Ledger$Snapshot save.ledger.Register$Rows save.ledger.FoundingBulk store.shard.Manifest store.shard.FlushList
-          store.shard.PackedRun$Footer save.register.PageFile$Index save.register.PageFile$Heads save.register.PageFile$Details serve.backup.BackupContents serve.backup.RunRoutes$RunsOnOffer
+          save.ledger.Ledger$Snapshot save.ledger.Register$Rows save.ledger.FoundingBulk store.manifest.Manifest store.manifest.FlushList
+          store.layer.PackedRun$Footer save.register.PageFile$Index save.register.PageFile$Heads save.register.PageFile$Details serve.backup.BackupContents serve.backup.RunRoutes$RunsOnOffer
           heads.HeadFile$Directory store.objects.StretchFile$Footer archive.CopyGoal archive.Increment$IncrementRows
           serve.backup.BackupRoutes$Head serve.backup.BackupRoutes$Curves serve.backup.BackupRoutes$Visits
           serve.backup.BackupRoutes$RegisterRows

@@ -26,7 +26,7 @@ import skytile.exposure.ExposureFile;
 import skytile.exposure.Slice;
 import skytile.save.access.Slicer;
 import skytile.save.ledger.Lineage;
-import skytile.store.shard.Pace;
+import skytile.store.Pace;
 import skytile.store.shard.SegmentStore;
 import skytile.store.shard.ShardStore;
 import skytile.store.shard.UnsyncedDisk;

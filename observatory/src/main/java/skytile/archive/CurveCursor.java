@@ -3,8 +3,8 @@ package skytile.archive;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 import skytile.exposure.LightCurves;
+import skytile.store.CurvePosition;
 import skytile.store.replica.ShardPages;
-import skytile.store.shard.CurvePosition;
 
 /** A place in one shard's light curves, with one page in memory. */
 final class CurveCursor {

@@ -7,9 +7,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import skytile.exposure.Visit;
 import skytile.serve.backup.SurveySnapshot;
+import skytile.store.CorruptData;
 import skytile.store.replica.ShardCopy;
 import skytile.store.replica.ShardPages;
-import skytile.store.shard.CorruptData;
 import skytile.world.Futures;
 
 /** Holds the detections that a survey's shards list for each exposure against its register. */

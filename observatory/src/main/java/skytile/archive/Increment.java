@@ -12,7 +12,7 @@ import skytile.save.ledger.Lineage;
 import skytile.save.register.RegisterStore;
 import skytile.serve.backup.BackupContents;
 import skytile.serve.backup.SurveySnapshot;
-import skytile.store.shard.CorruptData;
+import skytile.store.CorruptData;
 import skytile.store.shard.SegmentStore;
 import skytile.wire.Envelope;
 import skytile.world.Disk;

@@ -20,9 +20,9 @@ import skytile.exposure.LightCurves;
 import skytile.exposure.Visit;
 import skytile.save.ledger.Lineage;
 import skytile.serve.backup.SurveySnapshot;
+import skytile.store.Region;
 import skytile.store.replica.ShardCopy;
 import skytile.store.replica.ShardPages;
-import skytile.store.shard.Region;
 import skytile.store.shard.Store;
 
 /**

@@ -9,10 +9,10 @@ import skytile.exposure.Ids;
 import skytile.exposure.LightCurves;
 import skytile.exposure.Matches;
 import skytile.exposure.PagedCurve;
+import skytile.store.CurvePosition;
+import skytile.store.Region;
 import skytile.store.replica.ShardCopy;
 import skytile.store.replica.ShardPages;
-import skytile.store.shard.CurvePosition;
-import skytile.store.shard.Region;
 
 /** A light curve that is too long for one page of its source, of which it keeps the last. */
 final class CutCurve implements PagedCurve {

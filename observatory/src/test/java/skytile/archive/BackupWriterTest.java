@@ -43,7 +43,7 @@ import skytile.save.register.RegisterStore;
 import skytile.serve.backup.BackupContents;
 import skytile.serve.backup.BackupRoutes;
 import skytile.serve.backup.SurveySnapshot;
-import skytile.store.shard.CorruptData;
+import skytile.store.CorruptData;
 import skytile.store.shard.OldLayouts;
 import skytile.store.shard.SegmentStore;
 import skytile.store.shard.ShardStore;

@@ -16,11 +16,11 @@ import skytile.save.ledger.Register;
 import skytile.serve.backup.BackupRoutes;
 import skytile.serve.backup.RunRoutes;
 import skytile.serve.backup.SurveySnapshot;
+import skytile.store.CurvePosition;
+import skytile.store.Region;
 import skytile.store.replica.ShardPages;
 import skytile.store.replica.ShardRuns;
-import skytile.store.shard.CurvePosition;
 import skytile.store.shard.Offer;
-import skytile.store.shard.Region;
 import skytile.wire.Envelope;
 
 /**

@@ -17,7 +17,7 @@ import skytile.save.ledger.SurveyTimeline;
 import skytile.save.register.RegisterStore;
 import skytile.serve.backup.BackupContents;
 import skytile.serve.backup.PromotedContents;
-import skytile.store.shard.CorruptData;
+import skytile.store.CorruptData;
 import skytile.store.shard.SegmentStore;
 import skytile.store.shard.Store;
 import skytile.world.BadInput;

@@ -14,7 +14,7 @@ import skytile.alert.AlertSchema;
 import skytile.exposure.DetectionLayout;
 import skytile.exposure.Ids;
 import skytile.sky.SortedIds;
-import skytile.store.shard.ShardStore;
+import skytile.store.read.OpenCurves;
 import skytile.world.Bisection;
 
 /**
@@ -39,7 +39,7 @@ public record AlertKeys(long[] objectIds, long[] alertIds, int[] curveBytes) {
 
   /** A bound on what is held of an alert, and of its light curve. */
   public long cost(int row, AlertSchema schema) {
-    return (long) schema.maxHeadBytes() + Math.min(curveBytes[row], ShardStore.HELD_CURVE_BYTES);
+    return (long) schema.maxHeadBytes() + Math.min(curveBytes[row], OpenCurves.HELD_CURVE_BYTES);
   }
 
   /** Merges lists that are each in order. */

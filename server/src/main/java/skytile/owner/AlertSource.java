@@ -34,6 +34,7 @@ import skytile.exposure.Withdrawals;
 import skytile.heads.HeadLog;
 import skytile.limit.MemoryShare;
 import skytile.save.access.LedgerClient;
+import skytile.store.read.OpenCurves;
 import skytile.store.replica.Shards;
 import skytile.store.shard.ShardStore;
 import skytile.world.Futures;
@@ -373,7 +374,7 @@ public final class AlertSource {
       }
       BiFunction<Order, Reading, Optional<Built>> work =
           request.history() ? this::walk : this::heads;
-      if (longest > ShardStore.HELD_CURVE_BYTES) {
+      if (longest > OpenCurves.HELD_CURVE_BYTES) {
         return longCurves.read(longest, pool, () -> read(order, pool, work));
       }
       Supplier<CompletableFuture<Supplier<CompletableFuture<Optional<Built>>>>> attempt =

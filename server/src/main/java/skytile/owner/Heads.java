@@ -13,8 +13,8 @@ import skytile.alert.Recipe;
 import skytile.buffer.AlertBytes;
 import skytile.exposure.DetectionLayout;
 import skytile.exposure.Withdrawals;
-import skytile.store.shard.FoundCurves;
-import skytile.store.shard.OpenCurves;
+import skytile.store.read.FoundCurves;
+import skytile.store.read.OpenCurves;
 import skytile.store.shard.ShardStore;
 import skytile.wire.ByteSink;
 

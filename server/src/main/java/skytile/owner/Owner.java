@@ -16,8 +16,8 @@ import skytile.alert.LightAlerts;
 import skytile.alert.ObjectState;
 import skytile.alert.RunningAlerts;
 import skytile.exposure.ExtrasWanted;
-import skytile.store.shard.FoundCurves;
-import skytile.store.shard.OpenCurves;
+import skytile.store.read.FoundCurves;
+import skytile.store.read.OpenCurves;
 import skytile.store.shard.ShardStore;
 
 /**

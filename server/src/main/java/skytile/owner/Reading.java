@@ -9,8 +9,8 @@ import skytile.alert.Recipe;
 import skytile.coverage.LastLimits;
 import skytile.exposure.ExtrasWanted;
 import skytile.exposure.Withdrawals;
-import skytile.store.shard.FoundCurves;
-import skytile.store.shard.OpenCurves;
+import skytile.store.read.FoundCurves;
+import skytile.store.read.OpenCurves;
 import skytile.store.shard.ShardStore;
 
 /**

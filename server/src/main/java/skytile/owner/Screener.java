@@ -16,8 +16,8 @@ import skytile.exposure.Edition;
 import skytile.filter.Filter;
 import skytile.filter.Screen;
 import skytile.limit.Limiter;
+import skytile.store.read.OpenCurves;
 import skytile.store.replica.Shards;
-import skytile.store.shard.ShardStore;
 import skytile.world.Futures;
 import skytile.world.Scheduler;
 import skytile.world.World;
@@ -135,7 +135,7 @@ public final class Screener {
 
     private CompletableFuture<Optional<AlertKeys>> step(int shard, ShardScan scan) {
       int longest = scan.nextCurveBytes();
-      return longest > ShardStore.HELD_CURVE_BYTES
+      return longest > OpenCurves.HELD_CURVE_BYTES
           ? longCurves.read(longest, queries, () -> stepNow(shard, scan, true))
           : stepNow(shard, scan, false);
     }

@@ -18,8 +18,8 @@ import skytile.exposure.Ids;
 import skytile.exposure.Visit;
 import skytile.filter.Filter;
 import skytile.sky.Ranges;
-import skytile.store.shard.FoundCurves;
-import skytile.store.shard.OpenCurves;
+import skytile.store.read.FoundCurves;
+import skytile.store.read.OpenCurves;
 import skytile.store.shard.ShardStore;
 
 /**

@@ -25,7 +25,7 @@ import skytile.exposure.RandomColumns;
 import skytile.exposure.Withdrawals;
 import skytile.exposure.Withdrawals.Withdrawal;
 import skytile.owner.AlertSource.Built;
-import skytile.store.shard.CorruptData;
+import skytile.store.CorruptData;
 import skytile.world.Invariants;
 import skytile.world.SimulatedDisk;
 

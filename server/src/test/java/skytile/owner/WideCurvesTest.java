@@ -18,7 +18,7 @@ import skytile.exposure.Edition;
 import skytile.exposure.RandomColumns;
 import skytile.exposure.Withdrawals;
 import skytile.filter.Where;
-import skytile.store.shard.ShardStore;
+import skytile.store.read.OpenCurves;
 import skytile.world.SimulatedDisk;
 
 /** A pile-up that is read in pages only for its columns, none of which a listing counts. */
@@ -51,12 +51,12 @@ class WideCurvesTest {
     AlertKeys one = pile.where(row -> row == 0).measuredAs(inTurn.recipe().schema().history());
     Reading atOnce = inTurn.withoutPages();
 
-    assertThat(one.longestCurveBytes()).isBetween(1, ShardStore.HELD_CURVE_BYTES / 4);
+    assertThat(one.longestCurveBytes()).isBetween(1, OpenCurves.HELD_CURVE_BYTES / 4);
     assertThatThrownBy(() -> atOnce.walk(one, null)).isInstanceOf(Reading.TooLong.class);
     assertThatThrownBy(() -> atOnce.walk(one, true, false))
         .isInstanceOfSatisfying(
             Reading.TooLong.class,
-            it -> assertThat(it.bytes).isGreaterThan(ShardStore.HELD_CURVE_BYTES));
+            it -> assertThat(it.bytes).isGreaterThan(OpenCurves.HELD_CURVE_BYTES));
     assertThat(inTurn.walk(one, null).size()).isOne();
   }
 
@@ -68,7 +68,7 @@ class WideCurvesTest {
     int turns = 0;
     Optional<AlertKeys> found = Optional.empty();
     while (found.isEmpty()) {
-      boolean hasTurn = scan.nextCurveBytes() > ShardStore.HELD_CURVE_BYTES;
+      boolean hasTurn = scan.nextCurveBytes() > OpenCurves.HELD_CURVE_BYTES;
       turns += hasTurn ? 1 : 0;
       found = scan.step(hasTurn ? inTurn : inTurn.withoutPages());
     }

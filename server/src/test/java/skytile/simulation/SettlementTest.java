@@ -26,7 +26,7 @@ import skytile.mirror.Mirror;
 import skytile.mirror.Settlement;
 import skytile.save.ledger.Lineage;
 import skytile.save.register.RegisterStore;
-import skytile.store.shard.Region;
+import skytile.store.Region;
 import skytile.store.shard.SegmentStore;
 import skytile.store.shard.ShardStore;
 import skytile.store.shard.Store;

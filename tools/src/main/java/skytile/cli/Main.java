@@ -16,7 +16,7 @@ import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ScopeType;
 import picocli.CommandLine.UnmatchedArgumentException;
 import skytile.node.Version;
-import skytile.store.shard.CorruptData;
+import skytile.store.CorruptData;
 import skytile.world.BadInput;
 import skytile.world.Unavailable;
 

@@ -20,7 +20,7 @@ import skytile.save.ledger.Outlook;
 import skytile.save.ledger.PlannedFork;
 import skytile.save.ledger.Register;
 import skytile.save.ledger.SurveyDeclarations;
-import skytile.store.shard.CorruptData;
+import skytile.store.CorruptData;
 import skytile.wire.Envelope;
 import skytile.wire.StoredFormat;
 import skytile.world.Disk;

@@ -13,7 +13,7 @@ import skytile.cluster.Timeouts;
 import skytile.exposure.ExposureRecord;
 import skytile.save.access.ClusterLedger;
 import skytile.save.ledger.Lineage;
-import skytile.store.shard.CorruptData;
+import skytile.store.CorruptData;
 import skytile.store.shard.SegmentStore;
 import skytile.store.shard.ShardStore;
 import skytile.store.shard.Store;

@@ -8,8 +8,8 @@ import skytile.alert.ObjectRows;
 import skytile.alert.ObjectSchema;
 import skytile.exposure.ExtrasWanted;
 import skytile.sky.Ranges;
-import skytile.store.shard.FoundCurves;
-import skytile.store.shard.OpenCurves;
+import skytile.store.read.FoundCurves;
+import skytile.store.read.OpenCurves;
 import skytile.store.shard.ShardStore;
 
 /**

@@ -15,7 +15,7 @@ import skytile.cluster.ClusterMap;
 import skytile.cluster.Peers;
 import skytile.cluster.Request;
 import skytile.sky.Pointing;
-import skytile.store.shard.Region;
+import skytile.store.Region;
 import skytile.world.Futures;
 import skytile.world.World;
 

@@ -8,8 +8,8 @@ import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skytile.cluster.Timeouts;
+import skytile.store.UnreadableData;
 import skytile.store.shard.ShardStore;
-import skytile.store.shard.UnreadableData;
 import skytile.world.Futures;
 import skytile.world.World;
 

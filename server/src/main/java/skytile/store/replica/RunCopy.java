@@ -11,9 +11,9 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import skytile.limit.MemoryShare;
 import skytile.save.ledger.Lineage;
+import skytile.store.Region;
 import skytile.store.shard.Consignment;
 import skytile.store.shard.Offer;
-import skytile.store.shard.Region;
 import skytile.world.Futures;
 import skytile.world.Unavailable;
 

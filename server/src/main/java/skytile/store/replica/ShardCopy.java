@@ -10,8 +10,8 @@ import skytile.cluster.ReplicaCalls;
 import skytile.cluster.Request;
 import skytile.exposure.Visit;
 import skytile.save.ledger.Lineage;
-import skytile.store.shard.CurvePosition;
-import skytile.store.shard.Region;
+import skytile.store.CurvePosition;
+import skytile.store.Region;
 import skytile.store.shard.Store;
 import skytile.world.Futures;
 

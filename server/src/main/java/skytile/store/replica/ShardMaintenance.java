@@ -6,7 +6,7 @@ import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import skytile.store.shard.Pace;
+import skytile.store.Pace;
 import skytile.store.shard.ShardStore;
 import skytile.store.shard.Store;
 import skytile.world.World;

@@ -6,8 +6,8 @@ import skytile.cluster.Request;
 import skytile.exposure.LightCurves;
 import skytile.exposure.Visit;
 import skytile.save.ledger.Lineage;
-import skytile.store.shard.CurvePosition;
-import skytile.store.shard.Region;
+import skytile.store.CurvePosition;
+import skytile.store.Region;
 import skytile.store.shard.ShardStore;
 import skytile.world.World;
 

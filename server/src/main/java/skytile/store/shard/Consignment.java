@@ -15,6 +15,14 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import skytile.store.CorruptData;
+import skytile.store.Region;
+import skytile.store.layer.Run;
+import skytile.store.manifest.Manifest;
+import skytile.store.manifest.Manifests;
+import skytile.store.write.MemoryFile;
+import skytile.store.write.RunOutput;
+import skytile.store.write.Tuning;
 import skytile.world.Disk;
 import skytile.world.Invariants;
 

@@ -4,6 +4,9 @@ import java.util.List;
 import java.util.function.BiFunction;
 import skytile.exposure.Visit;
 import skytile.save.ledger.Lineage;
+import skytile.store.layer.Run;
+import skytile.store.manifest.RegionWriter;
+import skytile.store.manifest.UpkeepSpace;
 import skytile.world.Invariants;
 
 /** Pages that are committed by themselves. */

@@ -3,10 +3,18 @@ package skytile.store.shard;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import skytile.store.Region;
+import skytile.store.layer.Run;
+import skytile.store.manifest.Sections;
+import skytile.store.merge.Merge;
+import skytile.store.write.MemoryFile;
+import skytile.store.write.MergeInput;
+import skytile.store.write.MergeOrder;
+import skytile.store.write.RunWriter;
+import skytile.store.write.Tuning;
 import skytile.world.Disk;
 
 /**
@@ -36,10 +44,6 @@ final class FlushFile implements AutoCloseable {
     this.disk = disk;
     this.tuning = tuning;
     this.number = number;
-  }
-
-  static String name(long number) {
-    return String.format(Locale.ROOT, "flush-%08d.runs", number);
   }
 
   void add(SegmentShard.Unflushed part) {
@@ -79,7 +83,7 @@ final class FlushFile implements AutoCloseable {
 
   private Run.Label write(Packed section) {
     if (output == null) {
-      output = disk.create(name(number));
+      output = disk.create(Sections.fileName(number));
     }
     output.append(section.room(), 0, Math.toIntExact(section.label().bytes()));
     Run.Label label = section.label().asSectionAt(position);

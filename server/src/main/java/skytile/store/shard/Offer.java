@@ -3,6 +3,8 @@ package skytile.store.shard;
 import java.util.List;
 import java.util.stream.Stream;
 import skytile.save.ledger.Lineage;
+import skytile.store.Region;
+import skytile.store.layer.Run;
 
 /**
  * What one store has of some shards for the exposures {@code (after, through]}, as runs that

@@ -2,6 +2,10 @@ package skytile.store.shard;
 
 import skytile.exposure.LightCurves;
 import skytile.exposure.Visit;
+import skytile.store.Region;
+import skytile.store.manifest.RegionWriter;
+import skytile.store.manifest.UpkeepSpace;
+import skytile.store.read.OffsetSums;
 
 /** Writes copied pages as runs, and works out their sums. */
 class PageWriter implements Store.PageSink {

@@ -4,6 +4,14 @@ import java.util.HashSet;
 import java.util.Set;
 import java.util.function.IntToLongFunction;
 import java.util.function.IntUnaryOperator;
+import skytile.store.index.IndexNode;
+import skytile.store.index.Leaf;
+import skytile.store.index.RunFile;
+import skytile.store.index.Side;
+import skytile.store.index.SideIndex;
+import skytile.store.layer.PackedRun;
+import skytile.store.layer.Run;
+import skytile.store.read.Layers;
 import skytile.world.Extents;
 
 /**
@@ -22,24 +30,24 @@ public final class RunCheck {
     this.file = file;
   }
 
-  /** Throws {@link CorruptData} unless all runs of a shard that a copy has filled are sound. */
+  /** Throws {@code CorruptData} unless all runs of a shard that a copy has filled are sound. */
   public static void require(ShardStore shard) {
     try (Layers layers = ((SegmentShard) shard).snapshot()) {
       layers.runs().forEach(run -> require(run.file, run.label()));
     }
   }
 
-  /** Throws {@link CorruptData} unless the file is that very run. */
+  /** Throws {@code CorruptData} unless the file is that very run. */
   static void require(RunFile file, Run.Label label) {
     PackedRun run = new PackedRun(label, file);
     RunCheck check = new RunCheck(file);
-    Block root = run.root();
+    IndexNode root = run.root();
     check.checkedBytes =
         (long) Run.header(label.format()).length
-            + Block.bytesFor(root.size())
+            + IndexNode.bytesFor(root.size())
             + label.footerBytes();
     for (int inRoot = 0; inRoot < root.size(); inRoot++) {
-      Block directory = new Block(check.node(root, inRoot));
+      IndexNode directory = new IndexNode(check.node(root, inRoot));
       for (int entry = 0; entry < directory.size(); entry++) {
         check.below(run.leaf(check.node(directory, entry)));
       }
@@ -50,7 +58,7 @@ public final class RunCheck {
     }
   }
 
-  private byte[] node(Block parent, int entry) {
+  private byte[] node(IndexNode parent, int entry) {
     checkedBytes += parent.length(entry);
     return file.value(parent, entry);
   }

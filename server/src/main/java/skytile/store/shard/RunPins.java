@@ -9,6 +9,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.LongSupplier;
+import skytile.store.layer.Run;
+import skytile.store.read.Layers;
 import skytile.world.Unavailable;
 
 /**

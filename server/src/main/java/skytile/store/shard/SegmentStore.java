@@ -14,6 +14,18 @@ import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 import skytile.save.ledger.Lineage;
 import skytile.save.ledger.StoredHistory;
+import skytile.store.CorruptData;
+import skytile.store.Region;
+import skytile.store.index.Caches;
+import skytile.store.layer.Run;
+import skytile.store.manifest.FirstListing;
+import skytile.store.manifest.Manifest;
+import skytile.store.manifest.Manifests;
+import skytile.store.manifest.RegionWriter;
+import skytile.store.manifest.Sections;
+import skytile.store.manifest.ShardFiles;
+import skytile.store.manifest.UpkeepSpace;
+import skytile.store.write.Tuning;
 import skytile.world.Disk;
 import skytile.world.Invariants;
 

@@ -9,19 +9,20 @@ import skytile.exposure.LightCurves;
 import skytile.exposure.Slice;
 import skytile.exposure.Visit;
 import skytile.save.ledger.Lineage;
+import skytile.store.CurvePosition;
+import skytile.store.Pace;
+import skytile.store.Region;
+import skytile.store.read.FoundCurves;
 
 /**
  * One replica of one shard, on disk. Calls block. Reads may come from many threads, beside one
  * thread that appends and others that flush, merge and scrub, none of which holds up a read or an
  * append for the length of a disk write. A read sees at least all that was appended before it
- * began, and never returns bytes that fail their checksum: it throws {@link CorruptData}. A full or
- * failing disk is an {@code UncheckedIOException} ({@link UnreadableData} for a read) that changes
+ * began, and never returns bytes that fail their checksum: it throws {@code CorruptData}. A full or
+ * failing disk is an {@code UncheckedIOException} ({@code UnreadableData} for a read) that changes
  * nothing, so the call can be repeated. After {@link #close}, calls throw {@code Unavailable}.
  */
 public interface ShardStore extends AutoCloseable {
-  /** A longer light curve, of some 50,000 detections, is read in pages to build an alert. */
-  int HELD_CURVE_BYTES = 2 << 20;
-
   /** The position that was last appended to. */
   Lineage appliedLineage();
 

@@ -9,6 +9,7 @@ import skytile.exposure.LightCurves;
 import skytile.exposure.Visit;
 import skytile.save.ledger.Lineage;
 import skytile.save.ledger.StoredHistory;
+import skytile.store.Region;
 import skytile.world.Disk;
 
 /** The shard replicas on one node's disk. Calls block. */

@@ -10,8 +10,8 @@ import skytile.exposure.LightCurves;
 import skytile.exposure.Matches;
 import skytile.exposure.RandomColumns;
 import skytile.save.ledger.Lineage;
+import skytile.store.CurvePosition;
 import skytile.store.replica.ShardPages;
-import skytile.store.shard.CurvePosition;
 import skytile.wire.Envelope;
 
 /** Pages of light curves between this release and release 3, as mirrors and backups read them. */

@@ -12,6 +12,11 @@ import skytile.exposure.DetectionCodec;
 import skytile.exposure.Ids;
 import skytile.exposure.Matches;
 import skytile.exposure.RandomColumns;
+import skytile.store.block.BlockView;
+import skytile.store.block.CurveBlock;
+import skytile.store.block.TimeTable;
+import skytile.store.block.Times;
+import skytile.store.write.Tuning;
 import skytile.world.SimulatedDisk;
 
 /** Holds packed blocks against the plain codec. */

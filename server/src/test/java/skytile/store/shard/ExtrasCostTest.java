@@ -19,6 +19,11 @@ import skytile.exposure.ExtrasBuffer;
 import skytile.exposure.ExtrasWanted;
 import skytile.exposure.LightCurves;
 import skytile.exposure.Slice;
+import skytile.store.CurvePosition;
+import skytile.store.Region;
+import skytile.store.index.SideIndex;
+import skytile.store.read.Layers;
+import skytile.store.write.Tuning;
 import skytile.world.SimulatedDisk;
 
 /** What a survey's own columns cost the reads that do not want them, and those that do. */

@@ -12,6 +12,10 @@ import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import skytile.store.CorruptData;
+import skytile.store.CurvePosition;
+import skytile.store.Region;
+import skytile.store.write.Tuning;
 import skytile.world.SimulatedDisk;
 
 /**

@@ -12,6 +12,9 @@ import org.apache.avro.io.BinaryData;
 import org.apache.commons.lang3.ArrayUtils;
 import skytile.exposure.Slice;
 import skytile.exposure.Visit;
+import skytile.store.index.IndexNode;
+import skytile.store.layer.Run;
+import skytile.store.migration.runs.PlainRun;
 import skytile.wire.Checksum;
 import skytile.world.Disk;
 
@@ -60,7 +63,7 @@ final class Format1Shard {
   }
 
   private static byte[] writeChildren(ByteArrayOutputStream file, SortedMap<Long, byte[]> values) {
-    Block.Builder parent = new Block.Builder();
+    IndexNode.Builder parent = new IndexNode.Builder();
     values.forEach(
         (key, value) -> {
           file.writeBytes(value);

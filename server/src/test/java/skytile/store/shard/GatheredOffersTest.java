@@ -8,6 +8,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import skytile.save.ledger.Lineage;
+import skytile.store.Region;
+import skytile.store.layer.Run;
 import skytile.store.replica.RunCopy;
 import skytile.store.replica.ShardCopy;
 import skytile.store.replica.ShardPages;

@@ -3,6 +3,8 @@ package skytile.store.shard;
 import java.util.function.Function;
 import skytile.exposure.CurveSource;
 import skytile.exposure.ExtrasWanted;
+import skytile.store.read.FoundCurves;
+import skytile.store.read.OpenCurves;
 
 final class LentCurves {
   private LentCurves() {}

@@ -31,6 +31,10 @@ import skytile.exposure.Slice;
 import skytile.exposure.Withdrawals;
 import skytile.exposure.Withdrawals.Withdrawal;
 import skytile.sky.Healpix;
+import skytile.store.CorruptData;
+import skytile.store.migration.runs.PlainPiece;
+import skytile.store.read.OpenCurves;
+import skytile.store.write.Tuning;
 import skytile.world.SimulatedDisk;
 
 /** A curve that is too long to hold, and so is read in pages. */
@@ -71,7 +75,7 @@ class LongCurveTest {
       }
     }
     LightCurves whole = store.lightCurves(OBJECT);
-    assertThat(whole.bytes().length).isGreaterThan(3 * ShardStore.HELD_CURVE_BYTES / 2);
+    assertThat(whole.bytes().length).isGreaterThan(3 * OpenCurves.HELD_CURVE_BYTES / 2);
     long[] wanted = alertIds.stream().mapToLong(id -> id).toArray();
     long[] objects = LongStream.generate(() -> OBJECT[0]).limit(wanted.length).toArray();
     Withdrawals withdrawals = new Withdrawals(List.of(new Withdrawal(3, Chips.parse("0-255"), 12)));

@@ -51,6 +51,10 @@ import skytile.save.ledger.Lineage;
 import skytile.sky.Healpix;
 import skytile.sky.Position;
 import skytile.sky.Vector;
+import skytile.store.CurvePosition;
+import skytile.store.Region;
+import skytile.store.read.FoundCurves;
+import skytile.store.read.OpenCurves;
 import skytile.wire.ByteSink;
 import skytile.wire.Checksum;
 

@@ -9,6 +9,8 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import skytile.exposure.RandomColumns;
+import skytile.store.Pace;
+import skytile.store.write.Tuning;
 import skytile.world.SimulatedDisk;
 
 /**

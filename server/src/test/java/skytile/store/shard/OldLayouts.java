@@ -3,6 +3,7 @@ package skytile.store.shard;
 import java.util.Locale;
 import java.util.function.UnaryOperator;
 import skytile.save.ledger.Lineage;
+import skytile.store.manifest.Manifest;
 import skytile.world.Disk;
 
 /** Puts shards into the layouts of earlier formats, for tests outside this package. */

@@ -26,6 +26,9 @@ import skytile.exposure.Ids;
 import skytile.exposure.Slice;
 import skytile.sky.Healpix;
 import skytile.sky.Position;
+import skytile.store.Pace;
+import skytile.store.read.FoundCurves;
+import skytile.store.read.OpenCurves;
 import skytile.wire.ByteSink;
 import skytile.world.FolderDisk;
 

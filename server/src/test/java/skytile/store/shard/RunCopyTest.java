@@ -18,10 +18,19 @@ import org.junit.jupiter.params.provider.ValueSource;
 import skytile.exposure.RandomColumns;
 import skytile.exposure.Slice;
 import skytile.exposure.Visit;
+import skytile.store.CorruptData;
+import skytile.store.UnreadableData;
+import skytile.store.index.Caches;
+import skytile.store.index.RunFile;
+import skytile.store.layer.Run;
+import skytile.store.manifest.Sections;
+import skytile.store.read.Layers;
 import skytile.store.replica.RunCopy;
 import skytile.store.replica.ShardCopy;
 import skytile.store.replica.ShardPages;
 import skytile.store.replica.ShardRuns;
+import skytile.store.write.MemoryFile;
+import skytile.store.write.Tuning;
 import skytile.wire.Wire;
 import skytile.world.SimulatedDisk;
 import skytile.world.Unavailable;
@@ -294,7 +303,7 @@ class RunCopyTest {
       assertThat(layers.runs()).hasSize(4).allMatch(run -> run.label().isSection());
       for (Run run : layers.runs()) {
         SimulatedDisk damaged = disk.copy();
-        damaged.flipBit(FlushFile.name(run.number()), 8 * (run.label().offset() + 12));
+        damaged.flipBit(Sections.fileName(run.number()), 8 * (run.label().offset() + 12));
         assertThatThrownBy(() -> new SegmentStore(damaged).open(0).scrub(1 << 24))
             .isInstanceOf(CorruptData.class);
       }

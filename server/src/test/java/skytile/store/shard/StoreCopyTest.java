@@ -14,8 +14,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 import skytile.exposure.ExtraCells;
 import skytile.exposure.RandomColumns;
 import skytile.exposure.Slice;
+import skytile.store.CorruptData;
+import skytile.store.Region;
+import skytile.store.read.Layers;
 import skytile.store.replica.ShardCopy;
 import skytile.store.replica.ShardPages;
+import skytile.store.write.Tuning;
 import skytile.wire.Wire;
 import skytile.world.SimulatedDisk;
 

@@ -21,6 +21,16 @@ import skytile.exposure.ExtrasWanted;
 import skytile.exposure.Ids;
 import skytile.exposure.LightCurves;
 import skytile.exposure.Slice;
+import skytile.store.CurvePosition;
+import skytile.store.Pace;
+import skytile.store.Region;
+import skytile.store.index.IndexNode;
+import skytile.store.layer.MemoryLayer;
+import skytile.store.layer.Tally;
+import skytile.store.read.FoundCurves;
+import skytile.store.read.Layers;
+import skytile.store.read.OpenCurves;
+import skytile.store.write.Tuning;
 import skytile.world.SimulatedDisk;
 
 /** Costs that can be counted rather than timed. */
@@ -70,9 +80,9 @@ class StoreCostTest {
 
       long before = disk.readBytes();
       assertThat(opened.lightCurves(new long[] {300, 20_000}).bytes()).hasSize(2 * RECORD_BYTES);
-      assertThat(disk.readBytes() - before).isLessThan(3L * Block.bytesFor(256));
+      assertThat(disk.readBytes() - before).isLessThan(3L * IndexNode.bytesFor(256));
       assertThat(opened.anchors(new long[] {300, 301, 20_000, 20_001}, 9)).hasSize(2);
-      assertThat(disk.readBytes() - before).isLessThan(6L * Block.bytesFor(256));
+      assertThat(disk.readBytes() - before).isLessThan(6L * IndexNode.bytesFor(256));
     }
   }
 

@@ -9,6 +9,9 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import skytile.store.CorruptData;
+import skytile.store.block.CurveBlock;
+import skytile.store.write.Tuning;
 import skytile.world.SimulatedDisk;
 
 class StoreFormatsTest {

@@ -9,6 +9,7 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import skytile.exposure.RandomColumns;
 import skytile.exposure.Slice;
+import skytile.store.write.Tuning;
 import skytile.world.SimulatedDisk;
 import skytile.world.Unavailable;
 

@@ -21,6 +21,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import skytile.exposure.LightCurves;
 import skytile.exposure.Slice;
+import skytile.store.CorruptData;
+import skytile.store.write.Tuning;
 import skytile.world.Disk;
 import skytile.world.FolderDisk;
 

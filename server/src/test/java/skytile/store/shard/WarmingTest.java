@@ -9,6 +9,13 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import skytile.store.Region;
+import skytile.store.index.Caches;
+import skytile.store.index.RunFile;
+import skytile.store.layer.Run;
+import skytile.store.manifest.Manifest;
+import skytile.store.manifest.ShardFiles;
+import skytile.store.read.Layers;
 import skytile.world.Disk;
 import skytile.world.Extents;
 import skytile.world.SimulatedDisk;
@@ -63,7 +70,7 @@ class WarmingTest {
     RunFile file = new RunFile(name, () -> Optional.of(input), new AtomicBoolean(), new Caches());
     long[] all = field.fullSlice(1).visit().objectIds();
     long[] half = Arrays.copyOfRange(all, all.length / 4, all.length * 3 / 4);
-    try (Layers layers = new Layers(List.of(Run.open(file, label)))) {
+    try (Layers layers = new Layers(List.of(ShardFiles.open(file, label)))) {
       assertThat(stepsToWarm(layers, half)).isBetween(2, 3);
       int cached = input.cached.cardinality();
       assertThat((long) cached).isLessThan(label.bytes() / 2);

@@ -16,6 +16,8 @@ import skytile.exposure.Exposure;
 import skytile.exposure.Ids;
 import skytile.exposure.Slice;
 import skytile.save.access.Slicer;
+import skytile.store.Pace;
+import skytile.store.write.Tuning;
 import skytile.world.FolderDisk;
 
 /**

@@ -1,0 +1,83 @@
+package skytile.store.layer;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import skytile.store.block.BlockView;
+import skytile.store.block.Times;
+import skytile.store.index.LeafLinks;
+import skytile.store.index.RunFile;
+
+/** Pieces that are read together, so that each run is asked once for all of its own. */
+public final class Fetch {
+  private record Asked(StoredBlock stored, int inBatch, BlockView view) {}
+
+  /** What is asked of one run, by rising position. */
+  public static final class OfRun {
+    final RunFile file;
+    public final ReadBatch values;
+    private final List<Asked> blocks = new ArrayList<>();
+    private @Nullable Asked last;
+    private @Nullable SideReads sides;
+
+    private OfRun(RunFile file) {
+      this.file = file;
+      values = new ReadBatch(file);
+    }
+
+    /** The view is opened once the fetch is read. */
+    BlockView block(StoredBlock block) {
+      if (last == null || last.stored.position() != block.position()) {
+        int inBatch = values.add(block.position(), block.length(), block.checksum());
+        last = new Asked(block, inBatch, new BlockView());
+        blocks.add(last);
+      }
+      return last.view;
+    }
+
+    SideReads sides() {
+      if (sides == null) {
+        sides = new SideReads(file);
+      }
+      return sides;
+    }
+
+    private int read(byte[] room, int from) {
+      int used = values.read(room, from);
+      if (sides != null) {
+        for (ReadBatch batch : sides.batches()) {
+          used = batch.read(room, used);
+        }
+      }
+      // Last, since a time table that lies among the values has then come from the disk with them.
+      Times times = Times.NONE;
+      long timesPosition = -1;
+      for (Asked block : blocks) {
+        LeafLinks links = block.stored.links();
+        if (links.timesPosition() != timesPosition) {
+          timesPosition = links.timesPosition();
+          times = file.times(links);
+        }
+        block.view.open(values.bytes(), values.start() + block.inBatch, block.stored.rows(), times);
+      }
+      return used;
+    }
+  }
+
+  private final Map<RunFile, OfRun> runs = new LinkedHashMap<>();
+
+  public OfRun of(RunFile file) {
+    OfRun known = runs.get(file);
+    return known != null ? known : runs.computeIfAbsent(file, OfRun::new);
+  }
+
+  /** Reads and checks all that was asked for, into this array as far as it has room. */
+  public void read(byte[] room) {
+    int used = 0;
+    for (OfRun run : runs.values()) {
+      used = run.read(room, used);
+    }
+  }
+}

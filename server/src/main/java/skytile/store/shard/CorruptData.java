@@ -1,8 +1,0 @@
-package skytile.store.shard;
-
-/** Stored bytes that fail their checksum, or are missing. Another replica has to supply them. */
-public final class CorruptData extends RuntimeException {
-  public CorruptData(String message) {
-    super(message);
-  }
-}
