@@ -30,7 +30,7 @@ Only the last was built. The node that takes a chip parses it, so that work spre
 - **The deadline** restarts only for news. If a repeat counted, clients that retry every 2 s would put it off for ever. A chip in transit holds a lease of 1 s, which its node renews.
 - **A wrong `mjd`.** Refusing whoever disagrees with the first chip lets one typo refuse 199 workers. Each time and band gathers apart, and the smaller group is refused after 2 s.
 - **A resend** of an exposure that a deadline cut short must lack the same chips. The receipt holds the content's hash, so the leader tries what it has whenever chips pause, and no worker needs to know which were missing.
-- **A repeat of one chip** is compared with the exposure's file. A hash for each chip in the register would answer for ever, but would add 1.6 KB to every row. Once the file is gone, a receipt vouches for a chip *without its rows being compared*, and without one all chips must come together.
+- **A repeat of one chip** is compared with the exposure's file. A hash for each chip in the register would answer for ever, but would add 1.6 KB to every row. Once the file is gone, [the shards give the rows](bugs/old-chip-with-a-receipt-is-not-compared.md).
   Reading the rows back from the shards (`Region.ofExposures`) would close that gap, at the cost of a scan of old runs.
 - **Doubts.** A skipped row can take another chip's outline away. I first cleared a chip's doubt when its rows came, which made the bytes depend on the order of arrival. Doubts are now kept by the chip whose table raised them.
 - **`skip ID`** is a declaration, with the id that ID would have followed. Letting it mean "everything up to ID" was shorter, but would give up an earlier exposure that is only late.

@@ -36,8 +36,9 @@ A request for each new batch would read each chip once and not several times. It
 If a crowded exposure's chips trickle in, the rereading delays its last upload by up to one reading. That is not measured.
 
 A chip whose manifest had come before its bytes was lost, if earlier chips had started the deadline. Closing their request does not help, since the leader keeps the rows of a sender that has left.
-So the watcher opens a request for the remaining chips and withholds its body, which the cluster already takes for chips in transit. A route that only announces chips would do the same with more API.
-A copy that never ends now holds the exposure, and shows as `waiting at` and in `skytile_watcher_held_seconds`. The request takes its time and band from the watcher's own open chips, so without those it holds nothing off.
+At first the watcher opened a request for the remaining chips and withheld its body, which the cluster already took for chips in transit. That needed a time and a band, which only its own open chips gave, so it held nothing off after a restart or beside other senders.
+Now it says by the exposure's id alone that more is coming, and the leader treats that as a sender that was told to retry. It says so too while it reads new manifests: on a starved machine, reading 200 of them once outlasted the deadline, which gave up eleven chips that were there.
+A copy that never ends holds the exposure, and shows as `waiting at` and in `skytile_watcher_held_seconds`.
 
 A chip with a fault is left out, so the deadline can pass without it. Holding the queue would keep the chip mendable, but the outcome would then depend on whether the other chips were already at the cluster, and over HTTP such a chip is left out too.
 

@@ -6,7 +6,6 @@ Each file says how a bug was found, its cause, its fix and its test. [Some cause
 
 These are [the known issues](../../README.md#known-issues).
 
-- [old-chip-with-a-receipt-is-not-compared](old-chip-with-a-receipt-is-not-compared.md)
 - [overload-lowers-the-rate](overload-lowers-the-rate.md)
 - [kafka-silent-broker-outlasts-take-over](kafka-silent-broker-outlasts-take-over.md)
 - [kafka-far-take-over-outlasts-leaders](kafka-far-take-over-outlasts-leaders.md)
@@ -52,6 +51,7 @@ Each file says why no fix can go further.
 - [mirror-keeps-level-after-going-back](mirror-keeps-level-after-going-back.md)
 - [mirror-takes-level-from-another-cluster](mirror-takes-level-from-another-cluster.md)
 - [mixed-screening-outlasts-the-upgrade](mixed-screening-outlasts-the-upgrade.md)
+- [old-chip-with-a-receipt-is-not-compared](old-chip-with-a-receipt-is-not-compared.md)
 - [old-recipe-resent-with-other-bytes](old-recipe-resent-with-other-bytes.md)
 - [orders-after-a-loss-overflow-a-receipt](orders-after-a-loss-overflow-a-receipt.md)
 - [outbursts-count-only-primary-alerts](outbursts-count-only-primary-alerts.md)

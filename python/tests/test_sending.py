@@ -80,7 +80,10 @@ def test_after_a_restore_the_kept_receipts_bring_back_the_same_alerts(start, tmp
         assert send(again, tmp_path, 1, 1)["receipt"] == first["receipt"]
         forgetful = tmp_path / "forgetful"
         forgetful.mkdir()
-        assert send_all(again, forgetful, 1)["receipt"] == first["receipt"]
+        assert send(again, forgetful, 1, 2)["receipt"] == first["receipt"]
+        for kept in (tmp_path, forgetful):
+            with pytest.raises(skytile.Refused, match="other rows for chip 1"):
+                send(again, kept, 1, 1, flux=101)
         token = again.described["ingestToken"]
         hasty = skytile.ChipSender(again.urls, token, receipts=forgetful / "hasty", patience=2)
         with pytest.raises(skytile.Unavailable, match="reopen"):

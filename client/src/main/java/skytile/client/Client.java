@@ -8,7 +8,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.SubmissionPublisher;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -98,20 +97,13 @@ public final class Client implements AutoCloseable {
   }
 
   /**
-   * Keeps an upload's chips in transit, so that no deadline gives them up. It opens their request
-   * and withholds the body, until the thread is interrupted. The request is renewed often, since a
-   * node ends one whose body is silent, and its answer may not be read before the body is sent.
+   * Says over and over that more of an exposure's chips are coming, so that no deadline gives them
+   * up, until the thread is interrupted.
    */
-  public void keepInTransit(Upload chips) throws InterruptedException {
-    Function<URI, HttpRequest> put =
-        node ->
-            authorized(request(node, chips.target()))
-                .header("Content-Type", Upload.AVRO)
-                .PUT(HttpRequest.BodyPublishers.fromPublisher(new SubmissionPublisher<>(), 1))
-                .build();
+  public void keepComing(long exposureId) throws InterruptedException {
     while (true) {
-      var _ = failover.ask(put, SILENCE, SILENCE, _ -> true, _ -> {});
-      Thread.sleep(Failover.PAUSE_AFTER_A_ROUND);
+      Reply _ = post("/v1/exposures/" + exposureId + "/coming", SILENCE);
+      Thread.sleep(SILENCE.dividedBy(5));
     }
   }
 

@@ -1,8 +1,10 @@
 package skytile.exposure;
 
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 
 /**
  * All that a telescope says of some detections of one exposure: the core columns, and the extras.
@@ -57,6 +59,14 @@ public record DetectionRows(
   /** The rows with these indices, in their order. */
   public DetectionRows select(int[] order) {
     return gather(new DetectionRows[] {this}, order.length, _ -> 0, row -> order[row]);
+  }
+
+  /** All the rows of these parts, by rising key. */
+  public static DetectionRows byKey(List<DetectionRows> parts) {
+    DetectionRows all = join(parts.toArray(DetectionRows[]::new));
+    int[] order = IntStream.range(0, all.size()).toArray();
+    IntArrays.radixSortIndirect(order, all.keys, false);
+    return all.select(order);
   }
 
   /** All the rows of each source in turn. */

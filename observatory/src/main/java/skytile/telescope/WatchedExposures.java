@@ -5,7 +5,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -13,11 +12,11 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
+import skytile.client.Client;
 import skytile.client.Client.SavedExposure;
 import skytile.client.Outcome;
 import skytile.client.Upload;
 import skytile.exposure.Chips;
-import skytile.table.UploadReader;
 import skytile.telescope.Delivery.Destination;
 import skytile.telescope.Numbering.Step;
 import skytile.world.BadInput;
@@ -28,7 +27,7 @@ import skytile.world.Unavailable;
  *
  * <p>An exposure that has all its chips goes whole. Until then, those that have come are in one
  * open request, which is replaced as more come. The cluster holds that, and alone decides when its
- * deadline has passed. While files are still being copied, the other chips are kept in transit,
+ * deadline has passed. While a chip's files are still being copied or read, the cluster is told so,
  * which holds the deadline off.
  */
 final class WatchedExposures {
@@ -41,12 +40,15 @@ final class WatchedExposures {
   private record OpenChips(
       Delivery delivery, Step step, Upload upload, Sender sender, FutureTask<Outcome> outcome) {}
 
+  /** An exposure that has a chip whose files are still being copied or read. */
+  private record Transit(long id, Client client, Thread thread) {}
+
   private final IngestSettings settings;
   private final WatcherReport report;
   private final IngestOutput output;
   private final Set<String> saidLeftOut = new HashSet<>();
   private Optional<OpenChips> open = Optional.empty();
-  private Optional<Thread> transit = Optional.empty();
+  private Optional<Transit> transit = Optional.empty();
 
   WatchedExposures(IngestSettings settings, WatcherReport report, IngestOutput output) {
     this.settings = settings;
@@ -56,10 +58,35 @@ final class WatchedExposures {
 
   /**
    * Returns whether the exposure is saved. If not, some of its chips may now wait at the cluster.
+   *
+   * @param areNew false if the same were tried before, since a fault that is met again and again
+   *     must not hold a deadline off
    */
-  boolean send(List<ExposureManifest> manifests, Destination to)
+  boolean send(List<ExposureManifest> manifests, boolean areNew, Destination to)
       throws IOException, InterruptedException {
     long id = manifests.getFirst().id();
+    boolean comesByChip =
+        id > to.lastSaved() && manifests.stream().anyMatch(it -> !it.chips().isEmpty());
+    if (comesByChip && areNew) {
+      holdTheDeadlineOff(id, to);
+    }
+    boolean isBeingCopied = false;
+    try {
+      return sendWhatIsSound(id, manifests, to);
+    } catch (FileHashes.Mismatch notCopiedYet) {
+      isBeingCopied = comesByChip;
+      throw notCopiedYet;
+    } finally {
+      if (isBeingCopied) {
+        holdTheDeadlineOff(id, to);
+      } else if (isInTransit(id)) {
+        endTransit();
+      }
+    }
+  }
+
+  private boolean sendWhatIsSound(long id, List<ExposureManifest> manifests, Destination to)
+      throws IOException, InterruptedException {
     // What was saved once may have remarks that an earlier release let in.
     boolean isNew = id > to.lastSaved() && !to.receipts().has(id);
     IngestSettings own = isNew ? settings : settings.ignoringRemarks();
@@ -86,24 +113,30 @@ final class WatchedExposures {
       to.receipts().sync();
       say(delivery, delivery.summary("saved"), step.group().missingChips);
       return true;
-    } catch (FileHashes.Mismatch notCopiedYet) {
-      if (chipsThatWait(id).isPresent()) {
-        transit = Optional.of(keepTheRestInTransit(open.orElseThrow(), to));
-      }
-      throw notCopiedYet;
     }
   }
 
-  private static Thread keepTheRestInTransit(OpenChips sent, Destination to) {
-    BitSet rest = sent.step.group().lacking(to.camera().chips());
-    Upload coming =
-        sent.upload.ofChips(rest.isEmpty() ? UploadReader.COVERAGE : Chips.format(rest));
-    Callable<Void> keep =
-        () -> {
-          to.client().orElseThrow().keepInTransit(coming);
-          return null;
-        };
-    return Thread.ofVirtual().name("chips-in-transit").start(new FutureTask<>(keep));
+  private void holdTheDeadlineOff(long id, Destination to) {
+    Client client = to.client().orElseThrow();
+    if (transit.filter(it -> it.id == id && it.client.equals(client)).isEmpty()) {
+      endTransit();
+      Callable<Void> keep =
+          () -> {
+            client.keepComing(id);
+            return null;
+          };
+      Thread thread = Thread.ofVirtual().name("chips-in-transit").start(new FutureTask<>(keep));
+      transit = Optional.of(new Transit(id, client, thread));
+    }
+  }
+
+  private boolean isInTransit(long id) {
+    return transit.filter(it -> it.id == id).isPresent();
+  }
+
+  private void endTransit() {
+    transit.ifPresent(it -> it.thread.interrupt());
+    transit = Optional.empty();
   }
 
   /** A chip that has a fault is left out as if its writer had failed. */
@@ -184,12 +217,13 @@ final class WatchedExposures {
   private void closeChips() {
     open.ifPresent(chips -> chips.outcome.cancel(true));
     open = Optional.empty();
-    transit.ifPresent(Thread::interrupt);
-    transit = Optional.empty();
   }
 
   /** Takes back chips whose exposure is not among these, since its manifests are deleted. */
-  void keepOnly(Set<Long> ids) {
+  void keepOnly(Set<Long> ids, long lastSaved) {
+    if (transit.filter(it -> it.id <= lastSaved || !ids.contains(it.id)).isPresent()) {
+      endTransit();
+    }
     if (open.filter(chips -> !ids.contains(chips.step.id())).isPresent()) {
       closeChips();
     }
@@ -197,7 +231,7 @@ final class WatchedExposures {
 
   /** The chips of this exposure that wait at the cluster, unless they wait for a copy here. */
   Optional<String> chipsThatWait(long id) {
-    return open.filter(chips -> chips.step.id() == id && transit.isEmpty())
+    return open.filter(chips -> chips.step.id() == id && !isInTransit(id))
         .flatMap(chips -> chips.upload.chips());
   }
 

@@ -113,7 +113,7 @@ public final class Watcher {
     if (answered.isPresent()) {
       takeAnswer(answered.get());
     }
-    exposures.keepOnly(index.byId.keySet());
+    exposures.keepOnly(index.byId.keySet(), lastSaved);
     if (receipts.isEmpty() || nanoTime.getAsLong() - askedNanos >= RETRY.toNanos()) {
       askTheCluster();
     }
@@ -236,7 +236,7 @@ public final class Watcher {
       if (previous > lastSaved && !isUnchanged) {
         return false;
       }
-      boolean isSaved = deliver(manifests);
+      boolean isSaved = deliver(manifests, !isUnchanged);
       lastSaved = isSaved ? Math.max(lastSaved, id) : lastSaved;
       return isSaved;
     } catch (Sender.OutOfTurn _) {
@@ -295,7 +295,7 @@ public final class Watcher {
     List<Object> look = lookAt(manifests);
     try {
       if (!manifests.isEmpty()) {
-        deliver(manifests);
+        deliver(manifests, false);
       }
     } catch (FileHashes.Mismatch | ManifestGroups.NoRows _) {
       uncompared.put(id, look);
@@ -332,13 +332,14 @@ public final class Watcher {
     return look;
   }
 
-  private boolean deliver(List<ExposureManifest> manifests)
+  private boolean deliver(List<ExposureManifest> manifests, boolean areNew)
       throws IOException, InterruptedException {
     Client client = connection.get();
     SurveyColumns columns = SurveyColumns.of(client);
     askTheCluster();
     boolean isSaved =
-        exposures.send(manifests, Delivery.Destination.of(client, lastSaved, columns, receipts()));
+        exposures.send(
+            manifests, areNew, Delivery.Destination.of(client, lastSaved, columns, receipts()));
     if (isSaved) {
       unlogged.remove(manifests.getFirst().id());
     }

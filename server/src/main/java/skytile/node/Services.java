@@ -59,6 +59,7 @@ import skytile.serve.api.CameraRoutes;
 import skytile.store.replica.Pointings;
 import skytile.store.replica.ShardCopy;
 import skytile.store.replica.Shards;
+import skytile.store.replica.StoredExposures;
 import skytile.store.replica.TileSettings;
 import skytile.store.shard.Store;
 import skytile.world.Disk;
@@ -103,6 +104,7 @@ public final class Services {
   private final Resolver resolver;
   private final SaveRequests saves;
   private final Controller controller;
+  private final StoredExposures storedExposures;
 
   public Services(
       World world,
@@ -223,6 +225,7 @@ public final class Services {
             config.isInLeadZone(),
             config.files().slackBytes(),
             resolver::lackOfMemory);
+    storedExposures = new StoredExposures(world, peers, replicas, shards(), heartbeat::map);
     controller.reportWaiting(
         new ChipService(
                 world,
@@ -230,6 +233,7 @@ public final class Services {
                 stateMachine,
                 saves,
                 ledger,
+                storedExposures::read,
                 CameraRoutes::cameraIn,
                 heartbeat::leastMemoryMib)
             ::waiting);
@@ -316,6 +320,10 @@ public final class Services {
 
   public HeadLog heads() {
     return follower.heads();
+  }
+
+  public StoredExposures storedExposures() {
+    return storedExposures;
   }
 
   public Feed feed() {

@@ -21,6 +21,7 @@ import skytile.cluster.ClusterMap;
 import skytile.exposure.Column;
 import skytile.exposure.DetectionCodec;
 import skytile.exposure.Exposure;
+import skytile.exposure.ExposureRecord;
 import skytile.exposure.LightCurves;
 import skytile.exposure.RandomColumns;
 import skytile.exposure.Rider;
@@ -34,7 +35,8 @@ import skytile.world.Futures;
 
 /**
  * Columns are declared while a cluster and a mirror are under faults. Every replica, that mirror
- * and one that starts late must end with just the values that were sent.
+ * and one that starts late must end with just the values that were sent, and each exposure must be
+ * read back from the shards as it was saved.
  */
 class ExtrasSimulationTest {
   private static final int EXPOSURES = 24;
@@ -98,6 +100,7 @@ class ExtrasSimulationTest {
       List<SimulatedMirror> mirrors = List.of(early, SimulatedMirror.of(site, 2));
       ClusterMap map = await(() -> fromNode(site.any(), node -> node.ledger().freshMap()));
       checkReplicas(map);
+      exposures.forEach(this::checkIsReadBack);
       mirrors.forEach(mirror -> checkMirror(mirror, map));
       boolean copied = mirrors.stream().anyMatch(SimulatedMirror::hasCopiedPages);
       mirrors.forEach(SimulatedMirror::close);
@@ -129,6 +132,15 @@ class ExtrasSimulationTest {
             }
             timeline.after(300 * MILLI, this::sendNext);
           });
+    }
+
+    private void checkIsReadBack(Exposure saved) {
+      ExposureRecord row = ExposureRecord.of(saved, 0);
+      Exposure read = await(() -> fromNode(site.any(), node -> node.storedExposures().read(row)));
+      assertThat(read)
+          .usingRecursiveComparison()
+          .withComparatorForType(Float::compare, Float.class)
+          .isEqualTo(saved);
     }
 
     private void checkReplicas(ClusterMap map) {

@@ -164,10 +164,35 @@ class ChipManifestsEndToEndTest {
   }
 
   @Test
-  void aChipThatIsBeingCopiedHoldsOffTheDeadlineThatOthersBegan() throws Exception {
+  void aChipThatIsBeingCopiedHoldsOffTheDeadlineThatEarlierChipsBegan() throws Exception {
     beginToCopyTheLastChip();
     finish(1, 3);
     watchUntilItSays("saved 1 exposure");
+    assertThat(client.exposures(1)).containsExactly(saved(1, 3));
+  }
+
+  @Test
+  void aChipThatIsBeingCopiedHoldsOffTheDeadlineThatOtherSendersBegan() throws Exception {
+    succeeds("camera", "--chips=0-3", "--deadline=2", "--dir", home);
+    finish(1, 3, tableOf(1, 3));
+    write(inbox, "e1-d.csv", HEADER);
+    watchUntilItSays("e1-d.csv does not have the bytes");
+    Path elsewhere = Files.createDirectory(dir.resolve("elsewhere"));
+    write(
+        elsewhere,
+        "e1.csv",
+        "exposureId,mjd,band,chip,ra,dec,flux,fluxErr\n1,60001,r,0,1,1,1,1\n1,60001,r,2,3,1,1,1\n");
+    Path theirs = manifest(elsewhere, "e1", "exposure 1\\nchip 0-2", "e1.csv");
+    CompletableFuture<IngestRun> others =
+        CompletableFuture.supplyAsync(
+            () -> IngestRun.ingest(theirs, "--dir", home), Thread::startVirtualThread);
+    watchUntil(
+        "the others wait",
+        () -> !client.status().json().get("waiting").isEmpty() || others.isDone());
+    awaitTheDeadlinesTime();
+    finish(1, 3);
+    watchUntilItSays("saved 1 exposure");
+    others.join().results();
     assertThat(client.exposures(1)).containsExactly(saved(1, 3));
   }
 
@@ -187,12 +212,16 @@ class ChipManifestsEndToEndTest {
     write(inbox, "e1-d.csv", HEADER);
     watchUntilItSays("e1-d.csv does not have the bytes");
     succeeds("camera", "--chips=0-3", "--deadline=2", "--dir", home);
+    awaitTheDeadlinesTime();
+    return manifest;
+  }
+
+  private void awaitTheDeadlinesTime() throws Exception {
     double longer = watcher.report().heldSeconds() + 4;
     watchUntil(
         "the deadline's time is over",
         () -> watcher.report().heldSeconds() > longer || client.status().lastSaved() > 0);
     assertThat(client.exposures(1)).isEmpty();
-    return manifest;
   }
 
   @Test

@@ -44,6 +44,9 @@ public final class ChipRequests {
   public record AwaitChips(ChipHeading sent, long ticket, ChipDigest digest)
       implements Request.Saving<ChipOutcome> {}
 
+  /** Some chips of this exposure are on their way to their sender. */
+  public record NoteComing(long exposureId) implements Request<Boolean> {}
+
   /** A whole upload was told that its {@code previous} is not saved. */
   public record NoteEarly(long exposureId, long previous) implements Request<Boolean> {}
 

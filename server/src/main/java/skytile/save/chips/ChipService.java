@@ -24,6 +24,7 @@ import skytile.save.chips.ChipRequests.AwaitChips;
 import skytile.save.chips.ChipRequests.ChipHeading;
 import skytile.save.chips.ChipRequests.ChipOutcome;
 import skytile.save.chips.ChipRequests.HandInChips;
+import skytile.save.chips.ChipRequests.NoteComing;
 import skytile.save.chips.ChipRequests.NoteEarly;
 import skytile.save.chips.ChipRequests.Pending;
 import skytile.save.chips.ChipRequests.SendAgain;
@@ -64,12 +65,13 @@ public final class ChipService {
       LedgerStateMachine stateMachine,
       SaveRequests saves,
       ClusterLedger cluster,
+      Function<ExposureRecord, CompletableFuture<Exposure>> fromShards,
       Function<SurveyDeclarations, Optional<DeclaredCamera>> cameraIn,
       IntSupplier leastMemoryMib) {
     this.stateMachine = stateMachine;
     this.saves = saves;
     turnaways = new Turnaways(world.loop());
-    savedChips = new SavedChips(world, stateMachine, cluster);
+    savedChips = new SavedChips(world, stateMachine, cluster, fromShards);
     gatherings =
         new Gatherings(
             world,
@@ -81,6 +83,12 @@ public final class ChipService {
     peers.handleOnLoop(AnnounceChips.class, ask -> announce(ask.sent()));
     peers.handleOnLoop(HandInChips.class, ask -> noting(ask.sent(), handIn(ask)));
     peers.handleOnLoop(AwaitChips.class, ask -> noting(ask.sent(), await(ask)));
+    peers.handleOnLoop(
+        NoteComing.class,
+        note -> {
+          turnaways.noteRetry(note.exposureId(), Gathering.IN_TRANSIT);
+          return stateMachine.leads() ? completedFuture(true) : LedgerStateMachine.notLeading();
+        });
     peers.handleOnLoop(
         NoteEarly.class,
         note -> {
@@ -103,8 +111,8 @@ public final class ChipService {
             standing -> {
               if (standing.refusal().isPresent()) {
                 noteTurnaway(sent, standing.refusal().get());
-              } else if (needsGathering(sent, standing)) {
-                gatherings.expect(sent, standing.saved());
+              } else if (standing.saved().isEmpty()) {
+                gatherings.expect(sent);
               }
               return standing.refusal();
             });
@@ -134,14 +142,10 @@ public final class ChipService {
               if (standing.refusal().isPresent()) {
                 return new Settled(standing.refusal().get(), List.of());
               }
-              return needsGathering(ask.sent(), standing)
-                  ? gatherings.add(ask.sent(), standing.saved(), ask.body())
+              return standing.saved().isEmpty()
+                  ? gatherings.add(ask.sent(), ask.body())
                   : new Pending(0); // No gathering has this ticket, so the saved exposure answers.
             });
-  }
-
-  private boolean needsGathering(ChipHeading sent, Standing standing) {
-    return standing.saved().filter(it -> savedChips.canAnswer(sent, it)).isEmpty();
   }
 
   private CompletableFuture<ChipOutcome> await(AwaitChips ask) {
@@ -172,7 +176,7 @@ public final class ChipService {
               if (standing.refusal().isPresent()) {
                 return completedFuture(new Settled(standing.refusal().get(), List.of()));
               }
-              return needsGathering(ask.sent(), standing)
+              return standing.saved().isEmpty()
                   ? completedFuture(new SendAgain("the leader no longer has these chips"))
                   : savedChips.answer(ask.sent(), ask.digest(), standing.saved().orElseThrow());
             });

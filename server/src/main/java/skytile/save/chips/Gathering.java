@@ -16,7 +16,6 @@ import skytile.exposure.Chips;
 import skytile.exposure.ContentHash;
 import skytile.exposure.DeclaredCamera;
 import skytile.exposure.Exposure;
-import skytile.exposure.ExposureRecord;
 import skytile.exposure.GivenCoverage;
 import skytile.exposure.Heading;
 import skytile.exposure.UploadReceipt;
@@ -30,8 +29,8 @@ import skytile.save.ledger.Terms;
  *
  * <p>It is due once every chip of the camera has come or is said to be missing. Short of that it is
  * due only with enough chips, after a deadline in which none has come or was expected. If its
- * content is known, from a receipt or because it is saved, no deadline applies: chips that have
- * stopped coming are tried against that content, and otherwise wait.
+ * content is known from a receipt, no deadline applies: chips that have stopped coming are tried
+ * against that content, and otherwise wait.
  */
 final class Gathering {
   /** A chip is expected this long after the last word of it. */
@@ -69,7 +68,6 @@ final class Gathering {
   }
 
   private final Heading first;
-  private final Optional<ExposureRecord> saved;
   private final NavigableMap<Integer, ChipRows> chips = new TreeMap<>();
   private final Map<Integer, Long> expectedUntilNanos = new HashMap<>();
 
@@ -85,17 +83,10 @@ final class Gathering {
   private boolean hasNews;
   private long lastNewsNanos;
 
-  /**
-   * Begins with nothing.
-   *
-   * @param saved the exposure that has this id already, and whose file is gone
-   */
-  Gathering(ChipHeading sent, Optional<ExposureRecord> saved, long nowNanos) {
-    this.saved = saved;
+  Gathering(ChipHeading sent, long nowNanos) {
     first = sent.heading();
     terms = new Terms(sent.terms().columns(), Optional.empty(), Optional.empty());
     lastNewsNanos = nowNanos;
-    saved.ifPresent(it -> it.missingChips().forEach(willNotCome::set));
   }
 
   /** Its first request's. */
@@ -105,10 +96,6 @@ final class Gathering {
 
   boolean isFor(Heading other) {
     return other.id() == first.id() && other.mjd() == first.mjd() && other.band() == first.band();
-  }
-
-  boolean isRepeat() {
-    return saved.isPresent();
   }
 
   /** With any receipts that its requests gave. */
@@ -204,7 +191,7 @@ final class Gathering {
   }
 
   private Optional<ContentHash> content() {
-    return saved.map(ExposureRecord::hash).or(() -> terms.receipt().map(UploadReceipt::content));
+    return terms.receipt().map(UploadReceipt::content);
   }
 
   /** Since anything new came, or was expected. It is negative while something is. */

@@ -1,6 +1,6 @@
 package skytile.save.chips;
 
-import static java.util.Comparator.comparing;
+import static java.util.Comparator.comparingLong;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.ArrayList;
@@ -15,7 +15,6 @@ import skytile.cluster.Timeouts;
 import skytile.exposure.Chips;
 import skytile.exposure.DeclaredCamera;
 import skytile.exposure.Exposure;
-import skytile.exposure.ExposureRecord;
 import skytile.exposure.Heading;
 import skytile.limit.MemoryShare;
 import skytile.save.access.ClusterLedger;
@@ -40,8 +39,7 @@ import skytile.world.World;
 /**
  * The leader's open {@link Gathering}s. It saves those that are due, and ends those that have lost
  * their turn, their room or their senders. Several are open only if senders name the same {@code
- * previous} for several ids, disagree on a time, or repeat an old exposure. The control thread owns
- * it.
+ * previous} for several ids, or disagree on a time. The control thread owns it.
  */
 final class Gatherings {
   /**
@@ -72,8 +70,8 @@ final class Gatherings {
     long wantedNanos = openedNanos;
     boolean isSaving;
 
-    Open(ChipHeading sent, Optional<ExposureRecord> saved) {
-      chips = new Gathering(sent, saved, openedNanos);
+    Open(ChipHeading sent) {
+      chips = new Gathering(sent, openedNanos);
       previous = Skips.previousFor(stateMachine.ledger(), sent.previous());
     }
 
@@ -112,14 +110,14 @@ final class Gatherings {
   }
 
   /** Notes that chips are in transit, which the ledger would admit. */
-  void expect(ChipHeading sent, Optional<ExposureRecord> saved) {
-    openFor(sent, saved).chips.expect(sent.chips(), loop.nanoTime());
+  void expect(ChipHeading sent) {
+    openFor(sent).chips.expect(sent.chips(), loop.nanoTime());
     makeRoom();
   }
 
   /** Takes chips that the ledger would admit. */
-  ChipOutcome add(ChipHeading sent, Optional<ExposureRecord> saved, ChipBody body) {
-    Open own = openFor(sent, saved);
+  ChipOutcome add(ChipHeading sent, ChipBody body) {
+    Open own = openFor(sent);
     Optional<String> objection = own.chips.objection(sent);
     if (objection.isPresent()) {
       return Settled.conflict(objection.get());
@@ -154,7 +152,7 @@ final class Gatherings {
         Math.max(0, one.chips.quietFor(loop.nanoTime()).toMillis() / 1e3));
   }
 
-  private Open openFor(ChipHeading sent, Optional<ExposureRecord> saved) {
+  private Open openFor(ChipHeading sent) {
     review();
     Optional<Open> found = open.stream().filter(it -> it.chips.isFor(sent.heading())).findFirst();
     if (found.isPresent() && found.get().chips.terms().columns().equals(sent.terms().columns())) {
@@ -162,14 +160,14 @@ final class Gatherings {
       return found.get();
     }
     found.ifPresent(stale -> sendAgain(stale, "the survey's columns have changed"));
-    open.add(new Open(sent, saved));
+    open.add(new Open(sent));
     reviewSoon();
     return open.getLast();
   }
 
-  /** The lowest new id always stays, and the limits of one exposure bound it. */
+  /** The lowest id always stays, and the limits of one exposure bound it. */
   private void makeRoom() {
-    open.sort(comparing((Open it) -> it.chips.isRepeat()).thenComparingLong(Open::id));
+    open.sort(comparingLong(Open::id));
     while (open.size() > MAX_OPEN
         || (!open.isEmpty() && open.stream().mapToLong(it -> it.chips.bytes()).sum() > MAX_BYTES)) {
       if (open.size() > 1) {
@@ -215,18 +213,12 @@ final class Gatherings {
   private boolean hasTurn(Open one) {
     Ledger ledger = stateMachine.ledger();
     return stateMachine.leads()
-        && (one.chips.isRepeat()
-            || (ledger.lastSaved() == one.previous && Skips.refusal(ledger, one.id()).isEmpty()));
+        && ledger.lastSaved() == one.previous
+        && Skips.refusal(ledger, one.id()).isEmpty();
   }
 
   /** One sender with a wrong time must not have the others refused, so most chips decide. */
   private Optional<String> objection(Open one) {
-    if (one.chips.isRepeat() && one.chips.quietFor(loop.nanoTime()).compareTo(Timeouts.SLOW) > 0) {
-      return Optional.of(
-          ("exposure %s was saved so long ago that it can only be compared as a whole, and what has"
-                  + " come is not that. Send all its chips together, or give its receipt")
-              .formatted(one.id()));
-    }
     Heading own = one.chips.heading();
     return open.stream()
         .filter(it -> it.id() == one.id() && isAhead(it, one))

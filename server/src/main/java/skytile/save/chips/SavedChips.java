@@ -6,7 +6,9 @@ import java.util.LinkedHashMap;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import skytile.exposure.ContentHash;
+import skytile.exposure.Exposure;
 import skytile.exposure.ExposureRecord;
 import skytile.exposure.Heading;
 import skytile.save.access.ClusterLedger;
@@ -19,8 +21,8 @@ import skytile.world.Futures;
 import skytile.world.World;
 
 /**
- * Answers chips whose exposure is saved already. They are held against its file while the cluster
- * keeps that. Afterwards the sender's receipt vouches for them. The control thread owns it.
+ * Answers chips whose exposure is saved already. They are held against its rows, which come from
+ * its file while the cluster keeps that, and then from the shards. The control thread owns it.
  */
 final class SavedChips {
   private static final int MAX_DIGESTS = 64;
@@ -28,20 +30,22 @@ final class SavedChips {
   private final World world;
   private final LedgerStateMachine stateMachine;
   private final ClusterLedger cluster;
+  private final Function<ExposureRecord, CompletableFuture<Exposure>> fromShards;
   private final SequencedMap<ContentHash, CompletableFuture<ChipDigest>> digests =
       new LinkedHashMap<>();
 
-  /** Files are read one at a time, so that only one exposure is in memory for this. */
+  /** Exposures are read one at a time, so that only one is in memory for this. */
   private CompletableFuture<?> lastRead = completedFuture(null);
 
-  SavedChips(World world, LedgerStateMachine stateMachine, ClusterLedger cluster) {
+  SavedChips(
+      World world,
+      LedgerStateMachine stateMachine,
+      ClusterLedger cluster,
+      Function<ExposureRecord, CompletableFuture<Exposure>> fromShards) {
+    this.fromShards = fromShards;
     this.world = world;
     this.stateMachine = stateMachine;
     this.cluster = cluster;
-  }
-
-  boolean canAnswer(ChipHeading sent, ExposureRecord saved) {
-    return held(saved).isPresent() || sent.terms().receipt().isPresent() || !isOfTime(sent, saved);
   }
 
   CompletableFuture<ChipOutcome> answer(ChipHeading sent, ChipDigest own, ExposureRecord saved) {
@@ -50,9 +54,7 @@ final class SavedChips {
           conflict(sent, "with mjd %s and band %s".formatted(saved.mjd(), saved.band().letter())));
     }
     CompletableFuture<Optional<ChipOutcome>> conflict =
-        held(saved)
-            .map(file -> digestOf(file).thenApply(all -> conflict(sent, own, all)))
-            .orElseGet(() -> completedFuture(missing(sent, own, saved)));
+        digestOf(saved).thenApply(all -> conflict(sent, own, all));
     return Futures.handOver(
         world.loop(),
         conflict.thenCompose(
@@ -71,14 +73,6 @@ final class SavedChips {
     return own.differenceFrom(saved).map(how -> conflict(sent, how));
   }
 
-  private static Optional<ChipOutcome> missing(
-      ChipHeading sent, ChipDigest own, ExposureRecord saved) {
-    return own.chips().stream()
-        .filter(it -> saved.missingChips().contains(it.chip()))
-        .findFirst()
-        .map(it -> conflict(sent, "without chip " + it.chip()));
-  }
-
   private static ChipOutcome conflict(ChipHeading sent, String how) {
     return Settled.conflict("exposure %s is already saved, %s".formatted(sent.heading().id(), how));
   }
@@ -92,20 +86,24 @@ final class SavedChips {
     return stateMachine.ledger().held(saved.id() - 1, saved.id(), 1, 0).stream().findFirst();
   }
 
-  private CompletableFuture<ChipDigest> digestOf(HeldExposure file) {
+  private CompletableFuture<ChipDigest> digestOf(ExposureRecord saved) {
     digests.values().removeIf(CompletableFuture::isCompletedExceptionally);
-    CompletableFuture<ChipDigest> digest =
-        digests.computeIfAbsent(file.exposure().hash(), _ -> read(file));
+    CompletableFuture<ChipDigest> digest = digests.computeIfAbsent(saved.hash(), _ -> read(saved));
     if (digests.size() > MAX_DIGESTS) {
       digests.pollFirstEntry();
     }
     return digest;
   }
 
-  private CompletableFuture<ChipDigest> read(HeldExposure file) {
+  private CompletableFuture<ChipDigest> read(ExposureRecord saved) {
     CompletableFuture<ChipDigest> digest =
         lastRead
-            .thenCompose(_ -> stateMachine.payloads().exposure(file))
+            .thenComposeAsync(
+                _ ->
+                    held(saved)
+                        .map(file -> stateMachine.payloads().exposure(file))
+                        .orElseGet(() -> fromShards.apply(saved)),
+                world.loop())
             .thenApplyAsync(ChipDigest::of, world.workers());
     lastRead = digest.exceptionally(_ -> null);
     return digest;

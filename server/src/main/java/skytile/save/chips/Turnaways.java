@@ -10,7 +10,10 @@ import skytile.save.ledger.Ledger;
 import skytile.save.ledger.Skips;
 import skytile.world.Scheduler;
 
-/** The exposures whose senders were lately told to come back. The control thread owns it. */
+/**
+ * The exposures whose senders were lately told to come back, or said that they will. The control
+ * thread owns it.
+ */
 final class Turnaways {
   private record Early(long previous, long firstNanos, long lastNanos) {}
 

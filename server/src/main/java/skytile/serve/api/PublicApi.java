@@ -1,16 +1,20 @@
 package skytile.serve.api;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 import skytile.cluster.FeatureLevel;
+import skytile.exposure.Ids;
 import skytile.publish.kafka.Publisher;
 import skytile.publish.lookup.Lookups;
 import skytile.save.access.ClusterLedger;
 import skytile.save.access.LedgerClient;
 import skytile.save.chips.ChipRequests;
 import skytile.save.ledger.Admission;
+import skytile.serve.http.Call;
+import skytile.serve.http.Response;
 import skytile.serve.http.Route;
 
 /** The routes of ingest, status, look-ups and the web page. */
@@ -26,13 +30,32 @@ public final class PublicApi {
                 .thenApply(answer -> noting(answer, ledger, exposure.id(), previous));
     return List.of(
         new IngestRoute(saver, id -> ledger.exposures(id, 0, 1), context).route(),
-        new ChipRoute(ledger, context).route());
+        new ChipRoute(ledger, context).route(),
+        coming(ledger));
+  }
+
+  /** Holds an exposure's deadline off for a moment, for a sender that cannot send its chips yet. */
+  private static Route coming(ClusterLedger ledger) {
+    return Route.of(
+            "POST",
+            "/v1/exposures/{exposureId}/coming",
+            call -> {
+              long id = call.pathWhole("exposureId", 1, Ids.MAX_EXPOSURE);
+              if (knowsChips(ledger)) {
+                Call.await(ledger.askLeader(new ChipRequests.NoteComing(id)));
+              }
+              return Response.json(202, Map.of("outcome", "announced"));
+            })
+        .needing(Route.Access.INGEST);
+  }
+
+  private static boolean knowsChips(ClusterLedger ledger) {
+    return ledger.map().filter(it -> it.has(FeatureLevel.TIMELINES)).isPresent();
   }
 
   /** The leader's status tells of an exposure that waits for its previous. */
   private static Admission noting(Admission answer, ClusterLedger ledger, long id, long previous) {
-    if (answer instanceof Admission.TooEarly
-        && ledger.map().filter(it -> it.has(FeatureLevel.TIMELINES)).isPresent()) {
+    if (answer instanceof Admission.TooEarly && knowsChips(ledger)) {
       var _ = ledger.askLeader(new ChipRequests.NoteEarly(id, previous));
     }
     return answer;

@@ -68,7 +68,7 @@ class GatheringTest {
             deadline.map(_ -> 1 + random.nextInt(count)),
             false);
     long now = random.nextLong();
-    Gathering gathering = new Gathering(sent(Terms.NONE), Optional.empty(), now);
+    Gathering gathering = new Gathering(sent(Terms.NONE), now);
     Map<Integer, Table> held = new TreeMap<>();
     long[] expectedUntil = new long[count];
     Arrays.fill(expectedUntil, now);
@@ -144,7 +144,7 @@ class GatheringTest {
     Exposure original = oneUpload(tables, List.of(7, 8, 9));
     UploadReceipt receipt =
         UploadReceipt.of(ExposureRecord.of(original, 2), HistoryDigest.origin(2));
-    Gathering gathering = new Gathering(sent(Terms.NONE), Optional.empty(), 0);
+    Gathering gathering = new Gathering(sent(Terms.NONE), 0);
     List<Integer> order = new ArrayList<>(tables.keySet());
     Collections.shuffle(order, random);
 

@@ -14,8 +14,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -35,7 +33,6 @@ import skytile.node.TestCluster;
 import skytile.serve.http.RawClient;
 import skytile.serve.http.RawClient.Answer;
 import skytile.world.Await;
-import skytile.world.KnownBug;
 
 /** The declared camera, chips and skips, on three real nodes. Each test takes the next ids. */
 @Timeout(300)
@@ -126,28 +123,6 @@ class ChipsEndToEndTest {
       assertThat(put(0, each + "/chips/0-1", "", rows(0, 1)).status()).isEqualTo(201);
       Answer repeat = put(0, each + "/chips/1", "", rows(1));
       assertThat(repeat.status()).as(repeat.text()).isEqualTo(200);
-    }
-  }
-
-  @Test
-  @KnownBug(value = "old-chip-with-a-receipt-is-not-compared", fails = "other rows, long after")
-  void aRepeatWithAReceiptIsComparedOnceItsExposuresFileIsGone(@TempDir Path own) throws Exception {
-    Map<String, String> settings = Map.of("log-slack-mib", "0", "flush-seconds", "1");
-    try (TestCluster alone = TestCluster.start(own, 1, settings)) {
-      assertThat(Main.commandLine().execute("camera", "--chips", "0-1", "--dir", own.toString()))
-          .isZero();
-      try (Client sender = alone.client()) {
-        Outcome first = sender.save(upload(1, rows(0, 1)).ofChips("0-1"), PATIENCE);
-        Upload other =
-            upload(1, rows(1).replace(",100,", ",200,"))
-                .ofChips("1")
-                .withReceipts(((Outcome.Saved) first).receipt(), Optional.empty());
-        // Nothing else shows when the cluster lets go of a small exposure's rows.
-        Await.until("a 200", () -> sender.save(other, PATIENCE) instanceof Outcome.Saved);
-        assertThat(sender.save(other, PATIENCE))
-            .as("other rows, long after")
-            .isNotInstanceOf(Outcome.Saved.class);
-      }
     }
   }
 
