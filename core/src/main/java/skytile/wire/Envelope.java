@@ -1,6 +1,10 @@
 package skytile.wire;
 
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 
 /** A record that is kept by itself: a CRC-32C of the rest, a format byte, then its wire form. */
@@ -30,6 +34,25 @@ public final class Envelope {
       return Optional.empty();
     }
     return Optional.of(StoredFormat.decode(bytes[FORMAT_AT], type, bytes, HEADER_BYTES, name));
+  }
+
+  /** Cuts envelopes that lie one after another. Whatever is left over comes as the last. */
+  public static List<byte[]> split(byte[] joined) {
+    ByteBuffer in = ByteBuffer.wrap(joined).order(ByteOrder.LITTLE_ENDIAN);
+    List<byte[]> parts = new ArrayList<>();
+    int from = 0;
+    do {
+      int lengthsAt = from + HEADER_BYTES;
+      long end = (long) lengthsAt + Wire.LENGTHS_BYTES;
+      if (end <= joined.length) {
+        end += Integer.toUnsignedLong(in.getInt(lengthsAt));
+        end += Integer.toUnsignedLong(in.getInt(lengthsAt + Integer.BYTES));
+      }
+      int to = (int) Math.min(end, joined.length);
+      parts.add(Arrays.copyOfRange(joined, from, to));
+      from = to;
+    } while (from < joined.length);
+    return parts;
   }
 
   public static boolean isIntact(byte[] bytes) {

@@ -42,7 +42,7 @@ public final class Wire {
 
   private record Codec(ObjectWriter writer, ObjectReader reader) {}
 
-  private static final int LENGTHS_BYTES = 2 * Integer.BYTES;
+  static final int LENGTHS_BYTES = 2 * Integer.BYTES;
 
   private static final ObjectMapper CBOR =
       CBORMapper.builder()

@@ -206,7 +206,7 @@ public final class Resolver {
       case Payload.InFile file -> file.name().equals(name);
       case Payload.Inline inline ->
           FileName.of(FileName.Kind.ROWS, held.exposure().id(), inline.content()).equals(name);
-      case Payload.InLog _ -> false;
+      case Payload.InGroup _, Payload.InLog _ -> false;
     };
   }
 

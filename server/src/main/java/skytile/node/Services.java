@@ -139,7 +139,7 @@ public final class Services {
         new LedgerStateMachine(
             world, log, file -> reads.read(file.name(), file.bytes()), registers);
     StoredHistory history = store.history();
-    ledger = new ClusterLedger(world, peers, heartbeat, writes, config.files().inlineBytes());
+    ledger = new ClusterLedger(world, peers, heartbeat, writes, config.files());
     replicas = new ReplicaCalls(world.loop(), peers, heartbeat::map);
 
     new RegisterService(world, stateMachine, peers, registers);

@@ -235,7 +235,11 @@ final class WarmUp {
         Replication.of(1),
         new BacklogBound(UNREAD_STARES + STARES, Integer.MAX_VALUE),
         new FileSettings(
-            FileSettings.USUAL_INLINE_BYTES, Long.MAX_VALUE, 0, 0), // no file is deleted
+            FileSettings.USUAL_INLINE_BYTES,
+            FileSettings.USUAL_GROUPED_BYTES,
+            Long.MAX_VALUE,
+            0,
+            0), // no file is deleted
         LIMIT,
         /* isInLeadZone= */ false,
         new TileSettings(2 << 20, LIMIT, 1 << 20), // small, so that histories are read from disk

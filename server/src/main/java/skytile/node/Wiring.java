@@ -92,6 +92,7 @@ public final class Wiring {
             settings.get(Setting.MAX_BACKLOG_DETECTIONS)),
         new FileSettings(
             FileSettings.USUAL_INLINE_BYTES,
+            FileSettings.USUAL_GROUPED_BYTES,
             settings.get(Setting.LOG_SLACK_MIB) * MIB,
             reserveBytes(settings),
             settings.get(Setting.SCRUB_MIB_PER_SECOND) * MIB / 4),

@@ -1,7 +1,9 @@
 package skytile.simulation;
 
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -48,6 +50,7 @@ final class FileAudit {
   private final TileAudit tiles;
   private final LedgerStateMachine committed;
   private Predicate<Machine> isDamaged = _ -> false;
+  private final Set<Payload.InFile> everLogged = new HashSet<>();
   private long filesSeen;
   private List<Integer> votersSeen = List.of();
 
@@ -90,6 +93,10 @@ final class FileAudit {
     return ledger().custody().files().map(Payload.InFile::name);
   }
 
+  Set<Payload.InFile> everLogged() {
+    return everLogged;
+  }
+
   static boolean holds(Machine machine, FileName name) {
     return machine.exposures.durable(name + ".").stream()
         .anyMatch(bytes -> FileName.of(name.kind(), name.exposureId(), bytes).equals(name));
@@ -101,7 +108,8 @@ final class FileAudit {
         .flatMap(machine -> machine.exposures.list().stream())
         .filter(name -> !name.endsWith(".draft") && !name.startsWith("set-aside"))
         .filter(
-            name -> Long.parseLong(name.split("-", -1)[1]) <= ledger().custody().deleteWatermark())
+            name ->
+                Long.parseLong(name.split("\\D+", -1)[1]) <= ledger().custody().deleteWatermark())
         .toList();
   }
 
@@ -111,6 +119,7 @@ final class FileAudit {
     if (ledger().custody().filesLogged() != filesSeen || !voters.equals(votersSeen)) {
       filesSeen = ledger().custody().filesLogged();
       votersSeen = voters;
+      ledger().custody().files().forEach(everLogged::add);
       check();
     }
   }

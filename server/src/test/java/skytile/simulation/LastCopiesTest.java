@@ -78,7 +78,7 @@ class LastCopiesTest {
       byte[] whole = hurt.exposures.read(name).orElseThrow();
       FileSettings usual = drill.site.files;
       drill.site.files =
-          new FileSettings(0, usual.slackBytes(), usual.reserveBytes(), 0); // no scrub
+          new FileSettings(0, 0, usual.slackBytes(), usual.reserveBytes(), 0); // no scrub
 
       drill.restart(hurt, () -> hurt.exposures.write(name, Arrays.copyOf(whole, whole.length / 2)));
       drill.rest(10);

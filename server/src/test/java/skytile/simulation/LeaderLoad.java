@@ -183,7 +183,12 @@ public final class LeaderLoad {
                 () -> new Controller.Founding(first),
                 Replication.of(3),
                 new BacklogBound(120, Integer.MAX_VALUE),
-                new FileSettings(FileSettings.USUAL_INLINE_BYTES, 0, 200, 1 << 20),
+                new FileSettings(
+                    FileSettings.USUAL_INLINE_BYTES,
+                    FileSettings.USUAL_GROUPED_BYTES,
+                    0,
+                    200,
+                    1 << 20),
                 DEAD_AFTER,
                 /* isInLeadZone= */ false,
                 new TileSettings(1 << 20, Duration.ofSeconds(3), 1 << 20),

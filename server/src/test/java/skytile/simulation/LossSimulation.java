@@ -101,7 +101,8 @@ final class LossSimulation {
     random = timeline.random;
     site = new Site(timeline);
     // A cut needs rows that lie in files.
-    site.files = new FileSettings(0, site.files.slackBytes(), 200, 1 << 20);
+    site.files =
+        new FileSettings(0, site.files.groupedBytes(), site.files.slackBytes(), 200, 1 << 20);
     site.restartAll();
     operator = new LossOperator(site);
     sender = new KeptReceipts(site, 1);

@@ -289,7 +289,7 @@ class MirrorSimulationTest {
                     && each.first.charter().shards() > 2
                     && each.maxBacklog > 100
                     && each.tiles.flushPeriod().toMillis() < 1500);
-    site.files = new FileSettings(0, slackBytes, 200, 1 << 20);
+    site.files = new FileSettings(0, site.files.groupedBytes(), slackBytes, 200, 1 << 20);
     site.machines.getFirst().life.kill();
     site.start(site.machines.getFirst());
     SimulatedMirror mirror = SimulatedMirror.of(site, 1);

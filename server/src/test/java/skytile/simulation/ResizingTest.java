@@ -326,7 +326,7 @@ class ResizingTest {
         new Drill(5, it -> it.deadAfter.toMinutes() > 1 && it.first.charter().shards() >= 10);
     FileSettings files = drill.site.files;
     drill.site.files =
-        new FileSettings(0, files.slackBytes(), 1 << 20, files.scrubBytesPerSecond());
+        new FileSettings(0, 0, files.slackBytes(), 1 << 20, files.scrubBytesPerSecond());
     configure(drill, drill.site.replication);
     assertThat(drill.ask(node -> node.ledger().save(Drill.allSky(1), 0, false)))
         .isInstanceOf(Admission.Saved.class);

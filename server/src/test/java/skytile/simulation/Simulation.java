@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -24,6 +25,7 @@ import skytile.exposure.RegisterRow;
 import skytile.filter.Filter;
 import skytile.filter.Where;
 import skytile.save.access.ClusterStatus;
+import skytile.save.ledger.Payload;
 import skytile.save.ledger.Watermarks;
 import skytile.store.shard.ShardStore;
 import skytile.survey.ForVerifier;
@@ -37,7 +39,8 @@ import skytile.world.Unavailable;
  */
 final class Simulation {
   /** What a run did, to show that the seeds reach what they are meant to. */
-  record Outcome(long trace, int alerts, long terms, int trims, long mapVersion) {}
+  record Outcome(
+      long trace, int alerts, long terms, int trims, long mapVersion, Set<Payload.InFile> files) {}
 
   private static final Duration PROMISE = Duration.ofSeconds(60);
   private static final int UNDER_FAULTS = 40;
@@ -87,24 +90,34 @@ final class Simulation {
         _ -> {});
   }
 
+  /** The same with exposures that come five at a time, and so make groups and a backlog. */
+  static Outcome runInBursts(long seed) {
+    return run(seed, List.of(Optional.empty()), _ -> {}, 5);
+  }
+
   private static Outcome run(long seed, List<Optional<Filter>> filters, Consumer<Site> setUp) {
+    return run(seed, filters, setUp, 1);
+  }
+
+  private static Outcome run(
+      long seed, List<Optional<Filter>> filters, Consumer<Site> setUp, int burst) {
     Timeline timeline = new Timeline(seed);
     try {
-      return NodeLogs.heard(timeline, () -> new Simulation(timeline, filters, setUp).run());
+      return NodeLogs.heard(timeline, () -> new Simulation(timeline, filters, setUp).play(burst));
     } catch (RuntimeException | AssertionError e) {
       throw new AssertionError(
           "seed " + seed + " failed: " + e.getMessage() + "\n" + timeline.story(), e);
     }
   }
 
-  private Outcome run() {
+  private Outcome play(int burst) {
     FileAudit audit = new FileAudit(site);
     Faults faults = new Faults(site, audit);
     listen();
     listen();
     watchStatus();
     Enquirer enquirer = new Enquirer(site, () -> Listener.Server.of(site.any()));
-    telescope.observeUpTo(UNDER_FAULTS, SECOND);
+    telescope.observeUpTo(UNDER_FAULTS, SECOND, burst);
     telescope.announceEvery(2 * SECOND);
     timeline.rest(Duration.ofSeconds(UNDER_FAULTS));
 
@@ -137,7 +150,12 @@ final class Simulation {
     compareRegisters(audit);
     site.close();
     return new Outcome(
-        timeline.trace(), firstBytes.size(), site.log.terms(), site.log.trims(), mapVersion);
+        timeline.trace(),
+        firstBytes.size(),
+        site.log.terms(),
+        site.log.trims(),
+        mapVersion,
+        audit.everLogged());
   }
 
   private void listen() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import skytile.save.files.FileName;
 
 /** {@code -Dsimulation.from=SEED -Dsimulation.seeds=COUNT} runs other seeds. */
 class SimulationTest {
@@ -28,6 +29,18 @@ class SimulationTest {
       assertThat(outcomes)
           .filteredOn(outcome -> outcome.mapVersion() > 2)
           .hasSizeGreaterThan((int) seeds / 10);
+    }
+  }
+
+  @Test
+  void theyHoldForBurstsToo() {
+    List<Simulation.Outcome> outcomes =
+        LongStream.range(0, FILTERED_SEEDS).parallel().mapToObj(Simulation::runInBursts).toList();
+
+    if (FILTERED_SEEDS >= 40) {
+      assertThat(outcomes)
+          .flatExtracting(Simulation.Outcome::files)
+          .anyMatch(file -> file.name().kind() == FileName.Kind.GROUP);
     }
   }
 

@@ -169,7 +169,8 @@ final class Site {
     streams = new StreamLimits(64, 64, 1 << 20, 1 << random.nextInt(9, 16), budget, budget);
     // Rows take 300 to 700 bytes here, and a decision about half that.
     int inlineBytes = List.of(0, 0, 400, 2048).get(Long.numberOfTrailingZeros(slackBytes) % 4);
-    files = new FileSettings(inlineBytes, slackBytes, 200, 1 << 20);
+    int groupedBytes = List.of(0, 550, 4096).get((int) tiles.flushPeriod().toMillis() / 4 % 3);
+    files = new FileSettings(inlineBytes, groupedBytes, slackBytes, 200, 1 << 20);
     pageRows =
         List.of(2, 5, RegisterStore.PAGE_ROWS)
             .get(Long.numberOfTrailingZeros(tiles.flushBytes()) % 3);

@@ -28,7 +28,7 @@ final class Telescope {
   private final Site site;
   private final SplittableRandom random;
   private final BitSet acknowledged = new BitSet();
-  private final int window;
+  private int window;
   private final Map<Integer, Integer> requests = new HashMap<>();
   private int sent;
   private int allowed;
@@ -58,10 +58,17 @@ final class Telescope {
 
   /** Takes one more exposure every so often, until this many are taken. */
   void observeUpTo(int count, long gapNanos) {
+    observeUpTo(count, gapNanos, 1);
+  }
+
+  /** The same rate, but so many at a time. */
+  void observeUpTo(int count, long gapNanos, int burst) {
     if (allowed < count) {
-      allowed++;
+      allowed = Math.min(count, allowed + burst);
+      window = Math.max(window, burst);
       sendMore();
-      site.timeline.after(random.nextLong(2 * gapNanos), () -> observeUpTo(count, gapNanos));
+      site.timeline.after(
+          random.nextLong(2 * gapNanos * burst), () -> observeUpTo(count, gapNanos, burst));
     }
   }
 

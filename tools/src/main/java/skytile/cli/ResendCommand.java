@@ -27,6 +27,7 @@ import skytile.telescope.Reopening;
 import skytile.telescope.SurveyCamera;
 import skytile.telescope.SurveyColumns;
 import skytile.telescope.Uploads;
+import skytile.wire.Envelope;
 import skytile.wire.Wire;
 import skytile.world.BadInput;
 import skytile.world.Unavailable;
@@ -40,7 +41,12 @@ import skytile.world.Unavailable;
 final class ResendCommand extends Subcommand implements Callable<Integer> {
   private static final Duration PATIENCE = Duration.ofMinutes(2);
 
-  private record Checked(Path file, ContentHash hash) {}
+  /** An exposure in a file, which may hold several. */
+  private record Checked(Path file, int place, ContentHash hash) {
+    Exposure rows() throws IOException {
+      return read(file).get(place);
+    }
+  }
 
   @Parameters(
       paramLabel = "FILE",
@@ -58,6 +64,18 @@ final class ResendCommand extends Subcommand implements Callable<Integer> {
       description = "Send also what may have been published with other alert bytes.")
   private boolean jump;
 
+  @Option(
+      names = "--from",
+      paramLabel = "ID",
+      description = "Leave out the exposures before this one.")
+  private long fromId;
+
+  @Option(
+      names = "--until",
+      paramLabel = "ID",
+      description = "Leave out the exposures after this one.")
+  private long untilId = Long.MAX_VALUE;
+
   @Mixin private SentLogOption sentLog = new SentLogOption();
 
   @Mixin private ClusterOptions cluster = new ClusterOptions();
@@ -70,17 +88,23 @@ final class ResendCommand extends Subcommand implements Callable<Integer> {
         files.stream().filter(it -> UnsureNames.in(List.of(it.toString())).isEmpty()).toList();
     BadInput.require(!ofRows.isEmpty(), files.getFirst() + " is only a marker; name files of rows");
     for (Path file : ofRows) {
-      Exposure rows = read(file);
-      Checked next = new Checked(file, ContentHash.of(rows));
-      Checked first = byId.computeIfAbsent(rows.id(), _ -> next);
-      if (!first.hash().equals(next.hash())) {
-        throw rivalry(first.file(), file, rows);
+      List<Exposure> inFile = read(file);
+      for (int place = 0; place < inFile.size(); place++) {
+        Exposure rows = inFile.get(place);
+        if (fromId <= rows.id() && rows.id() <= untilId) {
+          Checked next = new Checked(file, place, ContentHash.of(rows));
+          Checked first = byId.computeIfAbsent(rows.id(), _ -> next);
+          if (!first.hash().equals(next.hash())) {
+            throw rivalry(first.file(), first.rows(), file, rows);
+          }
+        }
       }
     }
+    BadInput.require(!byId.isEmpty(), "the files have no exposure between --from and --until");
     try (Client client = cluster.client()) {
       Receipts receipts = sentLog.open(cluster, client.status());
       for (Checked next : byId.values()) {
-        Exposure rows = read(next.file());
+        Exposure rows = next.rows();
         Outcome.Saved saved = send(client, rows, receipts, next.file());
         out()
             .printf(
@@ -91,8 +115,7 @@ final class ResendCommand extends Subcommand implements Callable<Integer> {
   }
 
   /** The files do not say which was saved, so the choice stays the operator's. */
-  private static BadInput rivalry(Path first, Path second, Exposure ofSecond) throws IOException {
-    Exposure ofFirst = read(first);
+  private static BadInput rivalry(Path first, Exposure ofFirst, Path second, Exposure ofSecond) {
     String refusal =
         "%s and %s are different uploads of exposure %s; give only the right one"
             .formatted(first, second, ofFirst.id());
@@ -104,6 +127,9 @@ final class ResendCommand extends Subcommand implements Callable<Integer> {
           (". They differ only in declared columns, where %s has more values. If the exposure was"
                   + " sent once, soon after a declaration, give that one")
               .formatted(surplus > 0 ? first : second);
+    }
+    if ((first + " " + second).contains("rows-of-group")) {
+      refusal += ". --from and --until send a part of a group";
     }
     return new BadInput(refusal);
   }
@@ -152,10 +178,12 @@ final class ResendCommand extends Subcommand implements Callable<Integer> {
     };
   }
 
-  private static Exposure read(Path file) throws IOException {
+  private static List<Exposure> read(Path file) throws IOException {
     BadInput.require(!Files.isDirectory(file), file + " is a folder; name its files of rows");
     try {
-      return ExposureFile.decodeRows(Files.readAllBytes(file));
+      return Envelope.split(Files.readAllBytes(file)).stream()
+          .map(ExposureFile::decodeRows)
+          .toList();
     } catch (Wire.Malformed e) {
       throw new BadInput(file + " is no intact file of rows: " + e.getMessage());
     }

@@ -20,6 +20,7 @@ import skytile.exposure.ExposureRecord;
 import skytile.exposure.HistoryDigest;
 import skytile.exposure.Rider;
 import skytile.save.access.NodeReport.Timeliness;
+import skytile.save.files.FileSettings;
 import skytile.save.files.QuorumWrites;
 import skytile.save.ledger.Admission;
 import skytile.save.ledger.DeclarationService;
@@ -51,7 +52,7 @@ public final class ClusterLedger implements LedgerClient {
   private final ShardReach reach;
 
   public ClusterLedger(
-      World world, Peers peers, Heartbeat heartbeat, QuorumWrites writes, int inlineBytes) {
+      World world, Peers peers, Heartbeat heartbeat, QuorumWrites writes, FileSettings settings) {
     this.loop = world.loop();
     this.peers = peers;
     this.heartbeat = heartbeat;
@@ -59,7 +60,14 @@ public final class ClusterLedger implements LedgerClient {
     heartbeat.onAnswer(reach::check);
     this.leader = new LeaderCalls(world.loop(), peers, heartbeat);
     this.saves =
-        new Saves(world, peers, leader, writes, new UploadReceipts(loop, this), inlineBytes);
+        new Saves(
+            world,
+            peers,
+            leader,
+            writes,
+            new UploadReceipts(loop, this),
+            settings,
+            () -> map().filter(it -> it.has(FeatureLevel.TIMELINES)).isPresent());
     this.decided =
         new DecidedExposures(
             world.loop(),

@@ -191,7 +191,7 @@ public final class FileKeeper {
     noticeDamage(tiles.replicas());
     if (hasRejoined()) {
       long deleteWatermark = heartbeat.deleteWatermark();
-      files.removeThrough(deleteWatermark, loggedAtRejoin::contains);
+      files.removeThrough(deleteWatermark, this::wentOn);
       owed.removeIf(name -> !lacks(name));
       unfoundSinceNanos.keySet().removeIf(name -> !lacks(name));
       redoTried.retainAll(unfoundSinceNanos.keySet());
@@ -200,6 +200,13 @@ public final class FileKeeper {
       noteMissing();
       fetchNext();
     }
+  }
+
+  /** Whether the ledger kept all of a file from before a go-on. A cut may have split a group. */
+  private boolean wentOn(FileName name) {
+    return loggedAtRejoin.contains(name)
+        && (name.kind() != FileName.Kind.GROUP
+            || name.exposureId() <= stateMachine.ledger().timelines().current().forkedAfter());
   }
 
   private void noteMissing() {

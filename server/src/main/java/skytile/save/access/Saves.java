@@ -5,15 +5,18 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import skytile.cluster.Peers;
 import skytile.cluster.Timeouts;
 import skytile.exposure.Exposure;
 import skytile.exposure.ExposureFile;
 import skytile.exposure.ExposureRecord;
 import skytile.save.files.FileName;
+import skytile.save.files.FileSettings;
 import skytile.save.files.QuorumWrites;
 import skytile.save.files.Receipt;
 import skytile.save.ledger.Admission;
+import skytile.save.ledger.Command;
 import skytile.save.ledger.EarlierRelease;
 import skytile.save.ledger.RequestIds;
 import skytile.save.ledger.SaveRequests;
@@ -25,10 +28,13 @@ import skytile.world.World;
 /**
  * The side of saving on the node that takes an upload. It asks the leader whether the exposure
  * would be admitted, has a majority of the voters sync its file, and then asks the leader to log
- * their receipts. Small rows skip the first two steps, and travel in the log's entry.
+ * their receipts. Small rows skip the first two steps: they go to the leader, which puts them into
+ * the log's entry or into a file that several share.
  */
 final class Saves {
-  private record Upload(SaveRequests.CheckSave check, FileName name, byte[] bytes) {}
+  /** All its tries have one request's id. */
+  private record Upload(
+      SaveRequests.CheckSave check, FileName name, byte[] bytes, long requestId) {}
 
   private record Packed(FileName name, byte[] bytes) {}
 
@@ -43,7 +49,8 @@ final class Saves {
   private final LeaderCalls leader;
   private final QuorumWrites writes;
   private final UploadReceipts uploadReceipts;
-  private final int inlineBytes;
+  private final FileSettings settings;
+  private final BooleanSupplier leaderGroups;
 
   Saves(
       World world,
@@ -51,17 +58,20 @@ final class Saves {
       LeaderCalls leader,
       QuorumWrites writes,
       UploadReceipts uploadReceipts,
-      int inlineBytes) {
+      FileSettings settings,
+      BooleanSupplier leaderGroups) {
     this.uploadReceipts = uploadReceipts;
     this.world = world;
     this.peers = peers;
     this.leader = leader;
     this.writes = writes;
-    this.inlineBytes = inlineBytes;
+    this.settings = settings;
+    this.leaderGroups = leaderGroups;
   }
 
   /** After a failure, the exposure may or may not be saved. */
   CompletableFuture<Admission> save(Exposure exposure, long previous, boolean jump, Terms terms) {
+    long requestId = world.random().nextLong() | 1; // never UNKNOWN
     return CompletableFuture.supplyAsync(
             () -> ExposureRecord.of(exposure, EarlierRelease.LAST_RECIPE), world.workers())
         .thenCombine(
@@ -70,13 +80,18 @@ final class Saves {
                 new Upload(
                     new SaveRequests.CheckSave(record, previous, jump, Optional.of(terms)),
                     file.name(),
-                    file.bytes()))
+                    file.bytes(),
+                    requestId))
         .thenCompose(this::save)
+        .thenApply(answer -> forRequest(requestId, answer))
         .thenCompose(answer -> uploadReceipts.complete(exposure.id(), terms, answer));
   }
 
+  /** If the leader is far, a file of their own lets the rows cross while it is being replaced. */
   private CompletableFuture<Admission> save(Upload upload) {
-    return upload.bytes().length <= inlineBytes
+    int bytes = upload.bytes().length;
+    return bytes <= settings.inlineBytes()
+            || (bytes <= settings.groupedBytes() && leaderGroups.getAsBoolean() && !leader.isFar())
         ? log(upload, Stored.inline(upload.bytes()), MAX_TRIES)
         : saveAsFile(upload, MAX_TRIES);
   }
@@ -110,7 +125,10 @@ final class Saves {
       // It is saved already, but these may be the only bytes left of it.
       return writes
           .restore(upload.name(), upload.bytes(), clearance.voters())
-          .thenApply(_ -> answer.get());
+          .thenCompose(
+              receipts -> clearance.isInGroup() ? refile(upload, receipts) : completedFuture(true))
+          .thenCompose(
+              isLogged -> isLogged ? completedFuture(answer.get()) : tryAgain(upload, triesLeft));
     }
     long startNanos = world.loop().nanoTime();
     CompletableFuture<List<Receipt>> written =
@@ -137,23 +155,36 @@ final class Saves {
 
   private CompletableFuture<Admission> log(Upload upload, Stored rows, int triesLeft) {
     SaveRequests.CheckSave save = upload.check();
-    long requestId = world.random().nextLong() | 1; // never UNKNOWN
     return leader
         .call(
             new SaveRequests.SaveExposure(
-                save.exposure(), save.previous(), save.jump(), rows, save.terms(), requestId),
+                save.exposure(),
+                save.previous(),
+                save.jump(),
+                rows,
+                save.terms(),
+                upload.requestId()),
             Timeouts.SLOW,
             Saves::isSilentOnOtherCopies)
         .thenCompose(
             answer ->
                 answer
-                    .map(it -> completedFuture(forRequest(requestId, it)))
-                    .orElseGet(
-                        () ->
-                            triesLeft > 0
-                                ? saveAsFile(upload, triesLeft)
-                                : Futures.unavailable(
-                                    "the voters keep restarting; send it again")));
+                    .map(CompletableFuture::completedFuture)
+                    .orElseGet(() -> tryAgain(upload, triesLeft)));
+  }
+
+  private CompletableFuture<Boolean> refile(Upload upload, List<Receipt> receipts) {
+    ExposureRecord exposure = upload.check().exposure();
+    Stored rows = Stored.inFile(upload.name(), upload.bytes().length, receipts);
+    return leader.call(
+        new SaveRequests.RefileRows(new Command.Refile(exposure.id(), exposure.hash(), rows)),
+        Timeouts.SLOW);
+  }
+
+  private CompletableFuture<Admission> tryAgain(Upload upload, int triesLeft) {
+    return triesLeft > 0
+        ? saveAsFile(upload, triesLeft)
+        : Futures.unavailable("the voters keep restarting; send it again");
   }
 
   /** A leader that gets the second copy of a request may find that the first has saved it. */

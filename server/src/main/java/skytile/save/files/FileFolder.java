@@ -12,6 +12,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import skytile.world.Disk;
 import skytile.world.Unavailable;
 
@@ -38,7 +39,7 @@ final class FileFolder {
 
   private static final Pattern NAME =
       Pattern.compile(
-          "(rows|decisions)-(\\d{1,18})-([0-9a-f]{16})([0-9a-f]{16})\\.(\\d{1,9})(\\.draft)?");
+          "(rows|rows-of-group|decisions)-(\\d{1,18})-([0-9a-f]{16})([0-9a-f]{16})\\.(\\d{1,9})(\\.draft)?");
 
   private final Disk disk;
   private final Map<String, CompletableFuture<Void>> syncs = new ConcurrentHashMap<>();
@@ -73,7 +74,10 @@ final class FileFolder {
   private static Copy parse(Matcher parts) {
     return new Copy(
         new FileName(
-            parts.group(1).equals("rows") ? FileName.Kind.ROWS : FileName.Kind.DECISIONS,
+            Stream.of(FileName.Kind.values())
+                .filter(kind -> kind.prefix.equals(parts.group(1)))
+                .findAny()
+                .orElseThrow(),
             Long.parseLong(parts.group(2)),
             HexFormat.fromHexDigitsToLong(parts.group(3)),
             HexFormat.fromHexDigitsToLong(parts.group(4))),

@@ -8,15 +8,24 @@ import java.util.HexFormat;
 
 /**
  * Names an exposure file by its kind, its last exposure and the first 128 bits of the SHA-256 of
- * its bytes. So equal names mean equal bytes, and two exposures never share a file of rows. Names
- * sort by exposure.
+ * its bytes. So equal names mean equal bytes. Names sort by exposure.
  */
 public record FileName(Kind kind, long exposureId, long high, long low)
     implements Comparable<FileName> {
-  /** A file holds one exposure's rows, or the decisions of consecutive exposures. */
+  /** What a file holds. */
   public enum Kind {
-    ROWS,
-    DECISIONS
+    /** One exposure's rows. */
+    ROWS("rows"),
+    /** The rows of several small exposures, one after another. */
+    GROUP("rows-of-group"),
+    /** The decisions of consecutive exposures, likewise. */
+    DECISIONS("decisions");
+
+    final String prefix;
+
+    Kind(String prefix) {
+      this.prefix = prefix;
+    }
   }
 
   private static final Comparator<FileName> ORDER =
@@ -50,7 +59,8 @@ public record FileName(Kind kind, long exposureId, long high, long low)
 
   @Override
   public String toString() {
-    return (kind == Kind.ROWS ? "rows-" : "decisions-")
+    return kind.prefix
+        + "-"
         + exposureId
         + "-"
         + HexFormat.of().toHexDigits(high)

@@ -246,7 +246,7 @@ public final class LocalFiles {
     if (!isOpen) {
       return notOpen();
     }
-    if (name.kind() == FileName.Kind.ROWS && room.isAtReserve() && !put.isLogged()) {
+    if (name.kind() != FileName.Kind.DECISIONS && room.isAtReserve() && !put.isLogged()) {
       return Futures.unavailable("the disk of node " + self + " is full, but for its reserve");
     }
     if (writingBytes >= MAX_WRITING_BYTES) {

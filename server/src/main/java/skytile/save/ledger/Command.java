@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import skytile.cluster.ClusterClock.Timestamp;
 import skytile.cluster.ClusterMap;
+import skytile.exposure.ContentHash;
 import skytile.exposure.DecisionHash;
 import skytile.exposure.ExposureRecord;
 import skytile.exposure.HistoryDigest;
@@ -162,6 +163,15 @@ public sealed interface Command {
       return Optional.of(new Admission.Conflict(reason));
     }
   }
+
+  /** As one entry for each, in this order. It needs the feature level of timelines. */
+  record SaveAll(List<Save> saves) implements Command {}
+
+  /**
+   * Gives an exposure whose rows lie in a group the file that its resend has written, since no
+   * resend can make a lost group again. It needs the feature level of timelines.
+   */
+  record Refile(long exposureId, ContentHash hash, Stored rows) implements Command {}
 
   /**
    * Records the decisions of the exposures past {@code after}, up to {@code through}, all or none.

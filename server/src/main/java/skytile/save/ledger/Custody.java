@@ -102,9 +102,10 @@ public final class Custody {
 
   /** Logs the payload, and says whether a majority of the voters has it. */
   boolean log(Stored stored, List<Integer> voters) {
-    if (!(stored.payload() instanceof Payload.InFile file)) {
+    if (stored.payload().file().isEmpty()) {
       return true; // it is in the log, which a majority has synced
     }
+    Payload.InFile file = stored.payload().file().get();
     if (!isMajority(voters, node -> vouches(node, stored.receipts()))) {
       return false;
     }

@@ -13,8 +13,7 @@ public record HeldExposure(ExposureRecord exposure, Payload detections, Optional
   /** The files that it needs. */
   public List<Payload.InFile> files() {
     return Stream.concat(Stream.of(detections), decision.map(Part::payload).stream())
-        .flatMap(
-            payload -> payload instanceof Payload.InFile file ? Stream.of(file) : Stream.empty())
+        .flatMap(payload -> payload.file().stream())
         .toList();
   }
 

@@ -11,6 +11,7 @@ import java.util.stream.Collectors;
 import skytile.cluster.ClusterClock.Timestamp;
 import skytile.cluster.ClusterMap;
 import skytile.cluster.FeatureLevel;
+import skytile.exposure.ContentHash;
 import skytile.exposure.DecidedExposure;
 import skytile.exposure.ExposureRecord;
 import skytile.exposure.HistoryDigest;
@@ -347,6 +348,10 @@ public final class Ledger {
         : Optional.empty();
   }
 
+  boolean wasSavedBy(long exposureId, long requestId) {
+    return requests.of(exposureId) == requestId;
+  }
+
   boolean isReadAsForeseen(Command.Save save) {
     return editions.isReadAsForeseen(save, recipe());
   }
@@ -451,6 +456,22 @@ public final class Ledger {
           .ifPresent(
               time -> appendedAt.put(exposure.id(), new Appended(exposure.id(), time, false)));
       held.put(exposure.id(), new HeldExposure(exposure, rows.payload(), Optional.empty()));
+    }
+  }
+
+  /** The exposure with this content, if its rows lie in a group. */
+  Optional<HeldExposure> inGroup(long exposureId, ContentHash hash) {
+    return Optional.ofNullable(held.get(exposureId))
+        .filter(it -> it.detections() instanceof Payload.InGroup)
+        .filter(it -> it.exposure().hash().equals(hash));
+  }
+
+  void refile(Command.Refile refile) {
+    Optional<HeldExposure> old = inGroup(refile.exposureId(), refile.hash());
+    if (old.isPresent() && custody.log(refile.rows(), map.orElseThrow().voters())) {
+      held.put(
+          refile.exposureId(),
+          new HeldExposure(old.get().exposure(), refile.rows().payload(), old.get().decision()));
     }
   }
 

@@ -170,6 +170,9 @@ public final class LedgerStateMachine {
       case Command.Move move -> ledger.move(move);
       case Command.Rejoin rejoin -> ledger.custody().rejoin(rejoin.node());
       case Command.Save save -> ledger.save(save, save.rows().orElse(format1));
+      case Command.SaveAll all ->
+          all.saves().forEach(save -> ledger.save(save, save.rows().orElseThrow()));
+      case Command.Refile refile -> ledger.refile(refile);
       case Command.Decide decide -> ledger.decide(decide, decide.decisions().orElse(format1));
       case Command.NoteAcknowledged note -> ledger.noteAcknowledged(note);
       case Command.Publish publish -> ledger.publish(publish);

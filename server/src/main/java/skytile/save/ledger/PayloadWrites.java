@@ -2,12 +2,15 @@ package skytile.save.ledger;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import skytile.cluster.Duties;
 import skytile.cluster.Duty;
 import skytile.save.files.FileName;
 import skytile.save.files.LocalFiles;
 import skytile.save.files.QuorumWrites;
+import skytile.save.files.Receipt;
 import skytile.world.World;
 
 /** Makes a leader's payloads durable, inline or as files. The control thread owns it. */
@@ -56,12 +59,24 @@ public final class PayloadWrites {
     if (fitsInline(bytes) && takesInline()) {
       return completedFuture(Stored.inline(bytes));
     }
-    return CompletableFuture.supplyAsync(
-            () -> FileName.of(FileName.Kind.DECISIONS, through, bytes), world.workers())
+    return store(FileName.Kind.DECISIONS, through, bytes, storing::watch);
+  }
+
+  /** Stores rows. A failure is not held against this leader, since the disks may be full. */
+  CompletableFuture<Stored> rows(FileName.Kind kind, long lastId, byte[] bytes) {
+    return store(kind, lastId, bytes, UnaryOperator.identity());
+  }
+
+  private CompletableFuture<Stored> store(
+      FileName.Kind kind,
+      long lastId,
+      byte[] bytes,
+      UnaryOperator<CompletableFuture<List<Receipt>>> watch) {
+    return CompletableFuture.supplyAsync(() -> FileName.of(kind, lastId, bytes), world.workers())
         .thenComposeAsync(
             name ->
-                storing
-                    .watch(writes.write(name, bytes, stateMachine.ledger().voterReceipts()))
+                watch
+                    .apply(writes.write(name, bytes, stateMachine.ledger().voterReceipts()))
                     .thenApply(receipts -> Stored.inFile(name, bytes.length, receipts)),
             world.loop());
   }

@@ -82,6 +82,7 @@ public final class Payloads {
   private CompletableFuture<byte[]> read(Payload payload, int offset, int length) {
     return switch (payload) {
       case Payload.InFile file -> files.apply(file).thenApply(bytes -> part(bytes, offset, length));
+      case Payload.InGroup rows -> read(rows.group(), rows.offset() + offset, length);
       case Payload.Inline inline -> completedFuture(part(inline.content(), offset, length));
       case Payload.InLog chunks ->
           CompletableFuture.supplyAsync(() -> readChunks(chunks, offset, length), workers);

@@ -12,13 +12,16 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import skytile.cluster.ClusterClock;
+import skytile.cluster.FeatureLevel;
 import skytile.cluster.Peers;
 import skytile.cluster.Request;
 import skytile.cluster.Timeouts;
 import skytile.exposure.ExposureRecord;
 import skytile.save.files.FileName;
+import skytile.save.files.FileSettings;
 import skytile.save.files.Receipt;
 import skytile.world.Futures;
+import skytile.world.Network.Lane;
 import skytile.world.Scheduler;
 
 /**
@@ -45,12 +48,16 @@ public final class SaveRequests {
    * @param answer the upload's, if that is settled
    * @param voters who should sync the file, or none. A saved exposure's file is wanted again while
    *     it is above the watermark, so that a resend restores it
+   * @param isInGroup whether that file must then be logged too, by a {@link RefileRows}
    */
-  public record Clearance(Optional<Admission> answer, List<Receipt> voters) {}
+  public record Clearance(Optional<Admission> answer, List<Receipt> voters, boolean isInGroup) {}
+
+  /** Asks the leader to log this. The answer is false if the entry was void. */
+  public record RefileRows(Command.Refile command) implements Request<Boolean> {}
 
   /**
-   * Asks the leader to save an exposure. The answer is empty if the entry was void, or if rows that
-   * came inline are wanted as a file.
+   * Asks the leader to save an exposure. The answer is empty if it got no entry or a void one, or
+   * if rows that came inline are wanted as a file.
    *
    * @param requestId random, and the same in each copy of one request
    */
@@ -61,13 +68,22 @@ public final class SaveRequests {
       Stored rows,
       Optional<Terms> terms,
       long requestId)
-      implements Request<Optional<Admission>> {}
+      implements Request<Optional<Admission>> {
+    /** Heartbeats share their connection with no large message. */
+    @Override
+    public Lane lane() {
+      return rows.payload() instanceof Payload.Inline(byte[] content)
+              && content.length > FileSettings.USUAL_INLINE_BYTES
+          ? Lane.SAVING
+          : Lane.CONTROL;
+    }
+  }
 
   private static final Duration WAIT_FOR_PREVIOUS = Timeouts.SILENT;
 
   private final Scheduler loop;
   private final LedgerStateMachine stateMachine;
-  private final ClusterClock clock;
+  private final SaveGroups groups;
   private final PayloadWrites writes;
   private final TimelineService timelines;
   private final BacklogBound bound;
@@ -82,7 +98,7 @@ public final class SaveRequests {
   /**
    * Answers requests to save.
    *
-   * @param onInline is told of inline rows as they set out for the log
+   * @param onInline is told of rows that need no file, as they set out for the log
    */
   public SaveRequests(
       Scheduler loop,
@@ -95,7 +111,13 @@ public final class SaveRequests {
       BiConsumer<FileName, byte[]> onInline) {
     this.loop = loop;
     this.stateMachine = stateMachine;
-    this.clock = clock;
+    this.groups =
+        new SaveGroups(
+            loop,
+            stateMachine,
+            clock,
+            writes,
+            () -> !lacksPremises() && !stateMachine.oneZoneCommitsAlone());
     this.writes = writes;
     this.timelines = timelines;
     this.bound = bound;
@@ -104,6 +126,14 @@ public final class SaveRequests {
     peers.handleOnLoop(CheckSave.class, this::check);
     peers.handleOnLoop(PresumeSave.class, request -> presume(commandOf(request.check())));
     peers.handleOnLoop(SaveExposure.class, this::save);
+    peers.handleOnLoop(RefileRows.class, request -> refile(request.command()));
+  }
+
+  private CompletableFuture<Boolean> refile(Command.Refile command) {
+    return stateMachine
+        .record(command)
+        .thenApply(
+            _ -> stateMachine.ledger().inGroup(command.exposureId(), command.hash()).isEmpty());
   }
 
   /** The backlog at which the last upload would have been refused. Any thread may ask. */
@@ -161,7 +191,8 @@ public final class SaveRequests {
                     : stateMachine.whenCurrent(
                         () ->
                             isOld(save)
-                                ? refusal(save).thenApply(why -> new Clearance(why, List.of()))
+                                ? refusal(save)
+                                    .thenApply(why -> new Clearance(why, List.of(), false))
                                 : completedFuture(clearance(save))));
   }
 
@@ -207,7 +238,8 @@ public final class SaveRequests {
         refusal,
         refusal.isEmpty() || isResendOfFile(save)
             ? stateMachine.ledger().voterReceipts()
-            : List.of());
+            : List.of(),
+        stateMachine.ledger().inGroup(save.exposure().id(), save.exposure().hash()).isPresent());
   }
 
   /**
@@ -255,7 +287,7 @@ public final class SaveRequests {
     return stateMachine.ledger().held(id - 1, id, 1, 0).stream()
         .anyMatch(
             held ->
-                held.detections() instanceof Payload.InFile
+                held.detections().file().isPresent()
                     && held.exposure().hash().equals(save.exposure().hash()));
   }
 
@@ -267,9 +299,10 @@ public final class SaveRequests {
             request.jump(),
             reckonBound(),
             request.terms());
-    if (request.rows().payload() instanceof Payload.Inline
+    if (request.rows().payload() instanceof Payload.Inline(byte[] content)
         && stateMachine.leads()
-        && (!writes.takesInline() || isResendOfFile(save))) {
+        && (!takes(save, content) || isResendOfFile(save))
+        && !stateMachine.ledger().wasSavedBy(save.exposure().id(), request.requestId())) {
       return completedFuture(Optional.empty());
     }
     return stateMachine
@@ -285,6 +318,14 @@ public final class SaveRequests {
               return stateMachine.whenCurrent(
                   () -> refusalNow(save).isPresent() ? refusal(save) : append(save, request));
             });
+  }
+
+  /** Whether the rows may come with the request. {@link #mayGoAhead} says why some must wait. */
+  private boolean takes(Command.Save save, byte[] rows) {
+    return writes.fitsInline(rows)
+        ? writes.takesInline()
+        : stateMachine.ledger().has(FeatureLevel.TIMELINES)
+            && stateMachine.ledger().isReadAsForeseen(save);
   }
 
   private boolean isItsTurn(Command.Save save) {
@@ -324,7 +365,6 @@ public final class SaveRequests {
             checked.jump(),
             checked.maxBacklog(),
             checked.terms().map(Terms::underAnyDeclarations));
-    Stored rows = request.rows();
     long id = save.exposure().id();
     if (lacksPremises()) {
       return Futures.unavailable(
@@ -339,11 +379,11 @@ public final class SaveRequests {
     if (inFlight.putIfAbsent(id, save.exposure()) != null) {
       return Futures.unavailable("an earlier request is still saving exposure " + id);
     }
-    if (rows.payload() instanceof Payload.Inline(byte[] content)) {
+    if (request.rows().payload() instanceof Payload.Inline(byte[] content)
+        && writes.fitsInline(content)) {
       onInline.accept(FileName.of(FileName.Kind.ROWS, id, content), content);
     }
-    CompletableFuture<Void> recorded =
-        stateMachine.record(save.with(rows, clock.now(), request.requestId()));
+    CompletableFuture<Boolean> recorded = groups.add(save, request);
     stateMachine.watch().signal();
     Futures.whenDone(
         recorded,
@@ -352,7 +392,7 @@ public final class SaveRequests {
           stateMachine.watch().signal();
         });
     return recorded
-        .thenCompose(_ -> refusal(save))
+        .thenCompose(isApplied -> isApplied ? refusal(save) : completedFuture(Optional.empty()))
         .thenApply(why -> why.map(SaveRequests::verdict));
   }
 
