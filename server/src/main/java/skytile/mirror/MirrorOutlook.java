@@ -87,7 +87,9 @@ final class MirrorOutlook {
                 it.waiting(),
                 it.losses(),
                 it.begun(),
-                it.declarations()));
+                it.declarations(),
+                it.notices(),
+                Outlook.WHOLE));
   }
 
   Optional<Long> timeline() {
@@ -157,7 +159,7 @@ final class MirrorOutlook {
   }
 
   /**
-   * With the timelines and declarations of the later. Declarations' numbers are used again after a
+   * With the timelines, declarations and notices of the later. Their numbers are used again after a
    * fork, so they are compared only within a timeline.
    */
   private Outlook withLaterHistory(Outlook own, Outlook theirs, DatedOutlook told) {
@@ -169,7 +171,9 @@ final class MirrorOutlook {
             : other.forkedMillis() > mine.forkedMillis() || told.isAsOf(timelineHeardNanos);
     boolean declaresMore =
         new SurveyDeclarations(theirs.declarations()).last()
-            > new SurveyDeclarations(own.declarations()).last();
+                > new SurveyDeclarations(own.declarations()).last()
+            || theirs.lastNoticeNumber() > own.lastNoticeNumber();
+    Outlook fuller = isLater && (declaresMore || !other.equals(mine)) ? theirs : own;
     return new Outlook(
         0,
         own.edition(),
@@ -177,7 +181,9 @@ final class MirrorOutlook {
         own.waiting(),
         sum(own.losses(), theirs.losses()),
         (isLater ? theirs : own).begun(),
-        (isLater && (declaresMore || !other.equals(mine)) ? theirs : own).declarations());
+        fuller.declarations(),
+        fuller.notices(),
+        Outlook.WHOLE);
   }
 
   /** A loss since an outlook's orders may have taken a column back before this process began. */
@@ -281,7 +287,15 @@ final class MirrorOutlook {
             .toList();
     write(
         new Outlook(
-            0, edition, declared, waiting, rest.losses(), rest.begun(), rest.declarations()));
+            0,
+            edition,
+            declared,
+            waiting,
+            rest.losses(),
+            rest.begun(),
+            rest.declarations(),
+            rest.notices(),
+            Outlook.WHOLE));
   }
 
   private void write(Outlook next) {

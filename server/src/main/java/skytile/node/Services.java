@@ -162,8 +162,8 @@ public final class Services {
             config.matching());
     resolver = new Resolver(world, stateMachine, venues, proposals, payloads);
     files.onArrival(resolver::foresee);
-    DeclarationService _ = new DeclarationService(stateMachine, peers);
     TimelineService timelines = new TimelineService(world, stateMachine, peers, log);
+    DeclarationService _ = new DeclarationService(stateMachine, peers, timelines);
     new OutlookService(stateMachine, peers, timelines);
     saves =
         new SaveRequests(

@@ -288,7 +288,9 @@ class MirrorOutlookTest {
         List.of(),
         List.of(),
         Optional.empty(),
-        List.of(camera));
+        List.of(camera),
+        List.of(),
+        Outlook.WHOLE);
   }
 
   private Outlook synced(long lastHeld) {

@@ -267,7 +267,9 @@ final class Site {
             List.of(),
             List.of(),
             Optional.empty(),
-            0);
+            0,
+            List.of(),
+            Optional.empty());
     log.replaceWith(
         Wire.encode(new byte[] {StoredFormat.CURRENT}, Ledger.Snapshot.class, snapshot));
   }

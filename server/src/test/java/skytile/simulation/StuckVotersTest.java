@@ -67,7 +67,9 @@ class StuckVotersTest {
             List.of(),
             List.of(),
             Optional.empty(),
-            0);
+            0,
+            List.of(),
+            Optional.empty());
     site.machines.forEach(it -> it.life.kill());
     site.log.replaceWith(
         Wire.encode(new byte[] {StoredFormat.CURRENT}, Ledger.Snapshot.class, snapshot));

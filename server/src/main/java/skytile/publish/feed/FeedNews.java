@@ -3,6 +3,7 @@ package skytile.publish.feed;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import skytile.cluster.Charter;
 import skytile.cluster.FeatureLevel;
 import skytile.exposure.DecidedExposure;
@@ -68,6 +69,22 @@ public record FeedNews(
           "it or its cluster runs a release before 4.1. Upgrade that, and this mirror goes on");
     }
     return this;
+  }
+
+  public FeedNews with(UnaryOperator<Outlook> change) {
+    return new FeedNews(
+        charter,
+        addresses,
+        word,
+        heldMillis,
+        last,
+        decided,
+        waits,
+        pointings,
+        connections,
+        nextRecipe,
+        outlook.map(change),
+        standing);
   }
 
   /** A position of the sender's history. */

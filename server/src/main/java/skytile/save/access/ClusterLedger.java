@@ -50,6 +50,7 @@ public final class ClusterLedger implements LedgerClient {
   private final DecidedExposures decided;
   private final Saves saves;
   private final ShardReach reach;
+  private volatile Outlook lastOutlook = Outlook.EARLIER;
 
   public ClusterLedger(
       World world, Peers peers, Heartbeat heartbeat, QuorumWrites writes, FileSettings settings) {
@@ -161,7 +162,15 @@ public final class ClusterLedger implements LedgerClient {
 
   @Override
   public CompletableFuture<Outlook> outlook() {
-    return leader.call(new OutlookService.GetOutlook(), Timeouts.ANSWER);
+    Outlook known = lastOutlook;
+    return leader
+        .call(new OutlookService.GetOutlook(known.mark()), Timeouts.ANSWER)
+        .thenApply(
+            answer -> {
+              Outlook whole = answer.completedBy(known);
+              lastOutlook = whole;
+              return whole;
+            });
   }
 
   @Override

@@ -11,6 +11,7 @@ import skytile.exposure.HistoryDigest;
 import skytile.exposure.Ids;
 import skytile.exposure.Jumps;
 import skytile.exposure.Rider;
+import skytile.save.consumers.CoordinatorState;
 import skytile.save.files.Receipt;
 import skytile.wire.Tag;
 
@@ -269,4 +270,7 @@ public sealed interface Command {
 
   /** Lets uploads without a receipt in again, if the survey is still on this timeline. */
   record Reopen(long timeline) implements Command {}
+
+  /** A claim or a write of the consumer groups' coordinator. It needs the level of timelines. */
+  record Coordinate(CoordinatorState.Write write) implements Command {}
 }

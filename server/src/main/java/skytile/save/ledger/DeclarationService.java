@@ -30,9 +30,10 @@ public final class DeclarationService {
 
   private final LedgerStateMachine stateMachine;
 
-  public DeclarationService(LedgerStateMachine stateMachine, Peers peers) {
+  public DeclarationService(
+      LedgerStateMachine stateMachine, Peers peers, TimelineService timelines) {
     this.stateMachine = stateMachine;
-    peers.handleOnLoop(Declare.class, order -> stateMachine.whenCurrent(() -> declare(order)));
+    peers.handleOnLoop(Declare.class, order -> timelines.whenSettled(() -> declare(order)));
   }
 
   /** If another change takes the number first, this one is void, and is judged again. */

@@ -17,6 +17,7 @@ import skytile.exposure.ExposureRecord;
 import skytile.exposure.HistoryDigest;
 import skytile.exposure.Rider;
 import skytile.exposure.UploadReceipt;
+import skytile.save.consumers.CoordinatorState;
 import skytile.save.files.Receipt;
 import skytile.wire.Tag;
 import skytile.world.Invariants;
@@ -47,7 +48,9 @@ public final class Ledger {
       List<RequestIds.SavedBy> requests,
       List<LoggedDeclaration> declarations,
       Optional<Forks> forks,
-      long firstCutOff) {}
+      long firstCutOff,
+      List<Notice> notices,
+      Optional<CoordinatorState.Write> consumers) {}
 
   /** When a leader put an unpublished exposure into the log or, once that is noted, answered it. */
   public record Appended(long exposureId, Timestamp time, boolean isAcknowledgment) {}
@@ -66,6 +69,8 @@ public final class Ledger {
           register, () -> (hasRecovery() && !losses.known().isEmpty()) || timelines().hasForked());
   private final Editions editions = new Editions(register, riders, losses, this::hasRecovery);
   private final RequestIds requests = new RequestIds();
+  private final Notices notices = new Notices();
+  private final CoordinatorState consumers = new CoordinatorState();
   private final NavigableMap<Long, HeldExposure> held = new TreeMap<>();
 
   private final NavigableMap<Long, Appended> appendedAt = new TreeMap<>();
@@ -99,6 +104,8 @@ public final class Ledger {
     declarations = new SurveyDeclarations(snapshot.declarations());
     forks = snapshot.forks();
     firstCutOff = snapshot.firstCutOff();
+    notices.putBack(snapshot.notices());
+    snapshot.consumers().ifPresent(consumers::restore);
   }
 
   /** Empty while rows of format 1 are held, since those are read from the log's entries. */
@@ -121,7 +128,9 @@ public final class Ledger {
             requests.all(),
             declarations.changes(),
             forks,
-            firstCutOff));
+            firstCutOff,
+            notices.all(),
+            Optional.of(consumers.whole())));
   }
 
   private void begin(ClusterMap founded, Optional<Register.Base> base, List<ExposureRecord> later) {
@@ -162,11 +171,17 @@ public final class Ledger {
         riders.all(),
         losses.known(),
         forks.map(Forks::timelines),
-        declarations.changes());
+        declarations.changes(),
+        notices.all(),
+        Outlook.WHOLE);
   }
 
   public SurveyDeclarations declarations() {
     return declarations;
+  }
+
+  public CoordinatorState consumers() {
+    return consumers;
   }
 
   WaitingRiders riders() {
@@ -384,6 +399,7 @@ public final class Ledger {
         Outlook restored = first.restored().orElse(Outlook.EARLIER);
         riders.putBack(restored.waiting());
         declarations = new SurveyDeclarations(restored.declarations());
+        notices.putBack(restored.notices());
         losses.restore(
             new EarlierLosses.State(restored.losses(), OptionalInt.of(0), 0, List.of(), false));
       }
@@ -428,6 +444,23 @@ public final class Ledger {
   void declare(LoggedDeclaration next) {
     if (next.number() == declarations.last() + 1) {
       declarations = declarations.plus(next);
+      notices.add(timelines().current().id(), next);
+    }
+  }
+
+  void ride(List<Rider> orders) {
+    if (riders.objection(orders).isEmpty()) {
+      announce(orders);
+    }
+    riders.add(orders);
+  }
+
+  /** Makes a notice of each that is not logged yet. A voter of release 4 would make none. */
+  private void announce(List<Rider> orders) {
+    if (forks.isPresent() && !orders.isEmpty()) {
+      riders
+          .unlogged(orders)
+          .forEach(it -> notices.add(timelines().current().id(), lastSaved(), it));
     }
   }
 
@@ -447,6 +480,7 @@ public final class Ledger {
               ? editions.assign(save, register.nextPast().orElseThrow(), recipe())
               : save.exposure();
       ExposureRecord exposure = assigned.savedIn(timelines().current().id());
+      announce(exposure.riders());
       register.put(exposure);
       firstCutOff = 0;
       riders.saved(exposure, save.previous());

@@ -26,6 +26,8 @@ import skytile.world.World;
 public final class LedgerStateMachine {
   private static final Logger LOG = LoggerFactory.getLogger(LedgerStateMachine.class);
 
+  private static final long CONSUMERS_SLACK_BYTES = 16 << 20;
+
   /** The ledger just after the entry at this index. */
   private record Checkpoint(long index, Ledger.Snapshot snapshot, long takenNanos) {}
 
@@ -41,6 +43,9 @@ public final class LedgerStateMachine {
   private volatile long term;
   private boolean isApplyingNewCommit;
   private volatile int cuts;
+
+  /** Of consumer groups' writes since the checkpoint. They go on all day, when no file is freed. */
+  private long consumersBytes;
 
   /**
    * Prepares to follow the log.
@@ -183,14 +188,20 @@ public final class LedgerStateMachine {
       case Command.LostThrough lost -> ledger.losses().lostThrough(lost.exposureId());
       case Command.BeginTimeline begin -> ledger.beginTimeline(begin);
       case Command.Reopen order -> ledger.reopen(order);
-      case Command.Ride ride -> ledger.riders().add(ride.riders());
+      case Command.Ride ride -> ledger.ride(ride.riders());
       case Command.Declare declare -> ledger.declare(declare.declaration());
+      case Command.Coordinate(var write) -> {
+        ledger.consumers().apply(write);
+        consumersBytes += write.bytes();
+      }
     }
     // The log is compacted well behind its end. So a follower that is a little late needs no
     // snapshot, and one that installs a snapshot finds the entries that follow it.
-    if (ledger.custody().deleteWatermark() > deleteWatermark
+    if ((ledger.custody().deleteWatermark() > deleteWatermark
+            || consumersBytes > CONSUMERS_SLACK_BYTES + ledger.consumers().bytes())
         && checkpoint.stream()
             .allMatch(last -> world.loop().hasPassed(Timeouts.SLOW, last.takenNanos()))) {
+      consumersBytes = 0;
       checkpoint.ifPresent(this::compact);
       checkpoint =
           ledger

@@ -19,6 +19,8 @@ import skytile.wire.StoredFormat;
  * @param losses that release 4 recorded, oldest first. An exposure's premises count them
  * @param begun the timelines, unless they are those that release 4 left
  * @param declarations the changes of {@link SurveyDeclarations}
+ * @param notices those that the {@link Notices} keep
+ * @param omitted {@link #WHOLE}, except on the way to a reader that has those two lists already
  */
 public record Outlook(
     long lastSaved,
@@ -27,7 +29,11 @@ public record Outlook(
     List<Rider> waiting,
     List<EarlierLoss> losses,
     Optional<Timelines> begun,
-    List<LoggedDeclaration> declarations) {
+    List<LoggedDeclaration> declarations,
+    List<Notice> notices,
+    long omitted) {
+  public static final long WHOLE = 0;
+
   /** That of every survey below the feature level of editions. */
   public static final Outlook EARLIER =
       new Outlook(
@@ -43,7 +49,16 @@ public record Outlook(
       List<Rider.Carried> declared,
       List<Rider> waiting,
       List<EarlierLoss> losses) {
-    this(lastSaved, edition, declared, waiting, losses, Optional.empty(), List.of());
+    this(
+        lastSaved,
+        edition,
+        declared,
+        waiting,
+        losses,
+        Optional.empty(),
+        List.of(),
+        List.of(),
+        WHOLE);
   }
 
   public List<Rider.Carried> declaredThrough(long exposureId) {
@@ -73,7 +88,15 @@ public record Outlook(
                         || isHeld.test(of))
             .toList();
     return new Outlook(
-        exposureId, edition, declaredThrough(exposureId), again, losses, begun, declarations);
+        exposureId,
+        edition,
+        declaredThrough(exposureId),
+        again,
+        losses,
+        begun,
+        declarations,
+        notices,
+        omitted);
   }
 
   public Timelines timelines() {
@@ -82,7 +105,46 @@ public record Outlook(
 
   public Outlook with(Timelines others) {
     return new Outlook(
-        lastSaved, edition, declared, waiting, losses, Optional.of(others), declarations);
+        lastSaved,
+        edition,
+        declared,
+        waiting,
+        losses,
+        Optional.of(others),
+        declarations,
+        notices,
+        omitted);
+  }
+
+  /** Changes with the timeline, the declarations or the notices. It is never {@link #WHOLE}. */
+  public long mark() {
+    long mark = 31 * new SurveyDeclarations(declarations).mark() + timelines().current().id();
+    long last = notices.isEmpty() ? 0 : notices.getLast().timeline() + notices.getLast().number();
+    return (1_000_003 * mark + last) << 1 | 1;
+  }
+
+  /** Of the current timeline, or 0. */
+  public long lastNoticeNumber() {
+    return notices.isEmpty() || notices.getLast().timeline() != timelines().current().id()
+        ? 0
+        : notices.getLast().number();
+  }
+
+  /**
+   * As it is sent to a reader whose last one had this {@link #mark}. The two lists may take
+   * megabytes, and seldom change.
+   */
+  public Outlook forReaderOf(long known) {
+    return known == mark() ? withLists(List.of(), List.of(), known) : this;
+  }
+
+  /** Undoes that, given the reader's last one. */
+  public Outlook completedBy(Outlook known) {
+    return omitted == WHOLE ? this : withLists(known.declarations, known.notices, WHOLE);
+  }
+
+  private Outlook withLists(List<LoggedDeclaration> changes, List<Notice> kept, long mark) {
+    return new Outlook(lastSaved, edition, declared, waiting, losses, begun, changes, kept, mark);
   }
 
   /**

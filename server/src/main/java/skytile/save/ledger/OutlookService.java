@@ -16,8 +16,8 @@ import skytile.world.Futures;
  * thread owns it.
  */
 public final class OutlookService {
-  /** The outlook, after a quorum read. */
-  public record GetOutlook() implements Request<Outlook> {}
+  /** The outlook after a quorum read, for a reader whose last one had this mark. */
+  public record GetOutlook(long known) implements Request<Outlook> {}
 
   /**
    * Logs those that are not logged. If one cannot be, it logs none and fails as {@code BadInput}.
@@ -32,7 +32,8 @@ public final class OutlookService {
   public OutlookService(LedgerStateMachine stateMachine, Peers peers, TimelineService timelines) {
     this.stateMachine = stateMachine;
     peers.handleOnLoop(
-        GetOutlook.class, _ -> timelines.whenSettled(() -> completedFuture(outlook())));
+        GetOutlook.class,
+        ask -> timelines.whenSettled(() -> completedFuture(outlook().forReaderOf(ask.known()))));
     peers.handleOnLoop(
         AddRiders.class,
         ask ->

@@ -37,6 +37,13 @@ public final class Skips {
                         .formatted(exposureId)));
   }
 
+  /** Whether it only removes the record of a skip that the survey has passed. */
+  static boolean isTidying(LoggedDeclaration change) {
+    return change.kind().equals(KIND)
+        && change.document().isEmpty()
+        && Long.parseLong(change.name()) < change.afterExposure();
+  }
+
   private static Optional<Long> find(SurveyDeclarations all, long exposureId) {
     return all.find(KIND, Long.toString(exposureId))
         .flatMap(LoggedDeclaration::document)

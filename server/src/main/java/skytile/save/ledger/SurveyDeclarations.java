@@ -17,8 +17,8 @@ import java.util.stream.Stream;
 public record SurveyDeclarations(List<LoggedDeclaration> changes) {
   public static final SurveyDeclarations NONE = new SurveyDeclarations(List.of());
 
-  static final int MAX_CHARS = 32 << 10;
-  static final int MAX_STANDING_CHARS = 1 << 20;
+  static final int MAX_CHARS = 256 << 10;
+  static final int MAX_STANDING_CHARS = 4 << 20;
 
   /** It has room for the longest, so the last change is always kept. */
   static final int MAX_PAST_CHARS = 2 * MAX_CHARS;

@@ -10,6 +10,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skytile.publish.topic.FutureWaits;
 import skytile.publish.topic.ServedTopics;
+import skytile.save.consumers.CoordinatorState;
 import skytile.world.Futures;
 import skytile.world.Unavailable;
 

@@ -22,8 +22,9 @@ import org.apache.kafka.coordinator.common.runtime.PartitionWriter;
 import org.apache.kafka.coordinator.group.GroupCoordinatorRecordSerde;
 import org.apache.kafka.storage.internals.log.LogConfig;
 import org.apache.kafka.storage.internals.log.VerificationGuard;
-import skytile.serve.coordinator.CoordinatorState.Entry;
-import skytile.serve.coordinator.CoordinatorState.Write;
+import skytile.save.consumers.CoordinatorState;
+import skytile.save.consumers.CoordinatorState.Entry;
+import skytile.save.consumers.CoordinatorState.Write;
 
 /**
  * Stands in for the partition that Kafka's coordinator loads and appends to, for one claim. An
@@ -35,7 +36,7 @@ final class CoordinatorLog implements PartitionWriter, CoordinatorLoader<Coordin
 
   private static final int MAX_QUEUED_BYTES = 4 << 20;
 
-  private final CoordinatorStore.Claim claim;
+  private final Write claim;
   private final long maxStateBytes;
   private final LogConfig config =
       new LogConfig(Map.of(TopicConfig.MAX_MESSAGE_BYTES_CONFIG, MAX_WRITE_BYTES));
@@ -51,7 +52,7 @@ final class CoordinatorLog implements PartitionWriter, CoordinatorLoader<Coordin
   private CompletableFuture<Void> hasQueued = new CompletableFuture<>();
   private volatile Runnable onStored = () -> {};
 
-  CoordinatorLog(CoordinatorStore.Claim claim, long maxStateBytes) {
+  CoordinatorLog(Write claim, long maxStateBytes) {
     this.claim = claim;
     this.maxStateBytes = maxStateBytes;
     expected.put(claim.entries());
@@ -99,8 +100,8 @@ final class CoordinatorLog implements PartitionWriter, CoordinatorLoader<Coordin
       TopicPartition partition, VerificationGuard guard, MemoryRecords records, short version) {
     List<Entry> entries = new ArrayList<>();
     for (Record record : records.records()) {
-      Optional<ByteBuffer> value = Optional.ofNullable(record.value()).map(CoordinatorLog::copy);
-      entries.add(new Entry(copy(record.key()), value));
+      Optional<byte[]> value = Optional.ofNullable(record.value()).map(Utils::toArray);
+      entries.add(new Entry(Utils.toArray(record.key()), value));
     }
     long growth = expected.growthBy(entries);
     if (queuedBytes > MAX_QUEUED_BYTES
@@ -152,7 +153,8 @@ final class CoordinatorLog implements PartitionWriter, CoordinatorLoader<Coordin
           offset++,
           RecordBatch.NO_PRODUCER_ID,
           RecordBatch.NO_PRODUCER_EPOCH,
-          serde.deserialize(entry.key().duplicate(), entry.value().orElseThrow().duplicate()));
+          serde.deserialize(
+              ByteBuffer.wrap(entry.key()), ByteBuffer.wrap(entry.value().orElseThrow())));
     }
     if (offset > 0) {
       coordinator.updateLastWrittenOffset(offset);
@@ -167,9 +169,5 @@ final class CoordinatorLog implements PartitionWriter, CoordinatorLoader<Coordin
 
   private static long bytesOf(List<Entry> entries) {
     return entries.stream().mapToLong(Entry::bytes).sum();
-  }
-
-  private static ByteBuffer copy(ByteBuffer reused) {
-    return ByteBuffer.wrap(Utils.toArray(reused));
   }
 }

@@ -1,18 +1,16 @@
 package skytile.serve.coordinator;
 
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import skytile.save.consumers.CoordinatorState.Write;
 
 /**
- * A replicated {@link CoordinatorState}. A future ends well only once its change will survive all
- * that a saved exposure survives. After a failure, the change may or may not have been made.
+ * A durable {@link CoordinatorState}. A future ends well only once its change will survive all that
+ * a saved exposure survives. After a failure, the change may or may not have been made.
  */
 public interface CoordinatorStore {
-  /** The right to write until the next claim, with all that was written before it. */
-  record Claim(long epoch, List<CoordinatorState.Entry> entries) {}
-
-  CompletableFuture<Claim> claim();
+  /** Takes the right to write until the next claim, and gives {@link CoordinatorState#whole}. */
+  CompletableFuture<Write> claim();
 
   /** Gives false if a later claim has deposed the writer. */
-  CompletableFuture<Boolean> write(CoordinatorState.Write write);
+  CompletableFuture<Boolean> write(Write write);
 }

@@ -34,6 +34,7 @@ import java.net.URI;
 import java.util.ArrayDeque;
 import java.util.Base64;
 import java.util.Deque;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -46,6 +47,7 @@ import skytile.mirror.feed.FeedSources.Ending;
 import skytile.publish.feed.FeedNews;
 import skytile.publish.feed.FileHead;
 import skytile.publish.feed.SliceRange;
+import skytile.save.ledger.Outlook;
 import skytile.wire.Envelope;
 import skytile.world.BadInput;
 import skytile.world.Futures;
@@ -74,6 +76,7 @@ final class FeedConnection implements FeedSources.Connection {
   private final SSLContext tls;
   private final EventLoop loop = LOOPS.next();
   private @Nullable Socket socket;
+  private volatile Outlook lastOutlook = Outlook.EARLIER;
 
   FeedConnection(URI upstream, SSLContext tls) {
     this.upstream = upstream;
@@ -82,13 +85,22 @@ final class FeedConnection implements FeedSources.Connection {
 
   @Override
   public CompletableFuture<FeedNews> news(FeedNews.Poll poll) {
+    Outlook known = lastOutlook;
     return get(
         "/news?held=%s&after=%s&waitsAfter=%s&atOnce=%s"
             .formatted(poll.held(), poll.after(), poll.waitsAfter(), poll.atOnce()),
+        Map.of(FeedRoutes.KNOWN_OUTLOOK, known.mark()),
         null,
         (head, body) ->
             switch (head.status().code()) {
-              case 200 -> open(FeedNews.class, body).requireServedRelease();
+              case 200 -> {
+                FeedNews news =
+                    open(FeedNews.class, body)
+                        .requireServedRelease()
+                        .with(it -> it.completedBy(known));
+                lastOutlook = news.outlook().orElse(known);
+                yield news;
+              }
               case 404 ->
                   throw new Unavailable(
                       "it has no such feed, and may run a release before 4.1: "
@@ -101,6 +113,7 @@ final class FeedConnection implements FeedSources.Connection {
   public CompletableFuture<Ending> slices(SliceRange range, FeedSources.Receiver receiver) {
     return get(
         SliceRoute.target(range),
+        Map.of(),
         receiver,
         (head, body) ->
             switch (head.status().code()) {
@@ -127,6 +140,7 @@ final class FeedConnection implements FeedSources.Connection {
 
   private <T> CompletableFuture<T> get(
       String target,
+      Map<String, Object> headers,
       FeedSources.@Nullable Receiver receiver,
       BiFunction<HttpResponse, byte[], T> read) {
     URI url = Urls.below(upstream, FeedRoutes.PATH + target);
@@ -134,6 +148,7 @@ final class FeedConnection implements FeedSources.Connection {
         new DefaultFullHttpRequest(
             HTTP_1_1, HttpMethod.GET, url.getRawPath() + "?" + url.getRawQuery());
     request.headers().set("Host", url.getRawAuthority());
+    headers.forEach(request.headers()::set);
     Answer<T> answer = new Answer<>(request, receiver, read);
     loop.execute(
         () -> {

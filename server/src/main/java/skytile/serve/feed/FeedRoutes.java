@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import org.apache.commons.lang3.math.NumberUtils;
 import skytile.cluster.ReplicaCalls;
 import skytile.exposure.HistoryDigest;
 import skytile.exposure.Ids;
@@ -27,6 +28,9 @@ import skytile.wire.StoredFormat;
 
 /** What a mirror reads of a node, or of another mirror. None of it needs a token. */
 public final class FeedRoutes {
+  /** The {@link Outlook#mark} of the last outlook that a mirror got on this connection. */
+  static final String KNOWN_OUTLOOK = "Skytile-Known-Outlook";
+
   /** The digest as of an exposure; empty past the last decided one. */
   public record DigestAsOf(Optional<HistoryDigest> digest) {}
 
@@ -95,9 +99,9 @@ public final class FeedRoutes {
     followers.polled(call.caller(), poll.held());
     FeedNews news = Call.await(feed.news(poll, followers.count()));
     // A mirror of an earlier release would stay ready without its orders, so it must refuse.
-    Outlook outlook = news.outlook().orElse(Outlook.EARLIER);
-    return Response.of(
-        MEDIA_TYPE, Envelope.encode(news, outlook.formatOr(StoredFormat.NOT_FOR_RELEASE_3)));
+    byte format = news.outlook().orElse(Outlook.EARLIER).formatOr(StoredFormat.NOT_FOR_RELEASE_3);
+    long known = call.header(KNOWN_OUTLOOK).map(NumberUtils::toLong).orElse(Outlook.WHOLE);
+    return Response.of(MEDIA_TYPE, Envelope.encode(news.with(it -> it.forReaderOf(known)), format));
   }
 
   private Response slices(Call call) {

@@ -51,7 +51,7 @@ class SurveyDeclarationsTest {
             SurveyDeclarations.NONE.objection(topic(1, "x".repeat(SurveyDeclarations.MAX_CHARS))))
         .isPresent();
     SurveyDeclarations all = SurveyDeclarations.NONE;
-    String document = "x".repeat(30_000);
+    String document = "x".repeat(120_000);
     while (all.objection(topic(all.last() + 1, document)).isEmpty()) {
       all = all.plus(topic(all.last() + 1, document));
     }

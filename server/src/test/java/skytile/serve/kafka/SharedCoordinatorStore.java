@@ -1,7 +1,7 @@
 package skytile.serve.kafka;
 
 import java.util.concurrent.CompletableFuture;
-import skytile.serve.coordinator.CoordinatorState;
+import skytile.save.consumers.CoordinatorState;
 import skytile.serve.coordinator.CoordinatorStore;
 import skytile.world.Futures;
 
@@ -20,8 +20,9 @@ final class SharedCoordinatorStore implements CoordinatorStore {
   }
 
   @Override
-  public synchronized CompletableFuture<Claim> claim() {
-    return CompletableFuture.completedFuture(state.claim());
+  public synchronized CompletableFuture<CoordinatorState.Write> claim() {
+    state.apply(CoordinatorState.Write.claim(state.whole().epoch() + 1));
+    return CompletableFuture.completedFuture(state.whole());
   }
 
   @Override
@@ -29,8 +30,10 @@ final class SharedCoordinatorStore implements CoordinatorStore {
     writes++;
     boolean isLost = losesNextWrite;
     losesNextWrite = false;
-    return isLost
-        ? Futures.unavailable("the leader has changed")
-        : CompletableFuture.completedFuture(state.apply(write));
+    if (isLost) {
+      return Futures.unavailable("the leader has changed");
+    }
+    state.apply(write);
+    return CompletableFuture.completedFuture(state.hasCounted(write));
   }
 }
