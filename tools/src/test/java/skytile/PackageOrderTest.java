@@ -17,7 +17,8 @@ class PackageOrderTest {
   private static final List<String> ORDER =
       List.of(
 """
-          world avro wire sky exposure coverage table association alert arrow filter adql client limit buffer cluster save.log save.rejoin
+          world avro wire sky exposure coverage table table.text table.fits table.votable table.parquet table.avro table.input
+          association alert arrow filter adql client limit buffer cluster save.log save.rejoin
           save.raft save.files save.consumers save.ledger save.register save.access save.chips store store.block store.index store.layer store.migration.runs store.read store.write
           store.manifest store.merge store.shard store.migration.proof store.replica store.objects match decide control heads owner spool
           publish.range publish.sheet publish.chunk publish.stream publish.pull publish.offsets publish.topic publish.send publish.lookup publish.objects publish.kafka publish.feed follow mirror.feed mirror cluster.security cluster.transport serve.http serve.api

@@ -7,7 +7,7 @@ import skytile.filter.Term.Condition;
 import skytile.filter.Term.Whole;
 import skytile.sky.Healpix;
 import skytile.sky.Ranges;
-import skytile.table.MocReader;
+import skytile.table.input.MocReader;
 
 /** Passes alerts whose detection lies in a multi-order coverage map (IVOA MOC) of the sky. */
 public final class SkyRegion extends Filter {

@@ -14,7 +14,7 @@ import skytile.sky.CoarseCover;
 import skytile.sky.Position;
 import skytile.sky.Vector;
 import skytile.table.Mapping;
-import skytile.table.WatchlistReader;
+import skytile.table.input.WatchlistReader;
 import skytile.world.BadInput;
 
 /** Passes alerts whose detection lies within any of some cones. */

@@ -29,7 +29,7 @@ import skytile.world.BadInput;
  * The YAML in which Astropy describes a table: above ECSV, in a Parquet footer, or in FITS
  * comments. It is read as a tree of text, so its tags construct nothing.
  */
-final class AstropyHeader {
+public final class AstropyHeader {
   /** What a character of YAML can take as parsed nodes. */
   private static final int BYTES_PER_CHAR = 200;
 
@@ -59,13 +59,13 @@ final class AstropyHeader {
 
   private final Set<Node> visited = Collections.newSetFromMap(new IdentityHashMap<>());
 
-  static AstropyHeader parse(String yaml, FileText text, ReadBudget budget) {
+  public static AstropyHeader parse(String yaml, FileText text, ReadBudget budget) {
     budget.spend((long) BYTES_PER_CHAR * yaml.length());
     return new AstropyHeader(yaml, text);
   }
 
   /** For a table that is alone in its file, and may be one of the many parts of an upload. */
-  static AstropyHeader parseEcsv(String yaml, FileText text, ReadBudget budget) {
+  public static AstropyHeader parseEcsv(String yaml, FileText text, ReadBudget budget) {
     return budget.briefly(
         (long) BYTES_PER_CHAR * yaml.length(),
         () -> {
@@ -120,20 +120,20 @@ final class AstropyHeader {
     return key.equals(OBJECTS) ? key : StringUtils.right(outer + " " + key, MAX_PATH_CHARS);
   }
 
-  List<Parameter> parameters() {
+  public List<Parameter> parameters() {
     return Parameter.ofOneHeader(parameters);
   }
 
   /** Whether ECSV has the column's cells as JSON, as it has those of Python objects. */
-  boolean isJson(Column column) {
+  public boolean isJson(Column column) {
     return ofJson.contains(column.title());
   }
 
-  boolean lists(Column column) {
+  public boolean lists(Column column) {
     return byColumn.containsKey(column.title());
   }
 
-  List<Column> describe(List<Column> columns) {
+  public List<Column> describe(List<Column> columns) {
     return columns.stream().map(c -> c.with(byColumn.getOrDefault(c.title(), List.of()))).toList();
   }
 

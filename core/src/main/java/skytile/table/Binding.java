@@ -68,11 +68,11 @@ public final class Binding {
    * Binds an upload's table. An alias stands in only for a column that must be there, so that an
    * extra column never changes what a valid request means.
    */
-  static Binding ofRequest(Table table, Mapping mapping) {
+  public static Binding ofRequest(Table table, Mapping mapping) {
     return ofColumns(table, Field.OF_DETECTION, mapping);
   }
 
-  static Binding ofCoverage(Table table, Mapping mapping) {
+  public static Binding ofCoverage(Table table, Mapping mapping) {
     return new Binding(table, mapping).withCoverage();
   }
 
@@ -122,7 +122,7 @@ public final class Binding {
     return with(List.of());
   }
 
-  static Binding ofColumns(Table table, List<Field> fields, Mapping mapping) {
+  public static Binding ofColumns(Table table, List<Field> fields, Mapping mapping) {
     Binding binding = new Binding(table, mapping);
     binding.isOfCones = fields.contains(Field.RADIUS);
     for (Field field : fields) {
@@ -177,7 +177,7 @@ public final class Binding {
   }
 
   /** Those of the survey's own columns that the table has, in the order of a row's extras. */
-  List<DeclaredColumn> declared() {
+  public List<DeclaredColumn> declared() {
     return declared.found();
   }
 
@@ -362,7 +362,7 @@ public final class Binding {
     return isOfCones;
   }
 
-  String unitOf(Field field) {
+  public String unitOf(Field field) {
     return conversions[field.slot].unit();
   }
 
@@ -427,7 +427,7 @@ public final class Binding {
     return row;
   }
 
-  boolean isEmpty(Row row, Field field) {
+  public boolean isEmpty(Row row, Field field) {
     int mask = FIELDS + field.slot;
     return row.isEmpty(field.slot)
         || row.isTrue(mask)
@@ -435,11 +435,11 @@ public final class Binding {
   }
 
   /** NaN if the cell is empty. */
-  double real(Row row, Field field) {
+  public double real(Row row, Field field) {
     return isEmpty(row, field) ? Double.NaN : conversions[field.slot].real(row, field.slot);
   }
 
-  long integer(Row row, Field field) {
+  public long integer(Row row, Field field) {
     BadInput.require(!isEmpty(row, field), "the value is missing");
     Conversion conversion = conversions[field.slot];
     return field == Field.FLAGS
@@ -447,7 +447,7 @@ public final class Binding {
         : conversion.integer(row, field.slot);
   }
 
-  String text(Row row, Field field) {
+  public String text(Row row, Field field) {
     return isEmpty(row, field) ? "" : row.text(field.slot);
   }
 

@@ -13,7 +13,7 @@ import skytile.table.Table.Column;
 import skytile.world.BadInput;
 
 /** Finds columns by name. Two that fit equally well are a mistake. */
-final class ColumnNames {
+public final class ColumnNames {
   private static final int MAX_SHOWN = 20;
 
   /** VizieR gives one source's position under several of these names. The first is read. */
@@ -43,7 +43,7 @@ final class ColumnNames {
   }
 
   /** The column with this very title, or else another spelling of it; or {@link Row#ABSENT}. */
-  static int find(List<Column> columns, String name) {
+  public static int find(List<Column> columns, String name) {
     int found = only(columns, name, column -> column.title().equals(name));
     return found == Row.ABSENT ? find(columns, name, List.of(), UnaryOperator.identity()) : found;
   }
@@ -51,7 +51,7 @@ final class ColumnNames {
   /**
    * The column for a field, by its label, one of its aliases, its UCD, or a broker's name for it.
    */
-  static int find(List<Column> columns, Field field) {
+  public static int find(List<Column> columns, Field field) {
     int found = find(columns, field, UnaryOperator.identity());
     found = found == Row.ABSENT ? findByUcd(columns, field) : found;
     return found == Row.ABSENT
@@ -74,7 +74,7 @@ final class ColumnNames {
     return find(columns, field, ColumnNames::lastPart);
   }
 
-  static String lastPart(String name) {
+  public static String lastPart(String name) {
     return name.substring(name.lastIndexOf('.') + 1);
   }
 
@@ -162,7 +162,7 @@ final class ColumnNames {
   }
 
   /** What the spellings of a name have in common, such as fluxErr, FLUX_ERR and Flux Err. */
-  static String key(String name) {
+  public static String key(String name) {
     StringBuilder key = new StringBuilder();
     // No known name is nearly so long, and a file may have very long ones.
     for (int at = 0; at < Math.min(name.length(), Row.MAX_TEXT_BYTES); at++) {
@@ -174,7 +174,7 @@ final class ColumnNames {
     return key.toString();
   }
 
-  static BadInput missing(List<Column> columns, String name, String remedy) {
+  public static BadInput missing(List<Column> columns, String name, String remedy) {
     String names =
         columns.stream()
             .limit(MAX_SHOWN)

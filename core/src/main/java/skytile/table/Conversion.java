@@ -13,7 +13,7 @@ import skytile.world.BadInput;
  * nanojanskys, MJD in TAI, and arcsec for a radius. Every format goes through it, for files,
  * uploads and watchlists alike. A declaration that bears on the field is converted or refused.
  */
-final class Conversion {
+public final class Conversion {
   /** For a value that is in the survey's terms already. */
   static final Conversion NONE = new Conversion();
 
@@ -126,7 +126,7 @@ final class Conversion {
     unit = declared.all(Aspect.UNIT).stream().findFirst().orElse("");
   }
 
-  static void checkFrame(Declarations declared) {
+  public static void checkFrame(Declarations declared) {
     String remedy = ", and only ICRS and FK5 at J2000 are read; convert it to ICRS";
     declared.agreed(
         Aspect.FRAME,
@@ -196,7 +196,7 @@ final class Conversion {
   }
 
   /** NaN for text that is no number. VOTable allows hexadecimal integers. */
-  static double number(String text) {
+  public static double number(String text) {
     try {
       return text.startsWith("0x") ? (double) Long.decode(text) : Double.parseDouble(text);
     } catch (NumberFormatException notANumber) {

@@ -22,7 +22,7 @@ import skytile.world.BadInput;
  * All that is declared about one column, by aspect. The user's word replaces the column's, and the
  * column's replaces the table's. Statements of equal rank must agree.
  */
-final class Declarations {
+public final class Declarations {
   private static final Pattern EQUINOX = Pattern.compile("[JB]?(1[89]|20)[0-9]{2}(\\.[0-9]*)?");
   private static final Pattern FRAME =
       Pattern.compile(
@@ -41,7 +41,8 @@ final class Declarations {
   /**
    * @param given what the user says, in the words that may stand in a title's brackets
    */
-  Declarations(Field field, Column column, List<Declaration> tableWide, @Nullable String given) {
+  public Declarations(
+      Field field, Column column, List<Declaration> tableWide, @Nullable String given) {
     title = column.title();
     overlay(tableWide);
     List<Declaration> own = new ArrayList<>();
@@ -73,7 +74,7 @@ final class Declarations {
   }
 
   /** Takes the survey's words, for the aspects that nothing else declares. */
-  void fallBackOn(@Nullable String given) {
+  public void fallBackOn(@Nullable String given) {
     if (given != null) {
       boolean isPlaced = isPlaced();
       overlay(
@@ -93,7 +94,7 @@ final class Declarations {
   }
 
   /** What a table's keywords, by their names in FITS, declare for all of its columns. */
-  static List<Declaration> tableWide(Metadata metadata) {
+  public static List<Declaration> tableWide(Metadata metadata) {
     List<Declaration> all = new ArrayList<>(metadata.declarations());
     Set<String> seen = new HashSet<>();
     for (Parameter parameter : metadata.parameters()) {
@@ -162,7 +163,7 @@ final class Declarations {
         each -> values.computeIfAbsent(each.aspect(), _ -> new ArrayList<>()).add(each.value()));
   }
 
-  List<String> all(Aspect aspect) {
+  public List<String> all(Aspect aspect) {
     return values.getOrDefault(aspect, List.of());
   }
 
@@ -172,7 +173,8 @@ final class Declarations {
    * @param meaning gives null for a value that it does not understand
    * @param refusal what is wrong with such a value, which takes the place of its %s
    */
-  <T> T agreed(Aspect aspect, T ifNone, Function<String, @Nullable T> meaning, String refusal) {
+  public <T> T agreed(
+      Aspect aspect, T ifNone, Function<String, @Nullable T> meaning, String refusal) {
     T found = null;
     for (String value : all(aspect)) {
       T meant = meaning.apply(value);
@@ -192,7 +194,7 @@ final class Declarations {
     return new BadInput("column " + Row.quote(title) + " " + problem);
   }
 
-  static String upper(String text) {
+  public static String upper(String text) {
     return text.toUpperCase(Locale.ROOT);
   }
 }

@@ -18,12 +18,12 @@ import skytile.world.BadInput;
  * @param name as the table spells it
  * @param slot where a {@link Row} shows it
  */
-record DeclaredColumn(
+public record DeclaredColumn(
     int number, Column column, String name, int slot, int maskSlot, Conversion storage) {
   private static final double EXACT_INTEGERS = 0x1p53;
 
   /** Those of the found columns that are in this list, with its numbers, in the order of a row. */
-  static List<DeclaredColumn> among(List<DeclaredColumn> found, List<Column> counted) {
+  public static List<DeclaredColumn> among(List<DeclaredColumn> found, List<Column> counted) {
     Map<Column, DeclaredColumn> byColumn =
         found.stream().collect(Collectors.toMap(DeclaredColumn::column, it -> it));
     return Arrays.stream(Column.inRowOrder(counted))
@@ -39,7 +39,7 @@ record DeclaredColumn(
   }
 
   /** Adds the row's value, unless it has none. */
-  void read(Row row, ExtrasBuffer into) {
+  public void read(Row row, ExtrasBuffer into) {
     if (!row.saysNoValue(slot) && !row.isTrue(maskSlot) && !storage.isNull(row, slot)) {
       bits(row).ifPresent(bits -> into.put(0, number, column, bits));
     }

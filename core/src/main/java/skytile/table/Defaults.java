@@ -21,7 +21,7 @@ import skytile.world.BadInput;
  * The quantities of a table that have only their default. If any text or other column could give
  * one of them another meaning, and the values do not rule that out, the table is refused.
  */
-final class Defaults {
+public final class Defaults {
   /** Is in the name of a column whose cells may say what other cells mean. */
   private static final Pattern SAYS_HOW =
       Pattern.compile(
@@ -111,7 +111,7 @@ final class Defaults {
   }
 
   /** Throws unless the rows that these cursors have shown, which are one table's, read one way. */
-  static void requireSafe(List<Row> cursors) {
+  public static void requireSafe(List<Row> cursors) {
     cursors.stream()
         .map(Row::evidence)
         .filter(Objects::nonNull)

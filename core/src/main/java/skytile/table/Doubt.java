@@ -8,7 +8,7 @@ import java.util.List;
  *
  * <p>The words are written as {@link WordTree#put} takes them.
  */
-enum Doubt {
+public enum Doubt {
   HOURS(
       Field.RA,
       "deg",
@@ -118,7 +118,7 @@ enum Doubt {
   final String usual;
 
   @SuppressWarnings("ImmutableEnumChecker") // The list is unmodifiable.
-  final List<String> words;
+  public final List<String> words;
 
   /**
    * If it is the only number in their text, as in "ZP = 31.4", the words agree with the default.

@@ -10,7 +10,7 @@ import skytile.table.FileText.Finding;
  * What the rows under one cursor, and the comments among them, show of a table's {@link Defaults}.
  * Values can settle a doubt: an ra of 150 is in neither hours nor radians. For one thread.
  */
-final class Evidence {
+public final class Evidence {
   private static final double FAINTEST_MAGNITUDE = 35;
 
   /** As a magnitude, this stands for none. */
@@ -67,14 +67,14 @@ final class Evidence {
   }
 
   /** Takes a line below the header that is no row. */
-  void seeComment(String text, boolean isBelowARow) {
+  public void seeComment(String text, boolean isBelowARow) {
     if (!defaults.areAllStated()) {
       (isBelowARow ? sinceLastRow : comments).add(text);
     }
   }
 
   /** Says that rows follow the comments so far. */
-  void seeMoreRows() {
+  public void seeMoreRows() {
     if (!sinceLastRow.findings().isEmpty()) {
       sinceLastRow.findings().forEach(firm::putIfAbsent);
       sinceLastRow.findings().clear();

@@ -50,19 +50,19 @@ public enum Field {
       Stream.concat(OF_FILE.stream(), Stream.of(LIMIT_FLUX)).toList();
 
   /** The fields of a row in a watchlist. */
-  static final List<Field> OF_CONE = List.of(RA, DEC, RADIUS);
+  public static final List<Field> OF_CONE = List.of(RA, DEC, RADIUS);
 
-  static final List<Field> OF_NAMED_CONE = List.of(RA, DEC, RADIUS, NAME);
+  public static final List<Field> OF_NAMED_CONE = List.of(RA, DEC, RADIUS, NAME);
 
   /** The ra and the dec of each corner of a chip. */
-  static final List<Field> CORNERS = List.of(RA1, DEC1, RA2, DEC2, RA3, DEC3, RA4, DEC4);
+  public static final List<Field> CORNERS = List.of(RA1, DEC1, RA2, DEC2, RA3, DEC3, RA4, DEC4);
 
   /** The fields of a row of coverage. */
-  static final List<Field> OF_COVERAGE =
+  public static final List<Field> OF_COVERAGE =
       Stream.concat(Stream.of(CHIP, LIMIT_FLUX), CORNERS.stream()).toList();
 
   /** The field's slot in a {@link Row}. */
-  final int slot;
+  public final int slot;
 
   private final String label;
 
@@ -112,7 +112,7 @@ public enum Field {
   }
 
   /** The field whose units and frames this one has: itself, unless it is of coverage. */
-  Field quantity() {
+  public Field quantity() {
     return switch (this) {
       case RA1, RA2, RA3, RA4 -> RA;
       case DEC1, DEC2, DEC3, DEC4 -> DEC;

@@ -10,11 +10,10 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.List;
 import java.util.regex.Pattern;
-import skytile.world.BadInput;
 import skytile.world.Gzip;
 
 /** The formats of files, which their first bytes tell apart. */
-enum FileFormat {
+public enum FileFormat {
   GZIP("\u001f\u008b"),
   PARQUET("PAR1"),
   FITS("SIMPLE  ="),
@@ -25,7 +24,7 @@ enum FileFormat {
   /** CSV, ECSV or IPAC. */
   TEXT("");
 
-  static final int MAGIC_BYTES = 64;
+  public static final int MAGIC_BYTES = 64;
 
   private final Pattern magic;
 
@@ -33,7 +32,7 @@ enum FileFormat {
     this.magic = Pattern.compile(magic);
   }
 
-  static FileFormat of(MemorySegment bytes) {
+  public static FileFormat of(MemorySegment bytes) {
     String start = start(bytes, MAGIC_BYTES);
     return List.of(values()).stream()
         .filter(format -> format.magic.matcher(start).lookingAt())
@@ -42,24 +41,24 @@ enum FileFormat {
   }
 
   /** The first bytes, as one character each. */
-  static String start(MemorySegment bytes, int count) {
+  public static String start(MemorySegment bytes, int count) {
     MemorySegment start = bytes.asSlice(0, Math.min(bytes.byteSize(), count));
     return new String(start.toArray(ValueLayout.JAVA_BYTE), ISO_8859_1);
   }
 
   /** The first bytes as UTF-8, or as what a byte-order mark says. */
-  static String startAsText(MemorySegment bytes, int count) {
+  public static String startAsText(MemorySegment bytes, int count) {
     byte[] start = start(bytes, count).getBytes(ISO_8859_1);
     boolean isUtf16 = start.length > 1 && (start[0] & start[1] & 0xfe) == 0xfe;
     return new String(start, isUtf16 ? UTF_16 : UTF_8).replace("\ufeff", "");
   }
 
-  boolean mayBeCompressed() {
+  public boolean mayBeCompressed() {
     return this == GZIP || this == PARQUET || this == AVRO;
   }
 
   /** The bytes, out of their gzip file if they are in one. */
-  static MemorySegment unpacked(MemorySegment bytes, ReadBudget budget) {
+  public static MemorySegment unpacked(MemorySegment bytes, ReadBudget budget) {
     if (of(bytes) != GZIP) {
       return bytes;
     }
@@ -68,25 +67,5 @@ enum FileFormat {
     } catch (IOException e) {
       throw FormatErrors.of("gzip", e);
     }
-  }
-
-  /** Every table in a file that is not gzipped. There is at least one. */
-  static List<Table> open(MemorySegment bytes, Mapping mapping, ReadBudget budget) {
-    List<Table> tables =
-        switch (of(bytes)) {
-          case GZIP -> throw new BadInput("the file is gzipped twice; unpack it");
-          case ZIP ->
-              throw new BadInput("this is a zip archive or a spreadsheet; save the table as CSV");
-          case PARQUET -> List.of(ParquetTable.open(bytes, budget));
-          case FITS -> FitsFile.tables(bytes, budget);
-          case VOTABLE -> VoTableFile.tables(bytes, budget);
-          case AVRO -> List.of(new AvroTable(bytes, budget));
-          case TEXT ->
-              IpacTable.open(bytes)
-                  .map(List::of)
-                  .orElseGet(() -> VizierText.tables(bytes, mapping, budget));
-        };
-    BadInput.require(!tables.isEmpty(), "the file holds no table");
-    return tables;
   }
 }

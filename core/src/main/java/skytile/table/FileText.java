@@ -55,26 +55,26 @@ public final class FileText {
 
   private final Set<Doubt> decided = EnumSet.noneOf(Doubt.class);
 
-  Map<Doubt, Finding> findings() {
+  public Map<Doubt, Finding> findings() {
     return findings;
   }
 
   /** Takes a comment, a card, a description or any other text that belongs together. */
-  void add(String text) {
+  public void add(String text) {
     scan(text, false);
   }
 
   /** Takes the name or the unit of a column that is not read. */
-  void addTitle(String title) {
+  public void addTitle(String title) {
     scan(title, true);
   }
 
-  void addAll(FileText other) {
+  public void addAll(FileText other) {
     other.findings.forEach(findings::putIfAbsent);
   }
 
   /** Takes an entry of a file's metadata, whose value may be JSON. */
-  void addNote(String key, String value) {
+  public void addNote(String key, String value) {
     if (!value.stripLeading().startsWith("{")) {
       add(key + ": " + value);
       return;

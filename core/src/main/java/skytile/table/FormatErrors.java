@@ -5,12 +5,12 @@ import skytile.world.BadInput;
 import skytile.world.Unavailable;
 
 /** Turns a format library's failure, of whatever class, into a message about the file. */
-final class FormatErrors {
+public final class FormatErrors {
   private static final int MAX_CAUSE_CHARS = 300;
 
   private FormatErrors() {}
 
-  static BadInput of(String format, Throwable cause) {
+  public static BadInput of(String format, Throwable cause) {
     if (cause instanceof BadInput plain) {
       return plain;
     }

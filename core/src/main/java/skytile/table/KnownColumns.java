@@ -7,7 +7,7 @@ import java.util.stream.Stream;
 import skytile.table.Table.Column;
 
 /** What the names of a table's columns show it to hold, before anything is bound. */
-final class KnownColumns {
+public final class KnownColumns {
   private static final Set<String> KNOWN_NAMES =
       Stream.of(Field.OF_FILE, Field.OF_CONE, Field.OF_COVERAGE)
           .flatMap(List::stream)
@@ -28,11 +28,11 @@ final class KnownColumns {
         : column;
   }
 
-  static boolean hasPositions(Table table, Mapping mapping) {
+  public static boolean hasPositions(Table table, Mapping mapping) {
     return findRa(table, mapping) != Row.ABSENT;
   }
 
-  static boolean hasFlux(Table table, Mapping mapping) {
+  public static boolean hasFlux(Table table, Mapping mapping) {
     String mapped = mapping.columns().get(Field.FLUX);
     return mapped == null
         ? ColumnNames.findAtAnyDepth(table.columns(), Field.FLUX) != Row.ABSENT
@@ -40,7 +40,7 @@ final class KnownColumns {
   }
 
   /** How many of these columns are known by name, or named in the mapping. */
-  static int knownNames(List<Column> columns, Mapping mapping) {
+  public static int knownNames(List<Column> columns, Mapping mapping) {
     int known = 0;
     for (Column column : columns) {
       String name = column.name();

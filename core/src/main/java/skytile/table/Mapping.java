@@ -54,7 +54,7 @@ public record Mapping(
   }
 
   /** Reads pairs such as "ra=deg,ICRS dec=deg", with spaces or commas between them. */
-  static Map<Field, String> parse(String pairs, List<Field> fields) {
+  public static Map<Field, String> parse(String pairs, List<Field> fields) {
     Map<Field, String> byField = new EnumMap<>(Field.class);
     for (String pair : pairs.isBlank() ? new String[0] : BETWEEN_PAIRS.split(pairs.strip(), -1)) {
       String[] sides = pair.split("=", 2);

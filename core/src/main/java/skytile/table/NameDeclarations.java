@@ -10,7 +10,7 @@ import java.util.regex.Pattern;
 import skytile.table.Declaration.Aspect;
 
 /** What a column's name declares, as {@code obs_mjd_utc}, {@code flux_uJy} and {@code raDeg} do. */
-final class NameDeclarations {
+public final class NameDeclarations {
   private static final Pattern BETWEEN_WORDS = Pattern.compile("[^\\p{L}0-9]+");
   private static final Pattern CAMEL_HUMP = Pattern.compile("(?<=[a-z0-9])(?=[A-Z])");
 
@@ -95,7 +95,7 @@ final class NameDeclarations {
   }
 
   /** In lower case. */
-  static List<String> words(String name) {
+  public static List<String> words(String name) {
     String spaced = CAMEL_HUMP.matcher(shortened(name)).replaceAll(" ");
     return List.of(BETWEEN_WORDS.split(spaced.toLowerCase(Locale.ROOT), -1));
   }

@@ -8,7 +8,7 @@ import skytile.table.Declaration.Aspect;
 import skytile.table.Table.Column;
 
 /** What a column seems to hold, though it is not read. A hint can only get a file refused. */
-final class NameHints {
+public final class NameHints {
   /** A word of a column's name. */
   private static final Pattern COORDINATE =
       Pattern.compile(
@@ -37,7 +37,7 @@ final class NameHints {
   private NameHints() {}
 
   /** The first column that seems to give places on the sky. */
-  static Optional<Column> position(List<Column> columns) {
+  public static Optional<Column> position(List<Column> columns) {
     List<String> names = columns.stream().map(Column::name).toList();
     List<String> paired = PAIRS.stream().filter(names::containsAll).flatMap(List::stream).toList();
     return columns.stream()
@@ -46,16 +46,16 @@ final class NameHints {
   }
 
   /** How many of the columns seem to give a position or a brightness. */
-  static long measurements(List<Column> columns) {
+  public static long measurements(List<Column> columns) {
     long plain = columns.stream().filter(NameHints::isMeasurement).count();
     return plain == 0 && position(columns).isPresent() ? 2 : plain;
   }
 
-  static boolean isMeasurement(Column column) {
+  public static boolean isMeasurement(Column column) {
     return isPosition(column) || (isBrightness(column.name()) && !column.name().equals("nJy"));
   }
 
-  static boolean isPosition(Column column) {
+  public static boolean isPosition(Column column) {
     List<String> words = NameDeclarations.words(column.name());
     return words.stream().noneMatch(STATISTICS::contains)
         && (words.stream().anyMatch(COORDINATE.asMatchPredicate())

@@ -29,7 +29,7 @@ public final class NativeCodecs {
    * But its clean-up deletes whichever file it loaded, so one that was provided must be spared
    * that.
    */
-  static void requireSnappy() {
+  public static void requireSnappy() {
     require("Snappy", isSnappyProvided() ? Snappy::getNativeLibraryVersion : Snappy::cleanUp);
   }
 

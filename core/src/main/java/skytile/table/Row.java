@@ -20,7 +20,7 @@ public final class Row {
   public static final int ABSENT = -1;
 
   /** The longest cell that is read as text. Numbers and bands are far shorter. */
-  static final int MAX_TEXT_BYTES = 1024;
+  public static final int MAX_TEXT_BYTES = 1024;
 
   private static final int QUOTED_CHARS = 40;
   private static final char MINUS_SIGN = '\u2212';
@@ -102,7 +102,7 @@ public final class Row {
   }
 
   /** Whether the cell holds something that is not a number. */
-  boolean isText(int slot) {
+  public boolean isText(int slot) {
     return kinds[slot] == Kind.TEXT;
   }
 
@@ -164,20 +164,20 @@ public final class Row {
   }
 
   /** A user's text as it is shown in a message: short, and on one line. */
-  static String quote(String text) {
+  public static String quote(String text) {
     return "'" + shortened(text).replaceAll("\\p{Cc}", "?") + "'";
   }
 
-  static String shortened(String text) {
+  public static String shortened(String text) {
     return text.length() > QUOTED_CHARS ? text.substring(0, QUOTED_CHARS) + "..." : text;
   }
 
   /** Whether the cell holds a number with a point or an exponent, or of a floating type. */
-  boolean isReal(int slot) {
+  public boolean isReal(int slot) {
     return kinds[slot] == Kind.REAL || kinds[slot] == Kind.NO_VALUE;
   }
 
-  boolean isInteger(int slot) {
+  public boolean isInteger(int slot) {
     return kinds[slot] == Kind.INTEGER;
   }
 
@@ -200,12 +200,12 @@ public final class Row {
     firstDeclaredSlot = firstSlot;
   }
 
-  boolean isDeclared(int slot) {
+  public boolean isDeclared(int slot) {
     return slot >= firstDeclaredSlot;
   }
 
   /** Whether a declared column reads this slot, alone or beside a field. */
-  boolean feedsDeclared(int slot) {
+  public boolean feedsDeclared(int slot) {
     return feedsDeclared[slot];
   }
 
@@ -214,7 +214,7 @@ public final class Row {
     textSlot = slot;
   }
 
-  boolean keepsAsText(int slot) {
+  public boolean keepsAsText(int slot) {
     return slot == textSlot;
   }
 
@@ -222,25 +222,25 @@ public final class Row {
    * Whether text in this column says nothing of what its line is, because it is not read, or is
    * kept as text. Nor does a declared one, so that declaring it changes no line's meaning.
    */
-  boolean takesAnyText(int column) {
+  public boolean takesAnyText(int column) {
     return slotOf(column) == ABSENT || slotOf(column) == textSlot || isDeclared(slotOf(column));
   }
 
-  int slotOf(int column) {
+  public int slotOf(int column) {
     return column < slotOfColumn.length ? slotOfColumn[column] : ABSENT;
   }
 
   /** The columns that some slot shows. */
-  int[] wantedColumns() {
+  public int[] wantedColumns() {
     return wantedColumns;
   }
 
-  void moveToLine(long line) {
+  public void moveToLine(long line) {
     this.line = line;
   }
 
   /** Counts the row, whose cells have all been set unless it has a defect. */
-  Row complete(@Nullable String defect) {
+  public Row complete(@Nullable String defect) {
     this.defect = defect;
     number++;
     if (evidence != null && defect == null) {
@@ -254,16 +254,16 @@ public final class Row {
   }
 
   /** Null if the cursor is bound to no fields. */
-  @Nullable Evidence evidence() {
+  public @Nullable Evidence evidence() {
     return evidence;
   }
 
-  void setEmpty(int slot) {
+  public void setEmpty(int slot) {
     kinds[slot] = Kind.EMPTY;
   }
 
   /** Empties the slots of the columns from the first to before the end. */
-  void setEmpty(int firstColumn, int endColumn) {
+  public void setEmpty(int firstColumn, int endColumn) {
     for (int column : wantedColumns) {
       if (column >= firstColumn && column < endColumn) {
         setEmpty(slotOfColumn[column]);
@@ -271,12 +271,12 @@ public final class Row {
     }
   }
 
-  void setInteger(int slot, long value) {
+  public void setInteger(int slot, long value) {
     kinds[slot] = Kind.INTEGER;
     integers[slot] = value;
   }
 
-  void setReal(int slot, double value) {
+  public void setReal(int slot, double value) {
     kinds[slot] = Kind.REAL;
     reals[slot] = value;
     nearestDoubles[slot] = value;
@@ -285,13 +285,13 @@ public final class Row {
   }
 
   /** Gives a field another rounding of the real that was parsed. */
-  void roundForField(int slot, double value) {
+  public void roundForField(int slot, double value) {
     isRoundedToWhole[slot] |= value != reals[slot] && value == Math.rint(value);
     reals[slot] = value;
   }
 
   /** Says that the number that was parsed stands for a 32-bit float. */
-  void narrow(int slot) {
+  public void narrow(int slot) {
     double wide = real(slot);
     float nearest = nearestFloat(slot);
     if (kinds[slot] != Kind.REAL) {
@@ -303,25 +303,25 @@ public final class Row {
     nearestDoubles[slot] = Float.isInfinite(nearest) ? wide : nearest;
   }
 
-  void setBoolean(int slot, boolean value) {
+  public void setBoolean(int slot, boolean value) {
     kinds[slot] = Kind.TEXT;
     texts[slot] = String.valueOf(value);
   }
 
   /** Sets a cell that is longer than {@link #MAX_TEXT_BYTES}, and was not read. */
-  void setOverlong(int slot, long bytes) {
+  public void setOverlong(int slot, long bytes) {
     String described = "a text of " + bytes + " bytes";
     BadInput.require(
         slot != textSlot, "a name is " + described + ", and the limit is " + MAX_TEXT_BYTES);
     parse(slot, described);
   }
 
-  void parse(int slot, String text) {
+  public void parse(int slot, String text) {
     parse(slot, text.toCharArray(), 0, text.length());
   }
 
   /** Sets the cell from its text. Plain numbers, which are nearly all cells, allocate nothing. */
-  void parse(int slot, char[] chars, int offset, int length) {
+  public void parse(int slot, char[] chars, int offset, int length) {
     int end = offset + length;
     int at = offset;
     while (at < end && (chars[at] == ' ' || chars[at] == '\t')) {
@@ -400,7 +400,7 @@ public final class Row {
     }
   }
 
-  static boolean meansNoValue(String text) {
+  public static boolean meansNoValue(String text) {
     return switch (text.toLowerCase(Locale.ROOT)) {
       case "nan", "-nan", "+nan", "na", "null", "--" -> true;
       default -> false;

@@ -5,15 +5,15 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 
 /** Reads a request's buffer or a mapped file of any size as a stream. */
-final class SegmentStream extends InputStream {
+public final class SegmentStream extends InputStream {
   private final MemorySegment bytes;
   private long position;
 
-  SegmentStream(MemorySegment bytes) {
+  public SegmentStream(MemorySegment bytes) {
     this.bytes = bytes;
   }
 
-  long position() {
+  public long position() {
     return position;
   }
 

@@ -5,7 +5,7 @@ import java.util.regex.Pattern;
 import skytile.world.BadInput;
 
 /** Reads angles such as 05:35:17.3, 05h35m17.3s, -05 23 28 and -5°23′28″. */
-final class Sexagesimal {
+public final class Sexagesimal {
   private static final Pattern ANGLE =
       Pattern.compile(
           "(?<sign>[-+]?)(?<whole>[0-9]{1,3})(?<mark>[:hd° ]) *+(?<minutes>[0-9]{1,2})"
@@ -24,7 +24,7 @@ final class Sexagesimal {
    *
    * @param unit the column's, or empty
    */
-  static double degrees(Field field, String text, String unit) {
+  public static double degrees(Field field, String text, String unit) {
     Matcher angle = ANGLE.matcher(text);
     if (!angle.matches()) {
       throw new BadInput(

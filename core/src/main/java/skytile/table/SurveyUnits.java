@@ -60,7 +60,7 @@ public record SurveyUnits(Map<Field, String> statements) {
   }
 
   /** An error has the unit of its flux, and a coverage those of the detections. */
-  @Nullable String of(Field field) {
+  public @Nullable String of(Field field) {
     return statements.get(field.quantity());
   }
 

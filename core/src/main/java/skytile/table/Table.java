@@ -32,7 +32,7 @@ public interface Table {
     private static final Pattern TITLE =
         Pattern.compile("([^(\\[]++)((?:" + BRACKETS.pattern() + "){1,3})");
 
-    static Column titled(String title) {
+    public static Column titled(String title) {
       Matcher parts = TITLE.matcher(title);
       if (!parts.matches()) {
         return new Column(title, title, List.of());
@@ -45,12 +45,12 @@ public interface Table {
     }
 
     /** A value that is null or blank declares nothing. */
-    Column with(Aspect aspect, @Nullable Object value) {
+    public Column with(Aspect aspect, @Nullable Object value) {
       String text = value == null ? "" : value.toString().strip();
       return text.isEmpty() ? this : with(List.of(new Declaration(aspect, text)));
     }
 
-    Column with(List<Declaration> more) {
+    public Column with(List<Declaration> more) {
       List<Declaration> all = new ArrayList<>(declarations);
       all.addAll(more);
       return new Column(title, name, all);
@@ -63,12 +63,12 @@ public interface Table {
    * @param values several if one header gives it more than once
    */
   record Parameter(Column column, List<String> values) {
-    static Parameter of(String name, String value) {
+    public static Parameter of(String name, String value) {
       return new Parameter(Column.titled(name), List.of(value.strip()));
     }
 
     /** Makes one of each name that a header repeats. */
-    static List<Parameter> ofOneHeader(List<Parameter> all) {
+    public static List<Parameter> ofOneHeader(List<Parameter> all) {
       Map<String, Parameter> byKey = new LinkedHashMap<>();
       for (Parameter each : all) {
         byKey
@@ -82,7 +82,7 @@ public interface Table {
     }
 
     /** The one value that is given, however often. A blank says nothing beside another. */
-    String value() {
+    public String value() {
       String first = values.stream().filter(value -> !value.isEmpty()).findFirst().orElse("");
       for (String other : values) {
         if (!other.isEmpty() && !isSame(first, other)) {
@@ -111,7 +111,7 @@ public interface Table {
    */
   record Metadata(
       List<Parameter> own, List<Parameter> shared, List<Declaration> declarations, FileText text) {
-    static Metadata of(List<Parameter> own, FileText text) {
+    public static Metadata of(List<Parameter> own, FileText text) {
       return new Metadata(own, List.of(), List.of(), text);
     }
 

@@ -9,7 +9,7 @@ import org.apache.commons.lang3.Strings;
 import org.jspecify.annotations.Nullable;
 
 /** The factors from the units that files declare to degrees, nanojanskys, days and arcsec. */
-final class Units {
+public final class Units {
   private static final double HOUR = 15;
   private static final double ARCSEC = 1 / 3600.0;
   private static final Map<String, Double> DEGREES =
@@ -53,7 +53,7 @@ final class Units {
   private Units() {}
 
   /** Null for a unit that is not known, or is not one of this field. */
-  static @Nullable Double scale(Field field, String unit) {
+  public static @Nullable Double scale(Field field, String unit) {
     Matcher scaled = SCALED.matcher(unit);
     if (scaled.matches()) {
       Double base = scale(field, scaled.group("unit"));

@@ -1,5 +1,6 @@
 /**
- * Reads tables in every format as detections, coverage or cones, in the survey's own terms.
+ * A table in any format, and what its columns mean in the survey's own terms. Callers begin at
+ * {@code table.input}.
  *
  * <p>A format's reader only collects columns, their declarations and the file's text. {@link
  * skytile.table.Binding} finds each field's column, {@code Conversion} applies what is declared,

@@ -37,7 +37,7 @@ public final class FitsText {
   }
 
   /** A table of text, whose columns are all of one form and width. */
-  static String asciiTable(List<String> names, String form, int width, String cells) {
+  public static String asciiTable(List<String> names, String form, int width, String cells) {
     int rowWidth = width * names.size();
     StringBuilder cards =
         new StringBuilder("XTENSION= 'TABLE'|BITPIX  = 8|NAXIS   = 2")

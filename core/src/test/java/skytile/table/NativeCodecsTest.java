@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.OptionalDouble;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import skytile.table.input.WatchlistReader;
 import skytile.world.Unavailable;
 
 /** A library is loaded once in a process, so each case has a process of its own. */

@@ -22,7 +22,7 @@ import skytile.archive.PastWithdrawal;
 import skytile.table.Mapping;
 import skytile.table.Row;
 import skytile.table.Table;
-import skytile.table.TableFile;
+import skytile.table.input.TableFile;
 import skytile.world.BadInput;
 import skytile.world.FolderDisk;
 

@@ -17,10 +17,10 @@ import skytile.exposure.CoverageRows;
 import skytile.exposure.Detection;
 import skytile.sky.Position;
 import skytile.table.Binding;
-import skytile.table.CoverageReader;
 import skytile.table.ExposureStamp;
 import skytile.table.Row;
 import skytile.table.Table;
+import skytile.table.input.CoverageReader;
 import skytile.telescope.FileReading.Source;
 import skytile.world.BadInput;
 

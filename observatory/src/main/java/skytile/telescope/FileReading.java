@@ -17,13 +17,13 @@ import skytile.exposure.CheckedExposure;
 import skytile.exposure.Column;
 import skytile.exposure.Detection;
 import skytile.table.Binding;
-import skytile.table.CoverageReader;
-import skytile.table.DetectionReader;
 import skytile.table.ExposureStamp;
 import skytile.table.Field;
 import skytile.table.Row;
 import skytile.table.Table;
-import skytile.table.TableFile;
+import skytile.table.input.CoverageReader;
+import skytile.table.input.DetectionReader;
+import skytile.table.input.TableFile;
 import skytile.world.BadInput;
 
 /** One pass over files, which sorts their rows into exposures in the {@link Spool}. */

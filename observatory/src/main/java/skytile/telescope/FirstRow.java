@@ -8,14 +8,14 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import skytile.table.Binding;
-import skytile.table.CoverageReader;
-import skytile.table.DetectionReader;
 import skytile.table.ExposureStamp;
 import skytile.table.Field;
 import skytile.table.Mapping;
 import skytile.table.Row;
 import skytile.table.Table;
-import skytile.table.TableFile;
+import skytile.table.input.CoverageReader;
+import skytile.table.input.DetectionReader;
+import skytile.table.input.TableFile;
 import skytile.world.BadInput;
 
 /**

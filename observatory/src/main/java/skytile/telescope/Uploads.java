@@ -5,8 +5,8 @@ import skytile.client.Upload;
 import skytile.exposure.Chips;
 import skytile.exposure.Column;
 import skytile.exposure.Exposure;
-import skytile.table.ExposureWriter;
-import skytile.table.UploadFormat;
+import skytile.table.input.ExposureWriter;
+import skytile.table.input.UploadFormat;
 
 /** Exposures as a telescope would send them. */
 public final class Uploads {

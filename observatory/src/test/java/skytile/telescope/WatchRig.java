@@ -32,8 +32,8 @@ import skytile.exposure.ContentHash;
 import skytile.exposure.Exposure;
 import skytile.exposure.Heading;
 import skytile.table.Mapping;
-import skytile.table.UploadFormat;
-import skytile.table.UploadReader;
+import skytile.table.input.UploadFormat;
+import skytile.table.input.UploadReader;
 
 /** A watcher that a test steps, on a real folder, with a map for its cluster. */
 final class WatchRig implements AutoCloseable {

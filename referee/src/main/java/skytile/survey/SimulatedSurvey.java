@@ -12,9 +12,9 @@ import skytile.exposure.Exposure;
 import skytile.exposure.Heading;
 import skytile.sky.Pointing;
 import skytile.sky.Position;
-import skytile.table.ExposureWriter;
-import skytile.table.UploadFormat;
-import skytile.table.UploadReader;
+import skytile.table.input.ExposureWriter;
+import skytile.table.input.UploadFormat;
+import skytile.table.input.UploadReader;
 
 /**
  * A simulated survey with known truth. Each exposure is a function of the plan and its id, the same

@@ -8,7 +8,7 @@ import java.util.Locale;
 import java.util.stream.Stream;
 import skytile.exposure.Exposure;
 import skytile.exposure.Ids;
-import skytile.table.ExposureWriter;
+import skytile.table.input.ExposureWriter;
 
 /** Simulated exposures as one CSV table, which {@code ingest} takes, with the truth alongside. */
 public final class TruthTable {

@@ -46,8 +46,8 @@ import skytile.sky.Healpix;
 import skytile.survey.ForVerifier;
 import skytile.survey.SimulatedSurvey;
 import skytile.survey.SurveyPlan;
-import skytile.table.ExposureWriter;
-import skytile.table.UploadFormat;
+import skytile.table.input.ExposureWriter;
+import skytile.table.input.UploadFormat;
 
 /** What clients would see of a flawless cluster, in a form that a test can falsify. */
 final class Story {

@@ -36,8 +36,8 @@ import skytile.exposure.ExposureFile;
 import skytile.exposure.Heading;
 import skytile.node.Ports;
 import skytile.node.TestCluster;
-import skytile.table.UploadFormat;
-import skytile.table.UploadReader;
+import skytile.table.input.UploadFormat;
+import skytile.table.input.UploadReader;
 import skytile.world.Folders;
 import skytile.world.LongRun;
 

@@ -40,7 +40,7 @@ import skytile.serve.http.HttpError;
 import skytile.serve.http.Response;
 import skytile.serve.http.Route;
 import skytile.table.Mapping;
-import skytile.table.UploadReader;
+import skytile.table.input.UploadReader;
 import skytile.world.BadInput;
 import skytile.world.Futures;
 import skytile.world.Unavailable;

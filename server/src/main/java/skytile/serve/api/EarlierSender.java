@@ -3,8 +3,8 @@ package skytile.serve.api;
 import java.util.List;
 import skytile.serve.http.Call;
 import skytile.serve.http.HttpError;
-import skytile.table.ExposureWriter;
-import skytile.table.UploadReader;
+import skytile.table.input.ExposureWriter;
+import skytile.table.input.UploadReader;
 
 /**
  * The {@code ingest} and the watcher of releases before 4.1. They name no release, but nothing else

@@ -17,7 +17,7 @@ import skytile.limit.MemoryShare;
 import skytile.serve.http.Call;
 import skytile.serve.http.Part;
 import skytile.table.Mapping;
-import skytile.table.WatchlistReader;
+import skytile.table.input.WatchlistReader;
 import skytile.world.BadInput;
 
 /**

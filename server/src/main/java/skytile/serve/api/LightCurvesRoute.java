@@ -31,7 +31,7 @@ import skytile.serve.http.Part;
 import skytile.serve.http.Response;
 import skytile.serve.http.Route;
 import skytile.serve.http.StreamConnection;
-import skytile.table.ObjectIdReader;
+import skytile.table.input.ObjectIdReader;
 import skytile.world.BadInput;
 import skytile.world.Futures;
 import skytile.world.Unavailable;

@@ -21,8 +21,8 @@ import skytile.serve.http.Call;
 import skytile.serve.http.HttpError;
 import skytile.serve.http.Part;
 import skytile.table.Mapping;
-import skytile.table.UploadFormat;
-import skytile.table.UploadReader;
+import skytile.table.input.UploadFormat;
+import skytile.table.input.UploadReader;
 import skytile.world.BadInput;
 
 /** The tables in the body of an upload, which is a whole exposure or some of its chips. */

@@ -6,7 +6,7 @@ import skytile.serve.http.Part;
 import skytile.serve.http.Query;
 import skytile.sky.Cone;
 import skytile.table.Mapping;
-import skytile.table.WatchlistReader;
+import skytile.table.input.WatchlistReader;
 
 /**
  * What a request's parameters say of its lists of cones.

@@ -34,8 +34,8 @@ import skytile.exposure.UploadReceipt;
 import skytile.save.chips.ChipRequests.ChipBody;
 import skytile.save.chips.ChipRequests.ChipHeading;
 import skytile.save.ledger.Terms;
-import skytile.table.UploadFormat;
-import skytile.table.UploadReader;
+import skytile.table.input.UploadFormat;
+import skytile.table.input.UploadReader;
 
 class GatheringTest {
   private static final long SECOND = 1_000_000_000L;

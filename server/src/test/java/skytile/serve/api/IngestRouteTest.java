@@ -30,8 +30,8 @@ import skytile.serve.http.Part;
 import skytile.serve.http.ProbeServer;
 import skytile.serve.http.RawClient;
 import skytile.serve.http.RawClient.Answer;
-import skytile.table.ExposureWriter;
-import skytile.table.UploadFormat;
+import skytile.table.input.ExposureWriter;
+import skytile.table.input.UploadFormat;
 import skytile.world.Unavailable;
 
 @Timeout(120)

@@ -55,8 +55,8 @@ import skytile.publish.send.ArrowStream;
 import skytile.publish.send.AvroContainer;
 import skytile.publish.send.JsonLines;
 import skytile.serve.http.Json;
-import skytile.table.ExposureWriter;
-import skytile.table.UploadFormat;
+import skytile.table.input.ExposureWriter;
+import skytile.table.input.UploadFormat;
 import skytile.world.LongRun;
 
 /**

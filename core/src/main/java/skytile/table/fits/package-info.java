@@ -1,0 +1,2 @@
+/** Reads the binary and ASCII tables of a FITS file, with their cards and checksums. */
+package skytile.table.fits;

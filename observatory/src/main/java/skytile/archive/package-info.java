@@ -1,0 +1,2 @@
+/** Backs a survey up, restores it, and loads an old one straight into shards. */
+package skytile.archive;

@@ -1,0 +1,2 @@
+/** Writes a survey out as Parquet or HATS. */
+package skytile.export;

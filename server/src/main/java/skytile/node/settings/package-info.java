@@ -1,0 +1,2 @@
+/** Reads and checks the settings of a node or a mirror. */
+package skytile.node.settings;

@@ -1,0 +1,2 @@
+/** The feed over HTTP, from both ends. */
+package skytile.serve.feed;
