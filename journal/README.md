@@ -14,7 +14,7 @@ the names and the figures of its own time. [The manual](../docs/README.md) descr
 | entry | what it decided |
 | --- | --- |
 | [The main job](main-job.md) | The wait is timed from acknowledgment until the slowest subscriber holds 99% of the alerts |
-| [Architecture](architecture.md) | One log orders everything, one resolver decides objects, and alerts are rebuilt on demand and never stored. **Partly overtaken** by [exposure files](exposure-files.md), which took the rows out of the log. [Owners now match](matching-at-owners.md) in place of the one resolver |
+| [Architecture](architecture.md) | One log orders everything, one resolver decides objects, and alerts are rebuilt on demand and never stored. **Partly overtaken** by [exposure files](exposure-files.md), which took the rows out of the log. [The nodes now match in turn](one-matcher-for-a-batch.md), in place of the one resolver |
 | [Tiling](tiling.md) | Tiles and object ids are nested HEALPix cells |
 | [The size of a tile](tile-size.md) | Tiles are of order 10 by default, since no other order was measurably faster |
 | [The tagged format](tagged-format.md) | Messages and log entries are CBOR, with arrays of numbers as raw bytes after it |
@@ -52,7 +52,8 @@ These are the newest, and overtake what other entries say of the resolver, of ch
 | [One large exposure to one reader](one-large-exposure.md) | The outbox's lock made a cursor and its socket take turns; tunings that did nothing |
 | [Kafka beside a bare producer](kafka-rate.md) | A checkpoint holds no sending up |
 | [Pipelined decisions](pipelined-decisions.md) | A decision names its predecessor's digest, so several are under way |
-| [Matching at the owners](matching-at-owners.md) | Owners settle what is closed, and a rotating coordinator the seam; what saturates next |
+| [Matching at the owners](matching-at-owners.md) | Owners settle what is closed, and a rotating coordinator the seam; what saturates next. **Overtaken** by the next |
+| [One matcher for a batch](one-matcher-for-a-batch.md) | A trace of what a backlog waits for; the nodes take turns at whole batches, and pass on only what those add |
 | [From the upload to the append](upload-to-append.md) | The work for each row, why every voter still cuts its own slices, and the backlog's bound |
 | [Three sites](three-sites.md) | The round trip says what a site is; each change's gain, and the cost of losing a site |
 | [Catching up a site](catching-up-a-site.md) | A window of requests replaces one file at a time |

@@ -6,7 +6,7 @@ In 3.1.0 the leader fetched the objects near every detection, and applied the ru
 With exposures of 400,000 the leader spent 3.3 of the cluster's 13 core-µs a detection, three times the mean, and the others were mostly idle.
 
 The rule could not change, and two parts of it are not local. A chip's calibration needs exact medians, in two dependent passes. Joining and founding are greedy, so a chain of contests has no fixed length.
-[The internals page](../docs/internals/matching.md) describes what we built. This entry says why.
+This entry says what we built, and why. Release 5 replaced it with [one matcher for a batch](one-matcher-for-a-batch.md).
 
 ## The options
 

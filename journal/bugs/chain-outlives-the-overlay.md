@@ -7,4 +7,4 @@ A decision that takes half a minute to cross a narrow link would do the same.
 
 **Fix.** Nothing is begun behind an exposure that has waited 15 s for its commit. The next one starts a new chain, from the shards.
 
-**Test.** `OwnerMatchingTest.anUploadThatIsSavedLongAfterItsRowsCameHoldsUpNoOther`.
+**Test.** `SharedMatchingTest.anUploadThatIsSavedLongAfterItsRowsCameHoldsUpNoOther`.

@@ -11,4 +11,4 @@ Keeping entries until all of a node's shards have them lost: one shard that is b
 
 **Cost.** That read waits for the shard.
 
-**Test.** `OwnerMatchingTest.aLateCallOfEarlierOwnersLeavesNoLaterOneWaiting`.
+**Test.** It went with the overlay, when [one node came to match a whole batch](../one-matcher-for-a-batch.md).

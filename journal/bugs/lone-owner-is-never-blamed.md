@@ -9,4 +9,4 @@ The coordinator cannot set that limit, because an answer also waits for earlier 
 
 **What remains.** If all of several owners hang at once, only the leader's 10 s finds them.
 
-**Test.** `OwnerMatchingTest.anOwnerThatHasAllTheRowsAndCannotReadCostsUnderThreeSeconds`.
+**Test.** `SharedMatchingTest.anOwnerThatHasAllTheRowsAndCannotReadCostsUnderThreeSeconds`.

@@ -16,4 +16,4 @@ Later exposures could then hold its memory for deciding while they waited for an
 
 **Not covered.** [Owners that all hang](lone-owner-is-never-blamed.md) are another fault.
 
-**Test.** `OwnerMatchingTest.manyOwnersHaveNoMoreRowsUnderWayThanOneHasMemoryFor`.
+**Test.** `SharedMatchingTest.noNodeHasMoreRowsUnderWayThanTheSmallestHasMemoryFor`.

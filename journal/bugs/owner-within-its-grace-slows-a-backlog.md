@@ -25,4 +25,4 @@ They now begin after 50 ms, which is the least lag that counts, and repeat every
 
 Three late pings take three pauses, so pauses of 300 ms stay near the test's bound of twice a frozen owner's cost, and one site of the ten is past it. We did not trace that one. A ping for each decision that takes over 50 ms is the new cost.
 
-**Test.** `OwnerMatchingTest.anOwnerThatStuttersCostsUnderTwiceAsMuchAsOneThatFreezes`.
+**Test.** `SharedMatchingTest.aNodeThatStuttersCostsUnderTwiceAsMuchAsOneThatFreezes`.

@@ -8,4 +8,4 @@
 
 **What remained.** With over three owners the bound [assumed even shares](matching-memory-wait.md).
 
-**Test.** `OwnerMatchingTest.noMoreRowsAreUnderWayThanTheSmallestNodeHasMemoryFor`. It checks the bound. The simulated nodes share one process's memory, so the wait itself was not shown.
+**Test.** `SharedMatchingTest.noNodeHasMoreRowsUnderWayThanTheSmallestHasMemoryFor`. It checks the bound. The simulated nodes share one process's memory, so the wait itself was not shown.

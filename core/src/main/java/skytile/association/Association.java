@@ -13,9 +13,6 @@ import skytile.world.Invariants;
  * Candidates}, fit each chip's {@link Calibration}, weigh the {@link Odds}, and then do the {@link
  * Joining} and the {@link Founding}. docs/reference/association.md states it in full.
  *
- * <p>It can be applied here, or {@linkplain #split split} among the owners of the tiles. Each then
- * works on its {@link Share}, and the {@link Seam} joins their answers. The bits are the same.
- *
  * <p>Immutable. Time and memory follow the detections and the objects near them.
  */
 public final class Association {
@@ -49,7 +46,7 @@ public final class Association {
    * is one cell of order 13, and so lies inside one tile.
    */
   public SearchArea area() {
-    return SearchAreas.around(List.of(detections), scale.radians(Scale.REACH));
+    return SearchAreas.around(detections, scale.radians(Scale.REACH));
   }
 
   public boolean isWithin(Cone cone) {
@@ -62,15 +59,9 @@ public final class Association {
    * a field may be thinned one by one, and the decisions are those of the whole field.
    */
   public static KnownObjects thinned(KnownObjects piece, List<Association> exposures) {
-    return thinned(
-        piece, exposures.stream().map(one -> one.detections).toList(), exposures.getFirst().scale);
-  }
-
-  static KnownObjects thinned(KnownObjects piece, List<Detections> readers, Scale scale) {
-    Catalog known = new Catalog(piece, scale);
+    Catalog known = new Catalog(piece, exposures.getFirst().scale);
     BitSet read = new BitSet(piece.size());
-    Rule either = Rule.BY_COUNT; // both have the same candidates
-    for (PairedRows paired : Chunks.map(readers, some -> PairedRows.of(some, known, either))) {
+    for (PairedRows paired : Chunks.map(exposures, one -> one.pairedWith(known))) {
       for (int detection = 0; detection < paired.detections().size(); detection++) {
         paired.markObjects(detection, read);
       }
@@ -80,39 +71,21 @@ public final class Association {
 
   /** Decides, given at least the objects that {@link #area} holds, as of the exposure before. */
   public Decision decide(KnownObjects known) {
-    return decide(new Catalog(known, scale));
+    return judge(known).decision();
+  }
+
+  /** The same, for a caller that also wants what the exposure adds to the objects. */
+  public Verdicts judge(KnownObjects known) {
+    return judge(new Catalog(known, scale));
   }
 
   /** The same, from objects that were made ready. */
-  public Decision decide(Catalog known) {
+  public Verdicts judge(Catalog known) {
     Invariants.check(known.scale().equals(scale), "a catalog is made for one match radius");
-    Seam all = new Seam(this, List.of(), PairedRows.of(detections, known, rule), List.of());
-    return all.settle(all.fit(List.of()), List.of()).decision();
+    return new Verdicts(exposure.id(), pairedWith(known), chips);
   }
 
-  /** Deals the detections out, in pieces of about so many where the tiles allow. */
-  public Split split(Split.Tiling tiling, int pieceRows) {
-    return new Split(this, tiling, pieceRows);
-  }
-
-  /** Some detections, which rise, with the objects that their pieces have lent. */
-  PairedRows pair(int[] some, List<KnownObjects> lent) {
-    return PairedRows.of(
-        new Detections(detections.columns().at(some), scale),
-        new Catalog(KnownObjects.sum(lent), scale),
-        rule);
-  }
-
-  Detections detections() {
-    return detections;
-  }
-
-  Scale scale() {
-    return scale;
-  }
-
-  /** Those that have detections. */
-  BitSet chips() {
-    return chips;
+  private PairedRows pairedWith(Catalog known) {
+    return PairedRows.of(detections, known, rule);
   }
 }

@@ -1,9 +1,7 @@
 package skytile.association;
 
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
-import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /** Cuts work into chunks, which run in parallel when there are several. */
@@ -33,17 +31,6 @@ final class Chunks {
   /** Each item is a chunk of its own. */
   static <T, R> List<R> map(List<T> items, Function<T, R> work) {
     return (items.size() > 1 ? items.parallelStream() : items.stream()).map(work).toList();
-  }
-
-  /** The numbers below a size that pass. */
-  static int[] where(int size, IntPredicate passes) {
-    int[] passed = new int[size];
-    int count = 0;
-    for (int at = 0; at < size; at++) {
-      passed[count] = at;
-      count += passes.test(at) ? 1 : 0;
-    }
-    return Arrays.copyOf(passed, count);
   }
 
   /** The parts, one after another. */

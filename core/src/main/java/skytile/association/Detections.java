@@ -21,10 +21,6 @@ final class Detections {
     index = new CellIndex(columns.ownIds(), scale);
   }
 
-  SkyRows columns() {
-    return columns;
-  }
-
   int crowd(int detection) {
     return columns.crowds()[detection];
   }

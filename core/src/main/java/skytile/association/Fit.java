@@ -1,6 +1,5 @@
 package skytile.association;
 
-import java.util.Arrays;
 import java.util.Optional;
 import skytile.sky.Vector;
 
@@ -12,14 +11,7 @@ import skytile.sky.Vector;
  * @param ofGrades what each grade of strength multiplies those by. Like the one-offs, it is empty
  *     under {@link Rule#BY_COUNT}
  */
-public record Fit(int[] shifts, double[] variances, double[] ofGrades, Optional<OneOffs> oneOffs) {
-  /** For two fits of one exposure, whose one-offs do not depend on the shifts. */
-  public boolean isSameAs(Fit other) {
-    return Arrays.equals(shifts, other.shifts)
-        && Arrays.equals(variances, other.variances)
-        && Arrays.equals(ofGrades, other.ofGrades);
-  }
-
+record Fit(int[] shifts, double[] variances, double[] ofGrades, Optional<OneOffs> oneOffs) {
   Vector shift(int chip) {
     return shift(shifts, chip);
   }

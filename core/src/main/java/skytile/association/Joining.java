@@ -4,7 +4,6 @@ import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.concurrent.atomic.AtomicLongArray;
-import java.util.function.IntPredicate;
 
 /**
  * Detections join known objects, best claim first (ties: lower object id, then lower alert id).
@@ -21,17 +20,15 @@ final class Joining {
   private final Catalog known;
   private final Candidates candidates;
   private final Odds odds;
-  private final IntPredicate isAlone;
   private final double twinChordSquared;
   private final double radiusChordSquared;
   private final int[] joined;
 
-  private Joining(PairedRows paired, Odds odds, IntPredicate isAlone) {
+  private Joining(PairedRows paired, Odds odds) {
     Scale scale = paired.scale();
     this.detections = paired.detections();
     this.known = paired.known();
     this.candidates = paired.candidates();
-    this.isAlone = isAlone;
     this.odds = odds;
     this.twinChordSquared = scale.chordSquared(Scale.TWIN);
     this.radiusChordSquared = scale.chordSquared(Scale.RADIUS);
@@ -39,8 +36,8 @@ final class Joining {
   }
 
   /** Each detection's object, by its place among the known ones, or {@link #NONE}. */
-  static int[] of(PairedRows paired, Odds odds, IntPredicate isAlone) {
-    Joining joining = new Joining(paired, odds, isAlone);
+  static int[] of(PairedRows paired, Odds odds) {
+    Joining joining = new Joining(paired, odds);
     joining.settleClaims();
     Chunks.forEach(
         joining.joined.length,
@@ -165,7 +162,7 @@ final class Joining {
     if (candidates.end(detection) == pair + 1
         && (odds.of(pair) > 0 || candidates.anchoredWithin(detection, radiusChordSquared) == 1)
         && detections.crowd(detection) == 1 // a crowd's cell is under an arcminute across
-        && isAlone.test(detection)) {
+        && Solitude.isAlone(detections, detection)) {
       return candidates.object(pair);
     }
     // It cannot found an object whose id is taken.

@@ -16,7 +16,6 @@ import skytile.exposure.Ids;
 import skytile.sky.Healpix;
 import skytile.sky.RadixSort;
 import skytile.sky.Vector;
-import skytile.world.Bisection;
 
 /**
  * What the rule needs to know of some objects, as columns by strictly rising id. The counts and the
@@ -163,7 +162,7 @@ public record KnownObjects(
   }
 
   /** The same objects, as one exposure's detections add to them. */
-  public KnownObjects seenIn(long exposureId) {
+  private KnownObjects seenIn(long exposureId) {
     long[] exposures = new long[size()];
     Arrays.fill(exposures, exposureId);
     return new KnownObjects(ids, counts, eastSums, northSums, exposures);
@@ -216,24 +215,13 @@ public record KnownObjects(
 
   /** Its first rows, or all and then blank ones. */
   public KnownObjects resized(int size) {
-    return range(0, size);
-  }
-
-  /** Those from one id up to another. */
-  KnownObjects between(long fromId, long toId) {
-    return range(
-        Bisection.first(size(), at -> ids[at] >= fromId),
-        Bisection.first(size(), at -> ids[at] >= toId));
-  }
-
-  private KnownObjects range(int from, int to) {
-    return from == 0 && to == size()
+    return size == size()
         ? this
         : new KnownObjects(
-            Arrays.copyOfRange(ids, from, to),
-            Arrays.copyOfRange(counts, from, to),
-            Arrays.copyOfRange(eastSums, from, to),
-            Arrays.copyOfRange(northSums, from, to),
-            Arrays.copyOfRange(lastExposures, from, to));
+            Arrays.copyOf(ids, size),
+            Arrays.copyOf(counts, size),
+            Arrays.copyOf(eastSums, size),
+            Arrays.copyOf(northSums, size),
+            Arrays.copyOf(lastExposures, size));
   }
 }

@@ -12,13 +12,18 @@ final class Sample {
 
   private final long[] remaining;
 
-  /** None of the values is NaN. */
-  Sample(double[] values) {
-    keys = new long[values.length];
-    remaining = new long[values.length];
-    for (int at = 0; at < values.length; at++) {
-      keys[at] = flipIfNegative(Double.doubleToRawLongBits(values[at]));
+  /** Of the values from one place up to another, none of which is NaN. */
+  Sample(double[] values, int from, int to) {
+    keys = new long[to - from];
+    remaining = new long[keys.length];
+    for (int at = 0; at < keys.length; at++) {
+      keys[at] = flipIfNegative(Double.doubleToRawLongBits(values[from + at]));
     }
+  }
+
+  /** Of an even number, the higher of the two. */
+  double median() {
+    return at(size() / 2);
   }
 
   int size() {

@@ -62,6 +62,28 @@ public record SearchArea(long[] ranges, long[] masks) {
         Chunks.join(areas.stream().map(SearchArea::masks).toArray(long[][]::new)));
   }
 
+  /** All the ids of the cells of this order that it touches. */
+  public SearchArea coarsened(int order) {
+    LongArrayList cells = new LongArrayList();
+    for (int range = 0; range < size(); range++) {
+      Ranges.append(
+          cells,
+          Healpix.firstId(order, Healpix.parent(start(range), order)),
+          Healpix.firstId(order, Healpix.parent(ranges[2 * range + 1] - 1, order) + 1));
+    }
+    return of(cells.toLongArray());
+  }
+
+  /** Whether any of its ranges overlaps one of the other's. */
+  public boolean meets(SearchArea other) {
+    for (int range = 0; range < size(); range++) {
+      if (other.firstFrom(start(range)) < ranges[2 * range + 1]) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** The number of ranges. */
   public int size() {
     return masks.length;
@@ -94,7 +116,8 @@ public record SearchArea(long[] ranges, long[] masks) {
 
   /** Those of the objects that it holds. */
   public KnownObjects select(KnownObjects objects) {
-    return objects.at(find(objects.ids()));
+    int[] places = find(objects.ids());
+    return places.length == objects.size() ? objects : objects.at(places);
   }
 
   /** The places of those of the ids that it holds. The ids never fall. */

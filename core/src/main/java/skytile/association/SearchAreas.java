@@ -37,12 +37,7 @@ final class SearchAreas implements Squares.Visitor {
     masks = new LongArrayList(2 * detections);
   }
 
-  static SearchArea around(List<Detections> all, double radians) {
-    return SearchArea.union(
-        Chunks.map(all, some -> byChunk(some, radians)).stream().flatMap(List::stream).toList());
-  }
-
-  private static List<SearchArea> byChunk(Detections detections, double radians) {
+  static SearchArea around(Detections detections, double radians) {
     SearchArea[] parts = new SearchArea[Chunks.count(detections.size())];
     Chunks.forEach(
         detections.size(),
@@ -55,7 +50,7 @@ final class SearchAreas implements Squares.Visitor {
           }
           parts[chunk] = SearchArea.ofBlocks(marks.blocks.toLongArray(), marks.masks.toLongArray());
         });
-    return List.of(parts);
+    return SearchArea.union(List.of(parts));
   }
 
   @Override

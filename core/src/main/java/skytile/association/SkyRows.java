@@ -17,7 +17,7 @@ import skytile.sky.Vector;
  * @param rows their places in the whole exposure
  * @param crowds how many of the whole exposure share each one's cell of order 13, itself included
  */
-public record SkyRows(
+record SkyRows(
     long[] ownIds, double[] xyz, int[] rows, byte[] chips, double[] strengths, int[] crowds) {
   private static final int CROWD_ORDER = 13;
 
@@ -87,22 +87,7 @@ public record SkyRows(
     return Healpix.parent(ownIds[detection], CROWD_ORDER);
   }
 
-  public int size() {
+  int size() {
     return rows.length;
-  }
-
-  /** Those at these places, which rise. */
-  SkyRows at(int[] places) {
-    SkyRows some = blank(new int[places.length]);
-    for (int i = 0; i < places.length; i++) {
-      int place = places[i];
-      some.ownIds[i] = ownIds[place];
-      some.rows[i] = rows[place];
-      some.chips[i] = chips[place];
-      some.strengths[i] = strengths[place];
-      some.crowds[i] = crowds[place];
-      System.arraycopy(xyz, 3 * place, some.xyz, 3 * i, 3);
-    }
-    return some;
   }
 }

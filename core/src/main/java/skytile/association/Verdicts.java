@@ -1,15 +1,20 @@
 package skytile.association;
 
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.OptionalInt;
 import java.util.concurrent.atomic.AtomicIntegerArray;
-import java.util.function.IntPredicate;
+import skytile.exposure.Decision;
 import skytile.sky.Healpix;
 import skytile.sky.Vector;
 
 /**
- * The rule from the calibration on: the {@link Odds}, the {@link Joining} and the {@link Founding}.
- * A detection's verdict is that of the whole sky if all of its {@link Entanglement} is here.
+ * Each detection's object, by the {@link Calibration}, the {@link Odds}, the {@link Joining} and
+ * the {@link Founding}. It holds all that the rule worked with, so take its answers and let it go.
+ * Immutable.
  */
-final class Verdicts {
+public final class Verdicts {
+  private final long exposureId;
   private final Detections detections;
   private final Catalog known;
   private final Fit fit;
@@ -17,72 +22,72 @@ final class Verdicts {
   private final int[] joined;
   private final AtomicIntegerArray founders;
   private final long[] objectIds;
-  private final byte[] confidences;
 
-  /**
-   * Applies the rule.
-   *
-   * @param isAlone as {@link Solitude} finds in the whole exposure. Any thread may call it
-   */
-  Verdicts(PairedRows paired, Fit fit, IntPredicate isAlone) {
-    this.fit = fit;
+  Verdicts(long exposureId, PairedRows paired, BitSet chips) {
+    this.exposureId = exposureId;
     detections = paired.detections();
     known = paired.known();
+    fit = Calibration.fit(paired, chips);
     odds = new Odds(detections, paired.candidates(), fit, paired.scale());
-    joined = Joining.of(paired, odds, isAlone);
+    joined = Joining.of(paired, odds);
     founders = new AtomicIntegerArray(joined.length);
     objectIds = new long[joined.length];
-    confidences = new byte[joined.length];
     Chunks.forEach(
         joined.length,
         (_, from, to) -> {
-          paired.candidates().prefetch(from, to);
           Founding founding = new Founding(detections, odds, paired.scale(), joined, founders);
           for (int detection = from; detection < to; detection++) {
             objectIds[detection] =
                 joined[detection] == Joining.NONE
                     ? detections.ownId(founding.founderOf(detection))
                     : known.ids()[joined[detection]];
-            confidences[detection] = odds.confidence(detection, joined[detection]);
           }
         });
   }
 
-  Odds odds() {
-    return odds;
-  }
-
-  long[] objectIds() {
-    return objectIds;
-  }
-
-  byte[] confidences() {
-    return confidences;
-  }
-
-  /** How many of these detections found an object. */
-  int newObjects(int[] some) {
-    int count = 0;
-    for (int detection : some) {
-      count += Founding.hasFounded(founders, detection) ? 1 : 0;
-    }
-    return count;
-  }
-
-  /** What these detections add to their objects. */
-  KnownObjects addedBy(long exposureId, int[] some) {
+  /** What the exposure adds to its objects, as {@link KnownObjects#addedBy} but sooner. */
+  public KnownObjects added() {
     return KnownObjects.ofSightings(
         exposureId,
-        some.length,
-        (rows, at) -> {
-          int detection = some[at];
+        joined.length,
+        (rows, detection) -> {
           long id = objectIds[detection];
           Vector anchor =
               joined[detection] == Joining.NONE
                   ? Healpix.centreVector(id)
                   : known.visit(joined[detection]);
-          rows.sight(
-              at, id, anchor, detections.vector(detection), fit.shift(detections.chip(detection)));
+          Vector shift = fit.shift(detections.chip(detection));
+          rows.sight(detection, id, anchor, detections.vector(detection), shift);
         });
+  }
+
+  /** Works out the confidences, which no later exposure depends on. */
+  public Decision decision() {
+    int newObjects = 0;
+    for (int detection = 0; detection < joined.length; detection++) {
+      newObjects += Founding.hasFounded(founders, detection) ? 1 : 0;
+    }
+    Decision all =
+        new Decision(
+            new long[joined.length], new byte[joined.length], shifts(), OptionalInt.of(newObjects));
+    Chunks.forEach(
+        joined.length,
+        (_, from, to) -> {
+          for (int detection = from; detection < to; detection++) {
+            int row = detections.row(detection);
+            all.objectIds()[row] = objectIds[detection];
+            all.confidences()[row] = odds.confidence(detection, joined[detection]);
+          }
+        });
+    return all;
+  }
+
+  /** As a {@link Decision} holds them: up to the last chip that has a shift. */
+  private int[] shifts() {
+    int end = fit.shifts().length;
+    while (end > 0 && fit.shifts()[end - 1] == 0) {
+      end--;
+    }
+    return Arrays.copyOf(fit.shifts(), 3 * Math.ceilDiv(end, 3));
   }
 }

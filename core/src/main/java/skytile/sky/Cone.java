@@ -54,6 +54,12 @@ public final class Cone {
     return ranges.toLongArray();
   }
 
+  /** True of all that overlap, and of a few more, since a chord is no longer than its two parts. */
+  public boolean nears(Cone other) {
+    double apart = chord() + other.chord();
+    return centre.chordSquared(other.centre) <= apart * apart;
+  }
+
   /** Whether {@link #cover} would overlap these ranges. It looks only where they are. */
   public boolean nears(long[] ranges) {
     return IntStream.range(0, 12).anyMatch(face -> nears(0, face, ranges));

@@ -232,7 +232,7 @@ class AssociationTest {
       int size = 1 + random.nextInt(1 << random.nextInt(13));
       double[] values = new double[size];
       Arrays.setAll(values, at -> random.nextInt(3) == 0 ? awkward[at % 7] : random.nextGaussian());
-      Sample sample = new Sample(values);
+      Sample sample = new Sample(values, 0, values.length);
       Arrays.sort(values);
       for (int rank : new int[] {0, size - 1, random.nextInt(size), random.nextInt(size)}) {
         assertThat(Double.compare(sample.at(rank), values[rank])).isZero();

@@ -1,27 +1,34 @@
 package skytile.decide;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import skytile.exposure.ExposureRecord;
+import skytile.exposure.Footprint;
 import skytile.exposure.HistoryDigest;
 import skytile.match.Matched;
-import skytile.match.OwnerMatching;
 import skytile.save.files.FileName;
 import skytile.save.ledger.Command;
 import skytile.save.ledger.EarlierRelease;
 import skytile.save.ledger.PayloadWrites;
+import skytile.sky.Cone;
+import skytile.sky.Vector;
 import skytile.world.Futures;
 import skytile.world.Scheduler;
+import skytile.world.World;
 
 /**
  * The exposures past {@code after}, up to {@code through}, on their way into one entry of the log.
  * Once they are matched, their decisions are stored. Once they are saved too, the entry is ready.
  */
 final class Batch {
+  /** An object is within 15 arcsec of a row that reads it or adds to it. */
+  private static final double MARGIN_ARCSEC = 30;
+
   final long after;
   final long through;
 
@@ -34,12 +41,16 @@ final class Batch {
   /** Those that its exposures are matched by. For rows that are being saved, it is a guess. */
   final List<Integer> recipes;
 
-  /** If it is matched at the owners, the chain that ends with it. */
-  Optional<OwnerMatching.Chain> chain = Optional.empty();
+  /** The node that matches it, and its name there. */
+  final int node;
 
-  // Otherwise these complete once it has asked for memory, and once it has been ruled on.
-  final CompletableFuture<Void> asked = new CompletableFuture<>();
-  final CompletableFuture<Ruling> ruling = new CompletableFuture<>();
+  final long key;
+
+  /** The matching of the later batches that ask that node what this one adds. */
+  final List<CompletableFuture<List<Matched>>> readers = new ArrayList<>();
+
+  /** Where its rows lie. Until they are saved, that may be anywhere. */
+  List<Cone> sky = List.of(new Cone(Vector.of(0, 0), Cone.WHOLE_SKY_ARCSEC));
 
   final CompletableFuture<List<Matched>> matched = new CompletableFuture<>();
   final CompletableFuture<List<ExposureRecord>> saved = new CompletableFuture<>();
@@ -58,8 +69,11 @@ final class Batch {
       List<Integer> recipes,
       CompletableFuture<HistoryDigest> follows,
       int cuts,
-      Scheduler loop,
+      int node,
+      World world,
       PayloadWrites writes) {
+    this.node = node;
+    this.key = world.random().nextLong();
     this.after = after;
     this.through = through;
     this.bulk = bulk;
@@ -70,8 +84,24 @@ final class Batch {
             made -> follows.thenCombine(saved, (digest, records) -> chain(digest, records, made)));
     entry =
         matched
-            .thenCompose(made -> store(made, follows, cuts, loop, writes))
+            .thenCompose(made -> store(made, follows, cuts, world.loop(), writes))
             .thenCompose(decide -> end.thenApply(_ -> decide));
+  }
+
+  /** The ledger has these. */
+  void isSavedAs(List<ExposureRecord> records) {
+    bulk = records.stream().mapToLong(ExposureRecord::bulk).sum();
+    sky = records.stream().map(one -> withinReach(one.footprint())).toList();
+    saved.complete(records);
+  }
+
+  private static Cone withinReach(Footprint rows) {
+    return new Cone(Vector.of(rows.ra(), rows.dec()), rows.radiusDeg() * 3600 + MARGIN_ARCSEC);
+  }
+
+  /** False only if the two can share no object. */
+  boolean isNear(Batch other) {
+    return sky.stream().anyMatch(own -> other.sky.stream().anyMatch(own::nears));
   }
 
   private static HistoryDigest chain(

@@ -2,8 +2,11 @@ package skytile.decide;
 
 import java.io.ByteArrayOutputStream;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import skytile.cluster.Timeouts;
+import skytile.match.MatchBatch;
+import skytile.match.Matcher;
 import skytile.save.files.FileName;
 import skytile.save.ledger.HeldExposure;
 import skytile.save.ledger.Ledger;
@@ -20,13 +23,13 @@ import skytile.world.World;
 public final class LostDecisions {
   private final World world;
   private final LedgerStateMachine stateMachine;
-  private final Proposals proposals;
+  private final Matcher matcher;
   private long triedNanos;
 
-  public LostDecisions(World world, LedgerStateMachine stateMachine, Proposals proposals) {
+  public LostDecisions(World world, LedgerStateMachine stateMachine, Matcher matcher) {
     this.world = world;
     this.stateMachine = stateMachine;
-    this.proposals = proposals;
+    this.matcher = matcher;
     this.triedNanos = world.loop().nanoTime();
   }
 
@@ -47,17 +50,20 @@ public final class LostDecisions {
     int before = held.indexOf(batch.getFirst());
     long after =
         before == 0 ? ledger.register().start().exposureId() : held.get(before - 1).exposure().id();
-    Precedents past = new Precedents(after, List.of());
-    List<Integer> recipes = batch.stream().map(one -> one.exposure().recipe()).toList();
+    MatchBatch again =
+        new MatchBatch(
+            world.random().nextLong(),
+            ledger.map().orElseThrow().charter(),
+            after,
+            List.of(),
+            batch.stream().map(MatchBatch.Rows::of).toList());
     CompletableFuture<byte[]> redone =
-        Futures.all(batch.stream().map(stateMachine.payloads()::exposure).toList())
-            .thenComposeAsync(
-                rows -> proposals.rule(ledger.map().orElseThrow().charter(), past, rows, recipes),
-                world.loop())
+        matcher
+            .match(again, Optional.empty())
             .thenApplyAsync(
-                ruling -> {
+                made -> {
                   ByteArrayOutputStream file = new ByteArrayOutputStream();
-                  ruling.packed().forEach(one -> file.writeBytes(one.file()));
+                  made.forEach(one -> file.writeBytes(one.file()));
                   if (!name.matches(file.toByteArray())) {
                     throw new Unavailable(name + " comes out differently now");
                   }

@@ -7,23 +7,19 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import skytile.cluster.ClusterMap;
 import skytile.cluster.FeatureLevel;
 import skytile.cluster.Timeouts;
-import skytile.decide.Venues.AtOwners;
-import skytile.decide.Venues.Venue;
-import skytile.exposure.Exposure;
-import skytile.exposure.ExposureFile;
-import skytile.exposure.ExposureRecord;
 import skytile.limit.MemoryShare;
+import skytile.match.MatchBatch.Rows;
+import skytile.match.MatchSizes;
 import skytile.match.NearbyObjects;
-import skytile.match.OwnerMatching.Chain;
-import skytile.match.OwnerMatching.Job;
-import skytile.match.OwnerMatching.Link;
+import skytile.match.Proposals;
 import skytile.save.files.FileName;
 import skytile.save.ledger.HeldExposure;
 import skytile.save.ledger.Ledger;
@@ -59,24 +55,16 @@ public final class Resolver {
 
   private static final Logger LOG = LoggerFactory.getLogger(Resolver.class);
   private static final int MAX_EXPOSURES = 256;
-  private static final int MAX_DETECTIONS = 100_000;
 
-  /**
-   * One is ruled on while the next ones are read and prepared. Later exposures gather meanwhile.
-   */
-  private static final int MAX_MATCHING_HERE = 3;
-
-  /** At the owners a batch is one exposure, and more steps overlap. */
-  private static final int MAX_MATCHING_AT_OWNERS = 12;
-
-  /** Of all batches together, unless there is only one. A row takes 80 bytes until its commit. */
+  /** Of the rows that are being saved, and wait here to be matched. */
   private static final int MAX_BULK = MemoryShare.maxDetections(MemoryShare.PROCESS_MIB);
 
   private static final Duration PAUSE_AFTER_FAILURE = Timeouts.RETRY.multipliedBy(2);
 
   private final World world;
   private final LedgerStateMachine stateMachine;
-  private final Venues venues;
+  private final Matchers matchers;
+  private final MatchSizes sizes;
   private final Proposals proposals;
   private final PayloadWrites writes;
 
@@ -99,12 +87,14 @@ public final class Resolver {
   public Resolver(
       World world,
       LedgerStateMachine stateMachine,
-      Venues venues,
+      Matchers matchers,
+      MatchSizes sizes,
       Proposals proposals,
       PayloadWrites writes) {
     this.world = world;
     this.stateMachine = stateMachine;
-    this.venues = venues;
+    this.matchers = matchers;
+    this.sizes = sizes;
     this.proposals = proposals;
     this.writes = writes;
     stateMachine.onChange(this::advance);
@@ -169,6 +159,7 @@ public final class Resolver {
   private void retire(Ledger ledger) {
     while (!pipeline.isEmpty() && pipeline.getFirst().after != ledger.lastDecided()) {
       Batch first = pipeline.removeFirst();
+      matchers.end(first);
       if (first.isAppended
           && ledger
               .register()
@@ -214,7 +205,7 @@ public final class Resolver {
     if (batch.equals(pipeline.getFirst())) {
       turnNanos = world.loop().nanoTime();
     }
-    batch.saved.complete(held.stream().map(HeldExposure::exposure).toList());
+    batch.isSavedAs(held.stream().map(HeldExposure::exposure).toList());
   }
 
   /** In order. */
@@ -239,167 +230,89 @@ public final class Resolver {
   private void fill(Ledger ledger) {
     offers.headMap(ledger.lastSaved(), true).clear();
     boolean goesOn = !isPaused && ledger.has(FeatureLevel.OLDEST_SERVED);
-    while (goesOn && matching() < (isAtOwners() ? MAX_MATCHING_AT_OWNERS : MAX_MATCHING_HERE)) {
+    while (goesOn) {
       long after = pipeline.isEmpty() ? ledger.lastDecided() : pipeline.getLast().through;
       goesOn = after < ledger.lastSaved() ? beginSaved(ledger, after) : beginOffered(ledger, after);
     }
   }
 
-  private long matching() {
-    return pipeline.stream().filter(batch -> !batch.matched.isDone()).count();
-  }
-
-  private boolean isAtOwners() {
-    return !pipeline.isEmpty() && pipeline.getLast().chain.isPresent();
-  }
-
+  /**
+   * A batch that is alone stays here, where its rows are. So does one whose rows are in this node's
+   * log, and a small one: if those come faster than the leader matches them, they gather.
+   */
   private boolean beginSaved(Ledger ledger, long after) {
     if (!ledger.holdsAllAfter(after)) {
       return false;
     }
-    List<HeldExposure> next = ledger.held(after, Long.MAX_VALUE, MAX_EXPOSURES, MAX_DETECTIONS);
-    ExposureRecord first = next.getFirst().exposure();
-    Venue venue = venues.next(ledger, pipeline, first.detections());
-    List<HeldExposure> held = venue instanceof AtOwners ? next.subList(0, 1) : next;
+    List<HeldExposure> held = ledger.held(after, Long.MAX_VALUE, MAX_EXPOSURES, sizes.batchRows());
     long bulk = held.stream().mapToLong(one -> one.exposure().bulk()).sum();
-    if (!hasRoomFor(venue, bulk)) {
-      return false;
+    boolean staysHere =
+        pipeline.isEmpty()
+            || bulk < sizes.sharedFromRows()
+            || held.stream().anyMatch(one -> one.detections() instanceof Payload.InLog);
+    ClusterMap map = ledger.map().orElseThrow();
+    OptionalInt node =
+        staysHere ? matchers.leader(map, pipeline, bulk) : matchers.inTurn(map, pipeline, bulk);
+    if (node.isPresent()) {
+      List<Rows> rows = held.stream().map(Rows::of).toList();
+      Batch batch = begin(after, rows, bulk, Optional.empty(), node.getAsInt());
+      saved(batch, held);
+      matchers.start(batch, rows, pipeline.subList(0, pipeline.size() - 1), ledger);
     }
-    Batch batch =
-        begin(after, held.getLast().exposure().id(), bulk, Optional.empty(), recipesOf(held));
-    if (venue instanceof AtOwners(Chain chain)) {
-      sendToOwners(batch, chain, Job.of(held.getFirst()));
-    } else {
-      matchHere(batch, Futures.all(held.stream().map(stateMachine.payloads()::exposure).toList()));
-    }
-    saved(batch, held);
-    return true;
+    return node.isPresent();
   }
 
   /**
    * Files overtake each other, so behind another batch only the very next id is a fair guess. Only
-   * this node is sure to have the rows, so owners that are busy get them once they are saved.
+   * this node is sure to have the rows, so in a backlog they are shared out once they are saved.
    */
   private boolean beginOffered(Ledger ledger, long after) {
     var next = offers.higherEntry(after);
-    if (next == null || (!pipeline.isEmpty() && next.getKey() != after + 1)) {
+    if (next == null
+        || Matchers.matching(pipeline) > 0
+        || (!pipeline.isEmpty() && next.getKey() != after + 1)) {
       return false;
     }
     Offer offer = next.getValue();
-    Venue venue = venues.next(ledger, pipeline, offer.bulk());
-    if (!hasRoomFor(venue, offer.bulk()) || (venue instanceof AtOwners && matching() > 0)) {
-      return false;
+    OptionalInt node = matchers.leader(ledger.map().orElseThrow(), pipeline, offer.bulk());
+    if (node.isPresent()) {
+      offers.remove(next.getKey());
+      Payload bytes = new Payload.Inline(offer.bytes());
+      List<Rows> rows =
+          List.of(new Rows(next.getKey(), (int) offer.bulk(), bytes, ledger.recipe()));
+      Batch batch = begin(after, rows, offer.bulk(), Optional.of(offer.name()), node.getAsInt());
+      matchers.start(batch, rows, pipeline.subList(0, pipeline.size() - 1), ledger);
     }
-    offers.remove(next.getKey());
-    Batch batch =
-        begin(
-            after,
-            next.getKey(),
-            offer.bulk(),
-            Optional.of(offer.name()),
-            List.of(ledger.recipe()));
-    if (venue instanceof AtOwners(Chain chain)) {
-      sendToOwners(
-          batch,
-          chain,
-          Job.unsaved(offer.name(), offer.bytes(), (int) offer.bulk(), ledger.recipe()));
-    } else {
-      matchHere(
-          batch,
-          CompletableFuture.supplyAsync(
-              () -> List.of(ExposureFile.decodeRows(offer.bytes())), world.workers()));
-    }
-    return true;
-  }
-
-  private boolean hasRoomFor(Venue venue, long bulk) {
-    long after = pipeline.isEmpty() ? 0 : pipeline.stream().mapToLong(one -> one.bulk).sum() + bulk;
-    return switch (venue) {
-      case Venues.NotYet _ -> false;
-      case Venues.AtLeader _ -> after <= MAX_BULK;
-      case AtOwners _ -> after <= leastBulk();
-    };
-  }
-
-  /**
-   * What the smallest node can carry. A later exposure holds its memory there while it waits for an
-   * earlier one, so all that are under way must fit together. More owners allow no more, since all
-   * rows may lie in one's tiles.
-   */
-  private long leastBulk() {
-    int leastMib = stateMachine.ledger().map().orElseThrow().leastMemoryMib();
-    return leastMib == 0 ? MAX_BULK : Math.min(MAX_BULK, MemoryShare.maxDetections(leastMib));
+    return node.isPresent();
   }
 
   private Batch begin(
-      long after, long through, long bulk, Optional<FileName> foreseen, List<Integer> recipes) {
+      long after, List<Rows> rows, long bulk, Optional<FileName> foreseen, int node) {
     var follows =
         pipeline.isEmpty()
             ? completedFuture(stateMachine.ledger().register().digestAsOf(after).orElseThrow())
             : pipeline.getLast().end;
+    List<Integer> recipes = rows.stream().map(Rows::recipe).toList();
     Batch batch =
-        new Batch(after, through, bulk, foreseen, recipes, follows, cuts, world.loop(), writes);
+        new Batch(
+            after,
+            rows.getLast().id(),
+            bulk,
+            foreseen,
+            recipes,
+            follows,
+            cuts,
+            node,
+            world,
+            writes);
     pipeline.add(batch);
-    Futures.listen(
-        world.loop(),
-        batch.matched,
-        _ -> {
-          venues.matched();
-          advance();
-        },
-        _ -> {});
+    Futures.listen(world.loop(), batch.matched, _ -> advance(), _ -> {});
     Futures.listen(world.loop(), batch.entry, _ -> advance(), why -> failed(batch, why));
     return batch;
   }
 
-  private void sendToOwners(Batch batch, Chain chain, Job job) {
-    Ledger ledger = stateMachine.ledger();
-    Link link = chain.then(job, ledger.register().lineage(ledger.lastDecided()));
-    batch.chain = Optional.of(link.chain());
-    venues.sentToOwners(job.detections());
-    Futures.listen(
-        link.decision(),
-        one -> batch.matched.complete(List.of(one)),
-        batch.matched::completeExceptionally);
-    Futures.whenDone(batch.matched, () -> link.decision().cancel(false));
-  }
-
-  /**
-   * A batch holds its memory while it waits for the one before, which must so get its own first.
-   */
-  private void matchHere(Batch batch, CompletableFuture<List<Exposure>> rows) {
-    int place = pipeline.indexOf(batch);
-    var inTurn = place == 0 ? rows : pipeline.get(place - 1).asked.thenCompose(_ -> rows);
-    Futures.listen(world.loop(), inTurn, read -> rule(batch, read), why -> failed(batch, why));
-    Futures.listen(
-        batch.ruling.thenApplyAsync(Ruling::packed, world.workers()),
-        batch.matched::complete,
-        batch.matched::completeExceptionally);
-  }
-
-  private void rule(Batch batch, List<Exposure> exposures) {
-    int place = pipeline.indexOf(batch);
-    if (place < 0) {
-      return;
-    }
-    batch.bulk = Math.max(batch.bulk, exposures.stream().mapToLong(Exposure::size).sum());
-    Ledger ledger = stateMachine.ledger();
-    Precedents past =
-        new Precedents(
-            ledger.lastDecided(),
-            pipeline.subList(0, place).stream().map(one -> one.ruling).toList());
-    Futures.listen(
-        Futures.attempt(
-            () ->
-                proposals.rule(
-                    ledger.map().orElseThrow().charter(), past, exposures, batch.recipes)),
-        batch.ruling::complete,
-        batch.ruling::completeExceptionally);
-    batch.asked.complete(null);
-  }
-
-  private static void drop(List<Batch> batches) {
-    batches.forEach(batch -> batch.matched.cancel(false));
+  private void drop(List<Batch> batches) {
+    batches.forEach(matchers::end);
     batches.clear();
   }
 
@@ -421,7 +334,6 @@ public final class Resolver {
         shortage =
             Optional.of(new Shortage(batch.after, cuts, String.valueOf(failure.getMessage())));
       }
-      venues.failed();
       report(batch.after, failure);
       if (!isPaused) {
         isPaused = true;

@@ -39,22 +39,13 @@ public final class BulkWork {
 
   private BulkWork() {}
 
-  /**
-   * Starts on the executor, in its turn. At most three decisions are made at once, so a small one
-   * need not wait.
-   */
+  /** Starts on the executor, in its turn. A node has few batches, so a small one need not wait. */
   public static <T> CompletableFuture<T> decide(
       long detections, Executor executor, Supplier<CompletableFuture<T>> job) {
     long bytes = detections * DECIDING_BYTES_A_ROW;
     return bytes < SHARE_BYTES / 16
         ? CompletableFuture.completedFuture(job).thenComposeAsync(Supplier::get, executor)
         : TURNS.run(bytes, DECIDING, executor, job);
-  }
-
-  /** The same for a coordinator or an owner. A node may be both, and must not wait for itself. */
-  public static <T> CompletableFuture<T> decideInPart(
-      long detections, Executor executor, Supplier<CompletableFuture<T>> job) {
-    return decide(detections / 2, executor, job);
   }
 
   /**

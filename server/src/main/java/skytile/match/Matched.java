@@ -6,9 +6,8 @@ import skytile.exposure.Exposure;
 import skytile.exposure.ExposureFile;
 
 /** One exposure's decision, as the log records it. */
-public record Matched(byte[] file, DecisionHash hash, int newObjects)
-    implements Coordinator.Outcome {
-  public static Matched of(Exposure exposure, Decision decision) {
+public record Matched(byte[] file, DecisionHash hash, int newObjects) {
+  static Matched of(Exposure exposure, Decision decision) {
     return new Matched(
         ExposureFile.encode(decision),
         DecisionHash.of(exposure, decision),

@@ -12,18 +12,16 @@ import skytile.cluster.ReplicaCalls;
 import skytile.cluster.Replication;
 import skytile.control.Controller;
 import skytile.control.Membership;
-import skytile.decide.FieldIndex;
 import skytile.decide.LostDecisions;
-import skytile.decide.Proposals;
+import skytile.decide.Matchers;
 import skytile.decide.Resolver;
-import skytile.decide.Venues;
 import skytile.follow.SurveyFollower;
 import skytile.heads.HeadLog;
 import skytile.limit.StreamLimits;
-import skytile.match.Coordinator;
+import skytile.match.FieldIndex;
 import skytile.match.MatchSizes;
-import skytile.match.OwnerMatching;
-import skytile.match.ShareService;
+import skytile.match.Matcher;
+import skytile.match.Proposals;
 import skytile.publish.feed.Feed;
 import skytile.publish.feed.LastSaved;
 import skytile.publish.feed.LogFiles;
@@ -153,14 +151,10 @@ public final class Services {
         new PayloadWrites(
             world, stateMachine, files, writes, peers.duties(), config.files().inlineBytes());
     FieldIndex fieldIndex = new FieldIndex(world, stateMachine, replicas);
-    Proposals proposals = new Proposals(world, replicas, fieldIndex, config.memoryMib());
-    Venues venues =
-        new Venues(
-            new OwnerMatching(
-                world.loop(), peers, replicas, () -> stateMachine.ledger().map().orElseThrow()),
-            fieldIndex,
-            config.matching());
-    resolver = new Resolver(world, stateMachine, venues, proposals, payloads);
+    Proposals proposals = new Proposals(world, replicas, config.matching(), config.memoryMib());
+    Matcher matcher = new Matcher(world, peers, stateMachine.payloads(), proposals);
+    Matchers matchers = new Matchers(world.loop(), peers, matcher, fieldIndex);
+    resolver = new Resolver(world, stateMachine, matchers, config.matching(), proposals, payloads);
     files.onArrival(resolver::foresee);
     TimelineService timelines = new TimelineService(world, stateMachine, peers, log);
     DeclarationService _ = new DeclarationService(stateMachine, peers, timelines);
@@ -195,8 +189,6 @@ public final class Services {
             config.tiles(),
             config.streams());
     var _ = follower.pointings().listen(fieldIndex::announce);
-    new ShareService(world, peers, follower.tiles().shards(), config.memoryMib());
-    Coordinator.serve(world, peers, stateMachine.payloads());
     keeper =
         new FileKeeper(
             world.loop(),
@@ -206,7 +198,7 @@ public final class Services {
             stateMachine,
             files,
             reads,
-            new LostDecisions(world, stateMachine, proposals)::redo,
+            new LostDecisions(world, stateMachine, matcher)::redo,
             follower.tiles());
     controller =
         new Controller(

@@ -26,12 +26,12 @@ class EarlierRecipeTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, Integer.MAX_VALUE})
-  void receiptsOfRecipe3BringBackItsDecisions(int ownersFromRows) {
+  void receiptsOfRecipe3BringBackItsDecisions(int sharedFromRows) {
     for (int seed = 1; seed <= 4; seed++) {
       Site old = new Site(new Timeline(seed), EditionSimulation::withOldNode);
-      List<ExposureRecord> first = play(old, ownersFromRows, List.of());
-      List<ExposureRecord> resent = play(new Site(new Timeline(seed)), ownersFromRows, first);
-      List<ExposureRecord> afresh = play(new Site(new Timeline(seed)), ownersFromRows, List.of());
+      List<ExposureRecord> first = play(old, sharedFromRows, List.of());
+      List<ExposureRecord> resent = play(new Site(new Timeline(seed)), sharedFromRows, first);
+      List<ExposureRecord> afresh = play(new Site(new Timeline(seed)), sharedFromRows, List.of());
 
       assertThat(resent).map(ExposureRecord::recipe).containsOnly(3);
       assertThat(resent)
@@ -44,8 +44,8 @@ class EarlierRecipeTest {
 
   /** Sends one exposure at a time, with the receipts of an earlier run if there was one. */
   private static List<ExposureRecord> play(
-      Site site, int ownersFromRows, List<ExposureRecord> earlier) {
-    site.matching = new MatchSizes(ownersFromRows, 10);
+      Site site, int sharedFromRows, List<ExposureRecord> earlier) {
+    site.matching = new MatchSizes(sharedFromRows, 10);
     LossOperator operator = new LossOperator(site);
     operator.restartAll(() -> {});
     for (long id : LongStream.rangeClosed(1, EXPOSURES).toArray()) {

@@ -7,7 +7,6 @@ import static skytile.simulation.Timeline.SECOND;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -19,8 +18,8 @@ class HeadwayTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void aLeaderWhoseCallsForMatchingAreLostHandsOver(boolean atOwners) {
-    try (Drill drill = sixNodes(atOwners)) {
+  void aLeaderWhoseCallsForMatchingAreLostHandsOver(boolean isShared) {
+    try (Drill drill = sixNodes(isShared)) {
       long terms = drill.site.log.terms();
       drill.site.links.heldNanos =
           (from, _, request) -> from == drill.leader.member.id() && matches(request) ? NEVER : 0;
@@ -165,20 +164,20 @@ class HeadwayTest {
     }
   }
 
-  private static Drill sixNodes(boolean atOwners) {
-    int fromRows = atOwners ? 0 : Integer.MAX_VALUE;
+  private static Drill sixNodes(boolean isShared) {
+    int fromRows = isShared ? 0 : Integer.MAX_VALUE;
     return new Drill(
         6,
         0,
         24,
         it ->
             it.deadAfter.toMinutes() > 1
-                && it.matching.ownersFromRows() == fromRows
+                && it.matching.sharedFromRows() == fromRows
                 && it.first.members().getFirst().zone().isEmpty());
   }
 
   private static boolean matches(byte[] request) {
-    return Stream.of("Propose", "Measure").anyMatch(name -> Links.isNamed(request, name));
+    return Links.isNamed(request, "Propose");
   }
 
   private static void save(Drill drill, long id) {

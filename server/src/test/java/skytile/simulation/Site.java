@@ -174,9 +174,10 @@ final class Site {
     pageRows =
         List.of(2, 5, RegisterStore.PAGE_ROWS)
             .get(Long.numberOfTrailingZeros(tiles.flushBytes()) % 3);
-    // All exposures go to the owners, or some, or none.
+    // All batches are shared out, or some, or none.
     int draw = (int) tiles.flushPeriod().toMillis();
-    matching = new MatchSizes(List.of(0, 0, 6, Integer.MAX_VALUE).get(draw % 4), 1 + draw % 7);
+    int sharedFrom = List.of(0, 0, 6, Integer.MAX_VALUE).get(draw % 4);
+    matching = new MatchSizes(sharedFrom, Math.max(sharedFrom, 1 << (draw % 7 * 2)));
     config =
         self ->
             new Services.Config(

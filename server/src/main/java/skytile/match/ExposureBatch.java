@@ -1,6 +1,5 @@
-package skytile.decide;
+package skytile.match;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import skytile.association.Association;
@@ -8,7 +7,6 @@ import skytile.association.KnownObjects;
 import skytile.association.SearchArea;
 import skytile.cluster.Charter;
 import skytile.exposure.Decision;
-import skytile.match.NearbyObjects;
 import skytile.store.replica.AnchorService.Patches;
 
 /**
@@ -16,13 +14,17 @@ import skytile.store.replica.AnchorService.Patches;
  * earlier ones added to the objects, so the result is that of resolving them one by one.
  */
 public final class ExposureBatch {
+  private final Charter charter;
   private final List<Association> exposures;
+  private final List<SearchArea> areas;
   private final SearchArea area;
   private final Map<Integer, Patches> patches;
 
   public ExposureBatch(Charter charter, List<Association> exposures) {
+    this.charter = charter;
     this.exposures = exposures;
-    area = SearchArea.union(exposures.stream().map(Association::area).toList());
+    areas = exposures.stream().map(Association::area).toList();
+    area = SearchArea.union(areas);
     patches = NearbyObjects.byShard(charter, area);
   }
 
@@ -35,6 +37,10 @@ public final class ExposureBatch {
     return shards.stream().map(patches::get).toList();
   }
 
+  Charter charter() {
+    return charter;
+  }
+
   Map<Integer, Patches> patches() {
     return patches;
   }
@@ -43,9 +49,14 @@ public final class ExposureBatch {
     return exposures.stream().mapToLong(one -> one.exposure().size()).sum();
   }
 
-  /** Those that are within reach of some detection. */
-  KnownObjects within(KnownObjects objects) {
-    return area.select(objects);
+  /** It holds every object that the batch can read or add to. */
+  SearchArea area() {
+    return area;
+  }
+
+  /** Some objects, with what other exposures have added within reach of this batch. */
+  KnownObjects plus(KnownObjects known, KnownObjects added) {
+    return known.plus(area.select(added));
   }
 
   /** As {@link Association#thinned}. */
@@ -55,20 +66,18 @@ public final class ExposureBatch {
 
   /** Each exposure's decision, given each shard's objects as of the exposure before the first. */
   public List<Decision> decide(List<KnownObjects> proposed) {
-    return decide(KnownObjects.sum(proposed), KnownObjects.NONE);
+    return judge(KnownObjects.sum(proposed)).decisions();
   }
 
-  /** The same from the sum of older proposals, given what the exposures in between have added. */
-  public List<Decision> decide(KnownObjects proposed, KnownObjects addedSince) {
-    KnownObjects known = proposed.plus(addedSince);
-    List<Decision> decisions = new ArrayList<>();
-    for (Association next : exposures) {
-      decisions.add(next.decide(known));
-      if (decisions.size() < exposures.size()) {
-        KnownObjects added = KnownObjects.addedBy(next.exposure(), decisions.getLast());
-        known = known.plus(added);
-      }
+  /** Each exposure indexes only the objects within its own reach. */
+  Ruling judge(KnownObjects known) {
+    Ruling ruling = new Ruling();
+    for (int at = 0; at < exposures.size(); at++) {
+      SearchArea own = areas.get(at);
+      KnownObjects near =
+          exposures.size() == 1 ? known : own.select(known).plus(ruling.addedWithin(own));
+      ruling.add(exposures.get(at), exposures.get(at).judge(near));
     }
-    return decisions;
+    return ruling;
   }
 }

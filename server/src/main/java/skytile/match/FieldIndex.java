@@ -1,4 +1,4 @@
-package skytile.decide;
+package skytile.match;
 
 import java.lang.ref.SoftReference;
 import java.time.Duration;
@@ -78,7 +78,7 @@ public final class FieldIndex {
   }
 
   /** The field that is ready for the exposure after this one, if there is any. */
-  Optional<ReadyField> after(long exposureId) {
+  public Optional<ReadyField> after(long exposureId) {
     return loaded
         .filter(tag -> tag.equals(tagOf(tag.field(), exposureId)))
         .flatMap(

@@ -6,7 +6,6 @@ import static skytile.simulation.Timeline.SECOND;
 
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
@@ -22,37 +21,34 @@ import org.junit.jupiter.params.provider.ValueSource;
 import skytile.alert.Recipe;
 import skytile.association.Association;
 import skytile.association.KnownObjects;
+import skytile.association.SearchArea;
 import skytile.cluster.Charter;
 import skytile.cluster.Placement;
-import skytile.cluster.Request;
 import skytile.exposure.Band;
 import skytile.exposure.Decision;
 import skytile.exposure.DecisionHash;
 import skytile.exposure.Exposure;
 import skytile.exposure.ExposureFile;
 import skytile.exposure.ExposureRecord;
-import skytile.exposure.Footprint;
-import skytile.exposure.HistoryDigest;
 import skytile.exposure.Ids;
 import skytile.limit.MemoryShare;
-import skytile.match.Mandate;
+import skytile.match.Additions;
 import skytile.match.MatchSizes;
-import skytile.match.Owners;
-import skytile.match.ShareService;
-import skytile.match.Turn;
 import skytile.save.files.FileName;
 import skytile.save.files.LocalFiles;
 import skytile.save.ledger.Admission;
-import skytile.save.ledger.Lineage;
 import skytile.simulation.Site.Machine;
+import skytile.sky.Ranges;
 import skytile.world.SimulatedDisk;
 
-/** A backlog of overlapping fields is matched at the owners, and gets the whole-sky decisions. */
-class OwnerMatchingTest {
+/**
+ * A backlog of overlapping fields is shared out among the nodes, and gets the whole-sky decisions.
+ */
+class SharedMatchingTest {
   private record Call(int from, String name) {}
 
   private static final List<String> CALLS =
-      List.of("Coordinate", "Measure", "MeasureAgain", "Settle", "Conclude");
+      List.of("MatchBatch", "Propose", "GetAdditions", "ForgetAdditions");
   private static final int EXPOSURES = 30;
   private static final int ROWS = 80;
 
@@ -60,7 +56,7 @@ class OwnerMatchingTest {
   void decisionsStayExactThroughAFaultBetweenAnyTwoCalls() {
     List<Boolean> hadSeveral =
         sites().limit(90).toList().parallelStream()
-            .map(site -> Backlog.of(site, OwnerMatchingTest::strike))
+            .map(site -> Backlog.of(site, SharedMatchingTest::strike))
             .toList();
 
     assertThat(hadSeveral).filteredOn(it -> it).hasSizeGreaterThan(70);
@@ -70,7 +66,7 @@ class OwnerMatchingTest {
     Site site = backlog.site;
     SplittableRandom random = site.timeline.random;
     String name = CALLS.get(random.nextInt(CALLS.size()));
-    int count = random.nextInt(4, 12) * (name.equals("Coordinate") ? 1 : 2);
+    int count = random.nextInt(2, 6) * (name.equals("Propose") ? 4 : 1);
     List<SimulatedDisk> old = site.machines.stream().map(one -> one.disk.copy()).toList();
     backlog.send();
     backlog.await(() -> backlog.callsOf(name).count() >= count);
@@ -96,7 +92,7 @@ class OwnerMatchingTest {
   }
 
   @Test
-  void withoutAFaultEveryOwnerCoordinatesAndNoObjectsAreProposed() {
+  void withoutAFaultTheNodesTakeTurnsAndAskEachOther() {
     sites()
         .limit(6)
         .forEach(
@@ -106,18 +102,30 @@ class OwnerMatchingTest {
                     backlog -> {
                       backlog.send();
                       backlog.verify();
-                      assertThat(backlog.callsOf("Propose")).isEmpty();
-                      long once = backlog.callsOf("MeasureAgain").count();
-                      assertThat(backlog.callsOf("Settle").count())
-                          .as("some guesses hold, and some do not")
-                          .isStrictlyBetween(once, 2 * once);
-                      return assertThat(backlog.callsOf("Settle").map(Call::from).distinct())
+                      assertThat(backlog.callsOf("MatchBatch")).hasSizeLessThan(EXPOSURES);
+                      return assertThat(backlog.callsOf("GetAdditions").map(Call::from).distinct())
                           .hasSizeGreaterThanOrEqualTo(3);
                     }));
   }
 
   @Test
-  void anOwnerThatDiesFreezesOrIsSlowCostsUnderASecondAndAHalf() {
+  void gatheredExposuresGetTheDecisionsOfOneByOne() {
+    for (Site site : sites().limit(8).toList()) {
+      MatchSizes sizes = new MatchSizes(2 * ROWS, ROWS * site.timeline.random.nextInt(2, 12));
+      Backlog.of(
+          site,
+          sizes,
+          backlog -> {
+            site.machines.forEach(machine -> machine.life.slowDisk(100 * MILLI));
+            backlog.send();
+            backlog.verify();
+            return assertThat(backlog.callsOf("MatchBatch")).hasSizeBetween(1, EXPOSURES / 2);
+          });
+    }
+  }
+
+  @Test
+  void aNodeThatDiesFreezesOrIsSlowCostsUnderASecondAndAHalf() {
     List<BiConsumer<Site, Machine>> faults =
         List.of(
             (_, owner) -> owner.life.kill(),
@@ -178,7 +186,7 @@ class OwnerMatchingTest {
         backlog -> {
           site.insist(node -> node.peers().call(backlog.leader().member.id(), put), _ -> {});
           site.timeline.rest(Duration.ofSeconds(40));
-          assertThat(backlog.callsOf("Conclude")).isNotEmpty();
+          assertThat(backlog.callsOf("Propose")).isNotEmpty();
           site.log.commitNanos = 150 * MILLI;
           backlog.send(first);
           backlog.send(exposure(2, new SplittableRandom(1)));
@@ -193,25 +201,9 @@ class OwnerMatchingTest {
         .orElseThrow();
   }
 
-  /** One of them may have all the rows. */
-  @Test
-  void manyOwnersHaveNoMoreRowsUnderWayThanOneHasMemoryFor() {
-    Site site = sites().filter(it -> it.machines.size() >= 7).findFirst().orElseThrow();
-    site.memoryMib.put(2, mibForTwoExposures());
-    Backlog.of(
-        site,
-        backlog -> {
-          site.machines.forEach(machine -> machine.life.hangReads());
-          backlog.send();
-          site.timeline.rest(Duration.ofMillis(1500));
-          return assertThat(backlog.callsOf("Coordinate").count() * ROWS)
-              .isBetween(2L * ROWS, (long) MemoryShare.maxDetections(mibForTwoExposures()));
-        });
-  }
-
   /** Or later exposures could hold all of that node's memory while they wait for the first. */
   @Test
-  void noMoreRowsAreUnderWayThanTheSmallestNodeHasMemoryFor() {
+  void noNodeHasMoreRowsUnderWayThanTheSmallestHasMemoryFor() {
     int mib = mibForTwoExposures();
     Site site = threeNodes();
     site.memoryMib.put(2, mib);
@@ -220,16 +212,16 @@ class OwnerMatchingTest {
         backlog -> {
           site.machines.forEach(machine -> machine.life.hangReads());
           backlog.send();
-          site.timeline.rest(Duration.ofSeconds(5));
-          // A coordinator's call to itself is not seen.
-          return assertThat(backlog.callsOf("Measure").count() / 2 * ROWS)
+          site.timeline.rest(Duration.ofMillis(700));
+          // The leader's own batches are not seen.
+          return assertThat(backlog.callsOf("MatchBatch").count() / 2 * ROWS)
               .isBetween(2L * ROWS, (long) MemoryShare.maxDetections(mib));
         });
   }
 
   @ParameterizedTest
   @ValueSource(ints = {100, 180, 250, 300})
-  void anOwnerThatStuttersCostsUnderTwiceAsMuchAsOneThatFreezes(int stopMillis) {
+  void aNodeThatStuttersCostsUnderTwiceAsMuchAsOneThatFreezes(int stopMillis) {
     long frozen = backlogMillis(Duration.ofMinutes(1));
 
     assertThat(frozen).as("a frozen owner is passed over").isBetween(400L, 1500L);
@@ -265,62 +257,16 @@ class OwnerMatchingTest {
   }
 
   @Test
-  void anOwnerRefusesAHistoryThatItDoesNotHold() {
-    Site site = sites().findFirst().orElseThrow();
-    Charter charter = site.first.charter();
-    Mandate mandate =
-        new Mandate(
-            new Turn(EXPOSURES + 1, 0, 0),
-            new Owners(charter, Collections.nCopies(charter.shards(), 0), 1),
-            Lineage.of(EXPOSURES, new HistoryDigest(1, 2)),
-            EXPOSURES,
-            List.of(),
-            Recipe.NEWEST);
+  void aNodeThatDoesNotHaveABatchSoonRefusesItsAdditions() {
+    Site site = threeNodes();
+    var call = new Additions.GetAdditions(7, SearchArea.of(Ranges.wholeSky()));
     List<Throwable> refusals = new ArrayList<>();
     Backlog.of(
         site,
         backlog -> {
-          backlog.send();
-          backlog.verify();
-          site.ask(
-              site.any(),
-              node -> node.peers().call(0, new ShareService.Measure(mandate, List.of(), false)),
-              _ -> {},
-              refusals::add);
-          backlog.await(() -> !refusals.isEmpty());
-          return assertThat(refusals.getFirst()).hasMessageContaining("another history");
-        });
-  }
-
-  /** The newer chain gives node 0 shards that it lacks, and so is behind on. */
-  @Test
-  void aLateCallOfEarlierOwnersLeavesNoLaterOneWaiting() {
-    Site site = sites().filter(it -> it.first.members().size() > 3).findFirst().orElseThrow();
-    Charter charter = site.first.charter();
-    Owners earlier =
-        new Owners(charter, site.first.replicas().stream().map(List::getFirst).toList(), 1);
-    Owners newer = new Owners(charter, Collections.nCopies(charter.shards(), 0), 1);
-    Turn first = new Turn(1, 1, 1);
-    var overlap = new Mandate.Earlier(first, new Footprint(0, 0, 180));
-    Mandate late =
-        new Mandate(new Turn(1, 0, 0), earlier, Lineage.NONE, 0, List.of(), Recipe.NEWEST);
-    Mandate second =
-        new Mandate(new Turn(2, 1, 1), newer, Lineage.NONE, 1, List.of(overlap), Recipe.NEWEST);
-    Backlog.of(
-        site,
-        backlog -> {
-          backlog.send(Drill.small(1));
-          site.timeline.rest(Duration.ofSeconds(5));
-          List<Object> answers = new ArrayList<>();
-          for (Request<?> call :
-              List.of(
-                  new ShareService.Conclude(first, false, false, KnownObjects.NONE),
-                  new ShareService.Measure(late, List.of(), false),
-                  new ShareService.Measure(second, List.of(), false))) {
-            site.ask(backlog.leader(), node -> node.peers().call(0, call), answers::add, _ -> {});
-            site.timeline.rest(Duration.ofSeconds(2));
-          }
-          return assertThat(answers).hasSize(3);
+          site.ask(site.any(), node -> node.peers().call(0, call), _ -> {}, refusals::add);
+          site.timeline.rest(Duration.ofSeconds(1));
+          return assertThat(refusals).singleElement().asString().contains("no longer");
         });
   }
 
@@ -359,9 +305,9 @@ class OwnerMatchingTest {
     long savedThrough;
     private final List<Optional<DecisionHash>> expected = new ArrayList<>();
 
-    private Backlog(Site site) {
+    private Backlog(Site site, MatchSizes sizes) {
       this.site = site;
-      site.matching = new MatchSizes(0, 10);
+      site.matching = sizes;
       for (Machine machine : site.machines) {
         if (machine.life.isRunning()) {
           machine.life.kill();
@@ -371,14 +317,18 @@ class OwnerMatchingTest {
       site.timeline.rest(Duration.ofSeconds(20));
       site.links.onCall =
           (from, request) ->
-              Stream.concat(CALLS.stream(), Stream.of("Propose"))
+              CALLS.stream()
                   .filter(name -> Links.isNamed(request, name))
                   .forEach(name -> calls.add(new Call(from, name)));
     }
 
     static <T> T of(Site site, Function<Backlog, T> story) {
+      return of(site, new MatchSizes(0, ROWS), story);
+    }
+
+    static <T> T of(Site site, MatchSizes sizes, Function<Backlog, T> story) {
       try {
-        return NodeLogs.heard(site.timeline, () -> story.apply(new Backlog(site)));
+        return NodeLogs.heard(site.timeline, () -> story.apply(new Backlog(site, sizes)));
       } finally {
         site.close();
       }

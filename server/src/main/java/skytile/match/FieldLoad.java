@@ -1,4 +1,4 @@
-package skytile.decide;
+package skytile.match;
 
 import static java.util.stream.Collectors.collectingAndThen;
 import static java.util.stream.Collectors.groupingBy;

@@ -1,4 +1,4 @@
-package skytile.decide;
+package skytile.match;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -21,7 +21,6 @@ import skytile.cluster.Charter;
 import skytile.exposure.Decision;
 import skytile.exposure.Exposure;
 import skytile.exposure.ExposureFile;
-import skytile.match.NearbyObjects;
 import skytile.sky.Healpix;
 import skytile.sky.Position;
 import skytile.store.replica.AnchorService.Patches;
@@ -54,8 +53,8 @@ class NearbyObjectsTest {
 
     KnownObjects read = read(batch, field, new NearbyObjects.Room(600, Long.MAX_VALUE, DETECTIONS));
 
-    assertThat(encoded(batch.decide(read, between)))
-        .containsExactlyElementsOf(encoded(batch.decide(field, between)));
+    assertThat(encoded(batch.judge(batch.plus(read, between)).decisions()))
+        .containsExactlyElementsOf(encoded(batch.judge(field.plus(between)).decisions()));
     assertThat(pieces).hasSizeGreaterThan(1).allMatch(size -> size <= 600);
     assertThat(read.size()).isLessThan(pieces.stream().mapToInt(it -> it).sum());
   }

@@ -1,4 +1,4 @@
-package skytile.decide;
+package skytile.match;
 
 import skytile.association.Association;
 import skytile.association.Catalog;
@@ -6,7 +6,7 @@ import skytile.sky.Cone;
 import skytile.sky.Pointing;
 
 /** Every object of an announced field and of a rim about it, as one exposure left them. */
-record ReadyField(Pointing pointing, Catalog objects) {
+public record ReadyField(Pointing pointing, Catalog objects) {
   /**
    * A detection may be this far outside the pointing. Its candidates are within 15 arcsec of it.
    */

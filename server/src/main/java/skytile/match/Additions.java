@@ -1,0 +1,120 @@
+package skytile.match;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
+import skytile.association.KnownObjects;
+import skytile.association.SearchArea;
+import skytile.cluster.Peers;
+import skytile.cluster.Request;
+import skytile.cluster.Timeouts;
+import skytile.world.Futures;
+import skytile.world.Unavailable;
+import skytile.world.World;
+
+/**
+ * What the batches that this node matches add to the objects, until the tiles have it. Only the
+ * matchers of later batches read it, so nothing is shown before its commit. Any thread may use it.
+ *
+ * <p>The leader bounds the rows that a node has under way, and a row takes 40 bytes here.
+ */
+public final class Additions {
+  /**
+   * Asks what a batch adds within an area. The answer waits for that batch's verdicts only if its
+   * rows come near the area.
+   */
+  public record GetAdditions(long key, SearchArea within) implements Request.Saving<KnownObjects> {}
+
+  /** Says that nobody will ask about a batch any more. */
+  public record ForgetAdditions(long key) implements Request<Boolean> {}
+
+  /** One batch, from when it is first heard of. */
+  static final class Entry {
+    /** It holds every object that the batch can add to. */
+    final CompletableFuture<SearchArea> reach = new CompletableFuture<>();
+
+    final CompletableFuture<KnownObjects> added = new CompletableFuture<>();
+
+    /** Whether a later batch needs the additions. */
+    volatile boolean isAwaited;
+
+    private volatile boolean isBegun;
+
+    void fail(Throwable why) {
+      reach.completeExceptionally(why);
+      added.completeExceptionally(why);
+    }
+  }
+
+  /** A question can overtake its batch, but not by much. After this the batch was lost here. */
+  private static final Duration OVERTAKING = Timeouts.HEARTBEAT.multipliedBy(3);
+
+  /** So that what a dead leader had under way is dropped too. */
+  private static final Duration KEPT = Timeouts.LASTING;
+
+  private final World world;
+  private final Map<Long, Entry> entries = new ConcurrentHashMap<>();
+
+  Additions(World world, Peers peers) {
+    this.world = world;
+    peers.handle(GetAdditions.class, this::answer);
+    peers.handle(ForgetAdditions.class, call -> completedFuture(forget(call.key())));
+  }
+
+  /** The caller must complete it, or fail it. */
+  Entry begin(long key) {
+    Entry entry = entries.computeIfAbsent(key, _ -> new Entry());
+    entry.isBegun = true;
+    Futures.whenDone(entry.added, () -> world.loop().schedule(KEPT, () -> forget(key)));
+    return entry;
+  }
+
+  private CompletableFuture<KnownObjects> answer(GetAdditions call) {
+    Entry entry = entries.computeIfAbsent(call.key(), this::expected);
+    return entry.reach.thenCompose(
+        reach ->
+            reach.meets(call.within())
+                ? addedWithin(entry, call.within())
+                : completedFuture(KnownObjects.NONE));
+  }
+
+  private CompletableFuture<KnownObjects> addedWithin(Entry entry, SearchArea area) {
+    entry.isAwaited = true;
+    if (entry.added.state() != Future.State.SUCCESS) {
+      // The matcher's own thread sends what it has just worked out, so that no queue delays it.
+      return entry.added.thenApply(area::select);
+    }
+    return Futures.within(
+        world.loop(),
+        Matcher.graceFor(entry.added.resultNow().size()).multipliedBy(2),
+        entry.added.thenApplyAsync(area::select, world.workers()),
+        () -> "the node of an earlier batch is slow");
+  }
+
+  private Entry expected(long key) {
+    Entry entry = new Entry();
+    Futures.unlessDone(
+        world.loop(),
+        OVERTAKING,
+        entry.reach,
+        () -> {
+          if (!entry.isBegun) {
+            forget(key);
+          }
+        });
+    return entry;
+  }
+
+  private boolean forget(long key) {
+    Optional<Entry> entry = Optional.ofNullable(entries.remove(key));
+    entry
+        .filter(it -> !it.added.isDone())
+        .ifPresent(it -> it.fail(new Unavailable("an earlier batch is no longer being matched")));
+    return entry.isPresent();
+  }
+}

@@ -1,0 +1,33 @@
+package skytile.match;
+
+import java.util.List;
+import skytile.cluster.Charter;
+import skytile.cluster.Request;
+import skytile.save.ledger.HeldExposure;
+import skytile.save.ledger.Payload;
+
+/**
+ * Asks for the decisions of consecutive exposures.
+ *
+ * @param key names this one try of the batch, and is never used again
+ * @param committed the tiles are read as this exposure left them
+ * @param earlier the batches between that and this one, but for those that lie far from it
+ */
+public record MatchBatch(
+    long key, Charter charter, long committed, List<Earlier> earlier, List<Rows> exposures)
+    implements Request.Saving<List<Matched>> {
+  /** A batch that the tiles may not have yet, and the node that matches it. */
+  public record Earlier(long key, int node) {}
+
+  /** An exposure, and the recipe whose rule decides it. */
+  public record Rows(long id, int detections, Payload payload, int recipe) {
+    public static Rows of(HeldExposure held) {
+      var saved = held.exposure();
+      return new Rows(saved.id(), saved.detections(), held.detections(), saved.recipe());
+    }
+  }
+
+  public long detections() {
+    return exposures.stream().mapToLong(Rows::detections).sum();
+  }
+}

@@ -1,0 +1,188 @@
+package skytile.match;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import skytile.association.Association;
+import skytile.association.KnownObjects;
+import skytile.association.SearchArea;
+import skytile.cluster.Peers;
+import skytile.cluster.Requester;
+import skytile.cluster.Timeouts;
+import skytile.exposure.Exposure;
+import skytile.limit.BulkWork;
+import skytile.match.Additions.GetAdditions;
+import skytile.save.ledger.Payloads;
+import skytile.sky.Ranges;
+import skytile.world.Futures;
+import skytile.world.Unavailable;
+import skytile.world.World;
+
+/**
+ * Matches whole batches. Every node can, and the leader shares them out.
+ *
+ * <p>A batch's objects are those of the tiles as of a committed exposure, plus the {@link
+ * Additions} of the batches since. Reading the rows and the tiles waits for no other batch. So
+ * between two batches that overlap there is only the rule itself, and one message.
+ *
+ * <p>It is safe because the answer is a function of the request: a replica answers as of the named
+ * exposure or refuses, and a key names one try of one batch, whose decisions the leader logs first
+ * or else drops together with these. Any thread may use it.
+ */
+public final class Matcher {
+  /** It outlasts a pause to collect garbage. */
+  private static final Duration GRACE = Timeouts.HEARTBEAT.multipliedBy(2);
+
+  /** Several times what a row takes. */
+  private static final Duration GRACE_A_ROW = Duration.ofNanos(4000);
+
+  /** Batches are near each other if they reach into one cell of this order, 3.4 arcmin wide. */
+  private static final int NEARNESS_ORDER = 10;
+
+  private final World world;
+  private final Peers peers;
+  private final Payloads payloads;
+  private final Proposals proposals;
+  private final Additions additions;
+
+  public Matcher(World world, Peers peers, Payloads payloads, Proposals proposals) {
+    this.world = world;
+    this.peers = peers;
+    this.payloads = payloads;
+    this.proposals = proposals;
+    additions = new Additions(world, peers);
+    peers.handleWhileWanted(
+        MatchBatch.class,
+        (batch, requester) -> new Run(batch, requester, true, Optional.empty()).start());
+  }
+
+  /** How long a node may take over so many rows before another is turned to. */
+  public static Duration graceFor(long rows) {
+    return GRACE.plus(GRACE_A_ROW.multipliedBy(rows));
+  }
+
+  /**
+   * Matches a batch for this node itself, however long that takes. Cancelling it stops the work.
+   *
+   * @param field objects as of the batch's committed exposure, which may spare it the tiles
+   */
+  public CompletableFuture<List<Matched>> match(MatchBatch batch, Optional<ReadyField> field) {
+    CompletableFuture<List<Matched>> result = new CompletableFuture<>();
+    Futures.listen(
+        new Run(batch, result::isDone, false, field).start(),
+        result::complete,
+        result::completeExceptionally);
+    return result;
+  }
+
+  /** One batch on its way. */
+  private final class Run {
+    private final MatchBatch batch;
+    private final Requester requester;
+    private final boolean isTimed;
+    private final Optional<ReadyField> field;
+    private final Additions.Entry entry;
+    private final CompletableFuture<List<Matched>> answer = new CompletableFuture<>();
+
+    Run(MatchBatch batch, Requester requester, boolean isTimed, Optional<ReadyField> field) {
+      this.batch = batch;
+      this.requester = requester;
+      this.isTimed = isTimed;
+      this.field = field;
+      entry = additions.begin(batch.key());
+    }
+
+    CompletableFuture<List<Matched>> start() {
+      var rows =
+          batch.exposures().stream()
+              .map(one -> payloads.exposure(one.id(), one.detections(), one.payload()))
+              .toList();
+      var read = Futures.all(rows);
+      mustEndInTime(read);
+      Futures.listen(read.thenCompose(this::inTurnForMemory), _ -> {}, this::fail);
+      return answer;
+    }
+
+    private void fail(Throwable why) {
+      entry.fail(why);
+      answer.completeExceptionally(why);
+    }
+
+    private CompletableFuture<Void> inTurnForMemory(List<Exposure> exposures) {
+      return BulkWork.decide(
+          exposures.stream().mapToLong(Exposure::size).sum(),
+          this::work,
+          () -> requester.awaits(world.loop(), rule(prepare(exposures))).thenAccept(this::finish));
+    }
+
+    private List<Association> prepare(List<Exposure> exposures) {
+      double radius = batch.charter().matchRadiusArcsec();
+      return IntStream.range(0, exposures.size())
+          .mapToObj(
+              at ->
+                  Association.prepare(
+                      exposures.get(at), radius, batch.exposures().get(at).recipe()))
+          .toList();
+    }
+
+    private CompletableFuture<Ruling> rule(List<Association> prepared) {
+      Association first = prepared.getFirst();
+      if (prepared.size() == 1
+          && batch.earlier().isEmpty()
+          && field.filter(ready -> ready.serves(first)).isPresent()) {
+        entry.reach.complete(SearchArea.of(Ranges.wholeSky()));
+        Ruling ruling = new Ruling();
+        ruling.add(first, first.judge(field.orElseThrow().objects()));
+        return completedFuture(ruling);
+      }
+      ExposureBatch all = new ExposureBatch(batch.charter(), prepared);
+      SearchArea reach = all.area().coarsened(NEARNESS_ORDER);
+      entry.reach.complete(reach);
+      CompletableFuture<KnownObjects> known =
+          proposals.read(all, batch.committed(), this::work, requester);
+      CompletableFuture<KnownObjects> latest = completedFuture(KnownObjects.NONE);
+      // The oldest come first, so they are added in while the latest is awaited.
+      for (MatchBatch.Earlier one : batch.earlier()) {
+        if (!one.equals(batch.earlier().getFirst())) {
+          known = known.thenCombineAsync(latest, all::plus, this::work);
+        }
+        latest = additionsOf(one, reach);
+      }
+      return known.thenCombineAsync(
+          latest, (sum, last) -> all.judge(all.plus(sum, last)), this::work);
+    }
+
+    private CompletableFuture<KnownObjects> additionsOf(MatchBatch.Earlier one, SearchArea reach) {
+      var call = peers.call(one.node(), new GetAdditions(one.key(), reach));
+      Futures.whenDone(answer, () -> call.cancel(false));
+      return call;
+    }
+
+    private void finish(Ruling ruling) {
+      if (entry.isAwaited) {
+        entry.added.complete(ruling.added());
+      }
+      answer.complete(ruling.packed());
+      entry.added.complete(ruling.added());
+    }
+
+    private void work(Runnable step) {
+      mustEndInTime(CompletableFuture.runAsync(step, world.workers()));
+    }
+
+    /**
+     * The leader cannot tell a slow matcher from a cold field, so a matcher that another could
+     * replace times its own steps.
+     */
+    private void mustEndInTime(CompletableFuture<?> step) {
+      if (isTimed) {
+        Duration limit = graceFor(batch.detections()).multipliedBy(2);
+        Futures.unlessDone(world.loop(), limit, step, () -> fail(new Unavailable("it is slow")));
+      }
+    }
+  }
+}
