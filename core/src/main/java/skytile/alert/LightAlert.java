@@ -11,9 +11,11 @@ import skytile.world.Invariants;
 
 /** An encoded alert whose history is empty, as a range of bytes. */
 public record LightAlert(AlertSchema schema, byte[] bytes, int from, int to) {
+  /** Of the count before the elements of an array. */
+  public static final int MAX_COUNT_BYTES = 5;
+
   private static final int IDS = 3;
   private static final int COUNT_FIELD = AlertField.ALL.indexOf(AlertField.N_HISTORY);
-  private static final int MAX_COUNT_BYTES = 5;
   private static final int MAX_ID_BYTES = 10;
 
   /**

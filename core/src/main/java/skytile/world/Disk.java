@@ -1,5 +1,6 @@
 package skytile.world;
 
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
 
@@ -98,9 +99,9 @@ public interface Disk {
       return read(position, length);
     }
 
-    /** The same, into the start of an array. */
-    default void readUnadvised(long position, int length, byte[] into) {
-      read(Extents.of(position, length), into);
+    /** The same, to fill a buffer that is empty. */
+    default void readUnadvised(long position, ByteBuffer into) {
+      into.put(read(position, into.remaining()));
     }
 
     /** Takes a file that is synced out of the page cache. It is only a hint. */

@@ -73,8 +73,8 @@ final class FileInput implements Disk.Input {
   }
 
   @Override
-  public void readUnadvised(long position, int length, byte[] into) {
-    copy(Extents.of(position, length), into);
+  public void readUnadvised(long position, ByteBuffer into) {
+    fill(into, position);
   }
 
   private void copy(Extents extents, byte[] into) {

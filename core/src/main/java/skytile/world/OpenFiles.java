@@ -4,6 +4,7 @@ import com.sun.management.UnixOperatingSystemMXBean;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
+import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -261,11 +262,11 @@ public final class OpenFiles {
     }
 
     @Override
-    public void readUnadvised(long position, int length, byte[] into) {
+    public void readUnadvised(long position, ByteBuffer into) {
       var _ =
           use(
               held -> {
-                held.readUnadvised(position, length, into);
+                held.readUnadvised(position, into);
                 return held;
               });
     }

@@ -1,6 +1,7 @@
 package skytile.buffer;
 
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -12,9 +13,9 @@ import skytile.world.Enclosure;
 import skytile.world.Invariants;
 
 /**
- * Encoded alerts outside the heap, from where sockets send them. Each row is contiguous, and
- * follows a zero byte, which picks the alert's branch of a union with progress records. Any thread
- * may read them until the last release.
+ * Encoded alerts outside the heap, from where sockets send them. Each row follows a zero byte,
+ * which picks the alert's branch of a union with progress records. A row is one <em>piece</em> of a
+ * slab, or several if its history lies elsewhere. Any thread may read them until the last release.
  */
 public final class AlertBytes implements Enclosure {
   /** The zero byte before each row. */
@@ -23,9 +24,14 @@ public final class AlertBytes implements Enclosure {
   private static final int LEAST_FURTHER_BYTES = 16 << 10;
 
   private final int size;
+  private final int[] lengths;
+
+  /** Each row's first piece, which begins with its tag, and then the number of pieces. */
+  private final int[] firstPieces;
+
   private final Slab[] slabs;
   private final int[] starts;
-  private final int[] lengths;
+  private final int[] ends;
   private final List<Slab> held;
   private final AtomicInteger references = new AtomicInteger(1);
 
@@ -33,7 +39,9 @@ public final class AlertBytes implements Enclosure {
     size = built.size;
     slabs = built.slabs;
     starts = built.starts;
+    ends = built.ends;
     lengths = built.lengths;
+    firstPieces = built.firstPieces;
     held = List.copyOf(built.held);
   }
 
@@ -55,24 +63,49 @@ public final class AlertBytes implements Enclosure {
     return sum;
   }
 
-  /** The slab that holds a row. */
-  public Slab slab(int row) {
-    return slabs[row];
-  }
-
-  /** Where in its slab a row's alert starts. Its tag lies just before. */
-  public int start(int row) {
-    return starts[row];
-  }
-
-  /** An alert, uncopied. Nobody may change it. */
+  /** An alert, which nobody may change. It is copied only if it lies in several pieces. */
   public ByteBuffer view(int row) {
-    return slabs[row].view(starts[row], lengths[row]);
+    int piece = firstPieces[row];
+    return firstPieces[row + 1] == piece + 1
+        ? slabs[piece].view(starts[piece] + TAG_BYTES, lengths[row])
+        : ByteBuffer.wrap(bytes(row)).order(ByteOrder.LITTLE_ENDIAN);
+  }
+
+  /** The first bytes of an alert, which end at the latest where its history begins. */
+  public byte[] start(int row, int mostBytes) {
+    int piece = firstPieces[row];
+    int from = starts[piece] + TAG_BYTES;
+    ByteBuffer start = ByteBuffer.allocate(Math.min(mostBytes, ends[piece] - from));
+    slabs[piece].copy(from, start.capacity(), start);
+    return start.array();
   }
 
   /** Appends an alert to a buffer. */
   public void copy(int row, ByteBuffer out) {
-    slabs[row].copy(starts[row], lengths[row], out);
+    int skipped = TAG_BYTES;
+    for (int piece = firstPieces[row]; piece < firstPieces[row + 1]; piece++, skipped = 0) {
+      slabs[piece].copy(starts[piece] + skipped, ends[piece] - starts[piece] - skipped, out);
+    }
+  }
+
+  /** Appends a range of rows where they lie, with their tags or without. */
+  public void share(int from, int to, boolean withTags, SlabRanges out) {
+    for (int piece = firstPieces[from], row = from; piece < firstPieces[to]; piece++) {
+      int start = starts[piece];
+      if (withTags) {
+        while (piece + 1 < firstPieces[to] && adjoinsNext(piece)) {
+          piece++;
+        }
+      } else if (piece == firstPieces[row]) {
+        start += TAG_BYTES;
+        row++;
+      }
+      out.share(slabs[piece], start, ends[piece] - start);
+    }
+  }
+
+  private boolean adjoinsNext(int piece) {
+    return ends[piece] == starts[piece + 1] && slabs[piece].equals(slabs[piece + 1]);
   }
 
   public byte[] bytes(int row) {
@@ -103,9 +136,12 @@ public final class AlertBytes implements Enclosure {
   /** Takes rows in order, from one thread. It ends with {@link #build} or {@link #discard}. */
   public static final class Builder {
     private final Set<Slab> held = new LinkedHashSet<>();
+    private int[] lengths;
+    private int[] firstPieces;
     private Slab[] slabs;
     private int[] starts;
-    private int[] lengths;
+    private int[] ends;
+    private int pieces;
     private int size;
     private final long expectedBytes;
     private long writtenBytes;
@@ -117,7 +153,9 @@ public final class AlertBytes implements Enclosure {
     public Builder(int rows, long expectedBytes) {
       slabs = new Slab[rows];
       starts = new int[rows];
+      ends = new int[rows];
       lengths = new int[rows];
+      firstPieces = new int[rows + 1];
       this.expectedBytes = expectedBytes + (long) rows * TAG_BYTES;
     }
 
@@ -137,13 +175,31 @@ public final class AlertBytes implements Enclosure {
         held.add(filling);
         out = filling.view(0, filling.capacity());
       }
-      start = out.put((byte) 0).position();
-      return out;
+      start = out.position();
+      return out.put((byte) 0);
+    }
+
+    /** Goes on with the first bytes of others where they lie, and then at the buffer's position. */
+    public void insert(SlabRanges others, int bytes) {
+      endPiece();
+      int left = bytes;
+      for (SlabRanges.Range range : others.ranges()) {
+        if (left > 0) {
+          share(range.slab(), range.from(), range.from() + Math.min(left, range.length()));
+        }
+        left -= range.length();
+      }
     }
 
     public void end() {
-      writtenBytes += TAG_BYTES + out.position() - start;
-      addRow(Objects.requireNonNull(filling), start, out.position() - start);
+      endPiece();
+      endRow();
+    }
+
+    private void endPiece() {
+      writtenBytes += out.position() - start;
+      addPiece(Objects.requireNonNull(filling), start, out.position());
+      start = out.position();
     }
 
     public void add(byte[] alert) {
@@ -159,14 +215,17 @@ public final class AlertBytes implements Enclosure {
 
     /** Adds another's row where it lies, which keeps its whole slab alive. */
     public void share(AlertBytes source, int row) {
-      share(source.slabs[row], source.starts[row], source.lengths[row]);
+      for (int piece = source.firstPieces[row]; piece < source.firstPieces[row + 1]; piece++) {
+        share(source.slabs[piece], source.starts[piece], source.ends[piece]);
+      }
+      endRow();
     }
 
-    private void share(Slab slab, int from, int length) {
+    private void share(Slab slab, int from, int to) {
       if (held.add(slab)) {
         slab.retain();
       }
-      addRow(slab, from, length);
+      addPiece(slab, from, to);
     }
 
     public AlertBytes build() {
@@ -177,7 +236,10 @@ public final class AlertBytes implements Enclosure {
     public AlertBytes since(int firstRow) {
       Builder some = new Builder(size - firstRow, 0);
       for (int row = firstRow; row < size; row++) {
-        some.share(slabs[row], starts[row], lengths[row]);
+        for (int piece = firstPieces[row]; piece < firstPieces[row + 1]; piece++) {
+          some.share(slabs[piece], starts[piece], ends[piece]);
+        }
+        some.endRow();
       }
       return some.build();
     }
@@ -191,15 +253,28 @@ public final class AlertBytes implements Enclosure {
       held.clear();
     }
 
-    private void addRow(Slab slab, int from, int length) {
-      if (size == slabs.length) {
-        slabs = Arrays.copyOf(slabs, 2 * size + 1);
+    private void addPiece(Slab slab, int from, int to) {
+      if (pieces == slabs.length) {
+        slabs = Arrays.copyOf(slabs, 2 * pieces + 8);
         starts = Arrays.copyOf(starts, slabs.length);
-        lengths = Arrays.copyOf(lengths, slabs.length);
+        ends = Arrays.copyOf(ends, slabs.length);
       }
-      slabs[size] = slab;
-      starts[size] = from;
+      slabs[pieces] = slab;
+      starts[pieces] = from;
+      ends[pieces++] = to;
+    }
+
+    private void endRow() {
+      if (size == lengths.length) {
+        lengths = Arrays.copyOf(lengths, 2 * size + 1);
+        firstPieces = Arrays.copyOf(firstPieces, lengths.length + 1);
+      }
+      int length = -TAG_BYTES;
+      for (int piece = firstPieces[size]; piece < pieces; piece++) {
+        length += ends[piece] - starts[piece];
+      }
       lengths[size++] = length;
+      firstPieces[size] = pieces;
     }
   }
 }

@@ -1,18 +1,15 @@
 package skytile.buffer;
 
-import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
-import java.util.concurrent.atomic.AtomicLong;
-import skytile.world.Invariants;
 
 /**
- * Cuts slabs into small pages, for what grows slowly and is kept long. A slab goes back with its
- * last page. Any thread may use it.
+ * Cuts large slabs into small ones, for what grows slowly and is kept long. A large one goes back
+ * with its last page. Any thread may use it.
  */
 public final class Pages {
-  public static final int BYTES = 4 << 10;
+  public static final int BYTES = 16 << 10;
 
   private static final int IN_A_SLAB = Slab.USUAL_BYTES / BYTES;
 
@@ -22,44 +19,12 @@ public final class Pages {
   }
 
   private final SequencedSet<Cut> withRoom = new LinkedHashSet<>();
-  private final AtomicLong slabBytes = new AtomicLong();
+  private long takenBytes;
 
-  /** One thread at a time may use it, until it is freed. */
-  public final class Page {
-    private final Cut cut;
-    private final int start;
-    private int length;
-
-    private Page(Cut cut, int start) {
-      this.cut = cut;
-      this.start = start;
-    }
-
-    public int length() {
-      return length;
-    }
-
-    public void append(byte[] bytes, int from, int to) {
-      Invariants.check(length + to - from <= BYTES, "what is added to a page fits it");
-      cut.slab.put(start + length, ByteBuffer.wrap(bytes, from, to - from));
-      length += to - from;
-    }
-
-    /** Appends it to a buffer. */
-    public void copy(ByteBuffer out) {
-      cut.slab.copy(start, length, out);
-    }
-
-    public void free() {
-      Pages.this.free(cut, start / BYTES);
-    }
-  }
-
-  /** An empty one. */
-  public synchronized Page take() {
+  /** It counts until its last release, and so it must have one. */
+  public synchronized Slab take() {
     if (withRoom.isEmpty()) {
       withRoom.add(new Cut());
-      slabBytes.addAndGet(Slab.USUAL_BYTES);
     }
     Cut cut = withRoom.getFirst();
     int index = cut.taken.nextClearBit(0);
@@ -67,23 +32,23 @@ public final class Pages {
     if (cut.taken.cardinality() == IN_A_SLAB) {
       withRoom.remove(cut);
     }
-    return new Page(cut, index * BYTES);
+    takenBytes += BYTES;
+    return new Slab(cut.slab.view(index * BYTES, BYTES), _ -> free(cut, index));
   }
 
   private synchronized void free(Cut cut, int index) {
-    Invariants.check(cut.taken.get(index), "a page is freed once");
     cut.taken.clear(index);
+    takenBytes -= BYTES;
     if (cut.taken.isEmpty()) {
       withRoom.remove(cut);
       cut.slab.release();
-      slabBytes.addAndGet(-Slab.USUAL_BYTES);
     } else {
       withRoom.add(cut);
     }
   }
 
-  /** The memory that its pages keep alive. */
-  public long slabBytes() {
-    return slabBytes.get();
+  /** Of the pages that anybody holds. */
+  public synchronized long takenBytes() {
+    return takenBytes;
   }
 }

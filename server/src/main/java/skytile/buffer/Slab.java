@@ -3,6 +3,7 @@ package skytile.buffer;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import skytile.world.Invariants;
 
@@ -14,17 +15,21 @@ public final class Slab {
   /** Bounds what one alert keeps alive while a connection waits to send it. */
   static final int USUAL_BYTES = 1 << 20;
 
+  private static final Consumer<ByteBuffer> SPARE = SpareSlabs.OF_PROCESS::keep;
+
   private final ByteBuffer memory;
+  private final Consumer<ByteBuffer> giveBack;
   private final AtomicInteger references = new AtomicInteger(1);
   private final AtomicInteger queued = new AtomicInteger();
 
-  private Slab(ByteBuffer memory) {
+  Slab(ByteBuffer memory, Consumer<ByteBuffer> giveBack) {
     this.memory = memory;
+    this.giveBack = giveBack;
   }
 
   /** One of at least this many bytes, which hold anything. */
   public static Slab of(int bytes) {
-    return new Slab(SpareSlabs.OF_PROCESS.take(bytes));
+    return new Slab(SpareSlabs.OF_PROCESS.take(bytes), SPARE);
   }
 
   /** Takes spare memory from the system now, so that no exposure waits for that. */
@@ -78,7 +83,7 @@ public final class Slab {
     int left = references.decrementAndGet();
     Invariants.check(left >= 0, "a slab is released once for each hold");
     if (left == 0) {
-      SpareSlabs.OF_PROCESS.keep(memory);
+      giveBack.accept(memory);
     }
   }
 }

@@ -15,6 +15,10 @@ public final class SlabRanges {
     public ByteBuffer view() {
       return slab.view(from, length);
     }
+
+    private boolean isSmall() {
+      return length < slab.capacity() / 2;
+    }
   }
 
   /** Copies lie in slabs of at most this size, so that little of the last is wasted. */
@@ -95,9 +99,17 @@ public final class SlabRanges {
     copy(bytes, bytes.remaining());
   }
 
-  public void copy(SlabRanges other) {
-    int end = length + other.length;
-    other.ranges.forEach(range -> copy(range.view(), end - length));
+  /** Appends another's bytes, and copies those that would keep a far larger slab alive. */
+  public void keep(SlabRanges other) {
+    int end = length + other.ranges.stream().filter(Range::isSmall).mapToInt(Range::length).sum();
+    for (Range range : other.ranges) {
+      if (range.isSmall()) {
+        copy(range.view(), end - length);
+      } else {
+        share(range.slab, range.from, range.length);
+        end += range.length;
+      }
+    }
   }
 
   /** Appends a copy of all that is written to it, which should be about so many bytes. */
@@ -146,9 +158,22 @@ public final class SlabRanges {
     return List.copyOf(lastFirst.reversed());
   }
 
+  /** Appends some of its bytes to a buffer. */
+  public void copyTo(int from, int bytes, ByteBuffer out) {
+    int start = 0;
+    for (Range range : ranges) {
+      int skipped = Math.max(0, from - start);
+      int count = Math.min(range.length, from + bytes - start) - skipped;
+      if (count > 0) {
+        range.slab.copy(range.from + skipped, count, out);
+      }
+      start += range.length;
+    }
+  }
+
   public byte[] toArray() {
     ByteBuffer joined = ByteBuffer.allocate(length);
-    ranges.forEach(range -> range.slab.copy(range.from, range.length, joined));
+    copyTo(0, length, joined);
     return joined.array();
   }
 

@@ -31,6 +31,7 @@ import skytile.save.access.SliceService;
 import skytile.save.access.Supervision;
 import skytile.save.register.RegisterKeeper;
 import skytile.spool.HistorySpool;
+import skytile.spool.SpoolFiles;
 import skytile.store.objects.ObjectTables;
 import skytile.store.objects.Standpoints;
 import skytile.store.objects.TableRoom;
@@ -117,10 +118,13 @@ public final class SurveyFollower {
     objectTables =
         new TableRoom(disks.shards().scratch(), disks.shards()::spareBytes, TableRoom.Sizes.USUAL);
     serveObjects(world);
-    var spoolRoom = new HistorySpool.Room(disks.shards().scratch(), disks.shards()::spareBytes);
     spool =
         new HistorySpool(
-            spoolRoom, MemoryShare.SPOOL_INDEX.bytes(), world.loop(), world.delivery());
+            new SpoolFiles(disks.shards().scratch(), disks.shards()::spareBytes),
+            limits.spoolBytes(),
+            limits.spoolBytes() / 6,
+            world.loop(),
+            world.delivery());
     streams = new Streams(world, ledger, replicas, limits, spool);
     heads =
         new HeadLog(

@@ -42,7 +42,6 @@ public enum MemoryShare {
   LISTING_CACHE(8),
   HOT_OBJECTS(192),
   HEAD_PAGES(64),
-  SPOOL_INDEX(48),
   LONG_HISTORY_CACHE(32),
   COVERAGE_CACHE(128),
   LIVE_COLUMNS(192),
@@ -53,9 +52,8 @@ public enum MemoryShare {
   // Outside the heap, where a third as much again is left for the buffers of connections.
   LIVE_ALERTS(896),
   REPLAY_ALERTS(128),
-
-  /** The most that is borrowed from {@link #LIVE_ALERTS}. */
-  HOT_HISTORIES(448);
+  /** It comes out of {@link #LIVE_ALERTS}. Its index takes a sixth as much of the heap. */
+  SPOOL(576);
 
   /** At this {@code memory-mib}, every limit that the manual states holds in full. */
   public static final int DEFAULT_MIB = 4096;
@@ -81,7 +79,7 @@ public enum MemoryShare {
   }
 
   public long bytesAt(int memoryMib) {
-    boolean isOffHeap = this == LIVE_ALERTS || this == REPLAY_ALERTS || this == HOT_HISTORIES;
+    boolean isOffHeap = this == LIVE_ALERTS || this == REPLAY_ALERTS || this == SPOOL;
     return isOffHeap && memoryMib < DEFAULT_MIB
         ? defaultBytes * Math.max(FIXED_MIB, memoryMib - RUNTIME_MIB) / (DEFAULT_MIB - RUNTIME_MIB)
         : defaultBytes * memoryMib / DEFAULT_MIB;

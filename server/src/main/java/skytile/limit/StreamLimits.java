@@ -8,11 +8,18 @@ package skytile.limit;
  * @param replays streams that began far back and have not caught up
  * @param filterBytes of heap for all watchlists and regions
  * @param chunkBytes how many bytes of alerts are built together
+ * @param spoolBytes outside the heap, for the spool's histories
  * @param live for subscribers that keep up
  * @param replay for the others
  */
 public record StreamLimits(
-    int streams, int replays, long filterBytes, int chunkBytes, Budget live, Budget replay) {
+    int streams,
+    int replays,
+    long filterBytes,
+    int chunkBytes,
+    long spoolBytes,
+    Budget live,
+    Budget replay) {
 
   /** For a node with this {@code memory-mib}. */
   public static StreamLimits at(int memoryMib) {
@@ -22,6 +29,7 @@ public record StreamLimits(
         64,
         MemoryShare.FILTERS.bytesAt(memoryMib),
         2 << 20,
+        MemoryShare.SPOOL.bytesAt(memoryMib),
         new Budget(
             MemoryShare.LIVE_ALERTS.bytesAt(memoryMib),
             MemoryShare.LIVE_COLUMNS.bytesAt(memoryMib),

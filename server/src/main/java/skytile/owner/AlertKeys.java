@@ -113,7 +113,7 @@ public record AlertKeys(long[] objectIds, long[] alertIds, int[] curveBytes) {
   }
 
   /** Their objects, rising strictly. Nobody may change them. */
-  long[] objects() {
+  public long[] objects() {
     int rising = 1;
     while (rising < size() && objectIds[rising - 1] < objectIds[rising]) {
       rising++;

@@ -20,25 +20,24 @@ final class ShardOrders {
 
   private static final int NO_SHARD = -1;
 
-  private final @Nullable HotRows hot;
+  private final @Nullable Heads heads;
   private final int[] shardOfRow;
   private final int[][] rowsOfShard;
   private final List<Integer> shards = new ArrayList<>();
   private int runs;
   private long ownBytes;
 
-  /** With heads, an alert whose history is hot or empty goes to no shard. */
-  ShardOrders(AlertKeys keys, @Nullable HotRows hot, Charter charter) {
-    this.hot = hot;
+  /** With heads, an alert whose history is empty goes to no shard. */
+  ShardOrders(AlertKeys keys, @Nullable Heads heads, Charter charter) {
+    this.heads = heads;
     long[] objectIds = keys.objectIds();
     shardOfRow = new int[objectIds.length];
     int[] counts = new int[charter.shards()];
     long tile = -1;
     for (int row = 0, shard = NO_SHARD; row < objectIds.length; row++) {
-      int bytes = hot == null ? 0 : hot.mostBytes(row);
-      if (bytes > 0) {
+      if (heads != null && heads.alert(row).historyLength() == 0) {
         shardOfRow[row] = NO_SHARD;
-        ownBytes += bytes;
+        ownBytes += heads.end(row) - heads.start(row);
         continue;
       }
       if (charter.tileOf(objectIds[row]) != tile) {
@@ -102,8 +101,8 @@ final class ShardOrders {
     Built[] byShard = byShard(answers);
     int[] next = new int[byShard.length];
     for (int row = 0; row < shardOfRow.length; row++) {
-      if (hot != null && shardOfRow[row] == NO_SHARD) {
-        hot.write(row, out);
+      if (heads != null && shardOfRow[row] == NO_SHARD) {
+        heads.copy(row, out);
         continue;
       }
       Built built = byShard[shardOfRow[row]];
@@ -122,13 +121,7 @@ final class ShardOrders {
       }
     }
     answers.forEach(built -> built.joined().ifPresent(AlertBytes::release));
-    AlertBytes all = out.build();
-    for (int row = 0; hot != null && row < shardOfRow.length; row++) {
-      if (shardOfRow[row] != NO_SHARD) {
-        hot.offer(row, all, rowsOfShard[shardOfRow[row]].length);
-      }
-    }
-    return new BuiltAlerts(all, leftOut);
+    return new BuiltAlerts(out.build(), leftOut);
   }
 
   private Built[] byShard(List<Built> answers) {

@@ -52,7 +52,6 @@ public final class TileOwners {
   private final Supplier<Optional<ClusterMap>> map;
   private final LongSupplier published;
   private final LiveWaits waits;
-  private final HotHistories histories;
 
   /** Puts answers together, which may come on a thread of the network. */
   private final Executor finisher;
@@ -64,9 +63,7 @@ public final class TileOwners {
       ReplicaCalls replicas,
       Supplier<Optional<ClusterMap>> map,
       LongSupplier published,
-      LiveWaits waits,
-      HotHistories histories) {
-    this.histories = histories;
+      LiveWaits waits) {
     this.published = published;
     finisher = world.senders().forMany();
     liveHeadsFinisher = world.senders().first();
@@ -170,11 +167,6 @@ public final class TileOwners {
         });
   }
 
-  /** Brings hot histories up to date, also where nobody takes these heads' alerts. */
-  public void follow(Heads heads) {
-    new HotRows(histories, heads).release(/* wereUsed= */ false);
-  }
-
   /** The alerts of these heads, with their histories. */
   public CompletableFuture<BuiltAlerts> whole(Heads heads, boolean live) {
     return whole(heads.keys(), heads, heads.recipe(), live);
@@ -182,10 +174,7 @@ public final class TileOwners {
 
   /** Alerts with their histories, for a caller that needs no heads. */
   public CompletableFuture<BuiltAlerts> whole(AlertKeys keys, Recipe recipe, boolean live) {
-    // A walk decodes an object once for all its alerts, which suits a replay of a few objects.
-    return keys.hasLongHistories() && (live || 2 * keys.objects().length > keys.size())
-        ? heads(keys, recipe, live).thenCompose(heads -> whole(heads, live))
-        : whole(keys, null, recipe, live);
+    return whole(keys, null, recipe, live);
   }
 
   private CompletableFuture<BuiltAlerts> whole(
@@ -201,7 +190,6 @@ public final class TileOwners {
     private final Recipe recipe;
     private final boolean history;
     private final boolean live;
-    private final @Nullable HotRows hot;
     private final ShardOrders orders;
 
     Fetch(
@@ -217,20 +205,13 @@ public final class TileOwners {
       this.recipe = recipe;
       this.history = history;
       this.live = live;
-      hot = heads == null ? null : new HotRows(histories, heads);
-      orders = new ShardOrders(keys, hot, known.charter());
+      orders = new ShardOrders(keys, heads, known.charter());
     }
 
     CompletableFuture<BuiltAlerts> whole() {
-      CompletableFuture<BuiltAlerts> built =
-          orders.shards().isEmpty()
-              ? CompletableFuture.completedFuture(List.<Built>of()).thenApply(orders::alerts)
-              : Futures.attempt(this::fromNearest).thenApplyAsync(orders::alerts, finisher);
-      if (hot != null) {
-        Futures.whenDone(built, () -> hot.release(/* wereUsed= */ true));
-      }
-      // A caller that gave up must not release histories that are being copied.
-      return built.copy();
+      return orders.shards().isEmpty()
+          ? CompletableFuture.completedFuture(List.<Built>of()).thenApply(orders::alerts)
+          : Futures.attempt(this::fromNearest).thenApplyAsync(orders::alerts, finisher);
     }
 
     CompletableFuture<List<Built>> fromOwners(List<Integer> shards, boolean wantsAll) {

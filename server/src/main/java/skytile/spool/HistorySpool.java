@@ -1,55 +1,37 @@
 package skytile.spool;
 
-import it.unimi.dsi.fastutil.bytes.ByteArrays;
-import java.io.FileNotFoundException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Deque;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.LongSupplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import skytile.alert.LightAlert;
 import skytile.buffer.AlertBytes;
+import skytile.buffer.SlabRanges;
 import skytile.owner.Heads;
-import skytile.spool.SpoolIndex.Extent;
-import skytile.wire.Checksum;
-import skytile.wire.Wire;
-import skytile.world.Disk;
+import skytile.spool.SpoolIndex.Filing;
+import skytile.spool.SpooledHistory.Prefix;
+import skytile.world.Invariants;
 import skytile.world.Scheduler;
 
 /**
- * Histories by object, in files that are written once and never synced, so that they are mostly
- * read from the page cache. A history only grows, so an alert is its head and a prefix of any later
- * history of its object. A process serves one history of the survey, and deletes what another left.
- *
- * <p>Every read is checked, and a file that fails is dropped. Any thread may use it.
+ * Histories by object, as they are sent. A history only grows, so an alert is its head and a prefix
+ * of its object's latest history, and an object that returns adds one record, which its head has. A
+ * process serves one history of the survey. Any thread may use it.
  */
-public final class HistorySpool {
-  private static final Logger LOG = LoggerFactory.getLogger(HistorySpool.class);
-
-  private static final String PREFIX = "spool-";
-  private static final long MOST_BYTES = 16L << 30;
+public final class HistorySpool implements AutoCloseable {
   private static final Duration TRIM_PERIOD = Duration.ofSeconds(1);
 
-  /** Everything goes once nobody has used it for this long. */
+  /** The files go once nobody has used any for this long. */
   private static final Duration IDLE = Duration.ofMinutes(2);
 
-  /** Extents that lie side by side are read together, up to this much. */
-  private static final int MOST_READ_BYTES = 64 << 10;
-
-  /**
-   * Where the files go.
-   *
-   * @param spareBytes gives what is free of the disk, beyond its reserve
-   */
-  public record Room(Disk disk, LongSupplier spareBytes) {}
+  /** An object that has come back within two minutes will most likely do so again. */
+  private static final double STARE_DAYS = 2.0 / 1440;
 
   /**
    * The whole alerts of some rows.
@@ -58,286 +40,297 @@ public final class HistorySpool {
    */
   public record Found(BitSet rows, AlertBytes alerts) {}
 
-  private final Room room;
-  private final long mostExtents;
+  private final SpoolFiles files;
+  private final long memoryBytes;
   private final Scheduler loop;
   private final Executor upkeep;
-  private final SpoolIndex index = new SpoolIndex();
-  private final AtomicLong numbers = new AtomicLong();
-  private final AtomicBoolean willTrim = new AtomicBoolean();
-  private volatile long usedNanos;
+  private final ExtentWriter writer = new ExtentWriter();
+  private final SpoolIndex index;
 
-  /** Blocks while it deletes what an earlier process has left. */
-  public HistorySpool(Room room, long heapBytes, Scheduler loop, Executor upkeep) {
-    this.room = room;
+  /** The oldest first. It is also the lock of the upkeep. */
+  private final Deque<SpoolFiles.File> written = new ArrayDeque<>();
+
+  private final AtomicBoolean willWrite = new AtomicBoolean();
+  private final AtomicBoolean willTrim = new AtomicBoolean();
+  private volatile long filesUsedNanos;
+
+  /**
+   * Makes an empty one.
+   *
+   * @param memoryBytes for histories, outside the heap
+   * @param upkeep may wait for the disk
+   */
+  public HistorySpool(
+      SpoolFiles files, long memoryBytes, long heapBytes, Scheduler loop, Executor upkeep) {
+    this.files = files;
+    this.memoryBytes = memoryBytes;
     this.loop = loop;
     this.upkeep = upkeep;
-    mostExtents = heapBytes / SpoolIndex.EXTENT_HEAP_BYTES;
-    try {
-      room.disk.list().stream().filter(it -> it.startsWith(PREFIX)).forEach(this::delete);
-    } catch (UncheckedIOException e) {
-      LOG.warn("old files named {}* stay until the next start: {}", PREFIX, e.getMessage());
-    }
+    index = new SpoolIndex(writer, memoryBytes, heapBytes);
   }
 
   public long diskBytes() {
-    return index.bytes();
+    return files.bytes();
   }
 
-  /** A quarter of what would be spare without it, and so nothing of a full disk. It blocks. */
-  public long allowedBytes() {
-    return Math.min(MOST_BYTES, room.spareBytes.getAsLong() / 4 + diskBytes() / 4);
+  public long memoryBytes() {
+    return writer.memoryBytes();
   }
 
-  /** The rows that have a history which it could hold, and does not. */
-  public int[] lacking(Heads heads) {
-    @Nullable Extent[] found = find(heads);
-    return IntStream.range(0, heads.size())
-        .filter(row -> found[row] == null && hasHistory(heads.alert(row)))
-        .toArray();
+  /** Lets histories grow by these heads, also where nobody takes their alerts. */
+  public void follow(Heads heads) {
+    for (int row = 0; row < heads.size(); row++) {
+      index.learn(heads.keys().objectIds()[row], heads.alert(row), heads.keys().alertIds()[row]);
+    }
+    index.trim();
+    writeIfDue();
   }
 
-  /** Whether it seems to have any of these alerts' histories. */
-  public boolean hasAny(Heads heads) {
-    return diskBytes() > 0 && Arrays.stream(find(heads)).anyMatch(it -> it != null);
+  /**
+   * Follows some heads, and finds their histories.
+   *
+   * @param isWanted whether they go to a file when they must leave memory
+   */
+  public Lookup find(Heads heads, boolean isWanted) {
+    @Nullable Prefix[] prefixes = new Prefix[heads.size()];
+    for (int row = 0; row < prefixes.length; row++) {
+      LightAlert head = heads.alert(row);
+      if (isSpooled(head)) {
+        prefixes[row] =
+            index.find(heads.keys().objectIds()[row], head, heads.keys().alertIds()[row], isWanted);
+      }
+    }
+    return new Lookup(heads, prefixes);
   }
 
-  private @Nullable Extent[] find(Heads heads) {
-    int[] counts = new int[heads.size()];
-    Arrays.setAll(
-        counts,
-        row -> hasHistory(heads.alert(row)) ? heads.alert(row).historyLength() : Integer.MAX_VALUE);
-    return index.find(heads.keys().objectIds(), counts, heads.recipe().schema().history().size());
-  }
-
-  private static boolean hasHistory(LightAlert head) {
+  /** A longer history is read from the store a page at a time, which costs little for each. */
+  private static boolean isSpooled(LightAlert head) {
     return head.historyLength() > 0 && head.isJoinable();
   }
 
-  /** Keeps the histories of these heads' whole alerts, in one file. It blocks. */
-  public void add(Heads heads, AlertBytes whole) {
-    int size = heads.size();
-    var file =
-        new SpoolFile(
-            PREFIX + numbers.incrementAndGet(),
-            heads.recipe().schema().history().size(),
-            new long[size],
-            new int[size],
-            new int[size],
-            new int[size],
-            new int[size]);
-    ByteBuffer bytes = ByteBuffer.allocate(Math.toIntExact(whole.length(0, size)));
-    int extents = 0;
-    for (int row = 0; row < size; row++) {
-      LightAlert head = heads.alert(row);
-      if (hasHistory(head)) {
-        byte[] list = head.listIn(whole.view(row));
-        bytes.put(list).put(head.recordsIn(whole.view(row), list));
-        file.objectIds()[extents] = heads.keys().objectIds()[row];
-        file.counts()[extents] = head.historyLength();
-        file.listBytes()[extents] = list.length;
-        file.ends()[extents] = bytes.position();
-        file.checksums()[extents] =
-            Checksum.of(bytes.array(), file.start(extents), file.length(extents));
-        extents++;
+  /** What the spool had of some heads at one moment. It holds nothing. */
+  public final class Lookup {
+    private final Heads heads;
+    private final @Nullable Prefix[] prefixes;
+
+    private Lookup(Heads heads, @Nullable Prefix[] prefixes) {
+      this.heads = heads;
+      this.prefixes = prefixes;
+    }
+
+    public boolean hasAny() {
+      return Arrays.stream(prefixes).anyMatch(it -> it != null);
+    }
+
+    /** Whether {@link #alerts} would block. */
+    public boolean readsDisk() {
+      return Arrays.stream(prefixes)
+          .anyMatch(it -> it != null && it.extent().place instanceof SpoolFiles.InFile);
+    }
+
+    /** The rows that have a history which the spool could hold, and does not. */
+    public BitSet lacking() {
+      BitSet rows = new BitSet();
+      for (int row = 0; row < prefixes.length; row++) {
+        rows.set(row, prefixes[row] == null && isSpooled(heads.alert(row)));
       }
+      return rows;
     }
-    write(file.first(extents), bytes.array());
-  }
 
-  private void write(SpoolFile file, byte[] bytes) {
-    long allowedBytes = allowedBytes();
-    if (file.bytes() == 0 || file.bytes() > allowedBytes) {
-      return;
-    }
-    trim(allowedBytes - file.bytes(), mostExtents - file.ends().length);
-    try (Disk.Output out = room.disk.create(file.name())) {
-      out.append(bytes, 0, file.bytes());
-    } catch (UncheckedIOException e) {
-      drop(file, e);
-      return;
-    }
-    usedNanos = loop.nanoTime();
-    index.add(file);
-    trimSoon();
-  }
-
-  /** Makes the whole alerts of the rows whose histories it has, or that have none. It blocks. */
-  public Found read(Heads heads) {
-    usedNanos = loop.nanoTime();
-    @Nullable Extent[] extents = find(heads);
-    long bytes = 0;
-    for (int row = 0; row < heads.size(); row++) {
-      bytes += extents[row] == null ? 0 : heads.alert(row).mostWholeBytes();
-    }
-    AlertBytes.Builder out = new AlertBytes.Builder(heads.size(), bytes);
-    BitSet found = new BitSet(heads.size());
-    try (Reader reader = new Reader(extents)) {
-      for (int row = 0; row < heads.size(); row++) {
-        if (heads.alert(row).historyLength() == 0) {
-          heads.copy(row, out);
-          found.set(row);
-        } else {
-          found.set(row, reader.write(row, heads.alert(row), out));
-        }
+    /** The whole alerts of the rows whose histories are still there, or that have none. */
+    public Found alerts() {
+      long bytes = heads.start(heads.size());
+      for (Prefix prefix : prefixes) {
+        bytes += prefix == null ? 0 : copiedBytes(prefix);
       }
-      return new Found(found, out.since(0));
-    } finally {
-      out.discard();
-    }
-  }
-
-  /** Reads some extents in turn, and keeps the last file open. */
-  private final class Reader implements AutoCloseable {
-    private final @Nullable Extent[] extents;
-    private @Nullable SpoolFile file;
-    private Disk.@Nullable Input input;
-
-    // The stretch of that file that was read last.
-    private byte[] window = ByteArrays.EMPTY_ARRAY;
-    private int windowStart;
-    private int windowEnd;
-
-    Reader(@Nullable Extent[] extents) {
-      this.extents = extents;
-    }
-
-    /** Adds a row's whole alert, if it can, and says so. */
-    boolean write(int row, LightAlert head, AlertBytes.Builder out) {
-      Extent extent = extents[row];
-      if (extent == null || !load(extent, row)) {
-        return false;
-      }
-      SpoolFile of = extent.file();
-      int start = of.start(extent.index()) - windowStart;
-      int first = start + of.listBytes()[extent.index()];
-      byte[] list = Arrays.copyOfRange(window, start, head.nWithdrawn() == 0 ? start : first);
-      if (!head.hasList(list)) {
-        return false;
-      }
-      int end = endOfRecords(head, extent, first, start + of.length(extent.index()));
-      ByteBuffer alert = out.begin(head.mostWholeBytes());
-      head.writeWith(list, () -> alert.put(window, first, end - first), alert);
-      out.end();
-      return true;
-    }
-
-    private int endOfRecords(LightAlert head, Extent extent, int first, int end) {
-      int wanted = head.historyLength();
-      if (wanted == extent.file().counts()[extent.index()]) {
-        return end;
-      }
-      var record = head.schema().history().reader(window, first, end);
-      for (int count = 0; count < wanted; count++) {
-        record.next();
-      }
-      return record.end();
-    }
-
-    /** Brings an extent into the window, and says whether it is as it was written. */
-    @SuppressWarnings("ReferenceEquality")
-    private boolean load(Extent extent, int row) {
-      SpoolFile wanted = extent.file();
-      int start = wanted.start(extent.index());
-      int length = wanted.length(extent.index());
+      AlertBytes.Builder out = new AlertBytes.Builder(heads.size(), bytes);
+      BitSet found = new BitSet(heads.size());
+      SlabRanges extent = new SlabRanges();
       try {
-        if (file != wanted) {
-          open(wanted);
-        }
-        if (input == null) {
-          return false;
-        }
-        if (start < windowStart || start + length > windowEnd) {
-          windowStart = start;
-          windowEnd = endOfRun(extent, row);
-          window = ByteArrays.grow(window, windowEnd - start, 0);
-          input.readUnadvised(start, windowEnd - start, window);
-        }
-        if (Checksum.of(window, start - windowStart, length)
-            != wanted.checksums()[extent.index()]) {
-          throw new Wire.Malformed(wanted.name() + " is not as it was written");
-        }
-        return true;
-      } catch (UncheckedIOException | Wire.Malformed e) {
-        close();
-        drop(wanted, e);
-        return false;
-      }
-    }
-
-    private void open(SpoolFile wanted) {
-      close();
-      file = wanted;
-      windowEnd = 0;
-      input =
-          room.disk
-              .open(wanted.name())
-              .orElseThrow(
-                  () -> new UncheckedIOException(new FileNotFoundException(wanted.name())));
-    }
-
-    /** Where the extents end that follow this one, both in its file and among the rows. */
-    @SuppressWarnings("ReferenceEquality")
-    private int endOfRun(Extent first, int firstRow) {
-      SpoolFile of = first.file();
-      int last = first.index();
-      for (int row = firstRow + 1; row < extents.length; row++) {
-        Extent next = extents[row];
-        if (next != null) {
-          if (next.file() != of
-              || next.index() != last + 1
-              || of.ends()[next.index()] - of.start(first.index()) > MOST_READ_BYTES) {
-            break;
+        for (int row = 0; row < prefixes.length; row++) {
+          Prefix prefix = prefixes[row];
+          if (prefix != null && load(prefix.extent(), extent)) {
+            write(row, prefix, extent, out);
+            found.set(row);
+          } else if (heads.alert(row).historyLength() == 0) {
+            heads.copy(row, out);
+            found.set(row);
           }
-          last = next.index();
+          extent.release();
+        }
+      } catch (RuntimeException | OutOfMemoryError failure) {
+        extent.release();
+        out.discard();
+        throw failure;
+      }
+      return new Found(found, out.build());
+    }
+
+    private void write(int row, Prefix prefix, SlabRanges bytes, AlertBytes.Builder out) {
+      LightAlert head = heads.alert(row);
+      long exposureId = heads.keys().exposureId(row);
+      int length = lengthAt(exposureId, head, prefix, bytes);
+      ByteBuffer alert = out.begin(head.to() - head.from() + copiedBytes(prefix));
+      Runnable records =
+          () -> {
+            if (ExtentWriter.isLong(prefix.extent().length)) {
+              out.insert(bytes, length);
+            } else {
+              bytes.copyTo(0, length, alert);
+            }
+            alert.put(prefix.later(), 0, prefix.laterBytes());
+          };
+      head.writeWith(prefix.withdrawn(), records, alert);
+      out.end();
+      if (prefix.isOutgrown()) {
+        index.fold(prefix, exposureId, head.historyLength(), bytes);
+        writeIfDue();
+      }
+    }
+  }
+
+  /** At least what a history adds to its head, beside the pages that it shares. */
+  private static int copiedBytes(Prefix prefix) {
+    int length = prefix.extent().length;
+    return prefix.withdrawn().length
+        + LightAlert.MAX_COUNT_BYTES
+        + (ExtentWriter.isLong(length) ? 0 : length)
+        + prefix.laterBytes();
+  }
+
+  private boolean load(Extent extent, SlabRanges into) {
+    Extent.Place place = extent.place;
+    if (place instanceof SpoolFiles.InFile) {
+      filesUsedNanos = loop.nanoTime();
+    }
+    return place.load(extent.length, into);
+  }
+
+  private int lengthAt(long exposureId, LightAlert head, Prefix prefix, SlabRanges bytes) {
+    Extent extent = prefix.extent();
+    try {
+      return exposureId < extent.exposureId
+          ? extent.lengthAt(exposureId, head.historyLength(), prefix.of().layout, bytes)
+          : extent.length;
+    } catch (Invariants.Broken contradicted) {
+      index.forget(prefix.of().objectId);
+      throw contradicted;
+    }
+  }
+
+  /** Says which of these heads the caller is to read from the store. */
+  public Claim claim(Heads heads, boolean isLate) {
+    Claim claim = new Claim(isLate);
+    for (int row = 0; row < heads.size(); row++) {
+      LightAlert head = heads.alert(row);
+      long objectId = heads.keys().objectIds()[row];
+      claim.rows.set(
+          row,
+          !isSpooled(head) || index.claim(objectId, head, heads.keys().alertIds()[row], claim));
+    }
+    return claim;
+  }
+
+  /**
+   * Keeps the histories of these heads' whole alerts.
+   *
+   * @param isWanted whether they go to a file when they must leave memory, as long ones of a stare
+   *     do anyway
+   */
+  public void add(Heads heads, AlertBytes whole, boolean isWanted) {
+    long[] objectIds = heads.keys().objectIds();
+    for (int row = 0; row < heads.size(); row++) {
+      LightAlert head = heads.alert(row);
+      boolean isLast = row + 1 == heads.size() || objectIds[row + 1] != objectIds[row];
+      // Streams may hold so many pages that dropping histories frees none.
+      if (isLast && isSpooled(head) && memoryBytes() + whole.length(row) <= memoryBytes) {
+        ByteBuffer alert = whole.view(row);
+        byte[] list = head.listIn(alert);
+        ByteBuffer records = head.recordsIn(alert, list);
+        var extent =
+            new Extent(
+                heads.keys().exposureId(row),
+                head.historyLength(),
+                records.remaining(),
+                writer.write(records));
+        boolean isStaredAt =
+            ExtentWriter.isLong(extent.length) && head.daysSincePrevious() < STARE_DAYS;
+        index.add(objectIds[row], head.schema().history(), extent, list, isWanted || isStaredAt);
+        writeIfDue();
+      }
+    }
+  }
+
+  /** Ends the claim of these heads, after whatever it has read was added. */
+  public void settle(Claim claim, Heads heads) {
+    claim.rows.stream().forEach(row -> index.unclaim(heads.keys().objectIds()[row], claim));
+    claim.settled.complete(null);
+  }
+
+  private void writeIfDue() {
+    if (index.hasFileToWrite() && !willWrite.getAndSet(true)) {
+      upkeep.execute(
+          () -> {
+            try {
+              write(index.takeWaiting());
+            } finally {
+              willWrite.set(false);
+            }
+            writeIfDue();
+          });
+    }
+  }
+
+  private void write(List<Filing> all) {
+    synchronized (written) {
+      long roomBytes =
+          files.allowedBytes() - all.stream().mapToLong(it -> it.bytes().length()).sum();
+      List<SpoolFiles.InFile> places = List.of();
+      try {
+        if (roomBytes >= 0 && !all.isEmpty()) {
+          long[] objectIds = all.stream().mapToLong(it -> it.history().objectId).toArray();
+          places = files.write(objectIds, all.stream().map(Filing::bytes).toList());
+        }
+      } finally {
+        index.wrote(all, places);
+      }
+      if (!places.isEmpty()) {
+        written.add(places.getFirst().file());
+        filesUsedNanos = loop.nanoTime();
+      }
+      trim();
+    }
+  }
+
+  /** Deletes the files that are lost or in excess, and comes back for as long as any is left. */
+  private void trim() {
+    synchronized (written) {
+      long mostBytes = loop.hasPassed(IDLE, filesUsedNanos) ? 0 : files.allowedBytes();
+      for (SpoolFiles.File file : List.copyOf(written)) {
+        if (file.isLost || files.bytes() > mostBytes || index.isOverFiled()) {
+          written.remove(file);
+          index.forget(file);
+          files.delete(file);
         }
       }
-      return of.ends()[last];
-    }
-
-    @Override
-    public void close() {
-      Disk.Input open = input;
-      input = null;
-      if (open != null) {
-        open.close();
+      if (!written.isEmpty() && !willTrim.getAndSet(true)) {
+        loop.schedule(TRIM_PERIOD, () -> upkeep.execute(this::trimAgain));
       }
     }
   }
 
-  private void drop(SpoolFile file, RuntimeException why) {
-    LOG.debug("the spool goes on without {}", file.name(), why);
-    index.remove(file);
-    delete(file.name());
+  private void trimAgain() {
+    willTrim.set(false);
+    trim();
   }
 
-  private void trim(long mostBytes, long extents) {
-    index.trim(mostBytes, extents).forEach(file -> delete(file.name()));
-  }
-
-  /** Looks after the disk for as long as it has any file. */
-  private void trimSoon() {
-    if (diskBytes() > 0 && !willTrim.getAndSet(true)) {
-      loop.schedule(TRIM_PERIOD, () -> upkeep.execute(this::trimNow));
-    }
-  }
-
-  private void trimNow() {
-    try {
-      trim(loop.hasPassed(IDLE, usedNanos) ? 0 : allowedBytes(), mostExtents);
-    } catch (UncheckedIOException e) {
-      trim(0, 0);
-    } finally {
-      willTrim.set(false);
-      trimSoon();
-    }
-  }
-
-  private void delete(String name) {
-    try {
-      room.disk.delete(name);
-    } catch (UncheckedIOException e) {
-      LOG.warn("{} stays until the next start: {}", name, e.getMessage());
+  /** Frees its memory and closes its files, for a process that outlives its stream server. */
+  @Override
+  public void close() {
+    index.clear();
+    synchronized (written) {
+      written.forEach(file -> file.isLost = true);
+      trim();
     }
   }
 }

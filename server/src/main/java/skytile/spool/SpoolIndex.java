@@ -1,91 +1,318 @@
 package skytile.spool;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import skytile.alert.LightAlert;
+import skytile.buffer.SlabRanges;
+import skytile.exposure.DetectionLayout;
+import skytile.exposure.Ids;
+import skytile.spool.SpooledHistory.Prefix;
+import skytile.world.Invariants;
 
 /**
- * Where each object's longest history lies in the spool. Files leave in the order in which they
- * came. Any thread may use it.
+ * Which histories the spool has, and which give way. Any thread may use it.
+ *
+ * <p>A history begins among the <em>recent</em> ones, in memory. When that is full, the one that
+ * has been idle the longest is dropped, or is <em>filed</em> if somebody will want it again. It
+ * then waits in memory until its file is written. An object may have one of each kind, since a
+ * field that returns must not take from late readers what was filed for them.
  */
+@SuppressWarnings("ReferenceEquality")
 final class SpoolIndex {
-  /** What an extent takes of the heap, here and in its {@link SpoolFile}. */
-  static final int EXTENT_HEAP_BYTES = 64;
+  /** This part of the memory is for histories that wait for their file. Past that they go. */
+  private static final int WAITING_PART = 8;
 
-  /** An extent of a file. */
-  record Extent(SpoolFile file, int index) {}
+  /** A file is written once this part waits, or so many histories. */
+  private static final int FILE_PART = 32;
 
-  private final Int2ObjectLinkedOpenHashMap<SpoolFile> files = new Int2ObjectLinkedOpenHashMap<>();
+  private static final int FILE_HISTORIES = 512;
 
-  /** The file's number in the high half, and the extent's in the low. */
-  private final Long2LongOpenHashMap byObject = new Long2LongOpenHashMap();
+  /** A history on its way to a file, with its bytes held. */
+  record Filing(SpooledHistory history, Extent extent, SlabRanges bytes) {}
 
-  private int lastNumber;
-  private long bytes;
-  private long extents;
+  private final ExtentWriter writer;
+  private final long memoryBytes;
+  private final long heapBytes;
 
-  synchronized long bytes() {
-    return bytes;
+  /** The longest idle first. */
+  private final Long2ObjectLinkedOpenHashMap<SpooledHistory> recent =
+      new Long2ObjectLinkedOpenHashMap<>();
+
+  private final Long2ObjectOpenHashMap<SpooledHistory> filed = new Long2ObjectOpenHashMap<>();
+  private List<Filing> waiting = new ArrayList<>();
+
+  /** With those that are being written. */
+  private long waitingBytes;
+
+  // Of the heap. Each kind may take half.
+  private long recentBytes;
+  private long filedBytes;
+
+  SpoolIndex(ExtentWriter writer, long memoryBytes, long heapBytes) {
+    this.writer = writer;
+    this.memoryBytes = memoryBytes;
+    this.heapBytes = heapBytes;
   }
 
-  /**
-   * Each object's extent, or null unless that has at least so many records.
-   *
-   * @param columns how many declared ones the records have. Within a survey, that tells which
-   */
-  synchronized @Nullable Extent[] find(long[] objectIds, int[] counts, int columns) {
-    @Nullable Extent[] found = new Extent[objectIds.length];
-    for (int at = 0; at < found.length && !files.isEmpty(); at++) {
-      long place = byObject.get(objectIds[at]);
-      SpoolFile file = files.get((int) (place >>> Integer.SIZE));
-      if (file != null && file.columns() == columns && file.counts()[(int) place] >= counts[at]) {
-        found[at] = new Extent(file, (int) place);
-      }
+  /** Lets an object's histories learn from a joinable head. */
+  synchronized void learn(long objectId, LightAlert head, long alertId) {
+    SpooledHistory history = get(recent, objectId, head);
+    if (history != null) {
+      history.learn(head, alertId);
+      recentBytes += recount(history);
     }
+    history = get(filed, objectId, head);
+    if (history != null && grows(history) && filedBytes < heapBytes / 2) {
+      history.learn(head, alertId);
+      filedBytes += recount(history);
+    }
+  }
+
+  /** Short histories are many, so their later records would fill the heap, and they cost little. */
+  private static boolean grows(SpooledHistory filed) {
+    return filed.extent != null && ExtentWriter.isLong(filed.extent.length);
+  }
+
+  /** The same, and gives the head's history if it has that. */
+  synchronized @Nullable Prefix find(
+      long objectId, LightAlert head, long alertId, boolean isWanted) {
+    learn(objectId, head, alertId);
+    Prefix found = prefix(recent, objectId, head, alertId);
+    if (found == null) {
+      return prefix(filed, objectId, head, alertId);
+    }
+    // A long history that is still here when its object returns will be wanted again.
+    recent.getAndMoveToLast(objectId).isWanted |=
+        isWanted || (found.laterBytes() > 0 && grows(found.of()));
     return found;
   }
 
-  /** Its extents take the place of their objects' others. */
-  synchronized void add(SpoolFile file) {
-    // No file has the number 0, which an object without an extent gives.
-    lastNumber = lastNumber == Integer.MAX_VALUE ? 1 : lastNumber + 1;
-    files.put(lastNumber, file);
-    for (int extent = 0; extent < file.objectIds().length; extent++) {
-      byObject.put(file.objectIds()[extent], (long) lastNumber << Integer.SIZE | extent);
+  private @Nullable Prefix prefix(
+      Long2ObjectMap<SpooledHistory> kind, long objectId, LightAlert head, long alertId) {
+    SpooledHistory history = get(kind, objectId, head);
+    try {
+      return history == null ? null : history.prefixOf(head, Ids.exposureOf(alertId));
+    } catch (Invariants.Broken contradicted) {
+      forget(objectId);
+      throw contradicted;
     }
-    bytes += file.bytes();
-    extents += file.objectIds().length;
   }
 
-  /** Forgets the oldest files until it is within both bounds, and gives them. */
-  synchronized List<SpoolFile> trim(long mostBytes, long mostExtents) {
-    List<SpoolFile> removed = new ArrayList<>();
-    while (!files.isEmpty() && (bytes > mostBytes || extents > mostExtents)) {
-      removed.add(remove(files.firstIntKey()));
-    }
-    if (files.isEmpty()) {
-      byObject.trim();
-    }
-    return removed;
+  /** Within a survey, the number of declared columns tells which they are. */
+  private static @Nullable SpooledHistory get(
+      Long2ObjectMap<SpooledHistory> kind, long objectId, LightAlert head) {
+    SpooledHistory history = kind.get(objectId);
+    return history != null && history.layout.size() == head.schema().history().size()
+        ? history
+        : null;
   }
 
-  @SuppressWarnings("ReferenceEquality")
-  synchronized void remove(SpoolFile file) {
-    files.int2ObjectEntrySet().stream()
-        .filter(it -> it.getValue() == file)
-        .findFirst()
-        .ifPresent(it -> remove(it.getIntKey()));
+  /**
+   * Makes a head's object the claim's, and says so, unless another has read it or is doing so. One
+   * that is on time never waits for one that is late, which the store serves last.
+   */
+  synchronized boolean claim(long objectId, LightAlert head, long alertId, Claim claim) {
+    SpooledHistory history = open(objectId, head.schema().history());
+    if (history == null) {
+      return true;
+    }
+    history.learn(head, alertId);
+    recentBytes += recount(history);
+    if (prefix(recent, objectId, head, alertId) != null) {
+      return false;
+    }
+    Claim other = history.claim;
+    if (other != null && other != claim && (claim.isLate || !other.isLate)) {
+      claim.others.add(other);
+      return false;
+    }
+    history.claim = claim;
+    return true;
   }
 
-  private SpoolFile remove(int number) {
-    SpoolFile file = files.remove(number);
-    for (int extent = 0; extent < file.objectIds().length; extent++) {
-      byObject.remove(file.objectIds()[extent], (long) number << Integer.SIZE | extent);
+  /** Null if it has more columns: a replay from before a declaration keeps no live history out. */
+  private @Nullable SpooledHistory open(long objectId, DetectionLayout layout) {
+    SpooledHistory history = recent.getAndMoveToLast(objectId);
+    if (history != null && history.layout.size() >= layout.size()) {
+      return history.layout.size() == layout.size() ? history : null;
     }
-    bytes -= file.bytes();
-    extents -= file.objectIds().length;
-    return file;
+    recentBytes -= drop(history);
+    history = new SpooledHistory(objectId, layout);
+    recent.put(objectId, history);
+    return history;
+  }
+
+  synchronized void unclaim(long objectId, Claim claim) {
+    SpooledHistory history = recent.get(objectId);
+    if (history != null && history.claim == claim) {
+      history.claim = null;
+      recentBytes -= history.extent == null ? drop(recent.remove(objectId)) : 0;
+    }
+  }
+
+  /** Keeps an extent in memory, unless it has a longer one. */
+  synchronized void add(
+      long objectId, DetectionLayout layout, Extent extent, byte[] withdrawn, boolean isWanted) {
+    SpooledHistory history = open(objectId, layout);
+    if (history != null && (history.extent == null || history.extent.count <= extent.count)) {
+      history.replace(extent, withdrawn);
+      history.isWanted |= isWanted;
+      recentBytes += recount(history);
+    } else if (extent.place instanceof Extent.InMemory memory) {
+      memory.release();
+    }
+    trim();
+  }
+
+  /**
+   * Moves an alert's later records into its extent, unless another has. One that was filed is
+   * recent again.
+   *
+   * @param bytes those of the extent
+   */
+  synchronized void fold(Prefix prefix, long exposureId, int entries, SlabRanges bytes) {
+    SpooledHistory history = prefix.of();
+    Extent old = prefix.extent();
+    // One that comes back pushes another out, which must find room to wait.
+    boolean mustWait =
+        old.place instanceof SpoolFiles.InFile && waitingBytes > memoryBytes / WAITING_PART / 2;
+    if (history.extent != old || mustWait) {
+      return;
+    }
+    ByteBuffer later = ByteBuffer.wrap(prefix.later(), 0, prefix.laterBytes());
+    int length = old.length + prefix.laterBytes();
+    Extent.InMemory place;
+    if (old.place instanceof Extent.InMemory memory && ExtentWriter.isLong(old.length)) {
+      place = writer.extend(memory, later);
+    } else {
+      ByteBuffer all = ByteBuffer.allocate(length);
+      bytes.copyTo(0, old.length, all);
+      place = writer.write(all.put(later).flip());
+    }
+    history.replace(new Extent(exposureId, entries, length, place), prefix.withdrawn());
+    if (filed.remove(history.objectId, history)) {
+      filedBytes -= history.countedBytes;
+      recentBytes +=
+          history.countedBytes - drop(recent.putAndMoveToLast(history.objectId, history));
+    }
+    recentBytes += recount(history);
+    trim();
+  }
+
+  synchronized void trim() {
+    long mostBytes = memoryBytes - memoryBytes / WAITING_PART;
+    while (!recent.isEmpty()
+        && (writer.memoryBytes() - waitingBytes > mostBytes || recentBytes > heapBytes / 2)) {
+      SpooledHistory idlest = recent.removeFirst();
+      Extent extent = idlest.extent;
+      if (idlest.isWanted
+          && extent != null
+          && waitingBytes + extent.length <= memoryBytes / WAITING_PART) {
+        recentBytes -= idlest.countedBytes;
+        file(idlest, extent);
+      } else {
+        recentBytes -= drop(idlest);
+      }
+    }
+  }
+
+  private void file(SpooledHistory history, Extent extent) {
+    SlabRanges bytes = new SlabRanges();
+    Invariants.check(extent.place.load(extent.length, bytes), "a recent history holds its pages");
+    waiting.add(new Filing(history, extent, bytes));
+    waitingBytes += extent.length;
+    history.claim = null;
+    if (!grows(history)) {
+      history.forgetLater();
+    }
+    history.countedBytes = 0;
+    filedBytes += recount(history) - drop(filed.put(history.objectId, history));
+  }
+
+  synchronized boolean hasFileToWrite() {
+    return !waiting.isEmpty()
+        && (waitingBytes >= memoryBytes / FILE_PART
+            || waiting.size() >= FILE_HISTORIES
+            || isOverFiled());
+  }
+
+  /** Whether the oldest file should go, to spare the heap. */
+  synchronized boolean isOverFiled() {
+    return filedBytes > heapBytes / 2;
+  }
+
+  /** The caller hands them back to {@link #wrote}. */
+  synchronized List<Filing> takeWaiting() {
+    List<Filing> all = waiting;
+    waiting = new ArrayList<>();
+    return all;
+  }
+
+  /** Frees their memory. Without places, they are dropped. */
+  synchronized void wrote(List<Filing> all, List<SpoolFiles.InFile> places) {
+    for (int at = 0; at < all.size(); at++) {
+      Filing one = all.get(at);
+      waitingBytes -= one.extent.length;
+      one.bytes.release();
+      if (one.history.extent == one.extent && places.isEmpty()) {
+        filedBytes -= drop(filed.remove(one.history.objectId));
+      } else if (one.history.extent == one.extent) {
+        Extent.InMemory memory = (Extent.InMemory) one.extent.place;
+        one.extent.place = places.get(at);
+        memory.release();
+        filedBytes += recount(one.history);
+      }
+    }
+  }
+
+  /** Drops the histories that still lie in a file. */
+  synchronized void forget(SpoolFiles.File file) {
+    for (long objectId : file.objectIds) {
+      SpooledHistory history = filed.get(objectId);
+      if (history != null
+          && history.extent != null
+          && history.extent.place instanceof SpoolFiles.InFile place
+          && place.file() == file) {
+        filedBytes -= drop(filed.remove(objectId));
+      }
+    }
+    if (filed.isEmpty()) {
+      filed.trim();
+    }
+  }
+
+  synchronized void forget(long objectId) {
+    recentBytes -= drop(recent.remove(objectId));
+    filedBytes -= drop(filed.remove(objectId));
+  }
+
+  /** Drops all that is in memory. */
+  synchronized void clear() {
+    while (!recent.isEmpty()) {
+      recentBytes -= drop(recent.removeFirst());
+    }
+    wrote(takeWaiting(), List.of());
+    writer.closePage();
+  }
+
+  /** Gives by how much it has grown on the heap. */
+  private static int recount(SpooledHistory history) {
+    int before = history.countedBytes;
+    history.countedBytes = history.heapBytes();
+    return history.countedBytes - before;
+  }
+
+  /** Gives what it took of the heap. */
+  private static int drop(@Nullable SpooledHistory removed) {
+    if (removed == null) {
+      return 0;
+    }
+    removed.free();
+    return removed.countedBytes;
   }
 }

@@ -1,31 +1,44 @@
 package skytile.owner;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import skytile.alert.Alerts;
 import skytile.alert.Recipe;
 import skytile.buffer.AlertBytes;
+import skytile.buffer.Pages;
 import skytile.coverage.LastLimits;
+import skytile.exposure.Column;
 import skytile.exposure.Edition;
 import skytile.exposure.RandomColumns;
 import skytile.exposure.Withdrawals;
 import skytile.exposure.Withdrawals.Withdrawal;
+import skytile.spool.Claim;
 import skytile.spool.HistorySpool;
+import skytile.spool.SpoolFiles;
+import skytile.world.Invariants;
 import skytile.world.ManualClock;
 import skytile.world.SimulatedDisk;
 
 /** What the spool gives is what a walk gives, whatever it has been given and its disk has done. */
 class HistorySpoolTest {
+  private static final int AMPLE = 8 << 20;
+
+  /** Eight pages. */
+  private static final int SCANT = 128 << 10;
+
   private final SimulatedDisk disk = new SimulatedDisk(1);
   private final ManualClock clock = new ManualClock();
   private final List<Withdrawal> withdrawn = new ArrayList<>();
@@ -35,19 +48,22 @@ class HistorySpoolTest {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4, 5, 6})
-  void everyAlertThatItMakesHasTheBytesOfTheWalk(int seed) {
-    shard = new StaredShard(new SimulatedDisk(seed), 12, seed);
+  void alertsAreThoseOfAWalkThroughGapsTwinsDeclarationsWithdrawalsDamageAndRaces(int seed) {
+    shard = new StaredShard(new SimulatedDisk(seed), 16, seed);
     Random random = shard.random;
     RandomColumns survey = new RandomColumns(seed);
     shard.filling = it -> it.with(survey.extras(survey.values(it.size())));
-    HistorySpool spool = spool(seed % 2 == 0 ? 1 << 20 : 2000);
-    int withHistories = 0;
-    for (int step = 0; step < 150; step++) {
+    int memoryBytes = seed % 2 == 0 ? 2 * SCANT : AMPLE;
+    HistorySpool spool = spool(memoryBytes, seed % 3 == 0 ? 8000 : 1 << 20);
+    int alerts = 0;
+    int found = 0;
+    for (int step = 0; step < 250; step++) {
       int version = Math.min(Recipe.NEWEST, 1 + step / 15);
-      survey.declare(version >= 3 && random.nextInt(30) == 0 ? 2 : 0);
+      survey.declare(version >= 3 && random.nextInt(50) == 0 ? random.nextInt(1, 4) : 0);
       recipes.add(Recipe.of(new Edition(version, survey.declared())));
-      long last = shard.visit(60_000 + step, 8);
-      if (version >= 3 && random.nextInt(20) == 0) {
+      shard.pile = step % 40 == 5 ? 150 : 0;
+      long last = shard.visit(60_000 + step * 0.01, 15);
+      if (version >= 3 && random.nextInt(30) == 0) {
         BitSet chips = BitSet.valueOf(new long[] {1 + random.nextInt(3)});
         withdrawn.add(new Withdrawal(1 + random.nextLong(last), chips, last + 1));
       }
@@ -58,89 +74,256 @@ class HistorySpoolTest {
         case 3, 4, 5, 6, 7, 8, 9 -> disk.heal();
         default -> {}
       }
-      add(spool, Math.max(1, last - random.nextInt(3)), random.nextInt(1, 3));
-      withHistories += read(spool, Math.max(1, last - random.nextInt(12)), random.nextInt(1, 4));
-      assertThat(disk.openFiles()).isZero();
+      List<Heads> calls = new ArrayList<>();
+      for (int count = random.nextInt(5); count > 0; count--) {
+        long id = Math.max(1, last - random.nextLong(2) * random.nextInt(count == 4 ? 200 : 3));
+        long first = Math.max(id - random.nextInt(2), recipes.indexOf(recipeOf(id)) + 1);
+        calls.add(heads(shard.alerts(first, id).where(row -> row == 0 || random.nextInt(6) > 0)));
+      }
+      boolean isLate = random.nextBoolean();
+      alerts += calls.stream().mapToInt(Heads::size).sum();
+      found += calls.parallelStream().mapToInt(it -> take(spool, it, isLate)).sum();
+      assertThat(spool.memoryBytes()).isLessThanOrEqualTo(memoryBytes);
+      clock.advance(Duration.ofMillis(100));
     }
-    assertThat(withHistories).isGreaterThan(300);
+    assertThat(found).isGreaterThan(alerts / 5);
+    disk.heal();
+    spool.close();
+    assertThat(spool.memoryBytes()).isZero();
+    assertThat(disk.openFiles()).isZero();
   }
 
   @Test
-  void aLaterHistoryServesEveryEarlierAlertInOneReadAndNoLaterOne() {
-    HistorySpool spool = steady(20);
-    add(spool, 19, 1);
-    long reads = disk.reads();
+  void aLaterHistoryServesEveryEarlierAlertAndNoLaterOne() {
+    steady(3, 600);
+    HistorySpool spool = spool(AMPLE, 1 << 20);
+    add(spool, heads(598), false);
+    assertThat(LongStream.rangeClosed(2, 598).map(id -> read(spool, heads(id)))).containsOnly(3L);
+    assertThat(read(spool, heads(600))).isZero();
+    assertThat(disk.list()).isEmpty();
+  }
 
-    assertThat(IntStream.rangeClosed(2, 19).map(id -> read(spool, id, 1))).containsOnly(30);
-    assertThat(disk.reads() - reads).isEqualTo(18);
-    assertThat(read(spool, 20, 1)).isZero();
+  @Test
+  void aLongHistoryIsSentFromWhereItLiesAndOutlastsItsPlaceInTheSpool() {
+    steady(3, 600);
+    HistorySpool spool = spool(AMPLE, 1 << 20);
+    add(spool, heads(600), false);
+    long heldBytes = spool.memoryBytes();
+    AlertBytes sent = spool.find(heads(600), false).alerts().alerts();
+    assertThat(sent.weight()).isBetween(heldBytes, heldBytes + 2048);
+
+    spool.close();
+    assertThat(spool.memoryBytes()).isEqualTo(heldBytes);
+    add(spool, heads(500), false);
+    assertThat(sent.bytes(2)).isEqualTo(whole(heads(600)).bytes(2));
+    sent.release();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {AMPLE, 8 * SCANT})
+  void aStareNeedsTheStoreOnceThoughFewOfItsAlertsAreTakenAndItOutgrowsMemory(int memoryBytes) {
+    steady(40, 700);
+    HistorySpool spool = spool(memoryBytes, 1 << 20);
+    for (long id = 420; id <= 700; id++) {
+      if (id < 423) {
+        take(spool, heads(id), false);
+      } else if (id % 10 == 0) {
+        assertThat(read(spool, heads(id))).as("exposure %d", id).isEqualTo(40);
+      } else {
+        spool.follow(heads(id));
+      }
+    }
+    assertThat(spool.diskBytes() > 0).isEqualTo(memoryBytes < AMPLE);
+  }
+
+  @Test
+  void headsMayComeInAnyOrder() {
+    steady(3, 30);
+    HistorySpool spool = spool(AMPLE, 1 << 20);
+    add(spool, heads(20), false);
+    LongStream.of(23, 20, 22).forEach(id -> spool.follow(heads(id)));
+    assertThat(read(spool, heads(24))).isZero();
+    spool.follow(heads(21));
+    assertThat(read(spool, heads(24))).isEqualTo(3);
+  }
+
+  @Test
+  void aPileThatOnlyPassesByIsNotKept() {
+    steady(8, 20);
+    HistorySpool spool = spool(AMPLE, 16 << 10);
+    add(spool, heads(20), false);
+    shard.pile = 300;
+    for (int visit = 0; visit < 6; visit++) {
+      recipes.add(recipes.getLast());
+      spool.follow(heads(shard.visit(60_001 + visit, 15)));
+    }
+    assertThat(read(spool, heads(20))).isEqualTo(8);
+    assertThat(spool.memoryBytes()).isEqualTo(Pages.BYTES);
+  }
+
+  @Test
+  void onlyWhatLateReadersWantIsWrittenAndAFieldThatReturnsLeavesItThere() {
+    steady(800, 21);
+    HistorySpool spool = spool(2 * SCANT, 1 << 20);
+    add(spool, heads(19), false);
+    assertThat(disk.list()).isEmpty();
+    assertThat(read(spool, heads(19))).isBetween(200, 400);
+
+    take(spool, heads(19), true);
+    add(spool, heads(21), false);
+    int openFiles = disk.openFiles();
+    assertThat(openFiles).isPositive();
+    assertThat(read(spool, heads(10))).isEqualTo(800);
+    assertThat(disk.openFiles()).isEqualTo(openFiles);
     assertThat(disk.syncs()).isZero();
   }
 
   @Test
   void itGivesWayOnAFullDiskAndEmptiesWhenIdleAndAtAStart() {
-    HistorySpool spool = steady(20);
-    add(spool, 20, 1);
+    steady(400, 20);
+    HistorySpool spool = spool(SCANT, 1 << 20);
+    add(spool, heads(20), true);
     spareBytes = 0;
-    clock.advance(Duration.ofSeconds(1));
-    add(spool, 20, 1);
+    IntStream.range(0, 20).forEach(_ -> clock.advance(Duration.ofSeconds(1)));
+    add(spool, heads(20), true);
     assertThat(disk.list()).isEmpty();
 
     spareBytes = 1 << 30;
-    add(spool, 20, 1);
+    add(spool, heads(20), true);
     IntStream.range(0, 100).forEach(_ -> clock.advance(Duration.ofSeconds(1)));
     assertThat(spool.diskBytes()).isPositive().isEqualTo(disk.usedBytes());
     IntStream.range(0, 30).forEach(_ -> clock.advance(Duration.ofSeconds(1)));
     assertThat(disk.list()).isEmpty();
 
-    add(spool, 20, 1);
-    assertThat(read(spool(1 << 20), 20, 1)).isZero();
+    add(spool, heads(20), true);
+    assertThat(disk.list()).isNotEmpty();
+    assertThat(read(spool(SCANT, 1 << 20), heads(20))).isZero();
     assertThat(disk.list()).isEmpty();
   }
 
-  private HistorySpool steady(int visits) {
-    shard = new StaredShard(new SimulatedDisk(1), 30, 1);
+  @Test
+  void whoLacksWhatAnotherIsReadingWaitsForThatUnlessTheOtherIsLateAndItIsNot() {
+    steady(4, 10);
+    HistorySpool spool = spool(AMPLE, 1 << 20);
+    Claim late = spool.claim(heads(5), true);
+    Claim first = spool.claim(heads(8), false);
+    Claim second = spool.claim(heads(9), false);
+    assertThat(List.of(late, first, second))
+        .extracting(it -> it.rows().cardinality())
+        .containsExactly(4, 4, 0);
+
+    spool.settle(late, heads(5));
+    assertThat(second.awaitOthers()).isNotDone();
+    add(spool, heads(8), false);
+    spool.settle(first, heads(8));
+    assertThat(second.awaitOthers()).isDone();
+    assertThat(read(spool, heads(9))).isEqualTo(4);
+  }
+
+  @Test
+  void aReplayFromBeforeADeclarationKeepsNoLiveHistoryOut() {
+    steady(4, 10);
+    var wider = new Edition(Recipe.NEWEST, List.of(new Column("a", Column.Type.INT, true)));
+    recipes.set(9, Recipe.of(wider));
+    HistorySpool spool = spool(AMPLE, 1 << 20);
+    LongStream.of(5, 10, 5).forEach(id -> take(spool, heads(id), false));
+    assertThat(read(spool, heads(10))).isEqualTo(4);
+  }
+
+  /** A node restarts before it meets another history, so this stands for a bug. */
+  @Test
+  void oneThatAHeadContradictsFailsOnceAndIsThenGone() {
+    steady(8, 30);
+    StaredShard first = shard;
+    int contradicted = 0;
+    for (int seed = 2; seed < 10; seed++) {
+      HistorySpool spool = spool(AMPLE, 1 << 20);
+      shard = first;
+      add(spool, heads(25), false);
+      LongStream.range(25, 30).forEach(id -> spool.follow(heads(id)));
+      shard = new StaredShard(new SimulatedDisk(2), 8, seed);
+      IntStream.range(0, 30).forEach(visit -> shard.visit(60_000 + visit, 3));
+      Heads other = heads(seed % 2 == 0 ? 20 : 30);
+      for (long object : other.keys().objects()) {
+        Heads one = heads(other.keys().where(row -> other.keys().objectIds()[row] == object));
+        int entries = one.alert(0).historyLength();
+        // More entries than it knows of might only be a gap.
+        if (seed % 2 == 0 ? entries != 19 : entries < 29) {
+          assertThatThrownBy(() -> read(spool, one)).isInstanceOf(Invariants.Broken.class);
+          assertThat(read(spool, one)).isZero();
+          contradicted++;
+        }
+      }
+      spool.close();
+      assertThat(spool.memoryBytes()).isZero();
+    }
+    assertThat(contradicted).isGreaterThan(20);
+  }
+
+  private void steady(int objects, int visits) {
+    shard = new StaredShard(new SimulatedDisk(1), objects, 1);
     for (int visit = 0; visit < visits; visit++) {
       recipes.add(Recipe.of(Recipe.NEWEST));
-      shard.visit(60_000 + visit, Integer.MAX_VALUE);
+      shard.visit(60_000 + visit / 1000.0, Integer.MAX_VALUE);
     }
-    return spool(1 << 20);
   }
 
-  private HistorySpool spool(long heapBytes) {
+  private HistorySpool spool(long memoryBytes, long heapBytes) {
     return new HistorySpool(
-        new HistorySpool.Room(disk, () -> spareBytes), heapBytes, clock, Runnable::run);
+        new SpoolFiles(disk, () -> spareBytes), memoryBytes, heapBytes, clock, Runnable::run);
   }
 
-  private void add(HistorySpool spool, long exposureId, int every) {
-    Heads heads = heads(exposureId, every);
+  /** Does as a stream server does, and gives how many histories the spool had. */
+  private int take(HistorySpool spool, Heads heads, boolean isLate) {
+    HistorySpool.Lookup known = spool.find(heads, isLate);
+    int found = check(known, heads);
+    if (!known.lacking().isEmpty()) {
+      Heads rest = heads.select(known.lacking().stream().toArray());
+      Claim claim = spool.claim(rest, isLate);
+      add(spool, rest, isLate);
+      spool.settle(claim, rest);
+    }
+    return found;
+  }
+
+  private void add(HistorySpool spool, Heads heads, boolean isWanted) {
     Alerts whole = whole(heads);
     AlertBytes.Builder built = new AlertBytes.Builder(heads.size(), 0);
     IntStream.range(0, heads.size()).forEach(row -> built.add(whole.bytes(row)));
     AlertBytes bytes = built.build();
-    spool.add(heads, bytes);
+    spool.add(heads, bytes, isWanted);
     bytes.release();
   }
 
-  /** Gives how many of the alerts that it made have a history. */
-  private int read(HistorySpool spool, long exposureId, int every) {
-    Heads heads = heads(exposureId, every);
+  private int read(HistorySpool spool, Heads heads) {
+    return check(spool.find(heads, false), heads);
+  }
+
+  /** Gives how many of the alerts that it makes have a history. */
+  private int check(HistorySpool.Lookup known, Heads heads) {
     Alerts whole = whole(heads);
-    HistorySpool.Found found = spool.read(heads);
+    HistorySpool.Found found = known.alerts();
     int[] rows = found.rows().stream().toArray();
     assertThat(found.alerts().size()).isEqualTo(rows.length);
     for (int at = 0; at < rows.length; at++) {
-      assertThat(found.alerts().bytes(at)).isEqualTo(whole.bytes(rows[at]));
+      assertThat(Arrays.mismatch(found.alerts().bytes(at), whole.bytes(rows[at]))).isEqualTo(-1);
     }
     found.alerts().release();
     return (int) IntStream.of(rows).filter(row -> heads.alert(row).historyLength() > 0).count();
   }
 
-  private Heads heads(long exposureId, int every) {
-    AlertKeys keys = shard.alerts(exposureId, exposureId).where(row -> row % every == 0);
-    Reading reading = reading(recipes.get((int) exposureId - 1));
+  private Heads heads(long exposureId) {
+    return heads(shard.alerts(exposureId, exposureId));
+  }
+
+  private Heads heads(AlertKeys keys) {
+    Reading reading = reading(recipeOf(keys.lastExposure()));
     Alerts light = reading.walk(keys, null);
     return new Heads(keys, reading.recipe(), light.heads(), light.headEnds());
+  }
+
+  private Recipe recipeOf(long exposureId) {
+    return recipes.get((int) exposureId - 1);
   }
 
   private Alerts whole(Heads heads) {

@@ -47,6 +47,10 @@ import skytile.world.KnownBug;
  */
 class CatchingUpTest {
   private static final int ROWS = 1100;
+
+  /** Its memory holds under three of the four fields, so one that returns is read again. */
+  private long spoolBytes = 9 << 20;
+
   private static final Duration INTERVAL = Duration.ofSeconds(3);
 
   private final List<Reader> readers = new ArrayList<>();
@@ -236,6 +240,7 @@ class CatchingUpTest {
   @Test
   @KnownBug(value = "overload-lowers-the-rate", fails = "exposures behind")
   void norDoFiltersThatAreOverAMinuteAhead() {
+    spoolBytes = 0; // as if no field returned
     start(1);
     Reader whole = new Reader(1, site.machines.getFirst());
     IntStream.of(3, 5, 7, 11).forEach(modulus -> new Reader(modulus, site.machines.getFirst()));
@@ -377,6 +382,7 @@ class CatchingUpTest {
             64,
             1 << 20,
             1 << 16,
+            spoolBytes,
             new StreamLimits.Budget(1 << 21, 1 << 21, 1 << 17, 8, 1),
             new StreamLimits.Budget(1 << 20, 1 << 17, 1 << 17, 2, 1));
     site.restartAll();

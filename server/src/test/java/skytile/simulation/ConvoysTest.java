@@ -130,12 +130,13 @@ class ConvoysTest {
 
     assertThat(stalled.alertIds).hasSize(12);
     assertThat(heads).hasSize(12 * 1100);
-    // From the tenth exposure on they are hot.
+    // From the third exposure on, the spool has them.
     assertThat(histories)
         .filteredOn(id -> Ids.exposureOf(id) > 1)
         .doesNotHaveDuplicates()
-        .hasSize(9 * 40)
-        .allMatch(id -> Ids.exposureOf(id) <= 10);
+        .filteredOn(id -> !stalled.alertIds.contains(id))
+        .hasSize(39)
+        .allMatch(id -> Ids.exposureOf(id) == 2);
   }
 
   @Test
@@ -147,7 +148,7 @@ class ConvoysTest {
     assertThat(reader.alertIds).hasSize(6 * 40);
     assertThat(measuredLists).isOne();
     assertThat(walks).isZero();
-    assertThat(histories).hasSize(2 * 40);
+    assertThat(histories).hasSize(40);
   }
 
   @Test
@@ -206,7 +207,7 @@ class ConvoysTest {
   @Test
   void liveStreamsThatTrailGatherToo() {
     var small = new StreamLimits.Budget(1 << 19, 1 << 14, 1 << 14, 2, 1);
-    site.streams = new StreamLimits(64, 64, 1 << 20, 1 << 14, small, small);
+    site.streams = new StreamLimits(64, 64, 1 << 20, 1 << 14, 1 << 20, small, small);
     machine.life.kill();
     site.start(machine);
     observe();

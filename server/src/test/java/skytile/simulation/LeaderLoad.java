@@ -192,7 +192,7 @@ public final class LeaderLoad {
                 DEAD_AFTER,
                 /* isInLeadZone= */ false,
                 new TileSettings(1 << 20, Duration.ofSeconds(3), 1 << 20),
-                new StreamLimits(64, 64, 1 << 20, 1 << 14, budget, budget),
+                new StreamLimits(64, 64, 1 << 20, 1 << 14, 1 << 18, budget, budget),
                 MatchSizes.USUAL,
                 4096));
     services.start();

@@ -32,7 +32,6 @@ import skytile.owner.AlertKeys;
 import skytile.owner.AlertSource;
 import skytile.owner.BuiltAlerts;
 import skytile.owner.Heads;
-import skytile.owner.HotHistories;
 import skytile.owner.ListScope;
 import skytile.owner.LiveWaits;
 import skytile.owner.StreamPart;
@@ -127,8 +126,7 @@ class OwnersSimulationTest {
             node.replicas(),
             node.ledger()::map,
             published::get,
-            new LiveWaits(life::nanoTime, life),
-            new HotHistories(0));
+            new LiveWaits(life::nanoTime, life));
     Function<ListScope, AlertKeys> list =
         scope -> {
           asked.clear();
@@ -151,12 +149,7 @@ class OwnersSimulationTest {
     var waits = new LiveWaits(world.loop()::nanoTime, world.delivery());
     var owners =
         new TileOwners(
-            world,
-            server.services.replicas(),
-            server.services.ledger()::map,
-            () -> 0,
-            waits,
-            new HotHistories(0));
+            world, server.services.replicas(), server.services.ledger()::map, () -> 0, waits);
     CompletableFuture<Heads> heads =
         owners
             .list(id, id, RECIPE, ListScope.ALL, true, false)

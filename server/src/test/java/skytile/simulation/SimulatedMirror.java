@@ -59,7 +59,7 @@ final class SimulatedMirror {
                 1L << random.nextInt(12, 20),
                 Duration.ofMillis(random.nextInt(300, 8000)),
                 1 << 20),
-            new StreamLimits(64, 64, 1 << 20, 1 << 14, budget, budget),
+            new StreamLimits(64, 64, 1 << 20, 1 << 14, 1 << 18, budget, budget),
             "simulated",
             InetSocketAddress.createUnresolved(name, 0));
     start();

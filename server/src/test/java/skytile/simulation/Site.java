@@ -166,7 +166,8 @@ final class Site {
             1L << random.nextInt(12, 20), Duration.ofMillis(random.nextInt(300, 8000)), 1 << 20);
     StreamLimits.Budget budget =
         new StreamLimits.Budget(1 << 14, 1 << 14, 1 << 14, random.nextInt(1, 5), 1);
-    streams = new StreamLimits(64, 64, 1 << 20, 1 << random.nextInt(9, 16), budget, budget);
+    int chunkBytes = 1 << random.nextInt(9, 16);
+    streams = new StreamLimits(64, 64, 1 << 20, chunkBytes, 64L * chunkBytes, budget, budget);
     // Rows take 300 to 700 bytes here, and a decision about half that.
     int inlineBytes = List.of(0, 0, 400, 2048).get(Long.numberOfTrailingZeros(slackBytes) % 4);
     int groupedBytes = List.of(0, 550, 4096).get((int) tiles.flushPeriod().toMillis() / 4 % 3);

@@ -1,51 +1,38 @@
 package skytile.publish.chunk;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.LinkedHashMap;
+import java.util.Collections;
 import java.util.NavigableMap;
-import java.util.Optional;
-import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 import skytile.alert.LongHistory;
-import skytile.alert.Recipe;
 import skytile.buffer.AlertBytes;
+import skytile.limit.Limiter;
 import skytile.owner.BuiltAlerts;
 import skytile.owner.Heads;
 import skytile.owner.TileOwners;
-import skytile.publish.sheet.Sheet;
-import skytile.publish.sheet.Sheets;
+import skytile.spool.Claim;
 import skytile.spool.HistorySpool;
 import skytile.world.Futures;
 
 /**
- * Builds one lane's whole alerts from the {@link HistorySpool} where it can, and from the store
- * where it cannot. Once reading a sheet's rows from the store has cost more than reading all of
- * them would, it reads them all, into the spool. So a sheet's histories cost about three readings
- * at most, however many streams come to it, and whenever. A lone stream has nothing written. Any
- * thread may use it.
+ * Makes whole alerts from the {@link HistorySpool}, for the streams that are on time or for those
+ * that are late. What it lacks is read from the store into it, once for all who lack that
+ * meanwhile. Any thread may use it.
  */
-public final class SpooledAlerts {
-  /** A history whose neighbours are not wanted costs 7 times as much, and 70 from the disk. */
-  private static final int SCATTERED_COST = 16;
+final class SpooledAlerts {
+  private static final int FILLS_AT_ONCE = 8;
 
-  private static final int REMEMBERED_SHEETS = 4096;
-
-  /** The spool holds at least this many of the sheets that go into it. */
-  private static final int LEAST_SHEETS = 8;
-
-  private static final CompletableFuture<Void> DONE = CompletableFuture.completedFuture(null);
-
-  /** What has been spent on a sheet since it was last put into the spool. */
-  private static final class Account {
-    long rows;
-    CompletableFuture<?> filled = DONE;
-  }
+  /** A shorter alert costs less to copy beside its neighbours than to send apart from them. */
+  private static final int LEAST_SHARED_BYTES = 8 << 10;
 
   private final TileOwners owners;
-  private final Sheets sheets;
   private final HistorySpool spool;
   private final int chunkBytes;
   private final boolean isLive;
@@ -53,137 +40,150 @@ public final class SpooledAlerts {
   /** It may wait for the disk. */
   private final Executor pool;
 
-  private final SequencedMap<Sheet.Key, Account> accounts = new LinkedHashMap<>();
+  private final Limiter fills = new Limiter("chunks for the spool", FILLS_AT_ONCE);
 
-  public SpooledAlerts(
-      TileOwners owners,
-      Sheets sheets,
-      HistorySpool spool,
-      int chunkBytes,
-      boolean isLive,
-      Executor pool) {
-    this.isLive = isLive;
-    this.pool = pool;
+  SpooledAlerts(
+      TileOwners owners, HistorySpool spool, int chunkBytes, boolean isLive, Executor pool) {
     this.owners = owners;
-    this.sheets = sheets;
     this.spool = spool;
     this.chunkBytes = chunkBytes;
+    this.isLive = isLive;
+    this.pool = pool;
   }
 
   /**
-   * The whole alerts of some heads.
+   * The whole alerts of some heads. They are ready at once if the spool has them in memory.
    *
-   * @param rows where they lie in the sheet, rising
-   * @param isLate if not, other streams share the chunk, and nothing is written for it
+   * @param beforeStore is told which rows the spool lacks, if any, and may {@link #fill} it first
    */
-  CompletableFuture<BuiltAlerts> whole(Sheet.Key sheet, int[] rows, Heads heads, boolean isLate) {
-    CompletableFuture<?> filled = isLate ? fillIfDue(sheet, rows, heads) : DONE;
-    if (filled.isDone() && !spool.hasAny(heads)) {
-      return owners.whole(heads, isLive);
-    }
-    return filled
-        .thenApplyAsync(_ -> spool.read(heads), pool)
-        .thenCompose(found -> withTheRest(found, heads));
+  CompletableFuture<BuiltAlerts> whole(
+      Heads heads, Function<BitSet, CompletableFuture<?>> beforeStore) {
+    HistorySpool.Lookup known = spool.find(heads, false);
+    BitSet lacking = known.lacking();
+    return (lacking.isEmpty() ? completedFuture(null) : beforeStore.apply(lacking))
+        .thenCompose(_ -> fromSpool(known, heads, this::fromStoreOrOthers));
   }
 
-  private CompletableFuture<?> fillIfDue(Sheet.Key key, int[] rows, Heads heads) {
-    int[] lacking = spool.lacking(heads);
-    if (lacking.length == 0) {
-      return DONE;
-    }
-    Optional<Sheet> sheet = sheets.find(key, false);
-    int stretch = rows[lacking[lacking.length - 1]] + 1 - rows[lacking[0]];
-    CompletableFuture<Void> filled = new CompletableFuture<>();
-    synchronized (this) {
-      Account account = accounts.computeIfAbsent(key, _ -> new Account());
-      if (accounts.size() > REMEMBERED_SHEETS) {
-        accounts.pollFirstEntry();
+  /**
+   * Begins to read all that the spool lacks of these heads. Who lacks any then waits for that. For
+   * late streams, they go to a file when they must leave memory.
+   */
+  void fill(Heads all) {
+    int[] rows = spool.find(all, !isLive).lacking().stream().toArray();
+    for (int from = 0, to = 0; to < rows.length; from = to) {
+      for (long bytes = 0; to < rows.length && bytes < chunkBytes; ) {
+        bytes += all.alert(rows[to++]).mostWholeBytes();
       }
-      if (!account.filled.isDone()) {
-        return account.filled;
-      }
-      account.rows += Math.min(stretch, (long) SCATTERED_COST * lacking.length);
-      if (sheet.isEmpty() || account.rows <= sheet.get().keys().size()) {
-        return DONE;
-      }
-      account.rows = 0;
-      account.filled = filled;
+      Heads some = all.select(Arrays.copyOfRange(rows, from, to));
+      Claim claim = spool.claim(some, !isLive);
+      Futures.listen(
+          fills.run(1, 0, pool, () -> read(claim, some, !isLive)),
+          built -> built.bytes().release(),
+          _ -> {}); // Those who waited for it ask the store themselves.
     }
-    Futures.whenDone(
-        Futures.attempt(() -> headsOf(sheet.get(), heads.recipe()))
-            .thenComposeAsync(this::fill, pool),
-        () -> filled.complete(null));
-    return filled;
   }
 
-  private CompletableFuture<Heads> headsOf(Sheet sheet, Recipe recipe) {
-    return sheet.hasHeads()
-        ? CompletableFuture.completedFuture(sheet.heads())
-        : owners.heads(sheet.keys(), recipe, isLive).thenApply(Heads::measured);
+  private CompletableFuture<BuiltAlerts> fromSpool(
+      HistorySpool.Lookup known,
+      Heads heads,
+      Function<Heads, CompletableFuture<BuiltAlerts>> rest) {
+    if (!known.hasAny()) {
+      return rest.apply(heads);
+    }
+    return (known.readsDisk()
+            ? CompletableFuture.supplyAsync(known::alerts, pool)
+            : completedFuture(known.alerts()))
+        .thenCompose(
+            found ->
+                merge(
+                    heads,
+                    found.rows(),
+                    completedFuture(
+                        new BuiltAlerts(found.alerts(), Collections.emptyNavigableMap())),
+                    rest));
   }
 
-  /** Longer histories cost little more for being scattered, and would fill the spool at once. */
-  private CompletableFuture<Void> fill(Heads all) {
-    long bytes = all.keys().allCurveBytes();
-    return bytes > (long) ChunkBytes.LONG_BYTES * all.size()
-            || bytes > spool.allowedBytes() / LEAST_SHEETS
-        ? DONE
-        : fill(all, spool.lacking(all), 0);
+  private CompletableFuture<BuiltAlerts> fromStoreOrOthers(Heads heads) {
+    Claim claim = spool.claim(heads, !isLive);
+    return merge(
+        heads,
+        claim.rows(),
+        read(claim, heads, false),
+        rest ->
+            claim
+                .awaitOthers()
+                .thenComposeAsync(
+                    _ -> fromSpool(spool.find(rest, false), rest, it -> fromStore(it, false)),
+                    pool));
   }
 
-  private CompletableFuture<Void> fill(Heads all, int[] rows, int from) {
-    int to = from;
-    for (long bytes = 0; to < rows.length && bytes < chunkBytes; ) {
-      bytes += all.keys().cost(rows[to++], all.recipe().schema());
-    }
-    if (to == from) {
-      return DONE;
-    }
-    int next = to;
-    Heads some = all.select(Arrays.copyOfRange(rows, from, to));
+  private CompletableFuture<BuiltAlerts> read(Claim claim, Heads heads, boolean isWanted) {
+    CompletableFuture<BuiltAlerts> built =
+        Futures.attempt(() -> fromStore(heads.select(claim.rows().stream().toArray()), isWanted));
+    Futures.whenDone(built, () -> spool.settle(claim, heads));
+    return built;
+  }
+
+  private CompletableFuture<BuiltAlerts> fromStore(Heads heads, boolean isWanted) {
     return owners
-        .whole(some, isLive)
-        .thenComposeAsync(
+        .whole(heads, isLive)
+        .thenApply(
             built -> {
-              try {
-                spool.add(some, built.bytes());
-              } finally {
-                built.bytes().release();
-              }
-              return fill(all, rows, next);
-            },
-            pool);
+              spool.add(heads, built.bytes(), isWanted);
+              return built;
+            });
   }
 
-  private CompletableFuture<BuiltAlerts> withTheRest(HistorySpool.Found found, Heads heads) {
-    BitSet rest = (BitSet) found.rows().clone();
-    rest.flip(0, heads.size());
-    if (rest.isEmpty()) {
-      return CompletableFuture.completedFuture(new BuiltAlerts(found.alerts(), new TreeMap<>()));
+  /** The alerts of all the heads, of which some are on their way, and the rest are asked for. */
+  private static CompletableFuture<BuiltAlerts> merge(
+      Heads heads,
+      BitSet someRows,
+      CompletableFuture<BuiltAlerts> some,
+      Function<Heads, CompletableFuture<BuiltAlerts>> source) {
+    BitSet restRows = (BitSet) someRows.clone();
+    restRows.flip(0, heads.size());
+    if (restRows.isEmpty()) {
+      return some;
     }
+    CompletableFuture<BuiltAlerts> rest =
+        Futures.attempt(() -> source.apply(heads.select(restRows.stream().toArray())));
     CompletableFuture<BuiltAlerts> all =
-        Futures.attempt(() -> owners.whole(heads.select(rest.stream().toArray()), isLive))
-            .thenApply(built -> merge(found, built, heads.size()));
-    Futures.whenDone(all, found.alerts()::release);
-    return all;
+        some.thenCombine(rest, (first, second) -> merge(someRows, first, second));
+    Futures.whenDone(
+        all,
+        () -> {
+          Futures.listen(some, it -> it.bytes().release(), _ -> {});
+          Futures.listen(rest, it -> it.bytes().release(), _ -> {});
+        });
+    // A caller that gives up must not release what is being merged.
+    return all.copy();
   }
 
-  /** It releases what was built. */
-  private static BuiltAlerts merge(HistorySpool.Found found, BuiltAlerts built, int size) {
-    AlertBytes.Builder all = new AlertBytes.Builder(size, 0);
+  private static BuiltAlerts merge(BitSet firstRows, BuiltAlerts first, BuiltAlerts second) {
+    int size = first.bytes().size() + second.bytes().size();
+    AlertBytes.Builder all = new AlertBytes.Builder(size, shortBytes(first) + shortBytes(second));
     NavigableMap<Integer, LongHistory> leftOut = new TreeMap<>();
-    for (int row = 0, spooled = 0; row < size; row++) {
-      if (found.rows().get(row)) {
-        all.share(found.alerts(), spooled++);
+    for (int row = 0, ofFirst = 0; row < size; row++) {
+      BuiltAlerts source = firstRows.get(row) ? first : second;
+      int at = firstRows.get(row) ? ofFirst++ : row - ofFirst;
+      if (source.bytes().length(at) < LEAST_SHARED_BYTES) {
+        all.copy(source.bytes(), at);
       } else {
-        all.share(built.bytes(), row - spooled);
-        LongHistory history = built.leftOut().get(row - spooled);
-        if (history != null) {
-          leftOut.put(row, history);
-        }
+        all.share(source.bytes(), at);
+      }
+      LongHistory history = source.leftOut().isEmpty() ? null : source.leftOut().get(at);
+      if (history != null) {
+        leftOut.put(row, history);
       }
     }
-    built.bytes().release();
     return new BuiltAlerts(all.build(), leftOut);
+  }
+
+  private static long shortBytes(BuiltAlerts built) {
+    return IntStream.range(0, built.bytes().size())
+        .map(built.bytes()::length)
+        .filter(bytes -> bytes < LEAST_SHARED_BYTES)
+        .asLongStream()
+        .sum();
   }
 }

@@ -13,7 +13,6 @@ import skytile.alert.MatchPages;
 import skytile.alert.MatchedAlert;
 import skytile.alert.Section;
 import skytile.buffer.AlertBytes;
-import skytile.buffer.Slab;
 import skytile.buffer.SlabRanges;
 import skytile.filter.Watchlist;
 import skytile.sky.Vector;
@@ -41,9 +40,10 @@ final class OpenBlock {
   /** Those since the last pause, uncopied. */
   private final SlabRanges latest = new SlabRanges();
 
-  // The last of those, which lie side by side. They are in memory that the caller keeps alive.
-  private @Nullable Slab runSlab;
-  private int runStart;
+  // The last of those, which are consecutive rows of alerts that the caller keeps alive.
+  private @Nullable AlertBytes run;
+  private int runFrom;
+  private int runTo;
   private int runBytes;
 
   private int count;
@@ -60,18 +60,17 @@ final class OpenBlock {
 
   /** The alerts must stay alive until it is paused or finished. */
   void add(AlertBytes alerts, int row, long alertId) {
-    int from = alerts.start(row) - tagBytes;
-    if (from != runStart + runBytes || !alerts.slab(row).equals(runSlab)) {
+    if (row != runTo || !alerts.equals(run)) {
       endRun();
-      runSlab = alerts.slab(row);
-      runStart = from;
+      run = alerts;
+      runFrom = row;
     }
+    runTo = row + 1;
     runBytes += tagBytes + alerts.length(row);
     count++;
     if (toMatch.isPresent()) {
       endRun();
-      byte[] start = new byte[Math.min(POSITION_BYTES, alerts.length(row))];
-      alerts.view(row).get(start);
+      byte[] start = alerts.start(row, POSITION_BYTES);
       if (!isDropped()) {
         alertBounds.add(length() - leftOutBytes - alerts.length(row));
         alertBounds.add(length() - leftOutBytes);
@@ -117,9 +116,9 @@ final class OpenBlock {
   }
 
   private void endRun() {
-    if (runSlab != null) {
-      latest.share(runSlab, runStart, runBytes);
-      runSlab = null;
+    if (run != null) {
+      run.share(runFrom, runTo, tagBytes > 0, latest);
+      run = null;
       runBytes = 0;
     }
   }
@@ -128,17 +127,10 @@ final class OpenBlock {
     return count;
   }
 
-  /** Copies its alerts, which would each keep a whole slab alive while it waits for more. */
+  /** Copies those of its alerts that would keep a whole slab alive while it waits for more. */
   void pause() {
-    if (runSlab != null && latest.length() == 0) {
-      // A filter's usual case, which should not touch the count of a slab that a crowd shares.
-      bytes.copy(runSlab.view(runStart, runBytes));
-      runSlab = null;
-      runBytes = 0;
-      return;
-    }
     endRun();
-    bytes.copy(latest);
+    bytes.keep(latest);
     latest.release();
   }
 

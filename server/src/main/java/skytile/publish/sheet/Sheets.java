@@ -29,6 +29,7 @@ import skytile.owner.Heads;
 import skytile.owner.ListScope;
 import skytile.owner.TileOwners;
 import skytile.sky.Ranges;
+import skytile.spool.HistorySpool;
 import skytile.world.Futures;
 import skytile.world.SharedPool;
 import skytile.world.World;
@@ -72,6 +73,7 @@ public final class Sheets {
   private record Kind(Sheet.Key sheet, boolean hasHeads, boolean hasPrevious) {}
 
   private final TileOwners owners;
+  private final HistorySpool spool;
   private final FilterIndex filters;
   private final BooleanSupplier hasLiveFilters;
 
@@ -92,11 +94,13 @@ public final class Sheets {
   public Sheets(
       World world,
       TileOwners owners,
+      HistorySpool spool,
       FilterIndex filters,
       BooleanSupplier hasLiveFilters,
       StreamLimits limits) {
     this.hasLiveFilters = hasLiveFilters;
     this.owners = owners;
+    this.spool = spool;
     this.filters = filters;
     senders = world.senders();
     nanoTime = world.loop()::nanoTime;
@@ -324,7 +328,7 @@ public final class Sheets {
       builtBytes(isLive).increment(heads.start(heads.size()));
       if (!isLive || hasLiveFilters.getAsBoolean()) {
         // A filter takes an object now and then, and its history must not have gaps by then.
-        senders.forMany().execute(() -> owners.follow(heads));
+        senders.forMany().execute(() -> spool.follow(heads));
       }
       if (isLive) {
         sheet.sift(filters);

@@ -17,16 +17,13 @@ import skytile.filter.Filter;
 import skytile.filter.FilterIndex;
 import skytile.filter.Screen;
 import skytile.limit.Holder;
-import skytile.limit.MemoryShare;
 import skytile.limit.StreamLimits;
-import skytile.owner.HotHistories;
 import skytile.owner.ListScope;
 import skytile.owner.LiveWaits;
 import skytile.owner.TileOwners;
 import skytile.publish.chunk.ChunkMaker;
 import skytile.publish.chunk.KnownWithdrawals;
 import skytile.publish.chunk.LongHistories;
-import skytile.publish.chunk.SpooledAlerts;
 import skytile.publish.range.Selection;
 import skytile.publish.sheet.Recipes;
 import skytile.publish.sheet.Screens;
@@ -48,8 +45,6 @@ import skytile.world.World;
 public final class Streams implements AutoCloseable {
   /** Live streams have one, and those that are behind have another. */
   private record Lane(Stock stock, LongHistories longHistories) {}
-
-  private static final Duration HISTORIES_STAY_HOT = Duration.ofMinutes(2);
 
   private static final Duration LATE = Duration.ofSeconds(5);
 
@@ -81,8 +76,7 @@ public final class Streams implements AutoCloseable {
    */
   private final Stock toRender;
 
-  /** They borrow from the live lane, whose chunks they make cheap to build again. */
-  private final HotHistories histories = new HotHistories(MemoryShare.HOT_HISTORIES.bytes());
+  private final ChunkMaker chunks;
 
   public Streams(
       World world,
@@ -97,13 +91,7 @@ public final class Streams implements AutoCloseable {
     waits = new LiveWaits(world.loop()::nanoTime, world.delivery());
     owners =
         new TileOwners(
-            world,
-            replicas,
-            ledger::map,
-            () -> ledger.lastWatermarks().lastPublished(),
-            waits,
-            histories);
-    world.loop().every(HISTORIES_STAY_HOT, histories::dropIdle);
+            world, replicas, ledger::map, () -> ledger.lastWatermarks().lastPublished(), waits);
     slots = new StreamSlots(limits);
     slipstream = new Slipstream(world.loop());
 
@@ -113,35 +101,32 @@ public final class Streams implements AutoCloseable {
     withdrawals = new KnownWithdrawals(replicas);
     outlooks = new SharedReads<>(world.loop(), LedgerClient::outlook);
 
-    Sheets sheets = new Sheets(world, owners, filters, scopes::hasLiveFilters, limits);
+    Sheets sheets = new Sheets(world, owners, spool, filters, scopes::hasLiveFilters, limits);
+    chunks = new ChunkMaker(world, owners, sheets, spool, limits.chunkBytes());
     starts = new StreamStarts(ledger, owners, sheets, world.loop());
     pacing = new Pacing(world.loop());
     convoys = new Convoys(this, world.loop(), filters, sheets, limits.live().sheetCacheBytes());
     // Connections hold one quarter of the live lane's memory, and one is never lent.
     long quarter = limits.live().alertCacheBytes() / 4;
-    LongSupplier unlent = () -> Math.max(quarter, 3 * quarter - histories.borrowedBytes());
-    toRender = newStock(true, sheets, () -> unlent.getAsLong() / 4, limits.replay().fetches());
+    LongSupplier unlent = () -> Math.max(quarter, 3 * quarter - spool.memoryBytes());
+    toRender = newStock(true, () -> unlent.getAsLong() / 4, limits.replay().fetches());
     LongSupplier left = () -> Math.max(quarter, unlent.getAsLong() - toRender.heldBytes());
     loan = new Loan(world.loop(), () -> left.getAsLong() - quarter);
     LongSupplier liveBytes = () -> Math.max(quarter, left.getAsLong() - loan.bytes());
-    live = newLane(true, limits.live(), sheets, liveBytes);
-    replay = newLane(false, limits.replay(), sheets, limits.replay()::alertCacheBytes);
+    live = newLane(true, limits.live(), liveBytes);
+    replay = newLane(false, limits.replay(), limits.replay()::alertCacheBytes);
     // Whole streams that travel together drift by more than the second lane keeps by itself.
     live.stock().lend(replay.stock(), () -> scopes.areAllLiveFiltered() && pacing.hasPacers());
   }
 
-  private Lane newLane(
-      boolean isLive, StreamLimits.Budget budget, Sheets sheets, LongSupplier bytes) {
+  private Lane newLane(boolean isLive, StreamLimits.Budget budget, LongSupplier bytes) {
     return new Lane(
-        newStock(isLive, sheets, bytes, budget.fetches()),
+        newStock(isLive, bytes, budget.fetches()),
         new LongHistories(
             owners, withdrawals, isLive, world.senders(), Math.max(2, budget.renders() / 4)));
   }
 
-  private Stock newStock(boolean isLive, Sheets sheets, LongSupplier bytes, int fetches) {
-    Executor reads = isLive ? world.delivery() : world.queries();
-    var spooled = new SpooledAlerts(owners, sheets, spool, limits.chunkBytes(), isLive, reads);
-    ChunkMaker chunks = new ChunkMaker(owners, sheets, spooled, isLive);
+  private Stock newStock(boolean isLive, LongSupplier bytes, int fetches) {
     Stock.Maker maker =
         (kind, rows, keys, picks, isLate) ->
             chunks.make(
@@ -150,7 +135,7 @@ public final class Streams implements AutoCloseable {
                 rows,
                 keys,
                 () -> Pick.kept(rows, keys, kind.sheet().span().recipe(), picks),
-                isLate);
+                isLive && !isLate);
     Executor executor = world.senders().forMany();
     var atOnce = new Stock.Fetches(fetches, Math.min(fetches, limits.replay().fetches()));
     return new Stock(maker, executor, world.loop(), bytes, atOnce, limits.chunkBytes());
@@ -262,7 +247,7 @@ public final class Streams implements AutoCloseable {
     live.stock().clear();
     toRender.clear();
     replay.stock().clear();
-    histories.clear();
+    spool.close();
   }
 
   /** The last exposure whose alerts replicas can screen, or 0. */

@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import skytile.buffer.AlertBytes;
 import skytile.buffer.Slab;
+import skytile.buffer.SlabRanges;
 
 class OpenBlockTest {
   /** Later chunks reuse the memory of released ones, so a slab that is freed early shows. */
@@ -34,11 +35,17 @@ class OpenBlockTest {
         } else {
           block.finish();
         }
+        Set<Slab> ofChunk = new HashSet<>(slabsOf(chunk));
+        slabs.addAll(ofChunk);
         chunk.release();
         if (left > 0) {
-          assertThat(slabsOf(chunk)).as("a paused block keeps no chunk").noneMatch(Slab::tryRetain);
+          block.bytes().ranges().stream()
+              .filter(it -> 2 * it.length() >= it.slab().capacity())
+              .forEach(it -> ofChunk.remove(it.slab()));
+          assertThat(ofChunk)
+              .as("a paused block keeps no slab but those that it half fills")
+              .noneMatch(Slab::tryRetain);
         }
-        slabs.addAll(slabsOf(chunk));
       }
       randomAlerts(random, 200_000).release();
       slabs.addAll(block.bytes().slabs());
@@ -57,7 +64,7 @@ class OpenBlockTest {
       OpenBlock block = newBlock(isTagged);
       IntStream.range(0, chunk.size()).forEach(row -> block.add(chunk, row, row));
       block.finish();
-      assertThat(block.bytes().slabs()).containsExactly(chunk.slab(0));
+      assertThat(block.bytes().slabs()).containsExactlyElementsOf(slabsOf(chunk));
       block.drop();
     }
     chunk.release();
@@ -68,7 +75,11 @@ class OpenBlockTest {
   }
 
   private static Set<Slab> slabsOf(AlertBytes chunk) {
-    return Set.copyOf(IntStream.range(0, chunk.size()).mapToObj(chunk::slab).toList());
+    SlabRanges all = new SlabRanges();
+    chunk.share(0, chunk.size(), true, all);
+    Set<Slab> slabs = Set.copyOf(all.slabs());
+    all.release();
+    return slabs;
   }
 
   private static AlertBytes randomAlerts(SplittableRandom random, int expectedBytes) {
