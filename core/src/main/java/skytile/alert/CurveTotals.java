@@ -1,5 +1,6 @@
 package skytile.alert;
 
+import static skytile.alert.ObjectSchema.ofBand;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.Arrays;
@@ -39,6 +40,9 @@ final class CurveTotals {
   /** Each night that differs from the one before. */
   private final IntArrayList nights = new IntArrayList();
 
+  /** Those before the first in that list, if it goes on from a row. */
+  private int earlierNights;
+
   private boolean nightsRise;
   private int rows;
 
@@ -69,9 +73,33 @@ final class CurveTotals {
     lastMjd = 0;
     newestPrimary = -1;
     nights.clear();
+    earlierNights = 0;
     nightsRise = true;
     rows = 0;
     exposureId = 0;
+  }
+
+  /**
+   * Starts from a row that has its sums. No detection that follows may be earlier than its last,
+   * since the row tells neither which nights it had, nor when each band was last seen.
+   */
+  void goOnFrom(ObjectRows earlier, int row) {
+    clear();
+    detections = (int) earlier.cells(ObjectSchema.N_DETECTIONS)[row];
+    firstMjd = earlier.real(ObjectSchema.FIRST_MJD, row);
+    lastMjd = earlier.real(ObjectSchema.LAST_MJD, row);
+    lastBand = (int) earlier.cells(ObjectSchema.LAST_BAND)[row];
+    earlierNights = (int) earlier.cells(ObjectSchema.N_NIGHTS)[row] - 1;
+    nights.add(Nights.of(lastMjd));
+    for (int code = 0; code < bands.length; code++) {
+      OfBand band = bands[code];
+      band.detections = (int) earlier.cells(ofBand(code, ObjectSchema.COUNT))[row];
+      band.measured = band.detections - (int) earlier.cells(ObjectSchema.unmeasuredOf(code))[row];
+      band.sum = Double.longBitsToDouble(earlier.cells(ObjectSchema.sumOf(code))[row]);
+      band.lowest = (float) earlier.real(ofBand(code, ObjectSchema.MIN), row);
+      band.highest = (float) earlier.real(ofBand(code, ObjectSchema.MAX), row);
+      band.lastFlux = (float) earlier.real(ofBand(code, ObjectSchema.LAST), row);
+    }
   }
 
   /** Takes the curve, or its next page. Its rows have their records. */
@@ -102,7 +130,7 @@ final class CurveTotals {
   }
 
   int nights() {
-    return nightsRise ? nights.size() : new IntOpenHashSet(nights).size();
+    return earlierNights + (nightsRise ? nights.size() : new IntOpenHashSet(nights).size());
   }
 
   private void count(OfBand band, float flux) {

@@ -1,5 +1,8 @@
 package skytile.alert;
 
+import skytile.world.Bisection;
+import java.util.stream.IntStream;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.LongBuffer;
 import java.util.BitSet;
 import java.util.List;
@@ -18,13 +21,17 @@ import skytile.world.Invariants;
  * <p>Every value is a <em>cell</em> of 64 bits, and cells rise with their values. A whole number, a
  * band's code or a boolean is its own cell. A survey's own long may be any number, even {@link
  * #NULL}, so the <em>marks</em> say in which of its columns that cell is a value. They have a bit
- * for each, and pass for columns with indexes below 0.
+ * for each, and pass for columns with indexes below 0. Below them are the <em>sums</em>, from which
+ * a long history's means can be taken further. No answer shows them.
  */
 public final class ObjectRows {
   public static final long NULL = Long.MIN_VALUE;
 
   /** The index of the first column of marks. */
   public static final int FIRST_MARKS = -Column.MAX_COUNT / Long.SIZE;
+
+  /** Each band has two: the bits of the sum of its fluxes, and how many of them were unmeasured. */
+  public static final int FIRST_SUMS = FIRST_MARKS - 2 * Past.BANDS;
 
   private final ObjectSchema schema;
   private final int size;
@@ -36,7 +43,7 @@ public final class ObjectRows {
     this.schema = schema;
     this.size = size;
     this.source = source;
-    fetched = new long[schema.columns().size() - FIRST_MARKS][];
+    fetched = new long[schema.columns().size() - FIRST_SUMS][];
   }
 
   /** Rows of which only the ids and the positions can be read. */
@@ -63,6 +70,25 @@ public final class ObjectRows {
           parts.forEach(part -> all.put(part.cellsOnce(column)));
           return all.array();
         });
+  }
+
+  /** The rows of both, by rising id, as each has them. Of two with one id, the newer counts. */
+  public static ObjectRows merge(ObjectRows older, ObjectRows newer) {
+    if (older.size() == 0 || newer.size() == 0) {
+      return older.size() == 0 ? newer : older;
+    }
+    long[] olds = older.ids();
+    long[] news = newer.ids();
+    IntArrayList order = new IntArrayList(olds.length + news.length);
+    for (int a = 0, b = 0; a < olds.length || b < news.length; ) {
+      if (b == news.length || (a < olds.length && olds[a] < news[b])) {
+        order.add(a++);
+      } else {
+        a += a < olds.length && olds[a] == news[b] ? 1 : 0;
+        order.add(olds.length + b++);
+      }
+    }
+    return join(older.schema(), List.of(older, newer)).select(order.toIntArray());
   }
 
   static long cellOf(float value) {
@@ -115,17 +141,17 @@ public final class ObjectRows {
 
   /** One for each row. Nobody changes them. */
   public long[] cells(int column) {
-    long[] cells = fetched[column - FIRST_MARKS];
+    long[] cells = fetched[column - FIRST_SUMS];
     if (cells == null) {
       cells = ObjectSchema.isPosition(column) ? place(column) : source.apply(column);
-      fetched[column - FIRST_MARKS] = cells;
+      fetched[column - FIRST_SUMS] = cells;
     }
     return cells;
   }
 
   /** The same, but it does not keep them, so that a copy of all columns holds one at a time. */
   public long[] cellsOnce(int column) {
-    return fetched[column - FIRST_MARKS] != null || ObjectSchema.isPosition(column)
+    return fetched[column - FIRST_SUMS] != null || ObjectSchema.isPosition(column)
         ? cells(column)
         : source.apply(column);
   }
@@ -139,9 +165,14 @@ public final class ObjectRows {
       ra[row] = cellOf(anchor.raDeg());
       dec[row] = cellOf(anchor.decDeg());
     }
-    fetched[ObjectSchema.RA - FIRST_MARKS] = ra;
-    fetched[ObjectSchema.DEC - FIRST_MARKS] = dec;
+    fetched[ObjectSchema.RA - FIRST_SUMS] = ra;
+    fetched[ObjectSchema.DEC - FIRST_SUMS] = dec;
     return column == ObjectSchema.RA ? ra : dec;
+  }
+
+  /** A value, with NaN for null. */
+  double real(int column, int row) {
+    return realOf(schema.columns().get(column).type(), cells(column)[row]);
   }
 
   /** A new array of a column's values, with NaN for null. */
@@ -223,15 +254,23 @@ public final class ObjectRows {
     };
   }
 
-  /** The same rows, which need their source no more. */
+  /** The same rows without their sums, which need their source no more. */
   public ObjectRows detached() {
     long[][] all = new long[fetched.length][];
     for (int column = FIRST_MARKS; column < schema.columns().size(); column++) {
       if (!ObjectSchema.isPosition(column)) {
-        all[column - FIRST_MARKS] = cells(column);
+        all[column - FIRST_SUMS] = cells(column);
       }
     }
-    return new ObjectRows(schema, size, column -> all[column - FIRST_MARKS]);
+    return new ObjectRows(schema, size, column -> all[column - FIRST_SUMS]);
+  }
+
+  /** Of rows by rising id, those from one id up to another, which is left out. */
+  public ObjectRows between(long from, long to) {
+    long[] ids = ids();
+    int first = Bisection.first(size, row -> ids[row] >= from);
+    int end = Bisection.first(size, row -> ids[row] >= to);
+    return end - first == size ? this : select(IntStream.range(first, end).toArray());
   }
 
   /** Several selections share what they fetch. */

@@ -86,6 +86,14 @@ public final class ObjectSchema {
     return FIRST_OF_BANDS + PER_BAND * bandCode + part;
   }
 
+  static int sumOf(int bandCode) {
+    return ObjectRows.FIRST_SUMS + 2 * bandCode;
+  }
+
+  static int unmeasuredOf(int bandCode) {
+    return sumOf(bandCode) + 1;
+  }
+
   static int ofDeclared(int number) {
     return COMMON.size() + number;
   }

@@ -1,6 +1,10 @@
 package skytile.alert;
 
+import java.util.stream.IntStream;
+import java.util.function.ToDoubleFunction;
+import java.util.BitSet;
 import static skytile.alert.ObjectRows.FIRST_MARKS;
+import static skytile.alert.ObjectRows.FIRST_SUMS;
 import static skytile.alert.ObjectRows.cellOf;
 import static skytile.alert.ObjectSchema.ofBand;
 
@@ -29,6 +33,22 @@ import skytile.sky.Vector;
  */
 public record ObjectWalk(
     ObjectSchema schema, Withdrawals withdrawals, LongToIntFunction recipes, long asOf) {
+  /** The alerts that were sent, as far as they are at hand without a walk. */
+  public interface Heads {
+    Heads NONE = (_, _, _) -> {};
+
+    /** Finds what it can of some alerts, by rising object. An alert's id is 0 if none is wanted. */
+    void find(long[] objectIds, long[] alertIds, Found found);
+  }
+
+  /** Takes the fields of an alert that was asked for at an index. */
+  public interface Found {
+    void take(int index, ToDoubleFunction<AlertField> fields);
+  }
+
+  /** A history with more detections is long, and its row has the sums. */
+  public static final int LONGEST_SHORT = 32;
+
   private static final int PAGE_ROWS = 4096;
   private static final int SHORT_ROWS = 16;
 
@@ -42,12 +62,47 @@ public record ObjectWalk(
     for (int object = 0; object < objectIds.length; object++) {
       filling.fill(object, objectIds[object]);
     }
-    long[][] cells = filling.cells;
-    return new ObjectRows(schema, objectIds.length, column -> cells[column - FIRST_MARKS]);
+    return filling.rows();
+  }
+
+  /** Whether a row can be given to {@link #resumed}. */
+  public static boolean hasSums(ObjectRows rows, int row) {
+    return rows.cells(ObjectSchema.unmeasuredOf(0))[row] != ObjectRows.NULL;
+  }
+
+  /**
+   * What {@link #rows} would give, without reading the histories. It leaves out an object whose
+   * newest alert is not at hand, or whose detections came out of order.
+   *
+   * @param earlier rows as of an earlier exposure, of whose detections none was withdrawn since
+   * @param tails the same objects' detections after that exposure, with all their extras
+   */
+  public ObjectRows resumed(ObjectRows earlier, CurveSource tails, Heads heads) {
+    Filling filling = new Filling(earlier.ids(), tails);
+    for (int column = ObjectSchema.N_DETECTIONS; column < schema.columns().size(); column++) {
+      filling.copy(earlier, column);
+    }
+    IntStream.range(FIRST_MARKS, 0).forEach(column -> filling.copy(earlier, column));
+    BitSet done = new BitSet();
+    long[] newest = new long[earlier.size()];
+    for (int object = 0; object < newest.length; object++) {
+      if (filling.goOn(object, earlier)) {
+        newest[object] = filling.takeNewestPrimary();
+        done.set(object, newest[object] == 0);
+      }
+    }
+    heads.find(
+        earlier.ids(),
+        newest,
+        (object, fields) -> {
+          filling.setAlert(object, fields);
+          done.set(object);
+        });
+    return filling.rows().select(done);
   }
 
   private final class Filling {
-    final long[][] cells;
+    private final long[][] cells;
     private final CurveSource curves;
     private final List<Assessor> assessors;
     private final Curve curve = new Curve(false, 0);
@@ -66,13 +121,58 @@ public record ObjectWalk(
           Recipe.ALL.stream()
               .map(recipe -> new Assessor(recipe, LastLimits.NONE, withdrawals, null))
               .toList();
-      cells = new long[schema.columns().size() - FIRST_MARKS][objectIds.length];
-      cells[ObjectSchema.OBJECT_ID - FIRST_MARKS] = objectIds;
-      for (int column = 0; column < schema.columns().size(); column++) {
-        if (schema.columns().get(column).mayBeNull()) {
-          Arrays.fill(cells[column - FIRST_MARKS], ObjectRows.NULL);
+      cells = new long[schema.columns().size() - FIRST_SUMS][objectIds.length];
+      cells[ObjectSchema.OBJECT_ID - FIRST_SUMS] = objectIds;
+      for (int column = FIRST_SUMS; column < schema.columns().size(); column++) {
+        if (column < FIRST_MARKS || (column >= 0 && schema.columns().get(column).mayBeNull())) {
+          Arrays.fill(cells[column - FIRST_SUMS], ObjectRows.NULL);
         }
       }
+    }
+
+    ObjectRows rows() {
+      long[][] all = cells;
+      return new ObjectRows(schema, all[0].length, column -> all[column - FIRST_SUMS]);
+    }
+
+    void copy(ObjectRows earlier, int column) {
+      cells[column - FIRST_SUMS] = earlier.cells(column).clone();
+    }
+
+    /** Adds an object's tail to its totals, unless that cannot be done exactly. */
+    boolean goOn(int index, ObjectRows earlier) {
+      object = index;
+      totals.goOnFrom(earlier, index);
+      if (read(0).isPresent()
+          || Arrays.stream(curve.mjd, 0, curve.size).anyMatch(mjd -> mjd < totals.lastMjd)) {
+        return false;
+      }
+      totals.add(curve);
+      setTotals();
+      return true;
+    }
+
+    /** Sets the declared columns from the tail's newest primary alert, and gives its id, or 0. */
+    long takeNewestPrimary() {
+      if (totals.newestPrimary < 0) {
+        return 0;
+      }
+      for (int column = FIRST_MARKS; column < 0; column++) {
+        set(column, 0);
+      }
+      for (int column = ObjectSchema.ofDeclared(0); column < schema.columns().size(); column++) {
+        set(column, ObjectRows.NULL);
+      }
+      setDeclared(totals.newestPrimary);
+      return curve.id(totals.newestPrimary);
+    }
+
+    void setAlert(int index, ToDoubleFunction<AlertField> fields) {
+      object = index;
+      set(ObjectSchema.SCORE, cellOf((float) fields.applyAsDouble(AlertField.SCORE)));
+      set(ObjectSchema.OUTBURST, cellOf((float) fields.applyAsDouble(AlertField.OUTBURST)));
+      set(ObjectSchema.RISE_30, cellOf((float) fields.applyAsDouble(AlertField.RISE_30)));
+      set(ObjectSchema.RISE_180, cellOf((float) fields.applyAsDouble(AlertField.RISE_180)));
     }
 
     void fill(int index, long objectId) {
@@ -139,6 +239,10 @@ public record ObjectWalk(
           set(ofBand(code, ObjectSchema.MAX), cellOf(band.highest));
           set(ofBand(code, ObjectSchema.MEAN), cellOf((float) (band.sum / band.measured)));
         }
+        if (totals.detections > LONGEST_SHORT) {
+          set(ObjectSchema.sumOf(code), Double.doubleToLongBits(band.sum));
+          set(ObjectSchema.unmeasuredOf(code), band.detections - band.measured);
+        }
       }
     }
 
@@ -167,6 +271,10 @@ public record ObjectWalk(
       set(ObjectSchema.OUTBURST, cellOf(alert.outburst()));
       set(ObjectSchema.RISE_30, cellOf(detection.flux() - alert.summary().flux30DaysAgo()));
       set(ObjectSchema.RISE_180, cellOf(detection.flux() - alert.summary().flux180DaysAgo()));
+      setDeclared(row);
+    }
+
+    private void setDeclared(int row) {
       for (ExtraCells extras = curve.extras.cells(row); extras.next(); ) {
         setDeclared(extras);
       }
@@ -180,14 +288,15 @@ public record ObjectWalk(
         case BOOLEAN, INT, LONG -> {
           set(column, extra.bits());
           if (extra.bits() == ObjectRows.NULL) {
-            cells[extra.number() / Long.SIZE][object] |= 1L << extra.number();
+            int marks = FIRST_MARKS + extra.number() / Long.SIZE;
+ cells[marks - FIRST_SUMS][object] |= 1L << extra.number();
           }
         }
       }
     }
 
     private void set(int column, long cell) {
-      cells[column - FIRST_MARKS][object] = cell;
+      cells[column - FIRST_SUMS][object] = cell;
     }
   }
 }

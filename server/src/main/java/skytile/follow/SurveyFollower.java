@@ -1,5 +1,6 @@
 package skytile.follow;
 
+import skytile.publish.objects.SentHeads;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -117,7 +118,6 @@ public final class SurveyFollower {
     new Screener(world, peers, tiles.shards(), alerts.longCurves());
     objectTables =
         new TableRoom(disks.shards().scratch(), disks.shards()::spareBytes, TableRoom.Sizes.USUAL);
-    serveObjects(world);
     spool =
         new HistorySpool(
             new SpoolFiles(disks.shards().scratch(), disks.shards()::spareBytes),
@@ -134,6 +134,7 @@ public final class SurveyFollower {
             world.loop(),
             world.delivery().shareOf(HeadLog.class));
     alerts.keepHeadsIn(heads, ledger, replicas, streams::recipeOf);
+    serveObjects(world);
     sender =
         new StreamSender(
             world, limits, streams.loan(), new OwnLink(world.loop(), peers, ledger::map));
@@ -143,18 +144,16 @@ public final class SurveyFollower {
 
   private void serveObjects(World world) {
     ObjectTables tables = new ObjectTables(objectTables);
-    Standpoints standpoints = new Standpoints(tiles.shards());
+    Standpoints standpoints = new Standpoints(tiles.shards(), new SentHeads(heads, tiles.shards()));
     TableUpkeep upkeep =
         new TableUpkeep(
-            world, tiles.shards(), tables, standpoints, () -> ledger.map().map(this::ownedFirst));
+            world, tiles.shards(), tables, standpoints, () -> ledger.map().map(this::held));
     ledger.decided().onAdvance(() -> upkeep.onDecided(ledger.decided().last()));
     new ObjectScans(world, peers, tiles.shards(), tables, standpoints, upkeep::hurry);
   }
 
-  private List<Integer> ownedFirst(ClusterMap map) {
-    return map.shardsOf(peers.self()).stream()
-        .sorted(Comparator.comparing(shard -> replicas.isLaterReplica(map, shard)))
-        .toList();
+  private TableUpkeep.Held held(ClusterMap map) {
+    return new TableUpkeep.Held(map.shardsOf(peers.self()), replicas.shardsAskedFirst(map));
   }
 
   public TableRoom objectTables() {

@@ -61,6 +61,11 @@ record HeadLayout(List<Slot> slots) {
 
   /** The slot of a field, or -1. */
   int indexOf(String name) {
-    return slots.stream().map(Slot::name).toList().indexOf(name);
+    for (int slot = 0; slot < slots.size(); slot++) {
+      if (slots.get(slot).name.equals(name)) {
+        return slot;
+      }
+    }
+    return -1;
   }
 }

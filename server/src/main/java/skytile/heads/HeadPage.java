@@ -91,6 +91,11 @@ public final class HeadPage {
     return row < size && alertId(row) == alertId ? row : -1;
   }
 
+  /** One alert's value of a field that is a float in every recipe. */
+  public float floatOf(AlertField field, int row) {
+    return Float.intBitsToFloat((int) columns[layout.indexOf(field.fieldName())].get(row));
+  }
+
   /** Unpacks rows, one after another. For one thread. */
   public final class Reader {
     private final byte[] head = new byte[schema.maxHeadBytes()];

@@ -1,5 +1,6 @@
 package skytile.store.objects;
 
+import static skytile.alert.ObjectRows.FIRST_SUMS;
 import static skytile.alert.ObjectRows.FIRST_MARKS;
 
 import java.io.ByteArrayOutputStream;
@@ -28,10 +29,14 @@ public record PackedRows(Label label, Bytes bytes) {
   /**
    * What it takes to read a block.
    *
-   * @param columns with the marks
+   * @param columns with the marks, and with the sums if it has them
    * @param checksum of its first part
    */
-  public record Label(int rows, int columns, int length, int checksum) {}
+  public record Label(int rows, int columns, int length, int checksum, boolean hasSums) {
+    int firstColumn() {
+      return hasSums ? FIRST_SUMS : FIRST_MARKS;
+    }
+  }
 
   /** Where a block lies. */
   public interface Bytes {
@@ -47,7 +52,7 @@ public record PackedRows(Label label, Bytes bytes) {
     }
   }
 
-  static final PackedRows NONE = new PackedRows(new Label(0, 0, 0, 0), new Held(new byte[0]));
+  static final PackedRows NONE = new PackedRows(new Label(0, 0, 0, 0, false), new Held(new byte[0]));
 
   private static final int ENTRY_BYTES = 24;
 
@@ -56,17 +61,25 @@ public record PackedRows(Label label, Bytes bytes) {
 
   private static final int ONE_READ_BYTES = 1 << 20;
 
+  /** It leaves out the sums. */
   public static PackedRows of(ObjectRows rows) {
+    return of(rows, FIRST_MARKS);
+  }
+
+  static PackedRows withSums(ObjectRows rows) {
+    return of(rows, FIRST_SUMS);
+  }
+
+  private static PackedRows of(ObjectRows rows, int first) {
     if (rows.size() == 0) {
       return NONE;
     }
-    int columns = rows.schema().columns().size() - FIRST_MARKS;
+    int columns = rows.schema().columns().size() - first;
     ByteBuffer entries = ByteBuffer.allocate(columns * ENTRY_BYTES);
     ByteArrayOutputStream block = new ByteArrayOutputStream(entries.capacity() + 32 * rows.size());
     block.writeBytes(entries.array());
     ByteBuffer packed = ByteBuffer.allocate(CellCodec.maxBytes(rows.size()));
-    for (int column = FIRST_MARKS; column < columns + FIRST_MARKS; column++) {
-
+    for (int column = first; column < columns + first; column++) {
       ObjectColumn.Type type =
           column < 0 ? ObjectColumn.Type.LONG : rows.schema().columns().get(column).type();
       long[] cells = ObjectSchema.isPosition(column) ? new long[0] : rows.cellsOnce(column);
@@ -83,7 +96,8 @@ public record PackedRows(Label label, Bytes bytes) {
     byte[] all = block.toByteArray();
     entries.get(0, all, 0, entries.capacity());
     int checksum = Checksum.of(all, 0, entries.capacity());
-    return new PackedRows(new Label(rows.size(), columns, all.length, checksum), new Held(all));
+    Label label = new Label(rows.size(), columns, all.length, checksum, first == FIRST_SUMS);
+    return new PackedRows(label, new Held(all));
   }
 
   private static void putExtremes(ObjectColumn.Type type, long[] cells, ByteBuffer entries) {
@@ -113,7 +127,7 @@ public record PackedRows(Label label, Bytes bytes) {
         : new PackedRows(label, new Held(bytes.read(0, label.length())));
   }
 
-  /** A column that was declared after the block was made is null. */
+  /** A column that was declared after the block was made is null, and so are sums that it lacks. */
   public Reader open(ObjectSchema schema) {
     return new Reader(this, schema);
   }
@@ -200,11 +214,12 @@ public record PackedRows(Label label, Bytes bytes) {
     }
 
     private boolean has(int column) {
-      return column - FIRST_MARKS < block.label.columns();
+      int index = column - block.label.firstColumn();
+      return index >= 0 && index < block.label.columns();
     }
 
-    private static int entryOf(int column) {
-      return (column - FIRST_MARKS) * ENTRY_BYTES;
+    private int entryOf(int column) {
+      return (column - block.label.firstColumn()) * ENTRY_BYTES;
     }
   }
 }

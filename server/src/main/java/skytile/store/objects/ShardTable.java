@@ -1,5 +1,9 @@
 package skytile.store.objects;
 
+import java.util.TreeSet;
+import java.util.Set;
+import java.util.Optional;
+import skytile.alert.ObjectWalk;
 import java.io.UncheckedIOException;
 import java.util.BitSet;
 import java.util.List;
@@ -65,7 +69,6 @@ public final class ShardTable {
 
   /** Deletes its files, and frees its memory. */
   synchronized void clear() {
-
     parts.values().forEach(TablePart::delete);
     parts.clear();
     add(TablePart.blank(room, 0, Ranges.END));
@@ -123,9 +126,12 @@ public final class ShardTable {
 
   /** It takes each wanted object to have the stretch's longest history. */
   private static boolean isCheaperToWalk(Stretch stretch, TablePass pass) {
-    double longest = stretch.base().open(pass.schema()).highest(ObjectSchema.N_DETECTIONS);
+    double longest =
+        stretch.patch().rows() == 0
+            ? ObjectWalk.LONGEST_SHORT
+            : stretch.patch().open(pass.schema()).highest(ObjectSchema.N_DETECTIONS);
     return pass.rangesUpTo(stretch.to()) * (OBJECT_BYTES + DETECTION_BYTES * longest)
-        < stretch.base().label().length();
+        < stretch.base().label().length() + stretch.patch().label().length();
   }
 
   private void catchUp(ShardStore store, TablePass pass, boolean hasRoom) {
@@ -148,7 +154,7 @@ public final class ShardTable {
 
   private Changes changes(ShardStore store, TablePass pass, Stretch stretch) {
     Changes changes = pass.changesIn(stretch, store, room.sizes);
-    room.walkedObjects.addAndGet(changes.rows().size());
+    room.walkedObjects.addAndGet(changes.walked());
     return changes;
   }
 
@@ -195,22 +201,39 @@ public final class ShardTable {
       return;
     }
     long end = 0;
+    Set<String> unused = new TreeSet<>(firstFiles);
     for (String name : firstFiles) {
-      try {
-        TablePart part = TablePart.open(room, shard, name);
-        if (part.from() < end || !name.equals(StretchFile.nameOf(shard, part.from()))) {
-          part.delete();
-          continue;
-        }
-        add(TablePart.blank(room, end, part.from()));
-        add(part);
-        end = part.to();
-      } catch (StretchFile.Unusable | UncheckedIOException | Wire.Malformed e) {
-        LOG.info("{} will be remade: {}", name, e.getMessage());
-        TablePart.delete(room, name);
+      String patches = StretchFile.patchesOf(name);
+      Optional<TablePart> found = Optional.empty();
+      if (unused.contains(patches)) {
+        found = open(name, true, end);
+        found.ifPresent(_ -> unused.remove(patches));
+      }
+      if (found.isEmpty() && !StretchFile.hasPatchesAlone(name)) {
+        found = open(name, false, end);
+      }
+      if (found.isPresent()) {
+        unused.remove(name);
+        add(TablePart.blank(room, end, found.get().from()));
+        add(found.get());
+        end = found.get().to();
       }
     }
+    unused.forEach(name -> TablePart.delete(room, name));
     add(TablePart.blank(room, end, Ranges.END));
+  }
+
+  private Optional<TablePart> open(String name, boolean isPatched, long leastFrom) {
+    try {
+      TablePart part = TablePart.open(room, shard, name, isPatched);
+      if (part.from() >= leastFrom && name.equals(StretchFile.nameOf(shard, part.from()))) {
+        return Optional.of(part);
+      }
+      part.delete();
+    } catch (StretchFile.Unusable | UncheckedIOException | Wire.Malformed e) {
+      LOG.info("{} will be remade: {}", name, e.getMessage());
+    }
+    return Optional.empty();
   }
 
   private void add(TablePart part) {

@@ -17,6 +17,7 @@ import skytile.save.ledger.Lineage;
 public record Standpoint(
     Lineage lineage,
     ObjectWalk walk,
+    ObjectWalk.Heads heads,
     Predicate<Lineage> history,
     LongFunction<Withdrawals> withdrawals) {
   /** With columns that were declared later too. */
@@ -24,6 +25,7 @@ public record Standpoint(
     return new Standpoint(
         lineage,
         new ObjectWalk(schema, walk.withdrawals(), walk.recipes(), walk.asOf()),
+        heads,
         history,
         withdrawals);
   }

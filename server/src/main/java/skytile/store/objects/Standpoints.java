@@ -27,12 +27,14 @@ public final class Standpoints {
   private static final int KEPT_POSITIONS = 4096;
 
   private final Shards shards;
+  private final ObjectWalk.Heads heads;
   private final BoundedCache<Long, Standpoint> standpoints = new BoundedCache<>(KEPT_STANDPOINTS);
   private final BoundedCache<Lineage, Boolean> positions = new BoundedCache<>(KEPT_POSITIONS);
 
   private volatile List<Era> eras = List.of();
 
-  public Standpoints(Shards shards) {
+  public Standpoints(Shards shards, ObjectWalk.Heads heads) {
+    this.heads = heads;
     this.shards = shards;
   }
 
@@ -46,6 +48,7 @@ public final class Standpoints {
           new Standpoint(
               exposureId == 0 ? Lineage.NONE : Lineage.of(row(exposureId)),
               new ObjectWalk(schema, withdrawals(exposureId), this::recipeOf, exposureId),
+              heads,
               this::wasPassed,
               this::withdrawals);
       standpoints.put(exposureId, known, 1);

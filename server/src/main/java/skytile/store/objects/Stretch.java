@@ -1,5 +1,8 @@
 package skytile.store.objects;
 
+import skytile.alert.ObjectWalk;
+import java.util.BitSet;
+import static skytile.alert.ObjectRows.merge;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -14,15 +17,24 @@ import skytile.world.Bisection;
  * rising id.
  *
  * @param to exclusive
- * @param patch new rows, and rows that take the place of some in the base
+ * @param base rows of short histories alone, so that no exposure needs it to be read
+ * @param patch the rows of long histories, and those that have changed lately. They take the place
+ *     of any in the base
  */
 record Stretch(long from, long to, Lineage asOf, PackedRows base, PackedRows patch) {
-  /** A patch is folded into the base once it has this part of its rows. */
-  private static final int PATCH_PART = 4;
+  /** Tells one base from another. */
+  record Base(long from, long to, PackedRows.Label label) {}
+
+  /** A patch's short rows go to the base once they are this part of its rows. */
+  private static final int PATCH_PART = 8;
 
   /** Before the first exposure there was no object, so this is true of any range. */
   static Stretch blank(long from, long to) {
     return new Stretch(from, to, Lineage.NONE, PackedRows.NONE, PackedRows.NONE);
+  }
+
+  static List<Base> basesOf(List<Stretch> some) {
+    return some.stream().map(it -> new Base(it.from, it.to, it.base.label())).toList();
   }
 
   int mostRows() {
@@ -43,12 +55,14 @@ record Stretch(long from, long to, Lineage asOf, PackedRows base, PackedRows pat
       return List.of(new Stretch(from, to, later, base, patch));
     }
     ObjectSchema schema = fresh.schema();
-    if (end == to && PATCH_PART * (patch.rows() + fresh.size()) < base.rows()) {
-      ObjectRows patched = merge(patch.open(schema).rows(), fresh);
-      return List.of(new Stretch(from, to, later, base, PackedRows.of(patched)));
+    ObjectRows patched = merge(patch.open(schema).rows(), fresh);
+    if (end == to
+        && base.rows() + patched.size() <= 2 * blockRows
+        && PATCH_PART * shortRows(patched).cardinality() < base.rows()) {
+      return List.of(new Stretch(from, to, later, base, PackedRows.withSums(patched)));
     }
     ObjectRows old = rows(schema);
-    ObjectRows rows = merge(within(old, from, end), fresh);
+    ObjectRows rows = merge(old.between(from, end), fresh);
     long middle = rows.size() > blockRows * 3 / 2 ? rows.ids()[rows.size() / 2] : end;
     return Stream.of(
             of(from, middle, later, rows), of(middle, end, later, rows), of(end, to, asOf, old))
@@ -66,31 +80,16 @@ record Stretch(long from, long to, Lineage asOf, PackedRows base, PackedRows pat
   }
 
   private static Stretch of(long from, long to, Lineage asOf, ObjectRows rows) {
-    return new Stretch(from, to, asOf, PackedRows.of(within(rows, from, to)), PackedRows.NONE);
+    ObjectRows own = rows.between(from, to);
+    BitSet chosen = shortRows(own);
+    PackedRows base = PackedRows.of(own.select(chosen));
+    chosen.flip(0, own.size());
+    return new Stretch(from, to, asOf, base, PackedRows.withSums(own.select(chosen)));
   }
 
-  private static ObjectRows within(ObjectRows rows, long from, long to) {
-    long[] ids = rows.ids();
-    int first = Bisection.first(ids.length, row -> ids[row] >= from);
-    int end = Bisection.first(ids.length, row -> ids[row] >= to);
-    return end - first == ids.length ? rows : rows.select(IntStream.range(first, end).toArray());
-  }
-
-  private static ObjectRows merge(ObjectRows older, ObjectRows newer) {
-    if (older.size() == 0 || newer.size() == 0) {
-      return older.size() == 0 ? newer : older;
-    }
-    long[] olds = older.ids();
-    long[] news = newer.ids();
-    IntArrayList order = new IntArrayList(olds.length + news.length);
-    for (int a = 0, b = 0; a < olds.length || b < news.length; ) {
-      if (b == news.length || (a < olds.length && olds[a] < news[b])) {
-        order.add(a++);
-      } else {
-        a += a < olds.length && olds[a] == news[b] ? 1 : 0;
-        order.add(olds.length + b++);
-      }
-    }
-    return ObjectRows.join(older.schema(), List.of(older, newer)).select(order.toIntArray());
+  private static BitSet shortRows(ObjectRows rows) {
+    BitSet chosen = rows.reaching(ObjectSchema.N_DETECTIONS, 1, ObjectWalk.LONGEST_SHORT + 1);
+    chosen.flip(0, rows.size());
+    return chosen;
   }
 }

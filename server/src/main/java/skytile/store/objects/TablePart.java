@@ -3,40 +3,50 @@ package skytile.store.objects;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skytile.world.Bisection;
 
 /**
  * Neighbouring stretches that are saved together: those of one file, as they have changed since.
+ * While no base has changed, a save writes only a second file, of patches.
  */
 final class TablePart {
   private static final Logger LOG = LoggerFactory.getLogger(TablePart.class);
 
   private final TableRoom room;
   private final List<Stretch> stretches;
-  private final @Nullable StretchFile file;
+
+  /** None, the whole file, or that and the patches. */
+  private final List<StretchFile> files;
+
+  private List<Stretch.Base> savedBases;
   private long heapBytes;
   private long unsavedWork;
 
-  private TablePart(TableRoom room, List<Stretch> stretches, @Nullable StretchFile file) {
+  private TablePart(TableRoom room, List<Stretch> stretches, List<StretchFile> files) {
     this.room = room;
     this.stretches = new ArrayList<>(stretches);
-    this.file = file;
-    room.diskBytes.addAndGet(file == null ? 0 : file.bytes());
+    this.files = files;
+    savedBases = files.isEmpty() ? List.of() : Stretch.basesOf(stretches);
+    files.forEach(file -> room.diskBytes.addAndGet(file.bytes()));
   }
 
   static TablePart blank(TableRoom room, long from, long to) {
-    return new TablePart(room, List.of(Stretch.blank(from, to)), null);
+    return new TablePart(room, List.of(Stretch.blank(from, to)), List.of());
   }
 
-  static TablePart open(TableRoom room, int shard, String name) {
-    StretchFile file = new StretchFile(room.disk, name);
+  static TablePart open(TableRoom room, int shard, String name, boolean isPatched) {
+    List<StretchFile> files = new ArrayList<>(List.of(new StretchFile(room.disk, name)));
     try {
-      return new TablePart(room, file.stretches(shard), file);
+      List<Stretch> stretches = files.getFirst().stretches(shard);
+      if (isPatched) {
+        files.add(new StretchFile(room.disk, StretchFile.patchesOf(name)));
+        stretches = files.getLast().patched(shard, stretches);
+      }
+      return new TablePart(room, stretches, files);
     } catch (RuntimeException e) {
-      file.close();
+      files.forEach(StretchFile::close);
       throw e;
     }
   }
@@ -76,26 +86,30 @@ final class TablePart {
    */
   List<TablePart> save(int shard) {
     List<TablePart> saved = new ArrayList<>();
-    int files = Math.ceilDiv(stretches.size(), room.sizes.fileStretches());
+    boolean isPatch = Stretch.basesOf(stretches).equals(savedBases);
+    int count = isPatch ? 1 : Math.ceilDiv(stretches.size(), room.sizes.fileStretches());
     List<String> begun = new ArrayList<>();
     try {
       if (heapBytes == 0 || !room.mayWrite(heapBytes)) {
         return List.of(this);
       }
       // The first has the old file's name, so it comes last.
-      for (int each = files - 1; each >= 0; each--) {
+      for (int each = count - 1; each >= 0; each--) {
         List<Stretch> some =
             stretches.subList(
-                each * stretches.size() / files, (each + 1) * stretches.size() / files);
-        begun.add(StretchFile.nameOf(shard, some.getFirst().from()));
-        StretchFile.write(room.disk, shard, some);
-        saved.addFirst(open(room, shard, begun.getLast()));
+                each * stretches.size() / count, (each + 1) * stretches.size() / count);
+        String name = StretchFile.nameOf(shard, some.getFirst().from());
+        room.disk.delete(StretchFile.patchesOf(name));
+        begun.add(isPatch ? StretchFile.patchesOf(name) : name);
+        StretchFile.write(room.disk, begun.getLast(), shard, some);
+        saved.addFirst(open(room, shard, name, isPatch));
       }
     } catch (UncheckedIOException | StretchFile.Unusable e) {
       LOG.warn(
           "a part of the table of objects of shard {} was not saved: {}", shard, e.getMessage());
       saved.forEach(TablePart::close);
       begun.forEach(name -> delete(room, name));
+      savedBases = List.of();
       return List.of(this);
     }
     close();
@@ -104,9 +118,7 @@ final class TablePart {
 
   void delete() {
     close();
-    if (file != null) {
-      delete(room, file.name);
-    }
+    files.reversed().forEach(file -> delete(room, file.name));
   }
 
   /** A file that stays is still true, and the next start finds it. */
@@ -120,7 +132,7 @@ final class TablePart {
 
   private void close() {
     room.heapBytes.addAndGet(-heapBytes);
-    if (file != null) {
+    for (StretchFile file : files) {
       room.diskBytes.addAndGet(-file.bytes());
       file.close();
     }

@@ -1,5 +1,8 @@
 package skytile.store.objects;
 
+import skytile.alert.ObjectWalk;
+import skytile.exposure.CurveSource;
+import java.util.function.BiFunction;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -21,8 +24,13 @@ public final class TablePass {
    *
    * @param ids at least the objects whose rows differ
    * @param rows of those among them that the standpoint has
+   * @param walked how many of those took their whole histories
    */
-  record Changes(long end, long[] ids, ObjectRows rows, long work) {}
+  record Changes(long end, long[] ids, ObjectRows rows, int walked, long work) {
+    static Changes none(ObjectSchema schema, long end, long work) {
+      return new Changes(end, new long[0], ObjectRows.ofIds(schema, new long[0]), 0, work);
+    }
+  }
 
   /** An object costs about as much as this many of its detections. */
   private static final int OBJECT_WORK = 16;
@@ -97,30 +105,93 @@ public final class TablePass {
     long[] listed = touched(stretch, store, limit + 1);
     long end = listed.length > limit ? listed[limit] : stretch.to();
     long[] ids = wanted(listed, end).stream().mapToLong(at -> listed[at]).toArray();
-    return ids.length == 0
-        ? new Changes(end, ids, ObjectRows.ofIds(schema(), ids), listed.length)
-        : walk(ids, end, store, sizes.stepWork());
+    if (ids.length == 0) {
+      return Changes.none(schema(), end, listed.length);
+    }
+    Changes resumed = resume(stretch, ids, end, store, sizes.stepWork());
+    long[] done = resumed.rows().ids();
+    long[] rest =
+        Arrays.stream(ids)
+            .filter(id -> id < resumed.end() && Arrays.binarySearch(done, id) < 0)
+            .toArray();
+    Changes walked =
+        read(
+            rest,
+            0,
+            resumed.end(),
+            store,
+            sizes.stepWork(),
+            (some, curves) ->
+                standpoint.walk().rows(Arrays.stream(some).mapToLong(at -> rest[at]).toArray(), curves));
+    long[] taken = Arrays.copyOf(ids, Ranges.boundsUpTo(ids, walked.end() - 1));
+    long stepWork = resumed.work() + walked.work();
+    stepObjects = (int) (1 + 2L * taken.length * sizes.stepWork() / stepWork);
+    ObjectRows rows = ObjectRows.merge(resumed.rows().between(0, walked.end()), walked.rows());
+    return new Changes(walked.end(), taken, rows, walked.walked(), stepWork);
   }
 
-  private Changes walk(long[] ids, long end, ShardStore store, int stepWork) {
-    try (FoundCurves found = store.find(ids, 0, standpoint.exposureId())) {
+  /** Takes further what it can of the rows of long histories, which are all in the patch. */
+  private Changes resume(Stretch stretch, long[] ids, long end, ShardStore store, int stepWork) {
+    long after = stretch.asOf().exposureId();
+    if (after >= standpoint.exposureId() || stretch.patch().rows() == 0) {
+      return Changes.none(schema(), end, 0);
+    }
+    PackedRows.Reader patch = stretch.patch().readAhead().open(schema());
+    long[] withdrawn = withdrawnObjects(after, standpoint.exposureId(), store);
+    BitSet chosen = new BitSet();
+    for (long id : ids) {
+      int row = Arrays.binarySearch(patch.rows().ids(), id);
+      if (row >= 0
+          && ObjectWalk.hasSums(patch.rows(), row)
+          && Arrays.binarySearch(withdrawn, id) < 0) {
+        chosen.set(row);
+      }
+    }
+    ObjectRows earlier = patch.select(chosen);
+    return read(
+        earlier.ids(),
+        after,
+        end,
+        store,
+        stepWork,
+        (some, tails) ->
+            standpoint.walk().resumed(earlier.select(some), tails, standpoint.heads()));
+  }
+
+  /**
+   * Makes rows from what follows an exposure in the curves of the first of these objects, which
+   * are given by their indexes. Those that are not yet founded are passed over.
+   */
+  private Changes read(
+      long[] ids,
+      long after,
+      long end,
+      ShardStore store,
+      int stepWork,
+      BiFunction<int[], CurveSource, ObjectRows> maker) {
+    if (ids.length == 0) {
+      return Changes.none(schema(), end, 0);
+    }
+    try (FoundCurves found = store.find(ids, after, standpoint.exposureId())) {
       int[] counts = found.sizes(standpoint.exposureId()).counts();
       IntArrayList founded = new IntArrayList();
       int taken = 0;
-      long walked = 0;
-      for (; taken < ids.length && walked < stepWork; taken++) {
-        walked += OBJECT_WORK + counts[taken];
-        if (counts[taken] > 0) {
+      long read = 0;
+      for (; taken < ids.length && read < stepWork; taken++) {
+        read += OBJECT_WORK + counts[taken];
+        if (after > 0 || counts[taken] > 0) {
           founded.add(taken);
         }
       }
-      stepObjects = (int) (1 + 2L * taken * stepWork / walked);
       try (OpenCurves curves =
           found.open(founded.toIntArray(), new long[founded.size()], ExtrasWanted.ALL)) {
-        ObjectRows rows =
-            standpoint.walk().rows(founded.intStream().mapToLong(at -> ids[at]).toArray(), curves);
+        ObjectRows rows = maker.apply(founded.toIntArray(), curves);
         return new Changes(
-            taken < ids.length ? ids[taken] : end, Arrays.copyOf(ids, taken), rows, walked);
+            taken < ids.length ? ids[taken] : end,
+            Arrays.copyOf(ids, taken),
+            rows,
+            after == 0 ? rows.size() : 0,
+            read);
       }
     }
   }
@@ -140,9 +211,29 @@ public final class TablePass {
             ? new long[] {position, stretch.to()}
             : Ranges.between(ranges, position, stretch.to());
     long[] detected = store.detectedAfter(within, after, limit);
+    long[] all = withdrawnObjects(after, through, store);
+    if (all.length == 0) {
+      return detected;
+    }
+    LongStream withdrawn =
+        Arrays.stream(
+                all,
+                Ranges.boundsUpTo(all, within[0] - 1),
+                Ranges.boundsUpTo(all, within[within.length - 1]))
+            .filter(id -> Ranges.contains(within, id))
+            .limit(limit);
+    return LongStream.concat(Arrays.stream(detected), withdrawn)
+        .sorted()
+        .distinct()
+        .limit(limit)
+        .toArray();
+  }
+
+  /** The objects of the exposures that are withdrawn, wholly or in part, between two. They rise. */
+  private long[] withdrawnObjects(long after, long through, ShardStore store) {
     long[] exposures = standpoint.withdrawals().apply(through).exposuresAnew(after, through);
     if (exposures.length == 0) {
-      return detected;
+      return exposures;
     }
     if (!Arrays.equals(exposures, withdrawnExposures)) {
       withdrawnObjects =
@@ -155,17 +246,6 @@ public final class TablePass {
               .toArray();
       withdrawnExposures = exposures;
     }
-    LongStream withdrawn =
-        Arrays.stream(
-                withdrawnObjects,
-                Ranges.boundsUpTo(withdrawnObjects, within[0] - 1),
-                Ranges.boundsUpTo(withdrawnObjects, within[within.length - 1]))
-            .filter(id -> Ranges.contains(within, id))
-            .limit(limit);
-    return LongStream.concat(Arrays.stream(detected), withdrawn)
-        .sorted()
-        .distinct()
-        .limit(limit)
-        .toArray();
+    return withdrawnObjects;
   }
 }

@@ -16,7 +16,7 @@ public final class TableRoom {
   public record Sizes(
       int blockRows, int stepWork, int fileStretches, int savedWork, long heapBytes) {
     public static final Sizes USUAL =
-        new Sizes(8192, 1 << 18, 32, 1 << 16, MemoryShare.OBJECT_TABLE.bytes());
+        new Sizes(8192, 1 << 18, 8, 1 << 16, MemoryShare.OBJECT_TABLE.bytes());
   }
 
   final Disk disk;

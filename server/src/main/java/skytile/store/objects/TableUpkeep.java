@@ -20,18 +20,26 @@ import skytile.world.Unavailable;
 import skytile.world.World;
 
 /**
- * Brings a node's tables up to date in rounds, so that queries find little left to walk. While
- * exposures come it takes a small part of one thread, unless a query has just had to wait. Its
- * state belongs to the control thread.
+ * Brings a node's tables up to date in rounds, so that queries find little left to do. It follows
+ * the exposures in the shards that the node owns, where their heads are in the log. The others need
+ * their histories read, and so wait for the day. Its state belongs to the control thread.
  */
 public final class TableUpkeep {
+  /** A node's shards, and those among them that it owns. */
+  public record Held(List<Integer> all, List<Integer> owned) {}
+
   private record Step(TablePass pass, boolean hadRoom, long nanos) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(TableUpkeep.class);
-  private static final Duration PERIOD = Duration.ofSeconds(30);
 
-  /** While exposures come, it rests this many times as long as it works. */
-  private static final int REST_FACTOR = 24;
+  /** A round also keeps this far behind the exposures, which gives their heads time to be made. */
+  private static final Duration PERIOD = Duration.ofSeconds(15);
+
+  /** So long without an exposure is taken for the day. */
+  private static final Duration DAY = Duration.ofHours(1);
+
+  /** It rests as long as it has worked, times the exposures of the last period, up to this many. */
+  private static final int MOST_RESTS = 24;
 
   private static final Duration MAX_REST = Duration.ofSeconds(10);
 
@@ -40,7 +48,7 @@ public final class TableUpkeep {
   private final Shards shards;
   private final ObjectTables tables;
   private final Standpoints standpoints;
-  private final Supplier<Optional<List<Integer>>> held;
+  private final Supplier<Optional<Held>> held;
 
   /** For each shard, the exposure that all of its table has reached. */
   private final Map<Integer, Long> reached = new HashMap<>();
@@ -50,13 +58,21 @@ public final class TableUpkeep {
   private long exposureNanos;
   private boolean isHurried;
 
-  /** The supplier gives the node's shards once they are known, those that it owns first. */
+  // How many exposures have come in this period, and in the last.
+  private int arrivals;
+  private int lastArrivals;
+
+  // The last exposure before the last period, and before this one.
+  private long settled;
+  private long settling;
+
+  /** The supplier gives the node's shards once they are known. */
   public TableUpkeep(
       World world,
       Shards shards,
       ObjectTables tables,
       Standpoints standpoints,
-      Supplier<Optional<List<Integer>>> held) {
+      Supplier<Optional<Held>> held) {
     this.world = world;
     this.shards = shards;
     this.tables = tables;
@@ -65,19 +81,28 @@ public final class TableUpkeep {
     loop = world.loop();
     exposureNanos = loop.nanoTime();
     loop.schedule(PERIOD, this::startRound);
-    loop.every(PERIOD, () -> held.get().ifPresent(this::trim));
+    loop.every(PERIOD, this::endPeriod);
   }
 
   public void onDecided(long exposureId) {
     if (exposureId > lastDecided) {
       lastDecided = exposureId;
       exposureNanos = loop.nanoTime();
+      arrivals++;
     }
   }
 
   /** Takes no rest until a round has ended. Any thread may call. */
   public void hurry() {
     loop.execute(() -> isHurried = true);
+  }
+
+  private void endPeriod() {
+    lastArrivals = arrivals;
+    arrivals = 0;
+    settled = settling;
+    settling = lastDecided;
+    held.get().map(Held::all).ifPresent(this::trim);
   }
 
   private void trim(List<Integer> own) {
@@ -91,8 +116,8 @@ public final class TableUpkeep {
 
   private void startRound() {
     held.get().stream()
-        .flatMap(List::stream)
-        .filter(shard -> shards.applied(shard) > reached.getOrDefault(shard, 0L))
+        .flatMap(it -> (loop.hasPassed(DAY, exposureNanos) ? it.all() : it.owned()).stream())
+        .filter(shard -> goal(shard) > reached.getOrDefault(shard, 0L))
         .forEach(due::add);
     startShard();
   }
@@ -103,8 +128,12 @@ public final class TableUpkeep {
       isHurried = false;
       loop.schedule(PERIOD, this::startRound);
     } else {
-      step(shard, shards.applied(shard), Optional.empty());
+      step(shard, goal(shard), Optional.empty());
     }
+  }
+
+  private long goal(int shard) {
+    return Math.min(settled, shards.applied(shard));
   }
 
   private void step(int shard, long asOf, Optional<Step> last) {
@@ -145,8 +174,8 @@ public final class TableUpkeep {
   }
 
   private Duration restAfter(Step step) {
-    boolean rests = !isHurried && !loop.hasPassed(PERIOD, exposureNanos);
-    return Duration.ofNanos(rests ? Math.min(REST_FACTOR * step.nanos(), MAX_REST.toNanos()) : 0);
+    int rests = isHurried ? 0 : Math.min(MOST_RESTS, Math.max(arrivals, lastArrivals));
+    return Duration.ofNanos(Math.min(rests * step.nanos(), MAX_REST.toNanos()));
   }
 
   private static void report(Throwable failure) {

@@ -1,5 +1,6 @@
 package skytile.store.objects;
 
+import java.util.function.LongPredicate;
 import static java.util.Comparator.comparingDouble;
 
 import java.util.ArrayList;
@@ -56,6 +57,7 @@ final class ModelObjects {
 
   final long[] stars;
   ShardStore store;
+  LongPredicate logs = exposureId -> exposureId % 7 != 0;
   private final SplittableRandom random;
   private final RandomColumns columns;
   private final Map<Long, List<Seen>> curves = new TreeMap<>();
@@ -120,6 +122,10 @@ final class ModelObjects {
         exposures.getLast().lineage());
   }
 
+  void skipDays(double days) {
+    mjd += days;
+  }
+
   /** Withdraws one or both chips of an exposure, from the next one on. */
   void withdraw() {
     if (exposures.getLast().recipe() == 3) {
@@ -151,8 +157,36 @@ final class ModelObjects {
     return new Standpoint(
         taken.lineage(),
         walk,
+        this::findHeads,
         it -> exposures.get((int) it.exposureId()).lineage().equals(it),
         this::withdrawalsBy);
+  }
+
+  /** A head log that lacks the exposures which {@link #logs} refuses. */
+  private void findHeads(long[] objectIds, long[] alertIds, ObjectWalk.Found found) {
+    for (int at = 0; at < alertIds.length; at++) {
+      if (alertIds[at] != 0 && logs.test(Ids.exposureOf(alertIds[at]))) {
+        AlertColumns head = head(objectIds[at], alertIds[at]);
+        found.take(at, field -> head.doubles(field)[0]);
+      }
+    }
+  }
+
+  private AlertColumns head(long objectId, long alertId) {
+    long exposureId = Ids.exposureOf(alertId);
+    Recipe recipe = Recipe.of(exposures.get((int) exposureId).recipe());
+    long[] object = {objectId};
+    byte[] head =
+        recipe
+            .build(
+                object,
+                new long[] {alertId},
+                store.lightCurves(object),
+                LastLimits.NONE,
+                withdrawalsBy(exposureId),
+                false)
+            .heads();
+    return AlertColumns.decode(recipe.schema(), head, 1);
   }
 
   /** Without their nulls and their positions. */
@@ -224,19 +258,7 @@ final class ModelObjects {
 
   private void addAlert(Map<String, Object> row, long objectId, Seen primary) {
     Taken taken = exposures.get((int) primary.exposureId());
-    Recipe recipe = Recipe.of(taken.recipe());
-    long[] object = {objectId};
-    byte[] head =
-        recipe
-            .build(
-                object,
-                new long[] {primary.id},
-                store.lightCurves(object),
-                LastLimits.NONE,
-                withdrawalsBy(primary.exposureId()),
-                false)
-            .heads();
-    AlertColumns alert = AlertColumns.decode(recipe.schema(), head, 1);
+    AlertColumns alert = head(objectId, primary.id);
     for (AlertField field :
         List.of(AlertField.SCORE, AlertField.OUTBURST, AlertField.RISE_30, AlertField.RISE_180)) {
       put(row, field.fieldName(), (float) alert.doubles(field)[0]);

@@ -109,6 +109,65 @@ class ShardTableTest {
         .isEqualTo(2L * few.length);
   }
 
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void longHistoriesAreTakenFurtherToTheSameRowsThroughTwinsLateTimesAndWithdrawals(int seed) {
+    random = new SplittableRandom(seed);
+    survey = new ModelObjects(random, 12);
+    Sizes sizes = new Sizes(random.nextInt(2, 20), random.nextInt(40, 3000), 3, 1, 1 << 20);
+    tables = open(sizes);
+    for (int visit = 0; visit < 90; visit++) {
+      survey.observe(
+          random.ints(20, 0, 12).mapToLong(it -> survey.stars[it]).sorted().toArray(),
+          Math.min(3, 1 + visit / 25));
+      switch (random.nextInt(12)) {
+        case 0 -> survey.withdraw();
+        case 1 -> flushAndMerge();
+        case 2 -> tables = open(sizes);
+        case 3, 4, 5 -> tend();
+        case 6, 7 -> assertRight(Math.max(0, visit + 1L - random.nextInt(3)), Ranges.wholeSky());
+        default -> {}
+      }
+    }
+  }
+
+  @Test
+  void anExposureInTimeOrderCostsNoWalkOfALongHistoryUnlessItsHeadsAreMissing() {
+    survey = new ModelObjects(random, 50);
+    for (int visit = 0; visit < 40; visit++) {
+      survey.observe(survey.stars, 3);
+    }
+    for (boolean hasHeads : new boolean[] {true, false}) {
+      tend();
+      long walked = tables.room().walkedObjects();
+      survey.logs = _ -> hasHeads;
+      survey.skipDays(500);
+      survey.observe(survey.stars, 3);
+      assertRight(survey.store.applied(), Ranges.wholeSky());
+      assertThat(tables.room().walkedObjects() - walked).isEqualTo(hasHeads ? 0 : 50);
+    }
+  }
+
+  @Test
+  void aSmallChangeIsSavedWithoutTheRowsOfTheRestAndOutlastsARestart() {
+    Sizes sizes = new Sizes(8192, 1 << 18, 8, 1, 0x1000_0000);
+    survey = new ModelObjects(random, 20_000);
+    survey.observe(survey.stars, 2);
+    tables = open(sizes);
+    tend();
+    Map<String, byte[]> before = new TreeMap<>();
+    disk.list().forEach(name -> before.put(name, disk.read(name).orElseThrow()));
+    long bytes = disk.usedBytes();
+    survey.observe(someStars(15), 2);
+    tend();
+
+    before.forEach((name, content) -> assertThat(disk.read(name)).contains(content));
+    assertThat(disk.usedBytes() - bytes).isBetween(1L, bytes / 2);
+    tables = open(sizes);
+    assertRight(2, Ranges.wholeSky());
+    assertThat(tables.room().walkedObjects()).isZero();
+  }
+
   @Test
   void aFewObjectsWithLongHistoriesAreFetchedWithoutAWalk() {
     survey = new ModelObjects(random, 8000);
