@@ -1,5 +1,7 @@
 package skytile.publish.lookup;
 
+import skytile.publish.lookup.OutburstSearch.Ranked;
+import java.util.function.BooleanSupplier;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -25,20 +27,21 @@ public final class OutburstReplay implements Subscriber {
       "isPrimary AND outburst > 0.15 AND flags = 0 AND (matchConfidence < 0.9) IS NOT TRUE";
 
   private final OutburstRanking ranking = new OutburstRanking();
-  private final CompletableFuture<List<Candidate>> result = new CompletableFuture<>();
-
+  private final CompletableFuture<Ranked> result = new CompletableFuture<>();
   private final LongPredicate isWithdrawn;
+  private final BooleanSupplier isLate;
 
-  private OutburstReplay(LongPredicate isWithdrawn) {
+  private OutburstReplay(LongPredicate isWithdrawn, BooleanSupplier isLate) {
     this.isWithdrawn = isWithdrawn;
+    this.isLate = isLate;
   }
 
   /** The executor runs one task at a time. Cancelling the result closes the stream. */
-  public static CompletableFuture<List<Candidate>> run(
-      Streams streams, Selection.Bounds bounds, LongPredicate isWithdrawn, Executor executor) {
+  public static CompletableFuture<Ranked> run(
+      Streams streams, Selection.Bounds bounds, LongPredicate isWithdrawn, BooleanSupplier isLate, Executor executor) {
     Selection selection =
         new Selection(bounds, StreamPart.WHOLE, Optional.of(Where.parse(WORTH_A_LOOK)), false);
-    OutburstReplay replay = new OutburstReplay(isWithdrawn);
+    OutburstReplay replay = new OutburstReplay(isWithdrawn, isLate);
     Futures.listen(
         streams.open(selection),
         stream -> {
@@ -72,11 +75,15 @@ public final class OutburstReplay implements Subscriber {
   }
 
   @Override
-  public void completed(long exposureId) {}
+  public void completed(long exposureId) {
+    if (isLate.getAsBoolean()) {
+      result.complete(new Ranked(exposureId, ranking.bestFirst()));
+    }
+  }
 
   @Override
   public void ended() {
-    result.complete(ranking.bestFirst());
+    result.complete(new Ranked(Long.MAX_VALUE, ranking.bestFirst()));
   }
 
   @Override

@@ -1,5 +1,9 @@
 package skytile.publish.lookup;
 
+import java.util.function.BooleanSupplier;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.TimeUnit;
 import static java.util.stream.Collectors.toSet;
 
 import java.time.Duration;
@@ -17,21 +21,18 @@ import skytile.publish.lookup.OutburstRanking.Candidate;
 import skytile.publish.range.Selection;
 
 /**
- * Ranks slow outbursts over the last nights. A score takes the object's whole history to compute,
- * so the cost is bounded three ways. Each night's ranking is kept, and an exposure is read once
- * however many ask. The search advances only while somebody asks. And it is one stream, which rests
- * after each turn for as long as the turn took. Any thread that can block may call.
+ * Ranks slow outbursts over the last nights, by a filtered replay of each, which reads the head
+ * log. Each night's ranking is kept, and an exposure is read once however many ask. The search
+ * advances only while somebody asks, and is one stream at a time. Any thread that can block may
+ * call.
  */
 public final class OutburstSearch {
   public static final int MAX_NIGHTS = 180;
 
-  private static final long TURN_NANOS = Duration.ofMillis(500).toNanos();
+  /** After this long a caller gets what has been found so far. */
+  private static final Duration TURN = Duration.ofSeconds(5);
 
-  /** A turn that took longer was mostly waiting, as for a replica, and that needs no rest. */
-  private static final long LONGEST_REST_NANOS = Duration.ofSeconds(5).toNanos();
-
-  private static final int STEP_EXPOSURES = 100;
-  private static final int STEP_ALERTS = 200_000;
+  private static final int STEP_EXPOSURES = 1000;
 
   /** Where exposures and their alerts come from. */
   public interface Survey {
@@ -41,8 +42,12 @@ public final class OutburstSearch {
     /** Tells which alerts' detections are withdrawn as of an exposure. */
     LongPredicate withdrawn(long asOf);
 
-    List<Candidate> rank(Selection.Bounds bounds, LongPredicate isWithdrawn);
+    /** It may end after any exposure, once it is late. */
+    Ranked rank(Selection.Bounds bounds, LongPredicate isWithdrawn, BooleanSupplier isLate);
   }
+
+  /** The best of a replay's alerts, of which it has seen all up to an exposure. */
+  public record Ranked(long through, List<Candidate> best) {}
 
   /**
    * The best so far.
@@ -64,32 +69,32 @@ public final class OutburstSearch {
   private final Survey survey;
   private final LongSupplier nanoTime;
   private final NavigableMap<Integer, Night> nights = new TreeMap<>();
-  private boolean isSearching;
-  private long restEndsNanos;
+  private final Lock turn = new ReentrantLock();
   private volatile long lastAsOf;
 
   public OutburstSearch(Survey survey, LongSupplier nanoTime) {
     this.survey = survey;
     this.nanoTime = nanoTime;
-    restEndsNanos = nanoTime.getAsLong();
   }
 
-  /** Searches for a turn, if one is due, in so many nights that end with this exposure's. */
+  /** Searches for a turn at most, in so many nights that end with this exposure's. */
   public Found search(ExposureRecord lastPublished, int count) {
     int newest = Nights.of(lastPublished.mjd());
     long asOf = lastPublished.id();
     carryForward(asOf);
     LongPredicate isWithdrawn = survey.withdrawn(asOf);
     long startNanos = nanoTime.getAsLong();
-    if (beginTurn(newest, startNanos, isWithdrawn)) {
+    BooleanSupplier isLate = () -> nanoTime.getAsLong() - startNanos >= TURN.toNanos();
+    if (awaitTurn()) {
       try {
+        forget(newest, isWithdrawn);
         int[] left = unsearched(newest, count, asOf);
-        while (left.length > 0 && nanoTime.getAsLong() - startNanos < TURN_NANOS) {
-          step(left[0], asOf, isWithdrawn);
+        while (left.length > 0 && !isLate.getAsBoolean()) {
+          step(left[0], asOf, isWithdrawn, isLate);
           left = unsearched(newest, count, asOf);
         }
       } finally {
-        endTurn(startNanos);
+        turn.unlock();
       }
     }
     return found(newest, count, asOf, isWithdrawn);
@@ -115,24 +120,22 @@ public final class OutburstSearch {
     lastAsOf = asOf;
   }
 
-  private synchronized boolean beginTurn(int newest, long nowNanos, LongPredicate isWithdrawn) {
-    if (isSearching || nowNanos - restEndsNanos < 0) {
+  private boolean awaitTurn() {
+    try {
+      return turn.tryLock(TURN.toNanos(), TimeUnit.NANOSECONDS);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
       return false;
     }
+  }
+
+  private synchronized void forget(int newest, LongPredicate isWithdrawn) {
     nights.keySet().removeIf(night -> Math.abs(night - newest) >= MAX_NIGHTS);
     nights.values().removeIf(night -> night.ranksAny(isWithdrawn));
-    isSearching = true;
-    return true;
   }
 
-  private synchronized void endTurn(long startNanos) {
-    long nowNanos = nanoTime.getAsLong();
-    restEndsNanos = nowNanos + Math.min(nowNanos - startNanos, LONGEST_REST_NANOS);
-    isSearching = false;
-  }
-
-  /** Ranks the night's next few exposures, or finds that it has no more. */
-  private void step(int night, long asOf, LongPredicate isWithdrawn) {
+  /** Ranks the night's next exposures, or finds that it has no more. */
+  private void step(int night, long asOf, LongPredicate isWithdrawn, BooleanSupplier isLate) {
     List<ExposureRecord> next =
         survey.exposures(
             searchedThrough(night) + 1,
@@ -143,7 +146,7 @@ public final class OutburstSearch {
       record(night, asOf, List.of());
       return;
     }
-    long until = Math.min(asOf, lastOfStep(next));
+    long until = Math.min(asOf, next.getLast().id());
     var bounds =
         new Selection.Bounds(
             Optional.of(next.getFirst().id()),
@@ -153,18 +156,9 @@ public final class OutburstSearch {
             until,
             Nights.lastMjd(night),
             true);
-    record(night, until, survey.rank(bounds, isWithdrawn));
-  }
-
-  private static long lastOfStep(List<ExposureRecord> exposures) {
-    long alerts = 0;
-    for (ExposureRecord exposure : exposures) {
-      alerts += exposure.detections();
-      if (alerts >= STEP_ALERTS) {
-        return exposure.id();
-      }
-    }
-    return exposures.getLast().id();
+    Ranked ranked = survey.rank(bounds, isWithdrawn, isLate);
+    boolean isAll = ranked.through() >= until && next.size() < STEP_EXPOSURES;
+    record(night, isAll ? asOf : Math.min(until, ranked.through()), ranked.best());
   }
 
   private synchronized void record(int night, long through, List<Candidate> best) {

@@ -1,5 +1,6 @@
 package skytile.serve.api;
 
+import java.util.function.BooleanSupplier;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -76,8 +77,8 @@ final class OutburstRoute implements OutburstSearch.Survey {
   }
 
   @Override
-  public List<Candidate> rank(Selection.Bounds bounds, LongPredicate isWithdrawn) {
-    var replay = OutburstReplay.run(lookups.streams(), bounds, isWithdrawn, thread);
+  public OutburstSearch.Ranked rank(Selection.Bounds bounds, LongPredicate isWithdrawn, BooleanSupplier isLate) {
+    var replay = OutburstReplay.run(lookups.streams(), bounds, isWithdrawn, isLate, thread);
     try {
       return Call.await(replay);
     } finally {

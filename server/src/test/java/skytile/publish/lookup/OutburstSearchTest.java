@@ -1,5 +1,6 @@
 package skytile.publish.lookup;
 
+import java.util.function.BooleanSupplier;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -34,7 +35,6 @@ class OutburstSearchTest {
     final Set<Long> withdrawn = new HashSet<>();
     long nowNanos;
     boolean fails;
-    long blockedNanos;
 
     Survey(long seed) {
       random = new Random(seed);
@@ -70,22 +70,29 @@ class OutburstSearchTest {
     }
 
     @Override
-    public List<Candidate> rank(Selection.Bounds bounds, LongPredicate isWithdrawn) {
-      nowNanos += STEP_NANOS + blockedNanos;
+    public OutburstSearch.Ranked rank(Selection.Bounds bounds, LongPredicate isWithdrawn, BooleanSupplier isLate) {
       if (fails) {
         throw new Unavailable("no replica");
       }
-      List<Long> ids =
+      List<Long> all =
           saved.stream()
               .filter(e -> e.id() >= bounds.from().orElseThrow() && e.id() <= bounds.until())
               .filter(
                   e -> e.mjd() >= bounds.fromMjd().orElseThrow() && e.mjd() <= bounds.untilMjd())
               .map(ExposureRecord::id)
               .toList();
+      List<Long> ids = new ArrayList<>();
+      do {
+        ids.add(all.get(ids.size()));
+        nowNanos += STEP_NANOS;
+      } while (ids.size() < all.size() && !isLate.getAsBoolean());
       read.addAll(ids);
-      return alerts.stream()
-          .filter(a -> ids.contains(Ids.exposureOf(a.alertId())) && !isWithdrawn.test(a.alertId()))
-          .toList();
+      return new OutburstSearch.Ranked(
+          ids.getLast(),
+          alerts.stream()
+              .filter(a -> ids.contains(Ids.exposureOf(a.alertId())))
+              .filter(a -> !isWithdrawn.test(a.alertId()))
+              .toList());
     }
 
     List<Candidate> truth(ExposureRecord last, int nights) {
@@ -152,41 +159,23 @@ class OutburstSearchTest {
     while (survey.search.search(last, 180).searchedNights() < 180) {
       survey.nowNanos += 10 * STEP_NANOS;
     }
-    // The clock goes back to before the end of the rest, so that no turn is due.
-    survey.nowNanos = 0;
+    int read = survey.read.size();
     ExposureRecord next =
         new ExposureRecord(last.id() + 5, last.mjd(), Band.R, 0, HASH, last.footprint(), 2);
     survey.saved.add(next);
-    assertThat(survey.search.search(next, 180).searchedNights()).isEqualTo(179);
+    assertThat(survey.search.search(next, 180).searchedNights()).isEqualTo(180);
+    assertThat(survey.read.subList(read, survey.read.size())).containsExactly(next.id());
   }
 
   @Test
-  void aTurnThatWasBlockedForMinutesIsFollowedByAShortRest() {
-    Survey survey = new Survey(1);
-    survey.add(200);
-    ExposureRecord last = survey.saved.getLast();
-    survey.blockedNanos = 300_000_000_000L;
-    survey.search.search(last, 7);
-    int read = survey.read.size();
-
-    survey.nowNanos += 5_000_000_000L;
-    survey.search.search(last, 7);
-    assertThat(survey.read).hasSizeGreaterThan(read);
-  }
-
-  @Test
-  void itRestsForAsLongAsItWorkedAndGoesOnAfterAFailure() {
+  void itAnswersAfterATurnAndGoesOnAfterAFailure() {
     Survey survey = new Survey(1);
     survey.add(200);
     ExposureRecord last = survey.saved.getLast();
     assertThat(survey.search.search(last, 7).searchedNights()).isLessThan(7);
     int read = survey.read.size();
+    assertThat(survey.nowNanos).isEqualTo(5_000_000_000L);
 
-    survey.nowNanos += survey.nowNanos - 1;
-    survey.search.search(last, 7);
-    assertThat(survey.read).hasSize(read);
-
-    survey.nowNanos++;
     survey.fails = true;
     assertThatThrownBy(() -> survey.search.search(last, 7)).isInstanceOf(Unavailable.class);
     survey.fails = false;
