@@ -177,7 +177,7 @@ public final class AlertSource {
             Metrics.globalRegistry);
     peers.handleWhileWanted(ListAlerts.class, this::list);
     peers.handleWhileWanted(BuildAlerts.class, this::build);
-    peers.handleWhileWanted(FindAlert.class, this::find);
+    peers.handleWhileWanted(FindAlert.class, new AlertFinder(world, shards)::find);
     peers.handleWhileWanted(BuildAlert.class, this::buildOne);
     peers.handleWhileWanted(ReadDetections.class, this::page);
   }
@@ -496,16 +496,6 @@ public final class AlertSource {
                     rows,
                     layout.wantedOfPage()),
                 0));
-  }
-
-  private CompletableFuture<ByShard<Long>> find(FindAlert asked, Requester asker) {
-    long exposureId = Ids.exposureOf(asked.alertId());
-    Function<ShardStore, Optional<Long>> find = store -> Listings.objectOf(store, asked.alertId());
-    return ByShard.of(
-            asked.shards(),
-            shard -> shard,
-            shard -> shards.read(shard, exposureId, asker, world.queries(), find))
-        .thenApply(ByShard::present);
   }
 
   /**

@@ -58,17 +58,4 @@ final class Listings {
     }
     return rows;
   }
-
-  /** The object that an alert went to, if that is in this shard. */
-  static Optional<Long> objectOf(ShardStore store, long alertId) {
-    long exposureId = Ids.exposureOf(alertId);
-    for (Visit visit : store.visits(exposureId, exposureId, Integer.MAX_VALUE)) {
-      for (int row = 0; row < visit.size(); row++) {
-        if (visit.keys()[row] == Ids.keyOf(alertId)) {
-          return Optional.of(visit.objectIds()[row]);
-        }
-      }
-    }
-    return Optional.empty();
-  }
 }

@@ -1,5 +1,6 @@
 package skytile.publish.lookup;
 
+import skytile.world.BoundedCache;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
@@ -65,6 +66,12 @@ public final class Lookups {
   private static final ReplicaCalls.Patience CHIPS_PATIENCE =
       new ReplicaCalls.Patience(Duration.ofMillis(500), Duration.ofSeconds(3));
 
+  private static final int KEPT_EXPOSURES = 1024;
+
+  /** Only those of this node's lineage, which it never loses without a restart. */
+  private final BoundedCache<Long, ExposureRecord> decidedExposures =
+      new BoundedCache<>(KEPT_EXPOSURES);
+
   private final LedgerClient ledger;
   private final ReplicaCalls replicas;
   private final Streams streams;
@@ -86,13 +93,23 @@ public final class Lookups {
 
   /** Empty also while the alert's exposure is saved but not yet decided. */
   public CompletableFuture<Optional<Alert>> alert(long alertId) {
-    return ledger
-        .freshDecided()
-        .thenCombine(
-            exposure(Ids.exposureOf(alertId)),
-            (decided, saved) -> saved.filter(record -> record.id() <= decided))
+    long exposureId = Ids.exposureOf(alertId);
+    CompletableFuture<Long> fresh = ledger.freshDecided();
+    ExposureRecord known = decidedExposures.get(exposureId);
+    if (known != null) {
+      // Its alerts are settled, so the quorum read only shows that this node is not cut off.
+      CompletableFuture<Optional<Alert>> built = build(known, alertId);
+      return fresh.thenCompose(_ -> built);
+    }
+    return fresh
+        .thenCombine(exposure(exposureId), (last, saved) -> saved.filter(it -> it.id() <= last))
         .thenCompose(
-            decided -> decided.map(record -> build(record, alertId)).orElseGet(Lookups::none));
+            decided -> {
+              decided
+                  .filter(it -> it.id() <= ledger.decided().lineage().exposureId())
+                  .ifPresent(it -> decidedExposures.put(it.id(), it, 1));
+              return decided.map(it -> build(it, alertId)).orElseGet(Lookups::none);
+            });
   }
 
   private CompletableFuture<Optional<Alert>> build(ExposureRecord record, long alertId) {
@@ -193,7 +210,6 @@ public final class Lookups {
 
   /** The visits to a place among so many exposures. A node without shards has no register. */
   public CompletableFuture<VisitPage> visits(VisitsWanted wanted, int count) {
-
     int shard =
         charter().shardOf(Healpix.index(Healpix.MAX_ORDER, wanted.raDeg(), wanted.decDeg()));
     return replicas
