@@ -11,6 +11,10 @@ public final class ObjectRecords {
   /** No value takes more, with its branch. */
   public static final int MAX_VALUE_BYTES = 11;
 
+  // The branches of a union, as varints.
+  private static final byte NULL_BRANCH = 0;
+  private static final byte VALUE_BRANCH = 2;
+
   private static final Schema BAND =
       Schema.createEnum(
           "Band", null, "skytile", Arrays.stream(Band.values()).map(Band::letter).toList());
@@ -38,15 +42,15 @@ public final class ObjectRecords {
   /** Writes one value as its {@link #field}, and gives the offset after it. */
   public static int write(ObjectRows rows, int column, int row, byte[] out, int offset) {
     ObjectColumn about = rows.schema().columns().get(column);
+    long cell = rows.cells(column)[row];
     int at = offset;
     if (about.mayBeNull()) {
-      boolean isNull = rows.isNull(column, row);
-      at += BinaryData.encodeInt(isNull ? 0 : 1, out, at);
+      boolean isNull = cell == ObjectRows.NULL && rows.isNull(column, row);
+      out[at++] = isNull ? NULL_BRANCH : VALUE_BRANCH;
       if (isNull) {
         return at;
       }
     }
-    long cell = rows.cells(column)[row];
     return at
         + switch (about.type()) {
           case BOOLEAN -> BinaryData.encodeBoolean(cell != 0, out, at);

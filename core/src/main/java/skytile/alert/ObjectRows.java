@@ -1,7 +1,7 @@
 package skytile.alert;
 
 import skytile.world.Bisection;
-import java.util.stream.IntStream;
+import java.util.Arrays;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.LongBuffer;
 import java.util.BitSet;
@@ -270,7 +270,15 @@ public final class ObjectRows {
     long[] ids = ids();
     int first = Bisection.first(size, row -> ids[row] >= from);
     int end = Bisection.first(size, row -> ids[row] >= to);
-    return end - first == size ? this : select(IntStream.range(first, end).toArray());
+    return slice(first, end);
+  }
+
+  /** The rows from one index up to another. Several slices share what they fetch. */
+  public ObjectRows slice(int first, int end) {
+    return end - first == size
+        ? this
+        : new ObjectRows(
+            schema, end - first, column -> Arrays.copyOfRange(cells(column), first, end));
   }
 
   /** Several selections share what they fetch. */

@@ -1,5 +1,6 @@
 package skytile.publish.objects;
 
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 
@@ -73,17 +74,46 @@ final class FirstRanks {
   }
 
   private void trim() {
-    it.unimi.dsi.fastutil.Arrays.quickSort(0, size, this::compareKept, this::swap);
+    int[] order = order();
     int distinct = 0;
-    for (int row = 0; row < size && distinct < limit; row++) {
-      if (distinct == 0 || compareKept(distinct - 1, row) != 0) {
-        swap(distinct++, row);
+    for (int at = 0; at < size && distinct < limit; at++) {
+      if (distinct == 0 || compareKept(order[distinct - 1], order[at]) != 0) {
+        order[distinct++] = order[at];
       }
     }
     size = distinct;
+    for (long[] column : kept) {
+      long[] moved = new long[size];
+      Arrays.setAll(moved, at -> column[order[at]]);
+      System.arraycopy(moved, 0, column, 0, size);
+    }
     if (size == limit && size > 0) {
       bound = rankAt(kept, size - 1);
     }
+  }
+
+  /**
+   * The rows by rising rank. A plain array sorts several times faster than by comparing ranks, so
+   * each row goes into one number, after the leading bits of its first key. Only ties are compared.
+   */
+  private int[] order() {
+    long[] first = kept[0];
+    long least = Arrays.stream(first, 0, size).min().orElse(0);
+    long span = Arrays.stream(first, 0, size).max().orElse(0) - least;
+    int rowBits = Integer.SIZE - Integer.numberOfLeadingZeros(size);
+    int dropped = Math.max(0, rowBits + 1 - Long.numberOfLeadingZeros(span));
+    long[] packed = new long[size];
+    Arrays.setAll(packed, row -> ((first[row] - least) >>> dropped << rowBits) | row);
+    Arrays.sort(packed);
+    int[] order = new int[size];
+    for (int at = 0, tied = 0; at < size; at++) {
+      order[at] = (int) (packed[at] & ((1L << rowBits) - 1));
+      if (at + 1 == size || packed[at + 1] >>> rowBits != packed[at] >>> rowBits) {
+        IntArrays.quickSort(order, tied, at + 1, this::compareKept);
+        tied = at + 1;
+      }
+    }
+    return order;
   }
 
   private int compareKept(int a, int b) {
@@ -92,12 +122,6 @@ final class FirstRanks {
       key++;
     }
     return Long.compare(kept[key][a], kept[key][b]);
-  }
-
-  private void swap(int a, int b) {
-    for (long[] column : kept) {
-      LongArrays.swap(column, a, b);
-    }
   }
 
   private static int compare(long[][] ranks, int row, long[] other) {

@@ -1,5 +1,9 @@
 package skytile.publish.objects;
 
+import skytile.world.Futures;
+import skytile.limit.MemoryShare;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.ArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -40,6 +44,19 @@ public record ObjectView(CurveBatches cluster, ObjectSchema schema, Executor thr
   private static final int CELL_BYTES = 24;
 
   /**
+   * The rows of a <em>window</em> are fetched together, shard by shard, and put in order here. Each
+   * window costs the owners a pass over the blocks that it touches, which in an answer by flux is
+   * all of them.
+   */
+  private static final int WINDOW_BATCHES =
+      Math.max(1, MemoryShare.rowsAt(MemoryShare.PROCESS_MIB, 12));
+
+  /** As cells, and packed twice, since the next window is on its way. */
+  private static final int WINDOW_CELL_BYTES = 16;
+
+  private static final int BATCHES_AT_ONCE = 3;
+
+  /**
    * As of a decided exposure, or else of the last one. Columns that were declared since are null.
    */
   public static ObjectView of(CurveBatches now, Optional<Long> asOf, Executor threads) {
@@ -49,13 +66,19 @@ public record ObjectView(CurveBatches cluster, ObjectSchema schema, Executor thr
         threads);
   }
 
-  /** The most memory that the {@link #rows} of so many objects take, a batch at a time. */
+  /** The most memory that the rows of so many objects take, a batch at a time. */
   public static long batchBytes(long objects) {
     return CELL_BYTES
         * Math.min(
             BATCH_CELLS,
             Math.min(objects, BATCH_CELLS)
                 * (ObjectSchema.PLAIN.columns().size() + Column.MAX_COUNT));
+  }
+
+  /** The same for their {@link #rows}, a window at a time. */
+  public long windowBytes(long objects) {
+    long cells = Math.min(objects, windowRows()) * schema.columns().size();
+    return Math.max(batchBytes(objects), WINDOW_CELL_BYTES * cells);
   }
 
   public long asOf() {
@@ -66,16 +89,35 @@ public record ObjectView(CurveBatches cluster, ObjectSchema schema, Executor thr
     return BATCH_CELLS / schema.columns().size();
   }
 
-  /** The rows of up to {@link #batchRows} distinct objects that exist, in their order. */
+  public int windowRows() {
+    return WINDOW_BATCHES * batchRows();
+  }
+
+  /** The rows of up to {@link #windowRows} distinct objects that exist, in their order. */
   public CompletableFuture<ObjectRows> rows(long[] ids) {
+    long[] byShard = ids.clone();
+    long[] shards = Arrays.stream(ids).map(cluster.charter()::shardOf).toArray();
+    LongArrays.radixSort(shards, byShard);
+    List<CompletableFuture<List<FetchedRows>>> batches = new ArrayList<>();
+    for (int from = 0; from < ids.length; from += batchRows()) {
+      long[] some = Arrays.copyOfRange(byShard, from, Math.min(ids.length, from + batchRows()));
+      batches.add(
+          batches.size() < BATCHES_AT_ONCE
+              ? fetch(some)
+              : batches
+                  .get(batches.size() - BATCHES_AT_ONCE)
+                  .thenComposeAsync(_ -> fetch(some), threads));
+    }
+    return Futures.all(batches)
+        .thenApplyAsync(all -> inOrder(all.stream().flatMap(List::stream).toList(), ids), threads);
+  }
+
+  /** The ids rise within each shard. */
+  private CompletableFuture<List<FetchedRows>> fetch(long[] ids) {
     Map<Integer, LongArrayList> byShard = new TreeMap<>();
-    Arrays.stream(ids)
-        .sorted()
-        .forEach(
-            id ->
-                byShard
-                    .computeIfAbsent(cluster.charter().shardOf(id), _ -> new LongArrayList())
-                    .add(id));
+    for (long id : ids) {
+      byShard.computeIfAbsent(cluster.charter().shardOf(id), _ -> new LongArrayList()).add(id);
+    }
     Map<Integer, ShardObjects> parts = new TreeMap<>();
     byShard.forEach((shard, own) -> parts.put(shard, new ShardObjects(shard, own.toLongArray())));
     return cluster
@@ -85,7 +127,7 @@ public record ObjectView(CurveBatches cluster, ObjectSchema schema, Executor thr
             new Patience(Timeouts.LATE, Timeouts.LOST),
             some ->
                 new FetchRows(some.stream().map(parts::get).toList(), asOf(), schema.declared()))
-        .thenApplyAsync(replies -> inOrder(ByShard.join(replies), ids), threads);
+        .thenApply(ByShard::join);
   }
 
   private ObjectRows inOrder(List<FetchedRows> blocks, long[] ids) {

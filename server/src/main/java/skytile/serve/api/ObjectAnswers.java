@@ -119,7 +119,7 @@ final class ObjectAnswers {
 
     /** How many objects pass, whatever the limit. */
     long count() {
-      return inTime(search.orElseGet(() -> prepare(Ranges.wholeSky()))::count);
+      return inTime(search.orElseGet(() -> prepare(Ranges.wholeSky()))::count).get();
     }
 
     /**
@@ -152,19 +152,50 @@ final class ObjectAnswers {
      * @param hasValues false if only ids and positions will be read
      */
     boolean forEach(boolean hasValues, Consumer<ObjectRows> taker) {
-      Hits hits = first();
-      for (long left = limit; ; hits = find(hits.last(), left)) {
-        CompletableFuture<ObjectRows> coming = batch(hits.ids(), 0, hasValues);
-        for (int from = 0; from < hits.ids().length; from += view.batchRows()) {
+      Windows windows = new Windows(hasValues);
+      CompletableFuture<ObjectRows> coming = windows.next();
+      for (ObjectRows rows; (rows = Call.await(coming)).size() > 0; ) {
+        coming = windows.next();
+        for (int from = 0; from < rows.size(); from += view.batchRows()) {
           requireWanted();
-          ObjectRows rows = Call.await(coming);
-          coming = batch(hits.ids(), from + rows.size(), hasValues);
-          taker.accept(rows);
+          taker.accept(rows.slice(from, Math.min(rows.size(), from + view.batchRows())));
         }
-        left -= hits.ids().length;
-        if (left == 0 || hits.last().length == 0) {
-          return hits.last().length > 0;
+      }
+      return windows.hits.last().length > 0;
+    }
+
+    /** Cuts the answer into windows. The next scan runs while those of the last are sent. */
+    private final class Windows {
+      private final boolean hasValues;
+      private Hits hits = first();
+      private long left = limit - hits.ids().length;
+      private Optional<Supplier<Hits>> coming = following();
+      private int from;
+
+      Windows(boolean hasValues) {
+        this.hasValues = hasValues;
+      }
+
+      /** It is empty at the end. */
+      CompletableFuture<ObjectRows> next() {
+        while (from == hits.ids().length && coming.isPresent()) {
+          hits = coming.get().get();
+          left -= hits.ids().length;
+          coming = following();
+          from = 0;
         }
+        int end = Math.min(hits.ids().length, from + view.windowRows());
+        long[] ids = Arrays.copyOfRange(hits.ids(), from, end);
+        from = end;
+        return hasValues && ids.length > 0
+            ? view.rows(ids)
+            : CompletableFuture.completedFuture(ObjectRows.ofIds(view.schema(), ids));
+      }
+
+      private Optional<Supplier<Hits>> following() {
+        return left == 0 || hits.last().length == 0
+            ? Optional.empty()
+            : Optional.of(begin(hits.last(), left));
       }
     }
 
@@ -178,16 +209,8 @@ final class ObjectAnswers {
       }
     }
 
-    /** The owners pack one batch while the one before is sent. */
-    private CompletableFuture<ObjectRows> batch(long[] all, int from, boolean hasValues) {
-      long[] ids = Arrays.copyOfRange(all, from, Math.min(all.length, from + view.batchRows()));
-      return hasValues && ids.length > 0
-          ? view.rows(ids)
-          : CompletableFuture.completedFuture(ObjectRows.ofIds(view.schema(), ids));
-    }
-
     private long bytesFor(long rows) {
-      return ownBytes.applyAsLong(rows) + ObjectView.batchBytes(rows);
+      return ownBytes.applyAsLong(rows) + view.windowBytes(rows);
     }
 
     private void charge(long bytes) {
@@ -201,14 +224,18 @@ final class ObjectAnswers {
     }
 
     private ObjectSearch prepare(long[] place) {
-
       return compilings.pass(() -> new ObjectSearch(view, question, place, this::betweenTurns));
     }
 
     private Hits find(long[] after, long rows) {
+      return begin(after, rows).get();
+    }
+
+    /** Starts a scan, if one is needed, and gives what waits for the hits. */
+    private Supplier<Hits> begin(long[] after, long rows) {
       return search.isPresent()
           ? inTime(() -> search.get().find(after, scanRows(rows)))
-          : inCone(ObjectSearch.idAfter(after), scanRows(rows));
+          : () -> inCone(ObjectSearch.idAfter(after), scanRows(rows));
     }
 
     private Hits inCone(long from, int rows) {
@@ -229,9 +256,10 @@ final class ObjectAnswers {
       return new Hits(ids.toLongArray(), next.stream().mapToLong(id -> id - 1).toArray());
     }
 
-    private <T> T inTime(Supplier<CompletableFuture<T>> scan) {
+    private <T> Supplier<T> inTime(Supplier<CompletableFuture<T>> scan) {
       deadlineNanos = System.nanoTime() + SCAN_TIME.toNanos();
-      return Call.await(scan.get());
+      CompletableFuture<T> begun = scan.get();
+      return () -> Call.await(begun);
     }
 
     private void betweenTurns(double done) {

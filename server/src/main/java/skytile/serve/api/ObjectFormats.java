@@ -1,5 +1,11 @@
 package skytile.serve.api;
 
+import skytile.serve.http.Call;
+import java.util.function.Supplier;
+import java.util.concurrent.Executor;
+import java.util.concurrent.CompletableFuture;
+import java.util.Queue;
+import java.util.ArrayDeque;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.io.SerializedString;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
@@ -47,8 +53,8 @@ final class ObjectFormats {
   /** A batch of a table ends with the row that brings it to this. Only names take it so far. */
   private static final int BATCH_BYTES = 2 << 20;
 
-  /** How many copies of a batch there are, in buffers that grow, while it becomes a table's. */
-  private static final int BATCH_COPIES = 6;
+  /** How many copies of two batches there are, in buffers that grow, while they become a table's. */
+  private static final int BATCH_COPIES = 12;
 
   /** A value as JSON, with the marks around its name. */
   private static final int MOST_VALUE_TEXT = 28;
@@ -120,16 +126,27 @@ final class ObjectFormats {
             .toList());
   }
 
-  /** Gives the rows as one batch of a table, or as several. */
-  void batches(ObjectRows rows, TableWriter table, Consumer<byte[]> out) {
-    ByteBuffer records = ByteBuffer.allocate(rows.size() * chosen.length * Float.BYTES);
-    for (int row = 0; row < rows.size(); row++) {
-      records = append(rows, row, records);
-      if (records.position() >= BATCH_BYTES || row == rows.size() - 1) {
-        out.accept(table.batch(records.array(), records.position()).get());
-        records.clear();
-      }
-    }
+  /** Gives rows as batches of a table. Other threads encode each while the next is gathered. */
+  void batches(
+      Consumer<Consumer<ObjectRows>> all, TableWriter table, Executor threads, Consumer<byte[]> out) {
+    Queue<CompletableFuture<Supplier<byte[]>>> encoding = new ArrayDeque<>();
+    all.accept(
+        rows -> {
+          for (int row = 0; row < rows.size(); ) {
+            ByteBuffer records = ByteBuffer.allocate(rows.size() * chosen.length * Float.BYTES);
+            while (row < rows.size() && records.position() < BATCH_BYTES) {
+              records = append(rows, row++, records);
+            }
+            ByteBuffer full = records;
+            encoding.add(
+                CompletableFuture.supplyAsync(
+                    () -> table.batch(full.array(), full.position()), threads));
+            if (encoding.size() > 1) {
+              out.accept(Call.await(encoding.remove()).get());
+            }
+          }
+        });
+    encoding.forEach(batch -> out.accept(Call.await(batch).get()));
   }
 
   /**

@@ -249,8 +249,11 @@ final class ObjectRoutes {
             try (TableWriter table = format.writer(asked.columns.avroSchema())) {
               LongAnswer out = new LongAnswer(body);
               out.send(table.header());
-              answer.forEach(
-                  asked.columns.hasValues(), rows -> asked.columns.batches(rows, table, out::send));
+              asked.columns.batches(
+                  taker -> answer.forEach(asked.columns.hasValues(), taker),
+                  table,
+                  asked.view.threads(),
+                  out::send);
               LongAnswer.sender(table::end).accept(body);
             }
           };

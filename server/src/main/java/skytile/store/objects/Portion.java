@@ -54,13 +54,24 @@ public final class Portion {
     BitSet chosen = wanted.apply(rows);
     test.accept(rows, chosen);
     for (int each = 0; each < outdated.size() && !chosen.isEmpty(); each++) {
-      for (long id : outdated.get(each).get()) {
+      clear(outdated.get(each).get(), chosen);
+    }
+    return selection.apply(chosen);
+  }
+
+  /** It goes through whichever are fewer. */
+  private void clear(long[] ids, BitSet chosen) {
+    if (ids.length < chosen.cardinality()) {
+      for (long id : ids) {
         int row = Arrays.binarySearch(rows.ids(), id);
         if (row >= 0) {
           chosen.clear(row);
         }
       }
+    } else {
+      for (int row = chosen.nextSetBit(0); row >= 0; row = chosen.nextSetBit(row + 1)) {
+        chosen.set(row, Arrays.binarySearch(ids, rows.ids()[row]) < 0);
+      }
     }
-    return selection.apply(chosen);
   }
 }
