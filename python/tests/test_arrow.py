@@ -3,6 +3,7 @@
 import io
 import itertools
 import math
+import re
 
 import duckdb
 import polars
@@ -10,7 +11,7 @@ import pyarrow
 import pytest
 import requests
 
-from cluster import field
+from cluster import ROOT, field
 
 ARROW = {"Accept": "application/vnd.apache.arrow.stream"}
 
@@ -90,3 +91,19 @@ def test_a_commit_moves_past_just_the_batches_that_were_handed_out(
             list(itertools.islice(stream, 1))
     assert got == expected
     assert list(client.alerts(**how)) == []
+
+
+def test_the_guides_batches_find_the_stars_that_flared(cluster, client, capsys):
+    stars = field(77, 300)
+    first = cluster.last + 1
+    for flux in (1000, math.nan, 3000):
+        cluster.save([(ra, dec, flux, 10) for ra, dec, _, _ in stars])
+    ids = cluster.save(
+        [(ra, dec, 9000 if i % 7 else 11_000, 10) for i, (ra, dec, _, _) in enumerate(stars)]
+    )
+    cluster.await_published()
+    page = (ROOT / "docs/subscribers/receiving.md").read_text(encoding="utf-8")
+    (program,) = re.findall(r"^```python\n(import numpy.*?)^```", page, re.DOTALL | re.MULTILINE)
+    exec(program.replace("=1,", f"={first},"), {"client": client})
+    found = [int(line.split()[0]) for line in capsys.readouterr().out.splitlines()]
+    assert sorted(found) == sorted(ids[::7])
