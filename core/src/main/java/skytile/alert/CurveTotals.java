@@ -1,6 +1,7 @@
 package skytile.alert;
 
 import static skytile.alert.ObjectSchema.ofBand;
+
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.Arrays;

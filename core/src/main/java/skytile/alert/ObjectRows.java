@@ -1,9 +1,8 @@
 package skytile.alert;
 
-import skytile.world.Bisection;
-import java.util.Arrays;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.LongBuffer;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -12,6 +11,7 @@ import skytile.exposure.Band;
 import skytile.exposure.Column;
 import skytile.sky.Healpix;
 import skytile.sky.Position;
+import skytile.world.Bisection;
 import skytile.world.Invariants;
 
 /**

@@ -1,8 +1,5 @@
 package skytile.alert;
 
-import java.util.stream.IntStream;
-import java.util.function.ToDoubleFunction;
-import java.util.BitSet;
 import static skytile.alert.ObjectRows.FIRST_MARKS;
 import static skytile.alert.ObjectRows.FIRST_SUMS;
 import static skytile.alert.ObjectRows.cellOf;
@@ -10,9 +7,12 @@ import static skytile.alert.ObjectSchema.ofBand;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongToIntFunction;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.IntStream;
 import skytile.alert.Assessor.Assessment;
 import skytile.coverage.LastLimits;
 import skytile.exposure.Curve;
@@ -289,7 +289,7 @@ public record ObjectWalk(
           set(column, extra.bits());
           if (extra.bits() == ObjectRows.NULL) {
             int marks = FIRST_MARKS + extra.number() / Long.SIZE;
- cells[marks - FIRST_SUMS][object] |= 1L << extra.number();
+            cells[marks - FIRST_SUMS][object] |= 1L << extra.number();
           }
         }
       }

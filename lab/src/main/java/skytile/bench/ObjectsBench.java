@@ -13,6 +13,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.apache.commons.io.FileUtils;
 import skytile.client.Client;
 import skytile.client.QueryString;
@@ -92,6 +93,8 @@ public final class ObjectsBench {
       }
       time(new TreeMap<>(query).toString(), query, REPEATS);
     }
+    new AnswerBench(client, out)
+        .run(LongStream.rangeClosed(last - VISITS + 1, last).mapToObj(this::exposure).toList());
     long objects = ask(Map.of("count", "true")).json().required("count").asLong();
     out.printf(
         Locale.ROOT,

@@ -1,9 +1,6 @@
 package skytile.follow;
 
-import skytile.publish.objects.SentHeads;
 import java.time.Duration;
-import java.util.Comparator;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -21,6 +18,7 @@ import skytile.publish.feed.Feed;
 import skytile.publish.feed.LastSaved;
 import skytile.publish.lookup.TileLookups;
 import skytile.publish.objects.ObjectScans;
+import skytile.publish.objects.SentHeads;
 import skytile.publish.pull.StreamSubscriptions;
 import skytile.publish.pull.Subscriptions;
 import skytile.publish.send.OwnLink;

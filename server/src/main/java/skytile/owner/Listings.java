@@ -3,7 +3,6 @@ package skytile.owner;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
 import skytile.exposure.Ids;
 import skytile.exposure.Visit;
 import skytile.store.shard.ShardStore;

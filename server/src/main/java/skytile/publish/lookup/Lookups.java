@@ -1,6 +1,5 @@
 package skytile.publish.lookup;
 
-import skytile.world.BoundedCache;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
@@ -29,6 +28,7 @@ import skytile.save.access.LedgerClient;
 import skytile.save.ledger.Outlook;
 import skytile.sky.Cone;
 import skytile.sky.Healpix;
+import skytile.world.BoundedCache;
 import skytile.world.SharedPool;
 import skytile.world.Unavailable;
 

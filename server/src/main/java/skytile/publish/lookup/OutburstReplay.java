@@ -1,11 +1,9 @@
 package skytile.publish.lookup;
 
-import skytile.publish.lookup.OutburstSearch.Ranked;
-import java.util.function.BooleanSupplier;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
 import skytile.alert.AlertColumns;
 import skytile.alert.AlertField;
@@ -13,6 +11,7 @@ import skytile.filter.Where;
 import skytile.owner.StreamPart;
 import skytile.publish.chunk.ChunkBytes;
 import skytile.publish.lookup.OutburstRanking.Candidate;
+import skytile.publish.lookup.OutburstSearch.Ranked;
 import skytile.publish.range.Selection;
 import skytile.publish.stream.Streams;
 import skytile.publish.stream.Subscriber;
@@ -38,7 +37,11 @@ public final class OutburstReplay implements Subscriber {
 
   /** The executor runs one task at a time. Cancelling the result closes the stream. */
   public static CompletableFuture<Ranked> run(
-      Streams streams, Selection.Bounds bounds, LongPredicate isWithdrawn, BooleanSupplier isLate, Executor executor) {
+      Streams streams,
+      Selection.Bounds bounds,
+      LongPredicate isWithdrawn,
+      BooleanSupplier isLate,
+      Executor executor) {
     Selection selection =
         new Selection(bounds, StreamPart.WHOLE, Optional.of(Where.parse(WORTH_A_LOOK)), false);
     OutburstReplay replay = new OutburstReplay(isWithdrawn, isLate);

@@ -1,12 +1,10 @@
 package skytile.publish.objects;
 
-import skytile.world.Futures;
-import skytile.limit.MemoryShare;
-import it.unimi.dsi.fastutil.longs.LongArrays;
-import java.util.ArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -22,11 +20,13 @@ import skytile.cluster.ReplicaCalls.Patience;
 import skytile.cluster.Timeouts;
 import skytile.exposure.Column;
 import skytile.exposure.DetectionLayout;
+import skytile.limit.MemoryShare;
 import skytile.publish.lookup.CurveBatches;
 import skytile.publish.lookup.CurveBatches.ShardObjects;
 import skytile.publish.objects.ObjectScans.FetchRows;
 import skytile.publish.objects.ObjectScans.FetchedRows;
 import skytile.store.objects.PackedRows;
+import skytile.world.Futures;
 import skytile.world.Invariants;
 
 /**

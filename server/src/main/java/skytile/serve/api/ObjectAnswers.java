@@ -153,13 +153,14 @@ final class ObjectAnswers {
      */
     boolean forEach(boolean hasValues, Consumer<ObjectRows> taker) {
       Windows windows = new Windows(hasValues);
-      CompletableFuture<ObjectRows> coming = windows.next();
-      for (ObjectRows rows; (rows = Call.await(coming)).size() > 0; ) {
-        coming = windows.next();
+      ObjectRows rows = Call.await(windows.next());
+      while (rows.size() > 0) {
+        CompletableFuture<ObjectRows> coming = windows.next();
         for (int from = 0; from < rows.size(); from += view.batchRows()) {
           requireWanted();
           taker.accept(rows.slice(from, Math.min(rows.size(), from + view.batchRows())));
         }
+        rows = Call.await(coming);
       }
       return windows.hits.last().length > 0;
     }

@@ -1,11 +1,5 @@
 package skytile.serve.api;
 
-import skytile.serve.http.Call;
-import java.util.function.Supplier;
-import java.util.concurrent.Executor;
-import java.util.concurrent.CompletableFuture;
-import java.util.Queue;
-import java.util.ArrayDeque;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.io.SerializedString;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
@@ -13,12 +7,17 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.avro.Schema;
@@ -38,6 +37,7 @@ import skytile.filter.Watchlist;
 import skytile.filter.Where;
 import skytile.publish.objects.ObjectView;
 import skytile.serve.api.ObjectPlaces.Place;
+import skytile.serve.http.Call;
 import skytile.serve.http.Json;
 import skytile.sky.Healpix;
 import skytile.sky.Vector;
@@ -53,7 +53,9 @@ final class ObjectFormats {
   /** A batch of a table ends with the row that brings it to this. Only names take it so far. */
   private static final int BATCH_BYTES = 2 << 20;
 
-  /** How many copies of two batches there are, in buffers that grow, while they become a table's. */
+  /**
+   * How many copies of two batches there are, in buffers that grow, while they become a table's.
+   */
   private static final int BATCH_COPIES = 12;
 
   /** A value as JSON, with the marks around its name. */
@@ -127,8 +129,12 @@ final class ObjectFormats {
   }
 
   /** Gives rows as batches of a table. Other threads encode each while the next is gathered. */
+  @SuppressWarnings("ByteBufferBackingArray") // It wraps a whole array.
   void batches(
-      Consumer<Consumer<ObjectRows>> all, TableWriter table, Executor threads, Consumer<byte[]> out) {
+      Consumer<Consumer<ObjectRows>> all,
+      TableWriter table,
+      Executor threads,
+      Consumer<byte[]> out) {
     Queue<CompletableFuture<Supplier<byte[]>>> encoding = new ArrayDeque<>();
     all.accept(
         rows -> {

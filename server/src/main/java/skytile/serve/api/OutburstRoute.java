@@ -1,9 +1,9 @@
 package skytile.serve.api;
 
-import java.util.function.BooleanSupplier;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
 import skytile.exposure.ExposureRecord;
 import skytile.publish.lookup.Lookups;
@@ -77,7 +77,8 @@ final class OutburstRoute implements OutburstSearch.Survey {
   }
 
   @Override
-  public OutburstSearch.Ranked rank(Selection.Bounds bounds, LongPredicate isWithdrawn, BooleanSupplier isLate) {
+  public OutburstSearch.Ranked rank(
+      Selection.Bounds bounds, LongPredicate isWithdrawn, BooleanSupplier isLate) {
     var replay = OutburstReplay.run(lookups.streams(), bounds, isWithdrawn, isLate, thread);
     try {
       return Call.await(replay);

@@ -1,7 +1,7 @@
 package skytile.store.objects;
 
-import static skytile.alert.ObjectRows.FIRST_SUMS;
 import static skytile.alert.ObjectRows.FIRST_MARKS;
+import static skytile.alert.ObjectRows.FIRST_SUMS;
 
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
@@ -52,7 +52,8 @@ public record PackedRows(Label label, Bytes bytes) {
     }
   }
 
-  static final PackedRows NONE = new PackedRows(new Label(0, 0, 0, 0, false), new Held(new byte[0]));
+  static final PackedRows NONE =
+      new PackedRows(new Label(0, 0, 0, 0, false), new Held(new byte[0]));
 
   private static final int ENTRY_BYTES = 24;
 

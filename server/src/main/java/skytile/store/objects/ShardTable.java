@@ -1,20 +1,20 @@
 package skytile.store.objects;
 
-import java.util.TreeSet;
-import java.util.Set;
-import java.util.Optional;
-import skytile.alert.ObjectWalk;
 import java.io.UncheckedIOException;
 import java.util.BitSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skytile.alert.ObjectRows;
 import skytile.alert.ObjectSchema;
+import skytile.alert.ObjectWalk;
 import skytile.sky.Ranges;
 import skytile.store.objects.TablePass.Changes;
 import skytile.store.shard.ShardStore;

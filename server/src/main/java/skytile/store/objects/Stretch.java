@@ -1,16 +1,14 @@
 package skytile.store.objects;
 
-import skytile.alert.ObjectWalk;
-import java.util.BitSet;
 import static skytile.alert.ObjectRows.merge;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
+
+import java.util.BitSet;
 import java.util.List;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import skytile.alert.ObjectRows;
 import skytile.alert.ObjectSchema;
+import skytile.alert.ObjectWalk;
 import skytile.save.ledger.Lineage;
-import skytile.world.Bisection;
 
 /**
  * The rows of all a shard's objects in a range of ids, as of one exposure. Both blocks are by

@@ -42,7 +42,8 @@ final class StretchFile implements AutoCloseable {
   /** Its blocks have no sums, so each long history is walked once more. */
   private static final int VERSION_4_1 = 2;
 
-  private static final Pattern NAME = Pattern.compile("objects-(\\d{4})-[0-9a-f]{16}\\.table(\\.patches)?");
+  private static final Pattern NAME =
+      Pattern.compile("objects-(\\d{4})-[0-9a-f]{16}\\.table(\\.patches)?");
   private static final String PATCHES = ".patches";
   private static final int TRAILER_BYTES = 2 * Integer.BYTES;
 
@@ -77,7 +78,8 @@ final class StretchFile implements AutoCloseable {
     try (Disk.Output out = disk.create(name)) {
       List<Entry> entries = new ArrayList<>();
       for (Stretch each : stretches) {
-        for (PackedRows block : hasPatchesAlone(name) ? List.of(each.patch()) : List.of(each.base(), each.patch())) {
+        for (PackedRows block :
+            hasPatchesAlone(name) ? List.of(each.patch()) : List.of(each.base(), each.patch())) {
           out.append(block.bytes().read(0, block.label().length()), 0, block.label().length());
         }
         entries.add(

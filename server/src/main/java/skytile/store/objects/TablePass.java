@@ -1,14 +1,14 @@
 package skytile.store.objects;
 
-import skytile.alert.ObjectWalk;
-import skytile.exposure.CurveSource;
-import java.util.function.BiFunction;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.function.BiFunction;
 import java.util.stream.LongStream;
 import skytile.alert.ObjectRows;
 import skytile.alert.ObjectSchema;
+import skytile.alert.ObjectWalk;
+import skytile.exposure.CurveSource;
 import skytile.exposure.ExtrasWanted;
 import skytile.sky.Ranges;
 import skytile.store.read.FoundCurves;
@@ -122,7 +122,9 @@ public final class TablePass {
             store,
             sizes.stepWork(),
             (some, curves) ->
-                standpoint.walk().rows(Arrays.stream(some).mapToLong(at -> rest[at]).toArray(), curves));
+                standpoint
+                    .walk()
+                    .rows(Arrays.stream(some).mapToLong(at -> rest[at]).toArray(), curves));
     long[] taken = Arrays.copyOf(ids, Ranges.boundsUpTo(ids, walked.end() - 1));
     long stepWork = resumed.work() + walked.work();
     stepObjects = (int) (1 + 2L * taken.length * sizes.stepWork() / stepWork);
@@ -159,8 +161,8 @@ public final class TablePass {
   }
 
   /**
-   * Makes rows from what follows an exposure in the curves of the first of these objects, which
-   * are given by their indexes. Those that are not yet founded are passed over.
+   * Makes rows from what follows an exposure in the curves of the first of these objects, which are
+   * given by their indexes. Those that are not yet founded are passed over.
    */
   private Changes read(
       long[] ids,

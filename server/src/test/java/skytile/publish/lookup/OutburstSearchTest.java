@@ -1,6 +1,5 @@
 package skytile.publish.lookup;
 
-import java.util.function.BooleanSupplier;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
 import org.junit.jupiter.api.Test;
 import skytile.alert.Nights;
@@ -70,7 +70,8 @@ class OutburstSearchTest {
     }
 
     @Override
-    public OutburstSearch.Ranked rank(Selection.Bounds bounds, LongPredicate isWithdrawn, BooleanSupplier isLate) {
+    public OutburstSearch.Ranked rank(
+        Selection.Bounds bounds, LongPredicate isWithdrawn, BooleanSupplier isLate) {
       if (fails) {
         throw new Unavailable("no replica");
       }

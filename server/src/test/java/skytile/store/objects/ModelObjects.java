@@ -1,6 +1,5 @@
 package skytile.store.objects;
 
-import java.util.function.LongPredicate;
 import static java.util.Comparator.comparingDouble;
 
 import java.util.ArrayList;
@@ -13,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import skytile.alert.AlertColumns;
