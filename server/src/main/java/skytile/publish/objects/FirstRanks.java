@@ -1,5 +1,6 @@
 package skytile.publish.objects;
 
+import it.unimi.dsi.fastutil.ints.IntComparator;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
@@ -106,10 +107,11 @@ final class FirstRanks {
     Arrays.setAll(packed, row -> ((first[row] - least) >>> dropped << rowBits) | row);
     Arrays.sort(packed);
     int[] order = new int[size];
+    IntComparator byRank = this::compareKept;
     for (int at = 0, tied = 0; at < size; at++) {
       order[at] = (int) (packed[at] & ((1L << rowBits) - 1));
       if (at + 1 == size || packed[at + 1] >>> rowBits != packed[at] >>> rowBits) {
-        IntArrays.quickSort(order, tied, at + 1, this::compareKept);
+        IntArrays.quickSort(order, tied, at + 1, byRank);
         tied = at + 1;
       }
     }
