@@ -129,19 +129,6 @@ public final class ReplicaCalls {
         .thenApply(List::getFirst);
   }
 
-  /** The voters of this node's site, on whose order its nodes agree. */
-  public List<Integer> nearVoters() {
-    return map.get().stream()
-        .flatMap(known -> known.voters().stream())
-        .filter(this::isNear)
-        .toList();
-  }
-
-  /** Over how many nodes one copy of the survey is spread, rounded down. */
-  public int nodesACopy() {
-    return map.get().map(known -> known.holders() / known.charter().replicas()).orElse(0);
-  }
-
   private static List<Integer> holders(ClusterMap known, int shard) {
     return known.replicas().get(shard);
   }

@@ -204,6 +204,11 @@ public final class Controller {
         () -> duties.flatMap(LeaderDuties::heir).map(log::handOver).orElse(completedFuture(null)));
   }
 
+  /** Whether this node leads, and that one has just reported that it is well and has room. */
+  public boolean takesFiles(int node) {
+    return duties.filter(current -> current.takesFiles(node)).isPresent();
+  }
+
   /** Why a member with no shard and no vote in the map may still be needed; empty if it is not. */
   public Optional<String> needFor(int node) {
     if (duties.filter(LeaderDuties::logHasTheMapsVoters).isEmpty()) {
@@ -229,9 +234,11 @@ public final class Controller {
         .thenApply(_ -> stateMachine.ledger())
         .thenApply(
             ledger ->
-                ledger.map().orElseThrow().voters().contains(node)
-                    ? ledger.custody().files().toList()
-                    : List.of());
+                ledger
+                    .custody()
+                    .files()
+                    .filter(file -> file.keepers(ledger.map().orElseThrow()).contains(node))
+                    .toList());
   }
 
   private CompletableFuture<Boolean> hasAll(HasAll ask) {

@@ -71,6 +71,7 @@ final class LeaderDuties {
   private final Headway headway;
   private final NodeReports reports;
   private final Rebalancer rebalancer;
+  private final HomeReceipts homeReceipts;
   private final Set<Task> underWay = new HashSet<>();
   private List<Member> votersOfLog = List.of();
 
@@ -117,7 +118,9 @@ final class LeaderDuties {
             ownDuties.hasStalledHere());
     this.reports = new NodeReports(world.loop(), peers, due);
     this.succession = new Succession(world.loop(), peers, files, log, reports, longDue, leadZone);
-    this.rebalancer = new Rebalancer(world.background(), reports, deadAfter);
+    this.homeReceipts = new HomeReceipts(world.loop(), peers, reports);
+    this.rebalancer =
+        new Rebalancer(world.background(), reports, homeReceipts::hasVouched, deadAfter);
     this.absences = peers.health().absences();
     this.lostFiles = new LostFiles(world.loop(), peers, stateMachine, reports);
   }
@@ -131,9 +134,7 @@ final class LeaderDuties {
     long forWatermark =
         reports.isShortOfSpace(map())
             ? ledger.lastPublished()
-            : Math.max(
-                ledger.custody().deleteWatermark(),
-                reports.lastWithoutFiles(map(), ledger.lastPublished()));
+            : Math.max(ledger.custody().deleteWatermark(), reports.lastWithoutFiles(ledger));
     return Math.max(forWatermark, Math.max(rebalancer.syncThrough(), lostFiles.syncThrough()));
   }
 
@@ -147,6 +148,14 @@ final class LeaderDuties {
 
   List<PeerHealth.Absence> absencesFor(int node) {
     return map().voters().contains(node) ? absences : deadShardsAbsences;
+  }
+
+  boolean takesFiles(int node) {
+    return reports
+        .fresh(node)
+        .map(last -> last.report().files())
+        .filter(files -> files.waitingFor().isEmpty() && !files.isShortOfSpace())
+        .isPresent();
   }
 
   List<Integer> yielding() {
@@ -247,6 +256,7 @@ final class LeaderDuties {
     if (!voters.equals(votersOfLog)) {
       start(Task.SET_VOTERS, () -> setVoters(voters));
     }
+    homeReceipts.collect(stateMachine.ledger().custody(), map);
     if (!underWay.contains(Task.REMAP)) {
       nextMap(map).ifPresent(next -> start(Task.REMAP, () -> stateMachine.record(next)));
     }
@@ -305,7 +315,7 @@ final class LeaderDuties {
     }
   }
 
-  /** A shard is dead, or no voter has the rows that must be decided next. */
+  /** A shard is dead, or no keeper has the rows that must be decided next. */
   private boolean noLeaderCouldPublish(ClusterMap map) {
     Ledger ledger = stateMachine.ledger();
     return !reports.hasLiveReplicas(map)
@@ -315,7 +325,10 @@ final class LeaderDuties {
                 .logged()
                 .filter(it -> it.file().name().exposureId() > ledger.lastDecided())
                 .min(Comparator.comparingLong(Custody.Logged::number))
-                .filter(next -> reports.allVotersLack(map, next.number()))
+                .filter(
+                    next ->
+                        reports.allVotersLack(map, next.number())
+                            || reports.noKeeperGets(map, next.file()))
                 .isPresent());
   }
 
@@ -323,7 +336,7 @@ final class LeaderDuties {
    * The watermark waits for all replicas, so that what is below it survives the loss of any two. On
    * a nearly full disk no slack is kept, and replicas that are a majority of the voters will do,
    * since ingest would otherwise stop. Fewer would make the loss of a few disks that of exposures.
-   * Nor is the slack kept up to a file that no voter has, which the voters would wait for in vain.
+   * Nor is the slack kept up to a file that no keeper has, which they would wait for in vain.
    */
   private void raiseWatermark(ClusterMap map) {
     Ledger ledger = stateMachine.ledger();
@@ -333,7 +346,7 @@ final class LeaderDuties {
         isShort
             ? reports.synced(new TileQuorum(map, givenUp))
             : reports.synced(map, replicas -> replicas);
-    long lost = reports.lastWithoutFiles(map, ledger.lastPublished());
+    long lost = reports.lastWithoutFiles(ledger);
     (lost > ledger.custody().deleteWatermark() && !isShort
             ? ledger.dueWatermark(Math.min(synced, lost), 0)
             : ledger.dueWatermark(synced, isShort ? 0 : slackBytes))
@@ -353,7 +366,11 @@ final class LeaderDuties {
         .map(
             next ->
                 new Command.Move(
-                    next, reports.receipts(map, ledger.custody().deleteWatermark()), 0, List.of()))
+                    next,
+                    reports.receipts(map, ledger.custody().deleteWatermark()),
+                    0,
+                    List.of(),
+                    homeReceipts.forMove(map, next)))
         .filter(ledger::allows)
         .map(Command.class::cast)
         .or(() -> asReported(map).map(Command.Remap::new));

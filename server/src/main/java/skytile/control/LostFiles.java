@@ -157,19 +157,19 @@ final class LostFiles {
         .formatted(id);
   }
 
-  /** Whether only a decision is lost, and no voter has yet failed for long to work it out. */
+  /** Whether only a decision is lost, and no keeper has yet failed for long to work it out. */
   private boolean mayBeRedone(ClusterMap map, List<HeldExposure> exposures, Set<FileName> lost) {
-    List<FileName> lacked =
+    List<Payload.InFile> lacked =
         exposures.stream()
             .flatMap(held -> held.files().stream())
-            .map(Payload.InFile::name)
-            .filter(lost::contains)
+            .filter(file -> lost.contains(file.name()))
             .toList();
     return !lacked.isEmpty()
         && lacked.stream()
             .allMatch(
-                name ->
-                    name.kind() == FileName.Kind.DECISIONS && !reports.isUnobtainable(map, name));
+                file ->
+                    file.name().kind() == FileName.Kind.DECISIONS
+                        && !reports.someKeeperFailsToGet(map, file));
   }
 
   private static void requireNoneUnreadable(

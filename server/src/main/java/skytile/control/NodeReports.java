@@ -5,9 +5,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.IntUnaryOperator;
 import java.util.function.ToIntFunction;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import skytile.cluster.ClusterMap;
@@ -20,6 +22,8 @@ import skytile.cluster.Timeouts;
 import skytile.save.access.NodeReport;
 import skytile.save.files.FileName;
 import skytile.save.files.Receipt;
+import skytile.save.ledger.Ledger;
+import skytile.save.ledger.Payload;
 import skytile.save.ledger.TileQuorum;
 import skytile.save.ledger.TileReceipts;
 import skytile.world.Scheduler;
@@ -34,6 +38,11 @@ final class NodeReports {
   private final Due due;
   private final long sinceNanos;
   private final Map<Integer, Heard> heard = new HashMap<>();
+
+  /**
+   * What the nodes' last reports call so. Each heartbeat is answered by it, and it is mostly empty.
+   */
+  private Set<FileName> unobtainable = Set.of();
 
   private int laggard;
   private long indexedVersion;
@@ -51,6 +60,12 @@ final class NodeReports {
     Map<Integer, NodeReport.Replica> replicas = new HashMap<>();
     report.replicas().forEach(replica -> replicas.put(replica.shard(), replica));
     heard.put(report.node(), new Heard(loop.nanoTime(), report, replicas));
+    if (!unobtainable.isEmpty() || !report.files().unobtainable().isEmpty()) {
+      unobtainable =
+          heard.values().stream()
+              .flatMap(last -> last.report().files().unobtainable().stream())
+              .collect(Collectors.toSet());
+    }
     if (callBacks.failure(report.node()).isEmpty()) {
       health.reported(report.node());
     }
@@ -137,28 +152,31 @@ final class NodeReports {
     return loop.hasPassed(duration, sinceNanos);
   }
 
-  /** The last exposure up to this one that has a file which no voter can get; or 0. */
-  long lastWithoutFiles(ClusterMap map, long through) {
-    List<List<FileName>> lacked =
-        map.voters().stream()
-            .map(
-                node -> fresh(node).map(it -> it.report().files().unobtainable()).orElse(List.of()))
-            .toList();
-    return lacked.getFirst().stream()
-        .filter(
-            name ->
-                name.exposureId() <= through
-                    && lacked.stream().allMatch(names -> names.contains(name)))
-        .mapToLong(FileName::exposureId)
+  /** The last published exposure that has a file which none of its keepers can get; or 0. */
+  long lastWithoutFiles(Ledger ledger) {
+    ClusterMap map = ledger.map().orElseThrow();
+    return unobtainable.stream()
+        .filter(name -> name.exposureId() <= ledger.lastPublished())
+        .flatMap(name -> ledger.custody().find(name).stream())
+        .filter(file -> noKeeperGets(map, file))
+        .mapToLong(file -> file.name().exposureId())
         .max()
         .orElse(0);
   }
 
-  /** Whether a voter has just said that it has long failed to get this file. */
-  boolean isUnobtainable(ClusterMap map, FileName name) {
-    return map.voters().stream()
-        .flatMap(node -> fresh(node).stream())
-        .anyMatch(last -> last.report().files().unobtainable().contains(name));
+  boolean noKeeperGets(ClusterMap map, Payload.InFile file) {
+    return file.keepers(map).stream().allMatch(node -> failsToGet(node, file.name()));
+  }
+
+  boolean someKeeperFailsToGet(ClusterMap map, Payload.InFile file) {
+    return file.keepers(map).stream().anyMatch(node -> failsToGet(node, file.name()));
+  }
+
+  /** Whether the node has just said that it has long failed to get this file. */
+  private boolean failsToGet(int node, FileName name) {
+    return fresh(node)
+        .filter(last -> last.report().files().unobtainable().contains(name))
+        .isPresent();
   }
 
   /** Whether every voter has just said that this is the first logged file that it lacks. */

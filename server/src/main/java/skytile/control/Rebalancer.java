@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -23,9 +24,10 @@ import skytile.cluster.Timeouts;
 
 /**
  * Steps the map towards its {@link Placement}. A move adds the new replica in one step, and drops
- * the old one in a later step, once all that stay have synced what was decided when it began. So a
- * shard never has fewer copies than before. A shard that was loaded onto other nodes than the map's
- * gains those as replicas, and so moves from them. One leader uses it for one term.
+ * the old one in a later step, once all that stay have synced what was decided when it began, and
+ * the files whose home it is. So a shard never has fewer copies than before. A shard that was
+ * loaded onto other nodes than the map's gains those as replicas, and so moves from them. One
+ * leader uses it for one term.
  */
 final class Rebalancer {
   private record Plan(List<Integer> voters, List<List<Integer>> replicas) {}
@@ -44,6 +46,10 @@ final class Rebalancer {
 
   private final Executor background;
   private final NodeReports reports;
+
+  /** Whether a node has vouched for the files whose home a shard is. */
+  private final BiPredicate<Integer, Integer> hasVouched;
+
   private final Duration deadAfter;
 
   /** For each shard that is moving, the exposure that its replicas must sync. */
@@ -58,7 +64,12 @@ final class Rebalancer {
   private Optional<Goal> planned = Optional.empty();
   private CompletableFuture<Plan> plan = new CompletableFuture<>();
 
-  Rebalancer(Executor background, NodeReports reports, Duration deadAfter) {
+  Rebalancer(
+      Executor background,
+      NodeReports reports,
+      BiPredicate<Integer, Integer> hasVouched,
+      Duration deadAfter) {
+    this.hasVouched = hasVouched;
     this.background = background;
     this.reports = reports;
     this.deadAfter = deadAfter;
@@ -190,9 +201,10 @@ final class Rebalancer {
           .allMatch(
               node ->
                   reports
-                      .replica(node, shard)
-                      .filter(replica -> replica.current() && replica.synced() >= needed)
-                      .isPresent())) {
+                          .replica(node, shard)
+                          .filter(replica -> replica.current() && replica.synced() >= needed)
+                          .isPresent()
+                      && hasVouched.test(node, shard))) {
         noteLostRoom(shard, now.subList(wanted.size(), now.size()), needed, room);
         return now;
       }

@@ -216,6 +216,7 @@ final class Succession {
                 .held(ledger.lastDecided(), Long.MAX_VALUE, Integer.MAX_VALUE, Integer.MAX_VALUE)
                 .stream()
                 .flatMap(held -> held.files().stream())
+                .filter(file -> file.home().isEmpty())
                 .map(Payload.InFile::name)
                 .toList();
     return Optional.of(new Controller.HasAll(unheard, rows, Optional.empty(), false))

@@ -2,6 +2,7 @@ package skytile.control;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import skytile.cluster.ClusterMap;
 import skytile.cluster.Peers;
@@ -16,10 +17,10 @@ import skytile.world.Futures;
 import skytile.world.Scheduler;
 
 /**
- * Changes the ledger's voters, once a majority of the new ones vouches for every file above the
- * watermark. The receipts that the files were logged with often suffice. Otherwise the new voters
- * are asked to fetch the files. One that is logged meanwhile may then lack its majority, so in a
- * burst this can take until a lull. The control thread owns it.
+ * Changes the ledger's voters, once a majority of the new ones vouches for every file of theirs
+ * above the watermark. The receipts that the files were logged with often suffice. Otherwise the
+ * new voters are asked to fetch the files. One that is logged meanwhile may then lack its majority,
+ * so in a burst this can take until a lull. The control thread owns it.
  */
 final class VoterChange {
   private final Scheduler loop;
@@ -44,7 +45,8 @@ final class VoterChange {
   CompletableFuture<Void> start() {
     if (!propose()) {
       Custody custody = stateMachine.ledger().custody();
-      FileKeeper.KeepFiles keep = new FileKeeper.KeepFiles(custody.files().toList());
+      FileKeeper.KeepFiles keep =
+          new FileKeeper.KeepFiles(custody.filesAt(OptionalInt.empty()).toList());
       awaited = voters.size();
       for (Receipt receipt : custody.receiptsOf(voters)) {
         Futures.listen(

@@ -28,6 +28,7 @@ import skytile.save.access.HeldExposures;
 import skytile.save.access.LedgerClient;
 import skytile.save.access.SliceService;
 import skytile.save.access.Supervision;
+import skytile.save.files.Rotation;
 import skytile.save.register.RegisterKeeper;
 import skytile.spool.HistorySpool;
 import skytile.spool.SpoolFiles;
@@ -63,6 +64,7 @@ public final class SurveyFollower {
       Supervision supervision,
       HeldExposures held,
       Predicate<Duration> heldKeepsUp,
+      Rotation.Settings rotation,
       ExposureFiles files,
       ShardCopy.Source pages,
       Supplier<CompletableFuture<LastSaved>> lastSaved) {}
@@ -104,6 +106,7 @@ public final class SurveyFollower {
             source.supervision(),
             ledger,
             source.heldKeepsUp(),
+            source.rotation(),
             disks.register(),
             disks.shards(),
             settings);

@@ -22,6 +22,7 @@ import skytile.save.access.HeldExposures;
 import skytile.save.access.LedgerClient;
 import skytile.save.access.NodeReport;
 import skytile.save.access.Supervision;
+import skytile.save.files.Rotation;
 import skytile.save.ledger.Lineage;
 import skytile.save.ledger.StoredHistory;
 import skytile.save.register.RegisterSource;
@@ -124,6 +125,7 @@ public final class Mirror {
                 new OwnSupervision(),
                 this::heldExposures,
                 _ -> true,
+                Rotation.Settings.USUAL,
                 files,
                 new GapPages(pages, files),
                 upstream::lastSaved),

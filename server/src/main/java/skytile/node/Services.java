@@ -34,14 +34,17 @@ import skytile.save.access.HistoryCheck;
 import skytile.save.access.LoggedExposures;
 import skytile.save.access.RegisterFollower;
 import skytile.save.access.RegisterService;
+import skytile.save.access.SharedCuts;
 import skytile.save.chips.ChipService;
 import skytile.save.files.FileReads;
 import skytile.save.files.FileRelay;
 import skytile.save.files.FileSettings;
 import skytile.save.files.LocalFiles;
 import skytile.save.files.QuorumWrites;
+import skytile.save.files.Rotation;
 import skytile.save.ledger.BacklogBound;
 import skytile.save.ledger.DeclarationService;
+import skytile.save.ledger.Homes;
 import skytile.save.ledger.LedgerStateMachine;
 import skytile.save.ledger.OutlookService;
 import skytile.save.ledger.PayloadWrites;
@@ -135,12 +138,15 @@ public final class Services {
     registers = new StoredRegisters(world, peers, register);
     stateMachine =
         new LedgerStateMachine(
-            world, log, file -> reads.read(file.name(), file.bytes()), registers);
+            world, log, file -> reads.read(file.name(), file.bytes(), file.home()), registers);
     StoredHistory history = store.history();
     ledger = new ClusterLedger(world, peers, heartbeat, writes, config.files());
     replicas = new ReplicaCalls(world.loop(), peers, heartbeat::map);
 
-    new RegisterService(world, stateMachine, peers, registers);
+    Rotation rotation =
+        new Rotation(world.loop(), peers, heartbeat::map, config.files().rotation());
+    Homes homes = new Homes(stateMachine, rotation);
+    new RegisterService(world, stateMachine, peers, registers, rotation);
     RegisterSource rows = RegisterSource.from(replicas);
     RegisterKeeper registerKeeper = new RegisterKeeper(world, register, rows);
     registerFollower = new RegisterFollower(peers.self(), world, ledger, registerKeeper, rows);
@@ -149,7 +155,13 @@ public final class Services {
             world, peers, heartbeat, stateMachine, ledger.decided(), history, registerFollower);
     PayloadWrites payloads =
         new PayloadWrites(
-            world, stateMachine, files, writes, peers.duties(), config.files().inlineBytes());
+            world,
+            stateMachine,
+            files,
+            writes,
+            homes,
+            peers.duties(),
+            config.files().inlineBytes());
     FieldIndex fieldIndex = new FieldIndex(world, stateMachine, replicas);
     Proposals proposals = new Proposals(world, replicas, config.matching(), config.memoryMib());
     Matcher matcher = new Matcher(world, peers, stateMachine.payloads(), proposals);
@@ -170,7 +182,7 @@ public final class Services {
             config.maxBacklog(),
             resolver::foresee);
     files.onArrival((name, _) -> saves.noteArrival(name));
-    LoggedExposures logged = new LoggedExposures(world, stateMachine, log);
+    LoggedExposures logged = new LoggedExposures(world, peers, stateMachine, log);
     files.onArrival(logged::foresee);
     follower =
         new SurveyFollower(
@@ -182,12 +194,15 @@ public final class Services {
                 heartbeat,
                 logged,
                 log::wasLedWithin,
+                config.files().rotation(),
                 new LogFiles(stateMachine, peers, replicas),
                 ShardCopy.from(replicas),
                 () -> LastSaved.read(ledger)),
             new SurveyFollower.Disks(registerKeeper, store, heads),
             config.tiles(),
             config.streams());
+    new SharedCuts(
+        world, peers, replicas, stateMachine.payloads(), follower.slices(), heartbeat::map);
     var _ = follower.pointings().listen(fieldIndex::announce);
     keeper =
         new FileKeeper(
@@ -218,6 +233,7 @@ public final class Services {
             config.files().slackBytes(),
             resolver::lackOfMemory);
     storedExposures = new StoredExposures(world, peers, replicas, shards(), heartbeat::map);
+    homes.judgeBy(controller::takesFiles);
     controller.reportWaiting(
         new ChipService(
                 world,

@@ -256,7 +256,8 @@ class NodeReportsTest {
     List<Member> members =
         IntStream.range(0, 4).mapToObj(id -> new Member(id, "", 0, "", true)).toList();
     ClusterMap first = Placement.found(new Charter(10, 2, 64, 3), members);
-    Rebalancer rebalancer = new Rebalancer(Runnable::run, nodeReports, Duration.ofSeconds(30));
+    Rebalancer rebalancer =
+        new Rebalancer(Runnable::run, nodeReports, (_, _) -> true, Duration.ofSeconds(30));
     ClusterMap map = first;
     for (int step = 0; step < 90; step++, clock.nanos += 1_000_000_000) {
       for (int node = 0; node < 3; node++) {

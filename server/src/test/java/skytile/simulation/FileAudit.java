@@ -1,8 +1,10 @@
 package skytile.simulation;
 
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -19,8 +21,9 @@ import skytile.world.World;
 
 /**
  * Holds the disks against the committed ledger: every logged file above the watermark is synced,
- * and whole, on a majority of the voters. It looks as each entry commits, and once a second. So it
- * fails when the margin is gone, and need not wait for a second fault to make a loss of it.
+ * and whole, on a majority of the voters, or on all replicas of its home but those that have come
+ * since its last drop. It looks as each entry commits, and once a second. So it fails when the
+ * margin is gone, and need not wait for a second fault to make a loss of it.
  */
 final class FileAudit {
   /** Runs tasks at once, and keeps no time. */
@@ -51,11 +54,13 @@ final class FileAudit {
   private final LedgerStateMachine committed;
   private Predicate<Machine> isDamaged = _ -> false;
   private final Set<Payload.InFile> everLogged = new HashSet<>();
+  private final Map<Payload.InFile, List<Integer>> owing = new HashMap<>();
   private long filesSeen;
-  private List<Integer> votersSeen = List.of();
+  private ClusterMap mapSeen;
 
   FileAudit(Site site) {
     this.site = site;
+    this.mapSeen = site.first;
     this.tiles = new TileAudit(site);
     AtOnce now = new AtOnce();
     World world =
@@ -115,11 +120,15 @@ final class FileAudit {
 
   private void checkChange() {
     ledger().map().ifPresent(_ -> tiles.check(ledger(), isDamaged));
-    List<Integer> voters = ledger().map().map(ClusterMap::voters).orElse(List.of());
-    if (ledger().custody().filesLogged() != filesSeen || !voters.equals(votersSeen)) {
+    ClusterMap map = ledger().map().orElse(mapSeen);
+    if (ledger().custody().filesLogged() != filesSeen || !map.equals(mapSeen)) {
       filesSeen = ledger().custody().filesLogged();
-      votersSeen = voters;
-      ledger().custody().files().forEach(everLogged::add);
+      for (Payload.InFile file : ledger().custody().files().toList()) {
+        if (everLogged.add(file) || !file.keepers(map).containsAll(file.keepers(mapSeen))) {
+          owing.put(file, file.keepers(map));
+        }
+      }
+      mapSeen = map;
       check();
     }
   }
@@ -131,17 +140,17 @@ final class FileAudit {
   }
 
   private void check() {
-    for (FileName name : logged().toList()) {
+    for (Payload.InFile file : ledger().custody().files().toList()) {
+      List<Integer> keepers = file.home().isEmpty() ? mapSeen.voters() : owing.get(file);
       List<Integer> holders =
-          votersSeen.stream()
+          keepers.stream()
               .filter(
                   node ->
                       isDamaged.test(site.machines.get(node))
-                          || holds(site.machines.get(node), name))
+                          || holds(site.machines.get(node), file.name()))
               .toList();
-      if (2 * holders.size() <= votersSeen.size()) {
-        throw new AssertionError(
-            "%s is synced only on %s of the voters %s".formatted(name, holders, votersSeen));
+      if (file.home().isEmpty() ? 2 * holders.size() <= keepers.size() : !holders.equals(keepers)) {
+        throw new AssertionError("%s is synced only on %s of %s".formatted(file, holders, keepers));
       }
     }
   }

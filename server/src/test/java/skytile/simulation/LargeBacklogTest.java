@@ -63,7 +63,7 @@ class LargeBacklogTest {
   }
 
   @Test
-  void votersTakeTurnsInABacklogAndCutTheirOwnOtherwise() {
+  void nodesTakeTurnsInABacklogAndVotersCutTheirOwnOtherwise() {
     Site site = settledSite();
     List<Integer> voters = site.first.voters();
     List<Integer> askedByVoters = askedForSlices(site, voters::contains);
@@ -84,7 +84,9 @@ class LargeBacklogTest {
   private static List<Integer> askedForSlices(Site site, IntPredicate askers) {
     boolean[] isFollow = {false};
     List<Integer> asked = new ArrayList<>();
-    site.links.onCall = (_, request) -> isFollow[0] = Links.isNamed(request, "Follow");
+    site.links.onCall =
+        (_, request) ->
+            isFollow[0] = Links.isNamed(request, "Follow") || Links.isNamed(request, "GetSlices");
     site.links.dropsCalls =
         (from, to) -> {
           if (isFollow[0] && askers.test(from)) {

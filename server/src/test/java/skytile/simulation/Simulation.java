@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import skytile.alert.Recipe;
 import skytile.association.KnownObjects;
@@ -60,11 +61,11 @@ final class Simulation {
   private Optional<ClusterStatus> status = Optional.empty();
   private Watermarks seen = Watermarks.NONE;
 
-  private Simulation(Timeline timeline, List<Optional<Filter>> filters, Consumer<Site> setUp) {
+  private Simulation(
+      Timeline timeline, List<Optional<Filter>> filters, Function<Timeline, Site> siteOf) {
     this.filters = filters;
     this.timeline = timeline;
-    site = new Site(timeline);
-    setUp.accept(site);
+    site = siteOf.apply(timeline);
     telescope = new Telescope(site, UNDER_FAULTS + AFTERWARDS);
     lastId = telescope.exposures.getLast().id();
     verifier = new Verifier(site.first.charter().matchRadiusArcsec());
@@ -92,18 +93,31 @@ final class Simulation {
 
   /** The same with exposures that come five at a time, and so make groups and a backlog. */
   static Outcome runInBursts(long seed) {
-    return run(seed, List.of(Optional.empty()), _ -> {}, 5);
+    return run(seed, List.of(Optional.empty()), Site::new, 5);
+  }
+
+  /** The same on so many nodes that files get homes. */
+  static Outcome runLarge(long seed) {
+    return run(seed, List.of(Optional.empty()), Site::large, 5);
   }
 
   private static Outcome run(long seed, List<Optional<Filter>> filters, Consumer<Site> setUp) {
-    return run(seed, filters, setUp, 1);
+    return run(
+        seed,
+        filters,
+        timeline -> {
+          Site site = new Site(timeline);
+          setUp.accept(site);
+          return site;
+        },
+        1);
   }
 
   private static Outcome run(
-      long seed, List<Optional<Filter>> filters, Consumer<Site> setUp, int burst) {
+      long seed, List<Optional<Filter>> filters, Function<Timeline, Site> siteOf, int burst) {
     Timeline timeline = new Timeline(seed);
     try {
-      return NodeLogs.heard(timeline, () -> new Simulation(timeline, filters, setUp).play(burst));
+      return NodeLogs.heard(timeline, () -> new Simulation(timeline, filters, siteOf).play(burst));
     } catch (RuntimeException | AssertionError e) {
       throw new AssertionError(
           "seed " + seed + " failed: " + e.getMessage() + "\n" + timeline.story(), e);

@@ -45,6 +45,16 @@ class SimulationTest {
   }
 
   @Test
+  void andWhereFilesHaveHomes() {
+    List<Simulation.Outcome> outcomes =
+        LongStream.range(0, FILTERED_SEEDS / 2).parallel().mapToObj(Simulation::runLarge).toList();
+
+    assertThat(outcomes)
+        .filteredOn(it -> it.files().stream().anyMatch(file -> file.home().isPresent()))
+        .hasSizeGreaterThanOrEqualTo(outcomes.size() / 4);
+  }
+
+  @Test
   void filteredStreamsAddUpToTheWholeUnderFaults() {
     String[] conditions = {
       "flux > 400", "flux < 0 OR flux IS NULL", "flux >= 0 AND flux % 1000.5 <= 400"

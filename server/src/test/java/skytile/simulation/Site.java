@@ -30,6 +30,7 @@ import skytile.limit.StreamLimits;
 import skytile.match.MatchSizes;
 import skytile.node.Services;
 import skytile.save.files.FileSettings;
+import skytile.save.files.Rotation;
 import skytile.save.ledger.BacklogBound;
 import skytile.save.ledger.Ledger;
 import skytile.save.ledger.Watermarks;
@@ -121,19 +122,44 @@ final class Site {
 
   /** With at least so many machines, founders or not, and shards. */
   Site(Timeline timeline, int leastMachines, int leastShards) {
-    this(timeline, leastMachines, leastShards, UnaryOperator.identity());
+    this(timeline, 0, leastMachines, leastShards);
+  }
+
+  Site(Timeline timeline, int leastFounders, int leastMachines, int leastShards) {
+    this(timeline, leastFounders, leastMachines, leastShards, UnaryOperator.identity());
   }
 
   /** With a change to the map that it is founded with. */
   Site(Timeline timeline, UnaryOperator<ClusterMap> founding) {
-    this(timeline, 0, 0, founding);
+    this(timeline, 0, 0, 0, founding);
+  }
+
+  /** Six to eight founders, which take even the smallest exposures of a burst in turns. */
+  static Site large(Timeline timeline) {
+    Site site = new Site(timeline, timeline.random.nextInt(6, 9), 0, 10);
+    FileSettings usual = site.files;
+    var rotation = new Rotation.Settings(timeline.random.nextInt(3), 100 * Timeline.MILLI);
+    site.files =
+        new FileSettings(
+            0,
+            usual.groupedBytes() % 4096,
+            usual.slackBytes(),
+            usual.reserveBytes(),
+            usual.scrubBytesPerSecond(),
+            rotation);
+    site.restartAll();
+    return site;
   }
 
   private Site(
-      Timeline timeline, int leastMachines, int leastShards, UnaryOperator<ClusterMap> founding) {
+      Timeline timeline,
+      int leastFounders,
+      int leastMachines,
+      int leastShards,
+      UnaryOperator<ClusterMap> founding) {
     this.timeline = timeline;
     SplittableRandom random = timeline.random;
-    int founders = List.of(1, 3, 3, 3, 4, 5, 5, 6).get(random.nextInt(8));
+    int founders = Math.max(leastFounders, List.of(1, 3, 3, 3, 4, 5, 5, 6).get(random.nextInt(8)));
     int zones = random.nextInt(4);
     for (int id = 0,
             count = Math.max(leastMachines, founders + (founders == 1 ? 0 : random.nextInt(3)));

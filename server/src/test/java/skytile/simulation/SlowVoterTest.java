@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
@@ -182,7 +183,12 @@ class SlowVoterTest {
     byte[] bytes = new byte[60_000];
     FileName name = FileName.of(FileName.Kind.ROWS, id, bytes);
     List<Receipt> voters = site.first.voters().stream().map(node -> new Receipt(node, 0)).toList();
-    List<Receipt> receipts = ask(_ -> writes.write(name, bytes, voters));
+    List<Receipt> receipts =
+        ask(
+            _ ->
+                writes
+                    .write(name, bytes, voters, Optional.empty())
+                    .thenApply(QuorumWrites.Synced::receipts));
     assertThat(receipts).hasSize(3);
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.LongStream;
 import org.apache.commons.lang3.reflect.FieldUtils;
 import org.junit.jupiter.api.Test;
@@ -241,7 +242,8 @@ class ThreeSitesTest {
         drill.site.first.voters().stream().map(it -> new Receipt(it, 0)).toList();
     drill.client = machine;
     long startNanos = drill.site.timeline.now();
-    assertThat(drill.ask(_ -> writes.write(NAME, FILE, voters))).isInstanceOf(List.class);
+    assertThat(drill.ask(_ -> writes.write(NAME, FILE, voters, Optional.empty())))
+        .isInstanceOf(QuorumWrites.Synced.class);
     return Duration.ofNanos(drill.site.timeline.now() - startNanos);
   }
 

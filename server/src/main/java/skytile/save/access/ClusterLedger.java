@@ -188,7 +188,7 @@ public final class ClusterLedger implements LedgerClient {
     return leader.call(new LeaderRequests.GiveUpLostFiles(without.nodes()), Timeouts.SLOW);
   }
 
-  /** Voids this node's receipts, and gives the files that it must hold if it is a voter. */
+  /** Voids this node's receipts, and gives the files that it must hold. */
   CompletableFuture<List<Payload.InFile>> rejoin() {
     return leader.call(new LeaderRequests.RecordRejoin(peers.self()), Timeouts.SLOW);
   }

@@ -2,6 +2,7 @@ package skytile.save.access;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -71,9 +72,13 @@ public final class DecidedExposures {
 
   /** The one that follows an id, if it is among the newest. */
   public Optional<ExposureRecord> next(long after) {
+    return nextWithDigest(after).map(DecidedExposure::exposure);
+  }
+
+  public Optional<DecidedExposure> nextWithDigest(long after) {
     return Optional.ofNullable(recent.higherEntry(after))
         .filter(_ -> after >= keptAfter)
-        .map(entry -> entry.getValue().exposure());
+        .map(Map.Entry::getValue);
   }
 
   public void onAdvance(Runnable listener) {

@@ -32,15 +32,15 @@ import skytile.world.Watch;
 
 /**
  * Keeps this node's exposure files in line with the ledger. At each start, in each new epoch and on
- * finding damage in a file or a tile, it rejoins: the log voids its receipts, and a voter then
- * <em>owes</em> every file above the watermark. It is not reachable until it holds those, and has
- * read any that it had before its start, though it votes and vouches meanwhile. A voter fetches
- * later files that it missed too, and reports them. Any node deletes files up to the watermark. The
- * control thread owns this.
+ * finding damage in a file or a tile, it rejoins: the log voids its receipts, and it then
+ * <em>owes</em> every file above the watermark that it keeps, as a voter or a replica of the file's
+ * home. It is not reachable until it holds those, and has read any that it had before its start,
+ * though it votes and vouches meanwhile. A voter fetches later files that it missed too, and
+ * reports them. Any node deletes files up to the watermark. The control thread owns this.
  */
 public final class FileKeeper {
   /**
-   * Asks a node that is to become a voter to fetch these files. After a short wait it answers
+   * Asks a node that is to vouch for them to fetch these files. After a short wait it answers
    * whether it holds them all.
    */
   public record KeepFiles(List<Payload.InFile> files) implements Request<Boolean> {}
@@ -212,7 +212,12 @@ public final class FileKeeper {
   private void noteMissing() {
     Custody custody = stateMachine.ledger().custody();
     List<Custody.Logged> missing =
-        isVoter() ? custody.logged().filter(it -> lacks(it.file().name())).toList() : List.of();
+        isVoter()
+            ? custody
+                .logged()
+                .filter(it -> it.file().home().isEmpty() && lacks(it.file().name()))
+                .toList()
+            : List.of();
     long firstUnheard = isVoter() ? custody.filesLogged() + 1 : 0;
     missedLastTick = missing.stream().map(Custody.Logged::file).toList();
     firstMissing = missing.stream().mapToLong(Custody.Logged::number).min().orElse(firstUnheard);
@@ -368,7 +373,7 @@ public final class FileKeeper {
     Futures.listen(
         loop,
         reads
-            .refill(file.name(), file.bytes())
+            .refill(file.name(), file.bytes(), file.home())
             .exceptionallyComposeAsync(failure -> unfound(file.name(), failure), loop),
         bytes -> {
           unwritten.add(new Fetched(file, bytes, onFailure));

@@ -49,9 +49,7 @@ public final class LeaderRequests {
   /** Forgets a member that has no shards and no vote any more. */
   public record DropMember(int node) implements Request<Boolean> {}
 
-  /**
-   * Logs that a node has started or found damage. A voter is told the files above the watermark.
-   */
+  /** Logs that a node has started or found damage. It is told the files that it keeps. */
   public record RecordRejoin(int node) implements Request<List<Payload.InFile>> {}
 
   /** The operator's order to go on without files that no node has, or only these silent ones. */

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import skytile.cluster.Charter;
+import skytile.cluster.Peers;
 import skytile.cluster.Timeouts;
 import skytile.exposure.Decision;
 import skytile.exposure.ExposureFile;
@@ -44,10 +45,25 @@ public final class LoggedExposures implements HeldExposures {
   private long cutThrough;
   private Optional<Early> early = Optional.empty();
 
-  public LoggedExposures(World world, LedgerStateMachine stateMachine, ReplicatedLog log) {
+  public LoggedExposures(
+      World world, Peers peers, LedgerStateMachine stateMachine, ReplicatedLog log) {
     this.world = world;
     this.stateMachine = stateMachine;
     this.log = log;
+    peers.handleOnLoop(SharedCuts.GetHeld.class, ask -> find(ask.exposure()));
+  }
+
+  private CompletableFuture<HeldExposure> find(Lineage exposure) {
+    long id = exposure.exposureId();
+    return stateMachine
+        .watch()
+        .until(() -> canServe(id - 1, exposure) || !log.waitingFor().isEmpty(), WAIT_FOR_COMMIT)
+        .thenApply(
+            _ ->
+                stateMachine.ledger().held(id - 1, id, 1, 0).stream()
+                    .filter(_ -> canServe(id - 1, exposure))
+                    .findAny()
+                    .orElseThrow(() -> new Unavailable("this voter's log lacks exposure " + id)));
   }
 
   /**

@@ -7,12 +7,14 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import skytile.cluster.Peers;
+import skytile.cluster.Request;
 import skytile.cluster.Timeouts;
 import skytile.exposure.Coverage;
 import skytile.exposure.DecidedExposure;
 import skytile.exposure.ExposureFile;
 import skytile.exposure.ExposureRecord;
 import skytile.exposure.RegisterRow;
+import skytile.save.files.Rotation;
 import skytile.save.ledger.HeldExposure;
 import skytile.save.ledger.Ledger;
 import skytile.save.ledger.LedgerStateMachine;
@@ -27,7 +29,11 @@ import skytile.world.World;
 
 /** The leader's answers about exposures, and any voter's rows for the copies of the register. */
 public final class RegisterService {
-  private record Details(int[] shifts, Coverage coverage) {}
+  /** What a row of the register takes from an exposure's files. */
+  public record Details(int[] shifts, Coverage coverage) {}
+
+  /** Asks a node that has those files, or will fetch them anyway. */
+  public record GetDetails(HeldExposure held) implements Request.Saving<Details> {}
 
   /** The files that one answer may read. */
   private static final int MAX_EXPOSURES = 256;
@@ -40,11 +46,17 @@ public final class RegisterService {
   private final World world;
   private final LedgerStateMachine stateMachine;
   private final RegisterSource disks;
+  private final Rotation rotation;
   private final BoundedCache<Lineage, CompletableFuture<Details>> details =
       new BoundedCache<>(CACHED_EXPOSURES);
 
   public RegisterService(
-      World world, LedgerStateMachine stateMachine, Peers peers, RegisterSource disks) {
+      World world,
+      LedgerStateMachine stateMachine,
+      Peers peers,
+      RegisterSource disks,
+      Rotation rotation) {
+    this.rotation = rotation;
     this.world = world;
     this.stateMachine = stateMachine;
     this.disks = disks;
@@ -73,6 +85,7 @@ public final class RegisterService {
                         .register()
                         .records(RowQuery.latest(ledger().lastPublished(), ask.limit()))));
     peers.handleOnLoop(LeaderRequests.AwaitDecided.class, request -> awaitDecided(request.after()));
+    peers.handle(GetDetails.class, ask -> read(ask.held()));
     peers.handleOnLoop(GetRegisterRows.class, this::awaitRows);
   }
 
@@ -146,18 +159,24 @@ public final class RegisterService {
     CompletableFuture<Details> known = details.get(Lineage.of(head));
     if (known == null || known.isCompletedExceptionally()) {
       HeldExposure held = ledger().held(head.id() - 1, head.id(), 1, 0).getFirst();
-      Payloads payloads = stateMachine.payloads();
-      CompletableFuture<Coverage> coverage =
-          head.exposure().covered().isEmpty()
-              ? completedFuture(Coverage.NONE)
-              : payloads.rowsFile(held).thenApplyAsync(ExposureFile::coverageOf, world.workers());
       known =
-          payloads
-              .decisionFile(held)
-              .thenApplyAsync(ExposureFile::shiftsOf, world.workers())
-              .thenCombine(coverage, Details::new);
+          held.hasHome()
+              ? rotation.ask(held.exposure(), new GetDetails(held), () -> read(held))
+              : read(held);
       details.put(Lineage.of(head), known, 1);
     }
     return known;
+  }
+
+  private CompletableFuture<Details> read(HeldExposure held) {
+    Payloads payloads = stateMachine.payloads();
+    CompletableFuture<Coverage> coverage =
+        held.exposure().covered().isEmpty()
+            ? completedFuture(Coverage.NONE)
+            : payloads.rowsFile(held).thenApplyAsync(ExposureFile::coverageOf, world.workers());
+    return payloads
+        .decisionFile(held)
+        .thenApplyAsync(ExposureFile::shiftsOf, world.workers())
+        .thenCombine(coverage, Details::new);
   }
 }

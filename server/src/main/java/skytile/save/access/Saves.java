@@ -13,6 +13,7 @@ import skytile.exposure.ExposureFile;
 import skytile.exposure.ExposureRecord;
 import skytile.save.files.FileName;
 import skytile.save.files.FileSettings;
+import skytile.save.files.Home;
 import skytile.save.files.QuorumWrites;
 import skytile.save.files.Receipt;
 import skytile.save.ledger.Admission;
@@ -27,9 +28,9 @@ import skytile.world.World;
 
 /**
  * The side of saving on the node that takes an upload. It asks the leader whether the exposure
- * would be admitted, has a majority of the voters sync its file, and then asks the leader to log
- * their receipts. Small rows skip the first two steps: they go to the leader, which puts them into
- * the log's entry or into a file that several share.
+ * would be admitted, has its file synced by a majority of the voters or at the home that the leader
+ * names, and then asks the leader to log their receipts. Small rows skip the first two steps: they
+ * go to the leader, which puts them into the log's entry or into a file that several share.
  */
 final class Saves {
   /** All its tries have one request's id. */
@@ -131,9 +132,9 @@ final class Saves {
               isLogged -> isLogged ? completedFuture(answer.get()) : tryAgain(upload, triesLeft));
     }
     long startNanos = world.loop().nanoTime();
-    CompletableFuture<List<Receipt>> written =
-        writes.write(upload.name(), upload.bytes(), clearance.voters());
-    return written
+    Optional<Home> home = clearance.home().filter(_ -> triesLeft == MAX_TRIES - 1);
+    return writes
+        .write(upload.name(), upload.bytes(), clearance.voters(), home)
         .thenApply(Optional::of)
         .exceptionallyCompose(
             failure ->

@@ -66,7 +66,7 @@ public final class SliceService {
   }
 
   /** Those before a lost decision are served, since it is worked out again from the tiles. */
-  private CompletableFuture<Followed> slices(List<Held> batch, List<Integer> shards) {
+  CompletableFuture<Followed> slices(List<Held> batch, List<Integer> shards) {
     return Futures.untilFailure(batch.stream().map(this::cut).toList())
         .thenApply(
             exposures ->

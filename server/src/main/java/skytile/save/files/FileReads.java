@@ -22,15 +22,16 @@ import skytile.world.Unavailable;
  * Reads an exposure file from this node, or else from a peer. Failing to find a file is {@code
  * Unavailable}, and never proof that it is lost. The control thread owns this.
  *
- * <p>A search asks the voters that have not lately been slow, or failing those any member. The
- * first that says it has the file, and so usually the nearest, is for a while the <em>source</em>
- * of all that are wanted. They are asked for without waiting for each other, as far as the {@link
- * LinkWindow} allows, and those that alerts wait for go first. Nobody who wants a file meanwhile
- * causes a second transfer.
+ * <p>A search asks the file's keepers that have not lately been slow, or failing those any member.
+ * The first voter that says it has one of the voters' files, and so usually the nearest, is for a
+ * while the <em>source</em> of all those that are wanted. They are asked for without waiting for
+ * each other, as far as the {@link LinkWindow} allows, and those that alerts wait for go first.
+ * Nobody who wants a file meanwhile causes a second transfer.
  */
 public final class FileReads {
   private static final class Wanted {
     final FileName name;
+    final OptionalInt home;
     final long weight;
     final CompletableFuture<byte[]> result = new CompletableFuture<>();
     boolean canWait = true;
@@ -40,8 +41,9 @@ public final class FileReads {
 
     OptionalInt holder = OptionalInt.empty();
 
-    Wanted(FileName name, int bytes) {
+    Wanted(FileName name, int bytes, OptionalInt home) {
       this.name = name;
+      this.home = home;
       this.weight = (long) bytes + LocalFiles.OVERHEAD_BYTES;
     }
   }
@@ -76,25 +78,24 @@ public final class FileReads {
   }
 
   /** Any thread may call. The future completes on the control thread. */
-  public CompletableFuture<byte[]> read(FileName name, int bytes) {
-    return read(name, bytes, false);
+  public CompletableFuture<byte[]> read(FileName name, int bytes, OptionalInt home) {
+    return read(new Wanted(name, bytes, home), false);
   }
 
-  private CompletableFuture<byte[]> read(FileName name, int bytes, boolean canWait) {
+  private CompletableFuture<byte[]> read(Wanted file, boolean canWait) {
     return Futures.on(
-        loop, () -> local.read(name).exceptionallyCompose(_ -> enqueue(name, bytes, canWait)));
+        loop, () -> local.read(file.name).exceptionallyCompose(_ -> enqueue(file, canWait)));
   }
 
   /** The same for a file that no alert waits for. */
-  public CompletableFuture<byte[]> refill(FileName name, int bytes) {
-    return read(name, bytes, true);
+  public CompletableFuture<byte[]> refill(FileName name, int bytes, OptionalInt home) {
+    return read(new Wanted(name, bytes, home), true);
   }
 
-  private CompletableFuture<byte[]> enqueue(FileName name, int bytes, boolean canWait) {
-    Wanted file = wanted.get(name);
+  private CompletableFuture<byte[]> enqueue(Wanted anew, boolean canWait) {
+    Wanted file = wanted.putIfAbsent(anew.name, anew);
     if (file == null) {
-      file = new Wanted(name, bytes);
-      wanted.put(name, file);
+      file = anew;
       refills.add(file);
     }
     file.canWait &= canWait;
@@ -127,7 +128,8 @@ public final class FileReads {
     while (!urgent.isEmpty() || !refills.isEmpty()) {
       Wanted next = (urgent.isEmpty() ? refills : urgent).getFirst();
       source = source.filter(it -> !loop.hasPassed(Timeouts.SILENT, it.foundNanos()));
-      if (next.holder.isEmpty() && (next.misses >= MAX_MISSES || source.isEmpty())) {
+      if (next.holder.isEmpty()
+          && (next.home.isPresent() || next.misses >= MAX_MISSES || source.isEmpty())) {
         search(next);
         return;
       }
@@ -183,7 +185,7 @@ public final class FileReads {
       return;
     }
     isSearching = true;
-    CompletableFuture<Integer> holder = findHolder(file.name);
+    CompletableFuture<Integer> holder = findHolder(file.name, file.home);
     Futures.whenDone(file.result, () -> holder.cancel(false));
     Futures.listen(
         loop,
@@ -191,7 +193,9 @@ public final class FileReads {
         node -> {
           isSearching = false;
           file.holder = OptionalInt.of(node);
-          source = Optional.of(new Source(node, loop.nanoTime()));
+          if (file.home.isEmpty()) {
+            source = Optional.of(new Source(node, loop.nanoTime()));
+          }
           fetchNext();
         },
         failure -> {
@@ -201,10 +205,15 @@ public final class FileReads {
         });
   }
 
-  private CompletableFuture<Integer> findHolder(FileName name) {
-    List<Integer> voters = map.get().map(ClusterMap::voters).orElse(List.of());
-    return firstHolder(name, voters.stream().filter(node -> !peers.health().isSlow(node)))
+  private CompletableFuture<Integer> findHolder(FileName name, OptionalInt home) {
+    List<Integer> keepers = map.get().map(known -> keepers(known, home)).orElse(List.of());
+    return firstHolder(name, keepers.stream().filter(node -> !peers.health().isSlow(node)))
         .exceptionallyCompose(_ -> firstHolder(name, peers.known().stream().map(Member::id)));
+  }
+
+  /** The nodes that keep a file with this home, or with none. */
+  public static List<Integer> keepers(ClusterMap map, OptionalInt home) {
+    return home.isPresent() ? map.replicas().get(home.getAsInt()) : map.voters();
   }
 
   private CompletableFuture<Integer> firstHolder(FileName name, Stream<Integer> nodes) {

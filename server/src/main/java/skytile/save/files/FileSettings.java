@@ -16,9 +16,25 @@ public record FileSettings(
     int groupedBytes,
     long slackBytes,
     long reserveBytes,
-    long scrubBytesPerSecond) {
+    long scrubBytesPerSecond,
+    Rotation.Settings rotation) {
   public static final int USUAL_INLINE_BYTES = 2048;
   public static final int USUAL_GROUPED_BYTES = 128 << 10;
+
+  public FileSettings(
+      int inlineBytes,
+      int groupedBytes,
+      long slackBytes,
+      long reserveBytes,
+      long scrubBytesPerSecond) {
+    this(
+        inlineBytes,
+        groupedBytes,
+        slackBytes,
+        reserveBytes,
+        scrubBytesPerSecond,
+        Rotation.Settings.USUAL);
+  }
 
   /** With less than this free, the files stop waiting for an absent replica. */
   long shortBytes() {

@@ -5,8 +5,11 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import skytile.cluster.Peers;
 import skytile.cluster.Timeouts;
 import skytile.world.Futures;
@@ -21,6 +24,9 @@ import skytile.world.World;
  * no queue to work through when a failure makes it necessary. The control thread owns this.
  */
 public final class QuorumWrites {
+  /** Who has synced a file: all replicas of that home, or else a majority of the voters. */
+  public record Synced(OptionalInt home, List<Receipt> receipts) {}
+
   /** A call that is still open though its file has a majority. */
   private record Surplus(int node, long sinceNanos, CompletableFuture<?> call) {}
 
@@ -31,6 +37,7 @@ public final class QuorumWrites {
   private final World world;
   private final Scheduler loop;
   private final Peers peers;
+  private final HomeWrites homes;
   private final List<Surplus> surplus = new ArrayList<>();
   private final Map<Integer, Long> incarnations = new HashMap<>();
   private final Map<Integer, Long> rejoinSeenNanos = new HashMap<>();
@@ -47,6 +54,7 @@ public final class QuorumWrites {
     this.world = world;
     this.loop = world.loop();
     this.peers = peers;
+    this.homes = new HomeWrites(world, peers);
   }
 
   /** How long a file may take to cross a link: two more seconds for each mebibyte. */
@@ -55,16 +63,33 @@ public final class QuorumWrites {
   }
 
   /**
-   * Gives the receipts of a majority, or fails as soon as that cannot be had.
+   * Tries the home, if there is one, and else the voters. It fails as soon as no majority of those
+   * can be had.
    *
    * @param voters the receipt that each voter would give, with incarnations that were read before
    *     this call
    */
-  public CompletableFuture<List<Receipt>> write(FileName name, byte[] bytes, List<Receipt> voters) {
-    return write(new LocalFiles.PutFile(name, bytes, false), voters);
+  public CompletableFuture<Synced> write(
+      FileName name, byte[] bytes, List<Receipt> voters, Optional<Home> home) {
+    Supplier<CompletableFuture<Synced>> atVoters =
+        () ->
+            write(new LocalFiles.PutFile(name, bytes, false), voters)
+                .thenApply(receipts -> new Synced(OptionalInt.empty(), receipts));
+    home.ifPresent(it -> noteIncarnations(it.replicas()));
+    return home.filter(
+            it -> it.replicas().stream().allMatch(one -> isSteady(one) && !homes.isResting(one)))
+        .map(
+            it ->
+                homes
+                    .write(name, bytes, it)
+                    .thenApply(_ -> new Synced(OptionalInt.of(it.shard()), it.replicas()))
+                    .exceptionallyCompose(_ -> atVoters.get()))
+        .orElseGet(atVoters);
   }
 
-  /** The same for a file that is logged already, which may use the disks' reserve. */
+  /**
+   * Gives the voters' receipts for a file that is logged already, which may use the disks' reserve.
+   */
   public CompletableFuture<List<Receipt>> restore(
       FileName name, byte[] bytes, List<Receipt> voters) {
     return write(new LocalFiles.PutFile(name, bytes, true), voters);
@@ -72,13 +97,17 @@ public final class QuorumWrites {
 
   private CompletableFuture<List<Receipt>> write(LocalFiles.PutFile put, List<Receipt> voters) {
     surplus.removeIf(open -> open.call().isDone());
-    for (Receipt voter : voters) {
+    noteIncarnations(voters);
+    return new Write(put, voters).start();
+  }
+
+  private void noteIncarnations(List<Receipt> nodes) {
+    for (Receipt voter : nodes) {
       Long before = incarnations.put(voter.node(), voter.incarnation());
       if (before != null && before < voter.incarnation()) {
         rejoinSeenNanos.put(voter.node(), loop.nanoTime());
       }
     }
-    return new Write(put, voters).start();
   }
 
   /** A voter that has just rejoined may be doing so again and again, and voiding each receipt. */

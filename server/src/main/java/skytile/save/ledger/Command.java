@@ -59,11 +59,21 @@ public sealed interface Command {
    * @param tiles from a {@link TileQuorum} of the replicas that stay, up to the watermark, where
    *     one is dropped
    * @param keepers new voters that hold the first {@code filesKept} logged files, as far as those
-   *     are above the watermark. With the receipts that each file was logged with, they must be a
-   *     majority
+   *     are above the watermark and have no home. With the receipts that each file was logged with,
+   *     they must be a majority
+   * @param homes likewise for the files whose home drops a replica: all that stay must vouch
    */
-  record Move(ClusterMap map, TileReceipts tiles, long filesKept, List<Receipt> keepers)
-      implements Command {}
+  record Move(
+      ClusterMap map,
+      TileReceipts tiles,
+      long filesKept,
+      List<Receipt> keepers,
+      List<HomeReceipt> homes)
+      implements Command {
+    public Move(ClusterMap map, TileReceipts tiles, long filesKept, List<Receipt> keepers) {
+      this(map, tiles, filesKept, keepers, List.of());
+    }
+  }
 
   /** A node has started, or has found damage. Its earlier receipts are void. */
   record Rejoin(int node) implements Command {}

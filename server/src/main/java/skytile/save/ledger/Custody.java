@@ -1,10 +1,15 @@
 package skytile.save.ledger;
 
+import static java.util.stream.Collectors.groupingBy;
+
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
@@ -20,9 +25,10 @@ import skytile.wire.Tag;
 /**
  * The part of the ledger that counts receipts: which files are logged, who has vouched for them,
  * and how far they may be deleted. It keeps one invariant. <b>Every logged file above the delete
- * watermark is synced on a majority of the voters, and every shard is synced up to the watermark on
- * a {@link TileQuorum} of its replicas, where a node that is damaged or is mending itself counts as
- * having its copy.</b>
+ * watermark is synced on a majority of the voters or, if it has a home, on all replicas of that
+ * shard, and every shard is synced up to the watermark on a {@link TileQuorum} of its replicas,
+ * where a node that is damaged, is mending itself or has just been given the shard counts as having
+ * its copy.</b>
  *
  * <p>Four commands could break that: logging a file, raising the watermark, changing the voters and
  * dropping a replica. Each carries receipts. They are counted here as the command is applied,
@@ -82,9 +88,18 @@ public final class Custody {
     return files.values().stream().map(Logged::file);
   }
 
-  /** The same, with their numbers. */
+  /** Those whose home is this shard, or that have none. */
+  public Stream<Payload.InFile> filesAt(OptionalInt home) {
+    return files().filter(file -> file.home().equals(home));
+  }
+
+  /** All of them, with their numbers. */
   public Stream<Logged> logged() {
     return files.values().stream();
+  }
+
+  public Optional<Payload.InFile> find(FileName name) {
+    return Optional.ofNullable(files.get(name)).map(Logged::file);
   }
 
   public long incarnation(int node) {
@@ -100,13 +115,16 @@ public final class Custody {
     incarnations.put(node, incarnation(node) + 1);
   }
 
-  /** Logs the payload, and says whether a majority of the voters has it. */
-  boolean log(Stored stored, List<Integer> voters) {
+  /** Logs the payload if enough of its keepers have it, and says whether they do. */
+  boolean log(Stored stored, ClusterMap map) {
     if (stored.payload().file().isEmpty()) {
       return true; // it is in the log, which a majority has synced
     }
     Payload.InFile file = stored.payload().file().get();
-    if (!isMajority(voters, node -> vouches(node, stored.receipts()))) {
+    Predicate<Integer> hasIt = node -> vouches(node, stored.receipts());
+    if (!(file.home().isPresent()
+        ? file.keepers(map).stream().allMatch(hasIt)
+        : isMajority(map.voters(), hasIt))) {
       return false;
     }
     files.put(file.name(), new Logged(file, ++filesLogged, stored.receipts()));
@@ -131,6 +149,7 @@ public final class Custody {
     boolean keepsFiles =
         voters.equals(map.voters())
             || files.values().stream()
+                .filter(logged -> logged.file().home().isEmpty())
                 .allMatch(
                     logged ->
                         isMajority(
@@ -139,7 +158,39 @@ public final class Custody {
                                 vouches(node, logged.receipts())
                                     || (logged.number() <= move.filesKept()
                                         && vouches(node, move.keepers()))));
-    return keepsFiles && keepsTiles(move, map);
+    return keepsFiles
+        && keepsTiles(move, map)
+        && unvouched(move.map(), move.homes()).stream()
+            .map(HomeReceipt::shard)
+            .allMatch(
+                shard -> move.map().replicas().get(shard).containsAll(map.replicas().get(shard)));
+  }
+
+  /**
+   * The receipts that replicas have yet to give under this map, beside these and those that the
+   * files were logged with. A replica owes one after it has been given the shard, or has rejoined.
+   */
+  public Set<HomeReceipt> unvouched(ClusterMap map, Collection<HomeReceipt> given) {
+    Map<Integer, List<HomeReceipt>> byShard =
+        given.stream().collect(groupingBy(HomeReceipt::shard));
+    Set<HomeReceipt> owed = new LinkedHashSet<>();
+    for (Logged logged : files.values()) {
+      if (logged.file().home().isEmpty()) {
+        continue;
+      }
+      int shard = logged.file().home().getAsInt();
+      List<Receipt> later =
+          byShard.getOrDefault(shard, List.of()).stream()
+              .filter(it -> logged.number() <= it.filesKept())
+              .map(HomeReceipt::receipt)
+              .toList();
+      for (int node : map.replicas().get(shard)) {
+        if (!vouches(node, logged.receipts()) && !vouches(node, later)) {
+          owed.add(new HomeReceipt(new Receipt(node, incarnation(node)), shard, filesLogged));
+        }
+      }
+    }
+    return owed;
   }
 
   private boolean keepsTiles(Command.Move move, ClusterMap map) {

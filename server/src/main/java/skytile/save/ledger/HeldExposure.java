@@ -17,6 +17,11 @@ public record HeldExposure(ExposureRecord exposure, Payload detections, Optional
         .toList();
   }
 
+  /** Whether the voters lack its rows. */
+  public boolean hasHome() {
+    return detections.file().filter(file -> file.home().isPresent()).isPresent();
+  }
+
   long bytes() {
     return (long) detections.bytes() + decision.map(Part::length).orElse(0);
   }

@@ -474,7 +474,7 @@ public final class Ledger {
     if (map.isPresent()
         && !lacksPremises()
         && refusal(save).isEmpty()
-        && custody.log(rows, map.get().voters())) {
+        && custody.log(rows, map.get())) {
       ExposureRecord assigned =
           has(FeatureLevel.EDITIONS)
               ? editions.assign(save, register.nextPast().orElseThrow(), recipe())
@@ -502,7 +502,7 @@ public final class Ledger {
 
   void refile(Command.Refile refile) {
     Optional<HeldExposure> old = inGroup(refile.exposureId(), refile.hash());
-    if (old.isPresent() && custody.log(refile.rows(), map.orElseThrow().voters())) {
+    if (old.isPresent() && custody.log(refile.rows(), map.orElseThrow())) {
       held.put(
           refile.exposureId(),
           new HeldExposure(old.get().exposure(), refile.rows().payload(), old.get().decision()));
@@ -513,7 +513,7 @@ public final class Ledger {
     if (decide.after() != lastDecided()
         || decide.cuts() != cuts
         || followsAnotherHistory(decide)
-        || !custody.log(stored, map.orElseThrow().voters())) {
+        || !custody.log(stored, map.orElseThrow())) {
       return;
     }
     Payload decisions = stored.payload();

@@ -1,7 +1,11 @@
 package skytile.save.ledger;
 
+import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
+import skytile.cluster.ClusterMap;
 import skytile.save.files.FileName;
+import skytile.save.files.FileReads;
 
 /** Where the bytes of rows or of decisions lie. */
 public sealed interface Payload {
@@ -16,8 +20,20 @@ public sealed interface Payload {
     };
   }
 
-  /** In a file, which a majority of the voters has synced. */
-  record InFile(FileName name, int bytes) implements Payload {}
+  /**
+   * In a file, which its keepers have synced.
+   *
+   * @param home the shard whose replicas all keep it. With none, a majority of the voters does
+   */
+  record InFile(FileName name, int bytes, OptionalInt home) implements Payload {
+    public InFile(FileName name, int bytes) {
+      this(name, bytes, OptionalInt.empty());
+    }
+
+    public List<Integer> keepers(ClusterMap map) {
+      return FileReads.keepers(map, home);
+    }
+  }
 
   /** In a file that several small exposures share. */
   record InGroup(InFile group, int offset, int bytes) implements Payload {}

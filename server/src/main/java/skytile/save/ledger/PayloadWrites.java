@@ -2,15 +2,15 @@ package skytile.save.ledger;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import skytile.cluster.Duties;
 import skytile.cluster.Duty;
 import skytile.save.files.FileName;
+import skytile.save.files.Home;
 import skytile.save.files.LocalFiles;
 import skytile.save.files.QuorumWrites;
-import skytile.save.files.Receipt;
 import skytile.world.World;
 
 /** Makes a leader's payloads durable, inline or as files. The control thread owns it. */
@@ -22,6 +22,7 @@ public final class PayloadWrites {
   private final LedgerStateMachine stateMachine;
   private final LocalFiles files;
   private final QuorumWrites writes;
+  private final Homes homes;
   private final Duty storing;
   private final int inlineBytes;
 
@@ -30,6 +31,7 @@ public final class PayloadWrites {
       LedgerStateMachine stateMachine,
       LocalFiles files,
       QuorumWrites writes,
+      Homes homes,
       Duties duties,
       int inlineBytes) {
     this.storing = duties.add(Duty.Kind.LEAD, "store decisions");
@@ -37,6 +39,7 @@ public final class PayloadWrites {
     this.stateMachine = stateMachine;
     this.files = files;
     this.writes = writes;
+    this.homes = homes;
     this.inlineBytes = inlineBytes;
   }
 
@@ -50,6 +53,10 @@ public final class PayloadWrites {
         && !stateMachine.commitsAloneAmongVoters();
   }
 
+  Homes homes() {
+    return homes;
+  }
+
   public boolean fitsInline(byte[] bytes) {
     return bytes.length <= inlineBytes;
   }
@@ -59,25 +66,27 @@ public final class PayloadWrites {
     if (fitsInline(bytes) && takesInline()) {
       return completedFuture(Stored.inline(bytes));
     }
-    return store(FileName.Kind.DECISIONS, through, bytes, storing::watch);
+    return store(
+        FileName.Kind.DECISIONS, through, bytes, homes.ofDecisions(through), storing::watch);
   }
 
   /** Stores rows. A failure is not held against this leader, since the disks may be full. */
   CompletableFuture<Stored> rows(FileName.Kind kind, long lastId, byte[] bytes) {
-    return store(kind, lastId, bytes, UnaryOperator.identity());
+    return store(kind, lastId, bytes, Optional.empty(), UnaryOperator.identity());
   }
 
   private CompletableFuture<Stored> store(
       FileName.Kind kind,
       long lastId,
       byte[] bytes,
-      UnaryOperator<CompletableFuture<List<Receipt>>> watch) {
+      Optional<Home> home,
+      UnaryOperator<CompletableFuture<QuorumWrites.Synced>> watch) {
     return CompletableFuture.supplyAsync(() -> FileName.of(kind, lastId, bytes), world.workers())
         .thenComposeAsync(
             name ->
                 watch
-                    .apply(writes.write(name, bytes, stateMachine.ledger().voterReceipts()))
-                    .thenApply(receipts -> Stored.inFile(name, bytes.length, receipts)),
+                    .apply(writes.write(name, bytes, stateMachine.ledger().voterReceipts(), home))
+                    .thenApply(synced -> Stored.inFile(name, bytes.length, synced)),
             world.loop());
   }
 }

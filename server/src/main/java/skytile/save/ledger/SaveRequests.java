@@ -19,6 +19,7 @@ import skytile.cluster.Timeouts;
 import skytile.exposure.ExposureRecord;
 import skytile.save.files.FileName;
 import skytile.save.files.FileSettings;
+import skytile.save.files.Home;
 import skytile.save.files.Receipt;
 import skytile.world.Futures;
 import skytile.world.Network.Lane;
@@ -48,9 +49,11 @@ public final class SaveRequests {
    * @param answer the upload's, if that is settled
    * @param voters who should sync the file, or none. A saved exposure's file is wanted again while
    *     it is above the watermark, so that a resend restores it
+   * @param home who should sync a new exposure's file instead, if they can
    * @param isInGroup whether that file must then be logged too, by a {@link RefileRows}
    */
-  public record Clearance(Optional<Admission> answer, List<Receipt> voters, boolean isInGroup) {}
+  public record Clearance(
+      Optional<Admission> answer, List<Receipt> voters, Optional<Home> home, boolean isInGroup) {}
 
   /** Asks the leader to log this. The answer is false if the entry was void. */
   public record RefileRows(Command.Refile command) implements Request<Boolean> {}
@@ -192,7 +195,9 @@ public final class SaveRequests {
                         () ->
                             isOld(save)
                                 ? refusal(save)
-                                    .thenApply(why -> new Clearance(why, List.of(), false))
+                                    .thenApply(
+                                        why ->
+                                            new Clearance(why, List.of(), Optional.empty(), false))
                                 : completedFuture(clearance(save))));
   }
 
@@ -239,6 +244,7 @@ public final class SaveRequests {
         refusal.isEmpty() || isResendOfFile(save)
             ? stateMachine.ledger().voterReceipts()
             : List.of(),
+        refusal.isEmpty() ? writes.homes().ofRows(save.exposure()) : Optional.empty(),
         stateMachine.ledger().inGroup(save.exposure().id(), save.exposure().hash()).isPresent());
   }
 

@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
+import skytile.exposure.DecidedExposure;
 import skytile.exposure.ExposureRecord;
 import skytile.limit.MemoryShare;
 import skytile.save.access.DecidedExposures;
@@ -23,8 +24,11 @@ final class SliceWindow {
   interface Source {
     CompletableFuture<Followed> fetch(Follow request);
 
-    /** The same for a request of just this exposure. */
-    CompletableFuture<Followed> fetchLarge(Follow request, ExposureRecord exposure);
+    /** Whether the exposure is worth a request of its own. */
+    boolean isLarge(ExposureRecord exposure);
+
+    /** Makes that request. */
+    CompletableFuture<Followed> fetchLarge(Follow request, DecidedExposure exposure);
 
     /** Of the exposures that are fetched ahead, if this one is to be the last. */
     long mostBulkAhead(ExposureRecord next);
@@ -40,8 +44,6 @@ final class SliceWindow {
           : Optional.empty();
     }
   }
-
-  static final int LARGE_BULK = 16_384;
 
   /** Of those that are fetched ahead. A row takes 41 bytes. */
   static final int MAX_BULK = MemoryShare.rowsAt(MemoryShare.PROCESS_MIB, 900_000);
@@ -68,7 +70,7 @@ final class SliceWindow {
     if (ahead.isEmpty() || ahead.getFirst().after() != after || !wanted.equals(shards)) {
       clear();
       shards = wanted;
-      Optional<ExposureRecord> next = largeAfter(after);
+      Optional<DecidedExposure> next = largeAfter(after);
       if (next.isEmpty()) {
         return source.fetch(new Follow(after, decided.lineage(), shards, false));
       }
@@ -91,8 +93,9 @@ final class SliceWindow {
   void fill() {
     while (askedThrough.isPresent()) {
       long bulk = ahead.stream().mapToLong(fetch -> fetch.exposure().bulk()).sum();
-      Optional<ExposureRecord> next = largeAfter(askedThrough.get());
-      if (next.isEmpty() || bulk + next.get().bulk() > source.mostBulkAhead(next.get())) {
+      Optional<DecidedExposure> next = largeAfter(askedThrough.get());
+      if (next.isEmpty()
+          || bulk + next.get().exposure().bulk() > source.mostBulkAhead(next.get().exposure())) {
         return;
       }
       fetch(askedThrough.get(), next.get());
@@ -104,13 +107,13 @@ final class SliceWindow {
     askedThrough = Optional.empty();
   }
 
-  private Optional<ExposureRecord> largeAfter(long after) {
-    return decided.next(after).filter(next -> next.bulk() >= LARGE_BULK);
+  private Optional<DecidedExposure> largeAfter(long after) {
+    return decided.nextWithDigest(after).filter(next -> source.isLarge(next.exposure()));
   }
 
-  private void fetch(long after, ExposureRecord exposure) {
+  private void fetch(long after, DecidedExposure exposure) {
     Follow request = new Follow(after, decided.lineage(), shards, true);
-    ahead.add(new Fetch(after, exposure, source.fetchLarge(request, exposure)));
+    ahead.add(new Fetch(after, exposure.exposure(), source.fetchLarge(request, exposure)));
     askedThrough = Optional.of(exposure.id());
   }
 

@@ -10,6 +10,7 @@ import skytile.save.access.LedgerClient;
 import skytile.save.access.LocalTiles;
 import skytile.save.access.NodeReport;
 import skytile.save.access.Supervision;
+import skytile.save.files.Rotation;
 import skytile.save.register.RegisterKeeper;
 import skytile.store.shard.Store;
 import skytile.world.World;
@@ -32,6 +33,7 @@ public final class TileOwner implements LocalTiles {
       Supervision heartbeat,
       LedgerClient ledger,
       Predicate<Duration> ownLogWasLedWithin,
+      Rotation.Settings rotation,
       RegisterKeeper register,
       Store store,
       TileSettings settings) {
@@ -44,7 +46,12 @@ public final class TileOwner implements LocalTiles {
         new ShardMaintenance(
             world, store, shards, settings, heartbeat::syncThrough, heartbeat::isDiskNeeded);
     onDisk = store.shards();
-    SliceSource source = new SliceSource(world.loop(), peers, replicas, ownLogWasLedWithin);
+    SliceSource source =
+        new SliceSource(
+            peers,
+            replicas,
+            new Rotation(world.loop(), peers, ledger::map, rotation),
+            ownLogWasLedWithin);
     Follower follower =
         new Follower(
             world,

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -62,6 +63,47 @@ class CustodyTest {
 
     ledger.custody().rejoin(3);
     assertThat(allowsVoters(List.of(2, 3, 4), 2, keepers)).isFalse();
+  }
+
+  @Test
+  void aFileWithAHomeNeedsValidReceiptsFromAllItsReplicas() {
+    ledger.move(replicas(List.of(2, 3, 4), TileReceipts.NONE));
+    List<Receipt> beforeRejoin = receipts(2, 3, 4);
+    ledger.custody().rejoin(4);
+
+    assertThat(List.of(receipts(2, 3), receipts(0, 1, 2), beforeRejoin))
+        .noneMatch(few -> saveAtHome(1, few));
+    assertThat(saveAtHome(1, receipts(2, 3, 4))).isTrue();
+    assertThat(allowsVoters(List.of(0, 1), 0, List.of())).as("the voters do not keep it").isTrue();
+  }
+
+  @Test
+  void aHomeDropsAReplicaOnlyOnceAllThatStayVouchForItsFiles() {
+    saveAtHome(1, receipts(0, 1, 2));
+    ledger.move(replicas(List.of(0, 1, 2, 3), TileReceipts.NONE));
+    List<HomeReceipt> ofNewcomer = List.copyOf(ledger.custody().unvouched(map(), List.of()));
+    Receipt newcomer = receipts(3).getFirst();
+
+    assertThat(ofNewcomer).containsExactly(new HomeReceipt(newcomer, 0, 1));
+    assertThat(allowsDrop(List.of())).isFalse();
+    assertThat(allowsDrop(List.of(new HomeReceipt(newcomer, 0, 0)))).as("too early").isFalse();
+    assertThat(allowsDrop(List.of(new HomeReceipt(newcomer, 1, 1)))).as("of shard 1").isFalse();
+    assertThat(allowsDrop(ofNewcomer)).isTrue();
+    ledger.custody().rejoin(0);
+    assertThat(allowsDrop(ofNewcomer)).as("the one that leaves needs none").isTrue();
+    ledger.custody().rejoin(1);
+    assertThat(allowsDrop(ofNewcomer)).isFalse();
+  }
+
+  private boolean saveAtHome(long id, List<Receipt> receipts) {
+    FileName name = new FileName(FileName.Kind.ROWS, id, 0, 0);
+    ledger.save(command(id), new Stored(new Payload.InFile(name, 10, OptionalInt.of(0)), receipts));
+    return ledger.lastSaved() == id;
+  }
+
+  private boolean allowsDrop(List<HomeReceipt> homes) {
+    ClusterMap next = map().withPlacement(FIRST, List.of(List.of(1, 2, 3)));
+    return ledger.allows(new Command.Move(next, TileReceipts.NONE, 0, List.of(), homes));
   }
 
   @Test

@@ -16,6 +16,7 @@ import skytile.cluster.Peers;
 import skytile.cluster.ReplicaCalls;
 import skytile.save.access.SliceService.Follow;
 import skytile.save.access.SliceService.Followed;
+import skytile.save.files.Rotation;
 import skytile.save.ledger.Lineage;
 import skytile.world.DirectLinks;
 import skytile.world.Futures;
@@ -40,7 +41,12 @@ class SliceSourceTest {
 
   private int transfers;
   private final ReplicaCalls replicas = new ReplicaCalls(clock, own, () -> Optional.of(MAP));
-  private final SliceSource source = new SliceSource(clock, own, replicas, _ -> ownLogIsLed);
+  private final SliceSource source =
+      new SliceSource(
+          own,
+          replicas,
+          new Rotation(clock, own, () -> Optional.of(MAP), Rotation.Settings.USUAL),
+          _ -> ownLogIsLed);
 
   @BeforeEach
   void serve() {

@@ -17,10 +17,14 @@ import skytile.cluster.Placement;
 import skytile.cluster.ReplicaCalls;
 import skytile.exposure.Band;
 import skytile.exposure.ContentHash;
+import skytile.exposure.DecidedExposure;
 import skytile.exposure.ExposureRecord;
 import skytile.exposure.Footprint;
+import skytile.exposure.HistoryDigest;
+import skytile.save.access.SharedCuts;
 import skytile.save.access.SliceService.Follow;
 import skytile.save.access.SliceService.Followed;
+import skytile.save.files.Rotation;
 import skytile.save.ledger.Lineage;
 import skytile.world.DirectLinks;
 import skytile.world.ManualClock;
@@ -36,12 +40,16 @@ class SliceTurnsTest {
   private final ManualClock clock = new ManualClock();
   private final DirectLinks links = new DirectLinks();
   private final List<Integer> asked = new ArrayList<>();
-  private final Peers own = MAP.voters().stream().map(this::voter).toList().getFirst();
+  private final Peers own = MEMBERS.stream().map(it -> node(it.id())).toList().getFirst();
   private final SliceSource source =
-      new SliceSource(clock, own, new ReplicaCalls(clock, own, () -> Optional.of(MAP)), _ -> true);
+      new SliceSource(
+          own,
+          new ReplicaCalls(clock, own, () -> Optional.of(MAP)),
+          new Rotation(clock, own, () -> Optional.of(MAP), Rotation.Settings.USUAL),
+          _ -> true);
 
   @Test
-  void aSlowVoterDelaysOneExposureByHalfASecondAndThenMissesItsTurns() {
+  void aSlowNodeDelaysOneExposureByHalfASecondAndThenMissesItsTurns() {
     List<CompletableFuture<Followed>> answers = new ArrayList<>();
     for (int n = 0; n < 90; n++) {
       answers.add(fetch(10L * (n + 1)));
@@ -49,7 +57,7 @@ class SliceTurnsTest {
       assertThat(answers.subList(0, Math.max(0, n - 3)))
           .allSatisfy(answer -> assertThat(answer).isCompleted());
     }
-    assertThat(asked).containsAll(MAP.voters()).containsOnlyOnce(SLOW).hasSize(91);
+    assertThat(asked).containsAll(MAP.shardsByNode().keySet()).containsOnlyOnce(SLOW).hasSize(91);
   }
 
   @Test
@@ -62,24 +70,24 @@ class SliceTurnsTest {
   }
 
   private CompletableFuture<Followed> fetch(long id) {
-    return source.fetchLarge(
-        REQUEST,
+    ExposureRecord exposure =
         new ExposureRecord(
-            id, 61_000, Band.R, 40_000, new ContentHash(0, id), new Footprint(0, 0, 0), 3));
+            id, 61_000, Band.R, 40_000, new ContentHash(0, id), new Footprint(0, 0, 0), 3);
+    return source.fetchLarge(REQUEST, new DecidedExposure(exposure, HistoryDigest.origin(2)));
   }
 
-  private Peers voter(int id) {
+  private Peers node(int id) {
     Peers peers = new Peers(id, MEMBERS, clock, links.of(id));
-    peers.handle(
-        Follow.class,
-        _ -> {
-          asked.add(id);
-          CompletableFuture<Followed> slices = new CompletableFuture<>();
-          clock.schedule(
-              Duration.ofMillis(id == SLOW ? 1000 : 10),
-              () -> slices.complete(new Followed.Trimmed()));
-          return slices;
-        });
+    peers.handle(Follow.class, _ -> answer(id));
+    peers.handle(SharedCuts.GetSlices.class, _ -> answer(id));
     return peers;
+  }
+
+  private CompletableFuture<Followed> answer(int id) {
+    asked.add(id);
+    CompletableFuture<Followed> slices = new CompletableFuture<>();
+    clock.schedule(
+        Duration.ofMillis(id == SLOW ? 1000 : 10), () -> slices.complete(new Followed.Trimmed()));
+    return slices;
   }
 }

@@ -32,6 +32,7 @@ import skytile.world.Unavailable;
 class SliceWindowTest {
   private record Call(Follow request, CompletableFuture<Followed> answer) {}
 
+  private static final int LARGE_BULK = 16_384;
   private static final int LAST = 60;
   private static final List<Integer> SHARDS = List.of(0);
 
@@ -46,7 +47,7 @@ class SliceWindowTest {
 
   @Test
   void smallOnesShareARequest() {
-    var _ = window(_ -> SliceWindow.LARGE_BULK - 1).take(0, SHARDS);
+    var _ = window(_ -> LARGE_BULK - 1).take(0, SHARDS);
 
     assertThat(open).extracting(call -> call.request().justOne()).containsExactly(false);
   }
@@ -55,7 +56,7 @@ class SliceWindowTest {
   void everySliceComesOnceAndInOrderThoughAnswersOvertakeFailAndOverlap() {
     for (int seed = 0; seed < 300; seed++) {
       SplittableRandom random = new SplittableRandom(seed);
-      SliceWindow window = window(_ -> random.nextInt(8 * SliceWindow.LARGE_BULK));
+      SliceWindow window = window(_ -> random.nextInt(8 * LARGE_BULK));
       List<Long> got = new ArrayList<>();
       for (long after = 0; after < LAST; ) {
         CompletableFuture<Followed> next = window.take(after, SHARDS);
@@ -128,7 +129,12 @@ class SliceWindowTest {
           }
 
           @Override
-          public CompletableFuture<Followed> fetchLarge(Follow request, ExposureRecord exposure) {
+          public boolean isLarge(ExposureRecord exposure) {
+            return exposure.bulk() >= LARGE_BULK;
+          }
+
+          @Override
+          public CompletableFuture<Followed> fetchLarge(Follow request, DecidedExposure exposure) {
             return fetch(request);
           }
 
