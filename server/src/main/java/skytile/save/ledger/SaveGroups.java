@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import skytile.cluster.ClusterClock;
 import skytile.cluster.FeatureLevel;
+import skytile.cluster.Timeouts;
 import skytile.save.files.FileName;
 import skytile.world.Futures;
 import skytile.world.Scheduler;
@@ -48,6 +49,7 @@ final class SaveGroups {
   private CompletableFuture<Void> lastAppended = completedFuture(null);
   private long groupsBegun;
   private int underWay;
+  private long lapsedNanos;
 
   /**
    * Prepares to gather.
@@ -65,6 +67,15 @@ final class SaveGroups {
     this.clock = clock;
     this.writes = writes;
     this.mayAppend = mayAppend;
+    this.lapsedNanos = loop.nanoTime() - Timeouts.SLOW.toNanos();
+  }
+
+  /**
+   * False for a while after a file has failed or taken a second. The fault may be this leader's
+   * own, so the nodes that take the uploads had better send the files themselves.
+   */
+  boolean storesRows() {
+    return loop.hasPassed(Timeouts.SLOW, lapsedNanos);
   }
 
   /** Completes with true once its entry is applied, or with false if it gets none. */
@@ -100,12 +111,15 @@ final class SaveGroups {
     groupsBegun++;
     underWay++;
     CompletableFuture<Optional<List<Stored>>> stored =
-        store(group).thenApply(Optional::of).exceptionally(_ -> Optional.empty());
+        Futures.within(loop, Timeouts.LATE, store(group), () -> "the file is late")
+            .thenApply(Optional::of)
+            .exceptionally(_ -> Optional.empty());
     CompletableFuture<Void> appended = new CompletableFuture<>();
     Futures.listen(
         loop,
         lastAppended.thenCompose(_ -> stored),
         rows -> {
+          lapsedNanos = rows.isEmpty() ? loop.nanoTime() : lapsedNanos;
           append(group, rows);
           appended.complete(null);
         },

@@ -331,6 +331,7 @@ public final class SaveRequests {
     return writes.fitsInline(rows)
         ? writes.takesInline()
         : stateMachine.ledger().has(FeatureLevel.TIMELINES)
+            && groups.storesRows()
             && stateMachine.ledger().isReadAsForeseen(save);
   }
 
