@@ -1,6 +1,6 @@
 # tests-failed-on-a-starved-machine
 
-**Open.** **Found by** a full test run that shared 32 cores with other fault tests, at a load average of over 150. Both tests had passed in the run before, at a load of about 100.
+**Fixed,** as far as a test shows it. **Found by** a full test run that shared 32 cores with other fault tests, at a load average of over 150. Both tests had passed in the run before, at a load of about 100.
 
 - `MirrorFaultsEndToEndTest.noFaultOfAMirrorBreaksAPromise`: a restarted mirror was not ready within the minute. Its log shows why. Each gap was filled only as far as the oldest file that the cluster kept, which took about 10 s, and by then the next files had gone too. It gained about 8 exposures a round while 25 came. That is [fixed](slow-mirror-never-serves-again.md).
 - `RejoinEndToEndTest.whatTwoVotersAcknowledgedSurvivesOneDyingAndTheOtherForgetting`: after the dead voter returned, the log had a majority, and no two new exposures were published in 60 s. The nodes' logs were not kept, so we do not know whether it was only slow.
@@ -62,5 +62,8 @@ Where the time was all work, spans can be twice as long as the aim, and the repl
 
 **What lost.** With at most a doubling for each span, the filter took 45 s at a wait of 1 s. Without the halving it took 32 s for 24 at 0.7 s, where the shortest span is just past the aim.
 
-**What is left.** A replica gives up on several exposures after 8 s, waits included. Where even the shortest screening takes it that long, a filter still goes one exposure at a time: `alsoIfTheReplicasRunOutOfPatience` is expected to fail.
-That limit keeps a screening within the 15 s after which a second replica is asked, so it cannot simply count work. Neither fix has been tried on starved real nodes.
+**What was left.** A replica gives up on several exposures after 8 s, waits included. Where even the shortest screening takes it that long, a filter went one exposure at a time: `alsoIfTheReplicasRunOutOfPatience`.
+That limit keeps a screening within the 15 s after which a second replica is asked, so it cannot simply count work.
+
+**The last fix** stops screening where it cannot pay. Without a screen, small exposures are listed 16,000 rows to a call. So once a screening has been slow, and the next would be shorter than that, `Strides` lists plainly for a while.
+The test passes unchanged. None of these fixes has been tried on starved real nodes.

@@ -13,6 +13,11 @@ public interface SharedPool extends Executor {
     return this;
   }
 
+  /** The same in a share that gets so many times the time of others. Each weight has its own. */
+  default Executor shareOf(Object client, int weight) {
+    return shareOf(client);
+  }
+
   /**
    * Runs each task in a share of its own. It is for work that many clients wait for, which one
    * share among theirs would starve, and which is bounded in another way.

@@ -21,11 +21,18 @@ import skytile.world.SharedPool;
  * starves no old one.
  */
 public final class FairPool implements SharedPool {
+  private record Weighted(Object client, int weight) {}
+
   private static final class Share {
+    final int weight;
     final Queue<Runnable> waiting = new ArrayDeque<>();
     int unfinished;
     long usedNanos;
     long turn;
+
+    Share(int weight) {
+      this.weight = weight;
+    }
   }
 
   private final Executor threads;
@@ -36,7 +43,7 @@ public final class FairPool implements SharedPool {
   private final Queue<Runnable> urgent = new ArrayDeque<>();
   private long virtualNanos;
   private long turns;
-  private int busyClients;
+  private int busyWeight;
   private int tasksUntilSweep;
 
   public FairPool(Executor threads, LongSupplier nanoTime) {
@@ -55,6 +62,11 @@ public final class FairPool implements SharedPool {
   }
 
   @Override
+  public Executor shareOf(Object client, int weight) {
+    return shareOf(weight == 1 ? client : new Weighted(client, weight));
+  }
+
+  @Override
   public Executor first() {
     return task -> {
       synchronized (this) {
@@ -66,9 +78,11 @@ public final class FairPool implements SharedPool {
 
   private void submit(Object client, Runnable task) {
     synchronized (this) {
-      Share share = shares.computeIfAbsent(client, _ -> new Share());
+      Share share =
+          shares.computeIfAbsent(
+              client, _ -> new Share(client instanceof Weighted it ? it.weight : 1));
       if (share.unfinished++ == 0) {
-        busyClients++;
+        busyWeight += share.weight;
         share.usedNanos = Math.max(share.usedNanos, virtualNanos);
       }
       share.waiting.add(task);
@@ -104,11 +118,11 @@ public final class FairPool implements SharedPool {
 
   private synchronized void charge(Share share, long nanos) {
     ready.remove(share);
-    share.usedNanos += nanos;
+    share.usedNanos += nanos / share.weight;
     lineUp(share);
-    virtualNanos += nanos / busyClients;
+    virtualNanos += nanos / busyWeight;
     if (--share.unfinished == 0) {
-      busyClients--;
+      busyWeight -= share.weight;
     }
     // So seldom that a crowd's sweeps cost no more than its tasks. The wait is fixed beforehand,
     // since new clients may come as fast as tasks end.

@@ -28,6 +28,7 @@ public final class Rota<T> {
 
   private record Ticket<T>(T work, Place place, boolean isLast, long cost, long due, long number) {}
 
+  private final int sharesOfTheRear;
   private final Map<T, Ticket<T>> tickets = new HashMap<>();
 
   private final NavigableSet<Ticket<T>> fromTheRear =
@@ -54,6 +55,20 @@ public final class Rota<T> {
   private boolean wasShared;
 
   private long numbers;
+
+  /** Makes one in which the rear goes first. */
+  public Rota() {
+    this(SHARES_OF_THE_REAR);
+  }
+
+  private Rota(int sharesOfTheRear) {
+    this.sharesOfTheRear = sharesOfTheRear;
+  }
+
+  /** Makes one that only shares the work among clients, for streams that are all on time. */
+  public static <T> Rota<T> byClient() {
+    return new Rota<>(0);
+  }
 
   public boolean isEmpty() {
     return tickets.isEmpty();
@@ -111,6 +126,6 @@ public final class Rota<T> {
 
   /** Adds to the cost of the last turn. */
   public void charge(long cost) {
-    owedCost += wasShared ? -SHARES_OF_THE_REAR * cost : cost;
+    owedCost += wasShared ? -sharesOfTheRear * cost : cost;
   }
 }

@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -22,6 +22,9 @@ import skytile.publish.range.Selection;
 
 /** Which replica builds the alerts that a subscriber of node 0 takes. All three hold all shards. */
 class ColdReadsTest {
+  /** Enough for histories that do not count as short. */
+  private static final int VISITS = 50;
+
   private record Build(int shard, int node) {}
 
   private final Site site =
@@ -31,14 +34,17 @@ class ColdReadsTest {
                   && it.first.members().size() == 3
                   && it.first.charter().replicas() == 3
                   && it.first.charter().shards() > 2);
-  private final Exposure exposure = Exposure.blank(1, 61_000, Band.R, 100);
   private final List<Build> builds = new ArrayList<>();
 
   @BeforeEach
   void saveAndFlush() {
-    IntStream.range(0, 100).forEach(row -> exposure.keys()[row] = row);
-    IntStream.range(0, 100).forEach(row -> exposure.ra()[row] = row * 3.0);
-    site.insist(node -> node.ledger().save(exposure, 0, false), _ -> {});
+    for (int id = 1; id <= VISITS; id++) {
+      Exposure exposure = Exposure.blank(id, 61_000 + id, Band.R, 100);
+      Arrays.setAll(exposure.keys(), row -> row);
+      Arrays.setAll(exposure.ra(), row -> row * 3.0);
+      site.insist(node -> node.ledger().save(exposure, exposure.id() - 1, false), _ -> {});
+      site.timeline.rest(Duration.ofSeconds(id == 1 ? 30 : 2));
+    }
     site.timeline.rest(Duration.ofMinutes(1));
     for (Site.Machine machine : site.machines) {
       Peers peers = machine.services.peers();
@@ -51,8 +57,8 @@ class ColdReadsTest {
                   .call(owner.self(), request)
                   .thenApply(
                       built -> {
-                        built
-                            .answers()
+                        built.answers().stream()
+                            .filter(_ -> request.history())
                             .forEach(it -> builds.add(new Build(it.shard(), peers.self())));
                         return built;
                       }));
@@ -65,10 +71,14 @@ class ColdReadsTest {
   }
 
   private Set<Integer> builders() {
+    return builders(VISITS);
+  }
+
+  private Set<Integer> builders(long id) {
     Taker taker = new Taker(new ArrayList<>());
     Site.Machine machine = site.machines.getFirst();
     Selection all =
-        new Selection(Selection.Bounds.between(1, 1), StreamPart.WHOLE, Optional.empty(), true);
+        new Selection(Selection.Bounds.between(id, id), StreamPart.WHOLE, Optional.empty(), true);
     site.ask(
         machine,
         node -> node.streams().open(all),

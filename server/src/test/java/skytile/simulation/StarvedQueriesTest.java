@@ -18,7 +18,6 @@ import skytile.filter.Where;
 import skytile.owner.StreamPart;
 import skytile.publish.range.Selection;
 import skytile.world.Futures;
-import skytile.world.KnownBug;
 
 /**
  * A reader catches up while other programs fill the cores. The threads for queries give way the
@@ -79,7 +78,6 @@ class StarvedQueriesTest {
   }
 
   @Test
-  @KnownBug(value = "tests-failed-on-a-starved-machine", fails = "the filter's time")
   void alsoIfTheReplicasRunOutOfPatience() {
     starve(4500);
     assertFilterKeepsPace();

@@ -4,9 +4,13 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.micrometer.core.instrument.Counter;
 import java.util.BitSet;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
 import skytile.alert.Recipe;
 import skytile.owner.AlertKeys;
 import skytile.owner.BuiltAlerts;
@@ -27,19 +31,32 @@ public final class ChunkMaker {
 
   private final TileOwners owners;
   private final Sheets sheets;
+  private final Function<Sheet.Key, Optional<AlertKeys>> storedKeys;
   private final SheetAccounts onTimeAccounts = new SheetAccounts();
   private final SheetAccounts lateAccounts = new SheetAccounts();
-  private final SpooledAlerts live;
-  private final SpooledAlerts late;
+  private final Map<Timeliness, SpooledAlerts> spooled = new EnumMap<>(Timeliness.class);
   private final Counter liveBytes = Sheets.builtBytes(true);
   private final Counter lateBytes = Sheets.builtBytes(false);
 
+  /**
+   * Makes one.
+   *
+   * @param storedKeys gives all of a sheet's keys, which may outlast it
+   */
   public ChunkMaker(
-      World world, TileOwners owners, Sheets sheets, HistorySpool spool, int chunkBytes) {
+      World world,
+      TileOwners owners,
+      Sheets sheets,
+      Function<Sheet.Key, Optional<AlertKeys>> storedKeys,
+      HistorySpool spool,
+      int chunkBytes) {
     this.owners = owners;
     this.sheets = sheets;
-    live = new SpooledAlerts(owners, spool, chunkBytes, true, world.delivery());
-    late = new SpooledAlerts(owners, spool, chunkBytes, false, world.queries());
+    this.storedKeys = storedKeys;
+    for (Timeliness each : Timeliness.values()) {
+      Executor pool = each.isLive() ? world.delivery() : world.queries();
+      spooled.put(each, new SpooledAlerts(owners, spool, chunkBytes, each, pool));
+    }
   }
 
   /**
@@ -47,18 +64,12 @@ public final class ChunkMaker {
    *
    * @param history false for light alerts
    * @param rows where the keys lie in the sheet, rising
-   * @param kept the rows' heads, if the caller has them
-   * @param isLive false for a stream that is behind
    */
   public CompletableFuture<ChunkBytes> make(
-      Sheet.Key sheet,
-      boolean history,
-      int[] rows,
-      AlertKeys keys,
-      Supplier<Optional<Heads>> kept,
-      boolean isLive) {
+      Sheet.Key sheet, boolean history, int[] rows, AlertKeys keys, Timeliness timeliness) {
+    boolean isLive = timeliness.isLive();
     Recipe recipe = sheet.span().recipe();
-    Optional<Heads> known = sheets.find(sheet, true).map(it -> it.heads().select(rows)).or(kept);
+    Optional<Heads> known = sheets.find(sheet, true).map(it -> it.heads().select(rows));
     CompletableFuture<BuiltAlerts> built;
     if (history && known.isEmpty() && !paysForHeads(sheet, keys, isLive)) {
       built = owners.whole(keys, recipe, isLive);
@@ -68,8 +79,8 @@ public final class ChunkMaker {
               .thenCompose(
                   heads ->
                       history
-                          ? spooled(isLive)
-                              .whole(heads, lacking -> fillIfDue(sheet, rows, lacking, isLive))
+                          ? spooled(timeliness)
+                              .whole(heads, lacking -> fillIfDue(sheet, rows, lacking, timeliness))
                           : completedFuture(heads.light()));
     }
     return built.thenApply(
@@ -82,27 +93,32 @@ public final class ChunkMaker {
 
   /** A walk decodes an object once for all its alerts, which suits a replay of a few objects. */
   private boolean paysForHeads(Sheet.Key sheet, AlertKeys keys, boolean isLive) {
-    return (keys.size() > FEW_ROWS && sheets.wasLoadedLive(sheet))
+    return (keys.size() > FEW_ROWS && sheet.span().first() == sheet.span().last())
         || (keys.hasLongHistories() && (isLive || 2 * keys.objects().length > keys.size()));
   }
 
   private CompletableFuture<?> fillIfDue(
-      Sheet.Key key, int[] rows, BitSet lacking, boolean isLive) {
-    Sheet sheet = sheets.find(key, false).orElse(null);
+      Sheet.Key key, int[] rows, BitSet lacking, Timeliness timeliness) {
+    AlertKeys all = storedKeys.apply(key).orElse(null);
     // What was spent on time must not make a lone replay write files.
-    SheetAccounts accounts = isLive ? onTimeAccounts : lateAccounts;
-    if (sheet == null
-        || !accounts.charge(key, sheet.keys().size(), rows, lacking)
-        || sheet.keys().allCurveBytes() > (long) LONG_BYTES * sheet.keys().size()) {
+    SheetAccounts accounts = timeliness == Timeliness.ON_TIME ? onTimeAccounts : lateAccounts;
+    if (all == null
+        || !accounts.charge(key, all.size(), rows, lacking)
+        || all.allCurveBytes() > (long) LONG_BYTES * all.size()) {
       return completedFuture(null);
     }
-    return (sheet.hasHeads()
-            ? completedFuture(sheet.heads())
-            : owners.heads(sheet.keys(), key.span().recipe(), isLive).thenApply(Heads::measured))
-        .thenAccept(spooled(isLive)::fill);
+    return sheets
+        .find(key, true)
+        .map(sheet -> completedFuture(sheet.heads()))
+        .orElseGet(
+            () ->
+                owners
+                    .heads(all, key.span().recipe(), timeliness.isLive())
+                    .thenApply(Heads::measured))
+        .thenAccept(spooled(timeliness)::fill);
   }
 
-  private SpooledAlerts spooled(boolean isLive) {
-    return isLive ? live : late;
+  private SpooledAlerts spooled(Timeliness timeliness) {
+    return Objects.requireNonNull(spooled.get(timeliness));
   }
 }

@@ -26,7 +26,7 @@ final class SheetAccounts {
    */
   synchronized boolean charge(Sheet.Key sheet, int sheetRows, int[] rows, BitSet lacking) {
     int stretch = rows[lacking.length() - 1] + 1 - rows[lacking.nextSetBit(0)];
-    long cost = Math.min(stretch, (long) SCATTERED_COST * lacking.cardinality());
+    long cost = Math.clamp(stretch, SCATTERED_COST, SCATTERED_COST * lacking.cardinality());
     boolean isDue = spent.merge(sheet, cost, Long::sum) > sheetRows;
     if (isDue) {
       spent.remove(sheet);

@@ -36,6 +36,7 @@ final class SpooledAlerts {
   private final HistorySpool spool;
   private final int chunkBytes;
   private final boolean isLive;
+  private final boolean isLate;
 
   /** It may wait for the disk. */
   private final Executor pool;
@@ -43,11 +44,12 @@ final class SpooledAlerts {
   private final Limiter fills = new Limiter("chunks for the spool", FILLS_AT_ONCE);
 
   SpooledAlerts(
-      TileOwners owners, HistorySpool spool, int chunkBytes, boolean isLive, Executor pool) {
+      TileOwners owners, HistorySpool spool, int chunkBytes, Timeliness timeliness, Executor pool) {
     this.owners = owners;
     this.spool = spool;
     this.chunkBytes = chunkBytes;
-    this.isLive = isLive;
+    isLive = timeliness.isLive();
+    isLate = timeliness != Timeliness.ON_TIME;
     this.pool = pool;
   }
 
@@ -69,15 +71,15 @@ final class SpooledAlerts {
    * late streams, they go to a file when they must leave memory.
    */
   void fill(Heads all) {
-    int[] rows = spool.find(all, !isLive).lacking().stream().toArray();
+    int[] rows = spool.find(all, isLate).lacking().stream().toArray();
     for (int from = 0, to = 0; to < rows.length; from = to) {
       for (long bytes = 0; to < rows.length && bytes < chunkBytes; ) {
         bytes += all.alert(rows[to++]).mostWholeBytes();
       }
       Heads some = all.select(Arrays.copyOfRange(rows, from, to));
-      Claim claim = spool.claim(some, !isLive);
+      Claim claim = spool.claim(some, isLate);
       Futures.listen(
-          fills.run(1, 0, pool, () -> read(claim, some, !isLive)),
+          fills.run(1, 0, pool, () -> read(claim, some, isLate)),
           built -> built.bytes().release(),
           _ -> {}); // Those who waited for it ask the store themselves.
     }
@@ -104,7 +106,7 @@ final class SpooledAlerts {
   }
 
   private CompletableFuture<BuiltAlerts> fromStoreOrOthers(Heads heads) {
-    Claim claim = spool.claim(heads, !isLive);
+    Claim claim = spool.claim(heads, isLate);
     return merge(
         heads,
         claim.rows(),

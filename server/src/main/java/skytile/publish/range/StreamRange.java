@@ -72,6 +72,22 @@ public record StreamRange(
         ahead);
   }
 
+  /** The same, going on for ever. */
+  public StreamRange withoutEnd() {
+    return new StreamRange(
+        from,
+        fromMjd,
+        after,
+        digest,
+        Long.MAX_VALUE,
+        Double.POSITIVE_INFINITY,
+        recipe,
+        liveRecipe,
+        lastSaved,
+        lastPublished,
+        ahead);
+  }
+
   /** Where the stream starts. */
   public StreamPoint position() {
     return after

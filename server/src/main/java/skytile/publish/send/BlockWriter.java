@@ -117,7 +117,7 @@ final class BlockWriter implements Subscriber {
 
   void start() {
     stream.keepUntil(socket.closed());
-    sender.lateness.watch(stream, isRendered(), outbox, socket);
+    sender.lateness.watch(stream, progress.format().isRendered(), outbox, socket);
     Futures.whenDone(socket.closed(), () -> executor.execute(this::dropUnfinished));
     executor.execute(
         () -> {
@@ -130,11 +130,6 @@ final class BlockWriter implements Subscriber {
   @Override
   public CompletableFuture<?> room() {
     return outbox.room();
-  }
-
-  @Override
-  public boolean isRendered() {
-    return progress.format().isRendered();
   }
 
   @Override

@@ -2,12 +2,8 @@ package skytile.publish.sheet;
 
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Metrics;
-import java.util.LinkedHashSet;
 import java.util.Optional;
-import java.util.SequencedSet;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
@@ -17,7 +13,6 @@ import skytile.alert.Recipe;
 import skytile.cluster.Requester;
 import skytile.cluster.SharedCache;
 import skytile.exposure.Ids;
-import skytile.filter.FilterIndex;
 import skytile.limit.Limiter;
 import skytile.limit.LoadQueue;
 import skytile.limit.Origin;
@@ -39,17 +34,10 @@ import skytile.world.World;
  * so the caches bound them all. Any thread may use it.
  *
  * <p>There is a lane for live streams and one for the others, each with its own caches and its own
- * limit on calls. A sheet is loaded in the live lane only once. So whoever needs it again cannot
- * push out or delay the sheets of those who keep up. One that has left the caches comes from the
- * owners' head logs again.
+ * limit on calls, so that no replay delays a live sheet or pushes it out. One that has left the
+ * caches comes from the owners' head logs again.
  */
 public final class Sheets {
-  /** How many sheets a stream has loaded ahead. */
-  public static final int AHEAD = 4;
-
-  /** More than are loaded in the minute for which a stream may lag and still be live. */
-  private static final int REMEMBERED_SHEETS = 16_384;
-
   /** A cache holds at least this many, so that those loaded ahead do not push out the next. */
   private static final int LEAST_SHEETS = 16;
 
@@ -74,7 +62,6 @@ public final class Sheets {
 
   private final TileOwners owners;
   private final HistorySpool spool;
-  private final FilterIndex filters;
   private final BooleanSupplier hasLiveFilters;
 
   private final Screens screens = new Screens();
@@ -85,23 +72,16 @@ public final class Sheets {
   private final int mostScreened;
   private final Lane live;
   private final Lane behind;
-  private final SequencedSet<Sheet.Key> loadedLive = new LinkedHashSet<>();
-  private volatile long newestLive;
-
-  /** The sheets whose heads the owners are working out for the live lane. */
-  private final Set<Sheet.Key> coming = ConcurrentHashMap.newKeySet();
 
   public Sheets(
       World world,
       TileOwners owners,
       HistorySpool spool,
-      FilterIndex filters,
       BooleanSupplier hasLiveFilters,
       StreamLimits limits) {
     this.hasLiveFilters = hasLiveFilters;
     this.owners = owners;
     this.spool = spool;
-    this.filters = filters;
     senders = world.senders();
     nanoTime = world.loop()::nanoTime;
     long sheetBytes = limits.replay().sheetCacheBytes() / LEAST_SHEETS;
@@ -137,20 +117,6 @@ public final class Sheets {
     return mostScreened;
   }
 
-  /** The newest exposure whose heads live streams have asked for. */
-  public long newestLive() {
-    return newestLive;
-  }
-
-  /**
-   * Whether a stream at this sheet is right behind the live heads, and more are queuing at the
-   * owners. One sheet at a time shows only that they come as fast as somebody takes them.
-   */
-  public synchronized boolean awaitsHeadsAfter(Sheet.Key sheet) {
-    return coming.stream().filter(it -> it.span().last() >= sheet.span().last()).count() > 1
-        && loadedLive.reversed().stream().limit(1 + AHEAD).anyMatch(sheet::equals);
-  }
-
   /** Comes once the span is published. */
   public CompletableFuture<Outline> outline(Span span, Asker asker) {
     Lane lane = asker.isLive ? live : behind;
@@ -180,30 +146,13 @@ public final class Sheets {
     return needsHeads || full.isPresent() ? full : behind.sheets.peek(kind(key, false));
   }
 
-  /** Ends when the sheet has entered a cache. It may be gone by the time that the caller looks. */
-  public CompletableFuture<?> load(
+  /** A sheet, from a cache or else from the owners. */
+  public CompletableFuture<Sheet> load(
       Span span, Outline outline, int index, boolean needsHeads, Asker asker) {
     Kind kind = kind(outline.key(index), needsHeads);
-    if (find(kind.sheet, needsHeads).isPresent()) {
-      return CompletableFuture.completedFuture(null);
-    }
-    boolean isAgain = needsHeads && wasLoadedLive(kind.sheet);
-    Lane lane = asker.isLive && !isAgain ? live : behind;
-    // Only once it is cached, or another convoy would take a sheet on its way for a dropped one.
-    return lane.sheet(span, outline, kind, asker)
-        .thenRun(lane.isLive && needsHeads ? () -> noteLoadedLive(kind.sheet) : () -> {});
-  }
-
-  public synchronized boolean wasLoadedLive(Sheet.Key key) {
-    return loadedLive.contains(key);
-  }
-
-  private synchronized void noteLoadedLive(Sheet.Key key) {
-    newestLive = Math.max(newestLive, key.span().last());
-    loadedLive.add(key);
-    if (loadedLive.size() > REMEMBERED_SHEETS) {
-      loadedLive.removeFirst();
-    }
+    return find(kind.sheet, needsHeads)
+        .map(CompletableFuture::completedFuture)
+        .orElseGet(() -> (asker.isLive ? live : behind).sheet(span, outline, kind, asker));
   }
 
   private record Listing(AlertKeys keys, boolean isMeasured, Outline outline) {
@@ -217,7 +166,6 @@ public final class Sheets {
     final Executor executor;
     final SharedCache<Span.Key, Listing> listings;
     final SharedCache<Kind, Sheet> sheets;
-    final Siftings siftings;
 
     // Heads and screens can take long, and a listing should not wait for those of another stream.
     final LoadQueue listingCalls;
@@ -238,7 +186,6 @@ public final class Sheets {
           new SharedCache<>(
               halvedIfLive(budget.sheetCacheBytes()),
               it -> Math.min(it.heapBytes(), budget.sheetCacheBytes() / LEAST_SHEETS));
-      siftings = new Siftings(budget.sheetCacheBytes() / 2);
       int atOnce = Math.max(1, budget.fetches() / 2);
       listingCalls = newQueue("listings", atOnce);
       sheetCalls = newQueue("sheets", atOnce);
@@ -306,32 +253,23 @@ public final class Sheets {
 
     private CompletableFuture<Sheet> sheet(AlertKeys keys, Kind kind) {
       return kind.hasHeads
-          ? heads(keys, kind.sheet).thenApplyAsync(heads -> sheet(heads.measured()), executor)
-          : CompletableFuture.completedFuture(new Sheet(keys, null, siftings));
+          ? heads(keys, kind.sheet).thenApplyAsync(heads -> sheet(heads.measured(), kind), executor)
+          : CompletableFuture.completedFuture(new Sheet(keys, null, false));
     }
 
     private CompletableFuture<Heads> heads(AlertKeys keys, Sheet.Key sheet) {
       Span.Key span = sheet.span();
       // Many small exposures of the past are walked together for less than each costs to log.
       boolean wantsAll = span.isCommon() && (isLive || span.first() == span.last());
-      CompletableFuture<Heads> heads = owners.heads(keys, span.recipe(), isLive, wantsAll);
-      if (isLive) {
-        coming.add(sheet);
-        Futures.whenDone(heads, () -> coming.remove(sheet));
-      }
-      return heads;
+      return owners.heads(keys, span.recipe(), isLive, wantsAll);
     }
 
-    /** Live sheets are sifted as they come, side by side, and not in their convoy's turn. */
-    private Sheet sheet(Heads heads) {
-      Sheet sheet = new Sheet(heads.keys(), heads, siftings);
+    private Sheet sheet(Heads heads, Kind kind) {
+      Sheet sheet = new Sheet(heads.keys(), heads, kind.hasPrevious);
       builtBytes(isLive).increment(heads.start(heads.size()));
       if (!isLive || hasLiveFilters.getAsBoolean()) {
         // A filter takes an object now and then, and its history must not have gaps by then.
         senders.forMany().execute(() -> spool.follow(heads));
-      }
-      if (isLive) {
-        sheet.sift(filters);
       }
       return sheet;
     }

@@ -41,7 +41,7 @@ public record Span(
    */
   public record Key(long first, long last, Recipe recipe, ListScope scope, String screening) {
     /** Whether it was listed for more than one filter's sake. */
-    boolean isCommon() {
+    public boolean isCommon() {
       return scope.patch().isEmpty() && screening.isEmpty();
     }
   }

@@ -13,11 +13,11 @@ import skytile.publish.range.StreamRange;
 import skytile.sky.Ranges;
 
 /**
- * Chooses the lengths of one convoy's screened spans. The store is in the order of objects, so a
+ * Chooses the lengths of one stream's screened spans. The store is in the order of objects, so a
  * long span reads a block once for many visits. But its listing must fit in memory, and subscribers
  * hear nothing until it is made. So each span is sized by the yield and the time of the last.
  *
- * <p>Those come with the cached listing. So convoys that ask alike choose alike, and meet.
+ * <p>Those come with the cached listing. So streams that ask alike choose alike, and meet.
  */
 public final class Strides {
   /** The replicas gave up on a span of several exposures. */
@@ -50,6 +50,10 @@ public final class Strides {
   private long rows;
 
   private long unscreenedRows;
+
+  /** Whether the last span took most of the time that is aimed at, or was given up. */
+  private boolean isSlow;
+
   private int mostGrowth = FIRST_GROWTH;
   private final AtomicLong tooManyRows = new AtomicLong(Long.MAX_VALUE);
 
@@ -102,6 +106,12 @@ public final class Strides {
         end = at + 1;
       }
     }
+    // Small exposures are listed whole in one call, which beats many short screenings that wait.
+    if (isSlow && end < plain.exposures().size()) {
+      isSlow = false;
+      unscreenedRows = PAUSE * plain.wantedDetections();
+      return plain;
+    }
     Span span =
         new Span(
             List.copyOf(ahead.subList(0, end)),
@@ -113,7 +123,7 @@ public final class Strides {
     return span;
   }
 
-  /** Learns from the span that the convoy has reached. */
+  /** Learns from the span that the stream has reached. */
   public void note(Span span, Outline outline) {
     planned.headMap(span.last().id(), true).clear();
     long read = span.wantedDetections();
@@ -121,10 +131,9 @@ public final class Strides {
       unscreenedRows -= span.isBlank() ? 0 : read;
       return;
     }
-    double growth =
-        Math.min(
-            (double) mostAlerts / SLACK / Math.max(1, outline.rows()),
-            times.growthAfter(span.exposures().size(), outline.listingNanos()));
+    double inTime = times.growthAfter(span.exposures().size(), outline.listingNanos());
+    isSlow = inTime < WARY_GROWTH;
+    double growth = Math.min((double) mostAlerts / SLACK / Math.max(1, outline.rows()), inTime);
     // A span that something else cut short is no reason for shorter ones.
     rows = (long) Math.min(growth * read, Math.max((double) rows, (double) mostGrowth * read));
     if (2L * outline.rows() * span.scope().part().count() > read) {
@@ -149,10 +158,11 @@ public final class Strides {
       rows = Math.min(rows, failed / FIRST_GROWTH);
       mostGrowth = WARY_GROWTH;
       times.noteGivenUp();
+      isSlow = true;
     }
   }
 
-  /** For when the convoy's members, or the exposures that it knows, have changed. */
+  /** For when the exposures that the stream knows have changed. */
   public void forgetPlans() {
     planned.clear();
   }

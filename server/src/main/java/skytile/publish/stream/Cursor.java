@@ -2,21 +2,23 @@ package skytile.publish.stream;
 
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
-import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
-import skytile.exposure.DecidedExposure;
+import skytile.exposure.Ids;
 import skytile.owner.AlertKeys;
+import skytile.publish.chunk.ChunkBytes;
 import skytile.publish.range.StreamPoint;
-import skytile.publish.sheet.Sheet;
-import skytile.publish.sheet.Span;
-import skytile.world.Futures;
+import skytile.publish.range.StreamRange;
+import skytile.world.Bisection;
 
 /**
- * Sends one stream, in short steps on its executor. It takes picks from its {@link PickQueue},
- * orders their bytes from the {@link Stock}, and offers them while the subscriber has room.
+ * Sends one stream, in short steps on its executor. It has a {@link RowFinder} name the next rows,
+ * orders their bytes a little ahead, and offers them while the subscriber has room. All that it
+ * needs to go on is its position, and of a reader that has stopped it keeps nothing else.
  */
 final class Cursor {
   private static final Duration TICK = Duration.ofSeconds(1);
@@ -25,56 +27,69 @@ final class Cursor {
   /** After this long a step gives its thread to other streams. */
   private static final long STEP_NANOS = Duration.ofMillis(1).toNanos();
 
-  private static final int MOST_PICKS = 8;
+  private static final int MOST_PARCELS = 16;
+
+  /** The least that is ordered, about one block, is a chunk over this. */
+  private static final int BLOCKS_A_CHUNK = 16;
+
+  /** What follows the last parcel. */
+  private enum Sequel {
+    MORE,
+    /** Its exposure was at or past the end time, so the stream may be over. */
+    END_TIME,
+    END
+  }
 
   /**
-   * A stream wakes when an order is ready, and not when one is granted. With just one waiting, the
-   * rear would miss most of its turns, and go no faster than those that it is to catch.
+   * The next alerts to send, which may be none.
+   *
+   * @param order null if it has no alert, and for a {@link KeySubscriber}
+   * @param keys only for such a subscriber
+   * @param end where the stream is once it has sent them
    */
-  private static final int MOST_IN_THE_ROTA = 4;
-
-  /** The bytes of a live broad filter count so many times, to favour the whole stream. */
-  private static final int YIELDING_WEIGHT = 4;
+  private record Parcel(
+      ListedSpan listed, ChunkQueue.@Nullable Order order, AlertKeys keys, StreamPoint end) {
+    int size() {
+      return order == null ? keys.size() : order.count();
+    }
+  }
 
   private final Streams streams;
   private final OpenStream stream;
+  private final StreamRange range;
   private final Subscriber subscriber;
   private final SerialSteps steps;
-  private final PickQueue queue;
-  private final @Nullable WholeStream whole;
-  private final List<Pick> picks = new ArrayList<>();
-  private final Deque<Stock.Order> orders = new ArrayDeque<>();
+  private final RowFinder finder;
+  private final Completions completions;
+  private final boolean isFiltered;
+  private final Deque<Parcel> parcels = new ArrayDeque<>();
 
-  /** How many alerts of the first pick have been sent. */
-  private int sent;
-
-  // The first alert that has not been ordered: its pick, and its index there.
-  private int orderedPicks;
-  private int ordered;
-
-  private long orderedBytes;
-
-  /**
-   * How many bytes it orders ahead. That doubles when the subscriber waits for the node, and is
-   * little after the node has waited long, so that nothing is built that would go unsent.
-   */
-  private long windowBytes;
+  /** Whether a step is under way or due, which will see whatever has come meanwhile. */
+  private final AtomicBoolean isAwake = new AtomicBoolean();
 
   /** All before this has been sent. */
   private StreamPoint position;
 
+  /** All before this is in the parcels. */
+  private StreamPoint ordered;
+
+  private Sequel sequel;
+
+  /** How many alerts of the first parcel have been sent. */
+  private int sent;
+
+  private long orderedBytes;
+  private ChunkQueue.@Nullable Order lastOrder;
+
   /**
-   * The exposures that the subscriber has been told to expect, and how many of them it has passed.
+   * How many bytes it orders ahead. That doubles with each order that is sent, and is little after
+   * the subscriber has kept the node waiting, so that nothing is built that would go unsent.
    */
-  private List<DecidedExposure> expected = List.of();
+  private long windowBytes;
 
-  private int passed;
-  private long lastCompleted;
-
-  /** The exposure of the last alert. */
-  private long lastBegun;
-
+  /** No step goes on while this is awaited, unless the stream is rewound. */
   private @Nullable CompletableFuture<?> awaited;
+
   private boolean hasEnded;
   private long stepNanos;
   private long ticks;
@@ -84,23 +99,26 @@ final class Cursor {
     this.stream = stream;
     this.subscriber = subscriber;
     this.steps = steps;
-    position = stream.start().position();
+    range = stream.start();
+    position = range.position();
+    ordered = position;
+    sequel = range.isOver() ? Sequel.END : Sequel.MORE;
     windowBytes = 2L * streams.chunkBytes();
-    queue = new PickQueue(streams.convoys(), stream, () -> steps.run(this::step), steps::cut);
-    // Rendering slows one stream, and not the node.
-    boolean paces =
-        WholeStream.is(stream.selection()) && stream.start().isByIds() && !subscriber.isRendered();
-    whole = paces ? new WholeStream(streams, stream) : null;
+    isFiltered = stream.selection().filter().isPresent();
+    completions = new Completions(subscriber, range, !isFiltered);
+    boolean takesBytes = !(subscriber instanceof KeySubscriber);
+    finder = new RowFinder(streams, stream, takesBytes, this::wake, steps::cut);
   }
 
   void begin() {
-
     stream.whenStopped(
-        () -> {
-          queue.close();
-          steps.runLast(this::dropOrders);
-        });
-    steps.run(this::step);
+        () ->
+            steps.runLast(
+                () -> {
+                  releaseParcels();
+                  finder.close();
+                }));
+    wake();
     stream.every(TICK, () -> steps.run(this::tick));
   }
 
@@ -109,11 +127,11 @@ final class Cursor {
     steps.run(
         () -> {
           subscriber.rewound();
+          completions.forget();
           position = to;
-          lastCompleted = 0;
-          lastBegun = 0;
           hasEnded = false;
-          restart();
+          awaited = null;
+          startAgain();
           stream.completeBefore(to.exposureId());
           step();
         });
@@ -126,29 +144,43 @@ final class Cursor {
     }
     stream.requireFit();
     stream.advanceTo(position.exposureId());
-    if (whole != null) {
-      whole.tick();
-    }
     if (!subscriber.room().isDone() && stream.nanoTime() - stepNanos > TICK.toNanos()) {
-      dropOrders();
-      if (queue.isHoarding()) {
-        restart();
-        step();
-      }
+      letGo();
+      finder.rest();
     }
-    if (stream.isLive()) {
-      queue.replenish();
+    boolean isPrompt = subscriber.room().isDone() && windowBytes >= streams.chunkBytes();
+    if (isPrompt && takesEveryHistory() && stream.lag().compareTo(Streams.LATE) > 0) {
+      streams.noteWholeStreamIsLate();
     }
     if (++ticks % TICKS_A_HEARTBEAT == 0) {
       subscriber.heartbeat();
     }
   }
 
+  private boolean takesEveryHistory() {
+    return !isFiltered && stream.selection().history() && !stream.isReplay() && lastOrder != null;
+  }
+
+  /** Has it look again whether it can go on. Any thread may call it. */
+  private void wake() {
+    if (!isAwake.getAndSet(true)) {
+      steps.run(
+          () -> {
+            isAwake.set(false);
+            step();
+          });
+    }
+  }
+
   private void step() {
+    if (awaited != null) {
+      finder.putAside();
+      return;
+    }
     stepNanos = stream.nanoTime();
     while (!hasEnded && goOn()) {
       if (!hasTime()) {
-        steps.run(this::step);
+        wake();
         return;
       }
     }
@@ -158,12 +190,9 @@ final class Cursor {
     return stream.nanoTime() - stepNanos < STEP_NANOS;
   }
 
-  /** Sends something, or else arranges for the next step and gives false. */
+  /** Orders or sends something, or else gives false, and is woken when it can. */
   private boolean goOn() {
-    if (awaited != null) {
-      return false;
-    }
-    if (picks.isEmpty() && queue.sequel() != PickQueue.Sequel.MORE) {
+    if (parcels.isEmpty() && sequel != Sequel.MORE) {
       conclude();
       return false;
     }
@@ -171,264 +200,198 @@ final class Cursor {
       awaitRoom();
       return false;
     }
-    orderAhead();
-    queue.replenish();
-    if (picks.isEmpty()) {
+    boolean hasOrdered = mayOrder() && orderNext();
+    Parcel parcel = parcels.peek();
+    return (parcel != null && advance(parcel, hasOrdered)) || hasOrdered;
+  }
+
+  private boolean mayOrder() {
+    if (sequel != Sequel.MORE || parcels.size() >= MOST_PARCELS) {
       return false;
     }
-    Pick pick = picks.getFirst();
-    boolean isSent = sent == pick.size();
+    if (lastOrder == null) {
+      return parcels.stream().allMatch(it -> it.size() == 0);
+    }
+    return lastOrder.isBegun() && orderedBytes < Math.min(windowBytes, lastOrder.aheadBytes());
+  }
+
+  /** False if the next rows are not known yet. */
+  private boolean orderNext() {
+    TakenRows taken = finder.at(ordered);
+    if (taken == null) {
+      return false;
+    }
+    int from = taken.indexAt(ordered);
+    Parcel parcel = parcelOf(taken, from);
+    if (from + parcel.size() < taken.count()) {
+      finder.keep(taken);
+    }
+    // For a filter, an empty parcel says all that one just before it does.
+    if (isFiltered
+        && parcel.size() == 0
+        && !parcels.isEmpty()
+        && parcels.getLast().size() == 0
+        && range.holds(parcel.listed.span().last())) {
+      parcels.removeLast();
+    }
+    parcels.add(parcel);
+    ordered = parcel.end;
+    sequel = sequelOf(parcel);
+    return true;
+  }
+
+  private Parcel parcelOf(TakenRows taken, int from) {
+    if (from == taken.count()) {
+      return new Parcel(taken.listed(), null, AlertKeys.NONE, taken.end());
+    }
+    if (subscriber instanceof KeySubscriber) {
+      AlertKeys all = Objects.requireNonNull(taken.sheet()).keys();
+      AlertKeys keys = all.select(Arrays.copyOfRange(taken.rows(), from, taken.count()));
+      return new Parcel(taken.listed(), null, keys, taken.end());
+    }
+    ChunkQueue.Order order =
+        streams
+            .chunks(stream.isLive())
+            .order(
+                taken,
+                from,
+                stream.selection().history(),
+                windowBytes,
+                stream.placeAt(ordered),
+                this::wake);
+    lastOrder = order;
+    orderedBytes += order.cost();
+    return new Parcel(taken.listed(), order, AlertKeys.NONE, taken.pointAt(from + order.count()));
+  }
+
+  private Sequel sequelOf(Parcel parcel) {
+    if (parcel.end.exposureId() > range.until()) {
+      return Sequel.END;
+    }
+    boolean endsSpan = parcel.end.exposureId() > parcel.listed.lastId();
+    return endsSpan && parcel.listed.span().last().mjd() >= range.untilMjd()
+        ? Sequel.END_TIME
+        : Sequel.MORE;
+  }
+
+  /**
+   * Sends some of the first parcel, or finishes it. False if it must wait.
+   *
+   * @param mayOrderMore whether more parcels are probably about to come
+   */
+  private boolean advance(Parcel parcel, boolean mayOrderMore) {
+    if (sent < parcel.size()) {
+      return subscriber instanceof KeySubscriber counter ? name(parcel, counter) : send(parcel);
+    }
     // News of empty exposures waits for the alerts that follow, to go in the same write.
-    Stock.Order order = isSent && (sent > 0 || lastBegun > lastCompleted) ? null : orders.peek();
-    if (order != null && order.ready().state() != CompletableFuture.State.SUCCESS) {
-      windowBytes = Math.min(2 * windowBytes, Integer.MAX_VALUE);
-      await(order.ready(), () -> {});
+    if (parcel.size() == 0 && !completions.isAmidAlerts()) {
+      ChunkQueue.Order next =
+          parcels.stream().map(Parcel::order).filter(Objects::nonNull).findFirst().orElse(null);
+      if (next == null
+          ? isFiltered && (mayOrderMore || finder.postponesProgress())
+          : bytesOf(next) == null) {
+        return false;
+      }
+    }
+    finish(parcel);
+    return true;
+  }
+
+  /** Null until they have come. A failure cuts the stream. */
+  private @Nullable ChunkBytes bytesOf(ChunkQueue.Order order) {
+    Throwable failure = order.failure();
+    if (failure != null) {
+      steps.cut(failure);
+    }
+    return order.bytes();
+  }
+
+  /** Offers a parcel's alerts while there is room and time. False if they have not come. */
+  private boolean send(Parcel parcel) {
+    ChunkQueue.Order order = Objects.requireNonNull(parcel.order);
+    ChunkBytes chunk = bytesOf(order);
+    if (chunk == null) {
       return false;
     }
-    if (isSent) {
-      finish(pick);
-    } else if (subscriber instanceof KeySubscriber counter) {
-      name(pick, counter);
-    } else if (orders.isEmpty()) {
-      await(clearToOrder(pick), () -> {});
-    } else {
-      send(pick, orders.element());
+    int end = order.from() + order.count();
+    try {
+      do {
+        int row = order.from() + sent;
+        long exposureId = Ids.exposureOf(chunk.alertId(row));
+        if (!completions.begin(parcel.listed.span(), exposureId)) {
+          break;
+        }
+        int ofExposure =
+            Bisection.first(end - row, at -> Ids.exposureOf(chunk.alertId(row + at)) > exposureId);
+        int next = offer(chunk, row, row + ofExposure);
+        sent += next - row;
+        position = StreamPoint.after(chunk.objectId(next - 1), chunk.alertId(next - 1));
+      } while (sent < order.count() && subscriber.room().isDone() && hasTime());
+      // A block that ends with its exposure then goes from where it lies, and is not copied.
+      if (sent == order.count() && subscriber.room().isDone()) {
+        boolean _ = completions.completeBefore(parcel.listed.span(), parcel.end.exposureId());
+      }
+    } finally {
+      subscriber.pause();
     }
     return true;
   }
 
-  private void orderAhead() {
-    while (orders.isEmpty() || (mayQueueAnother() && orderedBytes < aheadBytes())) {
-      if (orderedPicks == picks.size()) {
-        Pick next = picks.size() < MOST_PICKS ? queue.take() : null;
-        if (next == null) {
-          return;
-        }
-        picks.add(next);
-      }
-      Pick pick = picks.get(orderedPicks);
-      if (subscriber instanceof KeySubscriber) {
-        ordered = pick.size();
-      } else if (ordered < pick.size()) {
-
-        if (!clearToOrder(pick).isDone()) {
-          return;
-        }
-        if (ordered == 0 && leads(pick)) {
-          streams.slipstream().begin(pick.sheetKey());
-        }
-        orders.add(order(pick));
-        orderedBytes += orders.getLast().bytes();
-        ordered = orders.getLast().to();
-        if (ordered == pick.size()) {
-          noteOrdered(pick, orders.getLast());
-        }
-      }
-      if (ordered == pick.size()) {
-        orderedPicks++;
-        ordered = 0;
-      }
+  /** Gives the row after the last that was taken. */
+  private int offer(ChunkBytes chunk, int from, int to) {
+    int nextLong = chunk.nextLong(from);
+    if (nextLong > from) {
+      return subscriber.take(chunk, from, Math.min(to, nextLong));
     }
+    subscriber.take(chunk.longAlert(from));
+    return from + 1;
   }
 
-  private void noteOrdered(Pick pick, Stock.Order last) {
-    WholeStream pacer = whole;
-    if (pacer != null) {
-      StreamPoint end = pick.end();
-      Futures.whenDone(last.ready(), () -> pacer.reach(end));
-    }
-  }
-
-  private boolean mayQueueAnother() {
-    return orders.getLast().isGranted()
-        || (isCatchingUpInBulk()
-            && orderedBytes < orders.getLast().stock().mostBytesOfOneStream()
-            && orders.stream().filter(it -> !it.isGranted()).count() < MOST_IN_THE_ROTA);
-  }
-
-  private boolean isCatchingUpInBulk() {
-    return orders.getLast().isByRota() && isBulk(picks.getFirst());
-  }
-
-  private static boolean isBulk(Pick pick) {
-    return pick.isDense() || !isNarrow(pick);
-  }
-
-  private Stock.Order order(Pick pick) {
-    Stock stock = stream.stockFor(pick, subscriber.isRendered());
-    boolean history = stream.selection().history();
-    return stock.equals(streams.stock(false))
-            || stream.hasMissedTheMinute()
-            || stock.hasPassed(pick, history)
-        ? stock.order(pick, ordered, history, windowBytes, stream.placeAt(pick))
-        : stock.order(pick, ordered, history, windowBytes, isBroad(pick) ? YIELDING_WEIGHT : 1);
-  }
-
-  /** While the cores are full, a stream's pace follows this more than its place in the queue. */
-  private long aheadBytes() {
-    Stock stock = orders.getLast().stock();
-    long bytes;
-    if (!stream.isLive()) {
-      bytes = stock.aheadBytesToCatchUp();
-    } else if (isCatchingUpInBulk()) {
-      bytes = Math.min(2 * stock.aheadBytes(), stock.aheadBytesToCatchUp());
-    } else {
-      bytes = stock.aheadBytes() / (isBroad(picks.getFirst()) ? YIELDING_WEIGHT : 1);
-    }
-    return Math.min(windowBytes, bytes);
-  }
-
-  private boolean isBroad(Pick pick) {
-    return queue.filter() != null && !isNarrow(pick);
-  }
-
-  private CompletableFuture<?> clearToOrder(Pick pick) {
-    return !pick.isDense() && pick.size() >= Slipstream.LEAST_ROWS && takesLiveHistories()
-        ? streams.slipstream().clear(pick.sheetKey())
-        : Slipstream.NOW;
-  }
-
-  private static boolean isNarrow(Pick pick) {
-    return pick.size() <= Sheet.NARROW_ROWS;
-  }
-
-  private boolean leads(Pick pick) {
-    return pick.isDense() && !pick.hasLongHistories() && takesLiveHistories();
-  }
-
-  private boolean takesLiveHistories() {
-    return stream.selection().history() && stream.isLive();
-  }
-
-  private void send(Pick pick, Stock.Order order) {
-    if (!order.open()) {
-      dropOrders();
-      return;
-    }
-    try {
-      offer(pick, order);
-    } finally {
-      subscriber.pause();
-      if (sent < order.to()) {
-        order.putAside();
-      } else {
-        orders.remove().release();
-        orderedBytes -= order.bytes();
-      }
-    }
-  }
-
-  /** Gives the keys of a pick's next exposure. */
-  private void name(Pick pick, KeySubscriber counter) {
-    AlertKeys keys = pick.keys();
+  /** Gives the keys of a parcel's next exposure. */
+  private boolean name(Parcel parcel, KeySubscriber counter) {
+    AlertKeys keys = parcel.keys;
     long exposureId = keys.exposureId(sent);
-    if (completeBefore(pick.span(), exposureId)) {
-      lastBegun = exposureId;
+    if (completions.begin(parcel.listed.span(), exposureId)) {
       int end = StreamPoint.startOf(exposureId + 1).rowIn(keys);
       counter.take(keys, sent, end);
       sent = end;
       position = StreamPoint.after(keys.objectIds()[sent - 1], keys.alertIds()[sent - 1]);
     }
+    return true;
   }
 
-  /** Offers an order's alerts while there is room and time. */
-  private void offer(Pick pick, Stock.Order order) {
-    AlertKeys keys = pick.keys();
-    int exposureEnd = sent;
-    do {
-      if (sent == exposureEnd) {
-        long exposureId = keys.exposureId(sent);
-        if (!completeBefore(pick.span(), exposureId)) {
-          return;
-        }
-        lastBegun = exposureId;
-        exposureEnd = StreamPoint.startOf(exposureId + 1).rowIn(keys);
-      }
-      sent += offer(order.run(sent, Math.min(order.to(), exposureEnd)));
-      if (isNarrow(pick)) {
-        subscriber.pause(); // or each alert of a block would keep another slab alive
-      }
-      position = StreamPoint.after(keys.objectIds()[sent - 1], keys.alertIds()[sent - 1]);
-    } while (sent < order.to() && subscriber.room().isDone() && hasTime());
-  }
-
-  /** Gives how many were taken. */
-  private int offer(Stock.Run run) {
-    int nextLong = run.chunk().nextLong(run.from());
-    if (nextLong > run.from()) {
-      return subscriber.take(run.chunk(), run.from(), Math.min(run.to(), nextLong)) - run.from();
+  private void finish(Parcel parcel) {
+    if (!completions.completeBefore(parcel.listed.span(), parcel.end.exposureId())) {
+      return;
     }
-    subscriber.take(run.chunk().longAlert(run.from()));
-    return 1;
-  }
-
-  private void finish(Pick pick) {
-    if (completeBefore(pick.span(), pick.end().exposureId())) {
-      if (leads(pick)) {
-        streams.slipstream().finish(pick.sheetKey());
-      }
-      position = pick.end();
-      stream.completeBefore(position.exposureId());
-      queue.finish(picks.removeFirst());
-      orderedPicks--;
-      sent = 0;
-      stream.advanceTo(position.exposureId());
+    parcels.remove();
+    sent = 0;
+    position = parcel.end;
+    ChunkQueue.Order order = parcel.order;
+    if (order != null) {
+      order.release();
+      orderedBytes -= order.cost();
+      lastOrder = order.equals(lastOrder) ? null : lastOrder;
+      windowBytes = Math.min(2 * windowBytes, Integer.MAX_VALUE);
     }
-  }
-
-  /**
-   * Tells the subscriber which exposures are complete before one of a span. Of those that gave a
-   * filter nothing, it is told only the last. False if its room ran out first.
-   */
-  private boolean completeBefore(Span span, long exposureId) {
-    if (lastBegun < exposureId && !complete(lastBegun)) {
-      return false;
-    }
-    expect(span);
-    long last = 0;
-    for (; passed < expected.size() && expected.get(passed).id() < exposureId; passed++) {
-      last =
-          stream.start().holds(expected.get(passed).exposure()) ? expected.get(passed).id() : last;
-      if (stream.selection().filter().isEmpty() && !complete(last)) {
-        return false;
-      }
-    }
-    return complete(last);
-  }
-
-  @SuppressWarnings("ReferenceEquality")
-  private void expect(Span span) {
-    if (expected != span.exposures()) {
-      expected = span.exposures();
-      passed = 0;
-      subscriber.expect(expected);
-    }
-  }
-
-  /** False if that has used up the subscriber's room. */
-  private boolean complete(long exposureId) {
-    if (exposureId <= lastCompleted) {
-      return true;
-    }
-    lastCompleted = exposureId;
-    subscriber.completed(exposureId);
-    return subscriber.room().isDone();
+    stream.completeBefore(position.exposureId());
+    stream.advanceTo(position.exposureId());
   }
 
   private void conclude() {
-    if (queue.sequel() == PickQueue.Sequel.END) {
+    if (sequel == Sequel.END) {
       end();
       return;
     }
-    var next = stream.start().continuation(streams.ledger(), position.exposureId());
+    var next = range.continuation(streams.ledger(), position.exposureId());
     await(next, () -> next.resultNow().ifPresentOrElse(this::skipTo, this::end));
   }
 
   /** Goes on past the end time. No exposure before this one is in the range. */
   private void skipTo(long exposureId) {
-    long within = Math.min(exposureId, stream.start().until());
+    long within = Math.min(exposureId, range.until());
     position = StreamPoint.startOf(Math.max(position.exposureId(), within));
-    restart();
+    startAgain();
   }
 
   private void end() {
@@ -437,24 +400,22 @@ final class Cursor {
     subscriber.ended();
   }
 
-  /** If memory is short, others need not wait for its orders to be revoked. */
+  /** If memory is short, others need not wait for this reader. */
   private void awaitRoom() {
-    if (!orders.isEmpty() && orders.getLast().stock().aheadBytes() <= 0) {
-      dropOrders();
+    finder.putAside();
+    if (lastOrder != null && lastOrder.aheadBytes() <= 0) {
+      letGo();
     }
     long sinceNanos = stream.nanoTime();
-    stream.noteRoom(false);
     await(
         subscriber.room(),
         () -> {
-          stream.noteRoom(true);
           if (stream.nanoTime() - sinceNanos >= OpenStream.SLOW_NANOS) {
             shrinkWindow();
           }
         });
   }
 
-  /** No other step goes on meanwhile, unless the stream starts again. */
   @SuppressWarnings("ReferenceEquality")
   private void await(CompletableFuture<?> future, Runnable then) {
     awaited = future;
@@ -469,28 +430,31 @@ final class Cursor {
         });
   }
 
-  /** Lets go of all that it holds, to go on from its position. */
-  private void restart() {
-    sent = 0;
-    dropOrders();
-    picks.clear();
-    expected = List.of();
-    awaited = null;
-    stream.noteRoom(true);
-    queue.restart(position);
+  /** Gives back what it has ordered. */
+  private void letGo() {
+    if (!parcels.isEmpty()) {
+      startAgain();
+    }
   }
 
-  private void dropOrders() {
-    orders.forEach(Stock.Order::release);
-    orders.clear();
-    orderedBytes = 0;
-    orderedPicks = 0;
-    ordered = sent;
+  /** Goes on from its position, with nothing else. */
+  private void startAgain() {
+    finder.returnTo(parcels.isEmpty() ? null : parcels.element().listed);
+    releaseParcels();
+    ordered = position;
+    sequel = Sequel.MORE;
     shrinkWindow();
   }
 
-  /** To about one block. */
+  private void releaseParcels() {
+    parcels.stream().map(Parcel::order).filter(Objects::nonNull).forEach(ChunkQueue.Order::release);
+    parcels.clear();
+    sent = 0;
+    orderedBytes = 0;
+    lastOrder = null;
+  }
+
   private void shrinkWindow() {
-    windowBytes = streams.chunkBytes() / 16;
+    windowBytes = streams.chunkBytes() / BLOCKS_A_CHUNK;
   }
 }

@@ -31,6 +31,9 @@ public final class OpenStream {
   /** A subscriber that keeps the node waiting this long at a time is a slow one. */
   public static final long SLOW_NANOS = Duration.ofMillis(100).toNanos();
 
+  /** With equal turns among thousands of filters, a stream that takes everything would be last. */
+  private static final int WHOLE_WEIGHT = 8;
+
   private final Streams streams;
   private final Selection selection;
   private final List<Long> patch;
@@ -42,8 +45,6 @@ public final class OpenStream {
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
   private volatile boolean hasConnection;
   private final SubscriberLag lag;
-  private final Promptness promptness;
-  private final Recovery recovery;
   private final long openedNanos;
   private volatile long completeThrough;
   private volatile @Nullable Cursor cursor;
@@ -71,15 +72,10 @@ public final class OpenStream {
     this.patch = patch;
     this.start = start;
     openedNanos = nanoTime();
-    recovery = new Recovery(openedNanos);
-    promptness = new Promptness(openedNanos);
     completeThrough = start.from() - 1;
     this.lag = lag;
     slot = streams.slots().enter(selection, lag.startsAsReplay(), client);
     Futures.whenDone(closed, slot::leave);
-    if (keepsUpWithALateNode(start.position().exposureId())) {
-      lag.keepUpWithTheNode(openedNanos);
-    }
     screen =
         named.filter(_ -> !isLive()).flatMap(it -> streams.screens().use(it, start, isReplay()));
     screen.ifPresent(use -> whenStopped(use::end));
@@ -121,20 +117,19 @@ public final class OpenStream {
    * @param isCostly says when its tasks may take long, and so give way to others'
    */
   public Executor newExecutor(BooleanSupplier isCostly, Consumer<Throwable> onFailure) {
+    int weight = selection.filter().isEmpty() ? WHOLE_WEIGHT : 1;
     return new SerialExecutor(
         task ->
-            streams.senders(isLive() && !isCostly.getAsBoolean()).shareOf(origin()).execute(task),
+            streams
+                .senders(isLive() && !isCostly.getAsBoolean())
+                .shareOf(origin(), weight)
+                .execute(task),
         onFailure);
   }
 
   /** For tasks that may take long, and may run side by side. */
   public Executor costlyExecutor() {
     return streams.senders(false).shareOf(origin());
-  }
-
-  /** Streams that are behind give way. */
-  Executor senders() {
-    return streams.senders(isLive()).shareOf(origin());
   }
 
   /** A part as this survey divides its objects, which shows once it has an exposure. */
@@ -263,9 +258,6 @@ public final class OpenStream {
   /** Notes where its cursor is, which tells whether it keeps up. */
   void advanceTo(long exposureId) {
     lag.reach(exposureId, streams.ledger().lastWatermarks().lastPublished(), nanoTime());
-    if (keepsUpWithALateNode(exposureId)) {
-      lag.keepUpWithTheNode(nanoTime());
-    }
     boolean isLive = isLive();
     countAsLive(isLive);
     if (isLive) {
@@ -274,44 +266,6 @@ public final class OpenStream {
     } else {
       screen.ifPresent(use -> use.reach(exposureId));
     }
-  }
-
-  /**
-   * The foremost streams of a sort stay in the live lane while only the node holds them up. To move
-   * them would part them from their company, and make a late node later.
-   */
-  private boolean keepsUpWithALateNode(long exposureId) {
-    return streams.isLateAt(exposureId)
-        && !isReplay()
-        && isPrompt()
-        && (streams.wholeFront().isNear(exposureId)
-            || (!WholeStream.is(selection) && streams.front().isNear(exposureId)));
-  }
-
-  boolean hasMissedTheMinute() {
-    return !lag.isCurrent(nanoTime()) && lag().toNanos() > SubscriberLag.LIVE_FOR_NANOS;
-  }
-
-  Recovery recovery() {
-    return recovery;
-  }
-
-  /** Notes that its subscriber has run out of room, or has some again. */
-  void noteRoom(boolean hasRoom) {
-    promptness.note(hasRoom, nanoTime());
-  }
-
-  boolean hasSlowReader() {
-    return promptness.isSlow(nanoTime());
-  }
-
-  boolean isPrompt() {
-    return promptness.isPrompt(nanoTime());
-  }
-
-  /** Whether it was live when it last moved, and has not ended. */
-  boolean countsAsLive() {
-    return countsAsLive;
   }
 
   private synchronized void countAsLive(boolean isLive) {
@@ -325,22 +279,8 @@ public final class OpenStream {
     return streams.longHistories(isLive());
   }
 
-  /**
-   * Where a pick's bytes are ordered. Once its heads have left the cache, long histories must be
-   * walked for them again, and that must not delay those who keep up.
-   */
-  Stock stockFor(Pick pick, boolean isRendered) {
-    if (!isLive() || !pick.hasLongHistories()) {
-      return streams.stock(isLive());
-    }
-    if (pick.heads() == null && streams.convoys().sheets().find(pick.sheetKey(), true).isEmpty()) {
-      return streams.stock(false);
-    }
-    return isRendered && selection.history() ? streams.stockToRender() : streams.stock(true);
-  }
-
-  Rota.Place placeAt(Pick pick) {
-    return new Rota.Place(origin(), isReplay(), pick.sheetKey().span().first(), pick.sheet());
+  Rota.Place placeAt(StreamPoint position) {
+    return new Rota.Place(origin(), isReplay(), position.exposureId(), 0);
   }
 
   public boolean isLive() {

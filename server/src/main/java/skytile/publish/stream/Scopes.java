@@ -1,16 +1,16 @@
 package skytile.publish.stream;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
 import skytile.owner.ListScope;
 import skytile.owner.StreamPart;
 import skytile.publish.range.Selection;
 import skytile.save.access.LedgerClient;
 
 /**
- * Chooses how much of an exposure is listed for a convoy, from what the node's live streams take.
+ * Chooses how much of an exposure is listed for a stream, from what the node's live streams take.
  * No choice changes what a stream is sent. Any thread may use it.
  */
 final class Scopes {
@@ -20,7 +20,6 @@ final class Scopes {
   private final LedgerClient ledger;
   private final Map<StreamPart, Integer> liveParts = new HashMap<>();
   private int liveFilters;
-  private final AtomicInteger liveWithoutFilter = new AtomicInteger();
 
   /** That of the survey's first exposure; 0 until it is known. */
   private volatile int firstRecipe;
@@ -34,7 +33,6 @@ final class Scopes {
     liveParts.merge(selection.share(), change, Integer::sum);
     liveParts.remove(selection.share(), 0);
     liveFilters += selection.filter().isPresent() ? change : 0;
-    liveWithoutFilter.addAndGet(selection.filter().isEmpty() ? change : 0);
   }
 
   /** Whether {@link #inSurvey} can tell which objects a part has. */
@@ -51,15 +49,9 @@ final class Scopes {
     return asked.inSurveyFrom(firstRecipe);
   }
 
-  synchronized ListScope of(Party party) {
+  synchronized ListScope of(StreamPart part, List<Long> patch, boolean isLive) {
     boolean isAllListed = liveParts.containsKey(StreamPart.WHOLE) || liveParts.size() > MOST_PARTS;
-    return party.isLive() && isAllListed
-        ? ListScope.ALL
-        : new ListScope(party.part(), party.patch());
-  }
-
-  boolean areAllLiveFiltered() {
-    return liveWithoutFilter.get() == 0;
+    return isLive && isAllListed ? ListScope.ALL : new ListScope(part, patch);
   }
 
   synchronized boolean hasLiveFilters() {

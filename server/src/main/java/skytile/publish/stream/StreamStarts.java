@@ -1,7 +1,6 @@
 package skytile.publish.stream;
 
 import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import skytile.owner.TileOwners;
@@ -19,7 +18,7 @@ import skytile.world.Scheduler;
  */
 final class StreamStarts {
   /** A subscriber may take this long to come over from a failed node, and still counts as live. */
-  static final Duration MOVING = Duration.ofSeconds(20);
+  private static final Duration MOVING = Duration.ofSeconds(20);
 
   record Start(StreamRange range, SubscriberLag lag) {}
 
@@ -29,7 +28,6 @@ final class StreamStarts {
   private final TileOwners owners;
   private final Sheets sheets;
   private final Scheduler loop;
-  private final Front front;
   private final SharedReads<Question, StreamRange> reads;
 
   StreamStarts(LedgerClient ledger, TileOwners owners, Sheets sheets, Scheduler loop) {
@@ -38,16 +36,11 @@ final class StreamStarts {
     this.sheets = sheets;
     this.loop = loop;
     reads = new SharedReads<>(loop, this::read);
-    front = new Front(loop, MOVING);
-  }
-
-  Front front() {
-    return front;
   }
 
   /** Whether a stream will probably be live from its start, by what this node has heard. */
   boolean isRecent(Selection.Bounds bounds) {
-    return bounds.earliest().map(id -> id >= firstRecent() || isNearFront(id)).orElse(true);
+    return bounds.earliest().map(id -> id >= firstRecent()).orElse(true);
   }
 
   /**
@@ -76,17 +69,7 @@ final class StreamStarts {
   }
 
   private SubscriberLag lagOf(StreamRange found) {
-    List<Long> missed = isNearFront(found.position().exposureId()) ? List.of() : found.ahead();
-    return new SubscriberLag(missed, found.lastPublished(), firstRecent(), loop.nanoTime());
-  }
-
-  /**
-   * One that is no later than the node itself shares the live streams' work. Were it served as one
-   * that is behind, each that reconnects would make a late node later.
-   */
-  private boolean isNearFront(long exposureId) {
-    return front.isNear(exposureId)
-        && ledger.arrivals().ageOfFirstAfter(exposureId).toNanos() < SubscriberLag.LIVE_FOR_NANOS;
+    return new SubscriberLag(found.ahead(), found.lastPublished(), firstRecent(), loop.nanoTime());
   }
 
   private long firstRecent() {

@@ -4,7 +4,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import skytile.alert.Alerts;
@@ -14,9 +13,9 @@ import skytile.cluster.ReplicaCalls;
 import skytile.exposure.Column;
 import skytile.exposure.ExposureRecord;
 import skytile.filter.Filter;
-import skytile.filter.FilterIndex;
 import skytile.filter.Screen;
 import skytile.limit.Holder;
+import skytile.limit.Rota;
 import skytile.limit.StreamLimits;
 import skytile.owner.ListScope;
 import skytile.owner.LiveWaits;
@@ -24,9 +23,11 @@ import skytile.owner.TileOwners;
 import skytile.publish.chunk.ChunkMaker;
 import skytile.publish.chunk.KnownWithdrawals;
 import skytile.publish.chunk.LongHistories;
+import skytile.publish.chunk.Timeliness;
 import skytile.publish.range.Selection;
 import skytile.publish.sheet.Recipes;
 import skytile.publish.sheet.Screens;
+import skytile.publish.sheet.Sheet;
 import skytile.publish.sheet.Sheets;
 import skytile.save.access.LedgerClient;
 import skytile.save.ledger.Outlook;
@@ -38,15 +39,15 @@ import skytile.world.World;
 
 /**
  * A node's stream server. The tile owners list a span of exposures, which is cut into {@link Sheet
- * sheets}. Streams go through those in {@link Convoy convoys}, which run their filters together.
- * Each stream's {@link Cursor} then has its alerts' bytes from a {@link Stock}, where they are
- * built once for all who take them. Any thread may use it.
+ * sheets}. All filters are run on a sheet together, and their {@link StoredHits hits are stored}.
+ * Each stream's {@link Cursor} finds its rows there by its position, and has their bytes from a
+ * {@link ChunkQueue}. No stream ever waits for another. Any thread may use it.
  */
 public final class Streams implements AutoCloseable {
   /** Live streams have one, and those that are behind have another. */
-  private record Lane(Stock stock, LongHistories longHistories) {}
+  private record Lane(ChunkQueue chunks, LongHistories longHistories) {}
 
-  private static final Duration LATE = Duration.ofSeconds(5);
+  static final Duration LATE = Duration.ofSeconds(5);
 
   private final World world;
   private final StreamLimits limits;
@@ -60,23 +61,15 @@ public final class Streams implements AutoCloseable {
   private final Recipes recipes;
   private final KnownWithdrawals withdrawals;
   private final SharedReads<LedgerClient, Outlook> outlooks;
-  private final Convoys convoys;
-
-  private final Slipstream slipstream;
-
-  private final Pacing pacing;
-  private final WholeFront wholeFront = new WholeFront();
+  private final Sheets sheets;
+  private final SharedSpans spans = new SharedSpans();
+  private final StoredHits hits;
+  private final QuietStreams quiet;
   private final Loan loan;
+  private final ChunkMaker maker;
   private final Lane live;
   private final Lane replay;
-
-  /**
-   * For live streams that render long histories. Their orders lie long, and would pin the memory
-   * that plain streams need. Building those alerts twice costs a tenth of rendering them.
-   */
-  private final Stock toRender;
-
-  private final ChunkMaker chunks;
+  private volatile long keepUntilNanos;
 
   public Streams(
       World world,
@@ -93,52 +86,39 @@ public final class Streams implements AutoCloseable {
         new TileOwners(
             world, replicas, ledger::map, () -> ledger.lastWatermarks().lastPublished(), waits);
     slots = new StreamSlots(limits);
-    slipstream = new Slipstream(world.loop());
 
-    FilterIndex filters = new FilterIndex();
     scopes = new Scopes(ledger);
     recipes = new Recipes(ledger);
     withdrawals = new KnownWithdrawals(replicas);
     outlooks = new SharedReads<>(world.loop(), LedgerClient::outlook);
 
-    Sheets sheets = new Sheets(world, owners, spool, filters, scopes::hasLiveFilters, limits);
-    chunks = new ChunkMaker(world, owners, sheets, spool, limits.chunkBytes());
+    sheets = new Sheets(world, owners, spool, scopes::hasLiveFilters, limits);
+    hits = new StoredHits(owners::knowPrevious, limits.live().sheetCacheBytes() / 2);
+    maker = new ChunkMaker(world, owners, sheets, hits::keysOf, spool, limits.chunkBytes());
     starts = new StreamStarts(ledger, owners, sheets, world.loop());
-    pacing = new Pacing(world.loop());
-    convoys = new Convoys(this, world.loop(), filters, sheets, limits.live().sheetCacheBytes());
     // Connections hold one quarter of the live lane's memory, and one is never lent.
     long quarter = limits.live().alertCacheBytes() / 4;
     LongSupplier unlent = () -> Math.max(quarter, 3 * quarter - spool.memoryBytes());
-    toRender = newStock(true, () -> unlent.getAsLong() / 4, limits.replay().fetches());
-    LongSupplier left = () -> Math.max(quarter, unlent.getAsLong() - toRender.heldBytes());
-    loan = new Loan(world.loop(), () -> left.getAsLong() - quarter);
-    LongSupplier liveBytes = () -> Math.max(quarter, left.getAsLong() - loan.bytes());
-    live = newLane(true, limits.live(), liveBytes);
+    loan = new Loan(world.loop(), () -> unlent.getAsLong() - quarter);
+    live = newLane(true, limits.live(), () -> Math.max(quarter, unlent.getAsLong() - loan.bytes()));
     replay = newLane(false, limits.replay(), limits.replay()::alertCacheBytes);
-    // Whole streams that travel together drift by more than the second lane keeps by itself.
-    live.stock().lend(replay.stock(), () -> scopes.areAllLiveFiltered() && pacing.hasPacers());
+    keepUntilNanos = world.loop().nanoTime();
+    quiet = new QuietStreams(this);
   }
 
   private Lane newLane(boolean isLive, StreamLimits.Budget budget, LongSupplier bytes) {
     return new Lane(
-        newStock(isLive, bytes, budget.fetches()),
+        new ChunkQueue(
+            (sheet, history, rows, keys) ->
+                maker.make(
+                    sheet, history, rows, keys, isLive ? timelinessAt(sheet) : Timeliness.BEHIND),
+            world.senders().forMany(),
+            isLive ? Rota.byClient() : new Rota<>(),
+            bytes,
+            budget.fetches(),
+            limits.chunkBytes()),
         new LongHistories(
             owners, withdrawals, isLive, world.senders(), Math.max(2, budget.renders() / 4)));
-  }
-
-  private Stock newStock(boolean isLive, LongSupplier bytes, int fetches) {
-    Stock.Maker maker =
-        (kind, rows, keys, picks, isLate) ->
-            chunks.make(
-                kind.sheet(),
-                kind.history(),
-                rows,
-                keys,
-                () -> Pick.kept(rows, keys, kind.sheet().span().recipe(), picks),
-                isLive && !isLate);
-    Executor executor = world.senders().forMany();
-    var atOnce = new Stock.Fetches(fetches, Math.min(fetches, limits.replay().fetches()));
-    return new Stock(maker, executor, world.loop(), bytes, atOnce, limits.chunkBytes());
   }
 
   /**
@@ -244,14 +224,13 @@ public final class Streams implements AutoCloseable {
   /** Frees its cached alerts, for a process that outlives its stream server. */
   @Override
   public void close() {
-    live.stock().clear();
-    toRender.clear();
-    replay.stock().clear();
+    live.chunks().clear();
+    replay.chunks().clear();
     spool.close();
   }
 
-  /** The last exposure whose alerts replicas can screen, or 0. */
-  long lastScreenable() {
+  /** As far as this node has heard; or 0. */
+  long lastPublished() {
     return ledger.lastWatermarks().lastPublished();
   }
 
@@ -280,54 +259,49 @@ public final class Streams implements AutoCloseable {
   }
 
   Screens screens() {
-    return convoys.sheets().screens();
+    return sheets.screens();
   }
 
-  Front front() {
-    return starts.front();
+  Sheets sheets() {
+    return sheets;
   }
 
-  WholeFront wholeFront() {
-    return wholeFront;
+  SharedSpans spans() {
+    return spans;
   }
 
-  /** Whether the exposure after this one has been waiting for some seconds. */
-  boolean isLateAt(long exposureId) {
-    return exposureId < ledger.lastWatermarks().lastPublished()
-        && ledger.arrivals().ageOfFirstAfter(exposureId).compareTo(LATE) > 0;
+  StoredHits hits() {
+    return hits;
   }
 
-  Duration ageOf(long exposureId) {
-    return ledger.arrivals().ageOfFirstAfter(exposureId - 1);
-  }
-
-  /** Whether more time lies between two exposures than a subscriber needs to change nodes. */
-  boolean cameLongAfter(long later, long earlier) {
-    return ageOf(earlier).minus(ageOf(later)).compareTo(StreamStarts.MOVING) > 0;
-  }
-
-  Pacing pacing() {
-    return pacing;
-  }
-
-  Slipstream slipstream() {
-    return slipstream;
+  QuietStreams quiet() {
+    return quiet;
   }
 
   Scopes scopes() {
     return scopes;
   }
 
-  Convoys convoys() {
-    return convoys;
+  ChunkQueue chunks(boolean isLive) {
+    return lane(isLive).chunks();
   }
 
-  Stock stock(boolean isLive) {
-    return lane(isLive).stock();
+  /** Notes that a stream which takes every history is late, although its reader is not slow. */
+  void noteWholeStreamIsLate() {
+    keepUntilNanos = loop().nanoTime() + LATE.toNanos();
   }
 
-  Stock stockToRender() {
-    return toRender;
+  /**
+   * Live streams trail at a sheet once the exposure after it has waited for some seconds. All count
+   * as trailing while a whole stream is late, which will want every history that they have read.
+   */
+  private Timeliness timelinessAt(Sheet.Key sheet) {
+    long last = sheet.span().last();
+    boolean trails =
+        last < lastPublished() && ledger.arrivals().ageOfFirstAfter(last).compareTo(LATE) > 0;
+    return trails || keepUntilNanos - loop().nanoTime() > 0
+        ? Timeliness.TRAILING
+        : Timeliness.ON_TIME;
   }
 
   private Lane lane(boolean isLive) {

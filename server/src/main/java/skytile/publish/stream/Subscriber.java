@@ -11,11 +11,6 @@ public interface Subscriber {
   /** Is done while the subscriber has room. Until it is, it is offered nothing. */
   CompletableFuture<?> room();
 
-  /** Whether it compresses its alerts or changes their format, and so takes them slowly. */
-  default boolean isRendered() {
-    return false;
-  }
-
   /** Until the next call, all alerts and completions are of exposures in this list. */
   default void expect(List<DecidedExposure> exposures) {}
 

@@ -13,9 +13,6 @@ import skytile.publish.range.StreamRange;
 final class SubscriberLag {
   static final long LIVE_FOR_NANOS = Duration.ofSeconds(60).toNanos();
 
-  /** One that has kept up with a late node stays live this long, whatever its lag. */
-  private static final long GRACE_NANOS = Duration.ofSeconds(20).toNanos();
-
   /** A subscriber that comes over from a failed node may have missed this many exposures. */
   private static final int NEARLY_CURRENT = 2;
 
@@ -29,8 +26,6 @@ final class SubscriberLag {
   /** The subscriber has reached all that was published at this time. */
   private volatile long currentNanos;
 
-  private volatile long withTheNodeNanos;
-
   /**
    * Classes a new stream by how many exposures it starts behind. Ids may have gaps, so they are no
    * measure of that.
@@ -43,7 +38,6 @@ final class SubscriberLag {
     startsAsReplay = countBefore(ahead, lastPublished) > StreamRange.REPLAY_EXPOSURES;
     goal = startsAsReplay ? lastPublished : Math.min(lastPublished, firstRecent);
     goalNanos = nowNanos;
-    withTheNodeNanos = nowNanos - GRACE_NANOS;
     currentNanos = nowNanos - (countBefore(ahead, goal) <= NEARLY_CURRENT ? 0 : LIVE_FOR_NANOS);
   }
 
@@ -63,17 +57,7 @@ final class SubscriberLag {
     }
   }
 
-  /** Notes that it is no later than the node itself, however late that is. */
-  void keepUpWithTheNode(long nowNanos) {
-    withTheNodeNanos = nowNanos;
-  }
-
   boolean isLive(long nowNanos) {
-    return isCurrent(nowNanos) || nowNanos - withTheNodeNanos < GRACE_NANOS;
-  }
-
-  /** Whether it would be live on a node that is not late. */
-  boolean isCurrent(long nowNanos) {
     return nowNanos - currentNanos < LIVE_FOR_NANOS;
   }
 }

@@ -1,0 +1,41 @@
+package skytile.publish.stream;
+
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import skytile.cluster.Requester;
+import skytile.exposure.ExposureRecord;
+import skytile.filter.FilterIndex;
+import skytile.owner.ListScope;
+import skytile.publish.sheet.Outline;
+import skytile.publish.sheet.Sheets;
+import skytile.sky.Cone;
+
+/** What a {@link SheetWalk} is for. Any thread may ask. */
+interface Interest {
+  /** False only if no alert of this exposure is wanted. */
+  boolean reaches(ExposureRecord exposure);
+
+  /** False only if no alert of this field is wanted. */
+  boolean reaches(Cone field);
+
+  /** How much of an exposure is listed for it. */
+  ListScope scope();
+
+  /** The name of the screen with which the replicas may list the past for it. */
+  Optional<String> screen();
+
+  Sheets.Asker asker(Requester walk);
+
+  /** The one filter whose hits it wants, if that is in the node's index. */
+  FilterIndex.@Nullable Entry indexed();
+
+  boolean needsHeads(Outline outline);
+
+  /** Whether it can do without the sheet itself. */
+  boolean isServedBy(SheetHits hits);
+
+  /** What the walk waited for has come. */
+  void wake();
+
+  void fail(Throwable why);
+}

@@ -1,0 +1,148 @@
+package skytile.publish.stream;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.BitSet;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import skytile.filter.FilterIndex;
+import skytile.filter.Sifted;
+import skytile.owner.AlertKeys;
+import skytile.publish.sheet.Sheet;
+
+/**
+ * All that a reader needs of a sheet to order its alerts: the keys, and the rows that each filter
+ * passes. It is far smaller than the sheet's heads, and outlasts them. Any thread may use it.
+ */
+final class SheetHits {
+  private static final int FIXED_BYTES = 1024;
+  private static final int SCAN_BYTES = 96;
+
+  /** A shared chunk has at most so many rows, however short they are. */
+  private static final int MOST_CHUNK_ROWS = 4096;
+
+  /** A costly filter runs on so many rows before it gives its thread to others. */
+  static final int STRETCH_ROWS = 2048;
+
+  /**
+   * A costly filter's scan of the rows from one on, which is a multiple of {@link #STRETCH_ROWS}.
+   */
+  record Stretch(CostlyFilters.Name filter, int from) {}
+
+  private final Sheet.Key key;
+  private final AlertKeys keys;
+  private final int[] allRows;
+
+  /** What filters have found alone, by their entry in the index or by {@link Stretch}. */
+  private final Map<Object, BitSet> scanned = new ConcurrentHashMap<>();
+
+  private volatile @Nullable Sifted sifted;
+
+  SheetHits(Sheet.Key key, AlertKeys keys) {
+    this.key = key;
+    this.keys = keys;
+    allRows = IntStream.range(0, keys.size()).toArray();
+  }
+
+  Sheet.Key key() {
+    return key;
+  }
+
+  AlertKeys keys() {
+    return keys;
+  }
+
+  /** Nobody may change them. */
+  int[] allRows() {
+    return allRows;
+  }
+
+  /**
+   * Cuts some of its rows into the chunks that all who take just those share. Gives the index at
+   * which each begins, and then their number; or nothing, if they are too few to be worth sharing.
+   */
+  int[] cuts(int[] rows, boolean history, int chunkBytes) {
+    IntArrayList cuts = IntArrayList.of(0);
+    long bytes = 0;
+    for (int end = 1; end <= rows.length; end++) {
+      bytes += cost(rows[end - 1], history);
+      if (bytes >= chunkBytes || end - cuts.topInt() == MOST_CHUNK_ROWS || end == rows.length) {
+        cuts.add(end);
+        bytes = 0;
+      }
+    }
+    boolean isBulk =
+        cuts.size() > 2 || rows.length > StoredHits.NARROW_ROWS || rows.length == keys.size();
+    return isBulk ? cuts.toIntArray() : IntArrays.EMPTY_ARRAY;
+  }
+
+  /** A bound on the length of a row's alert. */
+  long cost(int row, boolean history) {
+    var schema = key.span().recipe().schema();
+    return history ? keys.cost(row, schema) : schema.maxHeadBytes();
+  }
+
+  boolean isSifted() {
+    return sifted != null;
+  }
+
+  /** Whether the sift had this filter, even if it gave up on it. */
+  boolean wasSiftedFor(FilterIndex.Entry filter) {
+    Sifted known = sifted;
+    return known != null && known.holds(filter);
+  }
+
+  boolean knows(FilterIndex.Entry filter) {
+    return siftedRows(filter) != null || scanned.containsKey(filter);
+  }
+
+  boolean knows(CostlyFilters.Name filter) {
+    return IntStream.iterate(0, from -> from < keys.size(), from -> from + STRETCH_ROWS)
+        .allMatch(from -> scanned.containsKey(new Stretch(filter, from)));
+  }
+
+  /** The rows that pass in a stretch, rising; or null if it has not been scanned. */
+  int @Nullable [] rowsOf(Stretch stretch) {
+    BitSet rows = scanned.get(stretch);
+    return rows == null ? null : rows.stream().map(row -> stretch.from + row).toArray();
+  }
+
+  /** The rows that a filter passes, rising; or null if it must scan the sheet for them. */
+  int @Nullable [] rowsOf(FilterIndex.Entry filter) {
+    int[] rows = siftedRows(filter);
+    BitSet own = rows == null ? scanned.get(filter) : null;
+    return own == null ? rows : own.stream().toArray();
+  }
+
+  /** True only if the sift has shown that the filter passes nothing. */
+  boolean hasNothingFor(FilterIndex.Entry filter) {
+    int[] rows = siftedRows(filter);
+    return rows != null && rows.length == 0;
+  }
+
+  /** Gives how much more of the heap it then takes. */
+  long keep(Sifted found) {
+    Sifted before = sifted;
+    sifted = found;
+    return found.heapBytes() - (before == null ? 0 : before.heapBytes());
+  }
+
+  /** The same for one filter's scan. */
+  long keep(Object scan, BitSet rows) {
+    return scanned.putIfAbsent(scan, rows) == null ? SCAN_BYTES + rows.size() / Byte.SIZE : 0;
+  }
+
+  /** Without any hits. */
+  long emptyBytes() {
+    return FIXED_BYTES + (long) (Sheet.KEY_BYTES + Integer.BYTES) * keys.size();
+  }
+
+  private int @Nullable [] siftedRows(FilterIndex.Entry filter) {
+    Sifted known = sifted;
+    return known != null && known.holds(filter) && !known.isBroad(filter)
+        ? known.rows(filter)
+        : null;
+  }
+}
