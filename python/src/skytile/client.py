@@ -5,7 +5,7 @@ import warnings
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import closing
 from functools import partial
-from typing import TYPE_CHECKING, Any, Self, TypeVar, Unpack, cast
+from typing import TYPE_CHECKING, Any, Literal, Self, TypeVar, Unpack, cast
 
 import fastavro
 
@@ -16,8 +16,9 @@ from .formats import Arrow
 from .look_ups import Headers, LookUps
 from .nodes import Nodes, Streamed, local_nodes, target_of
 from .records import Alert, Detection, SkyObject
-from .selection import AnyPath, Selection, Watchlist, files_of
+from .selection import AnyPath, Selection, Watchlist, files_of, query_of
 from .stream import BatchStream, Stream
+from .topics import order_topic
 
 if TYPE_CHECKING:
     import pandas
@@ -48,6 +49,8 @@ class Client:
         silence: the seconds that a node may send nothing before another is tried. A stream has a
             heartbeat every 10.
         patience: the seconds that all nodes may fail a request before `Unavailable` is raised.
+        token: your group's, from the operator. It lets you make topics, and gives your streams
+            the group's own share of each node.
     """
 
     def __init__(
@@ -57,20 +60,22 @@ class Client:
         ca: AnyPath | None = None,
         silence: float = 15,
         patience: float = 30,
+        token: str | None = None,
     ) -> None:
         self._urls = [urls] if isinstance(urls, str) else list(urls)
         self._ca = None if ca is None else str(ca)
         self._silence = arguments.seconds("silence", silence)
         self._patience = arguments.seconds("patience", patience)
+        self._token = None if token is None else arguments.text("token", token).strip()
         self._streamed = Streamed()
         self._nodes = self._new_nodes()
         self._look_ups = LookUps(self._nodes, self._patience)
 
     @classmethod
-    def local(cls, folder: AnyPath) -> Self:
+    def local(cls, folder: AnyPath, *, token: str | None = None) -> Self:
         """The cluster that ``skytile cluster up --dir FOLDER`` made."""
         urls, ca = local_nodes(folder)
-        return cls(urls, ca=ca)
+        return cls(urls, ca=ca, token=token)
 
     def alerts(
         self,
@@ -320,6 +325,45 @@ class Client:
         """The survey's own columns, each with its ``name``, ``type`` and ``history``."""
         return cast(list[dict[str, Any]], self._get_any("/v1/columns", json.load)["columns"])
 
+    def make_topic(
+        self,
+        name: str,
+        *,
+        partitions: int = 8,
+        format: Literal["avro", "json"] = "avro",
+        **selection: Unpack[Selection],
+    ) -> dict[str, Any]:
+        """Makes a topic for Kafka's consumers, unless just that one is there. It needs the token.
+
+        It takes the keywords of `alerts` that choose alerts or their start, and never changes.
+        """
+        query = query_of(selection) | {"partitions": partitions, "format": format}
+        order = partial(order_topic, "PUT", name, query, files_of(selection))
+        return self._nodes.on_any(order, self._patience)
+
+    def delete_topic(self, name: str) -> None:
+        """Deletes one of your group's topics."""
+        self._nodes.on_any(partial(order_topic, "DELETE", name, {}, {}), self._patience)
+
+    def topics(self) -> list[dict[str, Any]]:
+        """The topics of alerts, each with its ``name``, ``partitions``, ``from`` and ``where``."""
+        return cast(list[dict[str, Any]], self._get_any("/v1/topics", json.load)["topics"])
+
+    def notices(self, after: str | None = None, *, follow: bool = True) -> Iterator[dict[str, Any]]:
+        """Withdrawals, declarations, skips and forks, in order.
+
+        Args:
+            after: the ``cursor`` of the last one that you have had.
+            follow: False ends with those that there are now.
+        """
+        while True:
+            query = {"after": after, "wait": min(self._silence / 2, 60) if follow else 0}
+            page = self._get_any(target_of("/v1/notices", query), json.load)
+            yield from page["notices"]
+            if not (follow or page["notices"]):
+                return
+            after = page["next"]
+
     def status(self) -> dict[str, Any]:
         """The cluster's progress and health."""
         return cast(dict[str, Any], self._get_any("/v1/status", json.load))
@@ -330,6 +374,7 @@ class Client:
             "ca": self._ca,
             "silence": self._silence,
             "patience": self._patience,
+            "token": self._token,
         }
 
     def __setstate__(self, state: dict[str, Any]) -> None:
@@ -351,7 +396,7 @@ class Client:
         )
 
     def _new_nodes(self) -> Nodes:
-        return Nodes(self._urls, self._ca, self._silence, self._streamed)
+        return Nodes(self._urls, self._ca, self._silence, self._streamed, self._token)
 
     def _pages(self, path: str, items: str, **query: object) -> Iterator[dict[str, Any]]:
         while True:

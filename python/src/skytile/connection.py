@@ -27,6 +27,7 @@ class Node(NamedTuple):
     tls: ssl.SSLContext | None
     silence: float
     watch: NodeWatch
+    token: str | None = None
 
     def connect(self) -> http.client.HTTPConnection:
         host = urlsplit(self.url).netloc
@@ -69,9 +70,13 @@ class Connection:
     waited: Callable[[float], None] | None = None
     """Hears how long each read took."""
 
-    def __init__(self, node: Node, target: str, accept: str, files: Mapping[str, bytes]) -> None:
+    def __init__(
+        self, node: Node, target: str, accept: str, files: Mapping[str, bytes], method: str = ""
+    ) -> None:
         self._watch = node.watch
         body, headers = None, {"Accept": accept}
+        if node.token:
+            headers["Authorization"] = f"Bearer {node.token}"
         if files:
             body, headers["Content-Type"] = urllib3.encode_multipart_formdata(files)
         if upload_seconds(files):
@@ -83,13 +88,12 @@ class Connection:
             try:
                 self._socket.settimeout(node.silence + upload_seconds(files))
                 with self._watch.waiting(self.interrupt):
-                    link.request(
-                        "POST" if body else "GET", urlsplit(node.url).path + target, body, headers
-                    )
+                    method = method or ("POST" if body else "GET")
+                    link.request(method, urlsplit(node.url).path + target, body, headers)
                     self._response = link.getresponse()
                 self._socket.settimeout(node.silence)
                 self.headers = self._response.headers
-                if self._response.status != 200:
+                if self._response.status not in (200, 201):
                     with self._response as answer:
                         why = of_answer(answer.status, self.headers["Content-Type"], answer.read())
                     raise SurveyBehind(why) if self.headers["Skytile-Behind"] else why

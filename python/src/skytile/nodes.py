@@ -41,7 +41,12 @@ class Nodes:
     """Keeps to one node, at first a random one, until it fails."""
 
     def __init__(
-        self, urls: Sequence[str], ca: str | None, silence: float, streamed: Streamed
+        self,
+        urls: Sequence[str],
+        ca: str | None,
+        silence: float,
+        streamed: Streamed,
+        token: str | None = None,
     ) -> None:
         if not urls or not all(url.startswith(("http://", "https://")) for url in urls):
             raise ValueError(f"give the nodes' URLs, such as http://127.0.0.1:7400, not {urls}")
@@ -51,6 +56,7 @@ class Nodes:
         self.streamed = streamed
         self._trust = Trust(ca)
         self._silence = silence
+        self._token = token
         self._by_process: dict[int, tuple[urllib3.PoolManager, NodeWatch]] = {}
 
     def _own(self) -> tuple[urllib3.PoolManager, NodeWatch]:
@@ -107,7 +113,7 @@ class Nodes:
 
     def _node_at(self, url: str, watch: NodeWatch) -> Node:
         tls = self._trust.context() if url.startswith("https:") else None
-        return Node(url, tls, self._silence, watch)
+        return Node(url, tls, self._silence, watch, self._token)
 
     def _get(self, url: str) -> urllib3.BaseHTTPResponse:
         tls = {"ssl_context": self._trust.context()} if url.startswith("https:") else None

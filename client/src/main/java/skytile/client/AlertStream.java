@@ -58,12 +58,12 @@ public final class AlertStream implements AutoCloseable {
   private volatile boolean closed;
 
   AlertStream(
-      HttpClient http, List<URI> nodes, UntrustedNodes untrusted, Subscription subscription) {
-    this.nodes = nodes;
+      HttpClient http, Endpoints endpoints, UntrustedNodes untrusted, Subscription subscription) {
+    nodes = endpoints.nodes();
     this.untrusted = untrusted;
     this.subscription = subscription;
     watch = new NodeWatch(http, nodes, subscription.firstNode(), subscription.silence());
-    connector = new StreamConnector(http, untrusted, watch, subscription);
+    connector = new StreamConnector(http, untrusted, watch, subscription, endpoints.groupToken());
     bookmark = new Bookmark(subscription);
     slowness = new SlowStreamDetector(subscription.silence());
     farLinks = new FarLinks(connector);

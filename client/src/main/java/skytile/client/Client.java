@@ -135,8 +135,20 @@ public final class Client implements AutoCloseable {
 
   /** The same for a POST with the token and no body, which must be safe to repeat. */
   public Reply post(String target, Duration patience) throws InterruptedException {
+    return send("POST", target, Optional.empty(), patience);
+  }
+
+  /** The same for any method, with the token and perhaps a body. */
+  public Reply send(
+      String method, String target, Optional<Subscription.Body> body, Duration patience)
+      throws InterruptedException {
     return failover.ask(
-        node -> authorized(request(node, target)).POST(HttpRequest.BodyPublishers.noBody()).build(),
+        node -> {
+          HttpRequest.Builder request = authorized(request(node, target));
+          body.ifPresent(it -> request.header("Content-Type", it.contentType()));
+          byte[] bytes = body.map(Subscription.Body::bytes).orElse(new byte[0]);
+          return request.method(method, HttpRequest.BodyPublishers.ofByteArray(bytes)).build();
+        },
         SILENCE,
         patience,
         reply -> reply.status() != 200 || !reply.hasType("text/"),
@@ -253,7 +265,7 @@ public final class Client implements AutoCloseable {
 
   /** Opens nothing until the first event is asked for. */
   public AlertStream alerts(Subscription subscription) {
-    return new AlertStream(http, endpoints.nodes(), untrusted, subscription);
+    return new AlertStream(http, endpoints, untrusted, subscription);
   }
 
   private HttpRequest.Builder request(URI node, String target) {

@@ -15,7 +15,7 @@ import skytile.world.BadInput;
 /**
  * Where a cluster is, and what a client needs to talk to it.
  *
- * @param token sent with writes only; reading needs none
+ * @param token sent with writes, and with streams if it is a group's; reading needs none
  * @param ca a PEM file of the authorities to trust for HTTPS, in place of the system's. It is read
  *     again for each connection
  */
@@ -74,6 +74,11 @@ public record Endpoints(List<URI> nodes, Optional<String> token, Optional<Path> 
     } catch (GeneralSecurityException e) {
       throw new BadInput("cannot load the certificates to trust: " + e);
     }
+  }
+
+  /** A group's token begins with its name and a dot. */
+  Optional<String> groupToken() {
+    return token.filter(it -> it.matches("[a-z0-9_-]+\\.\\p{XDigit}{64}"));
   }
 
   /** Leaves the token out, so that it never reaches a log. */

@@ -9,6 +9,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -18,7 +19,11 @@ import skytile.world.BadInput;
 
 /** Makes one subscription's requests. Safe for any number of threads. */
 record StreamConnector(
-    HttpClient http, UntrustedNodes untrusted, NodeWatch watch, Subscription subscription) {
+    HttpClient http,
+    UntrustedNodes untrusted,
+    NodeWatch watch,
+    Subscription subscription,
+    Optional<String> groupToken) {
   /** One answer that has begun. */
   record Opened(HttpHeaders headers, WatchedInput body, Container container)
       implements BlockSource {
@@ -63,6 +68,9 @@ record StreamConnector(
   Opened open(URI node, String target, Consumer<HttpHeaders> onHead)
       throws IOException, InterruptedException {
     HttpRequest.Builder request = NodeRequests.to(http, node, target);
+    groupToken
+        .filter(_ -> !TokenGuard.crossesANetworkInTheClear(node))
+        .ifPresent(token -> request.header("Authorization", "Bearer " + token));
     subscription
         .body()
         .ifPresent(

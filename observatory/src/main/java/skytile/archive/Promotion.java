@@ -19,7 +19,9 @@ import skytile.node.StoppedMirror;
 import skytile.node.settings.Address;
 import skytile.node.settings.Setting;
 import skytile.node.settings.Settings;
+import skytile.save.ledger.PlannedFork;
 import skytile.serve.backup.BackupContents;
+import skytile.serve.topics.CountBackups;
 import skytile.world.BadInput;
 import skytile.world.FolderDisk;
 
@@ -36,7 +38,6 @@ import skytile.world.FolderDisk;
  * </ol>
  *
  * @param address the node's
- * @param reopens whether new exposures may take lost ids at once
  * @param despiteDamage whether the operator does without a lost tail or outlook
  */
 public record Promotion(
@@ -44,7 +45,7 @@ public record Promotion(
     ClusterFolder cluster,
     Address address,
     Map<String, String> settings,
-    boolean reopens,
+    PlannedFork fork,
     boolean despiteDamage) {
   /** In the cluster's folder, with the mirror's id. */
   private static final String ORIGIN = "promoted-from";
@@ -121,9 +122,13 @@ public record Promotion(
         first.equals(address),
         "this promotion began with the address %s, not %s. Give the same again."
             .formatted(first, address));
+    PlannedFork begun = mirror.fork().orElse(fork);
     BadInput.require(
-        mirror.reopens().orElse(reopens) == reopens,
-        reopens
+        begun.rereadAfter().equals(fork.rereadAfter()),
+        "this promotion began with another --reread-after. Give the same again.");
+    BadInput.require(
+        begun.reopens() == fork.reopens(),
+        fork.reopens()
             ? "this promotion began without --reopen. Leave it out, and once the cluster runs, run"
                 + " 'skytile reopen'."
             : "this promotion began with --reopen. Give it again.");
@@ -133,7 +138,11 @@ public record Promotion(
   private void handOver(StoppedMirror mirror) throws IOException {
     try (Preload preload = Preload.begin(List.of(node()))) {
       if (!mirror.isHandedOver()) {
-        Path shards = mirror.retire(reopens);
+        Path shards = mirror.retire(fork);
+        Path counts = mirrorDir.resolve(CountBackups.FOLDER);
+        if (FolderDisk.exists(counts)) {
+          FolderDisk.move(counts, node().path(Setting.DATA_DIR).resolve(CountBackups.FOLDER));
+        }
         // Embedded brokers keep their topics, and their consumers' offsets.
         if (FolderDisk.exists(mirrorDir.resolve("kafka"))) {
           FolderDisk.move(mirrorDir.resolve("kafka"), cluster.kafka());

@@ -17,6 +17,7 @@ import skytile.node.settings.Setting;
 import skytile.node.settings.Settings;
 import skytile.save.raft.LogState;
 import skytile.save.register.RegisterStore;
+import skytile.serve.topics.CountBackups;
 import skytile.world.BadInput;
 import skytile.world.Disk;
 import skytile.world.FolderDisk;
@@ -209,6 +210,16 @@ public final class DataFolder implements AutoCloseable {
 
   HeadLog.Settings heads(int nights) {
     return new HeadLog.Settings(() -> new FolderDisk(root.resolve("heads")), nights);
+  }
+
+  /** Has a folder of counts for each topic. */
+  Path counts() {
+    return root.resolve(CountBackups.FOLDER);
+  }
+
+  /** Where a mirror keeps its consumer groups. */
+  Path consumers() {
+    return root.resolve("consumers");
   }
 
   Path exposures() {

@@ -27,6 +27,8 @@ import skytile.serve.api.Subscribers;
 import skytile.serve.backup.BackupRoutes;
 import skytile.serve.feed.FeedRoutes;
 import skytile.serve.http.Route;
+import skytile.serve.kafka.KafkaFront;
+import skytile.serve.topics.SurveyTopics;
 import skytile.world.FolderDisk;
 import skytile.world.World;
 
@@ -43,6 +45,7 @@ final class Frontend {
   private final Lookups lookups;
   private final Optional<Publisher> publisher;
   private final ProcessMetrics metrics;
+  private final SurveyTopics survey;
 
   Frontend(
       World world,
@@ -50,11 +53,13 @@ final class Frontend {
       ProcessMetrics metrics,
       DataFolder data,
       Optional<KafkaSettings> kafka,
+      SurveyTopics survey,
       boolean warmsUp,
       Optional<NodeIdentity> amongPeers) {
     this.world = world;
     this.follower = follower;
     this.metrics = metrics;
+    this.survey = survey;
     Streams streams = follower.streams();
     warm =
         warmsUp
@@ -126,10 +131,17 @@ final class Frontend {
             own,
             BackupRoutes.routes(ledger, replicas),
             new FeedRoutes(follower.feed(), ledger, replicas, subscribers).routes(),
-            new RegistryRoutes(topics, ledger::freshRecipe).routes(),
+            new RegistryRoutes(
+                    () ->
+                        Stream.concat(topics.stream().map(Topic::name), survey.inAvro().stream())
+                            .distinct()
+                            .toList(),
+                    ledger::freshRecipe)
+                .routes(),
+            survey.readingRoutes(),
             reads.apply(
                 new StreamRoutes(follower.streams(), follower.sender(), subscribers, ledger)
-                    .routes()),
+                    .routes().stream().map(survey.groups()::counting).toList()),
             reads.apply(PublicApi.reading(ledger, lookups, publisher)))
         .flatMap(List::stream)
         .toList();
@@ -142,6 +154,7 @@ final class Frontend {
     }
     try {
       long startNanos = System.nanoTime();
+      KafkaFront.warmUp();
       WarmUp.play(scratch, WarmUp.LIMIT, _ -> {});
       if (amongPeers.isPresent()) {
         WarmUpCalls.play(amongPeers.get(), WarmUp.LIMIT.minusNanos(System.nanoTime() - startNanos));

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,6 +20,7 @@ import skytile.limit.SpillFiles;
 import skytile.limit.StreamLimits;
 import skytile.mirror.Mirror;
 import skytile.mirror.Rewind;
+import skytile.node.settings.Address;
 import skytile.publish.kafka.KafkaSettings;
 import skytile.publish.kafka.Topic;
 import skytile.save.register.RegisterStore;
@@ -30,6 +32,7 @@ import skytile.serve.feed.PresentHistory;
 import skytile.serve.http.HttpLimits;
 import skytile.serve.http.HttpServer;
 import skytile.serve.http.Route;
+import skytile.serve.topics.SurveyTopics;
 import skytile.store.replica.TileSettings;
 import skytile.store.replica.Tiling;
 import skytile.store.shard.SegmentStore;
@@ -104,6 +107,12 @@ public final class MirrorServer {
     mirror.start();
     Tiling.labelOnceProved(
         world, mirror.ledger(), mirror.follower().tiles(), new FolderDisk(folder.shards()));
+    KafkaService consumers =
+        KafkaService.ofMirror(
+            world,
+            mirror.follower(),
+            new Address(options.address().getHostString(), options.address().getPort()),
+            folder);
     Frontend frontend =
         new Frontend(
             world,
@@ -111,13 +120,16 @@ public final class MirrorServer {
             metrics,
             folder,
             options.kafka(),
+            consumers.topics(),
             options.warmsUp(),
             Optional.empty());
     Runtime.getRuntime().addShutdownHook(new Thread(frontend::standDown, "stand-down"));
     addMetrics(metrics, mirror);
     List<Route> routes =
         frontend.routes(
-            MirrorRoutes.refusingUploads(),
+            Stream.concat(
+                    MirrorRoutes.refusingUploads().stream(), SurveyTopics.refusingOrders().stream())
+                .toList(),
             options.kafka().map(KafkaSettings::topics).orElse(List.of(Topic.ALL_ALERTS)),
             reads -> MirrorRoutes.asOfMirror(mirror.ledger(), reads));
     new HttpServer(
@@ -126,7 +138,8 @@ public final class MirrorServer {
         tokens,
         routes.stream().map(route -> guarded(ifWhole(route, mirror), options)).toList(),
         () -> TimelineRoutes.headers(mirror.ledger()),
-        HttpLimits.DEFAULT);
+        HttpLimits.DEFAULT,
+        consumers.guests());
     LOG.info(LISTENS + " {}:{}", options.address().getHostString(), options.address().getPort());
     if (!options.address().getAddress().isLoopbackAddress()) {
       KernelSettings.warnIfMissing();

@@ -43,6 +43,7 @@ import skytile.serve.backup.LoadCheck;
 import skytile.serve.http.HttpLimits;
 import skytile.serve.http.HttpServer;
 import skytile.serve.http.Route;
+import skytile.serve.topics.SurveyTopics;
 import skytile.store.replica.Tiling;
 import skytile.store.shard.SegmentStore;
 import skytile.store.shard.Store;
@@ -98,6 +99,7 @@ final class Node {
     services.start(
         LoadCheck.start(world, services.peers(), services.ledger(), settings.founders(), shards));
     Tiling.labelOnceProved(world, services.ledger(), services.follower().tiles(), shards);
+    KafkaService consumers = KafkaService.ofNode(world, services, settings, data);
     frontend =
         new Frontend(
             world,
@@ -105,6 +107,7 @@ final class Node {
             metrics,
             data,
             kafka,
+            consumers.topics(),
             warmsUp,
             Optional.of(settings.identity()).filter(_ -> settings.members().size() > 1));
     new NodeMetrics(metrics, settings, world.loop(), services);
@@ -118,9 +121,10 @@ final class Node {
         settings.listenAt(self.port()),
         https,
         settings.tokens(),
-        routes(shards),
+        routes(shards, consumers.topics()),
         () -> TimelineRoutes.headers(services.ledger()),
-        HttpLimits.DEFAULT);
+        HttpLimits.DEFAULT,
+        consumers.guests());
     LOG.info("node {} listens on {}, for {}", self.id(), settings.listenHost(), settings.url());
     if (!Settings.isLoopback(settings.listenHost())) {
       KernelSettings.warnIfMissing();
@@ -145,13 +149,14 @@ final class Node {
         .join();
   }
 
-  private List<Route> routes(Disk shards) {
+  private List<Route> routes(Disk shards, SurveyTopics topics) {
     ClusterLedger ledger = services.ledger();
     List<Route> own = new ArrayList<>(new MemberRoutes(ledger).routes());
     own.addAll(PublicApi.ingest(ledger, services.heartbeat()::leastMemoryMib));
     own.addAll(CameraRoutes.orders(ledger));
     own.add(ColumnRoutes.declaring(ledger));
     own.add(UnitsRoutes.stating(ledger));
+    own.addAll(topics.orders(ledger, settings.tokens()));
     own.add(new WithdrawalRoute(ledger, frontend.lookups()).route());
     own.add(TimelineRoutes.reopening(ledger));
     own.add(PointingRoute.of(services.pointings()::announce));

@@ -278,6 +278,10 @@ public final class Services {
     return controller.standDown();
   }
 
+  LedgerStateMachine stateMachine() {
+    return stateMachine;
+  }
+
   Heartbeat heartbeat() {
     return heartbeat;
   }

@@ -13,7 +13,6 @@ import skytile.cluster.Charter;
 import skytile.mirror.Mirror;
 import skytile.mirror.Settlement;
 import skytile.save.ledger.PlannedFork;
-import skytile.save.ledger.SurveyTimeline;
 import skytile.save.register.RegisterStore;
 import skytile.serve.backup.BackupContents;
 import skytile.serve.backup.PromotedContents;
@@ -83,9 +82,9 @@ public final class StoppedMirror implements AutoCloseable {
         .orElseThrow(() -> new CorruptData(root.resolve(BackupContents.FILE) + " is missing"));
   }
 
-  /** Whether the survey is to be reopened at once, if that is fixed. */
-  public Optional<Boolean> reopens() throws IOException {
-    return folder.isRetired() ? contents().fork().map(PlannedFork::reopens) : Optional.empty();
+  /** The fork that the cluster will begin with, if that is fixed. */
+  public Optional<PlannedFork> fork() throws IOException {
+    return folder.isRetired() ? contents().fork() : Optional.empty();
   }
 
   /**
@@ -119,12 +118,10 @@ public final class StoppedMirror implements AutoCloseable {
   /**
    * Ends its life as a mirror, and gives the folder of its shards, as a restore would have left it.
    */
-  public Path retire(boolean reopens) throws IOException {
+  public Path retire(PlannedFork fork) throws IOException {
     if (!folder.isRetired()) {
       folder.labelAsMirror(); // what follows writes in this release's format
-      settle()
-          .forking(new PlannedFork(SurveyTimeline.Cause.PROMOTION, reopens))
-          .write(new FolderDisk(root));
+      settle().forking(fork).write(new FolderDisk(root));
       folder.retire();
     }
     BackupContents contents = contents();

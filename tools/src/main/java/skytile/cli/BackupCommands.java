@@ -34,6 +34,7 @@ import skytile.save.register.SkyIndex;
 import skytile.serve.backup.BackupContents;
 import skytile.serve.backup.BackupRoutes;
 import skytile.serve.backup.SurveySnapshot;
+import skytile.serve.topics.CountBackups;
 import skytile.world.BadInput;
 import skytile.world.Futures;
 
@@ -67,6 +68,8 @@ abstract class BackupCommands extends Subcommand implements Callable<Integer> {
       try (Client admin = cluster.admin()) {
         SurveySnapshot snapshot = BackupRoutes.snapshot(new AdminPost(admin));
         BackupWriter.write(snapshot, folder);
+        CountBackups.update(
+            folder, snapshot.contents().outlook().orElseThrow(), new AdminPost(admin));
         return "Backed up " + snapshot.contents().describe();
       }
     }
@@ -76,9 +79,11 @@ abstract class BackupCommands extends Subcommand implements Callable<Integer> {
   static final class Restore extends BackupCommands {
     @Mixin private NewNodesOptions options = new NewNodesOptions();
     @Mixin private ReopenOption reopen = new ReopenOption();
+    @Mixin private RereadOption reread = new RereadOption();
 
     @Override
     String run() throws IOException {
+      PlannedFork fork = reread.fork(SurveyTimeline.Cause.RESTORE, reopen);
       options.announce();
       try (Backup backup = new Backup(folder)) {
         SurveySnapshot snapshot = backup.snapshot(options.place());
@@ -121,11 +126,11 @@ abstract class BackupCommands extends Subcommand implements Callable<Integer> {
             Resharding.copy(snapshot, charter, preload.targets());
           }
           indexed.join();
+          for (Settings node : nodes) {
+            CountBackups.restore(folder, node.path(Setting.DATA_DIR));
+          }
 
-          preload.commit(
-              contents
-                  .withCharter(charter)
-                  .forking(new PlannedFork(SurveyTimeline.Cause.RESTORE, reopen.isGiven)));
+          preload.commit(contents.withCharter(charter).forking(fork));
         }
         return "Restored "
             + contents.describe()

@@ -16,6 +16,7 @@ import skytile.client.Client;
 import skytile.client.Endpoints;
 import skytile.client.QueryString;
 import skytile.client.Reply;
+import skytile.client.Subscription;
 import skytile.cluster.security.Tokens;
 import skytile.deployment.ClusterFolder;
 import skytile.deployment.LocalCluster;
@@ -42,7 +43,8 @@ final class ClusterOptions {
       showDefaultValue = Visibility.NEVER,
       paramLabel = "TOKEN",
       description =
-          "Without --token-file: the token for writing. SKYTILE_TOKEN keeps it out of 'ps'.")
+          "Without --token-file: the token for writing, or a group's. SKYTILE_TOKEN keeps it out of"
+              + " 'ps'.")
   private @Nullable String token;
 
   @Option(names = "--token-file", paramLabel = "FILE", description = "A file that holds the token.")
@@ -112,13 +114,18 @@ final class ClusterOptions {
 
   /** Posts an order that is safe to repeat, until some node answers, and gives that answer. */
   JsonNode order(String target) throws InterruptedException {
+    return order("POST", target, Optional.empty());
+  }
+
+  JsonNode order(String method, String target, Optional<Subscription.Body> body)
+      throws InterruptedException {
     try (Client admin = admin()) {
-      Reply reply = admin.post(target, ORDER_PATIENCE);
+      Reply reply = admin.send(method, target, body, ORDER_PATIENCE);
       BadInput.require(
           reply.status() != 404 || !reply.json().path("error").asText().startsWith("no route"),
           "this needs this release on every node, and one does not know the order; give it again"
               + " once all have it");
-      return reply.succeeded().json();
+      return (reply.status() == 201 ? reply : reply.succeeded()).json();
     }
   }
 

@@ -59,6 +59,8 @@ public final class Main {
           ReopenCommand.class,
           ResendCommand.class,
           SubscribersCommand.class,
+          GroupCommand.class,
+          TopicCommand.class,
           TokenCommand.class,
           ListenCommand.class,
           SimulateCommand.class,

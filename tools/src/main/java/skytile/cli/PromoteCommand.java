@@ -15,6 +15,7 @@ import skytile.deployment.LocalSetup;
 import skytile.node.settings.Address;
 import skytile.node.settings.Settings;
 import skytile.save.ledger.EarlierRelease;
+import skytile.save.ledger.SurveyTimeline;
 import skytile.serve.backup.BackupContents;
 
 @Command(
@@ -56,6 +57,7 @@ final class PromoteCommand extends Subcommand implements Callable<Integer> {
 
   @Mixin private SetOption settings = new SetOption();
   @Mixin private ReopenOption reopen = new ReopenOption();
+  @Mixin private RereadOption reread = new RereadOption();
 
   @Override
   public Integer call() throws IOException {
@@ -63,7 +65,13 @@ final class PromoteCommand extends Subcommand implements Callable<Integer> {
     ClusterFolder cluster = new ClusterFolder(dir);
     Address address = ClusterCommand.address(host + ":" + basePort);
     BackupContents contents =
-        new Promotion(mirror, cluster, address, settings.values, reopen.isGiven, despiteDamage)
+        new Promotion(
+                mirror,
+                cluster,
+                address,
+                settings.values,
+                reread.fork(SurveyTimeline.Cause.PROMOTION, reopen),
+                despiteDamage)
             .run();
     if (contents.endsInEarlierRelease()) {
       err().println(EarlierRelease.WARNING);

@@ -7,6 +7,7 @@ import java.io.StringWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** One run of a skytile command in this JVM, with both its outputs as one text. */
 public record CommandRun(int status, String text) {
@@ -21,6 +22,14 @@ public record CommandRun(int status, String text) {
     PrintWriter both = new PrintWriter(text, true);
     int status = Main.commandLine().setOut(both).setErr(both).execute(arguments);
     return new CommandRun(status, text.toString());
+  }
+
+  /** Gives the output of a command on a cluster's folder, which must succeed. */
+  public static String succeeding(Path dir, Object... words) {
+    return of(Stream.concat(Stream.of(words), Stream.of("--dir", dir))
+            .map(String::valueOf)
+            .toArray(String[]::new))
+        .succeeds();
   }
 
   /** The command as a process of its own, for tests of its real output and of its death. */

@@ -81,6 +81,8 @@ public record Setting<T>(
       whole("scrub-mib-per-second", "16", 1, 1 << 16);
   public static final Setting<String> KAFKA =
       of("kafka", "", "'embedded', or HOST:PORT addresses of brokers", Setting::kafka);
+  public static final Setting<Address> KAFKA_ADDRESS =
+      of("kafka-address", null, "HOST:PORT", Address::parse);
   public static final Setting<Integer> KAFKA_PORT = whole("kafka-port", null, 1, 65_535);
   public static final Setting<List<Topic>> KAFKA_TOPICS =
       of(

@@ -213,6 +213,11 @@ public final class Settings {
     return new Tokens(path(Setting.SECRETS_DIR));
   }
 
+  /** Where Kafka's consumers are told to find this node. */
+  public Address kafkaAddress() {
+    return find(Setting.KAFKA_ADDRESS).orElse(get(Setting.NODES).get(nodeId()));
+  }
+
   /** Where Kafka is, if it is on. */
   public Optional<String> kafkaBrokers() {
     return embedsKafka()

@@ -3,6 +3,7 @@ package skytile.publish.offsets;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 import skytile.world.Disk;
 import skytile.world.Unavailable;
 
@@ -13,6 +14,8 @@ import skytile.world.Unavailable;
 public final class CountFiles {
   /** Makes a page of 64 KiB, which holds about a night of 8 parts. */
   public static final int PAGE_CELLS = 8192;
+
+  private static final int PAGES_A_COPY = 32;
 
   private final Disk disk;
   private final int pageCells;
@@ -27,6 +30,16 @@ public final class CountFiles {
   /** Whether the folder must be opened anew, so that counting goes on from the lost page. */
   public boolean hasLostPage() {
     return hasLostPage;
+  }
+
+  /** The first stored pages of a range, as they are, for another node or a backup to check. */
+  public List<byte[]> copies(int firstPage, int endPage) {
+    return IntStream.range(firstPage, endPage)
+        .limit(PAGES_A_COPY)
+        .mapToObj(number -> disk.read(name(number)))
+        .takeWhile(Optional::isPresent)
+        .map(Optional::get)
+        .toList();
   }
 
   boolean isFull(CountPage page) {

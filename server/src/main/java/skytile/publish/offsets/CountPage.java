@@ -76,6 +76,10 @@ final class CountPage {
     return 1 + Bisection.first(rows() - 1, row -> cell(row + 1, column) > value);
   }
 
+  boolean beginsLike(CountPage other) {
+    return Arrays.equals(cells, 0, width, other.cells, 0, other.width);
+  }
+
   CountPage plus(ExposureCount count) {
     long[] more = Arrays.copyOf(cells, cells.length + width);
     more[cells.length + EXPOSURE] = count.exposureId();

@@ -37,7 +37,7 @@ record OffsetRange(long timeline, long afterExposure, long firstOffset) {
       Ancestry.Start fork = ancestry.timelines().get(place);
       long firstOffset =
           Math.max(offsetAt(fork.millis()), ranges.getLast().firstOffset + LEAST_ROOM);
-      ranges.add(new OffsetRange(fork.id(), ancestry.keptByForksFrom(place), firstOffset));
+      ranges.add(new OffsetRange(fork.id(), ancestry.numberedBefore(place), firstOffset));
     }
     return List.copyOf(ranges);
   }

@@ -56,6 +56,26 @@ record TopicCounts(CountFiles files, int fullPages, CountPage tail) {
     return new TopicCounts(files, pages, page.countedThrough(through));
   }
 
+  /** Pages end at the same rows on every node, so a copy replaces the tail or follows it. */
+  TopicCounts withCopies(List<byte[]> copies, Ancestry ancestry) {
+    int pages = fullPages;
+    CountPage page = tail;
+    for (byte[] bytes : copies) {
+      Optional<CountPage> copy = CountPage.decode(bytes).flatMap(it -> keptOf(it, ancestry));
+      if (copy.isEmpty()) {
+        break;
+      }
+      if (files.isFull(page) && copy.get().beginsLike(page.next())) {
+        files.write(pages++, page);
+        page = page.next();
+      }
+      if (copy.get().beginsLike(page) && copy.get().through() > page.through()) {
+        page = copy.get();
+      }
+    }
+    return new TopicCounts(files, pages, page);
+  }
+
   void save() {
     files.write(fullPages, tail);
   }

@@ -3,6 +3,7 @@ package skytile.publish.offsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntFunction;
 import skytile.publish.offsets.OffsetPlace.InExposure;
 import skytile.world.Bisection;
 import skytile.world.Invariants;
@@ -12,7 +13,7 @@ import skytile.world.Invariants;
  * the survey's timelines and the counts, so nodes agree on them without a word. It never changes,
  * and any thread may ask it. A call may block on the disk.
  */
-public final class TopicOffsets {
+public final class TopicOffsets implements PartitionOffsets {
   private final TopicCounts counts;
   private final List<OffsetRange> ranges;
 
@@ -48,29 +49,55 @@ public final class TopicOffsets {
     return new TopicOffsets(counts.plus(more, through), ranges, firstRanks);
   }
 
+  /** The next pages from this one on, with the one in memory if they reach it. */
+  public List<byte[]> copies(int firstPage) {
+    List<byte[]> pages = new ArrayList<>(counts.files().copies(firstPage, counts.fullPages()));
+    if (firstPage + pages.size() == counts.fullPages()) {
+      pages.add(counts.tail().encode());
+    }
+    return pages;
+  }
+
+  /**
+   * The same with another node's pages, as far as they are of this history.
+   *
+   * @param source gives some pages from a number on, as {@link #copies} does
+   */
+  public TopicOffsets withCopies(IntFunction<List<byte[]>> source, Ancestry ancestry) {
+    TopicCounts known = counts;
+    for (long before = -1; known.through() > before; ) {
+      before = known.through();
+      known = known.withCopies(source.apply(known.fullPages()), ancestry);
+    }
+    return new TopicOffsets(known, ranges, firstRanks);
+  }
+
   /** Stores the last page too, so that a restart need not count it again. */
   public void save() {
     counts.save();
   }
 
-  /** The survey's timeline. These offsets say nothing about a later one. */
+  @Override
   public long timeline() {
     return ranges.getLast().timeline();
   }
 
+  @Override
   public long countedThrough() {
     return counts.through();
   }
 
-  /** The same for every partition. */
+  @Override
   public long start() {
     return ranges.getFirst().firstOffset();
   }
 
+  @Override
   public long end(int part) {
     return endOf(firstRanks.size() - 1, part);
   }
 
+  @Override
   public OffsetPlace find(int part, long offset) {
     int reached = firstRanks.size();
     int range = Bisection.first(reached, it -> endOf(it, part) > offset);
@@ -83,7 +110,7 @@ public final class TopicOffsets {
         : exposureOf(range, part, firstRanks.get(range)[part] + offset - first);
   }
 
-  /** The first exposure at or after a time that has an alert in the partition. */
+  @Override
   public Optional<InExposure> firstFrom(int part, long millis) {
     long rank = counts.totalBefore(part, millis);
     int range = Bisection.first(firstRanks.size(), it -> endRank(it, part) > rank);

@@ -5,92 +5,112 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skytile.limit.Holder;
 import skytile.publish.offsets.Ancestry;
 import skytile.publish.offsets.CountFiles;
 import skytile.publish.offsets.ExposureCount;
+import skytile.publish.offsets.PartitionOffsets;
 import skytile.publish.offsets.TopicOffsets;
 import skytile.publish.pull.PartCounts;
 import skytile.publish.pull.Pull;
 import skytile.publish.pull.Subscriptions;
-import skytile.world.Disk;
 import skytile.world.Futures;
 import skytile.world.Unavailable;
 
 /**
- * A topic on this node. Its own virtual thread counts each exposure, whether or not anybody reads,
- * and any thread may ask for the offsets so far.
+ * A topic of alerts. Its own virtual thread counts each exposure, whether or not anybody reads.
+ *
+ * <p>A filter is counted as its exposures come, since it then shares the streams' sift. A topic
+ * without one costs a listing of every row, which not all nodes should pay. So while nobody reads
+ * it here, its counter rests, and catches up now and then, from other nodes' pages if they have it.
  */
-public final class CountedTopic implements AutoCloseable {
+final class CountedTopic implements ServedTopic, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(CountedTopic.class);
 
   /** How soon it tries again after a failure, and notices a fork that no exposure follows. */
   private static final Duration RECHECK = Duration.ofMillis(500);
 
-  /** After a crash, the exposures of this much time are counted again. */
+  /** After a crash or a rest, the exposures of about this much time are left to count. */
   private static final Duration SAVE_EVERY = Duration.ofMinutes(5);
 
+  private static final int PEERS_ASKED = 2;
   private static final double MJD_OF_1970 = 40_587;
 
   private final TopicDefinition definition;
   private final UUID id;
   private final SurveyHistory survey;
   private final Subscriptions subscriptions;
-  private final Disk disk;
+  private final CountFolders folders;
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
   private final Thread counter;
   private volatile Optional<TopicOffsets> offsets = Optional.empty();
   private volatile CompletableFuture<Void> changed = new CompletableFuture<>();
+  private volatile CompletableFuture<Void> asked = new CompletableFuture<>();
+  private volatile long askedNanos = System.nanoTime() - SAVE_EVERY.toNanos();
 
   CountedTopic(
-      TopicDefinition definition, SurveyHistory survey, Subscriptions subscriptions, Disk disk) {
+      TopicDefinition definition,
+      SurveyHistory survey,
+      Subscriptions subscriptions,
+      CountFolders folders) {
     this.definition = definition;
     id = definition.id();
     this.survey = survey;
     this.subscriptions = subscriptions;
-    this.disk = disk;
+    this.folders = folders;
     counter = Thread.ofVirtual().name("count-" + definition.name()).start(this::keepCounting);
   }
 
-  public TopicDefinition definition() {
+  TopicDefinition definition() {
     return definition;
   }
 
+  @Override
+  public String name() {
+    return definition.name();
+  }
+
+  @Override
   public UUID id() {
     return id;
   }
 
-  /** Throws {@link Unavailable} while this node cannot count, so that readers look elsewhere. */
-  public TopicOffsets offsets() {
-    return offsets
-        .filter(this::isCurrent)
-        .orElseThrow(() -> new Unavailable("this node cannot count " + definition.name() + " now"));
+  @Override
+  public int partitions() {
+    return definition.partitions();
   }
 
-  /** Ends at the next change of {@link #offsets}. Take it before those, and never cancel it. */
+  @Override
   public CompletableFuture<?> changed() {
     return changed;
   }
 
-  /** Blocks until an exposure is counted, or throws {@link Unavailable} at the deadline. */
-  public TopicOffsets offsetsThrough(long exposureId, long deadlineNanos) {
+  @Override
+  public PartitionOffsets offsetsThrough(long exposureId, long deadlineNanos) {
+    askedNanos = System.nanoTime();
+    asked.complete(null);
     while (true) {
       CompletableFuture<?> next = changed;
       Optional<TopicOffsets> enough =
           offsets.filter(it -> isCurrent(it) && it.countedThrough() >= exposureId);
       long leftNanos = deadlineNanos - System.nanoTime();
       if (enough.isPresent() || leftNanos <= 0) {
-        return enough.orElseThrow(
-            () -> new Unavailable("this node is still counting " + definition.name()));
+        return enough.orElseThrow(() -> new Unavailable("this node is still counting " + name()));
       }
       FutureWaits.forAny(List.of(next), leftNanos);
     }
   }
 
-  /** The client counts in the node's limits on streams. */
-  public PartitionReader reader(int partition, Holder client) {
+  @Override
+  public boolean isBehind(PartitionOffsets known) {
+    return known.countedThrough() < survey.lastHeard();
+  }
+
+  @Override
+  public RecordReader reader(int partition, Holder client) {
     return new PartitionReader(this, partition, subscriptions, client);
   }
 
@@ -105,39 +125,68 @@ public final class CountedTopic implements AutoCloseable {
     }
   }
 
+  /** It leaves a counter at rest. */
+  List<byte[]> pages(int firstPage) {
+    return offsets
+        .map(it -> it.copies(firstPage))
+        .orElseGet(
+            () ->
+                new CountFiles(folders.of(id), CountFiles.PAGE_CELLS)
+                    .copies(firstPage, Integer.MAX_VALUE));
+  }
+
   /** Asked after a pull has given something, it shows that this was of the offsets' history. */
-  boolean isCurrent(TopicOffsets known) {
+  boolean isCurrent(PartitionOffsets known) {
     return survey.isOn(known.timeline());
+  }
+
+  private boolean isWanted() {
+    return definition.filter().isPresent() || System.nanoTime() - askedNanos < SAVE_EVERY.toNanos();
   }
 
   private void keepCounting() {
     String lastFailure = "";
-    while (!closed.isDone()) {
+    for (rest(); !closed.isDone(); rest()) {
       try {
         countOneTimeline();
       } catch (RuntimeException e) {
         Throwable why = Futures.cause(e);
         if (!(why instanceof Unavailable) && !why.toString().equals(lastFailure)) {
-          LOG.warn("topic {} cannot be counted on this node for now", definition.name(), why);
+          LOG.warn("topic {} cannot be counted on this node for now", name(), why);
         }
         lastFailure = why.toString();
+        show(Optional.empty());
+        FutureWaits.forAny(List.of(closed), RECHECK.toNanos());
       }
       show(Optional.empty());
-      FutureWaits.forAny(List.of(closed), RECHECK.toNanos());
+    }
+  }
+
+  /** Its length is random, so that nodes wake one at a time. */
+  private void rest() {
+    asked = new CompletableFuture<>();
+    if (!isWanted()) {
+      long nanos = (long) (SAVE_EVERY.toNanos() * ThreadLocalRandom.current().nextDouble(0.5, 1.5));
+      FutureWaits.forAny(List.of(closed, asked), nanos);
     }
   }
 
   private void countOneTimeline() {
     Ancestry ancestry = survey.ancestry().join();
-    CountFiles files = new CountFiles(disk, CountFiles.PAGE_CELLS);
-    int parts = definition.partitions();
-    TopicOffsets known = TopicOffsets.open(files, parts, definition.origin(), ancestry);
+    long dueThrough = survey.lastHeard();
+    CountFiles files = new CountFiles(folders.of(id), CountFiles.PAGE_CELLS);
+    TopicOffsets known = TopicOffsets.open(files, partitions(), definition.origin(), ancestry);
     long savedThrough = known.countedThrough();
     long savedNanos = System.nanoTime();
+    known = withPeersPages(known, ancestry, dueThrough);
+    long from = known.countedThrough() + 1;
     try (Pull<PartCounts> pull =
-        subscriptions.counts(definition.filter(), parts, savedThrough + 1, Holder.NODE).join()) {
+        subscriptions.counts(definition.filter(), partitions(), from, Holder.NODE).join()) {
       show(Optional.of(known));
-      while (!closed.isDone() && !files.hasLostPage() && isCurrent(known)) {
+      while (!closed.isDone()
+          && !files.hasLostPage()
+          && isCurrent(known)
+          && (isWanted() || known.countedThrough() < dueThrough)) {
         known = countMore(known, pull);
         if (known.countedThrough() > savedThrough
             && System.nanoTime() - savedNanos > SAVE_EVERY.toNanos()) {
@@ -151,6 +200,15 @@ public final class CountedTopic implements AutoCloseable {
         known.save();
       }
     }
+  }
+
+  private TopicOffsets withPeersPages(TopicOffsets own, Ancestry ancestry, long dueThrough) {
+    TopicOffsets known = own;
+    for (int tried = 0; tried < PEERS_ASKED && known.countedThrough() < dueThrough; tried++) {
+      int attempt = tried;
+      known = known.withCopies(page -> folders.ofPeer(attempt, id, page), ancestry);
+    }
+    return known;
   }
 
   private TopicOffsets countMore(TopicOffsets known, Pull<PartCounts> pull) {

@@ -5,16 +5,14 @@ import java.util.concurrent.CompletableFuture;
 import skytile.publish.offsets.Ancestry;
 import skytile.save.access.LedgerClient;
 import skytile.save.ledger.SurveyTimeline;
+import skytile.save.ledger.Timelines;
 import skytile.world.Unavailable;
 
 /** The history as a node's or a mirror's ledger has it. */
 public record LedgerHistory(LedgerClient ledger) implements SurveyHistory {
   @Override
   public CompletableFuture<Ancestry> ancestry() {
-    return ledger
-        .timelines()
-        .thenApply(
-            known -> new Ancestry(known.all().stream().map(LedgerHistory::startOf).toList()));
+    return ledger.timelines().thenApply(LedgerHistory::ancestryOf);
   }
 
   @Override
@@ -27,11 +25,25 @@ public record LedgerHistory(LedgerClient ledger) implements SurveyHistory {
     return ledger.freshDecided();
   }
 
+  @Override
+  public long lastHeard() {
+    return ledger.lastWatermarks().lastDecided();
+  }
+
   /** A mirror makes up the time of a fork that it has not heard of, and offsets rest on that. */
-  private static Ancestry.Start startOf(SurveyTimeline timeline) {
-    if (timeline.cause() == SurveyTimeline.Cause.UNHEARD) {
+  public static Ancestry ancestryOf(Timelines known) {
+    if (known.current().cause() == SurveyTimeline.Cause.UNHEARD) {
       throw new Unavailable("this mirror has yet to hear when its timeline began");
     }
-    return new Ancestry.Start(timeline.id(), timeline.forkedAfter(), timeline.forkedMillis());
+    return new Ancestry(
+        known.all().stream()
+            .map(
+                it ->
+                    new Ancestry.Start(
+                        it.id(),
+                        it.forkedAfter(),
+                        it.forkedMillis(),
+                        Math.min(it.forkedAfter(), it.rereadAfter().orElse(Long.MAX_VALUE))))
+            .toList());
   }
 }

@@ -7,9 +7,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import skytile.limit.Holder;
-import skytile.publish.offsets.OffsetPlace;
 import skytile.publish.offsets.OffsetPlace.InExposure;
-import skytile.publish.offsets.TopicOffsets;
+import skytile.publish.offsets.PartitionOffsets;
 import skytile.publish.pull.Pull;
 import skytile.publish.pull.PulledAlert;
 import skytile.publish.pull.Subscriptions;
@@ -18,11 +17,10 @@ import skytile.world.Invariants;
 import skytile.world.Unavailable;
 
 /**
- * Reads one partition for one client. It keeps a stream open for as long as the client asks for
- * consecutive offsets, and checks every alert against the counts. One thread at a time may use it,
- * and no call waits for an alert. Close it after a failure.
+ * Reads a partition of alerts. It keeps a stream open for as long as the client asks for
+ * consecutive offsets, and checks every alert against the counts.
  */
-public final class PartitionReader implements AutoCloseable {
+final class PartitionReader implements RecordReader {
   private static final int TAKE_BYTES = 64 << 10;
 
   private final CountedTopic topic;
@@ -45,13 +43,8 @@ public final class PartitionReader implements AutoCloseable {
     this.client = client;
   }
 
-  /**
-   * The alerts from an offset on that are ready, up to the end of its exposure. They stay next
-   * until {@link #pass} is called.
-   *
-   * @param place where these offsets have that offset
-   */
-  public List<NumberedAlert> peek(TopicOffsets offsets, InExposure place, long offset) {
+  @Override
+  public List<NumberedRecord> peek(PartitionOffsets offsets, InExposure place, long offset) {
     if (stream == null || offset != nextOffset || offsets.timeline() != timeline) {
       close();
       int skipped = Math.toIntExact(offset - place.firstOffset());
@@ -70,17 +63,17 @@ public final class PartitionReader implements AutoCloseable {
       taken.addAll(batch.items());
       requireAgreement(!taken.isEmpty() || batch.completeThrough() < place.exposureId());
     }
-    List<NumberedAlert> ready = new ArrayList<>();
+    List<NumberedRecord> ready = new ArrayList<>();
     for (PulledAlert alert : taken) {
       if (offset + ready.size() < place.endOffset()) {
         requireAgreement(alert.exposureId() == place.exposureId());
-        ready.add(new NumberedAlert(offset + ready.size(), place, alert));
+        ready.add(topic.definition().format().recordOf(offset + ready.size(), alert));
       }
     }
     return ready;
   }
 
-  /** Moves past so many of the alerts that {@link #peek} gave. */
+  @Override
   public void pass(int alerts) {
     for (int passed = 0; passed < alerts; passed++) {
       taken.remove();
@@ -88,10 +81,7 @@ public final class PartitionReader implements AutoCloseable {
     nextOffset += alerts;
   }
 
-  /**
-   * Ends once {@link #peek} may have more, after it gave nothing at an {@link OffsetPlace} in an
-   * exposure. Never cancel it.
-   */
+  @Override
   public CompletableFuture<?> ready() {
     if (stream == null) {
       return CompletableFuture.completedFuture(null);
@@ -99,7 +89,6 @@ public final class PartitionReader implements AutoCloseable {
     return stream.state() == CompletableFuture.State.SUCCESS ? stream.join().ready() : stream;
   }
 
-  /** Ends its stream. It may be used again. */
   @Override
   public void close() {
     if (stream != null) {

@@ -1,63 +1,89 @@
 package skytile.publish.topic;
 
+import java.time.Duration;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import skytile.publish.pull.Subscriptions;
-import skytile.world.Disk;
 
 /** The topics of a node or a mirror. Any thread may use it. */
 public final class ServedTopics implements AutoCloseable {
   private final SurveyHistory survey;
   private final Subscriptions subscriptions;
-  private final Function<UUID, Disk> folders;
-  private volatile Map<String, CountedTopic> byName = Map.of();
+  private final CountFolders folders;
+  private final List<ServedTopic> uncounted;
+  private final CompletableFuture<Void> loaded = new CompletableFuture<>();
+  private Map<UUID, CountedTopic> counted = Map.of();
+  private volatile Map<String, ServedTopic> byName = Map.of();
 
   /**
    * Starts with none.
    *
-   * @param folders gives the one for the counts of the topic with an id
+   * @param uncounted those that hold no alerts, and are served with any others
    */
   public ServedTopics(
-      SurveyHistory survey, Subscriptions subscriptions, Function<UUID, Disk> folders) {
+      SurveyHistory survey,
+      Subscriptions subscriptions,
+      CountFolders folders,
+      List<ServedTopic> uncounted) {
     this.survey = survey;
     this.subscriptions = subscriptions;
     this.folders = folders;
+    this.uncounted = uncounted;
   }
 
   /** Serves just these from now on. It blocks until the others have stopped. */
   public synchronized void serve(List<TopicDefinition> definitions) {
-    Map<String, CountedTopic> next = new TreeMap<>();
+    Map<UUID, CountedTopic> gone = new HashMap<>(counted);
+    counted = new HashMap<>();
     for (TopicDefinition wanted : definitions) {
-      next.put(
-          wanted.name(),
-          find(wanted.name())
-              .filter(it -> it.id().equals(wanted.id()))
-              .orElseGet(
-                  () ->
-                      new CountedTopic(wanted, survey, subscriptions, folders.apply(wanted.id()))));
+      CountedTopic kept = gone.remove(wanted.id());
+      counted.put(
+          wanted.id(),
+          kept == null ? new CountedTopic(wanted, survey, subscriptions, folders) : kept);
     }
-    List<CountedTopic> gone = all().stream().filter(it -> !next.containsValue(it)).toList();
+    Map<String, ServedTopic> next = new TreeMap<>();
+    counted.values().forEach(it -> next.put(it.name(), it));
+    uncounted.forEach(it -> next.put(it.name(), it));
     byName = next;
-    gone.forEach(CountedTopic::close);
+    loaded.complete(null);
+    gone.values().forEach(CountedTopic::close);
   }
 
-  public Optional<CountedTopic> find(String name) {
+  /** Whether it has been told its topics. Until then, none may be called unknown. */
+  public boolean isLoaded() {
+    return loaded.isDone();
+  }
+
+  /** The same, but it blocks for a while if not. */
+  public boolean awaitLoaded(Duration patience) {
+    if (!isLoaded()) {
+      FutureWaits.forAny(List.of(loaded), patience.toNanos());
+    }
+    return isLoaded();
+  }
+
+  public Optional<ServedTopic> find(String name) {
     return Optional.ofNullable(byName.get(name));
   }
 
-  public Optional<CountedTopic> find(UUID id) {
+  public Optional<ServedTopic> find(UUID id) {
     return all().stream().filter(it -> it.id().equals(id)).findAny();
   }
 
   /** In the order of their names. */
-  public Collection<CountedTopic> all() {
+  public Collection<ServedTopic> all() {
     return byName.values();
+  }
+
+  /** Some pages of a topic's counts from this number on, for a peer or a backup. It blocks. */
+  public List<byte[]> pagesOf(UUID id, int firstPage) {
+    return find(id).orElse(null) instanceof CountedTopic topic ? topic.pages(firstPage) : List.of();
   }
 
   /** As in {@link SurveyHistory#lastDecided}. */

@@ -13,4 +13,7 @@ public interface SurveyHistory {
 
   /** No node has served an exposure past this one. */
   CompletableFuture<Long> lastDecided();
+
+  /** The same as this node has last heard it. */
+  long lastHeard();
 }

@@ -15,13 +15,23 @@ import skytile.publish.pull.WantedAlerts;
  * @param history false for light alerts
  */
 public record TopicDefinition(
-    String name, int partitions, TopicOrigin origin, Optional<Filter> filter, boolean history) {
+    String name,
+    int partitions,
+    TopicOrigin origin,
+    Optional<Filter> filter,
+    boolean history,
+    ValueFormat format) {
   /** The topic that every survey has. */
   public static final TopicDefinition ALERTS =
-      new TopicDefinition("alerts", 8, TopicOrigin.FOUNDING, Optional.empty(), true);
+      new TopicDefinition(
+          "alerts", 8, TopicOrigin.FOUNDING, Optional.empty(), true, ValueFormat.AVRO);
 
-  /** The same on every node, and another for a topic that is made again under the name. */
   public UUID id() {
+    return idOf(name, origin);
+  }
+
+  /** As in {@link ServedTopic#id}. */
+  public static UUID idOf(String name, TopicOrigin origin) {
     String identity = name + " " + origin.madeMillis() + " " + origin.madeIn().orElse(0);
     return UUID.nameUUIDFromBytes(identity.getBytes(UTF_8));
   }

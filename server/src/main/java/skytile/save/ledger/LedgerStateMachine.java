@@ -44,7 +44,9 @@ public final class LedgerStateMachine {
   private boolean isApplyingNewCommit;
   private volatile int cuts;
 
-  /** Of consumer groups' writes since the checkpoint. They go on all day, when no file is freed. */
+  /**
+   * Of commits and declarations since the checkpoint. They go on all day, when no file is freed.
+   */
   private long consumersBytes;
 
   /**
@@ -189,7 +191,10 @@ public final class LedgerStateMachine {
       case Command.BeginTimeline begin -> ledger.beginTimeline(begin);
       case Command.Reopen order -> ledger.reopen(order);
       case Command.Ride ride -> ledger.ride(ride.riders());
-      case Command.Declare declare -> ledger.declare(declare.declaration());
+      case Command.Declare(var next) -> {
+        ledger.declare(next);
+        consumersBytes += next.chars();
+      }
       case Command.Coordinate(var write) -> {
         ledger.consumers().apply(write);
         consumersBytes += write.bytes();

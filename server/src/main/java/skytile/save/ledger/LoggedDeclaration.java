@@ -14,7 +14,7 @@ public record LoggedDeclaration(
   /** What a declaration costs beside its texts. */
   private static final int OVERHEAD_CHARS = 64;
 
-  boolean isOf(String otherKind, String otherName) {
+  public boolean isOf(String otherKind, String otherName) {
     return kind.equals(otherKind) && name.equals(otherName);
   }
 

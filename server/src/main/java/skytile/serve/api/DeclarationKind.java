@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import java.io.UncheckedIOException;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
@@ -40,6 +41,14 @@ public record DeclarationKind<T>(String kind, Class<T> type) {
     return named;
   }
 
+  /** With those that were replaced or removed, as far as they are still kept. */
+  public List<T> allKept(SurveyDeclarations all, String name) {
+    return all.changes().stream()
+        .filter(it -> it.isOf(kind, name) && it.document().isPresent())
+        .map(this::read)
+        .toList();
+  }
+
   public SurveyDeclarations set(ClusterLedger ledger, String name, T value) {
     return change(ledger, new Declare(kind, name, Optional.of(write(value)), Optional.empty()));
   }
@@ -47,6 +56,22 @@ public record DeclarationKind<T>(String kind, Class<T> type) {
   /** Sets a document that never changes. Another under that name is a 409. */
   public SurveyDeclarations create(ClusterLedger ledger, String name, T value) {
     return change(ledger, new Declare(kind, name, Optional.of(write(value)), Optional.of(0L)));
+  }
+
+  /** The same, but another document stays as it is, with no failure. */
+  public SurveyDeclarations createUnlessTaken(ClusterLedger ledger, String name, T value) {
+    return Call.await(
+        ledger.declare(new Declare(kind, name, Optional.of(write(value)), Optional.of(0L))));
+  }
+
+  /** Replaces or removes the document that was read. If another stands by now, that is a 409. */
+  public void replace(
+      ClusterLedger ledger, SurveyDeclarations read, String name, Optional<T> value) {
+    long number = read.find(kind, name).map(LoggedDeclaration::number).orElse(0L);
+    Declare order = new Declare(kind, name, value.map(this::write), Optional.of(number));
+    if (!order.isMetBy(Call.await(ledger.declare(order)))) {
+      throw new HttpError(409, "the %s '%s' has just changed; try again".formatted(kind, name));
+    }
   }
 
   public SurveyDeclarations remove(ClusterLedger ledger, String name) {

@@ -114,7 +114,7 @@ final class FilterFactory {
         && !WatchlistReader.mayBeCompressed(part.bytes());
   }
 
-  private static Filter make(
+  static Filter make(
       Optional<String> where,
       List<Column> columns,
       List<Part> parts,

@@ -15,7 +15,6 @@ import org.apache.commons.lang3.math.NumberUtils;
 import skytile.alert.AlertSchema;
 import skytile.alert.ReadersSchema;
 import skytile.alert.Recipe;
-import skytile.publish.kafka.Topic;
 import skytile.serve.http.BodyReader;
 import skytile.serve.http.Call;
 import skytile.serve.http.Json;
@@ -47,23 +46,29 @@ public final class RegistryRoutes {
   private record Form(int version, int id, Schema avro) {}
 
   private final BodyReader bodies = new BodyReader(MAX_BODY_BYTES, BUDGET_BYTES);
-  private final List<String> subjects;
+  private final Supplier<List<String>> topics;
   private final Supplier<CompletableFuture<Recipe>> nextRecipe;
 
   /** As last read. An id means one schema for ever, so a known one needs no quorum. */
   private volatile List<Form> known = formsOf(AlertSchema.all(List.of()));
 
   /** The latest version is that of the next exposure's recipe, which an upgrade holds back. */
-  public RegistryRoutes(List<Topic> topics, Supplier<CompletableFuture<Recipe>> nextRecipe) {
+  public RegistryRoutes(
+      Supplier<List<String>> topics, Supplier<CompletableFuture<Recipe>> nextRecipe) {
     this.nextRecipe = nextRecipe;
-    subjects = topics.stream().map(topic -> topic.name() + "-value").toList();
+    this.topics = topics;
+  }
+
+  private List<String> subjects() {
+    return topics.get().stream().map(name -> name + "-value").toList();
   }
 
   public List<Route> routes() {
     Stream<Route> served =
         Stream.of(
             Route.get("/schemas/ids/{id}", this::schema),
-            Route.get("/subjects", _ -> Response.json(200, subjects)),
+            Route.get("/subjects", _ -> Response.json(200, subjects())),
+            Route.get("/subjects/{subject}/versions", this::versions),
             Route.of("POST", "/subjects/{subject}", this::lookUp),
             Route.get("/subjects/{subject}/versions/{version}", this::version));
     Stream<Route> refused =
@@ -113,6 +118,18 @@ public final class RegistryRoutes {
       forms.add(new Form(at + 1, forReaders.id(), forReaders.avro()));
     }
     return forms;
+  }
+
+  private Response versions(Call call) {
+    String subject = call.pathText();
+    return subjects().contains(subject)
+        ? Response.json(200, schemasUpTo(latest()).stream().map(Form::version).distinct().toList())
+        : noSuchSubject(subject);
+  }
+
+  private static Response noSuchSubject(String subject) {
+    return error(
+        404, NO_SUCH_SUBJECT, "there is no subject '" + subject + "'; /subjects lists them");
   }
 
   private Response version(Call call) {
@@ -169,9 +186,8 @@ public final class RegistryRoutes {
   private Response answer(
       Call call, List<Form> schemas, Predicate<Form> wanted, Response.Whole ifNone) {
     String subject = call.pathText("subject");
-    if (!subjects.contains(subject)) {
-      return error(
-          404, NO_SUCH_SUBJECT, "there is no subject '" + subject + "'; /subjects lists them");
+    if (!subjects().contains(subject)) {
+      return noSuchSubject(subject);
     }
     return schemas.stream()
         .filter(wanted)

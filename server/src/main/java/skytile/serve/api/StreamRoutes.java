@@ -228,7 +228,7 @@ public final class StreamRoutes {
     return make.apply(Integer.parseInt(pair.group(1)), Integer.parseInt(pair.group(2)));
   }
 
-  private static List<Part> distinct(List<Part> parts) {
+  static List<Part> distinct(List<Part> parts) {
     if (parts.isEmpty() || parts.stream().map(Part::name).distinct().count() < parts.size()) {
       throw new BadInput(
           "the body needs a part named watchlist, exclude or region, and at most one of each");

@@ -1,10 +1,17 @@
 package skytile.serve.coordinator;
 
+import java.net.InetAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import org.apache.kafka.common.network.ClientInformation;
+import org.apache.kafka.common.network.ListenerName;
+import org.apache.kafka.common.requests.RequestContext;
+import org.apache.kafka.common.requests.RequestHeader;
+import org.apache.kafka.common.security.auth.KafkaPrincipal;
+import org.apache.kafka.common.security.auth.SecurityProtocol;
 import org.apache.kafka.coordinator.group.GroupCoordinator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -15,18 +22,28 @@ import skytile.world.Futures;
 import skytile.world.Unavailable;
 
 /**
- * Coordinates all consumer groups while this node is chosen to. No coordinator is made before that.
+ * Coordinates all consumer groups while this node is chosen to. No coordinator is made until a
+ * client asks for it.
  *
  * <p>One write is in flight at a time, and a pause follows each, so however many consumers commit,
  * the store sees a bounded trickle. After a write whose outcome is unknown, the coordinator's
  * memory may be ahead of the store. It is then dropped, and a new claim loads what is true.
  */
 public final class ConsumerGroups implements AutoCloseable {
+  /** Kafka's coordinator, and what a request that may store something must pass first. */
+  public record Claimed(GroupCoordinator service, GroupAdmission admission) {}
+
+  /** Every voter keeps this much in memory at most. */
+  public static final long USUAL_MAX_BYTES = 32 << 20;
+
   private static final Logger LOG = LoggerFactory.getLogger(ConsumerGroups.class);
 
   private static final Duration WRITE_PAUSE = Duration.ofMillis(50);
   private static final Duration RECHECK = Duration.ofMillis(200);
   private static final Duration STORE_PATIENCE = Duration.ofSeconds(5);
+
+  /** How long a request waits for a coordinator that is starting. */
+  private static final Duration START_PATIENCE = Duration.ofSeconds(3);
 
   private final CoordinatorStore store;
   private final long maxStateBytes;
@@ -34,7 +51,8 @@ public final class ConsumerGroups implements AutoCloseable {
   private final BooleanSupplier isChosen;
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
   private final Thread thread;
-  private volatile Optional<GroupCoordinator> coordinator = Optional.empty();
+  private volatile CompletableFuture<Void> asked = new CompletableFuture<>();
+  private volatile CompletableFuture<Claimed> claimed = new CompletableFuture<>();
 
   /**
    * Starts its virtual thread.
@@ -52,9 +70,28 @@ public final class ConsumerGroups implements AutoCloseable {
     thread = Thread.ofVirtual().name("consumer-groups").start(this::run);
   }
 
-  /** Empty unless this node has a claim. */
-  public Optional<GroupCoordinator> coordinator() {
-    return coordinator;
+  /** Empty unless this node has a claim. It blocks briefly for one that it could get. */
+  public Optional<Claimed> coordinator() {
+    CompletableFuture<Claimed> next = claimed;
+    if (!next.isDone() && isChosen.getAsBoolean()) {
+      asked.complete(null);
+      FutureWaits.forAny(List.of(next), START_PATIENCE.toNanos());
+    }
+    return next.isDone() ? Optional.of(next.join()) : Optional.empty();
+  }
+
+  /** The coordinator takes only the header and the address from it. */
+  public static RequestContext contextOf(RequestHeader header, InetAddress client) {
+    SecurityProtocol protocol = SecurityProtocol.PLAINTEXT;
+    return new RequestContext(
+        header,
+        "",
+        client,
+        KafkaPrincipal.ANONYMOUS,
+        ListenerName.forSecurityProtocol(protocol),
+        protocol,
+        ClientInformation.EMPTY,
+        false);
   }
 
   /** Blocks until the coordinator has stopped. */
@@ -69,27 +106,35 @@ public final class ConsumerGroups implements AutoCloseable {
   }
 
   private void run() {
+    String lastFailure = "";
     while (!closed.isDone()) {
+      CompletableFuture.anyOf(asked, closed).join();
       try {
-        if (isChosen.getAsBoolean()) {
-          coordinate(new CoordinatorLog(await(store.claim()), maxStateBytes));
+        if (isChosen.getAsBoolean() && !closed.isDone()) {
+          coordinate(await(store.claim()));
         }
       } catch (RuntimeException e) {
-        if (Futures.cause(e) instanceof Unavailable why) {
+        Throwable why = Futures.cause(e);
+        if (why instanceof Unavailable) {
           LOG.info("this node does not coordinate consumer groups for now: {}", why.getMessage());
-        } else {
-          LOG.error("the coordinator of consumer groups has failed", e);
+        } else if (!why.toString().equals(lastFailure)) {
+          LOG.error("the coordinator of consumer groups has failed", why);
         }
+        lastFailure = why.toString();
       }
+      asked = new CompletableFuture<>();
       FutureWaits.forAny(List.of(closed), RECHECK.toNanos());
     }
   }
 
-  private void coordinate(CoordinatorLog log) {
+  private void coordinate(CoordinatorState.Write claim) {
+    GroupAdmission admission = new GroupAdmission(System::nanoTime);
+    CoordinatorLog log = new CoordinatorLog(claim, maxStateBytes, admission);
     try (var running = new RunningCoordinator(log, List.copyOf(topics.all()))) {
-      coordinator = Optional.of(running.service());
+      claimed.complete(new Claimed(running.service(), admission));
       while (!closed.isDone() && isChosen.getAsBoolean()) {
         running.tellIfChanged(List.copyOf(topics.all()));
+        running.deleteNowAndThen(admission::expired);
         FutureWaits.forAny(List.of(log.hasQueued(), closed), RECHECK.toNanos());
         if (log.hasQueued().isDone()) {
           CoordinatorState.Write write = log.nextWrite();
@@ -101,7 +146,7 @@ public final class ConsumerGroups implements AutoCloseable {
         }
       }
     } finally {
-      coordinator = Optional.empty();
+      claimed = new CompletableFuture<>();
     }
   }
 

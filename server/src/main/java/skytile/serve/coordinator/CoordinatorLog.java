@@ -38,6 +38,7 @@ final class CoordinatorLog implements PartitionWriter, CoordinatorLoader<Coordin
 
   private final Write claim;
   private final long maxStateBytes;
+  private final GroupAdmission admission;
   private final LogConfig config =
       new LogConfig(Map.of(TopicConfig.MAX_MESSAGE_BYTES_CONFIG, MAX_WRITE_BYTES));
 
@@ -52,10 +53,11 @@ final class CoordinatorLog implements PartitionWriter, CoordinatorLoader<Coordin
   private CompletableFuture<Void> hasQueued = new CompletableFuture<>();
   private volatile Runnable onStored = () -> {};
 
-  CoordinatorLog(Write claim, long maxStateBytes) {
+  CoordinatorLog(Write claim, long maxStateBytes, GroupAdmission admission) {
+    this.admission = admission;
     this.claim = claim;
     this.maxStateBytes = maxStateBytes;
-    expected.put(claim.entries());
+    expect(claim.entries());
     appendedEnd = claim.entries().size();
     storedEnd = appendedEnd;
   }
@@ -108,7 +110,7 @@ final class CoordinatorLog implements PartitionWriter, CoordinatorLoader<Coordin
         || (growth > 0 && expected.bytes() + growth > maxStateBytes)) {
       throw new CoordinatorNotAvailableException("the store of consumer groups has no room");
     }
-    expected.put(entries);
+    expect(entries);
     queue.add(entries);
     queuedBytes += bytesOf(entries);
     hasQueued.complete(null);
@@ -144,6 +146,14 @@ final class CoordinatorLog implements PartitionWriter, CoordinatorLoader<Coordin
 
   @Override
   public void close() {}
+
+  private void expect(List<Entry> entries) {
+    for (Entry next : entries) {
+      long before = expected.bytes();
+      expected.put(List.of(next));
+      admission.noteGrowth(next, expected.bytes() - before);
+    }
+  }
 
   private LoadSummary replay(CoordinatorPlayback<CoordinatorRecord> coordinator) {
     var serde = new GroupCoordinatorRecordSerde();

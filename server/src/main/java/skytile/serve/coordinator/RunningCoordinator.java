@@ -1,18 +1,25 @@
 package skytile.serve.coordinator;
 
+import java.net.InetAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.apache.kafka.common.DirectoryId;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.metadata.PartitionRecord;
 import org.apache.kafka.common.metadata.TopicRecord;
 import org.apache.kafka.common.metrics.Metrics;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.requests.RequestContext;
+import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.utils.Time;
+import org.apache.kafka.common.utils.internals.BufferSupplier;
 import org.apache.kafka.coordinator.group.GroupConfigManager;
 import org.apache.kafka.coordinator.group.GroupCoordinator;
 import org.apache.kafka.coordinator.group.GroupCoordinatorConfig;
@@ -27,7 +34,7 @@ import org.apache.kafka.server.share.persister.NoOpStatePersister;
 import org.apache.kafka.server.util.PartitionMetadataClient;
 import org.apache.kafka.server.util.timer.SystemTimer;
 import org.apache.kafka.server.util.timer.SystemTimerReaper;
-import skytile.publish.topic.CountedTopic;
+import skytile.publish.topic.ServedTopic;
 
 /** Kafka's coordinator with its threads, for one claim. All groups are in its one partition. */
 final class RunningCoordinator implements AutoCloseable {
@@ -51,11 +58,17 @@ final class RunningCoordinator implements AutoCloseable {
           GroupCoordinatorConfig.CONSUMER_GROUP_MAX_SIZE_CONFIG,
           MAX_MEMBERS);
 
+  private static final RequestContext OWN_REQUEST =
+      ConsumerGroups.contextOf(
+          new RequestHeader(ApiKeys.DELETE_GROUPS, (short) 0, "", 0),
+          InetAddress.getLoopbackAddress());
+
   private final Metrics metrics = new Metrics();
   private final GroupCoordinator service;
-  private List<CountedTopic> told = List.of();
+  private List<ServedTopic> told = List.of();
+  private long deletedNanos = System.nanoTime();
 
-  RunningCoordinator(CoordinatorLog log, List<CountedTopic> topics) {
+  RunningCoordinator(CoordinatorLog log, List<ServedTopic> topics) {
     GroupCoordinatorConfig config = GroupCoordinatorConfig.fromProps(SETTINGS);
     service =
         new GroupCoordinatorService.Builder(0, config)
@@ -80,7 +93,19 @@ final class RunningCoordinator implements AutoCloseable {
     return service;
   }
 
-  void tellIfChanged(List<CountedTopic> topics) {
+  /** Once an hour, deletes those of the given groups that have no member. */
+  void deleteNowAndThen(Supplier<List<String>> groups) {
+    if (System.nanoTime() - deletedNanos > TimeUnit.HOURS.toNanos(1)) {
+      deletedNanos = System.nanoTime();
+      // One at a time, since the records of one call must fit in one write. The next hour repeats a
+      // failure.
+      for (String id : groups.get()) {
+        var _ = service.deleteGroups(OWN_REQUEST, List.of(id), BufferSupplier.NO_CACHING);
+      }
+    }
+  }
+
+  void tellIfChanged(List<ServedTopic> topics) {
     if (!topics.equals(told)) {
       tell(topics);
     }
@@ -90,12 +115,12 @@ final class RunningCoordinator implements AutoCloseable {
    * Always as a change from nothing. Told of a deletion, Kafka would drop the topic's committed
    * offsets, and those are what makes a group start at the beginning if it is made again.
    */
-  private void tell(List<CountedTopic> topics) {
+  private void tell(List<ServedTopic> topics) {
     MetadataDelta delta = new MetadataDelta.Builder().setImage(MetadataImage.EMPTY).build();
-    for (CountedTopic topic : topics) {
+    for (ServedTopic topic : topics) {
       Uuid id = new Uuid(topic.id().getMostSignificantBits(), topic.id().getLeastSignificantBits());
-      delta.replay(new TopicRecord().setName(topic.definition().name()).setTopicId(id));
-      for (int partition = 0; partition < topic.definition().partitions(); partition++) {
+      delta.replay(new TopicRecord().setName(topic.name()).setTopicId(id));
+      for (int partition = 0; partition < topic.partitions(); partition++) {
         delta.replay(
             new PartitionRecord()
                 .setTopicId(id)

@@ -42,13 +42,19 @@ public final class Caller implements Holder {
    *
    * @param forwardedFor the values of {@code X-Forwarded-For}, whose last entry the nearest proxy
    *     wrote
+   * @param group takes the place of the address, if the request has a group's token
    */
-  Caller(ChannelHandlerContext context, List<String> forwardedFor, Duration stall) {
+  Caller(
+      ChannelHandlerContext context,
+      List<String> forwardedFor,
+      Optional<Origin> group,
+      Duration stall) {
     this.context = context;
     this.stall = stall;
     String hops = String.join(",", forwardedFor);
     String last = hops.substring(hops.lastIndexOf(',') + 1).strip();
-    origin = new Origin(addressOf(context.channel()), clientAt(last).orElse(""));
+    origin =
+        group.orElseGet(() -> new Origin(addressOf(context.channel()), clientAt(last).orElse("")));
   }
 
   static String addressOf(Channel channel) {

@@ -15,11 +15,15 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import skytile.limit.BytePace;
+import skytile.limit.GroupAllowance;
 import skytile.limit.MemoryShare;
 import skytile.limit.Origin;
 import skytile.publish.send.StreamSocket;
@@ -49,6 +53,7 @@ public final class ChunkedBody implements StreamConnection, StreamSocket {
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
   private final boolean isChunked;
   private final boolean hasTls;
+  private volatile Supplier<Optional<BytePace>> pace = Optional::empty;
   private int unsentChunks;
   private boolean isWatching;
   private long acknowledgedBytes;
@@ -122,6 +127,7 @@ public final class ChunkedBody implements StreamConnection, StreamSocket {
       offered += some.remaining();
     }
     offered = isDirect ? offered : Math.min(offered, mostCopied);
+    offered = Math.min(offered, pace.get().map(BytePace::stepBytes).orElse(offered));
     GatheredWrite write = new GatheredWrite();
     if (chunkBytesLeft == 0) {
       chunkBytesLeft = offered;
@@ -145,7 +151,18 @@ public final class ChunkedBody implements StreamConnection, StreamSocket {
     int taken = Math.min(sent, end) - start;
     chunkBytesLeft -= taken;
     caller.sent(taken);
+    long waitNanos = pace.get().map(it -> it.charge(taken)).orElse(0L);
+    if (waitNanos > 0) {
+      var rested =
+          new CompletableFuture<Boolean>().completeOnTimeout(true, waitNanos, TimeUnit.NANOSECONDS);
+      writable = CompletableFuture.allOf(writable, rested);
+    }
     return taken;
+  }
+
+  /** Holds what is {@link #offer offered} to a group's rate. Call it before the first. */
+  public void paceBy(GroupAllowance group) {
+    pace = group::pace;
   }
 
   /** After a failure, the copy that follows fails too, and Netty closes the connection. */

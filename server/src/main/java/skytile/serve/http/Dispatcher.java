@@ -63,6 +63,10 @@ final class Dispatcher implements AutoCloseable {
     unsentBytes = new Limiter("bytes of large answers that wait to be read", limits.unsentBytes());
   }
 
+  Limiter unsentBytes() {
+    return unsentBytes;
+  }
+
   private static ExecutorService platformThreads(String name) {
     return Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name(name, 0).factory());
   }

@@ -22,7 +22,10 @@ import io.netty.handler.codec.http.TooLongHttpLineException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import skytile.limit.GroupAllowance;
+import skytile.limit.Origin;
 import skytile.world.Futures;
 
 /**
@@ -62,8 +65,13 @@ final class Exchange implements Dispatcher.Client {
     this.connection = connection;
     this.context = context;
     this.request = request;
+    Optional<Origin> group =
+        Optional.ofNullable(request.headers().get("Authorization"))
+            .flatMap(server.guests().groupOf())
+            .map(GroupAllowance::origin);
     caller =
-        new Caller(context, request.headers().getAll("X-Forwarded-For"), server.limits().stall());
+        new Caller(
+            context, request.headers().getAll("X-Forwarded-For"), group, server.limits().stall());
     body =
         new RequestBody(
             caller, server.limits().silence(), () -> HttpConnection.onLoop(context, this::invite));

@@ -35,7 +35,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       Connections connections,
       EventLoops loops,
       Supplier<Map<String, String>> headers,
-      HttpLimits limits) {}
+      HttpLimits limits,
+      Guests guests) {}
 
   private final Server server;
   private final HeldInput input;
@@ -44,7 +45,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private @Nullable Future<?> deadline;
 
   /** The client of the request in progress, if there is one. Any thread may read it. */
-  private volatile Optional<Caller> atWork = Optional.empty();
+  private volatile Optional<Holder> atWork = Optional.empty();
 
   private volatile long idleSinceNanos = System.nanoTime();
 
@@ -73,6 +74,13 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   void markBusy(Caller caller) {
     atWork = Optional.of(caller);
+  }
+
+  /** Keeps only the socket's permit, for another protocol's handler. */
+  void leaveTo(Holder other) {
+    atWork = Optional.of(other);
+    keepOpen();
+    input.release();
   }
 
   void markIdle() {
@@ -199,12 +207,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     @Override
     public State state() {
-      return atWork.map(Caller::state).orElse(State.IDLE);
+      return atWork.map(Holder::state).orElse(State.IDLE);
     }
 
     @Override
     public long waitedNanos() {
-      return atWork.map(Caller::waitedNanos).orElse(System.nanoTime() - idleSinceNanos);
+      return atWork.map(Holder::waitedNanos).orElse(System.nanoTime() - idleSinceNanos);
     }
 
     @Override

@@ -29,6 +29,17 @@ public final class HttpServer implements AutoCloseable {
   private final Dispatcher dispatcher;
   private final InetSocketAddress address;
 
+  /** For routes alone. */
+  public HttpServer(
+      InetSocketAddress address,
+      Optional<Mapping<String, SslContext>> tls,
+      Tokens tokens,
+      List<Route> routes,
+      Supplier<Map<String, String>> headers,
+      HttpLimits limits) {
+    this(address, tls, tokens, routes, headers, limits, Guests.NONE);
+  }
+
   /**
    * Starts to listen.
    *
@@ -41,7 +52,8 @@ public final class HttpServer implements AutoCloseable {
       Tokens tokens,
       List<Route> routes,
       Supplier<Map<String, String>> headers,
-      HttpLimits limits) {
+      HttpLimits limits,
+      Guests guests) {
     Connections connections = new Connections(limits);
     connections.fitToDescriptors();
     var _ =
@@ -50,7 +62,10 @@ public final class HttpServer implements AutoCloseable {
     dispatcher = new Dispatcher(tokens, limits, connections.publicRequests());
     HttpConnection.Server shared =
         new HttpConnection.Server(
-            new Router(routes), dispatcher, connections, loops, headers, limits);
+            new Router(routes), dispatcher, connections, loops, headers, limits, guests);
+    var forOthers =
+        new OtherProtocol.Shared(
+            connections.publicRequests(), connections.input(), dispatcher.unsentBytes(), limits);
     HttpDecoderConfig decoding =
         new HttpDecoderConfig()
             .setMaxInitialLineLength(HttpLimits.MAX_LINE_BYTES)
@@ -81,12 +96,12 @@ public final class HttpServer implements AutoCloseable {
                                 .addLast(
                                     input.beforeTls(),
                                     new SniHandler(byName, MAX_READ_BYTES, HANDSHAKE_MILLIS)));
-                    channel
-                        .pipeline()
-                        .addLast(
-                            input,
-                            new HttpServerCodec(decoding),
-                            new HttpConnection(shared, input));
+                    HttpConnection http = new HttpConnection(shared, input);
+                    guests
+                        .otherProtocol()
+                        .map(other -> new ProtocolSwitch(other, forOthers, loops.live, http))
+                        .ifPresent(channel.pipeline()::addLast);
+                    channel.pipeline().addLast(input, new HttpServerCodec(decoding), http);
                   }
                 })
             .bind(address)

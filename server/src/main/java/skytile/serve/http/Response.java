@@ -48,6 +48,11 @@ public sealed interface Response {
     public Streamed(String contentType, Map<String, String> headers, Consumer<ChunkedBody> source) {
       this(contentType, headers, false, source);
     }
+
+    /** The same answer, whose body goes to a listener before it goes to the source. */
+    public Streamed alsoTelling(Consumer<ChunkedBody> listener) {
+      return new Streamed(contentType, headers, isLive, length, listener.andThen(source));
+    }
   }
 
   /**

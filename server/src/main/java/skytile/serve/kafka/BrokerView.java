@@ -2,21 +2,26 @@ package skytile.serve.kafka;
 
 import java.util.List;
 import java.util.UUID;
+import skytile.wire.Tag;
 
 /**
- * The nodes, as consumers are told of them. Every node could serve every partition, so a view only
- * spreads the load: two nodes that disagree cost a retry, and never an alert.
+ * The nodes, as consumers are told of them. Every node could serve every partition, and no offset
+ * is ever given to another record. So a view only spreads the load, and needs no leader epoch: two
+ * nodes that disagree cost a retry, and never an alert.
  *
- * @param epoch every partition's leader epoch. It must rise with each change, also across a
- *     restore, since clients ignore a view that is older than one they have had
  * @param brokers in a fixed order. At least one is live
  * @param coordinator the id of the node that has the consumer groups
  */
-public record BrokerView(String clusterId, int epoch, List<Broker> brokers, int coordinator) {
+public record BrokerView(String clusterId, List<Broker> brokers, int coordinator) {
   /** One node, at the address that it advertises. */
-  public record Broker(int id, String host, int port, boolean isLive) {}
+  @Tag("KafkaBroker")
+  public record Broker(int id, String host, int port, boolean isLive) {
+    Broker asLive(boolean live) {
+      return new Broker(id, host, port, live);
+    }
+  }
 
-  List<Broker> live() {
+  public List<Broker> live() {
     return brokers.stream().filter(Broker::isLive).toList();
   }
 

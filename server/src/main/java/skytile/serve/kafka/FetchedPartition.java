@@ -1,20 +1,19 @@
 package skytile.serve.kafka;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.requests.FetchResponse;
 import org.jspecify.annotations.Nullable;
 import skytile.publish.offsets.OffsetPlace;
-import skytile.publish.offsets.TopicOffsets;
-import skytile.publish.topic.CountedTopic;
-import skytile.publish.topic.NumberedAlert;
-import skytile.publish.topic.PartitionReader;
+import skytile.publish.offsets.OffsetPlace.InExposure;
+import skytile.publish.offsets.PartitionOffsets;
+import skytile.publish.topic.NumberedRecord;
+import skytile.publish.topic.RecordReader;
+import skytile.publish.topic.ServedTopic;
 
 /** What one fetch gathers of one partition. */
 final class FetchedPartition {
@@ -30,85 +29,78 @@ final class FetchedPartition {
     record Building(CompletableFuture<?> built) implements Step {}
   }
 
-  private final KafkaFront front;
-  private final OpenPartitions open;
+  private final Fetching fetch;
   private final String name;
-  private final FetchPartition asked;
+  private final int partition;
   private final PartitionData response;
-  private final List<MemoryRecords> batches = new ArrayList<>();
+  private final RecordBatches batches;
   private long offset;
 
-  FetchedPartition(KafkaFront front, OpenPartitions open, String name, FetchPartition asked) {
-    this.front = front;
-    this.open = open;
+  FetchedPartition(Fetching fetch, String name, FetchPartition asked) {
+    this.fetch = fetch;
     this.name = name;
-    this.asked = asked;
-    response = FetchResponse.partitionResponse(asked.partition(), Errors.NONE);
+    partition = asked.partition();
+    batches = new RecordBatches(fetch.answer());
+    response = FetchResponse.partitionResponse(partition, Errors.NONE).setRecords(batches);
     offset = asked.fetchOffset();
   }
 
-  /** It is complete after {@link #finish}. */
+  /** It grows with each step. */
   PartitionData response() {
     return response;
   }
 
-  Step step(KafkaAnswer answer, long maxBytes) {
-    @Nullable PartitionReader reader = null;
+  Step step() {
+    @Nullable RecordReader reader = null;
     try {
-      CountedTopic topic = front.led(name, asked.partition(), asked.currentLeaderEpoch());
-      reader = open.reader(topic, asked.partition());
+      ServedTopic topic = fetch.front().led(name, partition);
+      reader = fetch.open().reader(topic, partition);
       if (offset < 0) {
         throw Errors.OFFSET_OUT_OF_RANGE.exception();
       }
       CompletableFuture<?> counted = topic.changed();
-      TopicOffsets offsets = topic.offsets();
-      long end = Math.max(response.highWatermark(), offsets.end(asked.partition()));
+      PartitionOffsets offsets = topic.offsetsThrough(0, fetch.deadlineNanos());
+      // A reader that stops at the end must not take the end of what is counted for it.
+      long end = offsets.end(partition) + (topic.isBehind(offsets) ? 1 : 0);
       response.setHighWatermark(end).setLastStableOffset(end).setLogStartOffset(offsets.start());
-      return switch (offsets.find(asked.partition(), offset)) {
+      return switch (offsets.find(partition, offset)) {
         case OffsetPlace.PastEnd _ -> new Step.AtEnd(counted);
-        case OffsetPlace.InGap gap -> bridge(gap, answer);
-        case OffsetPlace.InExposure place ->
-            add(reader, reader.peek(offsets, place, offset), answer, maxBytes);
+        case OffsetPlace.InGap gap -> bridge(gap);
+        case InExposure place -> add(reader, reader.peek(offsets, place, offset), place);
       };
     } catch (RuntimeException e) {
       if (reader != null) {
         reader.close();
       }
       // Records that were gathered are sound, and the next fetch meets the failure again.
-      if (batches.isEmpty()) {
+      if (batches.sizeInBytes() == 0) {
         response.setErrorCode(PartitionErrors.codeOf(e));
       }
       return new Step.Stopped();
     }
   }
 
-  void finish() {
-    response.setRecords(RecordBatches.joined(batches));
-    batches.clear();
-  }
-
-  private Step bridge(OffsetPlace.InGap gap, KafkaAnswer answer) {
-    MemoryRecords marker = RecordBatches.marker(gap.nextOffset() - 1, epoch());
-    if (!answer.reserve(marker.sizeInBytes())) {
+  private Step bridge(OffsetPlace.InGap gap) {
+    if (!fetch.answer().reserve(RecordBatches.BATCH_BYTES + RecordBatches.RECORD_BYTES)) {
       return new Step.Stopped();
     }
-    batches.add(marker);
+    batches.addMarker(gap.nextOffset() - 1);
     offset = gap.nextOffset();
     return new Step.Added();
   }
 
-  private Step add(
-      PartitionReader reader, List<NumberedAlert> ready, KafkaAnswer answer, long maxBytes) {
+  private Step add(RecordReader reader, List<NumberedRecord> ready, InExposure place) {
     if (ready.isEmpty()) {
       return new Step.Building(reader.ready());
     }
-    requireNotTooLarge(ready.getFirst());
+    requireNotTooLarge(ready.getFirst(), place);
+    KafkaAnswer answer = fetch.answer();
     int count = 0;
     long bytes = RecordBatches.BATCH_BYTES;
-    for (NumberedAlert next : ready) {
-      long more = bytes + RecordBatches.bytesOf(next);
+    for (NumberedRecord next : ready) {
+      long more = bytes + RecordBatches.RECORD_BYTES + next.roughBytes();
       boolean isAnswersFirst = count == 0 && answer.reserved() == 0;
-      if (!isAnswersFirst && answer.reserved() + more > maxBytes) {
+      if (!isAnswersFirst && answer.reserved() + more > fetch.maxBytes()) {
         break;
       }
       bytes = more;
@@ -117,22 +109,18 @@ final class FetchedPartition {
     if (count == 0 || !answer.reserve(bytes)) {
       return new Step.Stopped();
     }
-    batches.add(RecordBatches.of(ready.subList(0, count), epoch()));
+    batches.add(ready.subList(0, count), place);
     reader.pass(count);
     offset += count;
     return new Step.Added();
   }
 
-  private void requireNotTooLarge(NumberedAlert next) {
-    if (next.alert().length() > front.limits().maxAlertBytes()) {
+  private void requireNotTooLarge(NumberedRecord next, InExposure place) {
+    int most = fetch.limits().maxAlertBytes();
+    if (next.roughBytes() > most) {
       throw new RecordTooLargeException(
-          "alert %s has %s bytes, and memory-mib allows %s over Kafka"
-              .formatted(
-                  next.alert().alertId(), next.alert().length(), front.limits().maxAlertBytes()));
+          "in topic %s, the alert of object %s in exposure %s has %s bytes. This node's memory-mib allows %s over Kafka"
+              .formatted(name, next.key(), place.exposureId(), next.roughBytes(), most));
     }
-  }
-
-  private int epoch() {
-    return front.view().get().epoch();
   }
 }

@@ -20,58 +20,55 @@ import skytile.publish.topic.FutureWaits;
  * <p>It ignores the client's limit for each partition, which at its default would hold a far reader
  * to a megabyte for each round trip. It also ignores the least size: alerts come in bursts, and
  * waiting would only add the next exposure's. It offers no fetch session.
+ *
+ * @param deadlineNanos when it is answered even if it has nothing
  */
-final class Fetching {
+record Fetching(
+    KafkaFront front,
+    KafkaLimits limits,
+    OpenPartitions open,
+    KafkaAnswer answer,
+    long maxBytes,
+    long deadlineNanos) {
   /** How long an answer that has some records waits for others that are being built. */
   private static final Duration LINGER = Duration.ofMillis(20);
 
-  private final KafkaFront front;
-  private final OpenPartitions open;
-  private final KafkaAnswer answer;
-  private final FetchRequestData request;
-  private final List<FetchedPartition> partitions = new ArrayList<>();
-
-  Fetching(KafkaFront front, OpenPartitions open, KafkaAnswer answer, FetchRequestData request) {
-    this.front = front;
-    this.open = open;
-    this.answer = answer;
-    this.request = request;
+  static long deadlineOf(FetchRequestData request) {
+    long waitMillis = Math.clamp(request.maxWaitMs(), 0, KafkaLimits.MAX_FETCH_WAIT.toMillis());
+    return System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(waitMillis);
   }
 
-  FetchResponseData run(CompletableFuture<?> abandoned) {
+  FetchResponseData run(FetchRequestData request, CompletableFuture<?> abandoned) {
     var response = new FetchResponseData();
     if (request.sessionId() != 0) {
       return response.setErrorCode(Errors.FETCH_SESSION_ID_NOT_FOUND.code());
     }
+    List<FetchedPartition> partitions = new ArrayList<>();
     Set<TopicPartition> seen = new HashSet<>();
     for (var topic : request.topics()) {
       var ofTopic = new FetchableTopicResponse().setTopic(topic.topic());
       for (var asked : topic.partitions()) {
         if (seen.add(new TopicPartition(topic.topic(), asked.partition()))) {
-          var partition = new FetchedPartition(front, open, topic.topic(), asked);
-          partitions.add(partition);
-          ofTopic.partitions().add(partition.response());
+          partitions.add(new FetchedPartition(this, topic.topic(), asked));
+          ofTopic.partitions().add(partitions.getLast().response());
         }
       }
       response.responses().add(ofTopic);
     }
     open.closeUnused();
-    gather(abandoned);
-    partitions.forEach(FetchedPartition::finish);
+    gather(partitions, abandoned);
     return response;
   }
 
-  private void gather(CompletableFuture<?> abandoned) {
-    long waitMillis = Math.clamp(request.maxWaitMs(), 0, KafkaLimits.MAX_FETCH_WAIT.toMillis());
-    long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(waitMillis);
-    long maxBytes = Math.min(request.maxBytes(), KafkaLimits.MAX_FETCH_BYTES);
+  private void gather(List<FetchedPartition> partitions, CompletableFuture<?> abandoned) {
+    long endNanos = deadlineNanos;
     while (true) {
       List<CompletableFuture<?>> news = new ArrayList<>(List.of(abandoned));
       boolean hasMore = false;
       boolean isBuilding = false;
       boolean isOver = false;
       for (FetchedPartition partition : partitions) {
-        switch (partition.step(answer, maxBytes)) {
+        switch (partition.step()) {
           case FetchedPartition.Step.Added _ -> hasMore = true;
           case FetchedPartition.Step.Stopped _ -> isOver = true;
           case FetchedPartition.Step.AtEnd(var counted) -> news.add(counted);
@@ -81,9 +78,9 @@ final class Fetching {
           }
         }
       }
-      long leftNanos = deadlineNanos - System.nanoTime();
+      long leftNanos = endNanos - System.nanoTime();
       if (answer.reserved() > 0 && leftNanos > LINGER.toNanos()) {
-        deadlineNanos = System.nanoTime() + LINGER.toNanos();
+        endNanos = System.nanoTime() + LINGER.toNanos();
         leftNanos = LINGER.toNanos();
       }
       boolean isWorthWaiting = leftNanos > 0 && (answer.reserved() == 0 || isBuilding);

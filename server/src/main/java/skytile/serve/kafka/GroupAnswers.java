@@ -1,5 +1,6 @@
 package skytile.serve.kafka;
 
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -19,6 +20,7 @@ import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequest
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseGroup;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.protocol.ObjectSerializationCache;
 import org.apache.kafka.common.requests.ConsumerGroupDescribeRequest;
 import org.apache.kafka.common.requests.ConsumerGroupHeartbeatRequest;
 import org.apache.kafka.common.requests.DeleteGroupsRequest;
@@ -41,6 +43,8 @@ import org.apache.kafka.common.utils.internals.BufferSupplier;
 import org.apache.kafka.coordinator.group.GroupCoordinator;
 import skytile.publish.offsets.OffsetPlace;
 import skytile.publish.topic.FutureWaits;
+import skytile.serve.coordinator.ConsumerGroups;
+import skytile.serve.coordinator.GroupAdmission;
 import skytile.world.Futures;
 import skytile.world.Unavailable;
 
@@ -51,14 +55,21 @@ import skytile.world.Unavailable;
 final class GroupAnswers {
   private static final BufferSupplier BUFFERS = BufferSupplier.NO_CACHING;
   private static final int MAX_ID_CHARS = 255;
+  private static final int OFFSET_BYTES = 64;
 
   private final KafkaFront front;
   private final RequestContext context;
   private final String prefix;
   private final CompletableFuture<?> abandoned;
+  private final Duration patience;
 
   GroupAnswers(
-      KafkaFront front, RequestContext context, String login, CompletableFuture<?> abandoned) {
+      KafkaFront front,
+      RequestContext context,
+      String login,
+      CompletableFuture<?> abandoned,
+      Duration patience) {
+    this.patience = patience;
     this.front = front;
     this.context = context;
     prefix = login + "/";
@@ -79,19 +90,23 @@ final class GroupAnswers {
   /** Requests are copied before an id is changed, since a refusal is made from the original. */
   private ApiMessage handle(KafkaRequest request) {
     short version = request.version();
+    int bytes = request.body().data().size(new ObjectSerializationCache(), version);
     return switch (request.body()) {
       case FindCoordinatorRequest it -> find(it);
       case JoinGroupRequest it -> {
         var own = it.data().duplicate().setGroupId(stored(it.data().groupId()));
+        claimed().admission().admitJoin(own.groupId(), bytes);
         yield new JoinGroupResponse(await(groups().joinGroup(context, own, BUFFERS)), version)
             .data();
       }
       case SyncGroupRequest it -> {
         var own = it.data().duplicate().setGroupId(stored(it.data().groupId()));
+        claimed().admission().admitWrite(own.groupId(), bytes);
         yield await(groups().syncGroup(context, own, BUFFERS));
       }
       case HeartbeatRequest it -> {
         var own = it.data().duplicate().setGroupId(stored(it.data().groupId()));
+        claimed().admission().noteUse(own.groupId());
         yield await(groups().heartbeat(context, own));
       }
       case LeaveGroupRequest it -> {
@@ -100,9 +115,16 @@ final class GroupAnswers {
       }
       case ConsumerGroupHeartbeatRequest it -> {
         var own = it.data().duplicate().setGroupId(stored(it.data().groupId()));
+        GroupAdmission admission = claimed().admission();
+        admission.noteUse(own.groupId());
+        if (own.memberEpoch() == ConsumerGroupHeartbeatRequest.JOIN_GROUP_MEMBER_EPOCH) {
+          admission.admitJoin(own.groupId(), bytes);
+        } else if (own.subscribedTopicNames() != null || own.subscribedTopicRegex() != null) {
+          admission.admitWrite(own.groupId(), bytes);
+        }
         yield await(groups().consumerGroupHeartbeat(context, own));
       }
-      case OffsetCommitRequest it -> commit(it.data());
+      case OffsetCommitRequest it -> commit(it.data(), bytes);
       case OffsetFetchRequest it ->
           new OffsetFetchResponse.Builder(committed(it)).build(version).data();
       case ListGroupsRequest it -> list(it);
@@ -129,7 +151,7 @@ final class GroupAnswers {
   private FindCoordinatorResponseData find(FindCoordinatorRequest request) {
     BrokerView view = front.view().get();
     Node node =
-        view.live().stream()
+        view.brokers().stream()
             .filter(it -> it.id() == view.coordinator())
             .map(it -> new Node(it.id(), it.host(), it.port()))
             .findAny()
@@ -151,7 +173,7 @@ final class GroupAnswers {
   }
 
   /** Only offsets of partitions that exist are stored, which bounds what one group can take. */
-  private ApiMessage commit(OffsetCommitRequestData request) {
+  private ApiMessage commit(OffsetCommitRequestData request, int bytes) {
     var answer = OffsetCommitResponse.newBuilder(false);
     var own = request.duplicate().setGroupId(stored(request.groupId()));
     for (OffsetCommitRequestTopic topic : own.topics()) {
@@ -171,6 +193,11 @@ final class GroupAnswers {
     }
     own.topics().removeIf(topic -> topic.partitions().isEmpty());
     if (!own.topics().isEmpty()) {
+      // Each offset is stored with the ids of its group and its topic.
+      int offsets = own.topics().stream().mapToInt(it -> it.partitions().size()).sum();
+      claimed()
+          .admission()
+          .admitWrite(own.groupId(), bytes + offsets * (OFFSET_BYTES + own.groupId().length()));
       answer.merge(await(groups().commitOffsets(context, own, BUFFERS)));
     }
     return answer.build().data();
@@ -219,7 +246,7 @@ final class GroupAnswers {
       return front
           .find(topic, partition)
           .filter(_ -> offset >= 0)
-          .map(it -> it.offsets().find(partition, offset))
+          .map(it -> it.offsetsThrough(0, System.nanoTime()).find(partition, offset))
           .map(place -> place instanceof OffsetPlace.InGap gap ? gap.nextOffset() : offset)
           .orElse(offset);
     } catch (Unavailable notCounted) {
@@ -233,7 +260,11 @@ final class GroupAnswers {
       return new ListGroupsResponseData();
     }
     GroupCoordinator groups =
-        front.groups().coordinator().orElseThrow(Errors.COORDINATOR_LOAD_IN_PROGRESS::exception);
+        front
+            .groups()
+            .coordinator()
+            .orElseThrow(Errors.COORDINATOR_LOAD_IN_PROGRESS::exception)
+            .service();
     ListGroupsResponseData all = await(groups.listGroups(context, request.data()));
     return all.setGroups(
         all.groups().stream()
@@ -243,6 +274,10 @@ final class GroupAnswers {
   }
 
   private GroupCoordinator groups() {
+    return claimed().service();
+  }
+
+  private ConsumerGroups.Claimed claimed() {
     return front.groups().coordinator().orElseThrow(Errors.NOT_COORDINATOR::exception);
   }
 
@@ -263,7 +298,7 @@ final class GroupAnswers {
 
   /** A join lasts until the other members have joined too, or their time is up. */
   private <T> T await(CompletableFuture<T> answer) {
-    FutureWaits.forAny(List.of(answer, abandoned), front.limits().idle().toNanos());
+    FutureWaits.forAny(List.of(answer, abandoned), patience.toNanos());
     if (!answer.isDone()) {
       throw new Unavailable("the client has gone, or its group has not answered");
     }

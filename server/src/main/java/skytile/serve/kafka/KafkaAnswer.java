@@ -1,14 +1,25 @@
 package skytile.serve.kafka;
 
-import java.nio.ByteBuffer;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.ByteBufferAccessor;
+import org.apache.kafka.common.protocol.MessageSizeAccumulator;
+import org.apache.kafka.common.protocol.ObjectSerializationCache;
+import org.apache.kafka.common.record.internal.BaseRecords;
+import org.apache.kafka.common.requests.ResponseHeader;
 import skytile.limit.Holder;
 import skytile.limit.Limiter;
 import skytile.world.Unavailable;
 
-/** One answer, with the memory that it holds until it is closed. One thread uses it. */
+/**
+ * One answer, with the memory that it holds until it is closed. Its records are written once, into
+ * the buffers that the socket takes. One thread uses it.
+ */
 final class KafkaAnswer implements AutoCloseable {
   private static final Duration PATIENCE = Duration.ofSeconds(1);
 
@@ -18,8 +29,9 @@ final class KafkaAnswer implements AutoCloseable {
   private final Limiter unsent;
   private final Holder client;
   private final List<Limiter.Permit> permits = new ArrayList<>();
+  private final List<ByteBuf> buffers = new ArrayList<>();
+  private final List<ByteBuf> pieces = new ArrayList<>();
   private long reserved;
-  private ByteBuffer bytes = ByteBuffer.allocate(0);
 
   KafkaAnswer(Limiter unsent, Holder client) {
     this.unsent = unsent;
@@ -41,21 +53,69 @@ final class KafkaAnswer implements AutoCloseable {
     return reserved;
   }
 
-  /** What is already made does not wait: it evicts others, or is refused. */
-  void set(ByteBuffer whole) {
-    long uncounted = whole.remaining() - reserved;
-    if (uncounted > FREE_BYTES) {
-      permits.add(unsent.take(client, uncounted));
-    }
-    bytes = whole;
+  /** A buffer of just this length, which lasts as long as the answer. */
+  ByteBuf allocate(int bytes) {
+    buffers.add(ByteBufAllocator.DEFAULT.directBuffer(bytes, bytes).writerIndex(bytes));
+    return buffers.getLast();
   }
 
-  ByteBuffer bytes() {
-    return bytes;
+  /** For a token of a login, which has no header. */
+  void set(byte[] bare) {
+    pieces.add(Unpooled.copyInt(bare.length));
+    pieces.add(Unpooled.wrappedBuffer(bare));
+  }
+
+  /** What is already made does not wait for room: it evicts others, or is refused. */
+  void set(ResponseHeader header, ApiMessage body, short version) {
+    var cache = new ObjectSerializationCache();
+    var size = new MessageSizeAccumulator();
+    header.data().addSize(size, cache, header.headerVersion());
+    body.addSize(size, cache, version);
+    if (size.totalSize() - reserved > FREE_BYTES) {
+      permits.add(unsent.take(client, size.totalSize() - reserved));
+    }
+    Splicer out = new Splicer(allocate(Integer.BYTES + size.sizeExcludingZeroCopy()));
+    out.writeInt(size.totalSize());
+    header.data().write(out, cache, header.headerVersion());
+    body.write(out, cache, version);
+    out.endPiece();
+  }
+
+  /** All of it, after its length. Whoever takes it releases it. */
+  ByteBuf framed() {
+    return Unpooled.wrappedBuffer(
+        pieces.stream().map(ByteBuf::retainedSlice).toArray(ByteBuf[]::new));
   }
 
   @Override
   public void close() {
+    buffers.forEach(ByteBuf::release);
     permits.forEach(Limiter.Permit::close);
+  }
+
+  /** Writes a message's own fields to one buffer, and puts its records between slices of that. */
+  private final class Splicer extends ByteBufferAccessor {
+    private final ByteBuf fields;
+    private int pieceStart;
+
+    Splicer(ByteBuf fields) {
+      super(fields.nioBuffer());
+      this.fields = fields;
+    }
+
+    @Override
+    public void writeRecords(BaseRecords records) {
+      if (records instanceof RecordBatches own) {
+        endPiece();
+        pieces.addAll(own.batches());
+      } else {
+        super.writeRecords(records);
+      }
+    }
+
+    void endPiece() {
+      pieces.add(fields.slice(pieceStart, buffer().position() - pieceStart));
+      pieceStart = buffer().position();
+    }
   }
 }

@@ -7,11 +7,12 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.timeout.IdleStateEvent;
+import io.netty.handler.timeout.IdleStateHandler;
 import java.io.IOException;
-import java.net.InetAddress;
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,7 +39,6 @@ final class KafkaConnection extends SimpleChannelInboundHandler<ByteBuf> impleme
   private final KafkaSession session;
   private ByteBuf input = Unpooled.buffer(0);
   private Limiter.@Nullable Permit inputPermit;
-  private Limiter.@Nullable Permit connectionPermit;
 
   /** Ends when the last request's answer has been written, or given up. */
   private CompletableFuture<Void> answered = CompletableFuture.completedFuture(null);
@@ -47,17 +47,24 @@ final class KafkaConnection extends SimpleChannelInboundHandler<ByteBuf> impleme
   private volatile boolean isWorking;
   private volatile long waitingSinceNanos = System.nanoTime();
 
-  KafkaConnection(SocketChannel channel, KafkaFront front) {
+  private KafkaConnection(
+      SocketChannel channel, Origin origin, KafkaFront front, KafkaLimits limits) {
     this.channel = channel;
-    limits = front.limits();
-    InetAddress client = channel.remoteAddress().getAddress();
-    origin = new Origin(client.getHostAddress(), "");
-    session = new KafkaSession(front, this, client);
+    this.origin = origin;
+    this.limits = limits;
+    session = new KafkaSession(front, limits, this, channel.remoteAddress().getAddress());
   }
 
-  @Override
-  public void channelActive(ChannelHandlerContext context) {
-    connectionPermit = limits.connections().take(this, 1);
+  /**
+   * Adds its handlers to the channel, or throws {@link Unavailable} at the limit on connections.
+   */
+  static Holder open(SocketChannel channel, Origin origin, KafkaFront front, KafkaLimits limits) {
+    var connection = new KafkaConnection(channel, origin, front, limits);
+    long quietMillis = OpenPartitions.KEPT.toMillis();
+    channel
+        .pipeline()
+        .addLast(new IdleStateHandler(0, 0, quietMillis, TimeUnit.MILLISECONDS), connection);
+    return connection;
   }
 
   @Override
@@ -70,8 +77,12 @@ final class KafkaConnection extends SimpleChannelInboundHandler<ByteBuf> impleme
 
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
-    if (event instanceof IdleStateEvent && !isWorking) {
-      evict();
+    if (event instanceof IdleStateEvent) {
+      if (waitedNanos() >= limits.idle().toNanos()) {
+        evict();
+      } else if (answered.isDone()) {
+        session.rest();
+      }
     }
   }
 
@@ -84,7 +95,7 @@ final class KafkaConnection extends SimpleChannelInboundHandler<ByteBuf> impleme
   public void channelInactive(ChannelHandlerContext context) {
     input = Unpooled.EMPTY_BUFFER;
     release(inputPermit);
-    release(connectionPermit);
+
     session.abandon();
     Futures.whenDone(answered, session::close);
   }
@@ -159,9 +170,8 @@ final class KafkaConnection extends SimpleChannelInboundHandler<ByteBuf> impleme
     try (KafkaAnswer answer = session.answer(request)) {
       waitingSinceNanos = System.nanoTime();
       isWorking = false;
-      ByteBuf size = Unpooled.copyInt(answer.bytes().remaining());
-      ByteBuf whole = Unpooled.wrappedBuffer(size, Unpooled.wrappedBuffer(answer.bytes()));
-      if (!channel.writeAndFlush(whole).awaitUninterruptibly().isSuccess()) {
+
+      if (!channel.writeAndFlush(answer.framed()).awaitUninterruptibly().isSuccess()) {
         evict();
       }
       waitingSinceNanos = System.nanoTime();

@@ -1,61 +1,75 @@
 package skytile.serve.kafka;
 
+import io.netty.channel.socket.SocketChannel;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Supplier;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.record.internal.RecordBatch;
-import skytile.publish.topic.CountedTopic;
+import skytile.cluster.Timeouts;
+import skytile.limit.Holder;
+import skytile.limit.Origin;
+import skytile.publish.topic.ServedTopic;
 import skytile.publish.topic.ServedTopics;
-import skytile.publish.topic.TopicDefinition;
 import skytile.serve.coordinator.ConsumerGroups;
+import skytile.serve.http.OtherProtocol;
+import skytile.world.Unavailable;
 
 /**
  * What all of a node's Kafka connections share.
  *
  * @param self this node's id in the view
- * @param view gives the newest, without blocking
+ * @param view gives the newest, without blocking. While it throws {@link Unavailable}, every
+ *     request closes its connection, so that clients ask another node
  */
 public record KafkaFront(
     int self,
     Supplier<BrokerView> view,
     ServedTopics topics,
     ConsumerGroups groups,
-    KafkaLogins logins,
-    KafkaLimits limits) {
+    KafkaLogins logins)
+    implements OtherProtocol {
+  @Override
+  public Holder take(SocketChannel channel, Origin origin, Shared shared) {
+    return KafkaConnection.open(channel, origin, this, KafkaLimits.within(shared));
+  }
+
+  /** Loads the protocol's classes, which takes longer than some clients wait for a first answer. */
+  public static void warmUp() {
+    KafkaRequest.prepare();
+  }
+
+  /** Throws {@link Unavailable} while this node could only mislead a client. */
+  public void requireServing() {
+    if (!topics.awaitLoaded(Timeouts.LATE)) {
+      throw new Unavailable("this node has yet to read the survey's topics");
+    }
+    var _ = view.get();
+  }
+
   /**
    * The topic, if this node leads that partition of it. Otherwise it throws the {@code
    * ApiException} that sends the client to look again.
-   *
-   * @param epoch the leader epoch as the client knows it
    */
-  CountedTopic led(String name, int partition, int epoch) {
-    CountedTopic topic =
+  ServedTopic led(String name, int partition) {
+    ServedTopic topic =
         find(name, partition).orElseThrow(Errors.UNKNOWN_TOPIC_OR_PARTITION::exception);
-    BrokerView now = view.get();
-    if (epoch != RecordBatch.NO_PARTITION_LEADER_EPOCH && epoch != now.epoch()) {
-      throw (epoch < now.epoch() ? Errors.FENCED_LEADER_EPOCH : Errors.UNKNOWN_LEADER_EPOCH)
-          .exception();
-    }
-    if (now.leaderOf(topic.id(), partition) != self) {
+    if (view.get().leaderOf(topic.id(), partition) != self) {
       throw Errors.NOT_LEADER_OR_FOLLOWER.exception();
     }
     return topic;
   }
 
   /** The topic, if it has that partition. */
-  Optional<CountedTopic> find(String name, int partition) {
-    return topics
-        .find(name)
-        .filter(it -> partition >= 0 && partition < it.definition().partitions());
+  Optional<ServedTopic> find(String name, int partition) {
+    return topics.find(name).filter(it -> partition >= 0 && partition < it.partitions());
   }
 
   static UUID idOf(Uuid id) {
     return new UUID(id.getMostSignificantBits(), id.getLeastSignificantBits());
   }
 
-  static Uuid idOf(TopicDefinition topic) {
+  static Uuid idOf(ServedTopic topic) {
     return new Uuid(topic.id().getMostSignificantBits(), topic.id().getLeastSignificantBits());
   }
 }

@@ -2,7 +2,7 @@ package skytile.serve.kafka;
 
 import java.time.Duration;
 import skytile.limit.Limiter;
-import skytile.limit.MemoryShare;
+import skytile.serve.http.OtherProtocol;
 
 /**
  * What Kafka's clients may take of a node. At a limiter's bound, {@link skytile.limit.FairShare}
@@ -35,15 +35,14 @@ public record KafkaLimits(
 
   static final Duration MAX_FETCH_WAIT = Duration.ofSeconds(30);
 
-  /** For this process's {@code memory-mib}. */
-  public static KafkaLimits ofProcess() {
-    int unsentBytes = MemoryShare.UNSENT_ANSWERS.statedBytes();
+  /** Those of the server whose port it shares. */
+  static KafkaLimits within(OtherProtocol.Shared shared) {
     return new KafkaLimits(
-        new Limiter("Kafka connections", MemoryShare.maxStreams(MemoryShare.PROCESS_MIB)),
-        new Limiter("bytes of Kafka requests", MemoryShare.REQUESTS.statedBytes()),
-        new Limiter("bytes of Kafka answers", unsentBytes),
-        unsentBytes / 2,
-        Duration.ofSeconds(3),
+        shared.requests(),
+        shared.input(),
+        shared.unsent(),
+        shared.limits().unsentBytes() / 2,
+        shared.limits().stall(),
         Duration.ofMinutes(10));
   }
 }

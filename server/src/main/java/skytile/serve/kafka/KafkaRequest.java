@@ -12,7 +12,6 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.ApiVersionsRequest;
 import org.apache.kafka.common.requests.RequestHeader;
-import org.apache.kafka.common.requests.RequestUtils;
 import skytile.world.BadInput;
 
 /** A decoded request, of a kind and a version that is served. */
@@ -43,7 +42,7 @@ record KafkaRequest(RequestHeader header, AbstractRequest body) {
     serve(ApiKeys.LIST_OFFSETS, 1, 6);
     serve(ApiKeys.METADATA, 0, 12);
     serve(ApiKeys.API_VERSIONS, 0, 4);
-    serve(ApiKeys.OFFSET_FOR_LEADER_EPOCH, 2, 4);
+
     serve(ApiKeys.SASL_HANDSHAKE, 0, 1);
     serve(ApiKeys.SASL_AUTHENTICATE, 0, 2);
     serve(ApiKeys.FIND_COORDINATOR, 0, 4);
@@ -58,10 +57,16 @@ record KafkaRequest(RequestHeader header, AbstractRequest body) {
     serve(ApiKeys.DESCRIBE_GROUPS, 0, 5);
     serve(ApiKeys.CONSUMER_GROUP_DESCRIBE, 0, 1);
     serve(ApiKeys.DELETE_GROUPS, 0, 2);
+    serve(ApiKeys.DESCRIBE_CONFIGS, 1, 4);
+    serve(ApiKeys.DESCRIBE_ACLS, 1, 3);
   }
 
   private static void serve(ApiKeys key, int first, int last) {
     SERVED.put(key, new Versions(first, last));
+  }
+
+  static void prepare() {
+    SERVED.keySet().forEach(key -> key.messageType.newResponse());
   }
 
   /** Throws {@link BadInput} for any other bytes. */
@@ -115,10 +120,5 @@ record KafkaRequest(RequestHeader header, AbstractRequest body) {
   /** The answer that fails all of it. */
   ApiMessage refusal(Throwable why) {
     return body.getErrorResponse(0, why).data();
-  }
-
-  ByteBuffer encode(ApiMessage answer) {
-    var head = header.toResponseHeader();
-    return RequestUtils.serialize(head.data(), head.headerVersion(), answer, version());
   }
 }

@@ -2,59 +2,88 @@ package skytile.serve.kafka;
 
 import java.net.InetAddress;
 import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import org.apache.kafka.common.message.ProduceRequestData;
-import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.SaslAuthenticateResponseData;
-import org.apache.kafka.common.network.ClientInformation;
-import org.apache.kafka.common.network.ListenerName;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ApiVersionsRequest;
+import org.apache.kafka.common.requests.DescribeAclsRequest;
+import org.apache.kafka.common.requests.DescribeConfigsRequest;
 import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.requests.MetadataRequest;
-import org.apache.kafka.common.requests.OffsetsForLeaderEpochRequest;
 import org.apache.kafka.common.requests.ProduceRequest;
-import org.apache.kafka.common.requests.RequestContext;
 import org.apache.kafka.common.requests.SaslAuthenticateRequest;
 import org.apache.kafka.common.requests.SaslHandshakeRequest;
-import org.apache.kafka.common.security.auth.KafkaPrincipal;
-import org.apache.kafka.common.security.auth.SecurityProtocol;
 import org.apache.kafka.common.utils.Utils;
+import skytile.limit.BytePace;
+import skytile.limit.GroupAllowance;
 import skytile.limit.Holder;
+import skytile.limit.Limiter;
+import skytile.limit.Origin;
+import skytile.publish.topic.FutureWaits;
+import skytile.serve.coordinator.ConsumerGroups;
 import skytile.world.BadInput;
 
 /** Answers the requests of one connection. They come one at a time, and may block their thread. */
 final class KafkaSession implements AutoCloseable {
-  private final KafkaFront front;
-  private final Holder client;
-  private final CompletableFuture<Void> abandoned = new CompletableFuture<>();
-  private final InetAddress address;
-  private final OpenPartitions partitions;
-  private final SaslLogin login;
+  /** The connection once it has logged in, when it counts as its group and not its address. */
+  private record InGroup(Holder connection, Origin origin) implements Holder {
+    @Override
+    public State state() {
+      return connection.state();
+    }
 
-  KafkaSession(KafkaFront front, Holder client, InetAddress address) {
+    @Override
+    public long waitedNanos() {
+      return connection.waitedNanos();
+    }
+
+    @Override
+    public void evict() {
+      connection.evict();
+    }
+  }
+
+  private final KafkaFront front;
+  private final KafkaLimits limits;
+  private final Holder connection;
+  private final InetAddress address;
+  private final CompletableFuture<Void> abandoned = new CompletableFuture<>();
+  private final SaslLogin login;
+  private Holder client;
+  private OpenPartitions partitions;
+  private Limiter.Permit slot;
+
+  /** Throws {@link Unavailable} at the limit on connections. */
+  KafkaSession(KafkaFront front, KafkaLimits limits, Holder connection, InetAddress address) {
     this.front = front;
-    this.client = client;
+    this.limits = limits;
+    this.connection = connection;
     this.address = address;
-    partitions = new OpenPartitions(client);
     login = new SaslLogin(front.logins());
+    client = connection;
+    partitions = new OpenPartitions(client);
+    slot = limits.connections().take(client, 1);
   }
 
   /** It throws if the connection must be closed. */
   KafkaAnswer answer(ByteBuffer bytes) {
-    KafkaLimits limits = front.limits();
+    front.requireServing();
     long decodedBytes = (long) bytes.remaining() * KafkaLimits.DECODED_BYTES_A_BYTE;
     KafkaAnswer answer = new KafkaAnswer(limits.unsent(), client);
     try (var _ = limits.input().await(client, decodedBytes, 0, limits.stall())) {
       if (login.awaitsBareToken()) {
-        SaslAuthenticateResponseData reply = login.answer(Utils.toArray(bytes));
+        SaslAuthenticateResponseData reply = authenticate(Utils.toArray(bytes));
         BadInput.require(reply.errorCode() == Errors.NONE.code(), "the login has failed");
-        answer.set(ByteBuffer.wrap(reply.authBytes()));
+        answer.set(reply.authBytes());
       } else {
         KafkaRequest request = KafkaRequest.decode(bytes);
-        answer.set(request.encode(handle(request, answer)));
+        answer.set(request.header().toResponseHeader(), handle(request, answer), request.version());
       }
       return answer;
     } catch (RuntimeException e) {
@@ -68,61 +97,79 @@ final class KafkaSession implements AutoCloseable {
     abandoned.complete(null);
   }
 
+  /** For when no request is in progress, and none has come for a while. */
+  void rest() {
+    partitions.close();
+  }
+
   /** For when no request is in progress. */
   @Override
   public void close() {
     partitions.close();
+    slot.close();
+    login.group().ifPresent(it -> it.closeStream(client));
   }
 
   private ApiMessage handle(KafkaRequest request, KafkaAnswer answer) {
     return switch (request.body()) {
       case ApiVersionsRequest _ -> request.versions();
       case SaslHandshakeRequest it -> login.begin(it);
-      case SaslAuthenticateRequest it -> login.answer(it.data().authBytes());
+      case SaslAuthenticateRequest it -> authenticate(it.data().authBytes());
       default -> serve(request, login.name(), answer);
     };
+  }
+
+  private SaslAuthenticateResponseData authenticate(byte[] token) {
+    SaslAuthenticateResponseData reply = login.answer(token);
+    if (login.group().isPresent()) {
+      close();
+      client = new InGroup(connection, login.group().get().origin());
+      partitions = new OpenPartitions(client);
+      slot = limits.connections().take(client, 1);
+    }
+    return reply;
   }
 
   private ApiMessage serve(KafkaRequest request, String name, KafkaAnswer answer) {
     return switch (request.body()) {
       case MetadataRequest it -> new MetadataAnswers(front).metadata(it);
       case ListOffsetsRequest it -> new OffsetAnswers(front).list(it);
-      case OffsetsForLeaderEpochRequest it -> new OffsetAnswers(front).endsOfEpochs(it);
-      case FetchRequest it -> new Fetching(front, partitions, answer, it.data()).run(abandoned);
-      case ProduceRequest it -> refuse(it.data());
-      default -> new GroupAnswers(front, contextOf(request), name, abandoned).answer(request);
+      case FetchRequest it -> fetch(it.data(), answer);
+      case ProduceRequest it -> ToolAnswers.refuse(it.data());
+      case DescribeConfigsRequest it -> ToolAnswers.configs(it.data(), front);
+      case DescribeAclsRequest _ -> ToolAnswers.acls();
+      default ->
+          new GroupAnswers(
+                  front,
+                  ConsumerGroups.contextOf(request.header(), address),
+                  name,
+                  abandoned,
+                  limits.idle())
+              .answer(request);
     };
   }
 
-  /** The coordinator takes only the header and the address from it. */
-  private RequestContext contextOf(KafkaRequest request) {
-    SecurityProtocol protocol = SecurityProtocol.PLAINTEXT;
-    return new RequestContext(
-        request.header(),
-        "",
-        address,
-        KafkaPrincipal.ANONYMOUS,
-        ListenerName.forSecurityProtocol(protocol),
-        protocol,
-        ClientInformation.EMPTY,
-        false);
-  }
-
-  private static ProduceResponseData refuse(ProduceRequestData request) {
-    BadInput.require(request.acks() != 0, "a producer that reads no answer cannot be refused");
-    var answer = new ProduceResponseData();
-    for (var topic : request.topicData()) {
-      var ofTopic = new ProduceResponseData.TopicProduceResponse().setName(topic.name());
-      for (var partition : topic.partitionData()) {
-        ofTopic
-            .partitionResponses()
-            .add(
-                new ProduceResponseData.PartitionProduceResponse()
-                    .setIndex(partition.index())
-                    .setErrorCode(Errors.TOPIC_AUTHORIZATION_FAILED.code()));
+  /** A connection that fetches is one of its group's streams. */
+  private FetchResponseData fetch(FetchRequestData request, KafkaAnswer answer) {
+    login.group().ifPresent(it -> it.openStream(client));
+    Optional<BytePace> pace = login.group().flatMap(GroupAllowance::pace);
+    long deadlineNanos = Fetching.deadlineOf(request);
+    long waitNanos = pace.map(BytePace::waitNanos).orElse(0L);
+    if (waitNanos > 0) {
+      FutureWaits.forAny(
+          List.of(abandoned), Math.min(waitNanos, deadlineNanos - System.nanoTime()));
+      if (pace.orElseThrow().waitNanos() > 0 && System.nanoTime() - deadlineNanos >= 0) {
+        return new FetchResponseData();
       }
-      answer.responses().add(ofTopic);
     }
-    return answer;
+    int mostBytes =
+        Math.min(
+            KafkaLimits.MAX_FETCH_BYTES, pace.map(BytePace::stepBytes).orElse(Integer.MAX_VALUE));
+    long maxBytes = Math.min(request.maxBytes(), mostBytes);
+    FetchResponseData response =
+        new Fetching(front, limits, partitions, answer, maxBytes, deadlineNanos)
+            .run(request, abandoned);
+    pace.ifPresent(it -> it.charge(answer.reserved()));
+    return response;
   }
 }

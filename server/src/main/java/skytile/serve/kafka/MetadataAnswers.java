@@ -10,8 +10,7 @@ import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePart
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.MetadataRequest;
-import skytile.publish.topic.CountedTopic;
-import skytile.publish.topic.TopicDefinition;
+import skytile.publish.topic.ServedTopic;
 import skytile.serve.kafka.BrokerView.Broker;
 
 /** Tells one request of the nodes and the topics, from one view. No request makes a topic. */
@@ -55,7 +54,7 @@ final class MetadataAnswers {
     return answer;
   }
 
-  private Optional<CountedTopic> find(MetadataRequestTopic asked) {
+  private Optional<ServedTopic> find(MetadataRequestTopic asked) {
     return asked.topicId().equals(Uuid.ZERO_UUID)
         ? Optional.ofNullable(asked.name()).flatMap(front.topics()::find)
         : front.topics().find(KafkaFront.idOf(asked.topicId()));
@@ -70,13 +69,10 @@ final class MetadataAnswers {
             (isByName ? Errors.UNKNOWN_TOPIC_OR_PARTITION : Errors.UNKNOWN_TOPIC_ID).code());
   }
 
-  private MetadataResponseTopic describe(CountedTopic topic) {
-    TopicDefinition definition = topic.definition();
+  private MetadataResponseTopic describe(ServedTopic topic) {
     var described =
-        new MetadataResponseTopic()
-            .setName(definition.name())
-            .setTopicId(KafkaFront.idOf(definition));
-    for (int partition = 0; partition < definition.partitions(); partition++) {
+        new MetadataResponseTopic().setName(topic.name()).setTopicId(KafkaFront.idOf(topic));
+    for (int partition = 0; partition < topic.partitions(); partition++) {
       int leader = view.leaderOf(topic.id(), partition);
       described
           .partitions()
@@ -84,7 +80,6 @@ final class MetadataAnswers {
               new MetadataResponsePartition()
                   .setPartitionIndex(partition)
                   .setLeaderId(leader)
-                  .setLeaderEpoch(view.epoch())
                   .setReplicaNodes(List.of(leader))
                   .setIsrNodes(List.of(leader)));
     }

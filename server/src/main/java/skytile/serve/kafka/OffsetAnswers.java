@@ -8,24 +8,18 @@ import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartiti
 import org.apache.kafka.common.message.ListOffsetsResponseData;
 import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
 import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsTopicResponse;
-import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData;
-import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.EpochEndOffset;
-import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.OffsetForLeaderTopicResult;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
-import org.apache.kafka.common.requests.OffsetsForLeaderEpochRequest;
 import org.jspecify.annotations.Nullable;
-import skytile.publish.offsets.TopicOffsets;
-import skytile.publish.topic.CountedTopic;
+import skytile.publish.offsets.PartitionOffsets;
 import skytile.publish.topic.FutureWaits;
+import skytile.publish.topic.ServedTopic;
 import skytile.world.Unavailable;
 
 /** Answers one request for offsets. */
 final class OffsetAnswers {
   /** For the counts to catch up. Clients' own timeouts begin at 5 s. */
   private static final Duration PATIENCE = Duration.ofSeconds(3);
-
-  private static final int FIRST_VERSION_WITH_EPOCH = 4;
 
   private final KafkaFront front;
   private final long deadlineNanos = System.nanoTime() + PATIENCE.toNanos();
@@ -46,36 +40,11 @@ final class OffsetAnswers {
             throw Errors.INVALID_REQUEST.exception();
           }
           fill(found, topic.name(), asked);
-          if (request.version() >= FIRST_VERSION_WITH_EPOCH) {
-            found.setLeaderEpoch(front.view().get().epoch());
-          }
+
         } catch (RuntimeException e) {
           found.setErrorCode(PartitionErrors.codeOf(e));
         }
         ofTopic.partitions().add(found);
-      }
-      answer.topics().add(ofTopic);
-    }
-    return answer;
-  }
-
-  /**
-   * No epoch ever ends. A client asks in order to learn whether its offset has since been given to
-   * another record, and here none is. Any real end would make one that is ahead of this node reset.
-   */
-  OffsetForLeaderEpochResponseData endsOfEpochs(OffsetsForLeaderEpochRequest request) {
-    var answer = new OffsetForLeaderEpochResponseData();
-    for (var topic : request.data().topics()) {
-      var ofTopic = new OffsetForLeaderTopicResult().setTopic(topic.topic());
-      for (var asked : topic.partitions()) {
-        var end = new EpochEndOffset().setPartition(asked.partition());
-        try {
-          var _ = front.led(topic.topic(), asked.partition(), asked.currentLeaderEpoch());
-          end.setLeaderEpoch(asked.leaderEpoch()).setEndOffset(Long.MAX_VALUE);
-        } catch (RuntimeException e) {
-          end.setErrorCode(PartitionErrors.codeOf(e));
-        }
-        ofTopic.partitions().add(end);
       }
       answer.topics().add(ofTopic);
     }
@@ -88,7 +57,7 @@ final class OffsetAnswers {
 
   private void fill(ListOffsetsPartitionResponse found, String name, ListOffsetsPartition asked) {
     int partition = asked.partitionIndex();
-    CountedTopic topic = front.led(name, partition, asked.currentLeaderEpoch());
+    ServedTopic topic = front.led(name, partition);
     if (asked.timestamp() == ListOffsetsRequest.EARLIEST_TIMESTAMP) {
       found.setOffset(topic.offsetsThrough(0, deadlineNanos).start());
     } else if (asked.timestamp() == ListOffsetsRequest.LATEST_TIMESTAMP) {
@@ -103,7 +72,7 @@ final class OffsetAnswers {
   }
 
   /** With all that any node had served before the request, so that a lag is never understated. */
-  private TopicOffsets fresh(CountedTopic topic) {
+  private PartitionOffsets fresh(ServedTopic topic) {
     if (lastDecided == null) {
       lastDecided = front.topics().lastDecided();
       FutureWaits.forAny(List.of(lastDecided), deadlineNanos - System.nanoTime());

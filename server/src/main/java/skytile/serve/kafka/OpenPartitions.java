@@ -4,17 +4,17 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import skytile.limit.Holder;
-import skytile.publish.topic.CountedTopic;
-import skytile.publish.topic.PartitionReader;
+import skytile.publish.topic.RecordReader;
+import skytile.publish.topic.ServedTopic;
 
 /** The readers that one connection keeps from one fetch to the next. */
 final class OpenPartitions implements AutoCloseable {
   /** A client leaves a partition out of its fetches while it works through what it has got. */
-  private static final Duration KEPT = Duration.ofSeconds(30);
+  static final Duration KEPT = Duration.ofSeconds(30);
 
-  private record Key(CountedTopic topic, int partition) {}
+  private record Key(ServedTopic topic, int partition) {}
 
-  private record Kept(PartitionReader reader, long usedNanos) {}
+  private record Kept(RecordReader reader, long usedNanos) {}
 
   private final Holder client;
   private final Map<Key, Kept> readers = new HashMap<>();
@@ -23,10 +23,10 @@ final class OpenPartitions implements AutoCloseable {
     this.client = client;
   }
 
-  PartitionReader reader(CountedTopic topic, int partition) {
+  RecordReader reader(ServedTopic topic, int partition) {
     Key key = new Key(topic, partition);
     Kept kept = readers.get(key);
-    PartitionReader reader = kept == null ? topic.reader(partition, client) : kept.reader;
+    RecordReader reader = kept == null ? topic.reader(partition, client) : kept.reader;
     readers.put(key, new Kept(reader, System.nanoTime()));
     return reader;
   }

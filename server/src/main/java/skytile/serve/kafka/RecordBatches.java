@@ -2,120 +2,159 @@ package skytile.serve.kafka;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import io.netty.buffer.ByteBuf;
 import java.nio.ByteBuffer;
-import java.util.HexFormat;
+import java.util.ArrayList;
 import java.util.List;
-import org.apache.kafka.common.compress.Compression;
-import org.apache.kafka.common.header.Header;
-import org.apache.kafka.common.header.internals.RecordHeader;
 import org.apache.kafka.common.record.TimestampType;
-import org.apache.kafka.common.record.internal.ControlRecordType;
+import org.apache.kafka.common.record.internal.BaseRecords;
+import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
-import org.apache.kafka.common.record.internal.EndTransactionMarker;
-import org.apache.kafka.common.record.internal.MemoryRecords;
-import org.apache.kafka.common.record.internal.MemoryRecordsBuilder;
 import org.apache.kafka.common.record.internal.RecordBatch;
-import org.apache.kafka.common.record.internal.SimpleRecord;
-import skytile.publish.pull.PulledAlert;
-import skytile.publish.topic.NumberedAlert;
+import org.apache.kafka.common.record.internal.RecordsSend;
+import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.common.utils.internals.ByteUtils;
+import skytile.publish.offsets.OffsetPlace.InExposure;
+import skytile.publish.topic.NumberedRecord;
+import skytile.save.ledger.SurveyTimeline;
 
 /**
- * Writes alerts as Kafka's records. The key is the object's id, and the value is a zero byte, the
- * schema's id and the alert's Avro. A batch is never empty, since some clients stop at such a one.
+ * One partition's records in an answer. Kafka's own builder wants each value in one buffer, and
+ * would copy it twice more. A batch is never empty, since some clients stop at such a one.
  */
-final class RecordBatches {
+final class RecordBatches implements BaseRecords {
   static final String TIMELINE_HEADER = "skytile-timeline";
+
   static final int BATCH_BYTES = DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
 
-  private static final int FRAME_BYTES = 5;
-
-  /** At most, for a record's lengths, key, frame and header. */
-  private static final int RECORD_BYTES = 72;
+  /** At most, for a record's lengths, key and header. */
+  static final int RECORD_BYTES = 72;
 
   /** A marker must name some producer. */
   private static final long PRODUCER = 1;
 
-  private static final short MARKER_VERSION = 1;
+  /** Version 1 of the key of a commit. */
+  private static final byte[] MARKER_KEY = {0, 1, 0, 1};
 
-  private RecordBatches() {}
+  private static final byte[] MARKER_VALUE = new byte[6];
+  private static final byte[] NO_HEADERS = {0};
 
-  /** The most that it adds to a batch. */
-  static long bytesOf(NumberedAlert numbered) {
-    return RECORD_BYTES + numbered.alert().length();
+  /** What a record has beside its place. */
+  private record Content(byte[] key, List<byte[]> value, byte[] headers) {
+    int valueBytes() {
+      int bytes = 0;
+      for (byte[] piece : value) {
+        bytes += piece.length;
+      }
+      return bytes;
+    }
+
+    /** After its own length. The two bytes are its attributes and its time, which are zero. */
+    int bytesAt(int place) {
+      return 2
+          + ByteUtils.sizeOfVarint(place)
+          + sized(key.length)
+          + sized(valueBytes())
+          + headers.length;
+    }
   }
 
-  /** Of consecutive alerts of one exposure. It blocks while a very long history is read. */
-  static MemoryRecords of(List<NumberedAlert> alerts, int epoch) {
-    NumberedAlert first = alerts.getFirst();
-    long bytes = BATCH_BYTES + alerts.stream().mapToLong(RecordBatches::bytesOf).sum();
-    byte[] timeline = HexFormat.of().toHexDigits(first.place().timeline()).getBytes(US_ASCII);
-    Header[] headers = {new RecordHeader(TIMELINE_HEADER, timeline)};
-    MemoryRecordsBuilder batch =
-        MemoryRecords.builder(
-            ByteBuffer.allocate(Math.toIntExact(bytes)),
-            RecordBatch.MAGIC_VALUE_V2,
-            Compression.NONE,
-            TimestampType.CREATE_TIME,
-            first.offset(),
-            RecordBatch.NO_TIMESTAMP,
-            epoch);
-    for (NumberedAlert next : alerts) {
-      ByteBuffer key = ByteBuffer.allocate(Long.BYTES).putLong(0, next.alert().objectId());
-      batch.appendWithOffset(
-          next.offset(), next.place().millis(), key, valueOf(next.alert()), headers);
+  private final KafkaAnswer answer;
+  private final List<ByteBuf> batches = new ArrayList<>();
+  private int bytes;
+
+  RecordBatches(KafkaAnswer answer) {
+    this.answer = answer;
+  }
+
+  /** Adds consecutive records of one exposure. It blocks while a very long history is read. */
+  void add(List<NumberedRecord> records, InExposure place) {
+    byte[] headers = headersOf(place.timeline());
+    List<Content> contents = new ArrayList<>(records.size());
+    for (NumberedRecord next : records) {
+      byte[] key = ByteBuffer.allocate(Long.BYTES).putLong(next.key()).array();
+      contents.add(new Content(key, next.value().get(), headers));
     }
-    return batch.build();
+    write(records.getFirst().offset(), place.millis(), contents, /* isMarker= */ false);
   }
 
   /**
-   * The end of a transaction that never was, which every client steps past without showing it.
+   * Adds the end of a transaction that never was, which every client steps past without showing it.
    *
    * <p>Its key has a version that librdkafka does not know, and so drops on arrival. One that it
    * knows is queued, and closing the consumer commits its offset, past alerts that are unread.
    */
-  static MemoryRecords marker(long offset, int epoch) {
-    MemoryRecordsBuilder batch =
-        MemoryRecords.builder(
-            ByteBuffer.allocate(BATCH_BYTES + RECORD_BYTES),
-            RecordBatch.MAGIC_VALUE_V2,
-            Compression.NONE,
-            TimestampType.CREATE_TIME,
-            offset,
-            RecordBatch.NO_TIMESTAMP,
-            PRODUCER,
-            (short) 0,
-            RecordBatch.NO_SEQUENCE,
-            /* isTransactional= */ true,
-            /* isControlBatch= */ true,
-            epoch);
-    ControlRecordType commit = ControlRecordType.COMMIT;
-    ByteBuffer key = ByteBuffer.allocate(4).putShort(MARKER_VERSION).putShort(commit.type()).flip();
-    ByteBuffer value = new EndTransactionMarker(commit, 0).serializeValue();
-    batch.appendControlRecordWithOffset(offset, new SimpleRecord(0, key, value));
-    return batch.build();
+  void addMarker(long offset) {
+    var commit = new Content(MARKER_KEY, List.of(MARKER_VALUE), NO_HEADERS);
+    write(offset, 0, List.of(commit), /* isMarker= */ true);
   }
 
-  static MemoryRecords joined(List<MemoryRecords> batches) {
-    if (batches.size() == 1) {
-      return batches.getFirst();
-    }
-    ByteBuffer all =
-        ByteBuffer.allocate(batches.stream().mapToInt(MemoryRecords::sizeInBytes).sum());
-    batches.forEach(batch -> all.put(batch.buffer()));
-    return MemoryRecords.readableRecords(all.flip());
+  List<ByteBuf> batches() {
+    return batches;
   }
 
-  private static ByteBuffer valueOf(PulledAlert alert) {
-    ByteBuffer value = ByteBuffer.allocate(Math.toIntExact(FRAME_BYTES + alert.length()));
-    value.put((byte) 0).putInt(alert.schema().id());
-    switch (alert) {
-      case PulledAlert.InMemory whole -> value.put(whole.bytes());
-      case PulledAlert.InParts unread -> {
-        while (value.hasRemaining()) {
-          value.put(unread.parts().next().join().orElseThrow());
-        }
-      }
+  @Override
+  public int sizeInBytes() {
+    return bytes;
+  }
+
+  @Override
+  public RecordsSend<RecordBatches> toSend() {
+    throw new UnsupportedOperationException("the answer sends them");
+  }
+
+  private void write(long firstOffset, long millis, List<Content> contents, boolean isMarker) {
+    int size = BATCH_BYTES;
+    for (int place = 0; place < contents.size(); place++) {
+      size += sized(contents.get(place).bytesAt(place));
     }
-    return value.flip();
+    ByteBuf batch = answer.allocate(size);
+    ByteBuffer out = batch.nioBuffer().position(BATCH_BYTES);
+    for (int place = 0; place < contents.size(); place++) {
+      Content next = contents.get(place);
+      ByteUtils.writeVarint(next.bytesAt(place), out);
+      ByteUtils.writeVarint(place, out.putShort((short) 0));
+      putSized(next.key, out);
+      ByteUtils.writeVarint(next.valueBytes(), out);
+      next.value.forEach(out::put);
+      out.put(next.headers);
+    }
+    DefaultRecordBatch.writeHeader(
+        out.position(0),
+        firstOffset,
+        contents.size() - 1,
+        size,
+        RecordBatch.MAGIC_VALUE_V2,
+        CompressionType.NONE,
+        TimestampType.CREATE_TIME,
+        millis,
+        millis,
+        isMarker ? PRODUCER : RecordBatch.NO_PRODUCER_ID,
+        isMarker ? 0 : RecordBatch.NO_PRODUCER_EPOCH,
+        RecordBatch.NO_SEQUENCE,
+        /* isTransactional= */ isMarker,
+        /* isControlBatch= */ isMarker,
+        /* isDeleteHorizonSet= */ false,
+        RecordBatch.NO_PARTITION_LEADER_EPOCH,
+        contents.size());
+    batches.add(batch);
+    bytes += size;
+  }
+
+  private static byte[] headersOf(long timeline) {
+    ByteBuffer out = ByteBuffer.allocate(RECORD_BYTES);
+    ByteUtils.writeVarint(1, out);
+    putSized(TIMELINE_HEADER.getBytes(US_ASCII), out);
+    putSized(SurveyTimeline.text(timeline).getBytes(US_ASCII), out);
+    return Utils.toArray(out.flip());
+  }
+
+  private static void putSized(byte[] bytes, ByteBuffer out) {
+    ByteUtils.writeVarint(bytes.length, out);
+    out.put(bytes);
+  }
+
+  private static int sized(int length) {
+    return ByteUtils.sizeOfVarint(length) + length;
   }
 }

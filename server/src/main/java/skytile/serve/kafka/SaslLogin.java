@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.util.List;
+import java.util.Optional;
 import javax.security.sasl.SaslException;
 import org.apache.kafka.common.message.SaslAuthenticateResponseData;
 import org.apache.kafka.common.message.SaslHandshakeResponseData;
@@ -14,6 +15,7 @@ import org.apache.kafka.common.security.scram.ScramCredential;
 import org.apache.kafka.common.security.scram.internals.ScramFormatter;
 import org.apache.kafka.common.security.scram.internals.ScramMechanism;
 import org.jspecify.annotations.Nullable;
+import skytile.limit.GroupAllowance;
 import skytile.world.BadInput;
 
 /**
@@ -37,7 +39,7 @@ final class SaslLogin {
   private Stage stage = Stage.ANONYMOUS;
   private boolean hasBareTokens;
   private String mechanism = PLAIN;
-  private String claimedName = "";
+  private Optional<GroupAllowance> group = Optional.empty();
   private @Nullable ScramChallenge scram;
 
   SaslLogin(KafkaLogins logins) {
@@ -47,7 +49,13 @@ final class SaslLogin {
   /** Empty for a client that has not tried. It throws {@link BadInput} for one that is not done. */
   String name() {
     BadInput.require(stage == Stage.ANONYMOUS || stage == Stage.DONE, "the login is not done");
-    return claimedName;
+    BadInput.require(group.filter(GroupAllowance::isRevoked).isEmpty(), "the token is revoked");
+    return group.map(GroupAllowance::name).orElse("");
+  }
+
+  /** Once the login is done. */
+  Optional<GroupAllowance> group() {
+    return group;
   }
 
   /** After the handshake's first version, tokens come and go with no header. */
@@ -86,16 +94,15 @@ final class SaslLogin {
     if (fields.size() != 3 || !List.of("", fields.get(1)).contains(fields.get(0))) {
       throw new SaslException("not a login of PLAIN");
     }
-    claimedName = fields.get(1);
-    ScramCredential known =
-        logins
-            .credential(claimedName, ScramMechanism.SCRAM_SHA_256)
-            .orElseThrow(SaslException::new);
+    KafkaLogins.Login claimed =
+        logins.find(fields.get(1), ScramMechanism.SCRAM_SHA_256).orElseThrow(SaslException::new);
+    ScramCredential known = claimed.credential();
     ScramFormatter hashes = new ScramFormatter(ScramMechanism.SCRAM_SHA_256);
     byte[] salted = hashes.saltedPassword(fields.get(2), known.salt(), known.iterations());
     if (!MessageDigest.isEqual(hashes.storedKey(hashes.clientKey(salted)), known.storedKey())) {
       throw new SaslException("another password");
     }
+    group = Optional.of(claimed.group());
     stage = Stage.DONE;
     return new byte[0];
   }
@@ -103,10 +110,11 @@ final class SaslLogin {
   private byte[] stepScram(byte[] token) throws SaslException, GeneralSecurityException {
     if (scram == null) {
       scram = new ScramChallenge(ScramMechanism.forMechanismName(mechanism), token, logins);
-      claimedName = scram.name();
+
       return scram.bytes();
     }
     byte[] reply = scram.check(token);
+    group = Optional.of(scram.group());
     stage = Stage.DONE;
     return reply;
   }

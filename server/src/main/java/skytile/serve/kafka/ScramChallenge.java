@@ -11,6 +11,7 @@ import org.apache.kafka.common.security.scram.internals.ScramMessages.ClientFina
 import org.apache.kafka.common.security.scram.internals.ScramMessages.ClientFirstMessage;
 import org.apache.kafka.common.security.scram.internals.ScramMessages.ServerFinalMessage;
 import org.apache.kafka.common.security.scram.internals.ScramMessages.ServerFirstMessage;
+import skytile.limit.GroupAllowance;
 
 /**
  * The server's side of one login by SCRAM, on Kafka's messages and hashes. Kafka's own server turns
@@ -20,6 +21,7 @@ import org.apache.kafka.common.security.scram.internals.ScramMessages.ServerFirs
 final class ScramChallenge {
   private final ScramFormatter hashes;
   private final ClientFirstMessage opening;
+  private final GroupAllowance group;
   private final ScramCredential known;
   private final ServerFirstMessage challenge;
 
@@ -31,14 +33,16 @@ final class ScramChallenge {
     if (!List.of("", name).contains(opening.authorizationId())) {
       throw new SaslException("nobody may act as another");
     }
-    known = logins.credential(name, mechanism).orElseThrow(SaslException::new);
+    KafkaLogins.Login claimed = logins.find(name, mechanism).orElseThrow(SaslException::new);
+    group = claimed.group();
+    known = claimed.credential();
     challenge =
         new ServerFirstMessage(
             opening.nonce(), hashes.secureRandomString(), known.salt(), known.iterations());
   }
 
-  String name() {
-    return ScramFormatter.username(opening.saslName());
+  GroupAllowance group() {
+    return group;
   }
 
   byte[] bytes() {

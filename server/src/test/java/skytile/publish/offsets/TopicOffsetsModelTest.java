@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -52,6 +53,8 @@ class TopicOffsetsModelTest {
   private TopicOrigin origin = TopicOrigin.FOUNDING;
   private final Map<List<Long>, Alert> named = new HashMap<>();
   private final List<Stopped> consumers = new ArrayList<>();
+  private final List<Ancestry.Start> allForks = new ArrayList<>();
+  private boolean isToldOfForgottenForks;
 
   static IntStream seeds() {
     return IntStream.range(0, Integer.getInteger("offsets.seeds", 150));
@@ -61,6 +64,7 @@ class TopicOffsetsModelTest {
   @MethodSource("seeds")
   void offsetsAreTheSameEverywhereDenseNeverReusedAndResumeAtTheFork(int seed) {
     random = new SplittableRandom(seed);
+    isToldOfForgottenForks = seed % 2 == 0;
     List<Counter> nodes = Stream.generate(Counter::new).limit(3).toList();
     List<History> backups = new ArrayList<>(List.of(history));
     for (int step = 0; step < 120; step++) {
@@ -83,6 +87,7 @@ class TopicOffsetsModelTest {
           }
         }
         case 8, 9, 10, 11, 12 -> expose();
+        case 13, 14 -> node.copyFrom(nodes.get(random.nextInt(nodes.size())));
         default -> node.countAndCheck(random.nextLong(history.last() + 1) + 3);
       }
     }
@@ -104,6 +109,19 @@ class TopicOffsetsModelTest {
     assertThat(node.current().countedThrough()).isEqualTo(stored);
     fork(history, 11);
     assertThat(node.current().countedThrough()).isEqualTo(history.last());
+  }
+
+  @Test
+  void aNewNodeCopiesAllThatAnotherHasCounted() {
+    IntStream.range(0, 300).forEach(_ -> expose());
+    Counter old = new Counter();
+    old.countAndCheck(Long.MAX_VALUE);
+    Counter fresh = new Counter();
+
+    fresh.copyFrom(old);
+
+    assertThat(fresh.current().countedThrough()).isEqualTo(history.last());
+    check(fresh.current(), 1);
   }
 
   @Test
@@ -136,7 +154,13 @@ class TopicOffsetsModelTest {
 
   private void fork(History from, int kept) {
     History cut = new History(from.timelines, from.exposures.subList(0, kept));
-    var start = new Ancestry.Start(random.nextLong(), cut.last(), millis);
+    long rereadAfter =
+        allForks.stream()
+            .filter(it -> isToldOfForgottenForks && !from.timelines.contains(it))
+            .mapToLong(Ancestry.Start::numberedAfter)
+            .reduce(cut.last(), Math::min);
+    var start = new Ancestry.Start(random.nextLong(), cut.last(), millis, rereadAfter);
+    allForks.add(start);
     history = new History(plus(from.timelines, start), cut.exposures);
     if (origin.madeIn().isPresent() && !knows(origin.madeIn().getAsLong())) {
       makeAgain(); // the backup is older than the topic
@@ -193,6 +217,24 @@ class TopicOffsetsModelTest {
       return offsets.get();
     }
 
+    /** The other may not have heard of the last forks, and its pages may be damaged. */
+    void copyFrom(Counter other) {
+      var files = new CountFiles(other.disk, PAGE_CELLS);
+      IntFunction<List<byte[]>> pages =
+          first ->
+              other
+                  .offsets
+                  .map(it -> it.copies(first))
+                  .orElseGet(() -> files.copies(first, Integer.MAX_VALUE));
+      try {
+        if (other.counted.equals(origin)) {
+          offsets = Optional.of(current().withCopies(pages, new Ancestry(history.timelines)));
+        }
+      } catch (Unavailable lostPage) {
+        offsets = Optional.empty();
+      }
+    }
+
     void countAndCheck(long wanted) {
       for (int lostPages = 0; ; lostPages++) {
         try {
@@ -240,7 +282,9 @@ class TopicOffsetsModelTest {
     assertThat(read(offsets, consumer.part, consumer.offset, rest))
         .isEqualTo(offsets.end(consumer.part));
     List<Alert> lacking = all.stream().filter(it -> !consumer.read.contains(it)).toList();
-    if (knows(consumer.timeline)) {
+    if (isToldOfForgottenForks) {
+      assertThat(rest).as("it may get some again, but skips none").containsAll(lacking);
+    } else if (knows(consumer.timeline)) {
       assertThat(rest).isEqualTo(lacking);
     } else {
       // Its timeline is forgotten, so it resumes at the first fork that came after its own.

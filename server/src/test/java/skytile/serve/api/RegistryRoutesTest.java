@@ -17,7 +17,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import skytile.alert.Recipe;
-import skytile.publish.kafka.Topic;
 import skytile.serve.http.HttpLimits;
 import skytile.serve.http.Json;
 import skytile.serve.http.ProbeServer;
@@ -32,7 +31,7 @@ class RegistryRoutesTest {
   void start(@TempDir Path folder) throws IOException {
     List<Route> routes =
         new RegistryRoutes(
-                List.of(Topic.ALL_ALERTS),
+                () -> List.of("alerts"),
                 () -> CompletableFuture.completedFuture(Recipe.of(Recipe.NEWEST)))
             .routes();
     server = new ProbeServer(folder, HttpLimits.DEFAULT, routes.toArray(Route[]::new));

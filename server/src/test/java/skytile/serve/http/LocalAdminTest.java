@@ -14,6 +14,7 @@ import java.net.SocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -53,7 +54,8 @@ class LocalAdminTest {
           }
         };
     Duration time = Duration.ofSeconds(1);
-    Caller caller = new Caller(channel.pipeline().firstContext(), List.of("127.0.0.1"), time);
+    Caller caller =
+        new Caller(channel.pipeline().firstContext(), List.of("127.0.0.1"), Optional.empty(), time);
     HttpRequest request = new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, "/admin");
     request.headers().set("Authorization", "Bearer " + tokens.current(Tokens.Role.ADMIN));
     Route route =

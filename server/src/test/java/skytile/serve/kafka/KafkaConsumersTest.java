@@ -22,6 +22,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import skytile.publish.offsets.TopicOrigin;
 import skytile.publish.topic.TopicDefinition;
+import skytile.publish.topic.ValueFormat;
 import skytile.world.Await;
 
 /** Stock consumers read a made-up survey from three fronts, through forks and lost nodes. */
@@ -34,7 +35,7 @@ class KafkaConsumersTest {
       Map.of("auto.offset.reset", "none", "fetch.max.wait.ms", 100);
 
   private final MadeUpSurvey survey = new MadeUpSurvey();
-  private final TestFronts fronts = new TestFronts(3, survey, survey, KafkaLimits::ofProcess);
+  private final TestFronts fronts = new TestFronts(3, survey, survey, TestFronts::usualLimits);
 
   @AfterEach
   void close() throws InterruptedException {
@@ -118,7 +119,6 @@ class KafkaConsumersTest {
     assertThat(Kcat.toEnd(fronts.addresses(), resume)).isEmpty();
 
     expose(6);
-    fronts.awaitCounted();
     assertThat(Kcat.values(Kcat.toEnd(fronts.addresses(), resume), 2))
         .isEqualTo(survey.values(2, PARTS, 5));
     List<Kcat.Read> whole = Kcat.toEnd(fronts.addresses(), "-C", "-t", "alerts");
@@ -197,7 +197,7 @@ class KafkaConsumersTest {
 
   private static TopicDefinition madeAt(long millis, long from) {
     var origin = new TopicOrigin(from, millis, OptionalLong.empty());
-    return new TopicDefinition("own", 1, origin, Optional.empty(), true);
+    return new TopicDefinition("own", 1, origin, Optional.empty(), true, ValueFormat.AVRO);
   }
 
   private void expose(int exposures) {

@@ -28,6 +28,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import skytile.publish.offsets.TopicOrigin;
 import skytile.publish.topic.TopicDefinition;
+import skytile.publish.topic.ValueFormat;
 import skytile.world.Await;
 
 /** Consumer groups of stock clients, on three fronts that share one store. */
@@ -36,7 +37,7 @@ class KafkaGroupsTest {
   private static final Duration HANG = Duration.ofMinutes(1);
 
   private final MadeUpSurvey survey = new MadeUpSurvey();
-  private final TestFronts fronts = new TestFronts(3, survey, survey, KafkaLimits::ofProcess);
+  private final TestFronts fronts = new TestFronts(3, survey, survey, TestFronts::usualLimits);
 
   @AfterEach
   void close() {
@@ -83,12 +84,10 @@ class KafkaGroupsTest {
   void librdkafkaResumesItsGroupAtAForkAndTheGroupCanBeDeleted() throws Exception {
     String[] inGroup = {"-X", "auto.offset.reset=earliest", "-G", "g", "alerts"};
     expose(6);
-    fronts.awaitCounted();
     assertThat(Kcat.toEnd(fronts.addresses(), inGroup)).hasSize(6 * 60);
 
     survey.forkAfter(4);
     expose(3);
-    fronts.awaitCounted();
     List<Kcat.Read> rest = Kcat.toEnd(fronts.addresses(), inGroup);
 
     for (int part = 0; part < ALL.size(); part++) {
@@ -106,7 +105,6 @@ class KafkaGroupsTest {
   void librdkafkaLosesNothingIfItStopsBeforeAForkThatItHasPrefetched() throws Exception {
     expose(6);
     survey.forkAfter(6);
-    fronts.awaitCounted();
     String earliest = "auto.offset.reset=earliest";
 
     List<Kcat.Read> got =
@@ -131,7 +129,7 @@ class KafkaGroupsTest {
     for (long from : List.of(1L, 3L)) {
       var origin = new TopicOrigin(from, 1_800_000_000_000L + from * 1000, OptionalLong.empty());
       fronts.serve();
-      fronts.serve(new TopicDefinition("own", 1, origin, Optional.empty(), true));
+      fronts.serve(new TopicDefinition("own", 1, origin, Optional.empty(), true, ValueFormat.AVRO));
       String reset = from == 1 ? "earliest" : "none";
       try (var consumer = fronts.consumer(Map.of("group.id", "g", "auto.offset.reset", reset))) {
         consumer.subscribe(List.of("own"));

@@ -41,6 +41,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import skytile.cluster.security.Authority;
 import skytile.cluster.security.NodeIdentity;
 import skytile.cluster.security.Tls;
+import skytile.limit.GroupAllowance;
 import skytile.publish.topic.TopicDefinition;
 import skytile.world.BadInput;
 
@@ -61,7 +62,7 @@ class KafkaLoginTest {
     var tls = Optional.of(Tls.https(identity.certificate(), identity.key()));
     String authority = identity.ca().toString();
     try (var fronts =
-        new TestFronts(1, survey, survey, KafkaLimits::ofProcess, tls, KafkaLoginTest::known)) {
+        new TestFronts(1, survey, survey, TestFronts::usualLimits, tls, KafkaLoginTest::known)) {
       for (String name : List.of("fink", "lasair", "nobody")) {
         Map<String, Object> settings = login(mechanism, name, "fink-token");
         settings.put("security.protocol", "SASL_SSL");
@@ -151,13 +152,14 @@ class KafkaLoginTest {
   void noSpoiltMessageOfScramLogsInOrFailsOtherwise() throws Exception {
     ScramMechanism mechanism = ScramMechanism.SCRAM_SHA_256;
     ScramFormatter hashes = new ScramFormatter(mechanism);
-    ScramCredential credential = known("fink", mechanism).orElseThrow();
+    KafkaLogins.Login fink = known("fink", mechanism).orElseThrow();
+    ScramCredential credential = fink.credential();
     byte[] salted = hashes.saltedPassword("fink-token", credential.salt(), credential.iterations());
     var handshake = new SaslHandshakeRequestData().setMechanism(mechanism.mechanismName());
     SplittableRandom random = new SplittableRandom(1);
     for (int round = 0; round < 3000; round++) {
       SaslLogin login =
-          new SaslLogin((name, _) -> Optional.of(credential).filter(_ -> name.equals("fink")));
+          new SaslLogin((name, _) -> Optional.of(fink).filter(_ -> name.equals("fink")));
       login.begin(new SaslHandshakeRequest(handshake, (short) 1));
       var opening = new ClientFirstMessage("fink", "nonce", Map.of());
       var challenged =
@@ -185,7 +187,7 @@ class KafkaLoginTest {
 
   private TestFronts plain() {
     return new TestFronts(
-        1, survey, survey, KafkaLimits::ofProcess, Optional.empty(), KafkaLoginTest::known);
+        1, survey, survey, TestFronts::usualLimits, Optional.empty(), KafkaLoginTest::known);
   }
 
   private static SaslHandshakeRequestData handshake() {
@@ -203,10 +205,13 @@ class KafkaLoginTest {
             "sasl.jaas.config", jaas));
   }
 
-  private static Optional<ScramCredential> known(String name, ScramMechanism mechanism) {
+  private static Optional<KafkaLogins.Login> known(String name, ScramMechanism mechanism) {
+    GroupAllowance group = new GroupAllowance(name);
+    group.limit(10, Optional.empty());
     try {
       return Optional.of(new ScramFormatter(mechanism).generateCredential(name + "-token", 4096))
-          .filter(_ -> Set.of("fink", "lasair").contains(name));
+          .filter(_ -> Set.of("fink", "lasair").contains(name))
+          .map(it -> new KafkaLogins.Login(group, it));
     } catch (NoSuchAlgorithmException e) {
       throw new AssertionError(e);
     }

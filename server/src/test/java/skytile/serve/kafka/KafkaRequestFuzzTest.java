@@ -3,6 +3,8 @@ package skytile.serve.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import java.io.ByteArrayOutputStream;
 import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
@@ -52,7 +54,8 @@ class KafkaRequestFuzzTest {
   private static final int FIXED_BYTES = 32 << 10;
 
   private final MadeUpSurvey survey = new MadeUpSurvey();
-  private final TestFronts fronts = new TestFronts(1, survey, survey, KafkaLimits::ofProcess);
+  private final KafkaLimits limits = TestFronts.usualLimits();
+  private final TestFronts fronts = new TestFronts(1, survey, survey, () -> limits);
   private final List<ApiVersion> served =
       List.copyOf(
           KafkaRequest.decode(
@@ -80,7 +83,10 @@ class KafkaRequestFuzzTest {
           KafkaAnswer answer = session.answer(ByteBuffer.wrap(sent))) {
         RequestHeader header = RequestHeader.parse(ByteBuffer.wrap(sent));
         if (header.isApiVersionSupported()) {
-          AbstractResponse.parseResponse(answer.bytes(), header);
+          ByteBuf framed = answer.framed();
+          assertThat(framed.readInt()).isEqualTo(framed.readableBytes());
+          AbstractResponse.parseResponse(ByteBuffer.wrap(ByteBufUtil.getBytes(framed)), header);
+          framed.release();
         }
         answered++;
       } catch (BadInput refused) {
@@ -92,7 +98,7 @@ class KafkaRequestFuzzTest {
       }
     }
     assertThat(answered).isBetween(rounds / 3, rounds * 9 / 10);
-    KafkaLimits limits = fronts.front(0).limits();
+
     assertThat(limits.input().used() + limits.unsent().used()).isZero();
   }
 
@@ -121,7 +127,7 @@ class KafkaRequestFuzzTest {
 
   private KafkaSession sessionFor(byte[] request) {
     KafkaSession session =
-        new KafkaSession(fronts.front(0), Holder.NODE, InetAddress.getLoopbackAddress());
+        new KafkaSession(fronts.front(0), limits, Holder.NODE, InetAddress.getLoopbackAddress());
     if (mayWait(request)) {
       CompletableFuture.delayedExecutor(2, TimeUnit.MILLISECONDS).execute(session::abandon);
     }

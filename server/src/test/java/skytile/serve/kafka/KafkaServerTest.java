@@ -21,6 +21,7 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.FetchResponse;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -44,6 +45,11 @@ class KafkaServerTest {
   private final TestFronts fronts = new TestFronts(1, survey, survey, () -> limits);
   private final List<RawKafkaClient> clients = new ArrayList<>();
 
+  @BeforeEach
+  void wakeTheCounter() {
+    awaitCounted(0);
+  }
+
   @AfterEach
   void allThatClientsHeldIsFreedOnceTheyHaveGone() throws Exception {
     for (RawKafkaClient client : clients) {
@@ -63,6 +69,7 @@ class KafkaServerTest {
   @ValueSource(ints = {-1, KafkaLimits.MAX_REQUEST_BYTES + 1, Integer.MAX_VALUE, 0, 0x47455420})
   void anImpossibleSizeClosesTheConnectionBeforeAnyBodyIsSent(int size) throws IOException {
     RawKafkaClient client = connect();
+    client.ask(new MetadataRequestData(), 12, MetadataResponseData.class);
     client.write(ByteBuffer.allocate(4).putInt(size).array());
     assertThat(client.isClosedUnanswered()).isTrue();
   }
@@ -82,9 +89,8 @@ class KafkaServerTest {
 
   @Test
   void aLongPollEndsWithTheNextExposureAndRequestsBehindItKeepTheirOrder() throws Exception {
-    awaitCounted(0);
     RawKafkaClient client = connect();
-    FetchRequestData fetch = fetch(1, -1);
+    FetchRequestData fetch = fetch(1);
     for (byte single : framed(RawKafkaClient.bytesOf(fetch, 12))) {
       client.write(new byte[] {single});
     }
@@ -101,22 +107,15 @@ class KafkaServerTest {
 
   @Test
   void aClientThatLeavesInALongPollFreesItAtOnce() throws Exception {
-    awaitCounted(0);
-    connect().send(RawKafkaClient.bytesOf(fetch(8, -1), 12));
+    connect().send(RawKafkaClient.bytesOf(fetch(8), 12));
     Await.until("the fetch to be decoded", () -> limits.input().used() > 4000);
-  }
-
-  @Test
-  void anotherEpochSendsTheClientToReadTheViewAgain() throws IOException {
-    assertThat(IntStream.of(0, 2).mapToObj(epoch -> errorOf(fetch(1, epoch))))
-        .containsExactly(Errors.FENCED_LEADER_EPOCH, Errors.UNKNOWN_LEADER_EPOCH);
   }
 
   @Test
   void anAlertThatNoAnswerCanHoldIsAnErrorAndIsNotSkipped() {
     survey.expose(30, limits.maxAlertBytes() + 1);
     awaitCounted(1);
-    assertThat(errorOf(fetch(1, -1))).isEqualTo(Errors.MESSAGE_TOO_LARGE);
+    assertThat(errorOf(fetch(1))).isEqualTo(Errors.MESSAGE_TOO_LARGE);
   }
 
   @Test
@@ -135,10 +134,10 @@ class KafkaServerTest {
     IntStream.range(0, 40).forEach(_ -> survey.expose(40, 10_000));
     awaitCounted(40);
     // Alone, so that its answer is larger than what the kernel takes for a socket.
-    connect().send(RawKafkaClient.bytesOf(fetch(8, -1), 12));
+    connect().send(RawKafkaClient.bytesOf(fetch(8), 12));
     Await.until("an answer to fill the share", () -> limits.unsent().used() > 7 << 20);
     for (int stalled = 0; stalled < 4; stalled++) {
-      connect().send(RawKafkaClient.bytesOf(fetch(8, -1), 12));
+      connect().send(RawKafkaClient.bytesOf(fetch(8), 12));
       connect().write(ByteBuffer.allocate(100_000).putInt(KafkaLimits.MAX_REQUEST_BYTES).array());
     }
     while (clients.size() < 30) {
@@ -173,10 +172,10 @@ class KafkaServerTest {
     return ByteBuffer.allocate(4 + request.length).putInt(request.length).put(request).array();
   }
 
-  static FetchRequestData fetch(int partitions, int epoch) {
+  static FetchRequestData fetch(int partitions) {
     List<FetchPartition> wanted =
         IntStream.range(0, partitions)
-            .mapToObj(it -> new FetchPartition().setPartition(it).setCurrentLeaderEpoch(epoch))
+            .mapToObj(it -> new FetchPartition().setPartition(it))
             .toList();
     var topic = new FetchRequestData.FetchTopic().setTopic("alerts").setPartitions(wanted);
     return new FetchRequestData().setMaxWaitMs(Integer.MAX_VALUE).setTopics(List.of(topic));

@@ -107,6 +107,11 @@ final class MadeUpSurvey implements SurveyHistory, Subscriptions {
   }
 
   @Override
+  public synchronized long lastHeard() {
+    return exposures.size();
+  }
+
+  @Override
   public synchronized CompletableFuture<Long> lastDecided() {
     return CompletableFuture.completedFuture((long) exposures.size());
   }

@@ -4,11 +4,16 @@ import io.netty.handler.ssl.SslContext;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
@@ -16,21 +21,48 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.ByteBufferDeserializer;
 import org.apache.kafka.common.serialization.LongDeserializer;
+import skytile.cluster.security.Tokens;
+import skytile.limit.Limiter;
 import skytile.publish.pull.Subscriptions;
+import skytile.publish.topic.CountFolders;
 import skytile.publish.topic.ServedTopics;
 import skytile.publish.topic.SurveyHistory;
 import skytile.publish.topic.TopicDefinition;
 import skytile.serve.coordinator.ConsumerGroups;
+import skytile.serve.http.Guests;
+import skytile.serve.http.HttpLimits;
+import skytile.serve.http.HttpServer;
+import skytile.serve.http.OtherProtocol;
 import skytile.serve.kafka.BrokerView.Broker;
+import skytile.world.Disk;
 import skytile.world.SimulatedDisk;
 
 /** Some Kafka fronts on one survey, in this process. Each has its own counts and limits. */
 public final class TestFronts implements AutoCloseable {
   static final int MAX_GROUP_BYTES = 64 << 10;
 
+  private static final class InMemory implements CountFolders {
+    private final Map<UUID, Disk> disks = new ConcurrentHashMap<>();
+
+    @Override
+    public Disk of(UUID topic) {
+      return disks.computeIfAbsent(topic, _ -> new SimulatedDisk(1));
+    }
+
+    @Override
+    public void keepOnly(Set<UUID> topics) {
+      disks.keySet().retainAll(topics);
+    }
+
+    @Override
+    public List<byte[]> ofPeer(int attempt, UUID topic, int firstPage) {
+      return List.of();
+    }
+  }
+
   private final SharedCoordinatorStore store = new SharedCoordinatorStore();
   private final List<KafkaFront> fronts = new ArrayList<>();
-  private final List<KafkaServer> servers = new ArrayList<>();
+  private final List<HttpServer> servers = new ArrayList<>();
   private volatile BrokerView view;
 
   public TestFronts(
@@ -45,20 +77,42 @@ public final class TestFronts implements AutoCloseable {
       Supplier<KafkaLimits> limits,
       Optional<SslContext> tls,
       KafkaLogins logins) {
-    view = new BrokerView("test", 0, List.of(), 0);
+    view = new BrokerView("test", List.of(), 0);
     List<Broker> brokers = new ArrayList<>();
     for (int id = 0; id < count; id++) {
-      var topics = new ServedTopics(survey, alerts, _ -> new SimulatedDisk(1));
+      var topics = new ServedTopics(survey, alerts, new InMemory(), List.of());
       int self = id;
       var groups =
           new ConsumerGroups(store, MAX_GROUP_BYTES, topics, () -> view.coordinator() == self);
-      fronts.add(new KafkaFront(id, () -> view, topics, groups, logins, limits.get()));
+      KafkaFront front = new KafkaFront(id, () -> view, topics, groups, logins);
+      fronts.add(front);
+      KafkaLimits own = limits.get();
+      OtherProtocol kafka =
+          (channel, origin, _) -> KafkaConnection.open(channel, origin, front, own);
       var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-      servers.add(new KafkaServer(address, tls.map(only -> _ -> only), fronts.getLast()));
+      servers.add(
+          new HttpServer(
+              address,
+              tls.map(only -> _ -> only),
+              new Tokens(Path.of("none")),
+              List.of(),
+              Map::of,
+              HttpLimits.DEFAULT,
+              new Guests(_ -> Optional.empty(), Optional.of(kafka))));
       brokers.add(new Broker(id, "127.0.0.1", servers.getLast().port(), true));
     }
-    view = new BrokerView("test", 1, brokers, 0);
+    view = new BrokerView("test", brokers, 0);
     serve(TopicDefinition.ALERTS);
+  }
+
+  static KafkaLimits usualLimits() {
+    return new KafkaLimits(
+        new Limiter("connections", 1000),
+        new Limiter("input", 32 << 20),
+        new Limiter("unsent", 64 << 20),
+        32 << 20,
+        Duration.ofSeconds(3),
+        Duration.ofMinutes(10));
   }
 
   public static List<TopicPartition> partitionsOf(TopicDefinition topic) {
@@ -89,13 +143,6 @@ public final class TestFronts implements AutoCloseable {
     return Admin.create(all);
   }
 
-  /** Returns once each partition's leader has counted all that is decided. */
-  void awaitCounted() {
-    try (var consumer = consumer(Map.of())) {
-      var _ = consumer.endOffsets(partitionsOf(TopicDefinition.ALERTS));
-    }
-  }
-
   SharedCoordinatorStore store() {
     return store;
   }
@@ -106,7 +153,7 @@ public final class TestFronts implements AutoCloseable {
     List<Broker> brokers = new ArrayList<>(view.brokers());
     brokers.set(id, new Broker(id, "127.0.0.1", port(id), false));
     int coordinator = brokers.stream().filter(Broker::isLive).findFirst().orElseThrow().id();
-    view = new BrokerView("test", view.epoch() + 1, brokers, coordinator);
+    view = new BrokerView("test", brokers, coordinator);
   }
 
   int port(int id) {
@@ -119,7 +166,7 @@ public final class TestFronts implements AutoCloseable {
 
   @Override
   public void close() {
-    servers.forEach(KafkaServer::close);
+    servers.forEach(HttpServer::close);
     fronts.forEach(front -> front.groups().close());
     fronts.forEach(front -> front.topics().close());
   }

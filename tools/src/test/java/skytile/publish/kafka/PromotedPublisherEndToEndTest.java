@@ -14,6 +14,8 @@ import skytile.node.Ports;
 import skytile.node.TestCluster;
 import skytile.node.TestMirror;
 import skytile.node.settings.Address;
+import skytile.save.ledger.PlannedFork;
+import skytile.save.ledger.SurveyTimeline;
 import skytile.world.LongRun;
 
 /** Kafka across a promotion. */
@@ -77,7 +79,16 @@ class PromotedPublisherEndToEndTest {
     ClusterFolder folder = new ClusterFolder(dir.resolve("promoted"));
     Address address = new Address(Address.LOOPBACK, Ports.freeBase(1));
     Map<String, String> settings = Map.of("kafka", kafka, "warm-up", "false", "marks-dir", "marks");
-    assertThat(new Promotion(mirror.dir(), folder, address, settings, true, false).run().through())
+    assertThat(
+            new Promotion(
+                    mirror.dir(),
+                    folder,
+                    address,
+                    settings,
+                    new PlannedFork(SurveyTimeline.Cause.PROMOTION, true),
+                    false)
+                .run()
+                .through())
         .isEqualTo(1);
     TestCluster cluster = TestCluster.open(folder.dir());
     cluster.local().start();

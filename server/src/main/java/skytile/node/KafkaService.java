@@ -1,0 +1,142 @@
+package skytile.node;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import skytile.cluster.Timeouts;
+import skytile.follow.SurveyFollower;
+import skytile.node.settings.Address;
+import skytile.node.settings.Setting;
+import skytile.node.settings.Settings;
+import skytile.publish.topic.NodeCountFolders;
+import skytile.publish.topic.ServedTopics;
+import skytile.save.access.LedgerClient;
+import skytile.save.ledger.LedgerStateMachine;
+import skytile.serve.coordinator.ConsumerGroups;
+import skytile.serve.coordinator.CoordinatorStore;
+import skytile.serve.coordinator.FileCoordinatorStore;
+import skytile.serve.coordinator.LoggedCoordinatorStore;
+import skytile.serve.http.Guests;
+import skytile.serve.kafka.BrokerRoster;
+import skytile.serve.kafka.BrokerView;
+import skytile.serve.kafka.HeardView;
+import skytile.serve.kafka.KafkaFront;
+import skytile.serve.topics.SurveyTopics;
+import skytile.serve.topics.TopicSource;
+import skytile.world.FolderDisk;
+import skytile.world.Unavailable;
+import skytile.world.World;
+
+/** Joins the parts by which a node or a mirror answers Kafka's consumers. */
+final class KafkaService {
+  private final SurveyTopics topics;
+
+  private final KafkaFront front;
+
+  private KafkaService(
+      SurveyFollower follower,
+      NodeCountFolders counts,
+      Supplier<BrokerView> view,
+      CoordinatorStore store,
+      BooleanSupplier leads) {
+
+    topics = new SurveyTopics(follower.ledger(), follower.subscriptions(), counts);
+    ServedTopics served = topics.served();
+    var groups =
+        new ConsumerGroups(
+            store,
+            ConsumerGroups.USUAL_MAX_BYTES,
+            served,
+            () -> leads.getAsBoolean() && served.isLoaded());
+    front = new KafkaFront(follower.peers().self(), view, served, groups, topics.groups());
+  }
+
+  /** The log's leader makes the view, and coordinates the consumer groups. */
+  static KafkaService ofNode(World world, Services services, Settings settings, DataFolder data) {
+    int self = settings.nodeId();
+    Address address = settings.kafkaAddress();
+    var view =
+        new HeardView(
+            world.loop(),
+            services.ledger(),
+            new BrokerView.Broker(self, address.host(), address.port(), false));
+    LedgerStateMachine log = services.stateMachine();
+    String clusterId = settings.get(Setting.CLUSTER_ID).toString();
+    new BrokerRoster(world.loop(), services.peers(), log, clusterId, view::last);
+    Supplier<List<Integer>> others =
+        () ->
+            view.last().stream()
+                .flatMap(it -> it.live().stream())
+                .map(BrokerView.Broker::id)
+                .filter(id -> id != self)
+                .toList();
+    var kafka =
+        new KafkaService(
+            services.follower(),
+            new NodeCountFolders(data.counts(), services.peers(), others),
+            view::current,
+            new LoggedCoordinatorStore(world, log),
+            () -> log.term() != 0);
+    services
+        .peers()
+        .handle(
+            NodeCountFolders.GetCountPages.class,
+            ask ->
+                CompletableFuture.supplyAsync(
+                    () ->
+                        kafka
+                            .topics
+                            .served()
+                            .pagesOf(UUID.fromString(ask.topic()), ask.firstPage()),
+                    world.queries()));
+    kafka.topics.start(TopicSource.ofNode());
+    world
+        .loop()
+        .execute(() -> view.start(() -> kafka.isFit(services.ledger()), kafka.topics::hearOf));
+    return kafka;
+  }
+
+  /** A mirror is a cluster of one. */
+  static KafkaService ofMirror(
+      World world, SurveyFollower follower, Address address, DataFolder data) {
+    int self = follower.peers().self();
+    var only = new BrokerView.Broker(self, address.host(), address.port(), true);
+    var view = new BrokerView(data.owner().toString(), List.of(only), self);
+    var kafka =
+        new KafkaService(
+            follower,
+            new NodeCountFolders(data.counts(), follower.peers(), List::of),
+            () -> view,
+            new FileCoordinatorStore(() -> new FolderDisk(data.consumers())),
+            () -> true);
+    kafka.topics.start(TopicSource.ofNode());
+    Runnable hear =
+        () ->
+            follower
+                .ledger()
+                .heardOutlook()
+                .ifPresent(it -> kafka.topics.hearOf(it.outlook().mark()));
+    world.loop().execute(() -> world.loop().every(Timeouts.HEARTBEAT, hear));
+    return kafka;
+  }
+
+  SurveyTopics topics() {
+    return topics;
+  }
+
+  Guests guests() {
+    return new Guests(topics.groups()::allowanceOf, Optional.of(front));
+  }
+
+  private boolean isFit(LedgerClient ledger) {
+    try {
+      ledger.requireFitToStream(Long.MAX_VALUE);
+      return topics.served().isLoaded();
+    } catch (Unavailable unfit) {
+      return false;
+    }
+  }
+}

@@ -1,0 +1,23 @@
+package skytile.publish.topic;
+
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import skytile.world.Disk;
+
+/** Where topics' counts are kept: a folder for each topic's id. Calls block. */
+public interface CountFolders {
+  /** It is made if it is missing. */
+  Disk of(UUID topic);
+
+  /** Deletes the folders of all other topics. */
+  void keepOnly(Set<UUID> topics);
+
+  /**
+   * Some pages that another node has stored, from this number on.
+   *
+   * @param attempt from 0, chooses the node
+   * @return none if there is no such node, or it does not answer
+   */
+  List<byte[]> ofPeer(int attempt, UUID topic, int firstPage);
+}

@@ -1,0 +1,73 @@
+package skytile.publish.topic;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.apache.commons.io.file.PathUtils;
+import skytile.cluster.Peers;
+import skytile.cluster.Request;
+import skytile.cluster.Timeouts;
+import skytile.world.Disk;
+import skytile.world.FolderDisk;
+
+/** The folders of counts on a node's or a mirror's disk, and the way to its peers'. */
+public final class NodeCountFolders implements CountFolders {
+  /** Asks for {@link ServedTopics#pagesOf}. */
+  public record GetCountPages(String topic, int firstPage) implements Request.Query<List<byte[]>> {}
+
+  private final Path root;
+  private final Peers peers;
+  private final Supplier<List<Integer>> others;
+
+  /** The supplier gives the other nodes that are likely to answer. */
+  public NodeCountFolders(Path root, Peers peers, Supplier<List<Integer>> others) {
+    this.root = root;
+    this.peers = peers;
+    this.others = others;
+  }
+
+  @Override
+  public Disk of(UUID topic) {
+    return new FolderDisk(root.resolve(topic.toString()));
+  }
+
+  @Override
+  public void keepOnly(Set<UUID> topics) {
+    keepOnly(root, topics);
+  }
+
+  /** The same for any folder of such folders. */
+  public static void keepOnly(Path root, Set<UUID> topics) {
+    Set<String> names = topics.stream().map(UUID::toString).collect(Collectors.toSet());
+    try {
+      for (String name :
+          Files.isDirectory(root) ? new FolderDisk(root).list() : List.<String>of()) {
+        if (!names.contains(name)) {
+          PathUtils.deleteDirectory(root.resolve(name));
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public List<byte[]> ofPeer(int attempt, UUID topic, int firstPage) {
+    List<Integer> nodes = others.get();
+    if (attempt >= nodes.size()) {
+      return List.of();
+    }
+    // All nodes ask in the same order, so that those who are asked have counted the furthest.
+    int node = nodes.get(Math.floorMod(topic.hashCode() + attempt, nodes.size()));
+    return peers
+        .call(node, new GetCountPages(topic.toString(), firstPage), Timeouts.ANSWER)
+        .exceptionally(_ -> List.of())
+        .join();
+  }
+}

@@ -1,0 +1,67 @@
+package skytile.serve.kafka;
+
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
+import skytile.cluster.FeatureLevel;
+import skytile.cluster.Timeouts;
+import skytile.save.access.ClusterLedger;
+import skytile.serve.kafka.BrokerRoster.BrokerNews;
+import skytile.serve.kafka.BrokerRoster.BrokerReport;
+import skytile.serve.kafka.BrokerView.Broker;
+import skytile.world.Futures;
+import skytile.world.Scheduler;
+import skytile.world.Unavailable;
+
+/** A node's side of the {@link BrokerRoster}. Any thread may read what it has heard. */
+public final class HeardView {
+  private final Scheduler loop;
+  private final ClusterLedger ledger;
+  private final Broker self;
+  private BrokerNews last = new BrokerNews(Optional.empty(), 0, 0);
+  private volatile Optional<BrokerView> view = Optional.empty();
+  private volatile long answeredNanos;
+
+  public HeardView(Scheduler loop, ClusterLedger ledger, Broker self) {
+    this.loop = loop;
+    this.ledger = ledger;
+    this.self = self;
+  }
+
+  /**
+   * Reports from now on, once every member has release 5.
+   *
+   * @param onOutlook is given the outlook's mark with each answer, on the control thread
+   */
+  public void start(BooleanSupplier isFit, LongConsumer onOutlook) {
+    Runnable again = () -> start(isFit, onOutlook);
+    if (ledger.map().filter(it -> it.has(FeatureLevel.TIMELINES)).isEmpty()) {
+      loop.schedule(Timeouts.HEARTBEAT, again);
+      return;
+    }
+    var report =
+        new BrokerReport(self.asLive(isFit.getAsBoolean()), last.viewMark(), last.outlookMark());
+    Futures.listen(
+        loop,
+        ledger.askLeader(report),
+        news -> {
+          last = news;
+          answeredNanos = loop.nanoTime();
+          view = news.view().or(() -> view);
+          onOutlook.accept(news.outlookMark());
+          again.run();
+        },
+        _ -> loop.schedule(Timeouts.RETRY, again));
+  }
+
+  /** However old it is. */
+  public Optional<BrokerView> last() {
+    return view;
+  }
+
+  /** Throws {@link Unavailable} if the others may long have had another. */
+  public BrokerView current() {
+    return view.filter(_ -> !loop.hasPassed(Timeouts.ANSWER, answeredNanos))
+        .orElseThrow(() -> new Unavailable("this node hears no leader that runs release 5"));
+  }
+}

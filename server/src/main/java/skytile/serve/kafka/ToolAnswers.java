@@ -1,0 +1,59 @@
+package skytile.serve.kafka;
+
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.message.DescribeAclsResponseData;
+import org.apache.kafka.common.message.DescribeConfigsRequestData;
+import org.apache.kafka.common.message.DescribeConfigsResponseData;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import skytile.world.BadInput;
+
+/** Answers what Kafka's tools and MirrorMaker ask of a broker, and a node does not have. */
+final class ToolAnswers {
+  private ToolAnswers() {}
+
+  /** No topic or node has a setting of Kafka's. */
+  static DescribeConfigsResponseData configs(DescribeConfigsRequestData request, KafkaFront front) {
+    var answer = new DescribeConfigsResponseData();
+    for (var asked : request.resources()) {
+      boolean isUnknown =
+          asked.resourceType() == ConfigResource.Type.TOPIC.id()
+              && front.topics().find(asked.resourceName()).isEmpty();
+      answer
+          .results()
+          .add(
+              new DescribeConfigsResponseData.DescribeConfigsResult()
+                  .setResourceType(asked.resourceType())
+                  .setResourceName(asked.resourceName())
+                  .setErrorCode(
+                      (isUnknown ? Errors.UNKNOWN_TOPIC_OR_PARTITION : Errors.NONE).code()));
+    }
+    return answer;
+  }
+
+  /** As a broker without an authorizer does, which MirrorMaker takes calmly. */
+  static DescribeAclsResponseData acls() {
+    return new DescribeAclsResponseData()
+        .setErrorCode(Errors.SECURITY_DISABLED.code())
+        .setErrorMessage("anybody may read every topic, and nobody may write");
+  }
+
+  static ProduceResponseData refuse(ProduceRequestData request) {
+    BadInput.require(request.acks() != 0, "a producer that reads no answer cannot be refused");
+    var answer = new ProduceResponseData();
+    for (var topic : request.topicData()) {
+      var ofTopic = new ProduceResponseData.TopicProduceResponse().setName(topic.name());
+      for (var partition : topic.partitionData()) {
+        ofTopic
+            .partitionResponses()
+            .add(
+                new ProduceResponseData.PartitionProduceResponse()
+                    .setIndex(partition.index())
+                    .setErrorCode(Errors.TOPIC_AUTHORIZATION_FAILED.code()));
+      }
+      answer.responses().add(ofTopic);
+    }
+    return answer;
+  }
+}

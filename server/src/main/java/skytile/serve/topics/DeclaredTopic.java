@@ -1,0 +1,84 @@
+package skytile.serve.topics;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+import skytile.exposure.Column;
+import skytile.publish.offsets.TopicOrigin;
+import skytile.publish.topic.TopicDefinition;
+import skytile.publish.topic.ValueFormat;
+import skytile.save.ledger.Notices;
+import skytile.save.ledger.Outlook;
+import skytile.save.ledger.SurveyDeclarations;
+import skytile.save.ledger.SurveyTimeline;
+import skytile.serve.api.DeclarationKind;
+import skytile.serve.api.StoredFilter;
+
+/**
+ * A topic, as the ledger keeps it under its name. It never changes, and all of it is public.
+ *
+ * @param group its owner, unless the operator made it
+ * @param chars what it counts as in the {@link TopicRoom}
+ */
+record DeclaredTopic(Optional<String> group, Content content, TopicOrigin origin, long chars) {
+  static final DeclarationKind<DeclaredTopic> KIND =
+      new DeclarationKind<>(Notices.TOPIC, DeclaredTopic.class);
+
+  /** Kafka's own rule, less a leading underscore or dot, which marks its internal topics. */
+  static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,199}");
+
+  static final int USUAL_PARTITIONS = 8;
+  static final int MAX_PARTITIONS = 256;
+
+  /** What a survey's topic {@code alerts} is, unless it has declared another. */
+  static final DeclaredTopic ALERTS =
+      new DeclaredTopic(
+          Optional.empty(),
+          new Content(USUAL_PARTITIONS, ValueFormat.AVRO, true, StoredFilter.NONE),
+          TopicOrigin.FOUNDING,
+          0);
+
+  /** How far a topic's first offset lies above that of whatever came before it. */
+  private static final long LEAD_MILLIS = 1000;
+
+  /** What its maker chose, apart from its start. */
+  record Content(int partitions, ValueFormat format, boolean history, StoredFilter filter) {}
+
+  /**
+   * For a topic that is made now. Its offsets lie above those of an earlier one of its name, even
+   * if this node's clock is behind that of the node which made that one.
+   */
+  static TopicOrigin originOf(String name, long fromExposure, Outlook outlook) {
+    SurveyTimeline timeline = outlook.timelines().current();
+    long earlierMillis =
+        KIND.allKept(new SurveyDeclarations(outlook.declarations()), name).stream()
+            .mapToLong(it -> it.origin.madeMillis())
+            .reduce(timeline.forkedMillis(), Math::max);
+    return new TopicOrigin(
+        fromExposure,
+        Math.max(System.currentTimeMillis(), earlierMillis + LEAD_MILLIS),
+        OptionalLong.of(timeline.id()));
+  }
+
+  /** By name, with {@code alerts}. */
+  static Map<String, DeclaredTopic> allIn(Outlook outlook) {
+    Map<String, DeclaredTopic> all =
+        new TreeMap<>(KIND.all(new SurveyDeclarations(outlook.declarations())));
+    all.putIfAbsent(TopicList.ALERTS, ALERTS);
+    return all;
+  }
+
+  /** Throws {@link BadInput} if its filter names a column that is not among these. */
+  TopicDefinition definition(String name, List<Column> columns) {
+    return new TopicDefinition(
+        name,
+        content.partitions,
+        origin,
+        content.filter.build(columns),
+        content.history,
+        content.format);
+  }
+}

@@ -1,0 +1,81 @@
+package skytile.serve.topics;
+
+import java.util.List;
+import java.util.stream.Stream;
+import skytile.cluster.security.Tokens;
+import skytile.publish.pull.Subscriptions;
+import skytile.publish.topic.CountFolders;
+import skytile.publish.topic.LedgerHistory;
+import skytile.publish.topic.ServedTopics;
+import skytile.save.access.ClusterLedger;
+import skytile.save.access.LedgerClient;
+import skytile.save.ledger.SurveyDeclarations;
+import skytile.serve.http.Route;
+
+/**
+ * Joins a node's or a mirror's groups, topics and notices, and keeps them as the ledger has them.
+ */
+public final class SurveyTopics {
+  private final HeardOutlook outlook;
+  private final KnownGroups groups;
+  private final NoticeTopic notices;
+  private final ServedTopics served;
+  private final TopicList list;
+
+  public SurveyTopics(LedgerClient ledger, Subscriptions alerts, CountFolders folders) {
+    outlook = new HeardOutlook(ledger);
+    groups = new KnownGroups(outlook);
+    notices = new NoticeTopic(outlook);
+    served = new ServedTopics(new LedgerHistory(ledger), alerts, folders, List.of(notices));
+    list = new TopicList(outlook, served, folders);
+  }
+
+  /** Offsets rest on timelines, so no topic is served while a survey of release 4 has none. */
+  public void start(TopicSource source) {
+    outlook.start(
+        next -> {
+          groups.hear(new SurveyDeclarations(next.declarations()));
+          notices.hear(next);
+          if (next.begun().isPresent()) {
+            list.serve(source.topicsAt(next), next.edition().columns());
+          }
+        });
+  }
+
+  /** Hears that the outlook has this {@link Outlook#mark}. It does not block. */
+  public void hearOf(long mark) {
+    outlook.hearOf(mark);
+  }
+
+  public KnownGroups groups() {
+    return groups;
+  }
+
+  public ServedTopics served() {
+    return served;
+  }
+
+  /** The names of those that the schema registry knows. */
+  public List<String> inAvro() {
+    return list.inAvro();
+  }
+
+  /** Those that a mirror has too. */
+  public List<Route> readingRoutes() {
+    return Stream.concat(
+            list.routes().stream(), Stream.of(notices.route(), CountBackups.route(served)))
+        .toList();
+  }
+
+  public static List<Route> refusingOrders() {
+    return TopicRoutes.refusing();
+  }
+
+  public List<Route> orders(ClusterLedger ledger, Tokens tokens) {
+    return Stream.of(
+            new GroupRoutes(ledger, outlook).routes(),
+            new TopicRoutes(ledger, outlook, groups, tokens).routes())
+        .flatMap(List::stream)
+        .toList();
+  }
+}

@@ -1,0 +1,126 @@
+package skytile.serve.topics;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import skytile.exposure.Column;
+import skytile.publish.topic.CountFolders;
+import skytile.publish.topic.ServedTopics;
+import skytile.publish.topic.TopicDefinition;
+import skytile.publish.topic.ValueFormat;
+import skytile.serve.http.HttpError;
+import skytile.serve.http.Response;
+import skytile.serve.http.Route;
+import skytile.world.BadInput;
+
+/** Keeps the topics that this node serves as they are declared, and lists them. */
+final class TopicList {
+  static final String PATH = "/v1/topics";
+  static final String ALERTS = "alerts";
+  static final List<String> BUILT_IN = List.of(ALERTS, NoticeTopic.NAME);
+
+  private static final Logger LOG = LoggerFactory.getLogger(TopicList.class);
+
+  /**
+   * A topic as users see it.
+   *
+   * @param parts the names of those of the body that made it
+   */
+  record View(
+      String name,
+      Optional<String> group,
+      int partitions,
+      String format,
+      boolean history,
+      long from,
+      Optional<String> where,
+      Set<String> parts) {
+    static View of(String name, DeclaredTopic topic) {
+      DeclaredTopic.Content content = topic.content();
+      return new View(
+          name,
+          topic.group(),
+          content.partitions(),
+          content.format().name().toLowerCase(Locale.ROOT),
+          content.history(),
+          topic.origin().fromExposure(),
+          content.filter().where(),
+          content.filter().parts().keySet());
+    }
+  }
+
+  private final HeardOutlook outlook;
+  private final ServedTopics served;
+  private final CountFolders folders;
+  private Map<UUID, TopicDefinition> built = Map.of();
+  private volatile Map<String, DeclaredTopic> declared = Map.of(ALERTS, DeclaredTopic.ALERTS);
+
+  TopicList(HeardOutlook outlook, ServedTopics served, CountFolders folders) {
+    this.outlook = outlook;
+    this.served = served;
+    this.folders = folders;
+  }
+
+  static HttpError noSuchTopic(String name) {
+    return new HttpError(404, "there is no topic '%s'; %s lists them".formatted(name, PATH));
+  }
+
+  List<Route> routes() {
+    return List.of(
+        Route.get(PATH, _ -> Response.json(200, Map.of("topics", freshViews().toList()))),
+        Route.get(
+            PATH + "/{name}",
+            call ->
+                freshViews()
+                    .filter(it -> it.name().equals(call.pathText()))
+                    .findAny()
+                    .map(it -> Response.json(200, it))
+                    .orElseThrow(() -> noSuchTopic(call.pathText()))));
+  }
+
+  /** As last heard. */
+  List<String> inAvro() {
+    return declared.entrySet().stream()
+        .filter(it -> it.getValue().content().format() == ValueFormat.AVRO)
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  /** Serves just these. One whose column is not declared waits until it is. */
+  void serve(Map<String, DeclaredTopic> all, List<Column> columns) {
+
+    Map<UUID, TopicDefinition> next = new HashMap<>();
+    Set<UUID> ids = new HashSet<>();
+    all.forEach(
+        (name, topic) -> {
+          UUID id = TopicDefinition.idOf(name, topic.origin());
+          ids.add(id);
+          try {
+            next.put(
+                id,
+                Objects.requireNonNullElseGet(
+                    built.get(id), () -> topic.definition(name, columns)));
+          } catch (BadInput unreadable) {
+            LOG.warn("topic {} is not served for now: {}", name, unreadable.getMessage());
+          }
+        });
+    built = next;
+    declared = all;
+    served.serve(List.copyOf(next.values()));
+    folders.keepOnly(ids);
+  }
+
+  private Stream<View> freshViews() {
+    var _ = outlook.fresh();
+    return declared.entrySet().stream().map(it -> View.of(it.getKey(), it.getValue()));
+  }
+}

@@ -1,0 +1,113 @@
+package skytile.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.net.URLEncoder;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Visibility;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import skytile.client.QueryString;
+
+@Command(
+    name = "group",
+    description = "Give groups of subscribers their tokens and limits. It needs the admin token.")
+final class GroupCommand extends Subcommand {
+  /** The cluster checks their values, and has the defaults. */
+  static final class LimitOptions {
+    @Option(
+        names = "--streams",
+        paramLabel = "N",
+        showDefaultValue = Visibility.NEVER,
+        description = "Its streams and fetching Kafka connections on each node. At first 256.")
+    private Optional<String> streams = Optional.empty();
+
+    @Option(
+        names = "--topics",
+        paramLabel = "N",
+        showDefaultValue = Visibility.NEVER,
+        description = "The topics that it may have. At first 16.")
+    private Optional<String> topics = Optional.empty();
+
+    @Option(
+        names = "--mib-per-second",
+        paramLabel = "RATE",
+        showDefaultValue = Visibility.NEVER,
+        description = "The alerts that each node sends it. At first 0, which is no limit.")
+    private Optional<String> mibPerSecond = Optional.empty();
+
+    String query() {
+      Map<String, String> given = new TreeMap<>();
+      streams.ifPresent(it -> given.put("streams", it));
+      topics.ifPresent(it -> given.put("topics", it));
+      mibPerSecond.ifPresent(it -> given.put("mibPerSecond", it));
+      return "?" + QueryString.encode(given);
+    }
+  }
+
+  private static final String PATH = "/v1/admin/groups";
+
+  @Command(description = "Add a group, and print its token, which is shown only this once.")
+  void add(
+      @Parameters(paramLabel = "NAME") String name,
+      @Mixin ClusterOptions cluster,
+      @Mixin LimitOptions limits)
+      throws InterruptedException {
+    out().println(order(cluster, name, "add" + limits.query()).required("token").asText());
+  }
+
+  @Command(description = "Change a group's limits.")
+  void limit(
+      @Parameters(paramLabel = "NAME") String name,
+      @Mixin ClusterOptions cluster,
+      @Mixin LimitOptions limits)
+      throws InterruptedException {
+    print(order(cluster, name, "limit" + limits.query()));
+  }
+
+  @Command(description = "Print a new token for a group. Whoever uses the old one is cut off.")
+  void token(@Parameters(paramLabel = "NAME") String name, @Mixin ClusterOptions cluster)
+      throws InterruptedException {
+    out().println(order(cluster, name, "token").required("token").asText());
+  }
+
+  @Command(description = "Remove a group, and delete its topics.")
+  void remove(@Parameters(paramLabel = "NAME") String name, @Mixin ClusterOptions cluster)
+      throws InterruptedException {
+    JsonNode answer = order(cluster, name, "remove");
+    answer.path("topics").forEach(it -> out().printf("The topic %s is deleted.%n", it.asText()));
+    out()
+        .printf(
+            answer.path("removed").asBoolean()
+                ? "The group %s is removed.%n"
+                : "There is no group %s.%n",
+            name);
+  }
+
+  @Command(description = "List the groups, with their limits.")
+  void list(@Mixin ClusterOptions cluster) throws InterruptedException {
+    cluster.order("GET", PATH, Optional.empty()).required("groups").forEach(this::print);
+  }
+
+  private static JsonNode order(ClusterOptions cluster, String name, String action)
+      throws InterruptedException {
+    return cluster.order(PATH + "/" + URLEncoder.encode(name, UTF_8) + "/" + action);
+  }
+
+  private void print(JsonNode group) {
+    out()
+        .printf(
+            "%s: %s streams a node, %s topics%s%n",
+            group.path("name").asText(),
+            group.path("streams"),
+            group.path("topics"),
+            group.hasNonNull("mibPerSecond")
+                ? ", " + group.get("mibPerSecond") + " MiB/s a node"
+                : "");
+  }
+}

@@ -1,0 +1,142 @@
+package skytile.serve.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import skytile.cli.CommandRun;
+import skytile.client.Client;
+import skytile.node.TestCluster;
+import skytile.world.FolderDisk;
+import skytile.world.LongRun;
+
+/**
+ * A survey is restored three times under five clients that keep running, and one that stops and
+ * keeps its own offsets. No offset may name two alerts, and nobody may skip one.
+ */
+@LongRun
+class ConsumersAtForksEndToEndTest {
+  @TempDir private Path dir;
+  private final List<StockConsumer> live = new ArrayList<>();
+  private final Map<Integer, Long> keptOffsets = new HashMap<>();
+  private final List<Kcat.Read> ofStopped = new ArrayList<>();
+  private TestCluster cluster;
+  private StarField field;
+  private String brokers;
+
+  @AfterEach
+  void killAll() throws IOException {
+    live.forEach(StockConsumer::close);
+    cluster.close();
+  }
+
+  @Test
+  void aHistoryIsResentThenReplacedAndThenANewerBackupOfTheFirstComesBack() throws Exception {
+    StockConsumer.installPythonClients();
+    cluster = TestCluster.start(dir.resolve("cluster"), 1, Map.of("shards", "4"));
+    brokers = StarField.addressesOf(cluster.local().urls());
+    try (Client client = cluster.client()) {
+      field = new StarField(client, 60);
+      for (String name : StockConsumer.CLIENTS) {
+        live.add(new StockConsumer(name, brokers, "alerts", dir).start());
+      }
+      exposeAndRead(2, 30);
+      run("backup", dir.resolve("early"));
+      assertThat(FolderDisk.filesUnder(dir.resolve("early/counts"))).hasSize(1);
+      for (StockConsumer consumer : live) {
+        consumer.stop();
+      }
+      field.expose(3, 40);
+      run("backup", dir.resolve("late"));
+      String cursor = withdraw(client, 4);
+
+      restore("early", 2);
+      assertThat(FolderDisk.filesUnder(cluster.dataDir(0).resolve("counts"))).hasSize(1);
+      for (StockConsumer consumer : live) {
+        consumer.start();
+      }
+      exposeAndRead(2, 50);
+      assertThat(kindsAfter(client, cursor)).containsExactly("fork");
+      cursor = withdraw(client, 3);
+
+      restore("early", 2);
+      exposeAndRead(2, 50);
+      assertThat(kindsAfter(client, cursor)).containsExactly("fork");
+
+      restore("early", 2);
+      exposeAndRead(1, 60);
+
+      // Nobody has read its exposures 3 to 5, whose first offsets lie below everybody's.
+      restore("late", 5, "--reread-after=2");
+      exposeAndRead(1, 70);
+    }
+    Map<List<Long>, ByteBuffer> named = new HashMap<>();
+    for (Kcat.Read it :
+        Stream.concat(ofStopped.stream(), live.stream().flatMap(one -> one.records().stream()))
+            .toList()) {
+      assertThat(
+              named.computeIfAbsent(List.of((long) it.partition(), it.offset()), _ -> it.value()))
+          .isEqualTo(it.value());
+    }
+  }
+
+  private void exposeAndRead(int exposures, int flux) throws Exception {
+    field.expose(exposures, flux);
+    List<List<StarField.Keyed>> due = field.streamed(field.from(1), 8);
+    for (int part = 0; part < 8; part++) {
+      String offset = "" + keptOffsets.getOrDefault(part, 0L);
+      for (Kcat.Read read :
+          Kcat.toEnd(
+              brokers,
+              "-C",
+              "-t",
+              "alerts",
+              "-p",
+              "" + part,
+              "-o",
+              offset,
+              "-X",
+              "auto.offset.reset=error")) {
+        ofStopped.add(read);
+        keptOffsets.put(part, read.offset() + 1);
+      }
+      assertThat(StarField.byPart(ofStopped, 8).get(part)).containsAll(due.get(part));
+    }
+    for (StockConsumer consumer : live) {
+      consumer.awaitAmongOthers(due);
+    }
+  }
+
+  private void restore(String backup, long through, String... more) throws Exception {
+    cluster.wipe(0);
+    run(
+        Stream.concat(Stream.of("restore", dir.resolve(backup), "--reopen"), Stream.of(more))
+            .toArray());
+    cluster = TestCluster.open(dir.resolve("cluster"));
+    cluster.local().start();
+    field.goBackTo(through);
+  }
+
+  /** Gives the cursor of a reader who has heard of it. */
+  private String withdraw(Client client, long exposureId) throws InterruptedException {
+    run("withdraw", exposureId, "--reason=clouds");
+    return client.json("/v1/notices").required("next").asText();
+  }
+
+  private static List<String> kindsAfter(Client client, String cursor) throws InterruptedException {
+    return client.json("/v1/notices?after=" + cursor).findValuesAsText("kind");
+  }
+
+  private void run(Object... words) {
+    CommandRun.succeeding(dir.resolve("cluster"), words);
+  }
+}

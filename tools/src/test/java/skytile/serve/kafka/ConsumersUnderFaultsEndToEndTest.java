@@ -1,0 +1,149 @@
+package skytile.serve.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.admin.Admin;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import skytile.client.Client;
+import skytile.node.TestCluster;
+import skytile.world.Await;
+import skytile.world.LongRun;
+
+/**
+ * Five stock clients read while exposures keep coming and nodes fail. It prints their pauses, and
+ * holds those to the minute. On cores that nothing else uses, {@code -Dskytile.quiet=true} holds
+ * them to the manual's 5 s after a kill and 15 s after a freeze.
+ */
+@LongRun
+class ConsumersUnderFaultsEndToEndTest {
+  private static final boolean IS_QUIET = Boolean.getBoolean("skytile.quiet");
+
+  private interface Fault {
+    void deal(int node) throws IOException, InterruptedException;
+  }
+
+  @TempDir private Path dir;
+  private final List<StockConsumer> consumers = new ArrayList<>();
+
+  @AfterEach
+  void killConsumers() {
+    consumers.forEach(StockConsumer::close);
+  }
+
+  @Test
+  void theyGetJustWhatTheStreamHasThroughKillsAndAFreezeAndTheirCommitsOutlastAllNodes()
+      throws Exception {
+    StockConsumer.installPythonClients();
+    try (TestCluster cluster = TestCluster.start(dir.resolve("cluster"), 3);
+        Client client = cluster.client()) {
+      StarField field = new StarField(client, 60);
+      for (String name : StockConsumer.CLIENTS) {
+        consumers.add(
+            new StockConsumer(name, StarField.addressesOf(cluster.local().urls()), "alerts", dir)
+                .start());
+      }
+      field.expose(2, 30);
+      awaitAll(field);
+
+      for (boolean strikesLeader : List.of(true, false)) {
+        int node = (leader(client) + (strikesLeader ? 0 : 1)) % 3;
+        strike(field, node, cluster::kill, strikesLeader ? "killed leader" : "killed follower", 5);
+        cluster.restart(node);
+        cluster.local().awaitReady(node);
+        field.expose(1, 30);
+        awaitAll(field);
+      }
+      int frozen = leader(client);
+      strike(field, frozen, cluster::pause, "frozen leader", 15);
+      cluster.resume(frozen);
+      cluster.local().awaitReady(frozen);
+      field.expose(1, 30);
+      awaitAll(field);
+
+      Map<String, Integer> had = new HashMap<>();
+      awaitNoLag(cluster);
+      for (StockConsumer consumer : consumers) {
+        consumer.stop();
+        had.put(consumer.toString(), consumer.records().size());
+      }
+      cluster.local().kill();
+      cluster.local().start();
+      field.expose(1, 30);
+      for (StockConsumer consumer : consumers) {
+        consumer.start();
+      }
+      awaitAll(field);
+      assertThat(consumers)
+          .as("each goes on from its commits")
+          .allMatch(it -> it.records().size() == had.get(it.toString()) + 60);
+    }
+  }
+
+  /** Exposures go on until every consumer has had some of each partition from after the fault. */
+  private void strike(StarField field, int node, Fault fault, String what, int limitSeconds)
+      throws Exception {
+    fault.deal(node);
+    long startNanos = System.nanoTime();
+    long first = field.last() + 1;
+    Await.until(
+        "alerts after the " + what,
+        StarField.PATIENCE,
+        () -> {
+          field.expose(1, 30);
+          Thread.sleep(200);
+          return consumers.stream().allMatch(it -> hasAllPartitionsFrom(it, first));
+        });
+    for (StockConsumer consumer : consumers) {
+      Duration pause = consumer.longestPauseSince(startNanos);
+      System.out.printf("%s: %s paused for %s ms%n", what, consumer, pause.toMillis());
+      assertThat(pause)
+          .as("%s, %s", what, consumer)
+          .isLessThan(Duration.ofSeconds(IS_QUIET ? limitSeconds : 60));
+    }
+    awaitAll(field);
+  }
+
+  /** Every exposure has the same stars, so a partition's offsets rise by as many each time. */
+  private boolean hasAllPartitionsFrom(StockConsumer consumer, long exposureId) {
+    return StarField.byPart(consumer.records(), 8).stream()
+        .allMatch(
+            part ->
+                part.stream().distinct().count()
+                    > (exposureId - 1)
+                        * part.stream().map(StarField.Keyed::key).distinct().count());
+  }
+
+  private void awaitAll(StarField field) throws InterruptedException {
+    List<List<StarField.Keyed>> due = field.streamed(field.from(1), 8);
+    assertThat(due).noneMatch(List::isEmpty);
+    for (StockConsumer consumer : consumers) {
+      consumer.awaitFirstCopies(due);
+    }
+  }
+
+  private void awaitNoLag(TestCluster cluster) throws Exception {
+    try (Admin admin =
+        Admin.create(Map.of("bootstrap.servers", StarField.addressesOf(cluster.local().urls())))) {
+      for (String group : StockConsumer.CLIENTS) {
+        Await.until(
+            group + " to commit",
+            StarField.PATIENCE,
+            () -> GroupLag.of(admin, group).equals(Collections.nCopies(8, 0L)));
+      }
+    }
+  }
+
+  private static int leader(Client client) throws InterruptedException {
+    return client.json("/v1/status").required("leader").asInt();
+  }
+}
