@@ -181,6 +181,7 @@ These are the newest, and overtake what other entries say of the resolver, of ch
 | entry | what it decided |
 | --- | --- |
 | [Starting and stopping](start-up.md) | A node warms up beside its start, and holds back only `/readyz` for that |
+| [Nodes as pods](pods.md) | A new pod counts as a reboot, and the order to found lies on the disk |
 | [The first exposures](first-exposures.md) | The warm-up covers the real code paths, and takes the heap and the cache in advance |
 | [Replacing the authority](rolling-rekey.md) | Nodes trust two authorities through rolling restarts, and clients ask for a node's own certificate by name |
 | [Durable waits](durable-waits.md) | Each exposure's wait is recorded in the log, so no restart or election miscounts it |

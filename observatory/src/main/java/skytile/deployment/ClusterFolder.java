@@ -39,6 +39,7 @@ import skytile.world.FolderDisk;
  * adding-node             the address of a node whose add-node has not finished
  * secrets/                the certificate authority and the tokens
  * kafka/                  the embedded brokers' data and log
+ * kubernetes.yaml         with kustomization.yaml, for a cluster of pods
  * node-N/node.properties  with node-N/secrets/, all that one node needs
  * </pre>
  */
@@ -156,11 +157,16 @@ public record ClusterFolder(Path dir) {
       throws IOException {
     Settings newest = nodes().getLast();
     List<Address> addresses = new ArrayList<>(newest.get(Setting.NODES));
-    if (given.isEmpty() && !newest.isOnThisMachine()) {
+    boolean isOfPods = KubernetesPlan.isIn(dir);
+    BadInput.require(given.isEmpty() || !isOfPods, "leave out the address, since a pod's is fixed");
+    if (given.isEmpty() && !newest.isOnThisMachine() && !isOfPods) {
       throw new BadInput("give the new node's address, as the other machines will reach it");
     }
     Address highest = Collections.max(addresses.reversed(), Comparator.comparingInt(Address::port));
-    Address next = new Address(highest.host(), highest.port() + Address.PORTS_APART);
+    Address next =
+        isOfPods
+            ? KubernetesPlan.nextAddress(nodes())
+            : new Address(highest.host(), highest.port() + Address.PORTS_APART);
     Address address = given.orElse(unfinishedAdd().orElse(next));
     if (Settings.isLoopback(address.host()) != newest.isOnThisMachine()) {
       throw new BadInput(
@@ -226,6 +232,13 @@ public record ClusterFolder(Path dir) {
 
   public void finishAdd() throws IOException {
     FolderDisk.remove(addingNode());
+  }
+
+  /** Refuses a node whose removal would leave a gap among pods. */
+  public void requireRemovable(Settings node) throws IOException {
+    if (KubernetesPlan.isIn(dir)) {
+      KubernetesPlan.requireLast(node, nodes());
+    }
   }
 
   /**
@@ -323,6 +336,9 @@ public record ClusterFolder(Path dir) {
 
   private void describe(List<Settings> nodes) throws IOException {
     PrivateFiles.write(dir.resolve("cluster.json"), ClusterJson.of(nodes, tokens(), ca(), kafka()));
+    if (KubernetesPlan.isIn(dir)) {
+      KubernetesPlan.describe(dir, nodes);
+    }
   }
 
   private Optional<Address> unfinishedAdd() throws IOException {

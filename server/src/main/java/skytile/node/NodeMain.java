@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.security.Security;
 import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import org.slf4j.Logger;
@@ -55,6 +56,10 @@ public final class NodeMain {
     Thread.setDefaultUncaughtExceptionHandler((_, bug) -> halt(bug));
     obeyLifetime();
     loadCodecs();
+    // A peer that is a pod comes back under a new address, and Java would keep the old one for 30
+    // s.
+    Security.setProperty("networkaddress.cache.ttl", "1");
+    Security.setProperty("networkaddress.cache.negative.ttl", "1");
     try {
       run(Settings.read(Path.of(args[0])));
     } catch (NoSuchFileException | AccessDeniedException e) {

@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
@@ -12,6 +14,7 @@ import picocli.CommandLine.Parameters;
 import skytile.cluster.Member;
 import skytile.deployment.ClusterFolder;
 import skytile.deployment.FolderLock;
+import skytile.deployment.KubernetesPlan;
 import skytile.deployment.LocalCluster;
 import skytile.deployment.LocalNode;
 import skytile.deployment.LocalSetup;
@@ -94,17 +97,48 @@ final class ClusterCommand extends Subcommand {
     out().println("All nodes have stopped.");
   }
 
+  /** The plan of a cluster of pods. */
+  static final class PodOptions {
+    @Option(names = "--kubernetes", required = true, description = "Plan a stateful set instead.")
+    boolean kubernetes;
+
+    @Option(
+        names = "--namespace",
+        paramLabel = "NAME",
+        description = "Its namespace. Default: skytile.")
+    String namespace = "skytile";
+
+    @Option(names = "--nodes", paramLabel = "N", description = "Its pods. Default: 5.")
+    int nodes = 5;
+  }
+
   @Command(description = "Write the settings, certificates and tokens for several machines.")
   void plan(
       @Mixin FolderOption folder,
       @Parameters(
-              arity = "1..*",
+              arity = "0..*",
               paramLabel = "HOST[:PORT]",
               description = "Each node's address, as the others reach it. The usual port is 7400.")
-          List<String> hosts,
+          @Nullable List<String> hosts,
+      @ArgGroup(exclusive = false) @Nullable PodOptions pods,
       @Mixin SetOption settings)
       throws IOException {
     ClusterFolder cluster = folder.get();
+    if (pods != null) {
+      BadInput.require(hosts == null, "--kubernetes names the nodes itself, so give no HOST");
+      KubernetesPlan.create(cluster, pods.namespace, pods.nodes, settings.values);
+      out()
+          .println(
+              """
+              Set the image and the disk in %1$s/kubernetes.yaml, and run: kubectl apply -k %1$s
+              Then found the cluster once, as docs/operators/kubernetes.md says.
+              Keep %1$s safe: it can make nodes.\
+              """
+                  .formatted(cluster.dir()));
+      return;
+    } else if (hosts == null) {
+      throw new BadInput("name each node's HOST, or give --kubernetes");
+    }
     List<Settings> nodes =
         cluster.draft(hosts.stream().map(ClusterCommand::address).toList(), settings.values);
     cluster.create(nodes);

@@ -93,6 +93,7 @@ abstract class MemberCommands extends Subcommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
       Settings node = folder.get().node(id);
+      folder.get().requireRemovable(node);
       try (Client admin = admin()) {
         String told = "";
         for (JsonNode left = post(admin, id + "/leave");

@@ -4,23 +4,30 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.net.URI;
+import java.net.URLEncoder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import skytile.client.Client;
+import skytile.client.Endpoints;
 import skytile.client.Outcome;
 import skytile.client.Upload;
 import skytile.deployment.LocalNode;
 import skytile.node.Health;
+import skytile.node.Ports;
 import skytile.node.SteadyLoad;
 import skytile.node.TestCluster;
 import skytile.node.Version;
@@ -131,6 +138,47 @@ class MonitoringEndToEndTest {
   void theAlarmsAreValidAndFireWhenTheyShould() throws Exception {
     promtool("", "check", "config", "deploy/prometheus.yml"); // and the alarms that it names
     promtool("", "test", "rules", "tools/src/test/resources/skytile/cli/alarms-test.yml");
+  }
+
+  @Test
+  void everyQueryOfTheDashboardHasAnAnswerInPrometheus(@TempDir Path dir) throws Exception {
+    List<String> queries =
+        new ObjectMapper().readTree(new File("deploy/grafana.json")).findValuesAsText("expr");
+    assertThat(queries).hasSizeGreaterThan(10);
+    try (TestCluster cluster = TestCluster.start(dir.resolve("cluster"), 1);
+        Client client = cluster.client()) {
+      save(client, SteadyLoad.exposure(1));
+      Path config =
+          Files.writeString(
+              dir.resolve("prometheus.yml"),
+              "scrape_configs: [{job_name: skytile, scrape_interval: 1s, static_configs: [{targets: ['%s']}]}]"
+                  .formatted(cluster.local().node(0).settings().url().getAuthority()));
+      String address = "127.0.0.1:" + Ports.freeBase(1);
+      Process prometheus =
+          new ProcessBuilder(
+                  "prometheus",
+                  "--config.file=" + config,
+                  "--web.listen-address=" + address,
+                  "--storage.tsdb.path=" + dir.resolve("series"))
+              .redirectErrorStream(true)
+              .redirectOutput(dir.resolve("prometheus.log").toFile())
+              .start();
+      try (Client asker =
+          new Client(
+              new Endpoints(
+                  List.of(URI.create("http://" + address)), Optional.empty(), Optional.empty()))) {
+        for (String query : queries) {
+          String target =
+              "/api/v1/query?query="
+                  + URLEncoder.encode(query.replace("$__rate_interval", "1m"), UTF_8);
+          Await.until(
+              "a number for " + query,
+              () -> asker.json(target).at("/data/result/0/value/1").asText().matches("[0-9].*"));
+        }
+      } finally {
+        prometheus.destroyForcibly().waitFor();
+      }
+    }
   }
 
   private static void refusesALeapOfOverAYear(Client client) throws InterruptedException {

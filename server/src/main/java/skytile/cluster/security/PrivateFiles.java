@@ -32,18 +32,29 @@ public final class PrivateFiles {
     FolderDisk.move(draft, file);
   }
 
-  /** Refuses a secret that is missing, or that other users could read or replace. */
+  /**
+   * Refuses a secret that is missing, or that other users could read or replace. Its folder may be
+   * what shuts them out. A group may read one that nobody may write, since that is how Kubernetes
+   * and systemd hand a secret to one service.
+   */
   public static void require(Path file) throws IOException {
     try {
       file.getFileSystem().provider().checkAccess(file, AccessMode.READ);
     } catch (NoSuchFileException | AccessDeniedException _) {
       throw new BadInput(file + " is missing, or this user may not read it");
     }
-    String mode = PosixFilePermissions.toString(Files.getPosixFilePermissions(file));
-    if (!mode.endsWith("------")) {
+    String mode = modeOf(file);
+    Path folder = Objects.requireNonNull(file.toRealPath().getParent());
+    if (!mode.endsWith("------")
+        && !mode.equals("r--r-----")
+        && !modeOf(folder).endsWith("------")) {
       throw new BadInput(
           "%s is a secret, but is open to other users (%s). Run: chmod 600 %s"
               .formatted(file, mode, file));
     }
+  }
+
+  private static String modeOf(Path path) throws IOException {
+    return PosixFilePermissions.toString(Files.getPosixFilePermissions(path));
   }
 }

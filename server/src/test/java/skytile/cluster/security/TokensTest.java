@@ -12,6 +12,8 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import skytile.world.BadInput;
 import skytile.world.Unavailable;
 
@@ -57,17 +59,38 @@ class TokensTest {
   }
 
   @Test
-  void secretsThatOthersCanReadOrThatBothRolesShareAreRefused() throws IOException {
+  void aTokenThatBothRolesShareIsRefused() throws IOException {
     Tokens tokens = Tokens.create(dir);
     tokens.check();
     tokens.replace(ADMIN, List.of(tokens.current(INGEST)));
     assertThatThrownBy(tokens::check)
         .hasMessageContaining("must differ")
         .hasMessageNotContaining(tokens.current(INGEST));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "rwxr-xr-x, rw-------, true",
+    "rwxr-xr-x, r--r-----, true",
+    "rwx------, rw-r--r--, true",
+    "rwxr-xr-x, rw-r--r--, false",
+    "rwxr-xr-x, rw-r-----, false",
+    "rwxr-xr-x, r--r--r--, false",
+    "rwxr-xr-x, r--rw----, false",
+    "rwx--x---, rw-r--r--, false"
+  })
+  void aSecretIsTakenAsItIsMountedButNotOpenToOthers(String folder, String file, boolean isTaken)
+      throws IOException {
+    Tokens tokens = Tokens.create(dir);
+    Files.setPosixFilePermissions(dir, PosixFilePermissions.fromString(folder));
     Files.setPosixFilePermissions(
-        dir.resolve("ingest.token"), PosixFilePermissions.fromString("rw-r--r--"));
-    assertThatThrownBy(tokens::check)
-        .isInstanceOf(BadInput.class)
-        .hasMessageContaining("chmod 600");
+        dir.resolve("ingest.token"), PosixFilePermissions.fromString(file));
+    if (isTaken) {
+      tokens.check();
+    } else {
+      assertThatThrownBy(tokens::check)
+          .isInstanceOf(BadInput.class)
+          .hasMessageContaining("chmod 600");
+    }
   }
 }
