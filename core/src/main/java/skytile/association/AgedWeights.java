@@ -1,5 +1,7 @@
 package skytile.association;
 
+import java.util.Arrays;
+
 /**
  * What {@link Rule#BY_AGE} expects of a pair: how far apart, and how likely beside the {@link
  * OneOffs} that a new source might fall on by chance. journal/matching-by-age.md has what each term
@@ -29,53 +31,68 @@ final class AgedWeights {
   /** Times the chip's variance. So poor positions never keep a source from its own one-off. */
   private static final double LEAST_WEIGHT = 18;
 
+  /** One-offs in a square unit, and the weight of a chance meeting with one. */
+  private record Crowding(double density, double chance) {
+    static Crowding at(double measured) {
+      double density = Math.max(LEAST_DENSITY, measured);
+      return new Crowding(density, CAUTION * density / (1 + density));
+    }
+  }
+
   private final Detections detections;
   private final Candidates candidates;
   private final Fit fit;
   private final OneOffs oneOffs;
 
-  /** For each detection, or 0 until it is first needed. Threads that race write the same. */
-  private final double[] densities;
+  /** The variance of a detection's own place, for each chip and then each grade. */
+  private final double[] ownVariances;
+
+  /** For each chip, the parts of {@link #most} that follow from its density of one-offs. */
+  private final Crowding[] ofChips;
 
   AgedWeights(Detections detections, Candidates candidates, Fit fit, OneOffs oneOffs) {
     this.detections = detections;
     this.candidates = candidates;
     this.fit = fit;
     this.oneOffs = oneOffs;
-    densities = new double[detections.size()];
+    ownVariances = new double[fit.variances().length * Detections.GRADES];
+    Arrays.setAll(ownVariances, at -> ownVariance(at / Detections.GRADES, at % Detections.GRADES));
+    ofChips = Arrays.stream(oneOffs.densities()).mapToObj(Crowding::at).toArray(Crowding[]::new);
+  }
+
+  private double ownVariance(int chip, int grade) {
+    double measured = fit.ofGrades()[grade];
+    double factor = Math.min(measured, Math.max(1, WIDE_GRADE_SHARE * measured));
+    return Math.max(Calibration.LEAST_VARIANCE, fit.variances()[chip] * factor);
   }
 
   /** Of a gap. A strong detection's object may have been placed by weak ones. */
   double variance(int detection, int pair) {
-    double ofChip = fit.variances()[detections.chip(detection)];
-    double measured = fit.ofGrades()[detections.grade(detection)];
-    double factor = Math.min(measured, Math.max(1, WIDE_GRADE_SHARE * measured));
-    double own = Math.max(Calibration.LEAST_VARIANCE, ofChip * factor);
-    return own + Math.max(own, ofChip) / candidates.count(pair);
+    int chip = detections.chip(detection);
+    double own = ownVariances[chip * Detections.GRADES + detections.grade(detection)];
+    return own + Math.max(own, fit.variances()[chip]) / candidates.count(pair);
   }
 
-  /** One-offs in a square unit: the chip's, or more where they heap up, as round a bright star. */
-  private double density(int detection) {
+  /** The chip's, or more where one-offs heap up, as round a bright star. */
+  private Crowding crowding(int detection) {
+    Crowding ofChip = ofChips[detections.chip(detection)];
     int surplus = candidates.oneOffs(detection) - CHANCE_SURPLUS;
-    double local = surplus > 0 ? surplus / candidates.area(detection) : 0;
-    return Math.max(
-        LEAST_DENSITY, Math.max(oneOffs.densities()[detections.chip(detection)], local));
+    return surplus > 0
+        ? Crowding.at(Math.max(ofChip.density(), surplus / candidates.area(detection)))
+        : ofChip;
   }
 
   /** The most that the pair's object may weigh among the one-offs there. */
   double most(int detection, int pair) {
-    if (densities[detection] == 0) {
-      densities[detection] = density(detection);
-    }
-    double density = densities[detection];
+    Crowding crowding = crowding(detection);
     double returns = candidates.count(pair) - 1;
     double merit =
         1
             + MERIT_OF_RETURN * returns
             + MERIT_OF_FRESHNESS * (oneOffs.freshness(candidates.lastExposure(pair)) - 1);
-    double reach = 1 + REACH_OF_RETURN * returns / (density * density);
-    double chance = CAUTION * density / (1 + density);
+    double reach = 1 + REACH_OF_RETURN * returns / (crowding.density() * crowding.density());
     return Math.max(
-        merit * reach / chance, LEAST_WEIGHT * fit.variances()[detections.chip(detection)]);
+        merit * reach / crowding.chance(),
+        LEAST_WEIGHT * fit.variances()[detections.chip(detection)]);
   }
 }

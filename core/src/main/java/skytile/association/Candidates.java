@@ -21,6 +21,7 @@ final class Candidates {
   private final Rule rule;
   private final int[] starts;
   private final int[] objects;
+  private final byte[] oneOffs;
 
   Candidates(Detections detections, Catalog known, Scale scale, Rule rule) {
     this.rule = rule;
@@ -29,6 +30,7 @@ final class Candidates {
     this.scale = scale;
     int size = detections.size();
     starts = new int[size + 1];
+    oneOffs = new byte[size];
     int[][] parts = new int[Chunks.count(size)][];
     Chunks.forEach(size, (chunk, from, to) -> parts[chunk] = find(from, to));
     for (int detection = 0; detection < size; detection++) {
@@ -61,8 +63,17 @@ final class Candidates {
         kept += detections.chordSquared(detection, known.visit(listed[at])) <= reach ? 1 : 0;
       }
       starts[detection + 1] = kept - first;
+      oneOffs[detection] = rule == Rule.BY_AGE ? countOneOffs(listed, first, kept) : 0;
     }
     return Arrays.copyOf(listed, kept);
+  }
+
+  private byte countOneOffs(int[] some, int from, int to) {
+    int count = 0;
+    for (int at = from; at < to; at++) {
+      count += known.count(some[at]) == 1 ? 1 : 0;
+    }
+    return (byte) (count > 0 && count == to - from ? count - 1 : count);
   }
 
   /** Call it before reading the pairs of these detections. */
@@ -91,6 +102,23 @@ final class Candidates {
     return objects[pair];
   }
 
+  /**
+   * The object whose id the detection would found, or a negative number. That is anchored so near
+   * that it is a candidate, unless the list is full.
+   */
+  int withOwnId(int detection) {
+    long id = detections.ownId(detection);
+    if (end(detection) - start(detection) == MOST) {
+      return Arrays.binarySearch(known.ids(), id);
+    }
+    for (int pair = start(detection); pair < end(detection); pair++) {
+      if (known.ids()[objects[pair]] == id) {
+        return objects[pair];
+      }
+    }
+    return -1;
+  }
+
   double count(int pair) {
     return known.count(objects[pair]);
   }
@@ -101,11 +129,7 @@ final class Candidates {
 
   /** Its candidates with one detection. If all are such, one may be its own, and is left out. */
   int oneOffs(int detection) {
-    int count = 0;
-    for (int pair = start(detection); pair < end(detection); pair++) {
-      count += count(pair) == 1 ? 1 : 0;
-    }
-    return count > 0 && count == end(detection) - start(detection) ? count - 1 : count;
+    return oneOffs[detection];
   }
 
   /** Of its one-off with the highest id, which it must have. */
@@ -172,6 +196,10 @@ final class Candidates {
      */
     int measureNearest(int detection, Vector shift) {
       int best = start(detection);
+      if (end(detection) == best + 1) {
+        var _ = measure(detection, best, shift);
+        return best;
+      }
       double least = Double.POSITIVE_INFINITY;
       double bestEast = 0;
       double bestNorth = 0;

@@ -3,7 +3,6 @@ package skytile.association;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.Arrays;
 import skytile.sky.Healpix;
 import skytile.sky.Squares;
 
@@ -17,6 +16,12 @@ final class CellIndex {
 
   /** How many bits an id has below those of its grid cell. */
   private static final int FINE_BITS = 2 * (Healpix.MAX_ORDER - Squares.ORDER);
+
+  /** A group of such cells lies within one face. */
+  private static final int MOST_SIDE_BITS = Squares.ORDER - GROUP_BITS / 2;
+
+  /** One pair of neighbours in so many shows the density. */
+  private static final int SAMPLING = 16;
 
   private final long[] keys;
   private final int sideBits;
@@ -35,13 +40,14 @@ final class CellIndex {
   /**
    * Indexes the points, in one pass.
    *
-   * @param keys ids, whose order within a grid cell matters only to {@link #find}
-   * @param scale makes the cells so large that a search for candidates touches at most four
+   * @param keys ids, in any order within a grid cell
+   * @param scale makes the cells at least so large that a search for candidates touches at most
+   *     four
    */
   CellIndex(long[] keys, Scale scale) {
     this.keys = keys;
     int side = 2 * Squares.reach(scale.radians(Scale.REACH) * Squares.MOST_CELLS_PER_RADIAN);
-    sideBits = Integer.SIZE - Integer.numberOfLeadingZeros(side - 1);
+    sideBits = Math.max(Integer.SIZE - Integer.numberOfLeadingZeros(side - 1), sideBitsFor(keys));
     LongArrayList groupMasks = LongArrayList.of(0);
     IntArrayList groupRanks = IntArrayList.of(0);
     starts = new int[keys.length + 1];
@@ -65,18 +71,33 @@ final class CellIndex {
     ranks = groupRanks.toIntArray();
   }
 
+  /**
+   * The largest cells at which most points still begin a cell. With smaller ones, a sparse field
+   * would have a group for each point, and a search would touch more cells.
+   */
+  private static int sideBitsFor(long[] keys) {
+    int[] partedAt = new int[Long.SIZE];
+    int pairs = 0;
+    for (int point = 1; point < keys.length; point += SAMPLING, pairs++) {
+      long differing = (keys[point] ^ keys[point - 1]) >>> FINE_BITS;
+      partedAt[(Long.SIZE + 1 - Long.numberOfLeadingZeros(differing)) / 2]++;
+    }
+    int sideBits = 0;
+    for (int together = partedAt[0]; sideBits < MOST_SIDE_BITS; sideBits++) {
+      together += partedAt[sideBits + 1];
+      if (2 * together > pairs) {
+        break;
+      }
+    }
+    return sideBits;
+  }
+
   int size() {
     return keys.length;
   }
 
   long gridCell(int point) {
     return keys[point] >>> FINE_BITS;
-  }
-
-  /** The point with just this key, or a negative number. */
-  int find(long key) {
-    long range = pointsAround(key >>> FINE_BITS);
-    return Arrays.binarySearch(keys, (int) (range >>> Integer.SIZE), (int) range, key);
   }
 
   /** How many grid cells are along the side of an indexed cell, as a power of two. */

@@ -166,7 +166,7 @@ final class Joining {
       return candidates.object(pair);
     }
     // It cannot found an object whose id is taken.
-    int sameId = known.index().find(detections.ownId(detection));
+    int sameId = candidates.withOwnId(detection);
     if (sameId >= 0) {
       return sameId;
     }

@@ -25,6 +25,9 @@ final class Misfits {
   private static final byte UNGRADED = -1;
   private static final int AXES = 3;
 
+  /** Raised by this, whole numbers share an exponent, and so spread over a sample's buckets. */
+  private static final double RAISED = 0x1.8p40;
+
   private final PairedRows paired;
 
   /** The first value of each chip, and then their number. */
@@ -106,9 +109,9 @@ final class Misfits {
                 : (byte) detections.grade(detection);
         if (onTheSky.length > 0) {
           Vector along = gap.onTheSky();
-          onTheSky[0][place] = (int) Math.rint(along.x() * unit);
-          onTheSky[1][place] = (int) Math.rint(along.y() * unit);
-          onTheSky[2][place] = (int) Math.rint(along.z() * unit);
+          onTheSky[0][place] = RAISED + (int) Math.rint(along.x() * unit);
+          onTheSky[1][place] = RAISED + (int) Math.rint(along.y() * unit);
+          onTheSky[2][place] = RAISED + (int) Math.rint(along.z() * unit);
         }
       }
     }
@@ -130,8 +133,8 @@ final class Misfits {
   int[] medianShift(Chips chips) {
     int[] shift = new int[AXES];
     for (int axis = 0; axis < AXES; axis++) {
-      shift[axis] =
-          (int) new Sample(onTheSky[axis], starts[chips.from()], starts[chips.to()]).median();
+      Sample raised = new Sample(onTheSky[axis], starts[chips.from()], starts[chips.to()]);
+      shift[axis] = (int) (raised.median() - RAISED);
     }
     return shift;
   }

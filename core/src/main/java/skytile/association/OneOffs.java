@@ -1,6 +1,5 @@
 package skytile.association;
 
-import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 
@@ -28,14 +27,15 @@ record OneOffs(double[] densities, long[] ageMarks) {
     long[] detections = new long[chips];
     long[] oneOffs = new long[chips];
     long[] areas = new long[chips];
-    DoubleArrayList exposures = new DoubleArrayList();
+    double[] exposures = new double[rows.size()];
+    int dated = 0;
     for (int at = 0; at < rows.size(); at++) {
       int count = candidates.oneOffs(at);
       detections[rows.chip(at)]++;
       oneOffs[rows.chip(at)] += count;
       areas[rows.chip(at)] += (long) Math.rint(candidates.area(at) * AREA_PARTS);
       if (count > 0) {
-        exposures.add((double) candidates.exposureOfLastOneOff(at));
+        exposures[dated++] = (double) candidates.exposureOfLastOneOff(at);
       }
     }
     double ofWhole = density(Arrays.stream(oneOffs).sum(), Arrays.stream(areas).sum());
@@ -44,7 +44,7 @@ record OneOffs(double[] densities, long[] ageMarks) {
         densities,
         chip ->
             detections[chip] < Calibration.ENOUGH ? ofWhole : density(oneOffs[chip], areas[chip]));
-    return new OneOffs(densities, marks(new Sample(exposures.elements(), 0, exposures.size())));
+    return new OneOffs(densities, marks(new Sample(exposures, 0, dated)));
   }
 
   private static double density(long oneOffs, long areaParts) {
@@ -64,7 +64,7 @@ record OneOffs(double[] densities, long[] ageMarks) {
   int freshness(long exposureId) {
     int later = 0;
     for (long mark : ageMarks) {
-      later += exposureId > mark ? 1 : 0;
+      later += (int) ((mark - exposureId) >>> 63);
     }
     return 1 << later;
   }

@@ -18,7 +18,7 @@ record PairedRows(
     for (int pair = candidates.start(detection); pair < candidates.end(detection); pair++) {
       objects.set(candidates.object(pair));
     }
-    int sameId = known.index().find(detections.ownId(detection));
+    int sameId = candidates.withOwnId(detection);
     if (sameId >= 0) {
       objects.set(sameId);
     }
