@@ -271,6 +271,7 @@ public final class BenchOptions {
   /** What sets this run apart from the plain one, for its report. */
   String conditions() {
     return (parts > 0 ? ", a stream in " + parts + " parts" : "")
+        + (pace.overlap ? ", overlapping fields" : "")
         + (pace.light ? ", light alerts" : "")
         + (pace.columns > 0
             ? ", %s columns, %s in histories".formatted(pace.columns, pace.historyColumns)

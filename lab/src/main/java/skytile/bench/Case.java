@@ -116,6 +116,7 @@ public enum Case {
           seed,
           Math.max(10, options.scaled(options.pace.detections(this))),
           stareFields(options),
+          options.pace.overlap,
           history,
           requireNonNullElse(options.pace.busiest, 10 * history),
           options.allHistories());

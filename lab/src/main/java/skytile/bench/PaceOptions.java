@@ -36,6 +36,11 @@ final class PaceOptions {
   @Nullable Integer busiest;
 
   @Option(
+      names = "--overlap",
+      description = "In paced and rate, each field overlaps the next at an edge, as a survey's do.")
+  boolean overlap;
+
+  @Option(
       names = "--light",
       description = "In paced and rate, the whole streams and the parts take light alerts.")
   boolean light;

@@ -58,7 +58,11 @@ record PacedFigures(
             "delivered: %s in %.2f s; in all %,d alerts, %,d history entries and %.3f GB",
             !isAllDelivered()
                 ? "NOT EVERYTHING"
-                : String.format(Locale.ROOT, "%.0f detections/s", detections() / seconds),
+                : String.format(
+                    Locale.ROOT,
+                    "%.0f detections/s, or %.1f exposures/s,",
+                    detections() / seconds,
+                    outcomes.size() / seconds),
             seconds,
             delivered.alerts(),
             delivered.entries(),

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -17,6 +18,7 @@ import java.util.stream.IntStream;
 import org.apache.commons.io.file.PathUtils;
 import skytile.client.Client;
 import skytile.client.Endpoints;
+import skytile.cluster.transport.DelayedWrites;
 import skytile.deployment.LocalCluster;
 import skytile.deployment.LocalNode;
 import skytile.deployment.LocalSetup;
@@ -58,7 +60,17 @@ public final class Rig implements AutoCloseable {
 
   /** Returns once it accepts exposures. */
   public LocalCluster found(Map<String, String> settings) throws IOException, InterruptedException {
+    return found(settings, Duration.ZERO);
+  }
+
+  /** The same, with so much more time for a call between two nodes. */
+  public LocalCluster found(Map<String, String> settings, Duration roundTrip)
+      throws IOException, InterruptedException {
     Map<String, String> all = new HashMap<>(settings);
+    if (roundTrip.isPositive()) {
+      String delay = "-D%s=%s".formatted(DelayedWrites.MICROSECONDS, roundTrip.toNanos() / 2000);
+      all.merge("java-options", delay, (a, b) -> a + " " + b);
+    }
     if (coresEach > 0) {
       all.merge("java-options", "-XX:ActiveProcessorCount=" + coresEach, (a, b) -> a + " " + b);
     }

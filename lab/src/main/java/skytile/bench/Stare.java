@@ -28,6 +28,7 @@ final class Stare implements Workload {
   static final double NORTHERN_EDGE_DEG = -62;
 
   private static final int FIELDS_A_RING = 40;
+  private static final double OVERLAP = 0.03;
   private static final int DAYS = 180;
   private static final int BUSY_OBJECTS = 4;
   private static final double MATCHED_SHARE = 0.8;
@@ -38,14 +39,23 @@ final class Stare implements Workload {
   private final long seed;
   private final int detections;
   private final int busiest;
+  private final boolean overlaps;
   private final List<ReferenceField> fields;
   private final int pastVisits;
   private final int visitOfTransients;
 
-  Stare(long seed, int detections, int fieldCount, int meanHistory, int busiest, boolean all) {
+  Stare(
+      long seed,
+      int detections,
+      int fieldCount,
+      boolean overlaps,
+      int meanHistory,
+      int busiest,
+      boolean all) {
     this.seed = seed;
     this.detections = detections;
     this.busiest = busiest;
+    this.overlaps = overlaps;
     ReferenceField.Shape shape =
         new ReferenceField.Shape(
             5 * detections,
@@ -65,9 +75,10 @@ final class Stare implements Workload {
 
   private Position centre(int field) {
     int ring = field / FIELDS_A_RING;
-    return new Position(
-        (360 * Seeds.uniform(seed, -1) + 360.0 * field / FIELDS_A_RING) % 360,
-        NORTHERN_EDGE_DEG - 3 - 3.5 * ring);
+    double dec = NORTHERN_EDGE_DEG - 3 - 3.5 * ring;
+    double close = (1 - OVERLAP) * Camera.SIDE_ARCSEC / 3600 / Math.cos(Math.toRadians(dec));
+    double step = overlaps ? Math.min(close, 360.0 / FIELDS_A_RING) : 360.0 / FIELDS_A_RING;
+    return new Position((360 * Seeds.uniform(seed, -1) + step * field) % 360, dec);
   }
 
   @Override

@@ -73,6 +73,12 @@ final class BenchCommand extends Subcommand implements Callable<Integer> {
               + " release or checkout, or the word 'this'.")
   private List<String> builds = new ArrayList<>();
 
+  @Option(
+      names = "--round-trip",
+      paramLabel = "MILLISECONDS",
+      description = "A delay between the nodes of a new cluster. Release 4 ignores it.")
+  private double roundTripMillis;
+
   @Mixin private SetOption settings = new SetOption();
 
   @Option(
@@ -107,8 +113,10 @@ final class BenchCommand extends Subcommand implements Callable<Integer> {
         mirrorUrls.isEmpty() || (cluster.isGiven() && !startsMirror),
         "--mirror-url needs the cluster that it mirrors, by --dir or --url, and no --mirror");
     BadInput.require(
-        !cluster.isGiven() || (shapes.isEmpty() && builds.isEmpty()),
-        "--shape and --build have no effect with --dir or --url");
+        !cluster.isGiven() || (shapes.isEmpty() && builds.isEmpty() && roundTripMillis == 0),
+        "--shape, --build and --round-trip have no effect with --dir or --url");
+    BadInput.require(
+        roundTripMillis >= 0 && roundTripMillis <= 1000, "--round-trip must be from 0 to 1000");
     for (String shape : shapes) {
       BadInput.require(
           shape.matches("[1-9]\\d{0,3}x[1-9]\\d{0,3}"), "a --shape is like 3x8, not " + shape);
@@ -150,7 +158,8 @@ final class BenchCommand extends Subcommand implements Callable<Integer> {
     out.printf("%s: starting %s nodes%s%n", which, sizes[0], label.isEmpty() ? "" : ", " + label);
     try (Rig rig =
         new Rig(scratch, launcher, Integer.parseInt(sizes[0]), Integer.parseInt(sizes[1]))) {
-      LocalCluster local = rig.found(settings.values);
+      LocalCluster local =
+          rig.found(settings.values, Duration.ofNanos((long) (roundTripMillis * 1e6)));
       try (Client client = rig.client()) {
         Bench.Result result = run(which, client, Optional.of(local), bench -> bench.on(rig), out);
         return label.isEmpty()

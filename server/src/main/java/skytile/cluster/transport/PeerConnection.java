@@ -66,6 +66,7 @@ abstract class PeerConnection extends SimpleChannelInboundHandler<ByteBuf>
             new IdleStateHandler(MAX_SILENCE_MILLIS, HEARTBEAT_MILLIS, 0, TimeUnit.MILLISECONDS),
             cipher,
             this);
+    DelayedWrites.addIfAskedFor(channel);
   }
 
   final void send(Frame.Kind kind, long call, byte[] message) {
