@@ -1,6 +1,9 @@
 package skytile.cluster;
 
 import it.unimi.dsi.fastutil.HashCommon;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
 import skytile.sky.Healpix;
 
 /** What is fixed when a cluster is founded, but that its replicas may rise. */
@@ -19,6 +22,14 @@ public record Charter(int tileOrder, double matchRadiusArcsec, int shards, int r
   /** Tiles are scattered, so that every exposure and every dense patch spreads over all nodes. */
   public int shardOf(long objectId) {
     return (int) (hashOf(tileOf(objectId)) % shards);
+  }
+
+  /** The shards in the order of a stream's parts, which is by their lowest bits first. */
+  public List<Integer> shardsByPart() {
+    return IntStream.range(0, shards)
+        .boxed()
+        .sorted(Comparator.comparingLong(shard -> Integer.toUnsignedLong(Integer.reverse(shard))))
+        .toList();
   }
 
   /** Its remainder is the tile's shard. */

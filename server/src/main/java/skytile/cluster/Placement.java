@@ -24,6 +24,11 @@ import skytile.limit.MemoryShare;
  * <p>Voters are <em>pinned</em> to the first shards, so that wherever most voters are away some
  * shard lacks most of its replicas too. So if each shard has its majority, the log has its own.
  * Zones come first: a pin never costs a shard a zone.
+ *
+ * <p>The holders are the <em>homes</em> of equal runs of shards, in the order in which a stream's
+ * parts divide them. A shard's home is its preferred replica, so a part is read where it lies. The
+ * other replicas are scattered, so that all nodes help to replace one. No shard moves only to get
+ * home: it goes there when it must gain a replica, or when that node is short of shards.
  */
 public final class Placement {
   private final List<Member> holders;
@@ -31,6 +36,7 @@ public final class Placement {
   private final Zones zones;
   private final Map<Integer, Member> byId = new HashMap<>();
   private final Int2IntOpenHashMap load = new Int2IntOpenHashMap();
+  private int[] homes = {};
 
   /**
    * Plans for these nodes.
@@ -187,6 +193,16 @@ public final class Placement {
       nodes.forEach(node -> load.addTo(node, 1));
       shards.add(nodes);
     }
+    homes = homes(charter);
+    int share = copies * shards.size() / holders.size();
+    for (int shard = 0; shard < shards.size(); shard++) {
+      goHome(
+          shard,
+          shards.get(shard),
+          shard < pins.size() ? pins.get(shard).size() : 0,
+          copies,
+          share);
+    }
     for (int shard = 0; shard < shards.size(); shard++) {
       List<Integer> nodes = shards.get(shard);
       while (nodes.size() < copies) {
@@ -196,10 +212,41 @@ public final class Placement {
       }
     }
     // First move from overloaded nodes directly to underloaded ones, so that nothing moves twice.
-    int share = copies * shards.size() / holders.size();
     improve(shards, pins, (from, to) -> from > share && to < share);
     improve(shards, pins, (from, to) -> from > to + 1);
     return withPreferredFirst(shards);
+  }
+
+  private int[] homes(Charter charter) {
+    List<Integer> ids = holderIds.stream().sorted().toList();
+    List<Integer> shards = charter.shardsByPart();
+    int[] ofShard = new int[shards.size()];
+    for (int rank = 0; rank < ofShard.length; rank++) {
+      ofShard[shards.get(rank)] = ids.get((2 * rank + 1) * ids.size() / (2 * ofShard.length));
+    }
+    return ofShard;
+  }
+
+  /** Gives a home that is short of shards a free place, or that of a node with too many. */
+  private void goHome(int shard, List<Integer> nodes, int pinned, int copies, int share) {
+    int home = homes[shard];
+    if (nodes.contains(home) || load.get(home) >= Math.max(1, share)) {
+      return;
+    }
+    if (nodes.size() < copies) {
+      if (crowding(home, nodes) == 0) {
+        nodes.add(home);
+        load.addTo(home, 1);
+      }
+      return;
+    }
+    List<Integer> fullestFirst = new ArrayList<>(nodes.subList(pinned, nodes.size()));
+    fullestFirst.sort(Comparator.comparingInt(node -> -load.get(node.intValue())));
+    for (int from : fullestFirst) {
+      if (move(nodes, nodes.indexOf(from), home, (fromLoad, _) -> fromLoad > share)) {
+        return;
+      }
+    }
   }
 
   /** Rebalances until no move helps. The first shards keep the voters that are pinned to them. */
@@ -211,7 +258,10 @@ public final class Placement {
         for (int slot = shard < pins.size() ? pins.get(shard).size() : 0;
             slot < shards.get(shard).size();
             slot++) {
-          moved |= move(shard, shards.get(shard), slot, uneven);
+          List<Integer> nodes = shards.get(shard);
+          int from = nodes.get(slot);
+          int to = best(shard, nodes, without(from, nodes)).orElse(from);
+          moved |= move(nodes, slot, to, from == homes[shard] ? (_, _) -> false : uneven);
         }
       }
     }
@@ -219,10 +269,9 @@ public final class Placement {
 
   /** Moves one replica if that leaves zones less crowded, or else if the two loads are uneven. */
   private boolean move(
-      int shard, List<Integer> nodes, int slot, BiPredicate<Integer, Integer> uneven) {
+      List<Integer> nodes, int slot, int to, BiPredicate<Integer, Integer> uneven) {
     int from = nodes.get(slot);
-    List<Integer> others = nodes.stream().filter(node -> node != from).toList();
-    int to = best(shard, nodes, others).orElse(from);
+    List<Integer> others = without(from, nodes);
     int relief = crowding(from, others) - crowding(to, others);
     if (relief < 0 || (relief == 0 && !uneven.test(load.get(from), load.get(to)))) {
       return false;
@@ -231,6 +280,10 @@ public final class Placement {
     load.addTo(from, -1);
     load.addTo(to, 1);
     return true;
+  }
+
+  private static List<Integer> without(int node, List<Integer> nodes) {
+    return nodes.stream().filter(other -> other != node).toList();
   }
 
   private Optional<Integer> best(int shard, List<Integer> taken, List<Integer> beside) {
@@ -307,13 +360,29 @@ public final class Placement {
     return pairs;
   }
 
-  private static List<List<Integer>> withPreferredFirst(List<List<Integer>> shards) {
+  /** That is its home, unless that lacks it or another replica is preferred much less often. */
+  private List<List<Integer>> withPreferredFirst(List<List<Integer>> shards) {
     Int2IntOpenHashMap preferred = new Int2IntOpenHashMap();
-    for (List<Integer> nodes : shards) {
+    for (int shard = 0; shard < shards.size(); shard++) {
+      preferred.addTo(homes[shard], shards.get(shard).contains(homes[shard]) ? 1 : 0);
+    }
+    for (int shard = 0; shard < shards.size(); shard++) {
+      int home = homes[shard];
+      List<Integer> nodes = shards.get(shard);
       nodes.sort(
-          Comparator.<Integer>comparingInt(node -> preferred.get(node.intValue()))
+          Comparator.comparing((Integer node) -> node != home)
+              .thenComparingInt(node -> preferred.get(node.intValue()))
               .thenComparingInt(node -> node));
-      preferred.addTo(nodes.getFirst(), 1);
+      preferred.addTo(nodes.getFirst(), nodes.getFirst() == home ? 0 : 1);
+    }
+    for (List<Integer> nodes : shards) {
+      int idlest =
+          Collections.min(nodes, Comparator.comparingInt(it -> preferred.get(it.intValue())));
+      if (preferred.get(nodes.getFirst().intValue()) > preferred.get(idlest) + 1) {
+        preferred.addTo(nodes.getFirst(), -1);
+        preferred.addTo(idlest, 1);
+        Collections.swap(nodes, 0, nodes.indexOf(idlest));
+      }
     }
     return shards.stream().map(List::copyOf).toList();
   }

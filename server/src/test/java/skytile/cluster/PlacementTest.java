@@ -1,5 +1,7 @@
 package skytile.cluster;
 
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -16,6 +18,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import skytile.owner.StreamPart;
+import skytile.sky.Healpix;
 
 class PlacementTest {
   private static final Charter CHARTER = new Charter(10, 2, 256, 3);
@@ -281,6 +285,26 @@ class PlacementTest {
           .allMatch(holders -> holders.stream().anyMatch(node -> node % 3 == zone));
     }
     assertThat(settled(map, all).voters()).isEqualTo(map.voters());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3,3,0", "6,6,0", "12,12,0", "12,12,3", "3,12,0", "3,12,3", "11,12,0", "12,7,0"})
+  void aPartLiesOnOneNodeAndEachNodeIsPreferredAsOften(int founders, int nodes, int zones) {
+    ClusterMap map =
+        settled(Placement.found(CHARTER, members(founders, zones)), members(nodes, zones));
+
+    int atHome = 0;
+    for (long tile = 0; tile < 10_000; tile++) {
+      long id = Healpix.firstId(10, tile);
+      int part = new StreamPart(0, nodes, true).partOf(id);
+      atHome += map.firstReplica(CHARTER.shardOf(id)) == part ? 1 : 0;
+    }
+    // One more node moves only its own share, which leaves some shards away from home.
+    assertThat(atHome).isGreaterThan(founders == 11 || founders > nodes ? 5000 : 9000);
+    assertThat(map.allShards().stream().collect(groupingBy(map::firstReplica, counting())).values())
+        .hasSize(nodes)
+        .allMatch(count -> Math.abs(count * nodes - 256) <= 256 / 6);
+    assertThat(settled(map, members(nodes, zones)).replicas()).isEqualTo(map.replicas());
   }
 
   @Test
