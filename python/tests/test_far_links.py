@@ -19,6 +19,7 @@ import skytile
 from cluster import field, text
 from skytile.far_links import stripes_for
 from skytile.formats import Avro
+from skytile.nodes import Nodes, Streamed
 from skytile.slow_stream import SlowStreamDetector
 from skytile.stripes import Stripes
 
@@ -146,6 +147,18 @@ def test_heartbeats_do_not_fill_a_stripe_that_waits_for_its_turn(cluster):
     assert [len(list(stripes.take(print).records)) for _ in range(2)] == [1, 1]
     with pytest.raises(EOFError):
         stripes.take(print)
+
+
+@pytest.mark.parametrize(
+    ("index", "count", "homes"), [(4, 6, "e"), (5, 12, "c"), (1, 2, "def"), (0, 1, "abcdef")]
+)
+def test_a_part_is_first_asked_of_a_node_that_holds_it(index, count, homes):
+    first = set()
+    for _ in range(300):
+        nodes = Nodes([f"http://{name}" for name in "abcdef"], None, 1, Streamed())
+        nodes.start_at_home(index, count)
+        first.add(nodes.current[-1])
+    assert first == set(homes)
 
 
 def test_stripes_follow_the_distance_and_are_shared_among_parts():

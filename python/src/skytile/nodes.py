@@ -87,6 +87,11 @@ class Nodes:
     def keep_to(self, url: str) -> None:
         self._turn = self._urls.index(url)
 
+    def start_at_home(self, index: int, count: int) -> None:
+        """A part lies on the nodes that are as far through the list as it is through the stream."""
+        nodes = len(self._urls)
+        self._turn = (index * nodes + self._turn % nodes) // max(1, count)
+
     def _candidates(self) -> list[str]:
         """Only some of a large cluster, which would be flooded while all its nodes say no."""
         count = len(self._urls)

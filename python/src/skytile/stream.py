@@ -57,7 +57,9 @@ class _Subscription(Iterator[T]):
             raise ValueError(f"part is (i, n), not {part!r}")
         outage = arguments.seconds("outage", outage)
         query = query_of(selection)
-        query["part"] = "/".join(str(arguments.whole("part", each)) for each in part)
+        index, count = (arguments.whole("part", each) for each in part)
+        query["part"] = f"{index}/{count}"
+        nodes.start_at_home(index, count)
         query["follow"] = None if arguments.flag("follow", follow) else "false"
         files = files_of(selection)
         self._encoding = self._encoding_of(selection)

@@ -8,6 +8,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import skytile.world.BadInput;
 
 /**
@@ -28,6 +30,7 @@ public record Subscription(
     int connections,
     Duration patience) {
   private static final int SLOWEST_UPLOAD_BYTES_PER_SECOND = 32_000;
+  private static final Pattern PART = Pattern.compile("(\\d{1,4})/([1-9]\\d{0,3})");
 
   public Subscription {
     BadInput.require(connections >= 0, "the number of connections cannot be " + connections);
@@ -86,6 +89,19 @@ public record Subscription(
 
   public Subscription startingOn(int node) {
     return new Subscription(parameters, body, node, silence, connections, patience);
+  }
+
+  /**
+   * A part's shards lie on the nodes that are as far through the cluster's list as the part is
+   * through the stream. This starts on one of those, which {@link #firstNode} picks.
+   */
+  public Subscription startingAtHome(int nodes) {
+    Matcher part = PART.matcher(parameters.getOrDefault("part", ""));
+    if (!part.matches()) {
+      return this;
+    }
+    int place = Integer.parseInt(part.group(1)) * nodes + Math.floorMod(firstNode, nodes);
+    return startingOn(place / Integer.parseInt(part.group(2)));
   }
 
   public Subscription givingUpAfter(Duration outage) {

@@ -10,6 +10,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import skytile.client.Endpoints;
 import skytile.client.QueryString;
+import skytile.client.Subscription;
 
 /**
  * One subscriber of a paced run. After a cut it resumes on the next node, just past the last whole
@@ -67,7 +68,10 @@ final class StreamFollower {
         ByteBuffer.allocateDirect(
             taste.group().isBulky() ? RawResponse.BUFFER_BYTES : NARROW_BUFFER_BYTES);
     // Kinds of filter go by number, and would otherwise gather on some of an even count of nodes.
-    node = taste.group().isBulky() ? number : random.nextInt(cluster.nodes().size());
+    int nodes = cluster.nodes().size();
+    int any = taste.group().isBulky() ? number : random.nextInt(nodes);
+    String part = taste.selection().query().getOrDefault("part", "0/1");
+    node = Subscription.live().with("part", part).startingOn(any).startingAtHome(nodes).firstNode();
   }
 
   /**

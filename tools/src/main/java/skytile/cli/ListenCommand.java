@@ -99,7 +99,8 @@ final class ListenCommand extends Subcommand implements Callable<Integer> {
       throws IOException, InterruptedException {
     file.ifPresent(_ -> NativeCodecs.loadAheadOfAvro());
     try (Client client = cluster.client();
-        AlertStream stream = client.alerts(subscription);
+        AlertStream stream =
+            client.alerts(subscription.startingAtHome(client.endpoints().nodes().size()));
         AlertFile saved = file.map(AlertFile::new).orElse(null);
         JsonPrinter lines = json ? new JsonPrinter(out()) : null;
         StreamRecording recording =
