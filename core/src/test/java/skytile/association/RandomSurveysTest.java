@@ -135,7 +135,7 @@ class RandomSurveysTest {
       assertThat(decision.newObjects()).as(name).isEqualTo(expected.newObjects());
 
       KnownObjects added = KnownObjects.addedBy(exposure, expected);
-      additions.add(verdicts.added());
+      additions.add(PackedObjects.of(verdicts.added()).unpacked());
       assertThat(columns(additions.getLast())).as(name).isEqualTo(columns(added));
       assertThat(prepared.area().select(added).size()).as(name).isEqualTo(added.size());
       known.add(known.getLast().plus(added));

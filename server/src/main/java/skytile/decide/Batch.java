@@ -91,17 +91,22 @@ final class Batch {
   /** The ledger has these. */
   void isSavedAs(List<ExposureRecord> records) {
     bulk = records.stream().mapToLong(ExposureRecord::bulk).sum();
-    sky = records.stream().map(one -> withinReach(one.footprint())).toList();
+    sky = skyOf(records);
     saved.complete(records);
+  }
+
+  /** Cones that hold every object that these exposures could read or add to. */
+  static List<Cone> skyOf(List<ExposureRecord> records) {
+    return records.stream().map(one -> withinReach(one.footprint())).toList();
   }
 
   private static Cone withinReach(Footprint rows) {
     return new Cone(Vector.of(rows.ra(), rows.dec()), rows.radiusDeg() * 3600 + MARGIN_ARCSEC);
   }
 
-  /** False only if the two can share no object. */
-  boolean isNear(Batch other) {
-    return sky.stream().anyMatch(own -> other.sky.stream().anyMatch(own::nears));
+  /** False only if it shares no object with a batch that lies there. */
+  boolean isNear(List<Cone> other) {
+    return sky.stream().anyMatch(own -> other.stream().anyMatch(own::nears));
   }
 
   private static HistoryDigest chain(

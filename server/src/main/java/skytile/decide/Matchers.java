@@ -21,6 +21,7 @@ import skytile.match.MatchBatch;
 import skytile.match.Matched;
 import skytile.match.Matcher;
 import skytile.save.ledger.Ledger;
+import skytile.sky.Cone;
 import skytile.world.Futures;
 import skytile.world.Scheduler;
 import skytile.world.Unavailable;
@@ -47,6 +48,12 @@ public final class Matchers {
 
   /** It bounds how many earlier batches one may have to ask about. */
   private static final int MOST_BATCHES = 32;
+
+  /**
+   * Batches in one place are matched one after another, and each is sent the additions of all that
+   * are under way there. So many let the next one's reads overlap that, and more only cost.
+   */
+  private static final int MOST_IN_ONE_PLACE = 4;
 
   private final Scheduler loop;
   private final Peers peers;
@@ -75,9 +82,11 @@ public final class Matchers {
   }
 
   /** The node whose turn it is, unless the next batch must wait. */
-  OptionalInt inTurn(ClusterMap map, List<Batch> pipeline, long bulk) {
+  OptionalInt inTurn(ClusterMap map, List<Batch> pipeline, long bulk, List<Cone> sky) {
     List<Integer> fit = fit(map);
-    if (matching(pipeline) >= Math.min(MOST_BATCHES, BATCHES_A_NODE * (fit.size() + 1))) {
+    if (matching(pipeline) >= Math.min(MOST_BATCHES, BATCHES_A_NODE * (fit.size() + 1))
+        || matching(pipeline.stream().filter(one -> one.isNear(sky)).toList())
+            >= MOST_IN_ONE_PLACE) {
       return OptionalInt.empty();
     }
     OptionalInt node = ifRoom(fit.get(Math.floorMod(turn, fit.size())), map, pipeline, bulk);
@@ -127,7 +136,7 @@ public final class Matchers {
    * @param before all batches between the last committed one and this
    */
   void start(Batch batch, List<MatchBatch.Rows> rows, List<Batch> before, Ledger ledger) {
-    List<Batch> near = before.stream().filter(batch::isNear).toList();
+    List<Batch> near = before.stream().filter(one -> one.isNear(batch.sky)).toList();
     near.forEach(one -> one.readers.add(batch.matched));
     ClusterMap map = ledger.map().orElseThrow();
     MatchBatch request =
@@ -165,7 +174,7 @@ public final class Matchers {
   }
 
   private void awaitOther(Batch batch, CompletableFuture<List<Matched>> call, long rows) {
-    Duration patience = Timeouts.SLOW.plus(Matcher.graceFor(rows).multipliedBy(2));
+    Duration patience = Timeouts.SLOW.plus(Matcher.stepLimit(rows));
     Futures.listen(
         loop,
         Futures.within(loop, patience, call, () -> "its decisions have not come"),

@@ -252,7 +252,13 @@ public final class Resolver {
             || held.stream().anyMatch(one -> one.detections() instanceof Payload.InLog);
     ClusterMap map = ledger.map().orElseThrow();
     OptionalInt node =
-        staysHere ? matchers.leader(map, pipeline, bulk) : matchers.inTurn(map, pipeline, bulk);
+        staysHere
+            ? matchers.leader(map, pipeline, bulk)
+            : matchers.inTurn(
+                map,
+                pipeline,
+                bulk,
+                Batch.skyOf(held.stream().map(HeldExposure::exposure).toList()));
     if (node.isPresent()) {
       List<Rows> rows = held.stream().map(Rows::of).toList();
       Batch batch = begin(after, rows, bulk, Optional.empty(), node.getAsInt());

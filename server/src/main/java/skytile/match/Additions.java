@@ -8,7 +8,9 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
+import java.util.function.Function;
 import skytile.association.KnownObjects;
+import skytile.association.PackedObjects;
 import skytile.association.SearchArea;
 import skytile.cluster.Peers;
 import skytile.cluster.Request;
@@ -28,7 +30,8 @@ public final class Additions {
    * Asks what a batch adds within an area. The answer waits for that batch's verdicts only if its
    * rows come near the area.
    */
-  public record GetAdditions(long key, SearchArea within) implements Request.Saving<KnownObjects> {}
+  public record GetAdditions(long key, SearchArea within)
+      implements Request.Saving<PackedObjects> {}
 
   /** Says that nobody will ask about a batch any more. */
   public record ForgetAdditions(long key) implements Request<Boolean> {}
@@ -74,25 +77,26 @@ public final class Additions {
     return entry;
   }
 
-  private CompletableFuture<KnownObjects> answer(GetAdditions call) {
+  private CompletableFuture<PackedObjects> answer(GetAdditions call) {
     Entry entry = entries.computeIfAbsent(call.key(), this::expected);
     return entry.reach.thenCompose(
         reach ->
             reach.meets(call.within())
                 ? addedWithin(entry, call.within())
-                : completedFuture(KnownObjects.NONE));
+                : completedFuture(PackedObjects.of(KnownObjects.NONE)));
   }
 
-  private CompletableFuture<KnownObjects> addedWithin(Entry entry, SearchArea area) {
+  private CompletableFuture<PackedObjects> addedWithin(Entry entry, SearchArea area) {
     entry.isAwaited = true;
+    Function<KnownObjects, PackedObjects> part = added -> PackedObjects.of(area.select(added));
     if (entry.added.state() != Future.State.SUCCESS) {
       // The matcher's own thread sends what it has just worked out, so that no queue delays it.
-      return entry.added.thenApply(area::select);
+      return entry.added.thenApply(part);
     }
     return Futures.within(
         world.loop(),
-        Matcher.graceFor(entry.added.resultNow().size()).multipliedBy(2),
-        entry.added.thenApplyAsync(area::select, world.workers()),
+        Matcher.stepLimit(entry.added.resultNow().size()),
+        entry.added.thenApplyAsync(part, world.workers()),
         () -> "the node of an earlier batch is slow");
   }
 

@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import skytile.association.Association;
 import skytile.association.KnownObjects;
+import skytile.association.PackedObjects;
 import skytile.association.SearchArea;
 import skytile.cluster.Peers;
 import skytile.cluster.Requester;
@@ -60,9 +61,16 @@ public final class Matcher {
         (batch, requester) -> new Run(batch, requester, true, Optional.empty()).start());
   }
 
-  /** How long a node may take over so many rows before another is turned to. */
-  public static Duration graceFor(long rows) {
+  /** How long a node may take over so many rows before another is asked too. */
+  static Duration graceFor(long rows) {
     return GRACE.plus(GRACE_A_ROW.multipliedBy(rows));
+  }
+
+  /**
+   * How long one step may take before its node is given up, which wastes more than asking twice.
+   */
+  public static Duration stepLimit(long rows) {
+    return graceFor(rows).multipliedBy(3).dividedBy(2);
   }
 
   /**
@@ -144,19 +152,22 @@ public final class Matcher {
       entry.reach.complete(reach);
       CompletableFuture<KnownObjects> known =
           proposals.read(all, batch.committed(), this::work, requester);
-      CompletableFuture<KnownObjects> latest = completedFuture(KnownObjects.NONE);
+      CompletableFuture<PackedObjects> latest =
+          completedFuture(PackedObjects.of(KnownObjects.NONE));
       // The oldest come first, so they are added in while the latest is awaited.
       for (MatchBatch.Earlier one : batch.earlier()) {
         if (!one.equals(batch.earlier().getFirst())) {
-          known = known.thenCombineAsync(latest, all::plus, this::work);
+          known =
+              known.thenCombineAsync(
+                  latest, (sum, added) -> all.plus(sum, added.unpacked()), this::work);
         }
         latest = additionsOf(one, reach);
       }
       return known.thenCombineAsync(
-          latest, (sum, last) -> all.judge(all.plus(sum, last)), this::work);
+          latest, (sum, last) -> all.judge(all.plus(sum, last.unpacked())), this::work);
     }
 
-    private CompletableFuture<KnownObjects> additionsOf(MatchBatch.Earlier one, SearchArea reach) {
+    private CompletableFuture<PackedObjects> additionsOf(MatchBatch.Earlier one, SearchArea reach) {
       var call = peers.call(one.node(), new GetAdditions(one.key(), reach));
       Futures.whenDone(answer, () -> call.cancel(false));
       return call;
@@ -180,7 +191,7 @@ public final class Matcher {
      */
     private void mustEndInTime(CompletableFuture<?> step) {
       if (isTimed) {
-        Duration limit = graceFor(batch.detections()).multipliedBy(2);
+        Duration limit = stepLimit(batch.detections());
         Futures.unlessDone(world.loop(), limit, step, () -> fail(new Unavailable("it is slow")));
       }
     }
