@@ -89,9 +89,13 @@ public final class Matchers {
             >= MOST_IN_ONE_PLACE) {
       return OptionalInt.empty();
     }
-    OptionalInt node = ifRoom(fit.get(Math.floorMod(turn, fit.size())), map, pipeline, bulk);
-    turn += node.isPresent() ? 1 : 0;
-    return node;
+    for (int passed = 0; passed < fit.size(); passed++) {
+      OptionalInt node = ifRoom(fit.get(Math.floorMod(turn++, fit.size())), map, pipeline, bulk);
+      if (node.isPresent()) {
+        return node;
+      }
+    }
+    return OptionalInt.empty();
   }
 
   static long matching(List<Batch> pipeline) {
@@ -217,6 +221,7 @@ public final class Matchers {
         last == null || loop.hasPassed(last.length().plus(LONGEST_REST), last.sinceNanos())
             ? FIRST_REST
             : last.length().multipliedBy(last.length().equals(LONGEST_REST) ? 1 : 2);
+    peers.health().wasSlow(node); // or the next try would first ask it for objects
     rests.put(node, new Rest(loop.nanoTime(), length));
     var lapse = new Unavailable("matching goes on without node " + node + " for a while: " + why);
     foremost

@@ -6,13 +6,13 @@ import static skytile.simulation.Timeline.SECOND;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -194,28 +194,34 @@ class SharedMatchingTest {
         });
   }
 
-  private static int mibForTwoExposures() {
-    return IntStream.iterate(1, it -> it + 1)
-        .filter(it -> MemoryShare.maxDetections(it) >= 2 * ROWS)
-        .findFirst()
-        .orElseThrow();
-  }
-
   /** Or later exposures could hold all of that node's memory while they wait for the first. */
   @Test
   void noNodeHasMoreRowsUnderWayThanTheSmallestHasMemoryFor() {
-    int mib = mibForTwoExposures();
+    int mib = 129;
+    int rows = MemoryShare.maxDetections(mib) * 2 / 3;
+
+    assertThat(batchesAtTheOtherTwo(mib, rows)).isEqualTo(2);
+    assertThat(batchesAtTheOtherTwo(MemoryShare.DEFAULT_MIB, rows)).isGreaterThan(2);
+  }
+
+  /** While none can end. The fields lie far apart, and one node has so much memory. */
+  private static long batchesAtTheOtherTwo(int mib, int rows) {
     Site site = threeNodes();
     site.memoryMib.put(2, mib);
-    Backlog.of(
+    return Backlog.of(
         site,
         backlog -> {
           site.machines.forEach(machine -> machine.life.hangReads());
-          backlog.send();
-          site.timeline.rest(Duration.ofMillis(700));
-          // The leader's own batches are not seen.
-          return assertThat(backlog.callsOf("MatchBatch").count() / 2 * ROWS)
-              .isBetween(2L * ROWS, (long) MemoryShare.maxDetections(mib));
+          for (long id = 1; id <= 8; id++) {
+            Exposure apart = Exposure.blank(id, 61_000 + id / 100.0, Band.R, rows);
+            Arrays.setAll(apart.keys(), row -> Ids.key(0, row));
+            Arrays.setAll(apart.dec(), row -> row / 100.0);
+            Arrays.fill(apart.ra(), 20.0 * id);
+            Arrays.fill(apart.fluxErr(), 10);
+            backlog.send(apart);
+          }
+          site.timeline.rest(Duration.ofSeconds(5));
+          return backlog.callsOf("MatchBatch").count();
         });
   }
 
