@@ -58,9 +58,6 @@ record PacedRun(
         LongStream.rangeClosed(firstId, until).parallel().mapToObj(script::upload).toList();
     LongFunction<Upload> uploads = id -> made.get((int) (id - firstId));
 
-    if (processes.isPresent()) {
-      processes.get().awaitIdle(options.pace.deadlineNanos());
-    }
     Measured measured;
     List<StreamFollower> followers;
     Optional<Processes.Trap> trap = Optional.empty();

@@ -123,7 +123,7 @@ public final class SurveyFollower {
         new HistorySpool(
             new SpoolFiles(disks.shards().scratch(), disks.shards()::spareBytes),
             limits.spoolBytes(),
-            limits.spoolBytes() / 6,
+            limits.spoolBytes() / 8,
             world.loop(),
             world.delivery());
     streams = new Streams(world, ledger, replicas, limits, spool);

@@ -53,8 +53,8 @@ public enum MemoryShare {
   // Outside the heap, where a third as much again is left for the buffers of connections.
   LIVE_ALERTS(896),
   REPLAY_ALERTS(128),
-  /** It comes out of {@link #LIVE_ALERTS}. Its index takes a sixth as much of the heap. */
-  SPOOL(576);
+  /** It comes out of {@link #LIVE_ALERTS}. Its index takes an eighth as much of the heap. */
+  SPOOL(704);
 
   /** At this {@code memory-mib}, every limit that the manual states holds in full. */
   public static final int DEFAULT_MIB = 4096;

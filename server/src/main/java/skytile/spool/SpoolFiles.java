@@ -6,6 +6,8 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.LongSupplier;
 import java.util.zip.CRC32C;
 import org.slf4j.Logger;
@@ -36,6 +38,9 @@ public final class SpoolFiles {
     /** Once a read has failed. It is then read no more, and soon deleted. */
     volatile boolean isLost;
 
+    /** Readers share it, so that the file is not closed under them. */
+    private final ReadWriteLock use = new ReentrantReadWriteLock();
+
     File(String name, Disk.Input input, long[] objectIds) {
       this.name = name;
       this.input = input;
@@ -47,6 +52,7 @@ public final class SpoolFiles {
     @Override
     public boolean load(int length, SlabRanges into) {
       Slab slab = Slab.of(length);
+      file.use.readLock().lock();
       try {
         if (!file.isLost) {
           file.input.readUnadvised(start, slab.view(0, length));
@@ -60,6 +66,7 @@ public final class SpoolFiles {
       } catch (UncheckedIOException e) {
         LOG.debug("the spool goes on without {}", file.name, e);
       } finally {
+        file.use.readLock().unlock();
         slab.release();
       }
       file.isLost = true;
@@ -144,10 +151,13 @@ public final class SpoolFiles {
   void delete(File file) {
     file.isLost = true;
     bytes.addAndGet(-file.input.size());
+    file.use.writeLock().lock();
     try (file.input) {
       delete(file.name);
     } catch (UncheckedIOException e) {
       LOG.debug("{} did not close", file.name, e);
+    } finally {
+      file.use.writeLock().unlock();
     }
   }
 

@@ -62,6 +62,9 @@ final class SpooledHistory {
   private int laterBytes;
   private long lastLaterId;
 
+  /** It has every detection before this exposure, which spares looking for those. */
+  private long wholeBefore;
+
   SpooledHistory(long objectId, DetectionLayout layout) {
     this.objectId = objectId;
     this.layout = layout;
@@ -69,7 +72,7 @@ final class SpooledHistory {
 
   /** Takes a head's own detection. Past a bound the last records are left out, as a gap. */
   void learn(LightAlert head, long alertId) {
-    if (extent != null && Ids.exposureOf(alertId) < extent.exposureId) {
+    if (Ids.exposureOf(alertId) < wholeBefore || alertId == lastLaterId) {
       return;
     }
     int mostBytes = 2 * usualLaterBytes(extent == null ? Integer.MAX_VALUE : extent.length);
@@ -121,13 +124,18 @@ final class SpooledHistory {
     }
     int entries = head.historyLength();
     Invariants.check(count <= entries, "a head counts every earlier detection of its object");
-    return count == entries ? new Prefix(this, extent, later, end, list) : null;
+    if (count < entries) {
+      return null;
+    }
+    wholeBefore = Math.max(wholeBefore, exposureId);
+    return new Prefix(this, extent, later, end, list);
   }
 
   /** Takes an extent that is no shorter than its own, and the list that goes with that. */
   void replace(Extent longer, byte[] list) {
     free();
     extent = longer;
+    wholeBefore = Math.max(wholeBefore, longer.exposureId);
     withdrawn = list.length > withdrawn.length ? list : withdrawn;
     int taken = layout.endOf(longer.exposureId - 1, later, 0, laterBytes);
     later = ByteArrays.copy(later, taken, laterBytes - taken);
@@ -140,6 +148,7 @@ final class SpooledHistory {
     later = ByteArrays.EMPTY_ARRAY;
     laterBytes = 0;
     lastLaterId = 0;
+    wholeBefore = extent == null ? 0 : extent.exposureId;
   }
 
   /** Lets go of the extent. Streams keep what they are sending of it. */

@@ -207,10 +207,12 @@ public final class ChunkedBody implements StreamConnection, StreamSocket {
 
   @Override
   public void schedule(Duration delay, Runnable task) {
-    execute(
-        () -> {
-          var _ = socket.executor().schedule(task, delay.toNanos(), TimeUnit.NANOSECONDS);
-        });
+    try {
+      // From another thread, this wakes the loop only if nothing else is due sooner.
+      var _ = socket.executor().schedule(task, delay.toNanos(), TimeUnit.NANOSECONDS);
+    } catch (RejectedExecutionException _) {
+      // The server has stopped.
+    }
   }
 
   private void follow(ChannelFuture written, long bytes, CompletableFuture<Boolean> sent) {
