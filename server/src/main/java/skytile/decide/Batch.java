@@ -1,16 +1,14 @@
 package skytile.decide;
 
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import skytile.exposure.ExposureRecord;
 import skytile.exposure.Footprint;
 import skytile.exposure.HistoryDigest;
-import skytile.match.Matched;
+import skytile.match.MatchedBatch;
 import skytile.save.files.FileName;
 import skytile.save.ledger.Command;
 import skytile.save.ledger.EarlierRelease;
@@ -47,12 +45,12 @@ final class Batch {
   final long key;
 
   /** The matching of the later batches that ask that node what this one adds. */
-  final List<CompletableFuture<List<Matched>>> readers = new ArrayList<>();
+  final List<CompletableFuture<MatchedBatch>> readers = new ArrayList<>();
 
   /** Where its rows lie. Until they are saved, that may be anywhere. */
   List<Cone> sky = List.of(new Cone(Vector.of(0, 0), Cone.WHOLE_SKY_ARCSEC));
 
-  final CompletableFuture<List<Matched>> matched = new CompletableFuture<>();
+  final CompletableFuture<MatchedBatch> matched = new CompletableFuture<>();
   final CompletableFuture<List<ExposureRecord>> saved = new CompletableFuture<>();
 
   /** The digest that the ledger will have after it. */
@@ -110,7 +108,7 @@ final class Batch {
   }
 
   private static HistoryDigest chain(
-      HistoryDigest before, List<ExposureRecord> records, List<Matched> made) {
+      HistoryDigest before, List<ExposureRecord> records, MatchedBatch made) {
     HistoryDigest digest = before;
     for (int i = 0; i < records.size(); i++) {
       ExposureRecord decided =
@@ -118,25 +116,22 @@ final class Batch {
               .get(i)
               .decided(
                   EarlierRelease.LAST_RECIPE,
-                  made.get(i).hash(),
-                  OptionalInt.of(made.get(i).newObjects()));
+                  made.hashes().get(i),
+                  OptionalInt.of(made.newObjects()[i]));
       digest = digest.then(decided);
     }
     return digest;
   }
 
   private CompletableFuture<Command.Decide> store(
-      List<Matched> made,
+      MatchedBatch made,
       CompletableFuture<HistoryDigest> follows,
       int cuts,
       Scheduler loop,
       PayloadWrites writes) {
-    List<byte[]> files = made.stream().map(Matched::file).toList();
-    int[] sizes = files.stream().mapToInt(file -> file.length).toArray();
-    ByteBuffer joined = ByteBuffer.allocate(IntStream.of(sizes).sum());
-    files.forEach(joined::put);
-    int[] newObjects = made.stream().mapToInt(Matched::newObjects).toArray();
-    return Futures.on(loop, () -> writes.decisions(through, joined.array()))
+    return made.stored()
+        .map(CompletableFuture::completedFuture)
+        .orElseGet(() -> Futures.on(loop, () -> writes.decisions(through, made.file())))
         .thenCompose(
             stored ->
                 follows.thenApply(
@@ -147,9 +142,9 @@ final class Batch {
                             cuts,
                             EarlierRelease.LAST_RECIPE,
                             Optional.of(stored),
-                            sizes,
-                            made.stream().map(Matched::hash).toList(),
-                            newObjects,
+                            made.sizes(),
+                            made.hashes(),
+                            made.newObjects(),
                             Optional.of(digest))));
   }
 }

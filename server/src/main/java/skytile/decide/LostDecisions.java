@@ -1,6 +1,5 @@
 package skytile.decide;
 
-import java.io.ByteArrayOutputStream;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -56,18 +55,17 @@ public final class LostDecisions {
             ledger.map().orElseThrow().charter(),
             after,
             List.of(),
-            batch.stream().map(MatchBatch.Rows::of).toList());
+            batch.stream().map(MatchBatch.Rows::of).toList(),
+            Optional.empty());
     CompletableFuture<byte[]> redone =
         matcher
             .match(again, Optional.empty())
             .thenApplyAsync(
                 made -> {
-                  ByteArrayOutputStream file = new ByteArrayOutputStream();
-                  made.forEach(one -> file.writeBytes(one.file()));
-                  if (!name.matches(file.toByteArray())) {
+                  if (!name.matches(made.file())) {
                     throw new Unavailable(name + " comes out differently now");
                   }
-                  return file.toByteArray();
+                  return made.file();
                 },
                 world.workers());
     Futures.listen(world.loop(), redone, _ -> {}, _ -> triedNanos = world.loop().nanoTime());

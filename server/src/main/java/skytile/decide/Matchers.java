@@ -14,12 +14,14 @@ import skytile.cluster.Member;
 import skytile.cluster.PeerHealth;
 import skytile.cluster.Peers;
 import skytile.cluster.Timeouts;
+import skytile.exposure.ExposureRecord;
 import skytile.limit.MemoryShare;
 import skytile.match.Additions.ForgetAdditions;
 import skytile.match.FieldIndex;
 import skytile.match.MatchBatch;
-import skytile.match.Matched;
+import skytile.match.MatchedBatch;
 import skytile.match.Matcher;
+import skytile.save.ledger.Homes;
 import skytile.save.ledger.Ledger;
 import skytile.sky.Cone;
 import skytile.world.Futures;
@@ -59,6 +61,7 @@ public final class Matchers {
   private final Peers peers;
   private final Matcher own;
   private final FieldIndex index;
+  private final Homes homes;
   private final MatcherPings pings;
   private final Map<Integer, Rest> rests = new HashMap<>();
   private int turn;
@@ -66,7 +69,8 @@ public final class Matchers {
   /** The batch that all later ones wait for, or else the last. */
   private Optional<Awaited> foremost = Optional.empty();
 
-  public Matchers(Scheduler loop, Peers peers, Matcher own, FieldIndex index) {
+  public Matchers(Scheduler loop, Peers peers, Matcher own, FieldIndex index, Homes homes) {
+    this.homes = homes;
     this.loop = loop;
     this.peers = peers;
     this.own = own;
@@ -81,13 +85,19 @@ public final class Matchers {
         : OptionalInt.empty();
   }
 
-  /** The node whose turn it is, unless the next batch must wait. */
-  OptionalInt inTurn(ClusterMap map, List<Batch> pipeline, long bulk, List<Cone> sky) {
+  /** The node that has its last rows, or else the next in turn, unless the batch must wait. */
+  OptionalInt inTurn(
+      ClusterMap map, List<Batch> pipeline, long bulk, List<ExposureRecord> exposures) {
+    List<Cone> sky = Batch.skyOf(exposures);
     List<Integer> fit = fit(map);
     if (matching(pipeline) >= Math.min(MOST_BATCHES, BATCHES_A_NODE * (fit.size() + 1))
         || matching(pipeline.stream().filter(one -> one.isNear(sky)).toList())
             >= MOST_IN_ONE_PLACE) {
       return OptionalInt.empty();
+    }
+    Optional<Integer> atHome = homes.nodeOf(exposures.getLast().id()).filter(fit::contains);
+    if (atHome.isPresent() && ifRoom(atHome.get(), map, pipeline, bulk).isPresent()) {
+      return OptionalInt.of(atHome.get());
     }
     for (int passed = 0; passed < fit.size(); passed++) {
       OptionalInt node = ifRoom(fit.get(Math.floorMod(turn++, fit.size())), map, pipeline, bulk);
@@ -149,9 +159,10 @@ public final class Matchers {
             map.charter(),
             ledger.lastDecided(),
             near.stream().map(one -> new MatchBatch.Earlier(one.key, one.node)).toList(),
-            rows);
+            rows,
+            homes.ofDecisions(batch.through));
     boolean isOwn = batch.node == peers.self();
-    CompletableFuture<List<Matched>> call =
+    CompletableFuture<MatchedBatch> call =
         isOwn
             ? own.match(request, index.after(ledger.lastDecided()))
             : peers.call(batch.node, request);
@@ -177,7 +188,7 @@ public final class Matchers {
         batch.matched::completeExceptionally);
   }
 
-  private void awaitOther(Batch batch, CompletableFuture<List<Matched>> call, long rows) {
+  private void awaitOther(Batch batch, CompletableFuture<MatchedBatch> call, long rows) {
     Duration patience = Timeouts.SLOW.plus(Matcher.stepLimit(rows));
     Futures.listen(
         loop,

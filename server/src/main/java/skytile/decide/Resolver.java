@@ -255,10 +255,7 @@ public final class Resolver {
         staysHere
             ? matchers.leader(map, pipeline, bulk)
             : matchers.inTurn(
-                map,
-                pipeline,
-                bulk,
-                Batch.skyOf(held.stream().map(HeldExposure::exposure).toList()));
+                map, pipeline, bulk, held.stream().map(HeldExposure::exposure).toList());
     if (node.isPresent()) {
       List<Rows> rows = held.stream().map(Rows::of).toList();
       Batch batch = begin(after, rows, bulk, Optional.empty(), node.getAsInt());

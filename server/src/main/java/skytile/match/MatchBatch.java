@@ -1,8 +1,10 @@
 package skytile.match;
 
 import java.util.List;
+import java.util.Optional;
 import skytile.cluster.Charter;
 import skytile.cluster.Request;
+import skytile.save.files.Home;
 import skytile.save.ledger.HeldExposure;
 import skytile.save.ledger.Payload;
 
@@ -12,10 +14,16 @@ import skytile.save.ledger.Payload;
  * @param key names this one try of the batch, and is never used again
  * @param committed the tiles are read as this exposure left them
  * @param earlier the batches between that and this one, but for those that lie far from it
+ * @param home where the matcher should store the decisions, so that they never pass the leader
  */
 public record MatchBatch(
-    long key, Charter charter, long committed, List<Earlier> earlier, List<Rows> exposures)
-    implements Request.Saving<List<Matched>> {
+    long key,
+    Charter charter,
+    long committed,
+    List<Earlier> earlier,
+    List<Rows> exposures,
+    Optional<Home> home)
+    implements Request.Saving<MatchedBatch> {
   /** A batch that the tiles may not have yet, and the node that matches it. */
   public record Earlier(long key, int node) {}
 

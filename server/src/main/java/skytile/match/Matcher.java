@@ -17,7 +17,11 @@ import skytile.cluster.Timeouts;
 import skytile.exposure.Exposure;
 import skytile.limit.BulkWork;
 import skytile.match.Additions.GetAdditions;
+import skytile.save.files.FileName;
+import skytile.save.files.Home;
+import skytile.save.files.QuorumWrites;
 import skytile.save.ledger.Payloads;
+import skytile.save.ledger.Stored;
 import skytile.sky.Ranges;
 import skytile.world.Futures;
 import skytile.world.Unavailable;
@@ -48,9 +52,12 @@ public final class Matcher {
   private final Peers peers;
   private final Payloads payloads;
   private final Proposals proposals;
+  private final QuorumWrites writes;
   private final Additions additions;
 
-  public Matcher(World world, Peers peers, Payloads payloads, Proposals proposals) {
+  public Matcher(
+      World world, Peers peers, Payloads payloads, Proposals proposals, QuorumWrites writes) {
+    this.writes = writes;
     this.world = world;
     this.peers = peers;
     this.payloads = payloads;
@@ -78,8 +85,8 @@ public final class Matcher {
    *
    * @param field objects as of the batch's committed exposure, which may spare it the tiles
    */
-  public CompletableFuture<List<Matched>> match(MatchBatch batch, Optional<ReadyField> field) {
-    CompletableFuture<List<Matched>> result = new CompletableFuture<>();
+  public CompletableFuture<MatchedBatch> match(MatchBatch batch, Optional<ReadyField> field) {
+    CompletableFuture<MatchedBatch> result = new CompletableFuture<>();
     Futures.listen(
         new Run(batch, result::isDone, false, field).start(),
         result::complete,
@@ -94,7 +101,7 @@ public final class Matcher {
     private final boolean isTimed;
     private final Optional<ReadyField> field;
     private final Additions.Entry entry;
-    private final CompletableFuture<List<Matched>> answer = new CompletableFuture<>();
+    private final CompletableFuture<MatchedBatch> answer = new CompletableFuture<>();
 
     Run(MatchBatch batch, Requester requester, boolean isTimed, Optional<ReadyField> field) {
       this.batch = batch;
@@ -104,7 +111,7 @@ public final class Matcher {
       entry = additions.begin(batch.key());
     }
 
-    CompletableFuture<List<Matched>> start() {
+    CompletableFuture<MatchedBatch> start() {
       var rows =
           batch.exposures().stream()
               .map(one -> payloads.exposure(one.id(), one.detections(), one.payload()))
@@ -177,8 +184,19 @@ public final class Matcher {
       if (entry.isAwaited) {
         entry.added.complete(ruling.added());
       }
-      answer.complete(ruling.packed());
+      MatchedBatch made = ruling.packed();
+      batch.home().ifPresentOrElse(home -> store(made, home), () -> answer.complete(made));
       entry.added.complete(ruling.added());
+    }
+
+    /** If that fails, the leader gets the bytes, and gives them to the voters. */
+    private void store(MatchedBatch made, Home home) {
+      byte[] file = made.file();
+      FileName name = FileName.of(FileName.Kind.DECISIONS, batch.exposures().getLast().id(), file);
+      Futures.listen(
+          Futures.on(world.loop(), () -> writes.writeAtHome(name, file, home)),
+          synced -> answer.complete(made.storedAs(Stored.inFile(name, file.length, synced))),
+          _ -> answer.complete(made));
     }
 
     private void work(Runnable step) {

@@ -3,7 +3,6 @@ package skytile.match;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
 import skytile.association.Association;
 import skytile.association.KnownObjects;
 import skytile.association.SearchArea;
@@ -58,10 +57,8 @@ final class Ruling {
     return decisions;
   }
 
-  List<Matched> packed() {
-    return IntStream.range(0, exposures.size())
-        .mapToObj(at -> Matched.of(exposures.get(at), decisions().get(at)))
-        .toList();
+  MatchedBatch packed() {
+    return MatchedBatch.of(exposures, decisions());
   }
 
   private void takeDecision() {

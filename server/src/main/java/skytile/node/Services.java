@@ -155,17 +155,11 @@ public final class Services {
             world, peers, heartbeat, stateMachine, ledger.decided(), history, registerFollower);
     PayloadWrites payloads =
         new PayloadWrites(
-            world,
-            stateMachine,
-            files,
-            writes,
-            homes,
-            peers.duties(),
-            config.files().inlineBytes());
+            world, stateMachine, files, writes, peers.duties(), config.files().inlineBytes());
     FieldIndex fieldIndex = new FieldIndex(world, stateMachine, replicas);
     Proposals proposals = new Proposals(world, replicas, config.matching(), config.memoryMib());
-    Matcher matcher = new Matcher(world, peers, stateMachine.payloads(), proposals);
-    Matchers matchers = new Matchers(world.loop(), peers, matcher, fieldIndex);
+    Matcher matcher = new Matcher(world, peers, stateMachine.payloads(), proposals, writes);
+    Matchers matchers = new Matchers(world.loop(), peers, matcher, fieldIndex, homes);
     resolver = new Resolver(world, stateMachine, matchers, config.matching(), proposals, payloads);
     files.onArrival(resolver::foresee);
     TimelineService timelines = new TimelineService(world, stateMachine, peers, log);
@@ -178,6 +172,7 @@ public final class Services {
             peers,
             clock,
             payloads,
+            homes,
             timelines,
             config.maxBacklog(),
             resolver::foresee);

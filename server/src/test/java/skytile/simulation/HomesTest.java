@@ -7,12 +7,14 @@ import static skytile.simulation.Timeline.SECOND;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import skytile.cluster.ClusterMap;
 import skytile.cluster.Member;
+import skytile.match.MatchSizes;
 import skytile.save.access.ClusterStatus;
 import skytile.save.files.FileName;
 import skytile.save.files.FileSettings;
@@ -67,6 +69,38 @@ class HomesTest {
     assertThat(site.machines.subList(0, NODES))
         .extracting(it -> (int) rows.stream().filter(file -> holders(file).contains(it)).count())
         .allSatisfy(count -> assertThat(count).isBetween(mean / 2, mean * 3 / 2));
+  }
+
+  @Test
+  void aBacklogsDecisionsDoNotPassTheLeader() {
+    site.matching = new MatchSizes(0, 1);
+    site.restartAll();
+    rest(20);
+    int leader = leader().member.id();
+    boolean[] isPut = {false};
+    List<Integer> senders = new ArrayList<>();
+    site.links.onCall = (_, request) -> isPut[0] = Links.isNamed(request, "PutFile");
+    site.links.dropsCalls =
+        (from, _) -> {
+          if (isPut[0]) {
+            senders.add(from);
+          }
+          return false;
+        };
+    Machine uploader = withoutVote();
+    while (lastId < 48) {
+      long id = ++lastId;
+      site.ask(
+          uploader,
+          node -> node.ledger().save(Drill.allSky(id, 20), id - 1, false),
+          _ -> {},
+          Site::expectPassing);
+    }
+    awaitPublished();
+
+    senders.removeIf(node -> node == uploader.member.id());
+    assertThat(Set.copyOf(senders)).hasSize(NODES - 1);
+    assertThat(senders).filteredOn(node -> node == leader).hasSizeLessThan(senders.size() / 3);
   }
 
   @Test

@@ -75,16 +75,18 @@ public final class QuorumWrites {
         () ->
             write(new LocalFiles.PutFile(name, bytes, false), voters)
                 .thenApply(receipts -> new Synced(OptionalInt.empty(), receipts));
-    home.ifPresent(it -> noteIncarnations(it.replicas()));
-    return home.filter(
-            it -> it.replicas().stream().allMatch(one -> isSteady(one) && !homes.isResting(one)))
-        .map(
-            it ->
-                homes
-                    .write(name, bytes, it)
-                    .thenApply(_ -> new Synced(OptionalInt.of(it.shard()), it.replicas()))
-                    .exceptionallyCompose(_ -> atVoters.get()))
+    return home.map(it -> writeAtHome(name, bytes, it).exceptionallyCompose(_ -> atVoters.get()))
         .orElseGet(atVoters);
+  }
+
+  /** Tries just the home, and soon gives up. */
+  public CompletableFuture<Synced> writeAtHome(FileName name, byte[] bytes, Home home) {
+    noteIncarnations(home.replicas());
+    return home.replicas().stream().allMatch(one -> isSteady(one) && !homes.isResting(one))
+        ? homes
+            .write(name, bytes, home)
+            .thenApply(_ -> new Synced(OptionalInt.of(home.shard()), home.replicas()))
+        : Futures.unavailable("a replica of shard " + home.shard() + " has lately failed");
   }
 
   /**

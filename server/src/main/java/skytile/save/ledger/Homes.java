@@ -35,12 +35,17 @@ public final class Homes {
     return rotation.count(exposure) ? choose(exposure.id()) : Optional.empty();
   }
 
-  /** The decisions of the exposures up to this one go where its rows went. */
+  /** The node that keeps this exposure's rows in its turn, and will cut it. */
+  public Optional<Integer> nodeOf(long exposureId) {
+    return stateMachine.ledger().held(exposureId - 1, exposureId, 1, 0).stream()
+        .filter(HeldExposure::hasHome)
+        .findAny()
+        .flatMap(_ -> rotation.nodeFor(exposureId));
+  }
+
+  /** The decisions of the exposures up to this one go to the same node. */
   public Optional<Home> ofDecisions(long through) {
-    return stateMachine.ledger().held(through - 1, through, 1, 0).stream()
-            .anyMatch(HeldExposure::hasHome)
-        ? choose(through)
-        : Optional.empty();
+    return nodeOf(through).flatMap(_ -> choose(through));
   }
 
   private Optional<Home> choose(long exposureId) {

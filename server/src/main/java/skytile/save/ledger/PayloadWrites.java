@@ -8,7 +8,6 @@ import java.util.function.UnaryOperator;
 import skytile.cluster.Duties;
 import skytile.cluster.Duty;
 import skytile.save.files.FileName;
-import skytile.save.files.Home;
 import skytile.save.files.LocalFiles;
 import skytile.save.files.QuorumWrites;
 import skytile.world.World;
@@ -22,7 +21,6 @@ public final class PayloadWrites {
   private final LedgerStateMachine stateMachine;
   private final LocalFiles files;
   private final QuorumWrites writes;
-  private final Homes homes;
   private final Duty storing;
   private final int inlineBytes;
 
@@ -31,7 +29,6 @@ public final class PayloadWrites {
       LedgerStateMachine stateMachine,
       LocalFiles files,
       QuorumWrites writes,
-      Homes homes,
       Duties duties,
       int inlineBytes) {
     this.storing = duties.add(Duty.Kind.LEAD, "store decisions");
@@ -39,7 +36,6 @@ public final class PayloadWrites {
     this.stateMachine = stateMachine;
     this.files = files;
     this.writes = writes;
-    this.homes = homes;
     this.inlineBytes = inlineBytes;
   }
 
@@ -53,10 +49,6 @@ public final class PayloadWrites {
         && !stateMachine.commitsAloneAmongVoters();
   }
 
-  Homes homes() {
-    return homes;
-  }
-
   public boolean fitsInline(byte[] bytes) {
     return bytes.length <= inlineBytes;
   }
@@ -66,26 +58,26 @@ public final class PayloadWrites {
     if (fitsInline(bytes) && takesInline()) {
       return completedFuture(Stored.inline(bytes));
     }
-    return store(
-        FileName.Kind.DECISIONS, through, bytes, homes.ofDecisions(through), storing::watch);
+    return store(FileName.Kind.DECISIONS, through, bytes, storing::watch);
   }
 
   /** Stores rows. A failure is not held against this leader, since the disks may be full. */
   CompletableFuture<Stored> rows(FileName.Kind kind, long lastId, byte[] bytes) {
-    return store(kind, lastId, bytes, Optional.empty(), UnaryOperator.identity());
+    return store(kind, lastId, bytes, UnaryOperator.identity());
   }
 
   private CompletableFuture<Stored> store(
       FileName.Kind kind,
       long lastId,
       byte[] bytes,
-      Optional<Home> home,
       UnaryOperator<CompletableFuture<QuorumWrites.Synced>> watch) {
     return CompletableFuture.supplyAsync(() -> FileName.of(kind, lastId, bytes), world.workers())
         .thenComposeAsync(
             name ->
                 watch
-                    .apply(writes.write(name, bytes, stateMachine.ledger().voterReceipts(), home))
+                    .apply(
+                        writes.write(
+                            name, bytes, stateMachine.ledger().voterReceipts(), Optional.empty()))
                     .thenApply(synced -> Stored.inFile(name, bytes.length, synced)),
             world.loop());
   }

@@ -88,6 +88,7 @@ public final class SaveRequests {
   private final LedgerStateMachine stateMachine;
   private final SaveGroups groups;
   private final PayloadWrites writes;
+  private final Homes homes;
   private final TimelineService timelines;
   private final BacklogBound bound;
   private final BiConsumer<FileName, byte[]> onInline;
@@ -109,6 +110,7 @@ public final class SaveRequests {
       Peers peers,
       ClusterClock clock,
       PayloadWrites writes,
+      Homes homes,
       TimelineService timelines,
       BacklogBound bound,
       BiConsumer<FileName, byte[]> onInline) {
@@ -122,6 +124,7 @@ public final class SaveRequests {
             writes,
             () -> !lacksPremises() && !stateMachine.oneZoneCommitsAlone());
     this.writes = writes;
+    this.homes = homes;
     this.timelines = timelines;
     this.bound = bound;
     this.maxBacklog = bound.exposures();
@@ -244,7 +247,7 @@ public final class SaveRequests {
         refusal.isEmpty() || isResendOfFile(save)
             ? stateMachine.ledger().voterReceipts()
             : List.of(),
-        refusal.isEmpty() ? writes.homes().ofRows(save.exposure()) : Optional.empty(),
+        refusal.isEmpty() ? homes.ofRows(save.exposure()) : Optional.empty(),
         stateMachine.ledger().inGroup(save.exposure().id(), save.exposure().hash()).isPresent());
   }
 
