@@ -21,7 +21,6 @@ public final class SliceService {
    * Asks for these shards' slices of the next decided exposures past {@code after}.
    *
    * @param within the history that they must be part of
-   * @param justOne release 3 passes this over
    */
   public record Follow(long after, Lineage within, List<Integer> shards, boolean justOne)
       implements Request.Saving<Followed> {}

@@ -35,11 +35,10 @@ final class SliceWindow {
   }
 
   private record Fetch(long after, ExposureRecord exposure, CompletableFuture<Followed> answer) {
-    /** Its slices, if they have come. A voter of release 3 may give further exposures with them. */
-    Optional<Followed.Slices> exact() {
+    /** Its slices, if they have come. */
+    Optional<Followed.Slices> slices() {
       return answer.state() == Future.State.SUCCESS
               && answer.resultNow() instanceof Followed.Slices slices
-              && slices.through().exposureId() == exposure.id()
           ? Optional.of(slices)
           : Optional.empty();
     }
@@ -79,14 +78,14 @@ final class SliceWindow {
     List<Fetch> taken = new ArrayList<>();
     do {
       taken.add(ahead.removeFirst());
-    } while (!ahead.isEmpty() && ahead.getFirst().exact().isPresent());
+    } while (!ahead.isEmpty() && ahead.getFirst().slices().isPresent());
     fill();
     return taken
         .getFirst()
         .answer()
         .thenApply(
             first ->
-                taken.size() > 1 && taken.getFirst().exact().isPresent() ? joined(taken) : first);
+                taken.size() > 1 && taken.getFirst().slices().isPresent() ? joined(taken) : first);
   }
 
   /** Asks for those that have been decided since, as far as there is room. */
@@ -118,7 +117,7 @@ final class SliceWindow {
   }
 
   private static Followed joined(List<Fetch> fetches) {
-    List<Followed.Slices> parts = fetches.stream().map(it -> it.exact().orElseThrow()).toList();
+    List<Followed.Slices> parts = fetches.stream().map(it -> it.slices().orElseThrow()).toList();
     return new Followed.Slices(
         parts.getLast().through(),
         IntStream.range(0, parts.getFirst().byShard().size())

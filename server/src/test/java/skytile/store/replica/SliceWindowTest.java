@@ -53,7 +53,7 @@ class SliceWindowTest {
   }
 
   @Test
-  void everySliceComesOnceAndInOrderThoughAnswersOvertakeFailAndOverlap() {
+  void everySliceComesOnceAndInOrderThoughAnswersOvertakeAndFail() {
     for (int seed = 0; seed < 300; seed++) {
       SplittableRandom random = new SplittableRandom(seed);
       SliceWindow window = window(_ -> random.nextInt(8 * LARGE_BULK));
@@ -80,9 +80,8 @@ class SliceWindowTest {
       call.answer().completeExceptionally(new Unavailable("behind"));
       return;
     }
-    boolean isOfRelease3 = random.nextInt(5) == 0;
     long after = call.request().after();
-    int count = call.request().justOne() && !isOfRelease3 ? 1 : random.nextInt(1, 4);
+    int count = call.request().justOne() ? 1 : random.nextInt(1, 4);
     long through = Math.min(LAST, after + count);
     List<Slice> slices =
         LongStream.rangeClosed(after + 1, through).mapToObj(SliceWindowTest::slice).toList();
