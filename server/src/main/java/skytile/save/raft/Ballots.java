@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
+import java.util.function.IntPredicate;
 import java.util.function.IntSupplier;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
@@ -22,6 +23,9 @@ import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
  * <p>This is safe because the early vote is never counted. Ratis asks for it again, and the voter
  * then judges the candidate's log afresh. It waits for the majority because it raises the voter's
  * term, which would void a slow vote for a rival, or later depose a leader.
+ *
+ * <p>The early vote costs a round trip. So a far voter is asked for it only once an election has
+ * failed.
  */
 final class Ballots {
   private record Early(long term, CompletableFuture<RequestVoteReplyProto> preVote) {
@@ -42,6 +46,7 @@ final class Ballots {
   private static final Support NO_SUPPORT = new Support(-1);
 
   private final IntSupplier voterCount;
+  private final IntPredicate asksEarly;
   private final BiFunction<
           Integer, RequestVoteRequestProto, CompletableFuture<RequestVoteReplyProto>>
       send;
@@ -50,8 +55,10 @@ final class Ballots {
 
   Ballots(
       IntSupplier voterCount,
+      IntPredicate asksEarly,
       BiFunction<Integer, RequestVoteRequestProto, CompletableFuture<RequestVoteReplyProto>> send) {
     this.voterCount = voterCount;
+    this.asksEarly = asksEarly;
     this.send = send;
   }
 
@@ -90,7 +97,11 @@ final class Ballots {
             first ->
                 isGranted(first)
                     ? majority(among, node)
-                        .thenCompose(_ -> send.apply(node, vote))
+                        .thenCompose(
+                            _ ->
+                                asksEarly.test(node)
+                                    ? send.apply(node, vote)
+                                    : completedFuture(first))
                         .thenApply(second -> isGranted(second) ? first : second)
                     : completedFuture(first));
   }

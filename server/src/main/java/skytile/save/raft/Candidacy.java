@@ -61,6 +61,11 @@ final class Candidacy {
     return System.nanoTime() - backingUntilNanos < 0;
   }
 
+  /** Whether an election has failed since there last was a leader. */
+  synchronized boolean hasStood() {
+    return elections > 0;
+  }
+
   synchronized boolean isFruitless() {
     return elections > MAX_ELECTIONS;
   }

@@ -20,6 +20,8 @@ final class ElectionTimer {
   private final int self;
   private long quietTicks = LAST_TICK + 1;
 
+  private boolean hasGivenWay;
+
   ElectionTimer(int self) {
     this.self = self;
   }
@@ -27,6 +29,7 @@ final class ElectionTimer {
   /** A leader's call has arrived. It may yet have to wait for this node's disk. */
   synchronized void reset() {
     quietTicks = 0;
+    hasGivenWay = false;
   }
 
   /** Whether to ask for pre-votes now. */
@@ -45,6 +48,12 @@ final class ElectionTimer {
    */
   synchronized void stop() {
     quietTicks = LAST_TICK + 1;
+    hasGivenWay = true;
+  }
+
+  /** Whether it has done that, so that pre-votes which are on their way to it no longer count. */
+  synchronized boolean hasGivenWay() {
+    return hasGivenWay;
   }
 
   private boolean isStanding() {

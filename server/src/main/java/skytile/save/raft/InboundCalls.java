@@ -225,10 +225,10 @@ final class InboundCalls {
       RequestVoteReplyProto preVote, int candidate, LogPosition theirs) {
     var reply = preVote.toBuilder();
     if (preVote.getServerReply().getSuccess()
-        || (granted.isOutdoneBy(preVote.getTerm(), theirs)
+        || (granted.isOutdoneBy(preVote.getTerm(), candidate, theirs)
             && session.division().getInfo().isFollower()
             && session.isAmongNewestVoters(Protos.id(candidate)))) {
-      granted.note(preVote.getTerm(), theirs);
+      granted.note(preVote.getTerm(), candidate, theirs);
       reply.getServerReplyBuilder().setSuccess(true);
     }
     return reply.build();

@@ -105,6 +105,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
 
   @Override
   public void start(Listener listener) {
+    peers.distances().start();
     ListenerCalls listenerCalls = new ListenerCalls(listener, this::stopNode);
     LogLifecycle lifecycle =
         new LogLifecycle(

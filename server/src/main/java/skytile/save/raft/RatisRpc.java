@@ -66,6 +66,9 @@ final class RatisRpc implements ServerFactory, RaftServerRpc {
     this.ballots =
         new Ballots(
             () -> session.division().getRaftConf().getCurrentPeers().size(),
+            node ->
+                session.candidacy().hasStood()
+                    || session.context().peers().distances().isNear(node),
             (node, request) ->
                 call(
                         node,
@@ -135,7 +138,9 @@ final class RatisRpc implements ServerFactory, RaftServerRpc {
             .name("pre-vote")
             .start(
                 () -> {
-                  if (isGranted(preVote) && lacking.decrementAndGet() == 0) {
+                  if (isGranted(preVote)
+                      && lacking.decrementAndGet() == 0
+                      && !session.timer().hasGivenWay()) {
                     callElection(term, last);
                   }
                 });

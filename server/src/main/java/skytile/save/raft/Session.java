@@ -140,18 +140,24 @@ final class Session {
   }
 
   /**
-   * Called at each tick of the watchdog. It does not block. Among five voters, several that stand
-   * at once would split the others' pre-votes, and one of Ratis's four timers fires soon enough.
-   * Not so with the long timeouts, which Ratis cannot take back while it runs.
+   * Called at each tick of the watchdog. It does not block. Among five voters of one site, one of
+   * Ratis's four timers fires soon enough, and they more often let a leader's pause pass. Not so
+   * with the long timeouts, which Ratis cannot take back while it runs. And far voters whose timers
+   * fire within a round trip of each other would split the vote.
    */
   void standIfDue() {
     eligibility.tick();
-    if ((patient || division.getRaftConf().getCurrentPeers().size() <= 3)
+    if ((patient || division.getRaftConf().getCurrentPeers().size() <= 3 || followsFarLeader())
         && timer.tick()
         && division.getInfo().isFollower()
         && eligibility.mayStand()) {
       rpc.stand();
     }
+  }
+
+  private boolean followsFarLeader() {
+    RaftPeerId leader = division.getInfo().getLeaderId();
+    return leader != null && !context.peers().distances().isNear(Protos.node(leader));
   }
 
   /** Whether this voter gives the others a head start in an election, or its leader more time. */

@@ -17,12 +17,34 @@ class BallotsTest {
       RequestVoteRequestProto.newBuilder().setPreVote(true).setCandidateTerm(7).build();
 
   @Test
+  void aFarVoterIsNotAskedEarlyButItsPreVoteCounts() {
+    List<Integer> raised = new ArrayList<>();
+    Ballots ballots =
+        new Ballots(
+            () -> 5,
+            node -> node == 1,
+            (node, request) -> {
+              if (!request.getPreVote()) {
+                raised.add(node);
+              }
+              var header = RaftRpcReplyProto.newBuilder().setSuccess(true);
+              return completedFuture(
+                  RequestVoteReplyProto.newBuilder().setServerReply(header).build());
+            });
+
+    assertThat(List.of(ballots.ask(1, PRE_VOTE), ballots.ask(2, PRE_VOTE)))
+        .allMatch(reply -> reply.resultNow().getServerReply().getSuccess());
+    assertThat(raised).containsExactly(1);
+  }
+
+  @Test
   void noVotersTermIsRaisedUntilAMajorityOfFiveGrantsThePreVote() {
     Set<Integer> willing = new HashSet<>(Set.of(1));
     List<Integer> raised = new ArrayList<>();
     Ballots ballots =
         new Ballots(
             () -> 5,
+            _ -> true,
             (node, request) -> {
               if (!request.getPreVote()) {
                 raised.add(node);

@@ -12,17 +12,19 @@ import skytile.save.rejoin.LogPosition;
 
 class GrantedPreVoteTest {
   @Test
-  void onlyALongerLogInTheSameTermOutdoesItAndOnlyWithoutALeader() {
+  void onlyALongerLogOrALowerIdInTheSameTermOutdoesItAndOnlyWithoutALeader() {
     LogPosition shorter = new LogPosition(3, 10);
     LogPosition longer = new LogPosition(3, 11);
     GrantedPreVote granted = new GrantedPreVote();
-    assertThat(granted.isOutdoneBy(3, longer)).isFalse();
-    granted.note(3, shorter);
-    assertThat(granted.isOutdoneBy(3, longer)).isTrue();
-    assertThat(granted.isOutdoneBy(3, shorter)).isFalse();
-    assertThat(granted.isOutdoneBy(4, longer)).isFalse();
+    assertThat(granted.isOutdoneBy(3, 2, longer)).isFalse();
+    granted.note(3, 1, shorter);
+    assertThat(granted.isOutdoneBy(3, 2, longer)).isTrue();
+    assertThat(granted.isOutdoneBy(3, 2, shorter)).isFalse();
+    assertThat(granted.isOutdoneBy(4, 2, longer)).isFalse();
+    assertThat(granted.isOutdoneBy(3, 0, shorter)).isTrue();
+    assertThat(granted.isOutdoneBy(3, 0, new LogPosition(3, 9))).isFalse();
     granted.forget();
-    assertThat(granted.isOutdoneBy(3, longer)).isFalse();
+    assertThat(granted.isOutdoneBy(3, 2, longer)).isFalse();
   }
 
   @Test
