@@ -44,7 +44,7 @@ final class NewObjectLeaps {
       var next =
           readThrough == 0
               ? ledger.latestPublished(EXPOSURES)
-              : ledger.exposures(readThrough + 1, 0, EXPOSURES);
+              : ledger.peekAtExposures(readThrough + 1, EXPOSURES);
       reading = next.thenAcceptAsync(exposures -> add(exposures, lastPublished), executor);
     }
   }

@@ -12,6 +12,7 @@ import skytile.cluster.FeatureLevel;
 import skytile.cluster.GivenUp;
 import skytile.cluster.Member;
 import skytile.cluster.Peers;
+import skytile.cluster.ReplicaCalls;
 import skytile.cluster.Request;
 import skytile.cluster.ShardReach;
 import skytile.cluster.Timeouts;
@@ -47,6 +48,7 @@ public final class ClusterLedger implements LedgerClient {
   private final Peers peers;
   private final Heartbeat heartbeat;
   private final LeaderCalls leader;
+  private final ReplicaCalls voters;
   private final DecidedExposures decided;
   private final Saves saves;
   private final ShardReach reach;
@@ -60,6 +62,7 @@ public final class ClusterLedger implements LedgerClient {
     this.reach = new ShardReach(loop, peers.health(), heartbeat::map);
     heartbeat.onAnswer(reach::check);
     this.leader = new LeaderCalls(world.loop(), peers, heartbeat);
+    this.voters = new ReplicaCalls(loop, peers, heartbeat::map);
     this.saves =
         new Saves(
             world,
@@ -313,6 +316,16 @@ public final class ClusterLedger implements LedgerClient {
       long fromId, double fromMjd, double untilMjd, int limit) {
     return leader.call(
         new LeaderRequests.GetExposures(fromId, fromMjd, untilMjd, limit), Timeouts.ANSWER);
+  }
+
+  @Override
+  public CompletableFuture<List<ExposureRecord>> peekAtExposures(long fromId, int limit) {
+    long published = heartbeat.watermarks().lastPublished();
+    return map().filter(it -> it.has(FeatureLevel.TIMELINES)).isPresent()
+        ? voters.askVoter(
+            new ReplicaCalls.Patience(Timeouts.SILENT, Timeouts.ANSWER),
+            new LeaderRequests.PeekAtExposures(fromId, limit, decided.lineage(), published))
+        : exposures(fromId, 0, limit);
   }
 
   @Override

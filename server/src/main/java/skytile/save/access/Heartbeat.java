@@ -43,6 +43,9 @@ public final class Heartbeat implements Supervision {
   /** A report lists every shard, and may cost a commit. No alert waits for it. */
   private static final Duration NEWS_GAP = Duration.ofMillis(40);
 
+  /** With so many exposures unpublished, news waits for as long as a heartbeat would. */
+  private static final int LONG_BACKLOG = 16;
+
   /**
    * In a cluster of up to this size, a node that misses the leader asks the voters at every tick.
    * It is also the most other nodes that it asks in one round.
@@ -137,7 +140,7 @@ public final class Heartbeat implements Supervision {
       send(leader);
       isResting = true;
       loop.schedule(
-          NEWS_GAP,
+          watermarks.backlog() < LONG_BACKLOG ? NEWS_GAP : Timeouts.HEARTBEAT,
           () -> {
             isResting = false;
             if (hasNews) {

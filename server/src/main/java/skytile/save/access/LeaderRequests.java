@@ -31,6 +31,13 @@ public final class LeaderRequests {
   public record GetExposures(long fromId, double fromMjd, double untilMjd, int limit)
       implements Request<List<ExposureRecord>> {}
 
+  /**
+   * The same from any voter, with no quorum read. Its ledger must continue that history, and have
+   * published that exposure.
+   */
+  public record PeekAtExposures(long fromId, int limit, Lineage within, long published)
+      implements Request<List<ExposureRecord>> {}
+
   /** The next decided exposures past this one; none if there are none for a while. */
   public record AwaitDecided(long after) implements Request<List<DecidedExposure>> {}
 

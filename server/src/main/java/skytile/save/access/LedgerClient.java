@@ -121,6 +121,14 @@ public interface LedgerClient {
   CompletableFuture<List<ExposureRecord>> exposures(
       long fromId, double fromMjd, double untilMjd, int limit);
 
+  /**
+   * The first saved exposures at or past an id, but perhaps not the newest. Those that this node
+   * has heard to be published have their waits. It spares the leader and the log.
+   */
+  default CompletableFuture<List<ExposureRecord>> peekAtExposures(long fromId, int limit) {
+    return exposures(fromId, 0, limit);
+  }
+
   /** The next decided exposures at or past this id, or none after a while. It does not fail. */
   default CompletableFuture<List<DecidedExposure>> awaitDecided(long fromId) {
     return decided().awaitFrom(fromId);

@@ -193,7 +193,7 @@ public final class RegisterFollower {
       asksForWaits = true;
       Futures.listen(
           loop,
-          ledger.exposures(store.publishedThrough() + 1, 0, DecidedExposures.PAGE),
+          ledger.peekAtExposures(store.publishedThrough() + 1, DecidedExposures.PAGE),
           rows -> publish(rows, published),
           _ -> asksForWaits = false);
     }

@@ -84,6 +84,7 @@ public final class RegisterService {
                     stateMachine
                         .register()
                         .records(RowQuery.latest(ledger().lastPublished(), ask.limit()))));
+    peers.handleOnLoop(LeaderRequests.PeekAtExposures.class, this::peek);
     peers.handleOnLoop(LeaderRequests.AwaitDecided.class, request -> awaitDecided(request.after()));
     peers.handle(GetDetails.class, ask -> read(ask.held()));
     peers.handleOnLoop(GetRegisterRows.class, this::awaitRows);
@@ -104,6 +105,21 @@ public final class RegisterService {
                 Stream.concat(decided.stream(), undecided.stream().filter(query::matches))
                     .limit(query.limit())
                     .toList());
+  }
+
+  private CompletableFuture<List<ExposureRecord>> peek(LeaderRequests.PeekAtExposures ask) {
+    return stateMachine
+        .watch()
+        .until(
+            () ->
+                ledger().register().continues(ask.within())
+                    && ledger().lastPublished() >= ask.published(),
+            Timeouts.HEARTBEAT)
+        .thenCompose(
+            isThere ->
+                isThere
+                    ? saved(RowQuery.between(ask.fromId() - 1, Long.MAX_VALUE, ask.limit()))
+                    : Futures.unavailable("this voter's log is behind"));
   }
 
   /** Needs no quorum read: what any voter holds as decided is committed. */

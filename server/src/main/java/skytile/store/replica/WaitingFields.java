@@ -37,7 +37,7 @@ public final class WaitingFields {
       isAsking = true;
       Futures.listen(
           loop,
-          ledger.exposures(decided + 1, 0, Pointings.MAX_FIELDS),
+          ledger.peekAtExposures(decided + 1, Pointings.MAX_FIELDS),
           this::name,
           _ -> isAsking = false);
     }
