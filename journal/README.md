@@ -68,6 +68,7 @@ These are the newest, and overtake what other entries say of the resolver, of ch
 | [Declaring columns](declaring-columns.md) | A declaration is one entry, and a sender names the columns that it read under |
 | [Columns on the way out](columns-in-alerts.md) | How a row names its columns, the empty field that fastavro needs, and what 3 and 100 columns cost |
 | [Withdrawal](withdrawal.md) | How the list reaches owners and look-ups, and why alerts with withdrawn ids cost no more |
+| [Rows from heads](rows-from-heads.md) | The table of objects follows exposures without reading their fields, and long sorted answers are fetched by shard |
 | [The table of objects](table-of-objects.md) | Why its stretches lag, each as of its own exposure; figures against DuckDB |
 | [TAP](tap.md) | The choice of parser, the translation into `where`, and jobs that only hold parameters |
 | [TAP keeps its word](tap-keeps-its-word.md) | Aggregates with no second evaluator, errors in the user's words, and whose jobs are listed |

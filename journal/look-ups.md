@@ -54,3 +54,23 @@ of about 30. `bench ordinary --exposures 30 --look-ups` timed 543 of each kind d
 
 That is inside 50 ms, narrowly for alerts. An earlier run, on the shared workers with a small catalog and
 a machine load of 73, missed: 103, 65 and 237 ms. A cold cache was not measured.
+
+## Alerts by id
+
+Three nodes gave 8 clients about 500 alerts a second, at 8 core-ms each. An id does not name its shard, so each look-up decoded the exposure's visit in all 256, with a task for each.
+
+| step, on shared cores | core-ms an alert, after some thousands |
+| --- | --- |
+| before | 6.9 to 8.9 |
+| one task, which stops at the hit, and remembers which chips each visit has | 2.7 to 2.9 |
+| one quorum read in place of two, beside the build | 2.4 |
+| the visits' keys in place of their chips, on quiet cores | 1.8 to 2.3 |
+
+Chips took a twentieth of the memory, but did nothing for an exposure that is sent without them. The keys' 16 MiB hold about 90 ordinary exposures, and a look-up in any other still reads half of its visits.
+The quorum read is now over a third of the cost. It stays, because the manual promises a 503 without a majority. Callers could share it, which was not tried. [The rates](rows-from-heads.md#against-the-build-before) are with those of the table.
+
+## Outbursts without rests
+
+The ranking worked for half a second, and then rested as long. Meanwhile it answered at once, so a client that followed the manual polled thousands of times.
+The rests guarded nothing, since anybody may open the same filtered replay, and streams share the cores fairly. A request now reads a night as one stream, for up to 5 s, and so is as quick as the head log is.
+Nights of one or two exposures gained little time, at about 30 ms each. A full night was not run.

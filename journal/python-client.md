@@ -68,3 +68,8 @@ From three nodes, old and new in turn on three exposures of another seed: 40,000
 | every flux of every history summed | 20,600, 19,600, 19,600 | 35,500, 33,000, 32,800 | 16,600, 16,100, 16,400 |
 
 With `history=False` the new reader gave 155,000 to 173,000 against fastavro's 140,000 to 259,000, so that is left to fastavro.
+
+## The guide shows batches
+
+With a mean history of 200, `alerts()` gave 5,000 to 7,700 alerts a second, `batches()` 40,000 to 49,000, and a bare socket over 100,000. Dictionaries cannot be made much faster, so the guide now works through histories in a batch, and a test runs that example.
+It took 0.6 s for 40,000 alerts when one stood out, and 2.1 s when 581 did and became dictionaries.

@@ -50,3 +50,23 @@ As shipped, on 32 quiet cores that also ran the node, in three fresh clusters:
 | a Python cone of 888,000 objects, six times | 2.1 to 2.9 s | Met: under 3 s |
 
 `ingest` loads 5,100 classes, of which 3,700 are not in the JDK's own archive. Its options take about a third of its time, reading and checking the rows half, and sending the rest.
+
+## The JDK's cache after all
+
+These are three runs each of an `ingest` of 1,000 rows of CSV, on three quiet cores, with the options given by hand.
+
+| | seconds |
+| --- | --- |
+| no cache | 1.16, 1.19, 1.65 |
+| an archive of classes | 0.86, 0.88, 0.92 |
+| the AOT cache | 0.66, 0.71, 0.72 |
+| the same without its profiles, as the launcher has it | 0.57, 0.59, 0.63 |
+| the AOT cache, and the quick compiler alone, which slows large tables | 0.50, 0.51, 0.61 |
+
+The aim of 0.5 s is missed. The JVM needs 0.15 s to reach `main`, and picocli's classes were still loaded from their jar. We expected the profiles to help, but they set the compiler going at once, and it took two thirds of the processor time.
+
+A cache fits one JDK and one copy of the jars, so it cannot ship. Training it at the build would slow every build, and would need a cluster. So the user's own run is recorded, which also covers that user's format. It costs that one run a few seconds.
+
+- The very first run is not recorded, or a container that runs once would always pay and never gain.
+- A record that finds no room makes the JVM exit with an error after a good upload, and so none is made with under a gigabyte free. A quota could still cause that.
+- The launcher still ends in `exec`, so that signals reach Java. It therefore cannot see the exit status, and judges a record by whether it has a class that only an HTTP answer loads.

@@ -1,0 +1,2 @@
+/** Look-ups of alerts, light curves and cones, and the ranking of outbursts. */
+package skytile.publish.lookup;
