@@ -33,6 +33,7 @@ These are the newest, and overtake what other entries say of the resolver, of ch
 | [The layout of histories](history-layout.md) | Bit columns beat byte rows, and short pieces share blocks |
 | [Hot histories](hot-histories.md) | A stare's histories are kept as Avro, and filters spare the search for new objects. **Partly overtaken** by [the cost of an entry](cost-of-an-entry.md) |
 | [Delivery at any lateness](delivery-at-any-lateness.md) | Owners log every head once, and servers spool the histories that late readers want. It lists what remains until the convoys can go |
+| [Pages from end to end](pages-from-end-to-end.md) | Heads stay packed from the owner to the filter, past nights are scanned by column, and one walk serves heads and short histories |
 | [What an entry costs](cost-of-an-entry.md) | Only two passes touch its bytes; hot histories move from the store to the stream server |
 | [Marks for last limits](last-limit-marks.md) | A last limit follows from the previous alert's, and a deep field's gaps are stored |
 | [The index of filters](filter-index.md) | Thousands of filters share terms, sorted thresholds and one search by place |

@@ -23,8 +23,16 @@ import skytile.world.Invariants;
 final class AlertBuilder {
   private record Measured(Recipe recipe, long objectId, long exposureId) {}
 
-  private final Recipe recipe;
+  /** What becomes of the histories. */
+  enum Form {
+    LIGHT,
+    WHOLE,
+    /** The alerts are light, and their histories are encoded beside them. */
+    APART
+  }
 
+  private final Recipe recipe;
+  private final Form form;
   private final long[] objectIds;
   private final long[] alertIds;
   private final boolean withHistory;
@@ -57,14 +65,14 @@ final class AlertBuilder {
       long[] alertIds,
       CurveSource curves,
       Assessor assessor,
-      boolean withHistory) {
-
+      Form form) {
     this.recipe = recipe;
     this.curves = curves;
     this.assessor = assessor;
     this.objectIds = objectIds;
     this.alertIds = alertIds;
-    this.withHistory = withHistory;
+    this.form = form;
+    withHistory = form != Form.LIGHT;
     DetectionLayout entries = withHistory ? recipe.schema().history() : DetectionLayout.CORE;
     boolean keepsRecords = withHistory && entries.isCore();
     curve = new Curve(keepsRecords, keepsRecords ? curves.recordBytes() : 0, assessor.withdrawals);
@@ -80,7 +88,7 @@ final class AlertBuilder {
     headEnds = new int[alertIds.length];
     historyStarts = new int[alertIds.length];
     historyEnds = new int[alertIds.length];
-    previous = new byte[withHistory ? 0 : alertIds.length * PreviousDetections.ROW_BYTES];
+    previous = new byte[form == Form.WHOLE ? 0 : alertIds.length * PreviousDetections.ROW_BYTES];
   }
 
   Alerts build() {
@@ -176,6 +184,7 @@ final class AlertBuilder {
   private int write(int first, int end, int own, Assessment shared, Optional<LongHistory> leftOut) {
     boolean hasHistory = withHistory && leftOut.isEmpty();
     int historyEnd = hasHistory ? histories.endBefore(own) : histories.start();
+    int records = hasHistory && form == Form.WHOLE ? shared.detections() : 0;
     DetectionCodec.Reader detection = curve.reader(own);
     int twin = own - 1;
     int next = first;
@@ -183,12 +192,11 @@ final class AlertBuilder {
       int row = order[next++];
       twin += seek(detection, alertIds[row]);
       headStarts[row] = heads.length();
-      heads.write(
-          objectId, anchor, detection, curve, twin, shared, hasHistory ? shared.detections() : 0);
+      heads.write(objectId, anchor, detection, curve, twin, shared, records);
       headEnds[row] = heads.length();
       historyStarts[row] = histories.start();
       historyEnds[row] = historyEnd;
-      if (!withHistory) {
+      if (form != Form.WHOLE) {
         int size = PreviousDetections.ROW_BYTES;
         System.arraycopy(shared.previous(), 0, previous, row * size, size);
       } else if (!hasHistory) {

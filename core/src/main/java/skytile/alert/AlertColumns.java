@@ -19,14 +19,6 @@ public final class AlertColumns {
   private final PreviousDetections.Columns previous;
   private final Map<String, double[]> derived = new ConcurrentHashMap<>();
 
-  AlertColumns(
-      Map<AlertField, long[]> longs,
-      Map<AlertField, double[]> doubles,
-      DeclaredValues declared,
-      int size) {
-    this(longs, doubles, declared, PreviousDetections.in(ByteArrays.EMPTY_ARRAY, size), size);
-  }
-
   private AlertColumns(
       Map<AlertField, long[]> longs,
       Map<AlertField, double[]> doubles,
@@ -42,7 +34,16 @@ public final class AlertColumns {
 
   public static AlertColumns of(
       Map<AlertField, long[]> longs, Map<AlertField, double[]> doubles, int size) {
-    return new AlertColumns(longs, doubles, DeclaredValues.NONE, size);
+    return of(longs, doubles, DeclaredValues.NONE, size);
+  }
+
+  public static AlertColumns of(
+      Map<AlertField, long[]> longs,
+      Map<AlertField, double[]> doubles,
+      DeclaredValues declared,
+      int size) {
+    return new AlertColumns(
+        longs, doubles, declared, PreviousDetections.in(ByteArrays.EMPTY_ARRAY, size), size);
   }
 
   /** Decodes all fields. */
@@ -73,12 +74,11 @@ public final class AlertColumns {
         longs.put(field, new long[size]);
       }
     }
-    DeclaredValues declared =
-        new DeclaredValues(schema.detection(), schema.historyTypeBytes(), heads, size);
+    var declared = new DeclaredInAvro(schema.detection(), schema.historyTypeBytes(), heads, size);
     if (!wanted.isEmpty() || !schema.columns().isEmpty()) {
       new HeadReader(schema, heads, start, longs, doubles, declared).read(size);
     }
-    return new AlertColumns(longs, doubles, declared, size);
+    return of(longs, doubles, new DeclaredValues(size, declared), size);
   }
 
   /** The same alerts with their previous detections, which are otherwise all null. */

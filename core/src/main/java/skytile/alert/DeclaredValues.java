@@ -5,45 +5,32 @@ import java.util.BitSet;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import skytile.exposure.Column;
-import skytile.exposure.DetectionLayout;
 
 /**
- * The declared columns of some alerts' detections. Each is decoded from the heads when it is first
- * asked for, since filters read few of many. Once all rows are noted, it is safe on any thread.
+ * The declared columns of some alerts' detections. Each is decoded when it is first asked for,
+ * since filters read few of many. Safe on any thread.
  */
 public final class DeclaredValues {
-  static final DeclaredValues NONE = new DeclaredValues(DetectionLayout.CORE, 0, new byte[0], 0);
+  /** Takes a value, as {@code ExtraCells.bits} has it. */
+  public interface Taker {
+    void take(int row, long bits);
+  }
 
-  /** A row's places are noted this many columns apart. */
-  private static final int STRIDE = 8;
+  /** Gives a column's values that are not null. It has none if the rows are from before it. */
+  public interface Source {
+    void decode(Column column, Taker values);
+  }
 
-  private final int bytesAfter;
-  private final DetectionLayout layout;
-  private final byte[] heads;
+  static final DeclaredValues NONE = new DeclaredValues(0, (_, _) -> {});
+
   private final int rows;
-  private final int[][] places;
+  private final Source source;
   private final Map<Column, Wholes> wholes = new ConcurrentHashMap<>();
   private final Map<Column, double[]> reals = new ConcurrentHashMap<>();
 
-  /** In a head, so many bytes lie between the columns and the summary. */
-  DeclaredValues(DetectionLayout layout, int bytesAfter, byte[] heads, int rows) {
-    this.bytesAfter = bytesAfter;
-    this.heads = heads;
+  public DeclaredValues(int rows, Source source) {
     this.rows = rows;
-    this.layout = layout;
-    places = new int[Math.ceilDiv(layout.size(), STRIDE)][rows];
-  }
-
-  /** Notes where a row's columns start, and gives where its summary does. */
-  int note(int row, int start) {
-    int at = start;
-    for (int index = 0; index < layout.size(); index++) {
-      if (index % STRIDE == 0) {
-        places[index / STRIDE][row] = at;
-      }
-      at = layout.skip(index, heads, at);
-    }
-    return at + bytesAfter;
+    this.source = source;
   }
 
   /** Booleans are 0 and 1. It is null in all rows if they are from before the column. */
@@ -60,7 +47,7 @@ public final class DeclaredValues {
     long[] values = new long[rows];
     BitSet least = new BitSet();
     Arrays.fill(values, Long.MIN_VALUE);
-    decode(
+    source.decode(
         column,
         (row, bits) -> {
           values[row] = bits;
@@ -74,25 +61,7 @@ public final class DeclaredValues {
   private double[] decodeReals(Column column) {
     double[] values = new double[rows];
     Arrays.fill(values, Double.NaN);
-    decode(column, (row, bits) -> values[row] = column.type().toDouble(bits));
+    source.decode(column, (row, bits) -> values[row] = column.type().toDouble(bits));
     return values;
-  }
-
-  private interface Taker {
-    void take(int row, long bits);
-  }
-
-  private void decode(Column column, Taker values) {
-    int index =
-        layout.fields().stream().map(DetectionLayout.Field::column).toList().indexOf(column);
-    for (int row = 0; index >= 0 && row < rows; row++) {
-      int at = places[index / STRIDE][row];
-      for (int before = index - index % STRIDE; before < index; before++) {
-        at = layout.skip(before, heads, at);
-      }
-      if (!DetectionLayout.isNull(heads, at)) {
-        values.take(row, layout.bits(index, heads, at));
-      }
-    }
   }
 }

@@ -78,7 +78,7 @@ public final class DetectionBatch implements ByteSink {
     long[] ids = new long[size];
     long[] objects = new long[size];
     long[] histories = new long[size];
-    var declared = new DeclaredValues(layout, 0, records, size);
+    var declared = new DeclaredInAvro(layout, 0, records, size);
     List<AlertField> reals =
         Stream.of(
                 AlertField.MJD, AlertField.RA, AlertField.DEC, AlertField.FLUX, AlertField.FLUX_ERR)
@@ -118,7 +118,7 @@ public final class DetectionBatch implements ByteSink {
     longs.put(AlertField.N_HISTORY, histories);
     wholes.forEach(field -> longs.put(field, wholeValues[wholes.indexOf(field)]));
     reals.forEach(field -> doubles.put(field, realValues[reals.indexOf(field)]));
-    return new AlertColumns(longs, doubles, declared, size);
+    return AlertColumns.of(longs, doubles, new DeclaredValues(size, declared), size);
   }
 
   private DetectionLayout.Reader reader() {

@@ -23,7 +23,7 @@ final class HeadReader {
   private final int skippedAtEnd;
   private final boolean listsWithdrawn;
   private final BinaryDecoder in;
-  private final DeclaredValues declared;
+  private final DeclaredInAvro declared;
   private final boolean hasColumns;
   private final int length;
 
@@ -33,7 +33,7 @@ final class HeadReader {
       int start,
       Map<AlertField, long[]> wholes,
       Map<AlertField, double[]> reals,
-      DeclaredValues declared) {
+      DeclaredInAvro declared) {
     this.declared = declared;
     hasColumns = !schema.columns().isEmpty();
     length = heads.length;

@@ -38,15 +38,16 @@ public final class LightAlerts {
     System.arraycopy(itsPrevious, offset, previous, row * size, size);
   }
 
-  /** The same from a row of other light alerts. */
+  /** The same from a row of other light alerts. Those from release 4.1 have no previous ones. */
   public void put(int row, Alerts light, int itsRow) {
+    boolean hasPrevious = light.previous().length > 0;
     put(
         row,
         light.heads(),
         light.headStart(itsRow),
         light.headEnds()[itsRow],
-        light.previous(),
-        itsRow * PreviousDetections.ROW_BYTES);
+        hasPrevious ? light.previous() : PreviousDetections.NONE,
+        hasPrevious ? itsRow * PreviousDetections.ROW_BYTES : 0);
   }
 
   /** Called once all rows have been put. */

@@ -54,7 +54,8 @@ public final class PreviousDetections {
   private static final VarHandle FLOAT =
       MethodHandles.byteArrayViewVarHandle(float[].class, ByteOrder.LITTLE_ENDIAN);
 
-  private static final byte[] NONE = new byte[ROW_BYTES];
+  /** The row of an alert that has none. */
+  static final byte[] NONE = new byte[ROW_BYTES];
 
   static {
     for (int band = 0; band < Past.BANDS; band++) {

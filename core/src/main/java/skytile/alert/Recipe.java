@@ -125,7 +125,8 @@ public final class Recipe {
       Withdrawals withdrawals,
       boolean withHistory) {
     Assessor assessor = new Assessor(this, limits, withdrawals, null);
-    return new AlertBuilder(this, objectIds, alertIds, curves, assessor, withHistory).build();
+    var form = withHistory ? AlertBuilder.Form.WHOLE : AlertBuilder.Form.LIGHT;
+    return new AlertBuilder(this, objectIds, alertIds, curves, assessor, form).build();
   }
 
   /** Builds light alerts in the same way, and hands over the states that are worth keeping. */
@@ -137,7 +138,27 @@ public final class Recipe {
       Withdrawals withdrawals,
       ObjectState.@Nullable Keeper keeper) {
     var assessor = new Assessor(this, limits, withdrawals, isFirst() ? null : keeper);
-    return new AlertBuilder(this, objectIds, alertIds, curves, assessor, false).build();
+    return new AlertBuilder(this, objectIds, alertIds, curves, assessor, AlertBuilder.Form.LIGHT)
+        .build();
+  }
+
+  /** The same, and gives the histories too, which cost little once their curves are at hand. */
+  public AlertsApart buildApart(
+      long[] objectIds,
+      long[] alertIds,
+      CurveSource curves,
+      LastLimits limits,
+      Withdrawals withdrawals,
+      ObjectState.@Nullable Keeper keeper) {
+    var assessor = new Assessor(this, limits, withdrawals, isFirst() ? null : keeper);
+    Alerts both =
+        new AlertBuilder(this, objectIds, alertIds, curves, assessor, AlertBuilder.Form.APART)
+            .build();
+    return new AlertsApart(
+        Alerts.light(both.heads(), both.headEnds(), both.previous()),
+        both.histories(),
+        both.historyStarts(),
+        both.historyEnds());
   }
 
   @Override

@@ -39,6 +39,12 @@ public final class Ids {
     return alertId >>> 28;
   }
 
+  /** Compares two alerts in the stream's order: by exposure, object and id. */
+  public static int compareInStream(long objectId, long alertId, long otherObject, long otherId) {
+    boolean objectsDecide = exposureOf(alertId) == exposureOf(otherId) && objectId != otherObject;
+    return objectsDecide ? Long.compare(objectId, otherObject) : Long.compare(alertId, otherId);
+  }
+
   public static int keyOf(long alertId) {
     return (int) (alertId & ((1 << 28) - 1));
   }

@@ -33,6 +33,14 @@ public final class Ranges {
     return both.toLongArray();
   }
 
+  /** The ids of the first that the second, whose ids are all positive, does not hold. */
+  public static long[] without(long[] ranges, long[] taken) {
+    long[] rest = new long[taken.length + 2];
+    System.arraycopy(taken, 0, rest, 1, taken.length);
+    rest[rest.length - 1] = Long.MAX_VALUE;
+    return common(ranges, rest);
+  }
+
   /** The first id from this one on that they hold, or {@link #END}. */
   public static long next(long[] ranges, long id) {
     int bounds = boundsUpTo(ranges, id);

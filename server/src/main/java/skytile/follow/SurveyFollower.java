@@ -11,6 +11,7 @@ import skytile.heads.HeadLog;
 import skytile.limit.MemoryShare;
 import skytile.limit.StreamLimits;
 import skytile.owner.AlertSource;
+import skytile.owner.PageSource;
 import skytile.owner.Screener;
 import skytile.publish.chunk.KnownWithdrawals;
 import skytile.publish.feed.ExposureFiles;
@@ -83,6 +84,7 @@ public final class SurveyFollower {
   private final Feed feed;
   private final TableRoom objectTables;
   private final HeadLog heads;
+  private final PageSource pages;
   private final HistorySpool spool;
 
   public SurveyFollower(
@@ -116,7 +118,6 @@ public final class SurveyFollower {
     KnownWithdrawals.serve(peers, disks.register());
     TileLookups.serve(peers, tiles.shards(), world.queries());
     AlertSource alerts = new AlertSource(world, peers, tiles.shards());
-    new Screener(world, peers, tiles.shards(), alerts.longCurves());
     objectTables =
         new TableRoom(disks.shards().scratch(), disks.shards()::spareBytes, TableRoom.Sizes.USUAL);
     spool =
@@ -130,11 +131,15 @@ public final class SurveyFollower {
     heads =
         new HeadLog(
             disks.heads(),
+            tiles.shards().register()::continues,
             disks.shards()::spareBytes,
             MemoryShare.HEAD_PAGES.bytes(),
             world.loop(),
             world.delivery().shareOf(HeadLog.class));
-    alerts.keepHeadsIn(heads, ledger, replicas, streams::recipeOf);
+    pages =
+        new PageSource(
+            world, peers, ledger, replicas, tiles.shards(), alerts, heads, streams::recipeOf);
+    new Screener(world, peers, ledger, tiles.shards(), heads, alerts.longCurves());
     serveObjects(world);
     sender =
         new StreamSender(
@@ -145,7 +150,7 @@ public final class SurveyFollower {
 
   private void serveObjects(World world) {
     ObjectTables tables = new ObjectTables(objectTables);
-    Standpoints standpoints = new Standpoints(tiles.shards(), new SentHeads(heads, tiles.shards()));
+    Standpoints standpoints = new Standpoints(tiles.shards(), new SentHeads(heads));
     TableUpkeep upkeep =
         new TableUpkeep(
             world, tiles.shards(), tables, standpoints, () -> ledger.map().map(this::held));
@@ -167,6 +172,10 @@ public final class SurveyFollower {
 
   public HeadLog heads() {
     return heads;
+  }
+
+  public PageSource pages() {
+    return pages;
   }
 
   public Peers peers() {

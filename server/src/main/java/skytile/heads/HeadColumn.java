@@ -1,14 +1,19 @@
 package skytile.heads;
 
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
-import org.jspecify.annotations.Nullable;
+import java.nio.ByteOrder;
+import java.util.Arrays;
 import skytile.wire.BitPacking;
 
 /**
  * A column of 64-bit values, any one of which can be read without the others. It is the size of its
  * dictionary (4 bytes), that dictionary unless the size is 0, and then the values or their places
- * in the dictionary. Both are blocks of {@link BitPacking}.
+ * in the dictionary. Both are blocks of {@link BitPacking}. A spare word ends it, since whole words
+ * are read.
  */
 final class HeadColumn {
   /** Narrower values gain too little from a dictionary. */
@@ -17,40 +22,59 @@ final class HeadColumn {
   /** A dictionary is given up once it has this many values more than half of the rows so far. */
   private static final int SPARE_VALUES = 64;
 
-  private final BitPacking.@Nullable View dictionary;
-  private final BitPacking.View values;
-  private final int end;
+  private static final VarHandle LONG =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
-  /** Of the column that starts at an offset, and has so many rows. */
-  HeadColumn(byte[] bytes, int offset, int rows) {
-    int distinct = ByteBuffer.wrap(bytes).getInt(offset);
-    dictionary = distinct == 0 ? null : BitPacking.View.at(bytes, offset + Integer.BYTES);
-    values =
-        BitPacking.View.at(
-            bytes, dictionary == null ? offset + Integer.BYTES : dictionary.end(distinct));
-    end = values.end(rows);
+  private final byte[] bytes;
+
+  /** Empty if it has none. */
+  private final long[] dictionary;
+
+  // Those of the block of values, which unpacking a row reads in every column.
+  private final int start;
+  private final long least;
+  private final int width;
+
+  HeadColumn(byte[] bytes) {
+    this.bytes = bytes;
+    dictionary = new long[ByteBuffer.wrap(bytes).getInt()];
+    int at =
+        dictionary.length == 0
+            ? Integer.BYTES
+            : BitPacking.unpack(bytes, Integer.BYTES, dictionary, dictionary.length);
+    BitPacking.View values = BitPacking.View.at(bytes, at);
+    start = values.start();
+    least = values.least();
+    width = values.width();
   }
 
-  /** The room that {@link #pack} needs. */
-  static int maxBytes(int rows) {
-    return Integer.BYTES + BitPacking.maxBytes(rows) + BitPacking.maxBytes(0);
+  /** The room that {@link #pack} and {@link #select} work in, for so many rows. */
+  static byte[] room(int rows) {
+    return new byte[Integer.BYTES + 2 * BitPacking.maxBytes(rows)];
   }
 
-  /** Writes the smaller form at an offset, and gives where it ends. */
-  static int pack(long[] values, byte[] out, int offset) {
+  /** The smaller form of some values. */
+  static byte[] pack(long[] values, byte[] room) {
     int rows = values.length;
     int width = BitPacking.width(values, rows, BitPacking.least(values, rows));
     long[] codes = new long[width < LEAST_CODED_BITS ? 0 : rows];
     long[] distinct = codes.length == 0 ? codes : code(values, codes);
     int codeBits = Integer.SIZE - Integer.numberOfLeadingZeros(distinct.length - 1);
     long codedBits = (long) distinct.length * width + (long) rows * codeBits;
-    if (distinct.length == 0 || codedBits + 2 * Long.SIZE >= (long) rows * width) {
-      ByteBuffer.wrap(out).putInt(offset, 0);
-      return BitPacking.pack(values, rows, out, offset + Integer.BYTES);
+    return distinct.length == 0 || codedBits + 2 * Long.SIZE >= (long) rows * width
+        ? write(LongArrays.EMPTY_ARRAY, values, room)
+        : write(distinct, codes, room);
+  }
+
+  private static byte[] write(long[] dictionary, long[] values, byte[] room) {
+    ByteBuffer.wrap(room).putInt(dictionary.length);
+    int at = Integer.BYTES;
+    if (dictionary.length > 0) {
+      at = BitPacking.pack(dictionary, dictionary.length, room, at);
     }
-    ByteBuffer.wrap(out).putInt(offset, distinct.length);
-    int at = BitPacking.pack(distinct, distinct.length, out, offset + Integer.BYTES);
-    return BitPacking.pack(codes, rows, out, at);
+    int end = BitPacking.pack(values, values.length, room, at);
+    Arrays.fill(room, end, end + Long.BYTES, (byte) 0);
+    return Arrays.copyOf(room, end + Long.BYTES);
   }
 
   /** Fills in the codes and gives their dictionary, or none if most values differ. */
@@ -58,6 +82,10 @@ final class HeadColumn {
     Long2IntOpenHashMap known = new Long2IntOpenHashMap();
     known.defaultReturnValue(-1);
     for (int row = 0; row < values.length; row++) {
+      if (row > 0 && values[row] == values[row - 1]) {
+        codes[row] = codes[row - 1];
+        continue;
+      }
       int code = known.putIfAbsent(values[row], known.size());
       codes[row] = code < 0 ? known.size() - 1 : code;
       if (known.size() > row / 2 + SPARE_VALUES) {
@@ -69,22 +97,41 @@ final class HeadColumn {
     return distinct;
   }
 
-  /** The offset after it. */
-  int end() {
-    return end;
+  long get(int row) {
+    return dictionary.length == 0 ? stored(row) : dictionary[(int) stored(row)];
   }
 
-  long get(int row) {
-    return dictionary == null ? values.get(row) : dictionary.get((int) values.get(row));
+  private long stored(int row) {
+    int bit = width * row;
+    int at = start + (bit >>> 3);
+    long excess = (long) LONG.get(bytes, at) >>> (bit & 7);
+    if (width <= Long.SIZE - Byte.SIZE) {
+      return least + (excess & ~(-1L << width));
+    }
+    excess |= (long) bytes[at + Long.BYTES] << 1 << (Long.SIZE - 1 - (bit & 7));
+    return least + (excess & -1L >>> (Long.SIZE - width));
   }
 
   /** A new array of its first rows. */
   long[] all(int rows) {
     long[] all = new long[rows];
-    BitPacking.unpackBits(values.in(), values.start(), values.least(), values.width(), all, rows);
-    for (int row = 0; dictionary != null && row < rows; row++) {
-      all[row] = dictionary.get((int) all[row]);
+    BitPacking.unpackBits(bytes, start, least, width, all, rows);
+    for (int row = 0; dictionary.length > 0 && row < rows; row++) {
+      all[row] = dictionary[(int) all[row]];
     }
     return all;
+  }
+
+  /** The bytes of a column with just these rows. It looks for no new dictionary. */
+  byte[] select(int[] rows, byte[] room) {
+    if (width == 0) {
+      return bytes;
+    }
+    boolean staysCoded = dictionary.length <= rows.length / 2;
+    long[] some = new long[rows.length];
+    for (int at = 0; at < rows.length; at++) {
+      some[at] = staysCoded ? stored(rows[at]) : get(rows[at]);
+    }
+    return write(staysCoded ? dictionary : LongArrays.EMPTY_ARRAY, some, room);
   }
 }

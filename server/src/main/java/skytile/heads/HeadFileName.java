@@ -4,25 +4,24 @@ import java.util.HexFormat;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import skytile.exposure.HistoryDigest;
 
 /**
  * The name of a file of the head log, which says all that choosing and pruning files needs. So a
  * start opens none.
  *
- * @param digest of the history through the exposure, of which its heads are a function
+ * @param first no exposure in it is earlier
  * @param checksum of its directory, which tells the files of one exposure apart
  */
-record HeadFileName(long exposureId, HistoryDigest digest, int night, long bytes, int checksum) {
+record HeadFileName(long first, long last, int night, long bytes, int checksum) {
   /** Of every file that the log may delete, drafts and those of other releases too. */
   static final String PREFIX = "heads-";
 
   /** A release that packs or works out heads otherwise takes the next number. */
-  private static final String FORMAT = PREFIX + "1";
+  private static final String FORMAT = PREFIX + "2";
 
   private static final Pattern NAME =
       Pattern.compile(
-          FORMAT + "_(\\d{1,18})_(\\p{XDigit}{32})_(-?\\d{1,9})_(\\d{1,18})_(\\p{XDigit}{8})");
+          FORMAT + "_(\\d{1,18})_(\\d{1,18})_(-?\\d{1,9})_(\\d{1,18})_(\\p{XDigit}{8})");
 
   static Optional<HeadFileName> parse(String name) {
     return Optional.of(NAME.matcher(name)).filter(Matcher::matches).map(HeadFileName::of);
@@ -31,7 +30,7 @@ record HeadFileName(long exposureId, HistoryDigest digest, int night, long bytes
   private static HeadFileName of(Matcher name) {
     return new HeadFileName(
         Long.parseLong(name.group(1)),
-        HistoryDigest.parse(name.group(2)),
+        Long.parseLong(name.group(2)),
         Integer.parseInt(name.group(3)),
         Long.parseLong(name.group(4)),
         Integer.parseUnsignedInt(name.group(5), 16));
@@ -39,7 +38,7 @@ record HeadFileName(long exposureId, HistoryDigest digest, int night, long bytes
 
   @Override
   public String toString() {
-    return "%s_%s_%s_%s_%s_%s"
-        .formatted(FORMAT, exposureId, digest, night, bytes, HexFormat.of().toHexDigits(checksum));
+    String sum = HexFormat.of().toHexDigits(checksum);
+    return FORMAT + "_" + first + "_" + last + "_" + night + "_" + bytes + "_" + sum;
   }
 }

@@ -7,12 +7,13 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import skytile.exposure.DecidedExposure;
+import skytile.wire.Wire;
+import skytile.world.BoundedCache;
 import skytile.world.Disk;
 import skytile.world.Scheduler;
 
@@ -26,14 +27,25 @@ final class HeadFolder {
   /** A survey that is played quickly passes many nights while its readers are minutes behind. */
   private static final Duration LEAST_STAY = Duration.ofHours(1);
 
+  /** The log has a file for so many bytes of its memory, since the heap holds their names. */
+  private static final int MEMORY_BYTES_A_FILE = 1024;
+
+  private static final int LEAST_FILES = 1024;
+
   private record Listed(HeadFileName name, long sinceNanos) {}
 
   private final HeadLog.Settings settings;
   private final LongSupplier spareBytes;
   private final Scheduler loop;
   private final int mostFiles;
-  private final Consumer<HeadFileName> onRemoval;
+  private final BoundedCache<HeadFileName, HeadFile> opened;
+
+  /** By their last exposures. */
   private final NavigableMap<Long, List<Listed>> byExposure = new TreeMap<>();
+
+  /** No file's first exposure is further from its last. */
+  private long widest;
+
   private int files;
   private long bytes;
   private int lastNight = Integer.MIN_VALUE;
@@ -41,17 +53,12 @@ final class HeadFolder {
   /** Opened again after any failure, since the folder itself may have been deleted. */
   private volatile @Nullable Disk disk;
 
-  HeadFolder(
-      HeadLog.Settings settings,
-      LongSupplier spareBytes,
-      Scheduler loop,
-      int mostFiles,
-      Consumer<HeadFileName> onRemoval) {
+  HeadFolder(HeadLog.Settings settings, LongSupplier spareBytes, Scheduler loop, long memoryBytes) {
     this.settings = settings;
     this.spareBytes = spareBytes;
     this.loop = loop;
-    this.mostFiles = mostFiles;
-    this.onRemoval = onRemoval;
+    mostFiles = Math.toIntExact(Math.max(LEAST_FILES, memoryBytes / MEMORY_BYTES_A_FILE));
+    opened = new BoundedCache<>(memoryBytes / 16);
   }
 
   /** It may block, and fail. */
@@ -82,25 +89,51 @@ final class HeadFolder {
     }
   }
 
-  synchronized void add(HeadFileName name) {
-    List<Listed> its = byExposure.computeIfAbsent(name.exposureId(), _ -> new ArrayList<>(1));
+  /** Takes a file that has just been written. */
+  void add(HeadFile file) {
+    opened.put(file.name(), file, file.heapBytes());
+    add(file.name());
+  }
+
+  private synchronized void add(HeadFileName name) {
+    List<Listed> its = byExposure.computeIfAbsent(name.last(), _ -> new ArrayList<>(1));
     if (its.stream().noneMatch(it -> it.name.equals(name))) {
       its.add(new Listed(name, loop.nanoTime()));
+      widest = Math.max(widest, name.last() - name.first());
       files++;
       bytes += name.bytes();
     }
   }
 
-  synchronized boolean has(long exposureId) {
-    return byExposure.containsKey(exposureId);
+  /** Those that have any exposure of a range, in any history. */
+  synchronized List<HeadFileName> between(long first, long last) {
+    return byExposure.subMap(first, true, last + widest, true).values().stream()
+        .flatMap(List::stream)
+        .map(Listed::name)
+        .filter(it -> it.first() <= last)
+        .toList();
   }
 
-  /** Those of an exposure in just this history. */
-  synchronized List<HeadFileName> of(DecidedExposure exposure) {
-    return byExposure.getOrDefault(exposure.id(), List.of()).stream()
-        .map(Listed::name)
-        .filter(it -> it.digest().equals(exposure.digest()))
-        .toList();
+  /** A file with its directory. It blocks. */
+  Optional<HeadFile> open(HeadFileName name) {
+    HeadFile known = opened.get(name);
+    if (known != null) {
+      return Optional.of(known);
+    }
+    Optional<HeadFile> file = read(name, disk -> HeadFile.open(disk, name));
+    file.ifPresent(it -> opened.put(name, it, it.heapBytes()));
+    return file;
+  }
+
+  /** Reads a file, which is dropped if that fails for any cause, since it can be made again. */
+  <T> Optional<T> read(HeadFileName name, Function<Disk, T> reader) {
+    try {
+      return Optional.of(reader.apply(disk()));
+    } catch (UncheckedIOException | Wire.Malformed e) {
+      noteFailure(e);
+      remove(name);
+      return Optional.empty();
+    }
   }
 
   synchronized long bytes() {
@@ -118,6 +151,14 @@ final class HeadFolder {
   /** The files take a quarter of what would be spare without them, and so none of a full disk. */
   long allowedBytes() {
     return settings.nights() == 0 ? 0 : spareBytes.getAsLong() / 4 + bytes() / 4;
+  }
+
+  /** Whether it is far enough from its bounds that a file of an earlier exposure would stay. */
+  boolean hasRoomToSpare() {
+    long allowedBytes = allowedBytes();
+    synchronized (this) {
+      return bytes < allowedBytes - allowedBytes / 8 && files < mostFiles - mostFiles / 8;
+    }
   }
 
   /** Deletes what is past a bound. It blocks. */
@@ -140,16 +181,16 @@ final class HeadFolder {
   }
 
   /** Forgets a file and deletes it. It blocks. */
-  void remove(HeadFileName name) {
+  private void remove(HeadFileName name) {
     synchronized (this) {
-      List<Listed> its = byExposure.get(name.exposureId());
+      List<Listed> its = byExposure.get(name.last());
       if (its != null && its.removeIf(it -> it.name.equals(name))) {
         files--;
         bytes -= name.bytes();
-        byExposure.remove(name.exposureId(), List.of());
+        byExposure.remove(name.last(), List.of());
       }
     }
-    onRemoval.accept(name);
+    opened.remove(name);
     delete(name.toString());
   }
 

@@ -1,18 +1,21 @@
 package skytile.heads;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.avro.Schema;
 import skytile.alert.AlertSchema;
+import skytile.alert.PreviousDetections.Value;
+import skytile.exposure.Band;
 import skytile.world.Invariants;
 
 /**
  * The values that a light alert is encoded as, in their order. They follow from its Avro schema
  * alone, so a new recipe or a declared column needs no code here.
  */
-record HeadLayout(List<Slot> slots) {
+record HeadLayout(List<Slot> slots, Map<String, Integer> slotsByName) {
   /** How Avro encodes a value. A boolean, an enum and an empty array all read as varints. */
   enum Encoding {
     VARINT,
@@ -28,6 +31,8 @@ record HeadLayout(List<Slot> slots) {
    */
   record Slot(String name, Encoding encoding, boolean isOptional) {}
 
+  private static final List<Value> VALUES = List.of(Value.values());
+
   /** A survey adds one for each column at most. */
   private static final Map<AlertSchema, HeadLayout> KNOWN = new ConcurrentHashMap<>();
 
@@ -37,7 +42,11 @@ record HeadLayout(List<Slot> slots) {
         _ -> {
           List<Slot> slots = new ArrayList<>();
           add("", schema.avro(), false, slots);
-          return new HeadLayout(List.copyOf(slots));
+          Map<String, Integer> byName = new HashMap<>();
+          for (int slot = 0; slot < slots.size(); slot++) {
+            byName.putIfAbsent(slots.get(slot).name(), slot);
+          }
+          return new HeadLayout(List.copyOf(slots), byName);
         });
   }
 
@@ -61,11 +70,15 @@ record HeadLayout(List<Slot> slots) {
 
   /** The slot of a field, or -1. */
   int indexOf(String name) {
-    for (int slot = 0; slot < slots.size(); slot++) {
-      if (slots.get(slot).name.equals(name)) {
-        return slot;
-      }
-    }
-    return -1;
+    return slotsByName.getOrDefault(name, -1);
+  }
+
+  /** A page has a column for each slot, and then those of the previous detections, by band. */
+  int columns() {
+    return slots.size() + Band.values().length * VALUES.size();
+  }
+
+  int columnOf(Value previous, int band) {
+    return slots.size() + band * VALUES.size() + VALUES.indexOf(previous);
   }
 }

@@ -1,56 +1,57 @@
 package skytile.heads;
 
-import java.io.UncheckedIOException;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
-import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import skytile.alert.AlertSchema;
 import skytile.alert.Nights;
 import skytile.cluster.SharedCache;
-import skytile.exposure.DecidedExposure;
 import skytile.exposure.ExposureRecord;
-import skytile.wire.Wire;
-import skytile.world.BoundedCache;
+import skytile.exposure.HistoryDigest;
+import skytile.heads.HeadFile.FiledPage;
+import skytile.save.ledger.Lineage;
 import skytile.world.Disk;
 import skytile.world.Futures;
 import skytile.world.Scheduler;
 import skytile.world.SerialExecutor;
 
 /**
- * The heads that this node has worked out, by exposure. They are found by the digest of their
- * history, so none can serve after a rewind or in another timeline.
+ * The heads that this node has worked out, by exposure. A set is found only while the survey begins
+ * with the history that it was made from, so none can serve after a rewind or in another timeline.
  *
  * <p>A page can be had as soon as it is made. It stays in memory for a while, and is written behind
  * its readers' backs: a disk that is slow or full loses the file, and holds up one thread at most.
- * A file that cannot be read is dropped, and its exposure then lacks those shards. Any thread may
+ * A file that cannot be read is dropped, and its exposures then lack those shards. Any thread may
  * use it.
  */
 public final class HeadLog {
   private static final Logger LOG = LoggerFactory.getLogger(HeadLog.class);
 
   public static final int DEFAULT_NIGHTS = 30;
-  private static final Duration PRUNE_PERIOD = Duration.ofSeconds(1);
+  private static final Duration UPKEEP_PERIOD = Duration.ofSeconds(1);
 
-  /** So many sets are known without their files, which they may not have. */
+  /** So many sets are known whatever becomes of their files, and so are not made twice. */
   private static final int RECENT_SETS = 1024;
 
-  /** The log has a file for so many bytes of its memory, since the heap holds their names. */
-  private static final int MEMORY_BYTES_A_FILE = 1024;
+  /** To walk one row costs about as much as to read so much of a file. */
+  private static final long BYTES_FOR_A_ROW = 64 << 10;
 
   /**
    * Where the files go, and for how long.
@@ -60,44 +61,50 @@ public final class HeadLog {
    */
   public record Settings(Supplier<Disk> folder, int nights) {}
 
-  private record PageKey(HeadSet set, int index) {}
+  private record PageKey(HistoryDigest digest, List<Long> shards, HeadSet.PageBounds bounds) {}
+
+  private record Filed(HeadFileName name, List<FiledPage> pages) {}
 
   private final HeadFolder folder;
+  private final HeadFiler filer;
+  private final Predicate<Lineage> isThisHistory;
   private final Executor writer;
   private final Scheduler loop;
   private final long memoryBytes;
   private final SharedCache<PageKey, HeadPage> pages;
-  private final BoundedCache<HeadFileName, HeadFile> opened;
   private final AtomicLong unwrittenBytes = new AtomicLong();
-  private final AtomicLong drafts = new AtomicLong();
-  private final AtomicBoolean willPrune = new AtomicBoolean();
+  private final AtomicBoolean isUpkeepQueued = new AtomicBoolean();
 
   /** The earliest begun comes first. */
-  private final SequencedMap<HeadSet, Draft> recent = new LinkedHashMap<>();
-
-  private final Map<Long, List<HeadSet>> recentByExposure = new HashMap<>();
+  private final Deque<Entry> recent = new ArrayDeque<>();
 
   /**
    * Prepares one, which leaves the disk alone until it is started.
    *
+   * @param isThisHistory says whether the survey begins with one. It may block
    * @param spareBytes gives what is free of the disk, beyond its reserve
    * @param pool has a thread for the writing
    */
   public HeadLog(
-      Settings settings, LongSupplier spareBytes, long memoryBytes, Scheduler loop, Executor pool) {
+      Settings settings,
+      Predicate<Lineage> isThisHistory,
+      LongSupplier spareBytes,
+      long memoryBytes,
+      Scheduler loop,
+      Executor pool) {
+    this.isThisHistory = isThisHistory;
     this.memoryBytes = memoryBytes;
-    int mostFiles = Math.toIntExact(Math.max(RECENT_SETS, memoryBytes / MEMORY_BYTES_A_FILE));
-    folder = new HeadFolder(settings, spareBytes, loop, mostFiles, this::forget);
+    this.loop = loop;
+    folder = new HeadFolder(settings, spareBytes, loop, memoryBytes);
+    filer = new HeadFiler(folder, loop);
     writer = new SerialExecutor(pool, why -> LOG.warn("keeping the head log failed", why));
     pages = new SharedCache<>(() -> memoryBytes, HeadPage::heapBytes);
-    opened = new BoundedCache<>(memoryBytes / 64);
-    this.loop = loop;
   }
 
   /** Takes in what an earlier process has left, and from then on prunes. Called once. */
   public void start() {
     writer.execute(folder::load);
-    loop.every(PRUNE_PERIOD, this::pruneSoon);
+    loop.every(UPKEEP_PERIOD, this::queueUpkeep);
   }
 
   /** The survey's last exposure, from whose night it counts back. */
@@ -105,230 +112,180 @@ public final class HeadLog {
     folder.noteLastNight(Nights.of(exposure.mjd()));
   }
 
-  /** Whether an exposure's heads would stay on disk. It blocks. */
+  /** Whether a past exposure's heads would stay on disk. It blocks. */
   public boolean wouldKeep(ExposureRecord exposure) {
-    return folder.isKept(Nights.of(exposure.mjd())) && folder.bytes() < folder.allowedBytes();
+    return folder.isKept(Nights.of(exposure.mjd())) && folder.hasRoomToSpare();
   }
 
   public long diskBytes() {
     return folder.bytes();
   }
 
-  /** False if it has nothing under this id, in any history. */
-  public boolean mayHave(long exposureId) {
-    return folder.has(exposureId) || !recentOf(exposureId).isEmpty();
-  }
-
-  /** What it has of an exposure, or is being given. It blocks. */
-  public List<HeadSet> find(DecidedExposure exposure) {
-    return Stream.concat(
-            recentOf(exposure.id()).stream().filter(it -> it.digest().equals(exposure.digest())),
-            files(exposure).map(it -> it.directory().set()))
-        .distinct()
+  /**
+   * The sets that it has or is being given with any exposure of a range, by their first. They may
+   * overlap. It blocks.
+   */
+  public List<Entry> find(long first, long last) {
+    Map<HeadSet, Entry> found = new LinkedHashMap<>();
+    synchronized (this) {
+      recent.stream().filter(it -> it.set.meets(first, last)).forEach(it -> found.put(it.set, it));
+    }
+    for (HeadFileName name : folder.between(first, last)) {
+      folder.open(name).ifPresent(file -> addSets(file, first, last, found));
+    }
+    return found.values().stream()
+        .filter(it -> isThisHistory.test(Lineage.of(it.set.last(), it.set.digest())))
+        .sorted(Comparator.comparingLong(it -> it.set.first()))
         .toList();
   }
 
-  /**
-   * A page, once it is made. It is empty if it has been lost. This blocks if it reads a file.
-   *
-   * @param mostBytes a longer page is not worth reading from the disk to this caller
-   */
-  public CompletableFuture<Optional<HeadPage>> page(
-      DecidedExposure exposure, AlertSchema schema, HeadSet set, int index, long mostBytes) {
-    Supplier<CompletableFuture<HeadPage>> read =
-        () ->
-            files(exposure)
-                .filter(it -> it.directory().set().equals(set) && it.pageBytes(index) <= mostBytes)
-                .findFirst()
-                .flatMap(file -> attempt(file.name(), () -> file.read(folder.disk(), index)))
-                .map(bytes -> CompletableFuture.completedFuture(new HeadPage(schema, bytes)))
-                .orElseGet(() -> Futures.unavailable("the head log lacks the page"));
-    return pages.get(new PageKey(set, index), read).handle((page, _) -> Optional.ofNullable(page));
+  private void addSets(HeadFile file, long first, long last, Map<HeadSet, Entry> found) {
+    for (HeadFile.FiledSet filed : file.directory().sets()) {
+      if (filed.set().meets(first, last)) {
+        found.computeIfAbsent(
+            filed.set(), set -> new Entry(set, new Filed(file.name(), filed.pages())));
+      }
+    }
   }
 
-  /** Takes a set whose pages are yet to be made. Each must then be given, or be said to be lost. */
-  public Draft begin(DecidedExposure exposure, HeadSet set) {
-    Draft draft = new Draft(exposure, set);
+  /**
+   * Takes a set whose pages are yet to be made.
+   *
+   * @param last its last exposure
+   */
+  public Draft begin(HeadSet set, ExposureRecord last) {
+    Draft draft = new Draft(set, Nights.of(last.mjd()));
     synchronized (this) {
-      forget(set);
-      recent.put(set, draft);
-      recentByExposure.computeIfAbsent(set.exposureId(), _ -> new ArrayList<>(1)).add(set);
+      recent.add(draft.entry);
       if (recent.size() > RECENT_SETS) {
-        forget(recent.firstEntry().getKey());
+        recent.removeFirst();
       }
+    }
+    if (set.pages().isEmpty()) {
+      writer.execute(() -> filer.addEmpty(draft.filing));
     }
     return draft;
   }
 
-  /** A set that is being made. Its pages may come in any order, and from any thread. */
-  public final class Draft {
-    private final DecidedExposure exposure;
+  /** A set, and the way to its pages. A page that has been lost is empty. */
+  public final class Entry {
     private final HeadSet set;
 
-    /** Those that have not come. Their readers wait on them, and the cache takes them. */
-    private final Map<Integer, CompletableFuture<HeadPage>> awaited = new HashMap<>();
+    /** The pages that are yet to be made. */
+    private final Map<Integer, CompletableFuture<?>> awaited = new ConcurrentHashMap<>();
 
-    private volatile boolean isLost;
-    private volatile @Nullable HeadFileName name;
+    private volatile @Nullable Filed filed;
 
-    // Only the writer uses these.
-    private final Map<Integer, byte[]> early = new HashMap<>();
-    private HeadFile.@Nullable Draft file;
-    private int written;
-
-    private Draft(DecidedExposure exposure, HeadSet set) {
-      this.exposure = exposure;
+    private Entry(HeadSet set, @Nullable Filed filed) {
       this.set = set;
-      for (int index = 0; index < set.pages(); index++) {
-        CompletableFuture<HeadPage> page = new CompletableFuture<>();
-        awaited.put(index, page);
-        var _ = pages.get(new PageKey(set, index), () -> page);
-      }
-      if (set.pages() == 0) {
-        writer.execute(this::write);
-      }
+      this.filed = filed;
+    }
+
+    public HeadSet set() {
+      return set;
     }
 
     /**
-     * Gives a page.
+     * A whole page, once it is made. This blocks if it reads a file.
      *
-     * @param isWhole if it lacks some rows it serves for the others, and the set gets no file
+     * @param rows how many are wanted. It is also empty if those are not worth its reading
      */
-    public void put(int index, HeadPage page, boolean isWhole) {
-      byte[] bytes = page.bytes();
-      long waitingBytes = unwrittenBytes.addAndGet(bytes.length);
-      if (isLost || !isWhole || waitingBytes > Math.max(memoryBytes / 2, bytes.length)) {
-        unwrittenBytes.addAndGet(-bytes.length);
-        giveUpFile();
+    public CompletableFuture<Optional<HeadPage>> page(int index, int rows) {
+      Supplier<CompletableFuture<HeadPage>> read =
+          () ->
+              Optional.ofNullable(filed)
+                  .filter(it -> it.pages.get(index).bytes() <= rows * BYTES_FOR_A_ROW)
+                  .flatMap(
+                      it ->
+                          folder.read(
+                              it.name, disk -> HeadFile.read(disk, it.name, it.pages.get(index))))
+                  .map(it -> CompletableFuture.completedFuture(HeadPage.of(set.schema(), it)))
+                  .orElseGet(() -> Futures.unavailable("the head log lacks the page"));
+      return pages.get(key(index), read).handle((page, _) -> Optional.ofNullable(page));
+    }
+
+    /**
+     * Runs a reader on a page once that is made. Only the columns that it uses are read from the
+     * disk, and nothing is kept.
+     */
+    public <T> CompletableFuture<Optional<T>> scan(
+        int index, Executor on, Function<HeadPage, T> reader) {
+      return awaited
+          .getOrDefault(index, CompletableFuture.completedFuture(null))
+          .handleAsync(
+              (_, _) -> pages.peek(key(index)).map(reader).or(() -> scanFile(index, reader)), on);
+    }
+
+    private <T> Optional<T> scanFile(int index, Function<HeadPage, T> reader) {
+      return Optional.ofNullable(filed)
+          .flatMap(
+              it ->
+                  folder.read(
+                      it.name,
+                      disk ->
+                          HeadFile.scan(disk, it.name, set.schema(), it.pages.get(index), reader)));
+    }
+
+    private PageKey key(int index) {
+      return new PageKey(set.digest(), set.shards(), set.pages().get(index));
+    }
+  }
+
+  /**
+   * A set that is being made. Each of its pages must be given, or be said to be lost, in any order
+   * and from any thread.
+   */
+  public final class Draft {
+    private final Entry entry;
+    private final HeadFiler.Filing filing;
+    private final Map<Integer, CompletableFuture<HeadPage>> coming = new ConcurrentHashMap<>();
+
+    private Draft(HeadSet set, int night) {
+      entry = new Entry(set, null);
+      filing =
+          new HeadFiler.Filing(set, night, (name, places) -> entry.filed = new Filed(name, places));
+      for (int index = 0; index < set.pages().size(); index++) {
+        CompletableFuture<HeadPage> page = new CompletableFuture<>();
+        coming.put(index, page);
+        // That ends once the cache has the page.
+        entry.awaited.put(index, pages.get(entry.key(index), () -> page));
+      }
+    }
+
+    public void put(int index, HeadPage page) {
+      HeadPage.Packed packed = page.packed();
+      long bytes = packed.bytes();
+      if (unwrittenBytes.addAndGet(bytes) > Math.max(memoryBytes / 2, bytes)) {
+        unwrittenBytes.addAndGet(-bytes);
+        writer.execute(() -> filer.giveUp(filing));
       } else {
         writer.execute(
             () -> {
-              early.put(index, bytes);
-              write();
+              unwrittenBytes.addAndGet(-bytes);
+              filer.add(filing, index, packed);
             });
       }
       take(index).complete(page);
+      entry.awaited.remove(index);
     }
 
     public void lose(int index, Throwable why) {
-      giveUpFile();
+      writer.execute(() -> filer.giveUp(filing));
       take(index).completeExceptionally(why);
+      entry.awaited.remove(index);
     }
 
-    private synchronized CompletableFuture<HeadPage> take(int index) {
-      return Optional.ofNullable(awaited.remove(index)).orElseThrow();
-    }
-
-    private void giveUpFile() {
-      if (!isLost) {
-        isLost = true;
-        writer.execute(this::write);
-      }
-    }
-
-    /** Writes the pages that come next, and ends the file after the last. */
-    private void write() {
-      try {
-        if (!isLost) {
-          writeNext();
-        }
-      } catch (UncheckedIOException e) {
-        isLost = true;
-        folder.noteFailure(e);
-      }
-      if (isLost) {
-        discard();
-      }
-    }
-
-    private void writeNext() {
-      long moreBytes = early.values().stream().mapToLong(it -> it.length).sum();
-      if ((file == null ? 0 : file.bytes()) + moreBytes >= folder.allowedBytes()) {
-        isLost = true;
-        return;
-      }
-      if (file == null) {
-        file = new HeadFile.Draft(folder.disk(), drafts.incrementAndGet());
-      }
-      for (byte[] page; (page = early.remove(written)) != null; written++) {
-        unwrittenBytes.addAndGet(-page.length);
-        file.add(page);
-      }
-      if (written == set.pages()) {
-        HeadFile done = file.finish(exposure, set);
-        file = null;
-        name = done.name();
-        keepOpen(done);
-        folder.add(done.name());
-        folder.prune();
-      }
-    }
-
-    private void discard() {
-      early.values().forEach(it -> unwrittenBytes.addAndGet(-it.length));
-      early.clear();
-      HeadFile.Draft begun = file;
-      file = null;
-      try {
-        if (begun != null) {
-          begun.discard();
-        }
-      } catch (UncheckedIOException e) {
-        folder.noteFailure(e);
-      }
+    private CompletableFuture<HeadPage> take(int index) {
+      return Objects.requireNonNull(coming.remove(index));
     }
   }
 
-  private Stream<HeadFile> files(DecidedExposure exposure) {
-    return folder.of(exposure).stream()
-        .flatMap(
-            name ->
-                Optional.ofNullable(opened.get(name))
-                    .or(() -> attempt(name, () -> keepOpen(HeadFile.open(folder.disk(), name))))
-                    .stream());
-  }
-
-  private HeadFile keepOpen(HeadFile file) {
-    HeadSet set = file.directory().set();
-    opened.put(file.name(), file, 512 + 4L * set.shards().length + 32L * set.pages());
-    return file;
-  }
-
-  /** A file that fails is dropped, whatever the cause, since it can be made again. */
-  private <T> Optional<T> attempt(HeadFileName name, Supplier<T> read) {
-    try {
-      return Optional.of(read.get());
-    } catch (UncheckedIOException | Wire.Malformed e) {
-      folder.noteFailure(e);
-      folder.remove(name);
-      return Optional.empty();
-    }
-  }
-
-  private synchronized List<HeadSet> recentOf(long exposureId) {
-    return List.copyOf(recentByExposure.getOrDefault(exposureId, List.of()));
-  }
-
-  private synchronized void forget(HeadFileName name) {
-    opened.remove(name);
-    for (HeadSet set : recentOf(name.exposureId())) {
-      if (Optional.ofNullable(recent.get(set)).filter(it -> name.equals(it.name)).isPresent()) {
-        forget(set);
-      }
-    }
-  }
-
-  private void forget(HeadSet set) {
-    recent.remove(set);
-    recentByExposure.computeIfPresent(
-        set.exposureId(), (_, sets) -> sets.remove(set) && sets.isEmpty() ? null : sets);
-  }
-
-  private void pruneSoon() {
-    if (folder.bytes() > 0 && !willPrune.getAndSet(true)) {
+  private void queueUpkeep() {
+    if (!isUpkeepQueued.getAndSet(true)) {
       writer.execute(
           () -> {
-            willPrune.set(false);
+            isUpkeepQueued.set(false);
+            filer.finishDue();
             folder.prune();
           });
     }

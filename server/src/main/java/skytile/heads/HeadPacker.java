@@ -1,9 +1,10 @@
 package skytile.heads;
 
-import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.apache.avro.io.BinaryData;
 import skytile.alert.Alerts;
 import skytile.alert.PreviousDetections;
@@ -12,7 +13,7 @@ import skytile.exposure.Band;
 import skytile.exposure.DetectionCodec;
 import skytile.world.Invariants;
 
-/** Turns light alerts into the bytes of a {@link HeadPage}, a column at a time. */
+/** Turns light alerts into the columns of a {@link HeadPage}. */
 final class HeadPacker {
   private final Alerts light;
   private final ByteBuffer heads;
@@ -21,8 +22,7 @@ final class HeadPacker {
   private final int[] next;
 
   private final long[] values;
-  private byte[] packed;
-  private int length = Integer.BYTES;
+  private final byte[] room;
 
   HeadPacker(Alerts light) {
     this.light = light;
@@ -30,14 +30,14 @@ final class HeadPacker {
     next = new int[light.size()];
     Arrays.setAll(next, light::headStart);
     values = new long[light.size()];
-    packed = new byte[Integer.BYTES + light.heads().length];
-    ByteBuffer.wrap(packed).putInt(light.size());
+    room = HeadColumn.room(light.size());
   }
 
-  byte[] pack(HeadLayout layout) {
+  List<byte[]> pack(HeadLayout layout) {
+    List<byte[]> columns = new ArrayList<>(layout.columns());
     for (HeadLayout.Slot slot : layout.slots()) {
       read(slot);
-      addColumn();
+      columns.add(HeadColumn.pack(values, room));
     }
     Invariants.check(
         Arrays.equals(next, light.headEnds()), "a light alert has the values of its schema");
@@ -48,11 +48,10 @@ final class HeadPacker {
           int at = row * PreviousDetections.ROW_BYTES + value.offset(band);
           values[row] = value == Value.MJD ? previous.getLong(at) : previous.getInt(at);
         }
-        addColumn();
+        columns.add(HeadColumn.pack(values, room));
       }
     }
-    // Whole words are read, also of the last column.
-    return Arrays.copyOf(packed, length + Long.BYTES);
+    return columns;
   }
 
   /** The values still hold the branches of an optional slot. */
@@ -83,10 +82,5 @@ final class HeadPacker {
       case DOUBLE -> heads.getLong(at);
       case VARINT -> DetectionCodec.Reader.varint(light.heads(), at);
     };
-  }
-
-  private void addColumn() {
-    packed = ByteArrays.grow(packed, length + HeadColumn.maxBytes(values.length), length);
-    length = HeadColumn.pack(values, packed, length);
   }
 }

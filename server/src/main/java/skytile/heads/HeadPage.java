@@ -1,71 +1,89 @@
 package skytile.heads;
 
-import java.nio.ByteBuffer;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
-import java.util.Arrays;
-import java.util.EnumMap;
-import java.util.Map;
+import java.util.List;
 import java.util.Set;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.apache.avro.io.BinaryData;
+import org.jspecify.annotations.Nullable;
 import skytile.alert.AlertColumns;
 import skytile.alert.AlertField;
 import skytile.alert.AlertSchema;
 import skytile.alert.Alerts;
-import skytile.alert.LightAlerts;
-import skytile.alert.PreviousDetections;
-import skytile.alert.PreviousDetections.Value;
-import skytile.exposure.Band;
+import skytile.exposure.Ids;
 import skytile.world.Bisection;
 
 /**
- * The heads of some alerts of one exposure, in the stream's order, with their {@link
- * PreviousDetections}. A filter reads the columns that it names, and any row unpacks by itself to
- * the very bytes that it was packed from. Immutable, and safe on any thread.
- *
- * <p>Its bytes are the number of rows (4), a {@link HeadColumn} for each slot of the {@link
- * HeadLayout}, and one for each value of the previous detections, band by band.
+ * The heads of some alerts, in the stream's order, with their {@link PreviousDetections}. It has
+ * the columns of a {@link HeadLayout}, and fetches each when it is first read. So a filter touches
+ * just those that it names. Any row unpacks by itself to the very bytes that it was packed from.
+ * Nobody changes it, and it is safe on any thread.
  */
 public final class HeadPage {
-  private static final Value[] VALUES = Value.values();
-  private static final int BANDS = Band.values().length;
+  /** A page as it is stored and sent: the bytes of each {@link HeadColumn}. */
+  public record Packed(int rows, List<byte[]> columns) {
+    public long bytes() {
+      return columns.stream().mapToLong(it -> it.length).sum();
+    }
+  }
 
   /** Every recipe begins with these two fields. */
   private static final int ALERT_ID = 0;
 
   private static final int OBJECT_ID = 1;
-  private static final int COLUMN_HEAP_BYTES = 96;
+  private static final int COLUMN_HEAP_BYTES = 112;
 
-  private final AlertSchema schema;
+  private static final VarHandle INT =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final VarHandle LONG =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
   private final HeadLayout layout;
   private final HeadLayout.Slot[] slots;
-  private final byte[] bytes;
   private final int size;
-  private final HeadColumn[] columns;
+  private final IntFunction<byte[]> source;
 
-  /** Of bytes that {@link #bytes} gave for this schema, and that are known to be intact. */
-  HeadPage(AlertSchema schema, byte[] bytes) {
-    this.schema = schema;
-    this.bytes = bytes;
+  /** Two threads may each fetch a column, and either one's serves. */
+  private final @Nullable HeadColumn[] columns;
+
+  /** Of columns that were packed for this schema, and that the source knows to be intact. */
+  HeadPage(AlertSchema schema, int size, IntFunction<byte[]> source) {
+    this.size = size;
+    this.source = source;
     layout = HeadLayout.of(schema);
     slots = layout.slots().toArray(HeadLayout.Slot[]::new);
-    size = ByteBuffer.wrap(bytes).getInt();
-    columns = new HeadColumn[slots.length + BANDS * VALUES.length];
-    for (int index = 0, at = Integer.BYTES; index < columns.length; at = columns[index++].end()) {
-      columns[index] = new HeadColumn(bytes, at, size);
-    }
+    columns = new HeadColumn[layout.columns()];
+  }
+
+  public static HeadPage of(AlertSchema schema, Packed packed) {
+    return new HeadPage(schema, packed.rows, packed.columns::get);
   }
 
   /** Packs light alerts that have their previous detections. */
   public static HeadPage of(AlertSchema schema, Alerts light) {
-    return new HeadPage(schema, new HeadPacker(light).pack(HeadLayout.of(schema)));
+    return of(schema, new Packed(light.size(), new HeadPacker(light).pack(HeadLayout.of(schema))));
   }
 
-  byte[] bytes() {
-    return bytes;
+  public Packed packed() {
+    return new Packed(size, IntStream.range(0, columns.length).mapToObj(source).toList());
+  }
+
+  /** Just these rows, which rise, without unpacking them. */
+  public Packed packed(int[] rows) {
+    if (rows.length == size) {
+      return packed();
+    }
+    byte[] room = HeadColumn.room(rows.length);
+    return new Packed(
+        rows.length,
+        IntStream.range(0, columns.length).mapToObj(it -> column(it).select(rows, room)).toList());
   }
 
   public long heapBytes() {
-    return bytes.length + (long) COLUMN_HEAP_BYTES * columns.length;
+    return packed().bytes() + (long) COLUMN_HEAP_BYTES * columns.length;
   }
 
   public int size() {
@@ -73,11 +91,21 @@ public final class HeadPage {
   }
 
   public long objectId(int row) {
-    return columns[OBJECT_ID].get(row);
+    return column(OBJECT_ID).get(row);
   }
 
   public long alertId(int row) {
-    return columns[ALERT_ID].get(row);
+    return column(ALERT_ID).get(row);
+  }
+
+  /** A new array. */
+  public long[] objectIds() {
+    return column(OBJECT_ID).all(size);
+  }
+
+  /** A new array. */
+  public long[] alertIds() {
+    return column(ALERT_ID).all(size);
   }
 
   /** An alert's row, or -1. It is quickest if that is the likely one. */
@@ -86,139 +114,77 @@ public final class HeadPage {
         likelyRow < size && alertId(likelyRow) == alertId
             ? likelyRow
             : Bisection.first(
-                size,
-                it -> objectId(it) != objectId ? objectId(it) > objectId : alertId(it) >= alertId);
+                size, it -> Ids.compareInStream(objectId(it), alertId(it), objectId, alertId) >= 0);
     return row < size && alertId(row) == alertId ? row : -1;
   }
 
   /** One alert's value of a field that is a float in every recipe. */
   public float floatOf(AlertField field, int row) {
-    return Float.intBitsToFloat((int) columns[layout.indexOf(field.fieldName())].get(row));
+    return Float.intBitsToFloat((int) column(layout.indexOf(field.fieldName())).get(row));
   }
 
-  /** Unpacks rows, one after another. For one thread. */
-  public final class Reader {
-    private final byte[] head = new byte[schema.maxHeadBytes()];
-    private final ByteBuffer fixed = ByteBuffer.wrap(head).order(ByteOrder.LITTLE_ENDIAN);
-    private final ByteBuffer previous =
-        ByteBuffer.allocate(PreviousDetections.ROW_BYTES).order(ByteOrder.LITTLE_ENDIAN);
-
-    /** Puts a row of the page among other light alerts. */
-    public void copy(int row, LightAlerts to, int itsRow) {
-      for (int band = 0, column = slots.length; band < BANDS; band++) {
-        previous.putLong(Value.MJD.offset(band), columns[column++].get(row));
-        previous.putInt(Value.FLUX.offset(band), (int) columns[column++].get(row));
-        previous.putInt(Value.FLUX_ERR.offset(band), (int) columns[column++].get(row));
+  /** Writes a row's light alert at an offset, and gives the offset after it. */
+  public int unpack(int row, byte[] out, int offset) {
+    int at = offset;
+    long value = 0;
+    for (int slot = 0; slot < slots.length; slot++) {
+      if (!slots[slot].isOptional() || value != 0) {
+        value = column(slot).get(row);
+        at += write(slots[slot].encoding(), value, out, at);
       }
-      to.put(itsRow, head, 0, unpack(row), previous.array(), 0);
     }
-
-    /** Gives the head's length. */
-    private int unpack(int row) {
-      int at = 0;
-      long value = 0;
-      for (int slot = 0; slot < slots.length; slot++) {
-        if (!slots[slot].isOptional() || value != 0) {
-          value = columns[slot].get(row);
-          at += write(slots[slot].encoding(), value, at);
-        }
-      }
-      return at;
-    }
-
-    private int write(HeadLayout.Encoding encoding, long value, int at) {
-      return switch (encoding) {
-        case FLOAT -> {
-          fixed.putInt(at, (int) value);
-          yield Float.BYTES;
-        }
-        case DOUBLE -> {
-          fixed.putLong(at, value);
-          yield Double.BYTES;
-        }
-        case VARINT -> BinaryData.encodeLong(value, head, at);
-      };
-    }
+    return at;
   }
 
-  /** The light alerts of these rows, in the order given. */
-  public Alerts select(int[] rows) {
-    LightAlerts some = new LightAlerts(rows.length);
-    Reader reader = new Reader();
-    for (int at = 0; at < rows.length; at++) {
-      reader.copy(rows[at], some, at);
-    }
-    return some.finish();
+  private static int write(HeadLayout.Encoding encoding, long value, byte[] out, int at) {
+    return switch (encoding) {
+      case FLOAT -> {
+        INT.set(out, at, (int) value);
+        yield Float.BYTES;
+      }
+      case DOUBLE -> {
+        LONG.set(out, at, value);
+        yield Double.BYTES;
+      }
+      case VARINT -> BinaryData.encodeLong(value, out, at);
+    };
+  }
+
+  /** What a filter reads: these fields, and other columns as it asks for them. */
+  public AlertColumns columns(Set<AlertField> fields) {
+    return new FilterColumns(layout, size, index -> column(index).all(size)).of(fields);
   }
 
   /**
-   * What a filter reads: these fields, and the previous detections as they are asked for.
+   * The same of rows that lie in several pages of one schema.
    *
-   * @param withDeclared whether it reads a declared column, for which every row is unpacked
+   * @param pageOf for each row, the index of its page
+   * @param placeOf and its place there
    */
-  public AlertColumns columns(Set<AlertField> fields, boolean withDeclared) {
-    if (withDeclared) {
-      int[] all = new int[size];
-      Arrays.setAll(all, row -> row);
-      return AlertColumns.decode(schema, select(all).heads(), size, fields).with(this::previous);
-    }
-    Map<AlertField, long[]> longs = new EnumMap<>(AlertField.class);
-    Map<AlertField, double[]> doubles = new EnumMap<>(AlertField.class);
-    for (AlertField field : fields) {
-      int slot = layout.indexOf(field.fieldName());
-      if (field.mayBeNull()) {
-        doubles.put(field, reals(slot));
-      } else {
-        longs.put(field, wholes(slot, field.type()));
-      }
-    }
-    return AlertColumns.of(longs, doubles, size).with(this::previous);
-  }
-
-  /** A field that the schema lacks is 0. */
-  private long[] wholes(int slot, AlertField.Type type) {
-    long[] values = slot < 0 ? new long[size] : columns[slot].all(size);
-    // Flags have no sign, and true was read as the varint of -1.
-    long mask =
-        switch (type) {
-          case FLAGS -> 0xffff_ffffL;
-          case BOOLEAN -> 1;
-          default -> -1;
+  public static AlertColumns columns(
+      AlertSchema schema,
+      List<HeadPage> pages,
+      int[] pageOf,
+      int[] placeOf,
+      Set<AlertField> fields) {
+    IntFunction<long[]> gather =
+        index -> {
+          HeadColumn[] its = pages.stream().map(it -> it.column(index)).toArray(HeadColumn[]::new);
+          long[] bits = new long[pageOf.length];
+          for (int row = 0; row < bits.length; row++) {
+            bits[row] = its[pageOf[row]].get(placeOf[row]);
+          }
+          return bits;
         };
-    for (int row = 0; row < size; row++) {
-      values[row] &= mask;
-    }
-    return values;
+    return new FilterColumns(HeadLayout.of(schema), pageOf.length, gather).of(fields);
   }
 
-  /** A field that the schema lacks is null. */
-  private double[] reals(int slot) {
-    double[] values = slot < 0 ? new double[size] : reals(columns[slot], slots[slot].encoding());
-    if (slot < 0 || slots[slot].isOptional()) {
-      long[] branches = slot < 0 ? new long[size] : columns[slot - 1].all(size);
-      Arrays.setAll(values, row -> branches[row] == 0 ? Double.NaN : values[row]);
+  private HeadColumn column(int index) {
+    HeadColumn column = columns[index];
+    if (column == null) {
+      column = new HeadColumn(source.apply(index));
+      columns[index] = column;
     }
-    return values;
-  }
-
-  private double[] previous(Value value, int band) {
-    int index = slots.length + band * VALUES.length + Arrays.asList(VALUES).indexOf(value);
-    return reals(
-        columns[index],
-        value == Value.MJD ? HeadLayout.Encoding.DOUBLE : HeadLayout.Encoding.FLOAT);
-  }
-
-  private double[] reals(HeadColumn column, HeadLayout.Encoding encoding) {
-    long[] bits = column.all(size);
-    double[] values = new double[size];
-    for (int row = 0; row < size; row++) {
-      values[row] =
-          switch (encoding) {
-            case FLOAT -> Float.intBitsToFloat((int) bits[row]);
-            case DOUBLE -> Double.longBitsToDouble(bits[row]);
-            case VARINT -> (double) bits[row];
-          };
-    }
-    return values;
+    return column;
   }
 }

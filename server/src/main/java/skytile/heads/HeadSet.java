@@ -1,62 +1,62 @@
 package skytile.heads;
 
-import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntPredicate;
+import skytile.alert.AlertSchema;
+import skytile.alert.Recipe;
+import skytile.exposure.Edition;
 import skytile.exposure.HistoryDigest;
 import skytile.exposure.Ids;
 import skytile.world.Bisection;
 
 /**
- * Names the heads of all alerts of one exposure in some shards, and says where they are cut into
- * {@link HeadPage pages}. Nobody changes it.
+ * Names the heads of all alerts of some consecutive exposures in some shards, and says where they
+ * are cut into {@link HeadPage pages}. A large exposure has a set to itself. Nobody changes it.
  *
- * @param digest of the history through that exposure
- * @param shards rising
- * @param firstObjectIds of each page
- * @param firstAlertIds of each page
+ * @param first the id after that of the exposure before them, so that sets meet where ids have gaps
+ * @param digest of the history through the last, of which the heads are a function
+ * @param shards as the words of a {@link BitSet}
  */
 public record HeadSet(
-    long exposureId,
+    long first,
+    long last,
     HistoryDigest digest,
-    int[] shards,
-    long[] firstObjectIds,
-    long[] firstAlertIds) {
+    Edition edition,
+    List<Long> shards,
+    List<PageBounds> pages) {
+  /** The first and the last alert of a page. */
+  public record PageBounds(
+      long firstObjectId, long firstAlertId, long lastObjectId, long lastAlertId) {
+    public long firstExposure() {
+      return Ids.exposureOf(firstAlertId);
+    }
 
-  public int pages() {
-    return firstAlertIds.length;
+    public long lastExposure() {
+      return Ids.exposureOf(lastAlertId);
+    }
   }
 
   public boolean has(int shard) {
-    return Arrays.binarySearch(shards, shard) >= 0;
+    return shard / Long.SIZE < shards.size() && (shards.get(shard / Long.SIZE) & 1L << shard) != 0;
   }
 
-  /** Those of these shards that none of the sets has. */
-  public static List<Integer> lacking(List<HeadSet> sets, List<Integer> shards) {
-    return shards.stream().filter(it -> sets.stream().noneMatch(set -> set.has(it))).toList();
+  /** Whether it has any exposure of a range. */
+  public boolean meets(long from, long through) {
+    return first <= through && from <= last;
   }
 
-  /** The page that has an alert of its shards, or -1 if none can. */
+  /** The only page that can have an alert, or -1. */
   public int pageOf(long objectId, long alertId) {
-    int later =
-        Bisection.first(
-            pages(),
-            it ->
-                firstObjectIds[it] != objectId
-                    ? firstObjectIds[it] > objectId
-                    : firstAlertIds[it] > alertId);
-    return Ids.exposureOf(alertId) == exposureId ? later - 1 : -1;
+    IntPredicate isLater =
+        index -> {
+          PageBounds page = pages.get(index);
+          return Ids.compareInStream(page.firstObjectId, page.firstAlertId, objectId, alertId) > 0;
+        };
+    return Bisection.first(pages.size(), isLater) - 1;
   }
 
-  @Override
-  public boolean equals(Object other) {
-    return other instanceof HeadSet set
-        && digest.equals(set.digest)
-        && Arrays.equals(shards, set.shards)
-        && Arrays.equals(firstAlertIds, set.firstAlertIds);
-  }
-
-  @Override
-  public int hashCode() {
-    return digest.hashCode() + (shards.length == 0 ? 0 : shards[0]);
+  AlertSchema schema() {
+    return Recipe.of(edition).schema();
   }
 }

@@ -22,6 +22,7 @@ import skytile.match.FieldIndex;
 import skytile.match.MatchSizes;
 import skytile.match.Matcher;
 import skytile.match.Proposals;
+import skytile.owner.PageSource;
 import skytile.publish.feed.Feed;
 import skytile.publish.feed.LastSaved;
 import skytile.publish.feed.LogFiles;
@@ -331,6 +332,10 @@ public final class Services {
 
   public StoredExposures storedExposures() {
     return storedExposures;
+  }
+
+  public PageSource pages() {
+    return follower.pages();
   }
 
   public Feed feed() {

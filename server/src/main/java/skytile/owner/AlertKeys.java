@@ -11,8 +11,10 @@ import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.apache.commons.lang3.ArrayFill;
 import skytile.alert.AlertSchema;
+import skytile.cluster.Charter;
 import skytile.exposure.DetectionLayout;
 import skytile.exposure.Ids;
+import skytile.heads.HeadSet;
 import skytile.sky.SortedIds;
 import skytile.store.read.OpenCurves;
 import skytile.world.Bisection;
@@ -25,9 +27,6 @@ import skytile.world.Bisection;
  */
 public record AlertKeys(long[] objectIds, long[] alertIds, int[] curveBytes) {
   public static final AlertKeys NONE = new AlertKeys(new long[0], new long[0], new int[0]);
-
-  /** From this mean length of light curve on, whole alerts cost less with heads from the owners. */
-  public static final int LONG_MEAN_BYTES = 4096;
 
   public int size() {
     return alertIds.length;
@@ -44,15 +43,28 @@ public record AlertKeys(long[] objectIds, long[] alertIds, int[] curveBytes) {
 
   /** Merges lists that are each in order. */
   public static AlertKeys merge(List<AlertKeys> lists) {
-    int size = lists.stream().mapToInt(AlertKeys::size).sum();
+    List<AlertKeys> some = lists.stream().filter(it -> it.size() > 0).toList();
+    return some.size() == 1
+        ? some.getFirst()
+        : merge(some, new int[some.stream().mapToInt(AlertKeys::size).sum()]);
+  }
+
+  /** The same, and notes from which list each row comes. */
+  static AlertKeys merge(List<AlertKeys> lists, int[] listOfRow) {
+    int size = listOfRow.length;
     var merged = new AlertKeys(new long[size], new long[size], new int[size]);
     var heads = new ObjectHeapPriorityQueue<Next>();
-    lists.stream().filter(rows -> rows.size() > 0).forEach(rows -> heads.enqueue(new Next(rows)));
+    for (int list = 0; list < lists.size(); list++) {
+      if (lists.get(list).size() > 0) {
+        heads.enqueue(new Next(lists.get(list), list));
+      }
+    }
     for (int row = 0; row < size; row++) {
       Next head = heads.first();
       merged.objectIds()[row] = head.objectId;
       merged.alertIds()[row] = head.alertId;
       merged.curveBytes()[row] = head.rows.curveBytes()[head.row];
+      listOfRow[row] = head.list;
       if (head.next()) {
         heads.changed();
       } else {
@@ -81,7 +93,47 @@ public record AlertKeys(long[] objectIds, long[] alertIds, int[] curveBytes) {
     return some;
   }
 
+  /** A range of its rows. */
+  public AlertKeys between(int from, int to) {
+    return to - from == size()
+        ? this
+        : new AlertKeys(
+            Arrays.copyOfRange(objectIds, from, to),
+            Arrays.copyOfRange(alertIds, from, to),
+            Arrays.copyOfRange(curveBytes, from, to));
+  }
+
+  /** Of a page with a range of its rows. */
+  HeadSet.PageBounds bounds(int from, int to) {
+    return new HeadSet.PageBounds(
+        objectIds[from], alertIds[from], objectIds[to - 1], alertIds[to - 1]);
+  }
+
+  /** The first row that is not before an alert, or else the number of rows. */
+  int firstFrom(long objectId, long alertId) {
+    return Bisection.first(size(), row -> compare(row, objectId, alertId) >= 0);
+  }
+
+  /** The shard of each row. */
+  int[] shards(Charter charter) {
+    int[] shards = new int[size()];
+    for (int row = 0; row < shards.length; row++) {
+      boolean isBeside =
+          row > 0 && charter.tileOf(objectIds[row]) == charter.tileOf(objectIds[row - 1]);
+      shards[row] = isBeside ? shards[row - 1] : charter.shardOf(objectIds[row]);
+    }
+    return shards;
+  }
+
+  AlertKeys inShards(Charter charter, IntPredicate isWanted) {
+    int[] shards = shards(charter);
+    return where(row -> isWanted.test(shards[row]));
+  }
+
   public AlertKeys select(BitSet rows) {
+    if (rows.nextClearBit(0) == size()) {
+      return this;
+    }
     Builder some = new Builder(rows.cardinality());
     for (int from = rows.nextSetBit(0), to; from >= 0; from = rows.nextSetBit(to)) {
       to = rows.nextClearBit(from);
@@ -126,11 +178,6 @@ public record AlertKeys(long[] objectIds, long[] alertIds, int[] curveBytes) {
     return SortedIds.withoutRepeats(sorted);
   }
 
-  int countOf(long exposureId) {
-    return Bisection.first(size(), row -> exposureId(row) > exposureId)
-        - Bisection.first(size(), row -> exposureId(row) >= exposureId);
-  }
-
   long lastExposure() {
     return exposureId(size() - 1);
   }
@@ -143,19 +190,13 @@ public record AlertKeys(long[] objectIds, long[] alertIds, int[] curveBytes) {
     return sum;
   }
 
-  public boolean hasLongHistories() {
-    return allCurveBytes() >= (long) size() * LONG_MEAN_BYTES;
-  }
-
   public int longestCurveBytes() {
     return Arrays.stream(curveBytes).max().orElse(0);
   }
 
   /** Compares a row with any alert, in the stream's order. */
   public int compare(int row, long objectId, long alertId) {
-    int order = Long.compare(exposureId(row), Ids.exposureOf(alertId));
-    order = order != 0 ? order : Long.compare(objectIds[row], objectId);
-    return order != 0 ? order : Long.compare(alertIds[row], alertId);
+    return Ids.compareInStream(objectIds[row], alertIds[row], objectId, alertId);
   }
 
   /** The same alerts are the same rows, whichever replica measured their light curves. */
@@ -172,11 +213,13 @@ public record AlertKeys(long[] objectIds, long[] alertIds, int[] curveBytes) {
   /** The next row of a list. */
   private static final class Next implements Comparable<Next> {
     final AlertKeys rows;
+    final int list;
     int row = -1;
     long objectId;
     long alertId;
 
-    Next(AlertKeys rows) {
+    Next(AlertKeys rows, int list) {
+      this.list = list;
       this.rows = rows;
       next();
     }
@@ -192,9 +235,7 @@ public record AlertKeys(long[] objectIds, long[] alertIds, int[] curveBytes) {
 
     @Override
     public int compareTo(Next other) {
-      int order = Long.compare(Ids.exposureOf(alertId), Ids.exposureOf(other.alertId));
-      order = order != 0 ? order : Long.compare(objectId, other.objectId);
-      return order != 0 ? order : Long.compare(alertId, other.alertId);
+      return Ids.compareInStream(objectId, alertId, other.objectId, other.alertId);
     }
   }
 

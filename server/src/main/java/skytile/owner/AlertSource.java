@@ -2,10 +2,9 @@ package skytile.owner;
 
 import io.micrometer.core.instrument.Metrics;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import java.util.LinkedHashMap;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -21,25 +20,19 @@ import skytile.alert.Recipe;
 import skytile.buffer.AlertBytes;
 import skytile.cluster.ByShard;
 import skytile.cluster.Peers;
-import skytile.cluster.ReplicaCalls;
 import skytile.cluster.Request;
 import skytile.cluster.Requester;
-import skytile.cluster.SharedCache;
 import skytile.exposure.Column;
 import skytile.exposure.DetectionLayout;
 import skytile.exposure.Edition;
-import skytile.exposure.ExposureRecord;
 import skytile.exposure.Ids;
 import skytile.exposure.Withdrawals;
-import skytile.heads.HeadLog;
 import skytile.limit.MemoryShare;
-import skytile.save.access.LedgerClient;
 import skytile.store.read.OpenCurves;
 import skytile.store.replica.Shards;
 import skytile.store.shard.ShardStore;
 import skytile.world.Futures;
 import skytile.world.Network.Lane;
-import skytile.world.Unavailable;
 import skytile.world.World;
 
 /**
@@ -51,7 +44,7 @@ public final class AlertSource {
    * Lists each shard's alerts in a range of exposures, once it has applied the last of them.
    *
    * @param empty shards that are known to have none, and need not be read
-   * @param unmeasured whether the lengths may be left 0, for a caller that gets the heads anyway
+   * @param unmeasured whether the lengths may be left 0. Only release 4.1 asks for them
    */
   public record ListAlerts(
       List<Integer> shards,
@@ -76,8 +69,6 @@ public final class AlertSource {
    * @param columns those of their edition
    * @param pagesIds always true. Release 4.1 otherwise puts a long alert's {@code withdrawnIds}
    *     into its head
-   * @param wantsAll whether the asker goes through all alerts of these exposures and shards, so
-   *     that light ones are worth making for the head log
    */
   public record BuildAlerts(
       List<Order> orders,
@@ -86,9 +77,13 @@ public final class AlertSource {
       boolean live,
       List<Integer> onlyIfCached,
       List<Column> columns,
-      boolean pagesIds,
-      boolean wantsAll)
+      boolean pagesIds)
       implements Request<ByShard<Built>> {
+    static BuildAlerts light(List<Order> orders, Recipe recipe, boolean live) {
+      return new BuildAlerts(
+          orders, recipe.version(), false, live, List.of(), recipe.schema().columns(), true);
+    }
+
     @Override
     public Lane lane() {
       return Lane.ofStream(live);
@@ -148,12 +143,8 @@ public final class AlertSource {
 
   private record Turn(int shard, boolean isLive) {}
 
-  private record Listing(int shard, long first, long last) {}
-
   /** Threads for the lists, heads or walks of one request, which may each wait for the disk. */
   private static final int WIDE_CREW = 8;
-
-  private static final Requester STAYS = () -> false;
 
   private final World world;
   private final Shards shards;
@@ -163,17 +154,13 @@ public final class AlertSource {
   /** For each shard and lane, the end of the last work on its heads. */
   private final Map<Turn, CompletableFuture<Void>> turns = new ConcurrentHashMap<>();
 
-  private final SharedCache<Listing, AlertKeys> listings =
-      new SharedCache<>(MemoryShare.LISTING_CACHE::bytes, rows -> 512 + 20L * rows.size());
-
-  private @Nullable LoggedHeads logged;
-
   public AlertSource(World world, Peers peers, Shards shards) {
     this.world = world;
     this.shards = shards;
     owner =
         new Owner(
             new HotObjects(MemoryShare.HOT_OBJECTS.bytes(), world.loop()::nanoTime),
+            new WalkedHistories(MemoryShare.WALKED_HISTORIES.bytes(), world.loop()::nanoTime),
             Metrics.globalRegistry);
     peers.handleWhileWanted(ListAlerts.class, this::list);
     peers.handleWhileWanted(BuildAlerts.class, this::build);
@@ -182,37 +169,16 @@ public final class AlertSource {
     peers.handleWhileWanted(ReadDetections.class, this::page);
   }
 
-  /** Has heads come from a log, and those of new exposures go to it. Called before any request. */
-  public void keepHeadsIn(
-      HeadLog log,
-      LedgerClient ledger,
-      ReplicaCalls replicas,
-      Function<ExposureRecord, CompletableFuture<Recipe>> recipes) {
-    logged = new LoggedHeads(world.loop(), ledger, replicas, shards, this, log, recipes);
+  /** The alerts of a scope in some shards and exposures, without their lengths. */
+  CompletableFuture<ByShard<AlertKeys>> list(
+      List<Integer> some, long first, long last, ListScope scope, boolean live, Requester asker) {
+    return list(new ListAlerts(some, first, last, 0, scope, live, List.of(), true), asker);
   }
 
-  /** All alerts of an exposure in some shards, without their lengths. */
-  CompletableFuture<ByShard<AlertKeys>> listWhole(
-      long exposureId, List<Integer> some, boolean live) {
-    return list(
-        new ListAlerts(some, exposureId, exposureId, 0, ListScope.ALL, live, List.of(), true),
-        STAYS);
-  }
-
-  /** Light alerts, from states and walks alone. */
-  CompletableFuture<ByShard<Built>> workOutHeads(List<Order> orders, Recipe recipe, boolean live) {
-    var request =
-        new BuildAlerts(
-            orders,
-            recipe.version(),
-            false,
-            live,
-            List.of(),
-            recipe.schema().columns(),
-            true,
-            false);
-    return ByShard.of(orders, Order::shard, new Building(request, STAYS)::build)
-        .thenApply(ByShard::present);
+  /** Light alerts, from states and walks. */
+  CompletableFuture<ByShard<Built>> workOutHeads(
+      List<Order> orders, Recipe recipe, boolean live, Requester asker) {
+    return build(BuildAlerts.light(orders, recipe, live), asker);
   }
 
   private <T> CompletableFuture<T> read(
@@ -234,51 +200,22 @@ public final class AlertSource {
   private CompletableFuture<ByShard<AlertKeys>> list(ListAlerts request, Requester asker) {
     Executor crew = new Crew(poolForAll(request.live()), WIDE_CREW, world.loop()::nanoTime);
     Set<Integer> empty = Set.copyOf(request.empty());
-    var lists =
-        ByShard.of(
-            request.shards(),
-            shard -> shard,
-            shard ->
-                empty.contains(shard)
-                    ? shards.read(shard, request.last(), asker, Runnable::run, _ -> AlertKeys.NONE)
-                    : list(shard, request, asker, crew));
-    if (request.scope().part().isByPlace() && !request.unmeasured()) {
-      Futures.listen(
-          lists,
-          reply -> {
-            if (reply.answers().stream().noneMatch(it -> it.size() > 0 && it.hasLongHistories())) {
-              shards.noteShortPart();
-            }
-          },
-          _ -> {});
-    }
-    return lists;
-  }
-
-  private CompletableFuture<AlertKeys> list(
-      int shard, ListAlerts asked, Requester asker, Executor on) {
-    Function<Requester, CompletableFuture<AlertKeys>> read =
-        askers ->
-            shards.read(
-                shard,
-                asked.last(),
-                askers,
-                on,
-                store ->
-                    asked.unmeasured()
-                        ? Listings.unmeasured(store, asked.first(), asked.last(), asked.scope())
-                        : Listings.list(store, asked.first(), asked.last(), asked.scope()));
-    // Stream servers that lack the shard ask for the same list, unless they serve only parts.
-    return asked.live() && !asked.unmeasured() && asked.scope().equals(ListScope.ALL)
-        ? listings.get(new Listing(shard, asked.first(), asked.last()), asker, read)
-        : read.apply(asker);
+    Function<ShardStore, AlertKeys> list =
+        store ->
+            request.unmeasured()
+                ? Listings.unmeasured(store, request.first(), request.last(), request.scope())
+                : Listings.list(store, request.first(), request.last(), request.scope());
+    return ByShard.of(
+        request.shards(),
+        shard -> shard,
+        shard ->
+            empty.contains(shard)
+                ? shards.read(shard, request.last(), asker, Runnable::run, _ -> AlertKeys.NONE)
+                : shards.read(shard, request.last(), asker, crew, list));
   }
 
   private CompletableFuture<ByShard<Built>> build(BuildAlerts request, Requester asker) {
     Building building = new Building(request, asker);
-    if (logged != null && !request.history()) {
-      return building.fromLog(logged).thenApply(ByShard::present);
-    }
     var built = ByShard.of(request.orders(), Order::shard, building::build);
     Futures.whenDone(built, building.joined::discard);
     return built.thenApply(ByShard::present);
@@ -317,44 +254,6 @@ public final class AlertSource {
         bytes += order.heads().length + order.rows().allCurveBytes();
       }
       joined = new AlertBytes.Builder(rows, bytes);
-    }
-
-    /** Light alerts. Only orders that the log lacks are worked out. */
-    CompletableFuture<ByShard<Optional<Built>>> fromLog(LoggedHeads log) {
-      Executor on = poolForAll(request.live());
-      Map<Integer, CompletableFuture<Order>> applied = new LinkedHashMap<>();
-      request.orders().forEach(order -> applied.put(order.shard(), whenApplied(order)));
-      CompletableFuture<Map<Integer, Alerts>> found =
-          ByShard.of(
-                  request.orders(),
-                  Order::shard,
-                  order -> Objects.requireNonNull(applied.get(order.shard())))
-              .thenComposeAsync(ready -> lookUp(log, ready.answers(), on), on)
-              .exceptionallyCompose(
-                  why ->
-                      Futures.cause(why) instanceof Unavailable
-                          ? CompletableFuture.completedFuture(Map.of())
-                          : CompletableFuture.failedFuture(why));
-      return found.thenCompose(
-          known ->
-              ByShard.of(
-                  request.orders(),
-                  Order::shard,
-                  order ->
-                      known.containsKey(order.shard())
-                          ? CompletableFuture.completedFuture(
-                              Optional.of(new Built(order.shard(), known.get(order.shard()))))
-                          : Objects.requireNonNull(applied.get(order.shard()))
-                              .thenCompose(this::build)));
-    }
-
-    private CompletableFuture<Map<Integer, Alerts>> lookUp(
-        LoggedHeads log, List<Order> orders, Executor on) {
-      if (asker.hasLeft()) {
-        return Futures.unavailable("its asker has left");
-      }
-      var need = request.wantsAll() ? LoggedHeads.Need.ALL : LoggedHeads.Need.SOME;
-      return new HeadLookup(log, recipe.schema(), orders, need, request.live(), on).run();
     }
 
     private CompletableFuture<Order> whenApplied(Order order) {
@@ -418,7 +317,7 @@ public final class AlertSource {
               order.shard(),
               request.live()
                   ? owner.heads(order.shard(), reading, order.rows())
-                  : owner.pastHeads(reading, order.rows())));
+                  : owner.pastHeads(order.shard(), reading, order.rows())));
     }
 
     private Optional<Built> walk(Order order, Reading reading) {
@@ -430,7 +329,11 @@ public final class AlertSource {
     private Optional<Built> join(Order order, ShardStore store, Withdrawals withdrawals) {
       Heads heads = new Heads(order.rows(), recipe, order.heads(), order.headEnds());
       int first = joined.size();
-      return heads.join(store, withdrawals, onlyIfCached.contains(order.shard()), joined)
+      @Nullable ByteBuffer[] walked = owner.walkedHistories(order.shard(), store, order.rows());
+      if (walked[0] != null) {
+        shards.noteShortPart();
+      }
+      return heads.join(store, walked, withdrawals, onlyIfCached.contains(order.shard()), joined)
           ? Optional.of(new Built(order.shard(), Alerts.NONE, Optional.of(joined.since(first))))
           : Optional.empty();
     }
@@ -473,8 +376,7 @@ public final class AlertSource {
                         false,
                         List.of(),
                         asked.columns(),
-                        asked.pagesIds(),
-                        false),
+                        asked.pagesIds()),
                     asker))
         .thenApply(built -> built.answers().getFirst().alerts());
   }

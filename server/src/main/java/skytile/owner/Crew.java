@@ -29,12 +29,22 @@ final class Crew implements Executor {
   public void execute(Runnable task) {
     synchronized (this) {
       tasks.add(task);
-      if (idle == 0) {
+      if (idle <= 0) {
         return;
       }
       idle--;
     }
     pool.execute(this::work);
+  }
+
+  /**
+   * Has the calling thread, which is of the pool, take a turn too. Few tasks then wait for none.
+   */
+  void help() {
+    synchronized (this) {
+      idle--;
+    }
+    work();
   }
 
   private void work() {

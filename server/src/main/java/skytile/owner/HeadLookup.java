@@ -1,146 +1,79 @@
 package skytile.owner;
 
-import java.util.Comparator;
-import java.util.HashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.PriorityQueue;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import org.jspecify.annotations.Nullable;
-import skytile.alert.AlertSchema;
-import skytile.alert.Alerts;
-import skytile.alert.LightAlerts;
+import skytile.cluster.Charter;
+import skytile.heads.HeadLog;
 import skytile.heads.HeadPage;
 import skytile.heads.HeadSet;
-import skytile.owner.AlertSource.Order;
+import skytile.world.Futures;
+import skytile.world.Invariants;
 
 /**
- * Takes the heads of one request's orders from the head log. It goes through them in the stream's
- * order, and so holds one page at a time. An order of which any row is missing gets nothing.
+ * Takes the heads of some alerts from the head log, still packed. It holds one whole page at a
+ * time.
+ *
+ * @param pages have just the alerts that were found
+ * @param lacking the others
  */
-final class HeadLookup {
-  /** To walk one row costs about as much as to read so much of a file. */
-  private static final long BYTES_FOR_A_ROW = 64 << 10;
+record HeadLookup(List<HeadPage.Packed> pages, AlertKeys lacking) {
+  /** The rows that one page should have. */
+  private record Part(int[] rows, CompletableFuture<Optional<HeadPage.Packed>> page) {}
 
-  /** An order, and how far it has come. */
-  private static final class Progress {
-    final Order order;
-    final LightAlerts found;
-    int row;
-
-    Progress(Order order) {
-      this.order = order;
-      found = new LightAlerts(order.rows().size());
-    }
-
-    long exposureId() {
-      return order.rows().exposureId(row);
-    }
-
-    long objectId() {
-      return order.rows().objectIds()[row];
-    }
-
-    long alertId() {
-      return order.rows().alertIds()[row];
-    }
-  }
-
-  private record PageAt(HeadSet set, int index, CompletableFuture<Optional<HeadPage>> page) {}
-
-  private final LoggedHeads log;
-  private final AlertSchema schema;
-  private final List<Order> orders;
-  private final LoggedHeads.Need need;
-  private final boolean isLive;
-  private final Executor pool;
-  private final Queue<Progress> open =
-      new PriorityQueue<>(
-          Comparator.comparingLong(Progress::exposureId).thenComparingLong(Progress::objectId));
-  private final Map<Integer, Alerts> done = new HashMap<>();
-
-  // The exposure at hand.
-  private long exposureId;
-  private long rowsOfExposure;
-  private CompletableFuture<Optional<LoggedHeads.Found>> sets = new CompletableFuture<>();
-  private @Nullable PageAt last;
-
-  /** The orders' shards have applied their exposures. */
-  HeadLookup(
-      LoggedHeads log,
-      AlertSchema schema,
-      List<Order> orders,
-      LoggedHeads.Need need,
-      boolean isLive,
-      Executor pool) {
-    this.log = log;
-    this.schema = schema;
-    this.orders = orders;
-    this.need = need;
-    this.isLive = isLive;
-    this.pool = pool;
-    orders.stream().filter(it -> it.rows().size() > 0).map(Progress::new).forEach(open::add);
-  }
-
-  /** The light alerts of the orders that the log has, by shard. It blocks, and runs once. */
-  CompletableFuture<Map<Integer, Alerts>> run() {
-    while (!open.isEmpty()) {
-      Progress next = open.element();
-      if (next.exposureId() != exposureId) {
-        turnTo(next.exposureId());
+  /** It blocks while it reads files, but not for pages that are yet to be made. */
+  static CompletableFuture<HeadLookup> run(
+      List<HeadLog.Entry> sets, AlertKeys keys, Charter charter) {
+    int[] shards = keys.shards(charter);
+    BitSet left = new BitSet();
+    left.set(0, keys.size());
+    List<Part> parts = new ArrayList<>();
+    for (HeadLog.Entry entry : sets) {
+      for (int index = 0; index < entry.set().pages().size(); index++) {
+        int[] rows = takeRows(entry.set(), index, keys, shards, left);
+        if (rows.length > 0) {
+          var page = entry.page(index, rows.length);
+          parts.add(new Part(rows, page.thenApply(its -> its.map(it -> cut(it, keys, rows)))));
+        }
       }
-      CompletableFuture<Optional<HeadPage>> page = sets.isDone() ? pageOf(next) : null;
-      if (page == null || !page.isDone()) {
-        return (page == null ? sets : page).thenComposeAsync(_ -> run(), pool);
+    }
+    return Futures.all(parts.stream().map(Part::page).toList())
+        .thenApply(
+            found -> {
+              parts.stream()
+                  .filter(it -> it.page.join().isEmpty())
+                  .forEach(lost -> Arrays.stream(lost.rows).forEach(left::set));
+              return new HeadLookup(
+                  found.stream().flatMap(Optional::stream).toList(), keys.select(left));
+            });
+  }
+
+  /** Those of the rows that are left which a page has. */
+  private static int[] takeRows(HeadSet set, int index, AlertKeys keys, int[] shards, BitSet left) {
+    HeadSet.PageBounds page = set.pages().get(index);
+    int from = keys.firstFrom(page.firstObjectId(), page.firstAlertId());
+    int to = keys.firstFrom(page.lastObjectId(), page.lastAlertId() + 1);
+    IntArrayList rows = new IntArrayList();
+    for (int row = from; row < to; row++) {
+      if (left.get(row) && set.has(shards[row])) {
+        rows.add(row);
+        left.clear(row);
       }
-      open.remove();
-      page.join().ifPresent(it -> take(it, next));
     }
-    return CompletableFuture.completedFuture(done);
+    return rows.toIntArray();
   }
 
-  private void turnTo(long id) {
-    exposureId = id;
-    rowsOfExposure = open.stream().mapToLong(it -> it.order.rows().countOf(id)).sum();
-    sets = log.find(id, orders.stream().map(Order::shard).toList(), need, isLive);
-  }
-
-  private CompletableFuture<Optional<HeadPage>> pageOf(Progress next) {
-    Optional<LoggedHeads.Found> found = sets.join();
-    Optional<HeadSet> set =
-        found.flatMap(
-            all -> all.sets().stream().filter(it -> it.has(next.order.shard())).findFirst());
-    int index = set.map(it -> it.pageOf(next.objectId(), next.alertId())).orElse(-1);
-    if (index < 0) {
-      return CompletableFuture.completedFuture(Optional.empty());
+  private static HeadPage.Packed cut(HeadPage page, AlertKeys keys, int[] rows) {
+    int[] places = new int[rows.length];
+    for (int at = 0, place = -1; at < rows.length; at++) {
+      place = page.find(keys.objectIds()[rows[at]], keys.alertIds()[rows[at]], place + 1);
+      Invariants.check(place >= 0, "a page has every alert of its shards between its bounds");
+      places[at] = place;
     }
-    if (last == null || last.index != index || !last.set.equals(set.get())) {
-      long worthBytes = rowsOfExposure * BYTES_FOR_A_ROW;
-      last =
-          new PageAt(set.get(), index, log.page(found.get(), schema, set.get(), index, worthBytes));
-    }
-    return last.page;
-  }
-
-  /** An order goes on only if the page had its next row. */
-  private void take(HeadPage page, Progress order) {
-    HeadPage.Reader reader = page.new Reader();
-    int first = order.row;
-    int size = order.order.rows().size();
-    for (int at = -1; order.row < size; order.row++) {
-      at = page.find(order.objectId(), order.alertId(), at + 1);
-      if (at < 0) {
-        break;
-      }
-      reader.copy(at, order.found, order.row);
-    }
-    if (order.row == size) {
-      done.put(order.order.shard(), order.found.finish());
-    } else if (order.row > first) {
-      open.add(order);
-    }
+    return page.packed(places);
   }
 }

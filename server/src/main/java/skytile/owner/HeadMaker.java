@@ -1,41 +1,41 @@
 package skytile.owner;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skytile.alert.AlertSchema;
-import skytile.alert.LightAlerts;
 import skytile.alert.Recipe;
 import skytile.cluster.ByShard;
 import skytile.cluster.Charter;
+import skytile.cluster.Requester;
 import skytile.exposure.DecidedExposure;
 import skytile.exposure.ExposureRecord;
 import skytile.heads.HeadLog;
 import skytile.heads.HeadPage;
 import skytile.heads.HeadSet;
 import skytile.limit.MemoryShare;
-import skytile.owner.AlertSource.Built;
-import skytile.owner.AlertSource.Order;
-import skytile.save.access.LedgerClient;
+import skytile.save.ledger.Lineage;
 import skytile.save.ledger.RowQuery;
+import skytile.sky.Ranges;
 import skytile.store.replica.Shards;
 import skytile.world.Futures;
 import skytile.world.Unavailable;
 
 /**
  * Works out the heads of whole exposures in some shards, and gives them to the {@link HeadLog}. It
- * takes exposures in the order of the calls, which running states need, and passes over shards that
- * the log has by their turn. So each head is worked out once. Any thread may use it.
+ * takes them in the order of the calls, which running states need, and passes over what the log has
+ * by their turn. So each head is worked out once. Any thread may use it.
  */
 final class HeadMaker {
   private static final Logger LOG = LoggerFactory.getLogger(HeadMaker.class);
@@ -49,21 +49,27 @@ final class HeadMaker {
   /** Before it is packed, a page takes at most about this part of the log's memory. */
   private static final int PAGES_IN_MEMORY = 32;
 
-  /** One exposure's turn. Neither future fails. */
-  record Job(CompletableFuture<Void> begun, CompletableFuture<Void> underWay) {}
+  private static final CompletableFuture<Void> DONE = CompletableFuture.completedFuture(null);
+  private static final Requester STAYS = () -> false;
+
+  /**
+   * One group's turn. Neither future fails.
+   *
+   * @param begun ends once the log has its set, if not its pages
+   * @param underWay ends once its last page has been started
+   */
+  record Job(
+      long first, long last, CompletableFuture<Void> begun, CompletableFuture<Void> underWay) {}
 
   private final HeadLog log;
   private final Shards shards;
-  private final LedgerClient ledger;
+  private final Supplier<Charter> charter;
   private final AlertSource source;
   private final Function<ExposureRecord, CompletableFuture<Recipe>> recipes;
   private final boolean isLive;
   private final Executor pool;
-
-  /** By exposure, the last job whose set is not yet in the log. */
-  private final Map<Long, CompletableFuture<Void>> unbegun = new ConcurrentHashMap<>();
-
-  private CompletableFuture<Void> lastJob = CompletableFuture.completedFuture(null);
+  private final Deque<Job> unbegun = new ArrayDeque<>();
+  private CompletableFuture<Void> lastJob = DONE;
 
   /** Only the job whose turn it is uses it. */
   private final Deque<CompletableFuture<?>> lastPages = new ArrayDeque<>();
@@ -71,114 +77,149 @@ final class HeadMaker {
   HeadMaker(
       HeadLog log,
       Shards shards,
-      LedgerClient ledger,
+      Supplier<Charter> charter,
       AlertSource source,
       Function<ExposureRecord, CompletableFuture<Recipe>> recipes,
       boolean isLive) {
     this.log = log;
     this.shards = shards;
-    this.ledger = ledger;
+    this.charter = charter;
     this.source = source;
     this.recipes = recipes;
     this.isLive = isLive;
     pool = source.poolForAll(isLive);
   }
 
-  /** As this node's register has it, which has all that its shards have. It blocks. */
-  static Optional<DecidedExposure> registered(Shards shards, long id) {
-    return shards.register().exposures(RowQuery.between(id - 1, id, 1)).stream().findFirst();
+  Executor pool() {
+    return pool;
   }
 
-  /** Ends once the log has the sets of the jobs that were asked for so far, if not their pages. */
-  CompletableFuture<Void> begun(long exposureId) {
-    return unbegun.getOrDefault(exposureId, CompletableFuture.completedFuture(null));
+  /** Ends once the jobs so far with any exposure of a range have begun. */
+  synchronized CompletableFuture<Void> begun(long first, long last) {
+    return unbegun.reversed().stream()
+        .filter(it -> it.first <= last && first <= it.last)
+        .findFirst()
+        .map(Job::begun)
+        .orElse(DONE);
   }
 
-  boolean isAwaited(long exposureId) {
-    return unbegun.containsKey(exposureId);
-  }
-
-  /** Those of the shards that have not applied the exposure by its turn are left out. */
-  Job make(long exposureId, List<Integer> wanted) {
-    Job job = new Job(new CompletableFuture<>(), new CompletableFuture<>());
+  /** Those of the shards that have not applied the group by its turn are left out. */
+  Job make(ExposureGroup group, List<Integer> wanted) {
+    var job =
+        new Job(
+            group.firstId(),
+            group.last().id(),
+            new CompletableFuture<>(),
+            new CompletableFuture<>());
     CompletableFuture<Void> before;
     synchronized (this) {
       before = lastJob;
       lastJob = job.underWay;
-      unbegun.put(exposureId, job.begun);
+      unbegun.add(job);
     }
-    Futures.whenDone(job.begun, () -> unbegun.remove(exposureId, job.begun));
     var _ =
         before
-            .thenComposeAsync(_ -> start(exposureId, wanted, job), pool)
+            .thenComposeAsync(_ -> start(group, wanted, job), pool)
             .whenComplete(
                 (_, failure) -> {
-                  report(exposureId, failure);
-                  job.begun.complete(null);
+                  report(job.last, failure);
+                  noteBegun(job);
                   job.underWay.complete(null);
                 });
     return job;
   }
 
-  private CompletableFuture<Void> start(long exposureId, List<Integer> wanted, Job job) {
-    List<Integer> ready = wanted.stream().filter(it -> shards.applied(it) >= exposureId).toList();
-    Optional<DecidedExposure> found =
-        ready.isEmpty() ? Optional.empty() : registered(shards, exposureId);
-    if (found.isEmpty() || found.get().exposure().detections() == 0) {
-      return CompletableFuture.completedFuture(null);
+  private void noteBegun(Job job) {
+    synchronized (this) {
+      unbegun.remove(job);
     }
-    DecidedExposure exposure = found.get();
-    List<Integer> lacking = HeadSet.lacking(log.find(exposure), ready);
-    if (lacking.isEmpty()) {
-      return CompletableFuture.completedFuture(null);
+    job.begun.complete(null);
+  }
+
+  /** Those of the shards in which the sets, which are in order, lack any id of a range. */
+  static List<Integer> lacking(
+      List<HeadLog.Entry> sets, long first, long last, List<Integer> shards) {
+    return shards.stream().filter(it -> lacking(sets, first, last, it).length > 0).toList();
+  }
+
+  /** As {@link Ranges}. */
+  private static long[] lacking(List<HeadLog.Entry> sets, long first, long last, int shard) {
+    LongArrayList held = new LongArrayList();
+    for (HeadLog.Entry entry : sets) {
+      if (entry.set().has(shard)) {
+        Ranges.append(held, entry.set().first(), entry.set().last() + 1);
+      }
     }
+    return Ranges.without(new long[] {first, last + 1}, held.toLongArray());
+  }
+
+  /** Makes one set, from the first exposure that any shard lacks to the last. */
+  private CompletableFuture<Void> start(ExposureGroup group, List<Integer> wanted, Job job) {
+    List<HeadLog.Entry> sets = log.find(job.first, job.last);
+    List<Integer> ready = wanted.stream().filter(it -> shards.applied(it) >= job.last).toList();
+    List<Integer> lacking = lacking(sets, job.first, job.last, ready);
+    List<long[]> gaps = lacking.stream().map(it -> lacking(sets, job.first, job.last, it)).toList();
+    List<DecidedExposure> missing =
+        group.exposures().stream()
+            .filter(it -> gaps.stream().anyMatch(gap -> Ranges.contains(gap, it.id())))
+            .toList();
+    if (missing.isEmpty()) {
+      return DONE;
+    }
+    long from = missing.getFirst().id();
+    DecidedExposure last = missing.getLast();
+    long first =
+        shards.register().exposures(RowQuery.latest(from - 1, 1)).stream()
+            .mapToLong(before -> before.id() + 1)
+            .findAny()
+            .orElse(from);
     return source
-        .listWhole(exposureId, lacking, isLive)
+        .list(lacking, first, last.id(), ListScope.ALL, isLive, STAYS)
         .thenCombineAsync(
-            recipes.apply(exposure.exposure()),
-            (lists, recipe) -> new Pages(exposure, recipe, lacking, lists),
+            recipes.apply(last.exposure()),
+            (lists, recipe) -> new Pages(first, last, recipe, lacking, lists),
             pool)
         .thenCompose(
             pages -> {
-              job.begun.complete(null);
+              noteBegun(job);
               return pages.startFrom(0);
             });
   }
 
   private static void report(long exposureId, @Nullable Throwable failure) {
     if (failure != null && !(Futures.cause(failure) instanceof Unavailable)) {
-      LOG.warn("the heads of exposure {} are left out of the head log", exposureId, failure);
+      LOG.warn("heads up to exposure {} are left out of the head log", exposureId, failure);
     }
   }
 
   /** The pages of one set. */
   private final class Pages {
-    private final DecidedExposure exposure;
+    private final DecidedExposure last;
     private final Recipe recipe;
-    private final Charter charter = ledger.map().orElseThrow().charter();
     private final AlertKeys keys;
-    private final int[] starts;
+    private final int count;
     private final HeadLog.Draft draft;
 
-    Pages(DecidedExposure exposure, Recipe recipe, List<Integer> asked, ByShard<AlertKeys> lists) {
-      this.exposure = exposure;
+    Pages(
+        long first,
+        DecidedExposure last,
+        Recipe recipe,
+        List<Integer> asked,
+        ByShard<AlertKeys> lists) {
+      this.last = last;
       this.recipe = recipe;
       keys = AlertKeys.merge(lists.answers());
-      int count = Math.ceilDiv(keys.size(), pageRows(recipe.schema()));
-      starts =
-          IntStream.range(0, count).map(it -> (int) ((long) keys.size() * it / count)).toArray();
-      AlertKeys firsts = keys.select(starts);
-      int[] listed =
-          asked.stream()
-              .filter(it -> !lists.refused().contains(it))
-              .mapToInt(it -> it)
-              .sorted()
-              .toArray();
-      draft =
-          log.begin(
-              exposure,
-              new HeadSet(
-                  exposure.id(), exposure.digest(), listed, firsts.objectIds(), firsts.alertIds()));
+      count = Math.ceilDiv(keys.size(), pageRows(recipe.schema()));
+      BitSet listed = new BitSet();
+      asked.forEach(listed::set);
+      lists.refused().forEach(listed::clear);
+      List<Long> words = LongStream.of(listed.toLongArray()).boxed().toList();
+      var bounds =
+          IntStream.range(0, count)
+              .mapToObj(it -> keys.bounds(firstRow(it), firstRow(it + 1)))
+              .toList();
+      var set = new HeadSet(first, last.id(), last.digest(), recipe.edition(), words, bounds);
+      draft = log.begin(set, last.exposure());
     }
 
     private static int pageRows(AlertSchema schema) {
@@ -186,15 +227,16 @@ final class HeadMaker {
       return Math.clamp(pageBytes / (2L * schema.maxHeadBytes()), LEAST_PAGE_ROWS, MOST_PAGE_ROWS);
     }
 
+    private int firstRow(int page) {
+      return (int) ((long) keys.size() * page / count);
+    }
+
     /** Ends when the last page has been started. */
     CompletableFuture<Void> startFrom(int page) {
-      if (page == starts.length) {
-        return CompletableFuture.completedFuture(null);
+      if (page == count) {
+        return DONE;
       }
-      CompletableFuture<?> room =
-          lastPages.size() < PAGES_AT_ONCE
-              ? CompletableFuture.completedFuture(null)
-              : lastPages.remove();
+      CompletableFuture<?> room = lastPages.size() < PAGES_AT_ONCE ? DONE : lastPages.remove();
       return room.thenComposeAsync(
           _ -> {
             lastPages.add(start(page));
@@ -207,57 +249,33 @@ final class HeadMaker {
     private CompletableFuture<?> start(int page) {
       return CompletableFuture.completedFuture(page)
           .thenCompose(this::make)
-          .exceptionally(
-              failure -> {
-                report(exposure.id(), failure);
-                draft.lose(page, failure);
+          .handle(
+              (made, failure) -> {
+                report(last.id(), failure);
+                if (failure == null) {
+                  draft.put(page, made);
+                } else {
+                  draft.lose(page, failure);
+                }
                 return null;
               });
     }
 
-    private CompletableFuture<Void> make(int page) {
-      int end = page + 1 < starts.length ? starts[page + 1] : keys.size();
-      AlertKeys rows = keys.select(IntStream.range(starts[page], end).toArray());
-      ShardOrders byShard = new ShardOrders(rows, null, charter);
-      List<Order> orders =
-          byShard.shards().stream()
-              .map(it -> new Order(it, rows.select(byShard.rowsOf(it))))
-              .toList();
+    private CompletableFuture<HeadPage> make(int page) {
+      var orders = new HeadOrders(keys.between(firstRow(page), firstRow(page + 1)), charter.get());
       return source
-          .workOutHeads(orders, recipe, isLive)
-          .thenAcceptAsync(
+          .workOutHeads(orders.all(), recipe, isLive, STAYS)
+          .thenApplyAsync(
               built -> {
-                if (!registered(shards, exposure.id())
-                    .map(DecidedExposure::digest)
-                    .equals(Optional.of(exposure.digest()))) {
+                if (!built.refused().isEmpty()) {
+                  throw new Unavailable(built.reason());
+                }
+                if (!shards.register().continues(Lineage.of(last))) {
                   throw new Unavailable("the history has changed");
                 }
-                draft.put(
-                    page, pack(rows.size(), byShard, built.answers()), built.refused().isEmpty());
+                return orders.pack(recipe, built.answers());
               },
               pool);
-    }
-
-    /** Leaves out the rows of shards that gave no answer. */
-    private HeadPage pack(int rows, ShardOrders byShard, List<Built> answers) {
-      Built[] answerOf = new Built[rows];
-      int[] placeOf = new int[rows];
-      int answered = 0;
-      for (Built built : answers) {
-        int[] its = byShard.rowsOf(built.shard());
-        answered += its.length;
-        for (int place = 0; place < its.length; place++) {
-          answerOf[its[place]] = built;
-          placeOf[its[place]] = place;
-        }
-      }
-      LightAlerts light = new LightAlerts(answered);
-      for (int row = 0, next = 0; row < rows; row++) {
-        if (answerOf[row] != null) {
-          light.put(next++, answerOf[row].alerts(), placeOf[row]);
-        }
-      }
-      return HeadPage.of(recipe.schema(), light.finish());
     }
   }
 }

@@ -1,6 +1,7 @@
 package skytile.owner;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -69,6 +70,26 @@ public record ListScope(StreamPart part, List<Long> patch) {
     return part.holds(objectId) && (patch.isEmpty() || isInPatch(objectId));
   }
 
+  /** A new set of the rows whose objects it holds. */
+  BitSet holding(long[] objectIds) {
+    BitSet rows = Ranges.holding(ranges(), objectIds);
+    for (int row = rows.nextSetBit(0);
+        part.count() > 1 && row >= 0;
+        row = rows.nextSetBit(row + 1)) {
+      rows.set(row, part.holds(objectIds[row]));
+    }
+    return rows;
+  }
+
+  /** False only if it holds no object from one id through another. */
+  boolean mayHoldAny(long firstId, long lastId) {
+    return Ranges.overlap(ranges(), firstId, lastId + 1);
+  }
+
+  private long[] ranges() {
+    return patch.isEmpty() ? Ranges.wholeSky() : patch.stream().mapToLong(id -> id).toArray();
+  }
+
   private boolean isInPatch(long objectId) {
     int found = Collections.binarySearch(patch, objectId);
     return (found < 0 ? ~found : found + 1) % 2 == 1;
@@ -76,10 +97,7 @@ public record ListScope(StreamPart part, List<Long> patch) {
 
   /** The shards that can hold none of its alerts. */
   public List<Integer> shardsWithout(ClusterMap map) {
-    if (patch.isEmpty()) {
-      return map.allShards().stream().filter(it -> !part.meets(it, map.charter())).toList();
-    }
-    Set<Integer> without = new TreeSet<>(map.allShards());
+    Set<Integer> without = new TreeSet<>(patch.isEmpty() ? List.of() : map.allShards());
     int order = map.charter().tileOrder();
     for (int at = 0; at < patch.size(); at += 2) {
       LongStream.rangeClosed(
@@ -87,6 +105,7 @@ public record ListScope(StreamPart part, List<Long> patch) {
           .takeWhile(_ -> !without.isEmpty())
           .forEach(tile -> without.remove(map.charter().shardOf(Healpix.firstId(order, tile))));
     }
+    map.allShards().stream().filter(it -> !part.meets(it, map.charter())).forEach(without::add);
     return List.copyOf(without);
   }
 }

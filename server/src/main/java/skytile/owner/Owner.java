@@ -3,6 +3,7 @@ package skytile.owner;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -28,7 +29,7 @@ import skytile.store.shard.ShardStore;
 final class Owner {
 
   private final HotObjects hot;
-
+  private final WalkedHistories histories;
   private final Map<Integer, StoreTag> tags = new ConcurrentHashMap<>();
   private final Counter fromStates;
   private final Counter fromWalks;
@@ -36,7 +37,8 @@ final class Owner {
   /** The last exposure that it was asked for. */
   private final LongAccumulator newest = new LongAccumulator(Math::max, 0);
 
-  Owner(HotObjects hot, MeterRegistry meters) {
+  Owner(HotObjects hot, WalkedHistories histories, MeterRegistry meters) {
+    this.histories = histories;
     this.hot = hot;
     fromStates = counter("state", meters);
     fromWalks = counter("walk", meters);
@@ -50,7 +52,7 @@ final class Owner {
     // A state that has gone past an alert stays as it is, for the alerts to come.
     AlertKeys passed = rows.exposureId(0) < newest.get() ? hot.passed(tag, rows) : AlertKeys.NONE;
     if (passed.size() > 0) {
-      draft.add(passed, walk(reading, passed, null));
+      draft.add(passed, walk(tag, reading, passed, null));
     }
     AlertKeys lacking = draft.lacking();
     if (lacking.size() > 0) {
@@ -59,7 +61,7 @@ final class Owner {
       AlertKeys rest = advance(reading, lacking, states, draft);
       try {
         if (rest.size() > 0) {
-          walk(reading, rest, objects, states, draft);
+          walk(tag, reading, rest, objects, states, draft);
         }
       } finally {
         hot.offer(tag, states);
@@ -99,8 +101,13 @@ final class Owner {
   }
 
   /** The same for a stream that is behind. It changes nothing that live streams depend on. */
-  Alerts pastHeads(Reading reading, AlertKeys rows) {
-    return walk(reading, rows, null);
+  Alerts pastHeads(int shard, Reading reading, AlertKeys rows) {
+    return walk(tagOf(shard, reading.store()), reading, rows, null);
+  }
+
+  /** As {@link WalkedHistories#find}. */
+  @Nullable ByteBuffer[] walkedHistories(int shard, ShardStore store, AlertKeys rows) {
+    return histories.find(tagOf(shard, store), rows);
   }
 
   private StoreTag tagOf(int shard, ShardStore store) {
@@ -144,6 +151,7 @@ final class Owner {
   }
 
   private void walk(
+      StoreTag tag,
       Reading reading,
       AlertKeys rows,
       long[] objects,
@@ -165,11 +173,12 @@ final class Owner {
             states[Arrays.binarySearch(objects, state.objectId())] = state;
           }
         };
-    draft.add(rows, walk(reading, rows, keeper));
+    draft.add(rows, walk(tag, reading, rows, keeper));
   }
 
-  private Alerts walk(Reading reading, AlertKeys rows, ObjectState.@Nullable Keeper keeper) {
-    Alerts light = reading.walk(rows, keeper);
+  private Alerts walk(
+      StoreTag tag, Reading reading, AlertKeys rows, ObjectState.@Nullable Keeper keeper) {
+    Alerts light = reading.walk(rows, keeper, histories, tag);
     fromWalks.increment(rows.size());
     return light;
   }

@@ -4,6 +4,7 @@ import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import skytile.alert.Alerts;
+import skytile.alert.AlertsApart;
 import skytile.alert.ObjectState;
 import skytile.alert.Recipe;
 import skytile.coverage.LastLimits;
@@ -60,18 +61,36 @@ record Reading(
 
   /** The same for light alerts, and their objects' states. */
   Alerts walk(AlertKeys rows, ObjectState.@Nullable Keeper keeper) {
+    return read(rows, false, false, curves -> light(rows, curves, limits, keeper)).orElseThrow();
+  }
+
+  /** The same, and leaves their histories to be kept, if those are wanted. */
+  Alerts walk(
+      AlertKeys rows, ObjectState.@Nullable Keeper keeper, WalkedHistories kept, StoreTag tag) {
+    boolean areAsked = kept.areAsked();
     Function<OpenCurves, Alerts> build =
-        curves ->
-            recipe.buildLight(
-                rows.objectIds(), rows.alertIds(), curves, limits, withdrawals, keeper);
-    return read(rows, false, false, build).orElseThrow();
+        curves -> {
+          if (!areAsked
+              || curves.longestPagedBytes() > 0
+              || !kept.takes(rows.size(), curves.recordBytes())) {
+            return light(rows, curves, limits, keeper);
+          }
+          AlertsApart walked =
+              recipe.buildApart(
+                  rows.objectIds(), rows.alertIds(), curves, limits, withdrawals, keeper);
+          kept.add(tag, rows, walked);
+          return walked.light();
+        };
+    return read(rows, areAsked, false, build).orElseThrow();
   }
 
   /**
-   * Builds light alerts with null for their last limits, on which no other field depends. Where
-   * objects have many, a state takes each from one to the next.
+   * Builds light alerts for a filter. Where objects have many, a state takes each from one to the
+   * next.
+   *
+   * @param withLimits if not, their last limits are null. No other field depends on those
    */
-  Alerts walkWithoutLimits(AlertKeys rows) {
+  Alerts walkToFilter(AlertKeys rows, boolean withLimits) {
     boolean areMany = rows.size() >= ALERTS_FOR_A_STATE * rows.objects().length;
     var passing =
         new ObjectState.Keeper() {
@@ -83,19 +102,13 @@ record Reading(
           @Override
           public void take(ObjectState state) {}
         };
-    return read(
-            rows,
-            false,
-            false,
-            curves ->
-                recipe.buildLight(
-                    rows.objectIds(),
-                    rows.alertIds(),
-                    curves,
-                    LastLimits.NONE,
-                    withdrawals,
-                    passing))
-        .orElseThrow();
+    LastLimits known = withLimits ? limits : LastLimits.NONE;
+    return read(rows, false, false, curves -> light(rows, curves, known, passing)).orElseThrow();
+  }
+
+  private Alerts light(
+      AlertKeys rows, OpenCurves curves, LastLimits known, ObjectState.@Nullable Keeper keeper) {
+    return recipe.buildLight(rows.objectIds(), rows.alertIds(), curves, known, withdrawals, keeper);
   }
 
   private <T> Optional<T> read(

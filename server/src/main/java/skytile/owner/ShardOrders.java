@@ -4,11 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
-import skytile.alert.Alerts;
 import skytile.alert.LongHistory;
-import skytile.alert.PreviousDetections;
-import skytile.alert.Recipe;
 import skytile.buffer.AlertBytes;
 import skytile.cluster.Charter;
 import skytile.owner.AlertSource.Built;
@@ -20,22 +16,22 @@ final class ShardOrders {
 
   private static final int NO_SHARD = -1;
 
-  private final @Nullable Heads heads;
+  private final Heads heads;
   private final int[] shardOfRow;
   private final int[][] rowsOfShard;
   private final List<Integer> shards = new ArrayList<>();
   private int runs;
   private long ownBytes;
 
-  /** With heads, an alert whose history is empty goes to no shard. */
-  ShardOrders(AlertKeys keys, @Nullable Heads heads, Charter charter) {
+  /** An alert whose history is empty goes to no shard. */
+  ShardOrders(Heads heads, Charter charter) {
     this.heads = heads;
-    long[] objectIds = keys.objectIds();
+    long[] objectIds = heads.keys().objectIds();
     shardOfRow = new int[objectIds.length];
     int[] counts = new int[charter.shards()];
     long tile = -1;
     for (int row = 0, shard = NO_SHARD; row < objectIds.length; row++) {
-      if (heads != null && heads.alert(row).historyLength() == 0) {
+      if (heads.alert(row).historyLength() == 0) {
         shardOfRow[row] = NO_SHARD;
         ownBytes += heads.end(row) - heads.start(row);
         continue;
@@ -68,27 +64,6 @@ final class ShardOrders {
     return rowsOfShard[shard];
   }
 
-  Heads heads(AlertKeys keys, Recipe recipe, List<Built> answers) {
-    Built[] byShard = byShard(answers);
-    byte[] bytes = new byte[Math.toIntExact(answers.stream().mapToLong(Built::length).sum())];
-    int[] ends = new int[shardOfRow.length];
-    int size =
-        answers.stream().allMatch(it -> it.alerts().previous().length > 0)
-            ? PreviousDetections.ROW_BYTES
-            : 0;
-    byte[] previous = new byte[ends.length * size];
-    int[] next = new int[byShard.length];
-    for (int row = 0, end = 0; row < ends.length; row++) {
-      Alerts light = byShard[shardOfRow[row]].alerts();
-      int at = next[shardOfRow[row]]++;
-      System.arraycopy(light.heads(), light.headStart(at), bytes, end, light.headLength(at));
-      end += light.headLength(at);
-      ends[row] = end;
-      System.arraycopy(light.previous(), at * size, previous, row * size, size);
-    }
-    return new Heads(keys, recipe, bytes, ends, previous);
-  }
-
   /** It releases the answers. */
   BuiltAlerts alerts(List<Built> answers) {
     long bytes = answers.stream().mapToLong(Built::length).sum();
@@ -101,7 +76,7 @@ final class ShardOrders {
     Built[] byShard = byShard(answers);
     int[] next = new int[byShard.length];
     for (int row = 0; row < shardOfRow.length; row++) {
-      if (heads != null && shardOfRow[row] == NO_SHARD) {
+      if (shardOfRow[row] == NO_SHARD) {
         heads.copy(row, out);
         continue;
       }

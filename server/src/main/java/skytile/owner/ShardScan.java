@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
@@ -11,7 +12,9 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import skytile.alert.AlertColumns;
 import skytile.alert.AlertField;
+import skytile.alert.Alerts;
 import skytile.alert.DetectionBatch;
+import skytile.alert.PreviousDetections;
 import skytile.alert.Recipe;
 import skytile.exposure.DetectionLayout;
 import skytile.exposure.Ids;
@@ -23,8 +26,8 @@ import skytile.store.read.OpenCurves;
 import skytile.store.shard.ShardStore;
 
 /**
- * Finds the alerts of one shard that may pass a filter, in steps of some milliseconds, between
- * which it holds nothing of the store.
+ * Finds the alerts of one shard that pass a filter, in steps of some milliseconds, between which it
+ * holds nothing of the store.
  *
  * <p>It takes the visits in <em>rounds</em>, and reads each object of a round once for all its
  * detections in it. Those decide what they can. Only if the filter names other fields are the
@@ -47,9 +50,8 @@ final class ShardScan {
   /** Of light curves, in one step. */
   private static final int WALKED_BYTES = 8 << 20;
 
-  /** Last limits cost less exposure by exposure, so they are left to the alerts' real heads. */
-  private static final Set<AlertField> WALKED =
-      EnumSet.complementOf(EnumSet.range(AlertField.LAST_LIMIT_MJD, AlertField.LAST_LIMIT_FLUX));
+  private static final Set<AlertField> LAST_LIMIT =
+      EnumSet.range(AlertField.LAST_LIMIT_MJD, AlertField.LAST_LIMIT_FLUX);
 
   private final Filter filter;
   private final Set<AlertField> fields;
@@ -83,6 +85,11 @@ final class ShardScan {
       alertIds.add(alertId);
     }
 
+    AlertKeys unmeasured() {
+      return new AlertKeys(
+          objectIds.toLongArray(), alertIds.toLongArray(), new int[alertIds.size()]);
+    }
+
     AlertKeys measured(ShardStore store, long through) {
       return alertIds.isEmpty()
           ? AlertKeys.NONE
@@ -103,9 +110,8 @@ final class ShardScan {
     this.scope = scope;
     this.passedInAll = passedInAll;
     fields = filter.fields();
-    fields.retainAll(WALKED);
     stepRows = filter.isCostly() ? COSTLY_STEP_ROWS : STEP_ROWS;
-    walks = !DetectionBatch.FIELDS.containsAll(fields);
+    walks = filter.readsPrevious() || !DetectionBatch.FIELDS.containsAll(fields);
     layout = recipe.schema().detection().inRowOrder(filter::reads);
   }
 
@@ -131,9 +137,7 @@ final class ShardScan {
         candidates.size() == 0
             && objectsRead == objects.length
             && through + 1 == exposures[exposures.length - 1];
-    return isDone
-        ? Optional.of(passed.measured(reading.store(), through).sorted())
-        : Optional.empty();
+    return isDone ? Optional.of(passed.unmeasured().sorted()) : Optional.empty();
   }
 
   private void startRound(ShardStore store) {
@@ -208,17 +212,18 @@ final class ShardScan {
   private void walkSome(Reading reading) {
     AlertKeys all = candidates;
     AlertKeys some = takeCandidates().sorted();
-    byte[] heads;
+    Alerts light;
     try {
-      heads = reading.walkWithoutLimits(some).heads();
+      light = reading.walkToFilter(some, !Collections.disjoint(fields, LAST_LIMIT));
       pagedBytes = 0;
     } catch (Reading.TooLong found) {
       candidates = all;
       pagedBytes = found.bytes;
       return;
     }
-    var columns = AlertColumns.decode(reading.recipe().schema(), heads, some.size(), fields);
-    filter.mayPass(columns, WALKED).stream()
+    var columns =
+        AlertColumns.decode(reading.recipe().schema(), light.heads(), some.size(), fields);
+    filter.passing(columns.with(PreviousDetections.in(light.previous(), some.size()))).stream()
         .forEach(row -> passed.add(some.objectIds()[row], some.alertIds()[row]));
   }
 

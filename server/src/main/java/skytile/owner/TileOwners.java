@@ -13,7 +13,6 @@ import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import skytile.alert.Alerts;
 import skytile.alert.Recipe;
 import skytile.cluster.ByShard;
@@ -25,6 +24,7 @@ import skytile.cluster.Request;
 import skytile.exposure.DetectionLayout;
 import skytile.exposure.Ids;
 import skytile.filter.Screen;
+import skytile.heads.HeadPage;
 import skytile.owner.AlertSource.BuildAlert;
 import skytile.owner.AlertSource.BuildAlerts;
 import skytile.owner.AlertSource.Built;
@@ -32,6 +32,7 @@ import skytile.owner.AlertSource.FindAlert;
 import skytile.owner.AlertSource.ListAlerts;
 import skytile.owner.AlertSource.Order;
 import skytile.owner.AlertSource.ReadDetections;
+import skytile.owner.PageSource.ReadHeadPages;
 import skytile.world.Futures;
 import skytile.world.World;
 
@@ -73,36 +74,32 @@ public final class TileOwners {
   }
 
   /**
-   * Each shard's alerts in some exposures. Success shows that the last is published, so until that
-   * is known, even shards with none of them must answer.
+   * Each shard's alerts in some exposures, without their lengths. Success shows that the last is
+   * published, so until that is known, even shards with none of them must answer.
    */
   public CompletableFuture<List<AlertKeys>> list(
-      long first, long last, Recipe recipe, ListScope scope, boolean live, boolean unmeasured) {
+      long first, long last, Recipe recipe, ListScope scope, boolean live) {
     return withMap(
             live,
             known -> {
-              List<Integer> asked = new ArrayList<>(known.allShards());
-              List<Integer> empty = new ArrayList<>(scope.shardsWithout(known));
-              if (last <= published.getAsLong()) {
-                asked.removeAll(Set.copyOf(empty));
-                empty.clear();
-              }
-
+              List<Integer> empty = scope.shardsWithout(known);
               return replicas.ask(
-                  asked,
+                  toAsk(known, empty, last),
                   patience(live),
                   shards ->
                       new ListAlerts(
-                          shards, first, last, recipe.version(), scope, live, empty, unmeasured));
+                          shards, first, last, recipe.version(), scope, live, empty, true));
             })
-        .thenApply(
-            replies ->
-                ByShard.join(replies).stream()
-                    .map(it -> it.measuredAs(recipe.schema().history()))
-                    .toList());
+        .thenApply(ByShard::join);
   }
 
-  /** Whether every replica gives heads with their previous detections. */
+  private List<Integer> toAsk(ClusterMap known, List<Integer> empty, long last) {
+    List<Integer> asked = new ArrayList<>(known.allShards());
+    asked.removeAll(last <= published.getAsLong() ? Set.copyOf(empty) : Set.of());
+    return asked;
+  }
+
+  /** Whether every replica gives heads as pages, which have the previous detections. */
   public boolean knowPrevious() {
     return map.get().filter(known -> known.has(FeatureLevel.TIMELINES)).isPresent();
   }
@@ -133,11 +130,7 @@ public final class TileOwners {
         .thenApply(ByShard::join)
         .thenApply(
             answers -> {
-              List<AlertKeys> lists =
-                  answers.stream()
-                      .flatMap(it -> it.alerts().stream())
-                      .map(it -> it.measuredAs(recipe.schema().history()))
-                      .toList();
+              List<AlertKeys> lists = answers.stream().flatMap(it -> it.alerts().stream()).toList();
               return Optional.of(lists).filter(it -> it.size() == answers.size());
             });
   }
@@ -147,65 +140,102 @@ public final class TileOwners {
     return (int) Math.min(alerts, Math.ceilDiv(2L * alerts * shards, allShards));
   }
 
-  /** The scalar fields of some alerts, from their owners' head logs if those have them. */
-  public CompletableFuture<Heads> heads(AlertKeys keys, Recipe recipe, boolean live) {
-    return heads(keys, recipe, live, false);
+  /**
+   * The heads of all that {@link #list} would give, and with the same proof. Owners make those that
+   * their logs lack, for whoever comes next.
+   */
+  public CompletableFuture<PagedHeads> pages(
+      long first, long last, Recipe recipe, ListScope scope, boolean live) {
+    if (!knowPrevious()) {
+      return list(first, last, recipe, scope, live)
+          .thenComposeAsync(lists -> pages(AlertKeys.merge(lists), recipe, live), finisher);
+    }
+    Function<List<Integer>, ReadHeadPages> request =
+        shards ->
+            new ReadHeadPages(
+                shards, first, last, scope, Optional.empty(), recipe.edition(), live, true);
+    return withMap(
+        live, known -> read(toAsk(known, scope.shardsWithout(known), last), request, recipe, live));
   }
 
-  /** The same, with {@link BuildAlerts#wantsAll}. */
-  public CompletableFuture<Heads> heads(
-      AlertKeys keys, Recipe recipe, boolean live, boolean wantsAll) {
+  /** The heads of some alerts, from their owners' head logs if those have them. */
+  public CompletableFuture<PagedHeads> pages(AlertKeys keys, Recipe recipe, boolean live) {
+    if (keys.size() == 0) {
+      return CompletableFuture.completedFuture(PagedHeads.of(recipe, List.of()));
+    }
     return withMap(
         live,
         known -> {
-          Fetch fetch = new Fetch(known, keys, null, recipe, false, live);
-          return fetch
-              .fromOwners(fetch.orders.shards(), wantsAll)
-              .thenApplyAsync(
-                  built -> fetch.orders.heads(keys, recipe, built),
-                  live ? liveHeadsFinisher : finisher);
+          HeadOrders orders = new HeadOrders(keys, known.charter());
+          Function<List<Integer>, ReadHeadPages> request =
+              shards ->
+                  new ReadHeadPages(
+                      shards,
+                      keys.exposureId(0),
+                      keys.lastExposure(),
+                      ListScope.ALL,
+                      Optional.of(orders.keysOf(shards)),
+                      recipe.edition(),
+                      live,
+                      false);
+          return knowPrevious()
+              ? read(orders.shards(), request, recipe, live)
+              : packLightAlerts(orders, recipe, live);
         });
+  }
+
+  private CompletableFuture<PagedHeads> read(
+      List<Integer> shards,
+      Function<List<Integer>, ReadHeadPages> request,
+      Recipe recipe,
+      boolean live) {
+    return replicas
+        .askInOrder(shards, patience(live), request)
+        .thenApplyAsync(
+            replies ->
+                PagedHeads.of(
+                    recipe,
+                    ByShard.join(replies).stream()
+                        .map(it -> HeadPage.of(recipe.schema(), it))
+                        .toList()),
+            live ? liveHeadsFinisher : finisher);
+  }
+
+  /** Release 4.1 has no pages. */
+  private CompletableFuture<PagedHeads> packLightAlerts(
+      HeadOrders orders, Recipe recipe, boolean live) {
+    return replicas
+        .askInOrder(
+            orders.shards(),
+            patience(live),
+            some -> BuildAlerts.light(orders.of(some), recipe, live))
+        .thenApplyAsync(
+            replies -> PagedHeads.of(recipe, List.of(orders.pack(recipe, ByShard.join(replies)))),
+            live ? liveHeadsFinisher : finisher);
+  }
+
+  /** The same, unpacked. */
+  public CompletableFuture<Heads> heads(AlertKeys keys, Recipe recipe, boolean live) {
+    return pages(keys, recipe, live).thenApply(PagedHeads::all);
   }
 
   /** The alerts of these heads, with their histories. */
   public CompletableFuture<BuiltAlerts> whole(Heads heads, boolean live) {
-    return whole(heads.keys(), heads, heads.recipe(), live);
-  }
-
-  /** Alerts with their histories, for a caller that needs no heads. */
-  public CompletableFuture<BuiltAlerts> whole(AlertKeys keys, Recipe recipe, boolean live) {
-    return whole(keys, null, recipe, live);
-  }
-
-  private CompletableFuture<BuiltAlerts> whole(
-      AlertKeys keys, @Nullable Heads heads, Recipe recipe, boolean live) {
-    return withMap(live, known -> new Fetch(known, keys, heads, recipe, true, live).whole());
+    return withMap(live, known -> new Fetch(known, heads, live).whole());
   }
 
   /** The calls for some alerts. */
   private final class Fetch {
     private final ClusterMap known;
-    private final AlertKeys keys;
-    private final @Nullable Heads heads;
-    private final Recipe recipe;
-    private final boolean history;
+    private final Heads heads;
     private final boolean live;
     private final ShardOrders orders;
 
-    Fetch(
-        ClusterMap known,
-        AlertKeys keys,
-        @Nullable Heads heads,
-        Recipe recipe,
-        boolean history,
-        boolean live) {
+    Fetch(ClusterMap known, Heads heads, boolean live) {
       this.known = known;
-      this.keys = keys;
       this.heads = heads;
-      this.recipe = recipe;
-      this.history = history;
       this.live = live;
-      orders = new ShardOrders(keys, heads, known.charter());
+      orders = new ShardOrders(heads, known.charter());
     }
 
     CompletableFuture<BuiltAlerts> whole() {
@@ -214,21 +244,25 @@ public final class TileOwners {
           : Futures.attempt(this::fromNearest).thenApplyAsync(orders::alerts, finisher);
     }
 
-    CompletableFuture<List<Built>> fromOwners(List<Integer> shards, boolean wantsAll) {
+    CompletableFuture<List<Built>> fromOwners(List<Integer> shards) {
       return replicas
-          .askInOrder(shards, patience(live), some -> request(some, List.of(), wantsAll))
+          .askInOrder(shards, patience(live), some -> request(some, List.of()))
           .thenApply(ByShard::join);
     }
 
     /**
      * A shard is read on this node if its curves are in the page cache here. Otherwise its owner
-     * reads it, so that a cold field is read once, by all disks together.
+     * reads it, so that a cold field is read once, by all disks together. Short histories always
+     * come from the owner, which may still have them from its walk.
      */
     CompletableFuture<List<Built>> fromNearest() {
+      if (heads.keys().allCurveBytes() <= (long) WalkedHistories.MOST_MEAN_BYTES * heads.size()) {
+        return fromOwners(orders.shards());
+      }
       List<Integer> shared =
           orders.shards().stream().filter(it -> replicas.isLaterReplica(known, it)).toList();
       return replicas
-          .ask(orders.shards(), patience(live), some -> request(some, shared, false))
+          .ask(orders.shards(), patience(live), some -> request(some, shared))
           .thenApply(ByShard::join)
           .thenCompose(
               cached -> {
@@ -237,28 +271,23 @@ public final class TileOwners {
                 }
                 Set<Integer> cold = new TreeSet<>(shared);
                 cached.forEach(built -> cold.remove(built.shard()));
-                return fromOwners(List.copyOf(cold), false)
+                return fromOwners(List.copyOf(cold))
                     .thenApply(rest -> Stream.concat(cached.stream(), rest.stream()).toList());
               });
     }
 
-    private BuildAlerts request(
-        List<Integer> shards, List<Integer> onlyIfCached, boolean wantsAll) {
+    private BuildAlerts request(List<Integer> shards, List<Integer> onlyIfCached) {
       return new BuildAlerts(
           shards.stream().map(this::order).toList(),
-          recipe.version(),
-          history,
+          heads.recipe().version(),
+          /* history= */ true,
           live,
           onlyIfCached,
-          recipe.schema().columns(),
-          /* pagesIds= */ true,
-          wantsAll);
+          heads.recipe().schema().columns(),
+          /* pagesIds= */ true);
     }
 
     private Order order(int shard) {
-      if (heads == null) {
-        return new Order(shard, keys.select(orders.rowsOf(shard)));
-      }
       Heads some = heads.select(orders.rowsOf(shard));
       return some.areJoinable()
           ? new Order(shard, some.keys(), some.bytes(), some.ends())

@@ -14,6 +14,7 @@ import skytile.alert.LightAlert;
 import skytile.buffer.AlertBytes;
 import skytile.buffer.SlabRanges;
 import skytile.owner.Heads;
+import skytile.owner.PagedHeads;
 import skytile.spool.SpoolIndex.Filing;
 import skytile.spool.SpooledHistory.Prefix;
 import skytile.world.Invariants;
@@ -78,7 +79,8 @@ public final class HistorySpool implements AutoCloseable {
   }
 
   /** Lets histories grow by these heads, also where nobody takes their alerts. */
-  public void follow(Heads heads) {
+  public void follow(PagedHeads paged) {
+    Heads heads = paged.select(index.holding(paged.keys().objectIds()));
     for (int row = 0; row < heads.size(); row++) {
       index.learn(heads.keys().objectIds()[row], heads.alert(row), heads.keys().alertIds()[row]);
     }

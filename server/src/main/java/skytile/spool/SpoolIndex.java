@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import skytile.alert.LightAlert;
 import skytile.buffer.SlabRanges;
@@ -57,6 +58,13 @@ final class SpoolIndex {
     this.writer = writer;
     this.memoryBytes = memoryBytes;
     this.heapBytes = heapBytes;
+  }
+
+  /** The indexes of those objects that it has anything of. */
+  synchronized int[] holding(long[] objectIds) {
+    return IntStream.range(0, objectIds.length)
+        .filter(at -> recent.containsKey(objectIds[at]) || filed.containsKey(objectIds[at]))
+        .toArray();
   }
 
   /** Lets an object's histories learn from a joinable head. */

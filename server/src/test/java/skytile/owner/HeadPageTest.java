@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.EnumSet;
@@ -12,6 +13,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.avro.generic.GenericDatumReader;
 import org.apache.avro.generic.GenericRecord;
@@ -40,6 +43,8 @@ import skytile.world.SimulatedDisk;
 
 /** Packed heads, and the previous detections in them, against the walk that defines alerts. */
 class HeadPageTest {
+  private static final Set<AlertField> ALL = EnumSet.allOf(AlertField.class);
+
   static IntStream seeds() {
     return IntStream.range(0, 4 * Recipe.NEWEST);
   }
@@ -62,31 +67,49 @@ class HeadPageTest {
       survey.declare(version >= 3 && random.nextInt(5) == 0 ? random.nextInt(1, 8) : 0);
       long id = shard.visit(60_000 + visit * 0.7, 6);
       Recipe recipe = Recipe.of(new Edition(version, survey.declared()));
-      AlertKeys rows = shard.alerts(id, id);
+      AlertKeys rows = shard.alerts(id - random.nextInt(2), id);
       Alerts light =
           new Reading(shard.store, recipe, LastLimits.NONE, Withdrawals.NONE).walk(rows, null);
 
       HeadPage page = HeadPage.of(recipe.schema(), light);
 
-      int[] some = random.ints(2L * rows.size(), 0, rows.size()).toArray();
-      Alerts unpacked = page.select(some);
-      for (int at = 0; at < some.length; at++) {
-        int row = some[at];
-        assertThat(unpacked.bytes(at)).isEqualTo(light.bytes(row));
-        assertThat(previousOf(unpacked, at)).isEqualTo(previousOf(light, row));
-        assertThat(page.find(rows.objectIds()[row], rows.alertIds()[row], at)).isEqualTo(row);
+      for (int row = 0; row < rows.size(); row++) {
+        int likely = random.nextInt(rows.size() + 1);
+        assertThat(page.find(rows.objectIds()[row], rows.alertIds()[row], likely)).isEqualTo(row);
       }
       assertThat(page.find(rows.objectIds()[0], Ids.alertId(id + 1, 0), 0)).isEqualTo(-1);
-      assertSameColumns(page, recipe, light, random.nextBoolean());
+      assertSameColumns(page.columns(ALL), recipe, light);
+
+      PagedHeads merged = PagedHeads.of(recipe, dealt(page, recipe, random));
+      assertThat(merged.keys().alertIds()).isEqualTo(rows.alertIds());
+      assertSameColumns(merged.columns(ALL, 0, rows.size()), recipe, light);
+      int from = random.nextInt(rows.size());
+      int[] some =
+          IntStream.range(0, rows.size() - from).filter(_ -> random.nextBoolean()).toArray();
+      Heads unpacked = merged.between(from, rows.size()).select(some);
+      for (int at = 0; at < some.length; at++) {
+        assertThat(Arrays.copyOfRange(unpacked.bytes(), unpacked.start(at), unpacked.end(at)))
+            .isEqualTo(light.bytes(from + some[at]));
+      }
     }
   }
 
-  private static void assertSameColumns(
-      HeadPage page, Recipe recipe, Alerts light, boolean withDeclared) {
+  /** The rows in pages of very uneven sizes, as owners send them. */
+  private static List<HeadPage> dealt(HeadPage page, Recipe recipe, Random random) {
+    return IntStream.range(0, page.size())
+        .boxed()
+        .collect(Collectors.groupingBy(_ -> Integer.numberOfTrailingZeros(random.nextInt())))
+        .values()
+        .stream()
+        .map(rows -> page.packed(rows.stream().mapToInt(row -> row).toArray()))
+        .map(packed -> HeadPage.of(recipe.schema(), packed))
+        .toList();
+  }
+
+  private static void assertSameColumns(AlertColumns got, Recipe recipe, Alerts light) {
     AlertColumns expected =
         AlertColumns.decode(recipe.schema(), light.heads(), light.size())
             .with(PreviousDetections.in(light.previous(), light.size()));
-    AlertColumns got = page.columns(EnumSet.allOf(AlertField.class), withDeclared);
     for (AlertField field : AlertField.ALL) {
       if (field.mayBeNull()) {
         assertThat(got.doubles(field)).as(field.fieldName()).isEqualTo(expected.doubles(field));
@@ -98,8 +121,11 @@ class HeadPageTest {
       assertThat(got.previous(value)).isEqualTo(expected.previous(value));
       assertThat(got.previous(value, 5)).isEqualTo(expected.previous(value, 5));
     }
-    for (Column column : withDeclared ? recipe.schema().columns() : List.<Column>of()) {
+    for (Column column : recipe.schema().columns()) {
       assertThat(got.declared().reals(column)).isEqualTo(expected.declared().reals(column));
+      assertThat(got.declared().wholes(column))
+          .usingRecursiveComparison()
+          .isEqualTo(expected.declared().wholes(column));
     }
   }
 
@@ -121,8 +147,7 @@ class HeadPageTest {
       AlertKeys rows = shard.alerts(id, id);
       Alerts light = reading.walk(rows, null);
       Alerts whole = reading.walk(rows, true, false).orElseThrow();
-      AlertColumns got =
-          HeadPage.of(recipe.schema(), light).columns(EnumSet.of(AlertField.BAND), false);
+      AlertColumns got = HeadPage.of(recipe.schema(), light).columns(EnumSet.of(AlertField.BAND));
 
       for (int row = 0; row < rows.size(); row++) {
         GenericRecord alert =
@@ -175,13 +200,6 @@ class HeadPageTest {
 
   private static double number(GenericRecord record, String name) {
     return ((Number) record.get(name)).doubleValue();
-  }
-
-  private static List<Byte> previousOf(Alerts light, int row) {
-    int size = PreviousDetections.ROW_BYTES;
-    return IntStream.range(row * size, (row + 1) * size)
-        .mapToObj(at -> light.previous()[at])
-        .toList();
   }
 
   @Test

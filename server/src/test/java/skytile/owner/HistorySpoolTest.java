@@ -25,6 +25,7 @@ import skytile.exposure.Edition;
 import skytile.exposure.RandomColumns;
 import skytile.exposure.Withdrawals;
 import skytile.exposure.Withdrawals.Withdrawal;
+import skytile.heads.HeadPage;
 import skytile.spool.Claim;
 import skytile.spool.HistorySpool;
 import skytile.spool.SpoolFiles;
@@ -130,7 +131,7 @@ class HistorySpoolTest {
       } else if (id % 10 == 0) {
         assertThat(read(spool, heads(id))).as("exposure %d", id).isEqualTo(40);
       } else {
-        spool.follow(heads(id));
+        spool.follow(paged(id));
       }
     }
     assertThat(spool.diskBytes() > 0).isEqualTo(memoryBytes < AMPLE);
@@ -141,9 +142,9 @@ class HistorySpoolTest {
     steady(3, 30);
     HistorySpool spool = spool(AMPLE, 1 << 20);
     add(spool, heads(20), false);
-    LongStream.of(23, 20, 22).forEach(id -> spool.follow(heads(id)));
+    LongStream.of(23, 20, 22).forEach(id -> spool.follow(paged(id)));
     assertThat(read(spool, heads(24))).isZero();
-    spool.follow(heads(21));
+    spool.follow(paged(21));
     assertThat(read(spool, heads(24))).isEqualTo(3);
   }
 
@@ -155,7 +156,7 @@ class HistorySpoolTest {
     shard.pile = 300;
     for (int visit = 0; visit < 6; visit++) {
       recipes.add(recipes.getLast());
-      spool.follow(heads(shard.visit(60_001 + visit, 15)));
+      spool.follow(paged(shard.visit(60_001 + visit, 15)));
     }
     assertThat(read(spool, heads(20))).isEqualTo(8);
     assertThat(spool.memoryBytes()).isEqualTo(Pages.BYTES);
@@ -240,7 +241,7 @@ class HistorySpoolTest {
       HistorySpool spool = spool(AMPLE, 1 << 20);
       shard = first;
       add(spool, heads(25), false);
-      LongStream.range(25, 30).forEach(id -> spool.follow(heads(id)));
+      LongStream.range(25, 30).forEach(id -> spool.follow(paged(id)));
       shard = new StaredShard(new SimulatedDisk(2), 8, seed);
       IntStream.range(0, 30).forEach(visit -> shard.visit(60_000 + visit, 3));
       Heads other = heads(seed % 2 == 0 ? 20 : 30);
@@ -310,6 +311,12 @@ class HistorySpoolTest {
     }
     found.alerts().release();
     return (int) IntStream.of(rows).filter(row -> heads.alert(row).historyLength() > 0).count();
+  }
+
+  private PagedHeads paged(long exposureId) {
+    Reading reading = reading(recipeOf(exposureId));
+    Alerts light = reading.walk(shard.alerts(exposureId, exposureId), null);
+    return PagedHeads.of(reading.recipe(), List.of(HeadPage.of(reading.recipe().schema(), light)));
   }
 
   private Heads heads(long exposureId) {

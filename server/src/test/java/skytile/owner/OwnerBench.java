@@ -73,8 +73,9 @@ public final class OwnerBench {
     Recipe recipe = Recipe.of(new Edition(3, columns));
     MeterRegistry meters = new SimpleMeterRegistry();
     HotObjects hot = new HotObjects(1 << 30, () -> 0);
-    Owner owner = new Owner(hot, meters);
-    Owner full = new Owner(new HotObjects(0, () -> 0), new SimpleMeterRegistry());
+    WalkedHistories none = new WalkedHistories(0, () -> 0);
+    Owner owner = new Owner(hot, none, meters);
+    Owner full = new Owner(new HotObjects(0, () -> 0), none, new SimpleMeterRegistry());
     for (int visit = 0; visit <= history + timed; visit++) {
       long id = shard.visit(60_000 + visit * Double.parseDouble(words[2]), Integer.MAX_VALUE);
       var reading = new Reading(shard.store, recipe, LastLimits.NONE, withdrawals);
@@ -84,7 +85,7 @@ public final class OwnerBench {
         AlertKeys rows =
             time("list", () -> shard.alerts(id, id).measuredAs(recipe.schema().history()));
         Alerts light = time("hot head", () -> owner.heads(0, reading, rows));
-        Owner fresh = new Owner(new HotObjects(1 << 30, () -> 0), new SimpleMeterRegistry());
+        Owner fresh = new Owner(new HotObjects(1 << 30, () -> 0), none, new SimpleMeterRegistry());
         time("cold head", () -> fresh.heads(0, reading, rows));
         time("head with no room", () -> full.heads(0, reading, rows));
         time("walked light", () -> reading.walk(rows, false, false));
@@ -94,7 +95,7 @@ public final class OwnerBench {
             "join",
             () ->
                 new Heads(rows, recipe, light.heads(), light.headEnds())
-                    .join(shard.store, withdrawals, false, out));
+                    .join(shard.store, new ByteBuffer[rows.size()], withdrawals, false, out));
         out.discard();
         AlertKeys old = shard.alerts(id - history / 2, id - history / 2);
         time("replayed light", () -> reading.walk(old, false, false));

@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -28,6 +30,7 @@ import skytile.exposure.Edition;
 import skytile.exposure.RandomColumns;
 import skytile.exposure.Withdrawals;
 import skytile.exposure.Withdrawals.Withdrawal;
+import skytile.heads.HeadPage;
 import skytile.sky.Cone;
 import skytile.sky.Vector;
 import skytile.world.SimulatedDisk;
@@ -39,12 +42,17 @@ class OwnerTest {
   private final List<Withdrawal> withdrawn = new ArrayList<>();
   private long nowNanos;
 
+  /** The newest. */
+  private Owner owner;
+
+  private int fromWalks;
+
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4, 5, 6})
   void givesTheBytesOfTheWalkThroughEvictionsRestartsWithdrawalsAndCuts(int seed) {
     StaredShard shard = new StaredShard(new SimulatedDisk(seed), 12, seed);
     Random random = shard.random;
-    Owner owner = randomOwner(random);
+    randomOwner(random);
     double mjd = 60_000;
     int recipe = 2;
     for (int step = 0; step < 600; step++) {
@@ -52,7 +60,7 @@ class OwnerTest {
       nowNanos += HotObjects.IDLE.toNanos() / 3;
       long last = shard.visit(random.nextInt(80) == 0 ? mjd - 20 : mjd, 15);
       switch (random.nextInt(100)) {
-        case 0 -> owner = randomOwner(random);
+        case 0 -> randomOwner(random);
         case 1 ->
             withdrawn.add(
                 new Withdrawal(
@@ -82,6 +90,7 @@ class OwnerTest {
       }
     }
     assertThat(heads("state")).isGreaterThan(1500);
+    assertThat(fromWalks).isGreaterThan(100);
   }
 
   @ParameterizedTest
@@ -99,7 +108,7 @@ class OwnerTest {
           }
           return exposure.with(survey.extras(values));
         };
-    Owner owner = owner(new HotObjects(1 << 20, () -> nowNanos));
+    owner(new HotObjects(1 << 20, () -> nowNanos));
     List<Recipe> recipes = new ArrayList<>();
     for (int step = 0; step < 400; step++) {
       survey.declare(random.nextInt(40) == 0 ? random.nextInt(1, 2 + seed * seed * seed) : 0);
@@ -132,13 +141,14 @@ class OwnerTest {
     }
     assertThat(survey.declared()).anyMatch(Column::history).anyMatch(it -> !it.history());
     assertThat(heads("state")).isGreaterThan(1200);
+    assertThat(fromWalks).isGreaterThan(100);
   }
 
   private Owner randomOwner(Random random) {
     return owner(new HotObjects(random.nextInt(12_000, 40_000), () -> nowNanos));
   }
 
-  private static void assertWalked(Alerts got, Reading reading, AlertKeys rows) {
+  private void assertWalked(Alerts got, Reading reading, AlertKeys rows) {
     Alerts light = reading.walk(rows, false, false).orElseThrow();
     for (int row = 0; row < rows.size(); row++) {
       assertThat(got.bytes(row)).isEqualTo(light.bytes(row));
@@ -150,12 +160,17 @@ class OwnerTest {
       return;
     }
     AlertBytes.Builder out = new AlertBytes.Builder(0, 0);
-    assertThat(heads.join(reading.store(), reading.withdrawals(), false, out)).isTrue();
+    ByteBuffer[] kept = owner.walkedHistories(0, reading.store(), rows);
+    fromWalks += (int) Arrays.stream(kept).filter(it -> it != null && it.hasRemaining()).count();
+    AlertKeys measured =
+        PagedHeads.of(reading.recipe(), List.of(HeadPage.of(reading.recipe().schema(), got)))
+            .keys();
+    assertThat(heads.join(reading.store(), kept, reading.withdrawals(), false, out)).isTrue();
     AlertBytes joined = out.build();
     Alerts whole = reading.walk(rows, true, false).orElseThrow();
     for (int row = 0; row < rows.size(); row++) {
       assertThat(joined.bytes(row)).isEqualTo(whole.bytes(row));
-      assertThat(heads.measured().keys().cost(row, reading.recipe().schema()))
+      assertThat(measured.cost(row, reading.recipe().schema()))
           .isGreaterThanOrEqualTo(joined.length(row));
     }
     joined.release();
@@ -164,7 +179,7 @@ class OwnerTest {
   @Test
   void anAlertThatTheStatesHavePassedIsWalkedAndLeavesThemAlone() {
     StaredShard shard = aged(100, 200);
-    Owner owner = owner(new HotObjects(1 << 20, () -> nowNanos));
+    owner(new HotObjects(1 << 20, () -> nowNanos));
     for (long exposure : new long[] {196, 198, 150, 199, 200}) {
       AlertKeys rows = shard.alerts(exposure, exposure);
       assertWalked(owner.heads(0, reading(shard, 3), rows), reading(shard, 3), rows);
@@ -177,7 +192,7 @@ class OwnerTest {
   @Test
   void aWithdrawalCostsOneWalkOfTheObjectsNearItAndNoneOfOthers() {
     StaredShard shard = aged(20, 200);
-    Owner owner = owner(new HotObjects(1 << 20, () -> nowNanos));
+    owner(new HotObjects(1 << 20, () -> nowNanos));
     for (long exposure = 191; exposure <= 200; exposure++) {
       // No object of the shard was detected on chip 9.
       withdrawn.add(
@@ -210,7 +225,7 @@ class OwnerTest {
   @Test
   void idleObjectsGiveWayToAFieldThatComesBack() {
     StaredShard shard = aged(100, 70);
-    Owner owner = owner(new HotObjects(60_000, () -> nowNanos));
+    owner(new HotObjects(60_000, () -> nowNanos));
     for (long exposure = 60; exposure <= 62; exposure++) {
       owner.heads(0, reading(shard, 3), shard.alerts(exposure, exposure).where(row -> row >= 5));
     }
@@ -225,7 +240,7 @@ class OwnerTest {
   @Test
   void anObjectOfAHundredThousandDetectionsIsWalkedOnce() {
     StaredShard shard = aged(1, 100_020);
-    Owner owner = owner(new HotObjects(1 << 20, () -> nowNanos));
+    owner(new HotObjects(1 << 20, () -> nowNanos));
     assertThatThrownBy(
             () ->
                 owner.heads(
@@ -251,7 +266,8 @@ class OwnerTest {
   }
 
   private Owner owner(HotObjects hot) {
-    return new Owner(hot, meters);
+    owner = new Owner(hot, new WalkedHistories(100_000, () -> nowNanos), meters);
+    return owner;
   }
 
   private Reading reading(StaredShard shard, int recipe) {

@@ -4,25 +4,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import skytile.cluster.Peers;
 import skytile.exposure.Band;
 import skytile.exposure.Exposure;
 import skytile.filter.Filter;
@@ -30,8 +28,6 @@ import skytile.filter.Where;
 import skytile.limit.Holder;
 import skytile.limit.Origin;
 import skytile.limit.StreamLimits;
-import skytile.owner.AlertSource;
-import skytile.owner.AlertSource.BuildAlerts;
 import skytile.owner.StreamPart;
 import skytile.publish.chunk.ChunkBytes;
 import skytile.publish.range.Selection;
@@ -405,31 +401,26 @@ class CatchingUpTest {
    * once, as {@link HeadLogSimulationTest} shows of a real head log.
    */
   private void observe(Site.Machine machine) {
-    Peers peers = machine.services.peers();
-    Peers owner = new Peers(peers.self(), List.of(), machine.life, new Unplugged());
-    new AlertSource(machine.life.world(), owner, machine.services.shards());
-    LongSet logged = new LongOpenHashSet();
+    Set<Long> logged = new HashSet<>();
     long[] freeNanos = {machine.life.nanoTime(), machine.life.nanoTime()};
-    peers.handle(
-        BuildAlerts.class,
-        request -> {
-          long before = workNanos();
-          for (AlertSource.Order order : request.orders()) {
-            heads +=
-                request.history()
-                    ? order.rows().size() - order.headEnds().length
-                    : LongStream.of(order.rows().alertIds()).filter(logged::add).count();
-            histories += request.history() ? order.rows().size() : 0;
+    OwnerCalls.intercept(
+        machine,
+        call -> {
+          if (call.kind() == OwnerCalls.Kind.LISTING) {
+            return CompletableFuture.completedFuture(null);
           }
+          long before = workNanos();
+          heads += call.givesHeads() ? call.alertIds().stream().filter(logged::add).count() : 0;
+          histories += call.givesHeads() ? 0 : call.alertIds().size();
           long nowNanos = machine.life.nanoTime();
-          int own = request.history() ? 1 : 0;
+          int own = call.givesHeads() ? 0 : 1;
           long nanos = workNanos() - before;
           freeNanos[own] =
               Math.max(freeNanos[own], nowNanos) + (freeNanos[1 - own] > nowNanos ? 2 : 1) * nanos;
           CompletableFuture<Void> turn = new CompletableFuture<>();
           machine.life.schedule(
               Duration.ofNanos(freeNanos[own] - nowNanos), () -> turn.complete(null));
-          return turn.thenCompose(_ -> owner.call(owner.self(), request));
+          return turn;
         });
   }
 

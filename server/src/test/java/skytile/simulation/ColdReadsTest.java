@@ -95,6 +95,12 @@ class ColdReadsTest {
   }
 
   @Test
+  void shortHistoriesComeFromTheOwnerThatHasWalkedThem() {
+    assertThat(builders(3)).containsExactly(0, 1, 2);
+    assertThat(builds).allMatch(it -> site.first.firstReplica(it.shard()) == it.node());
+  }
+
+  @Test
   void aColdFieldIsReadByEachShardsFirstReplica() {
     site.machines.forEach(it -> it.disk.keepCold());
     assertThat(builders()).containsExactly(0, 1, 2);

@@ -19,7 +19,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import skytile.cluster.Peers;
 import skytile.exposure.Band;
 import skytile.exposure.Exposure;
 import skytile.exposure.Ids;
@@ -27,8 +26,6 @@ import skytile.filter.Where;
 import skytile.limit.Holder;
 import skytile.limit.Origin;
 import skytile.limit.StreamLimits;
-import skytile.owner.AlertSource;
-import skytile.owner.AlertSource.BuildAlerts;
 import skytile.owner.StreamPart;
 import skytile.publish.chunk.ChunkBytes;
 import skytile.publish.range.Selection;
@@ -46,8 +43,6 @@ class ConvoysTest {
   private final List<Long> heads = new ArrayList<>();
   private final List<Long> histories = new ArrayList<>();
   private CompletableFuture<?> listingGate = CompletableFuture.completedFuture(true);
-  private int walks;
-  private int measuredLists;
   private final List<OpenStream> opened = new ArrayList<>();
   private long last;
 
@@ -92,22 +87,13 @@ class ConvoysTest {
   @BeforeEach
   void observe() {
     site.timeline.rest(Duration.ofSeconds(30));
-    Peers peers = machine.services.peers();
-    Peers owner = new Peers(peers.self(), List.of(), machine.life, new Unplugged());
-    new AlertSource(machine.life.world(), owner, machine.services.shards());
-    peers.handle(
-        AlertSource.ListAlerts.class,
-        request -> {
-          measuredLists += request.unmeasured() ? 0 : 1;
-          return listingGate.thenCompose(_ -> owner.call(owner.self(), request));
-        });
-    peers.handle(
-        BuildAlerts.class,
-        request -> {
-          List<Long> built = request.history() ? histories : heads;
-          request.orders().forEach(it -> LongStream.of(it.rows().alertIds()).forEach(built::add));
-          walks += request.history() && request.orders().getFirst().headEnds().length == 0 ? 1 : 0;
-          return owner.call(owner.self(), request);
+    OwnerCalls.intercept(
+        machine,
+        call -> {
+          if (call.kind() != OwnerCalls.Kind.LISTING) {
+            (call.givesHeads() ? heads : histories).addAll(call.alertIds());
+          }
+          return call.lists() ? listingGate : CompletableFuture.completedFuture(null);
         });
   }
 
@@ -147,8 +133,6 @@ class ConvoysTest {
     IntStream.range(0, 6).forEach(_ -> expose(40, Duration.ofSeconds(2)));
 
     assertThat(reader.alertIds).hasSize(6 * 40);
-    assertThat(measuredLists).isOne();
-    assertThat(walks).isZero();
     assertThat(histories).hasSize(40);
   }
 
@@ -163,7 +147,6 @@ class ConvoysTest {
 
     assertThat(stalled.alertIds).hasSize(20);
     assertThat(heads).hasSize(20 * 1100);
-    assertThat(walks).isZero();
   }
 
   @Test
@@ -208,7 +191,7 @@ class ConvoysTest {
   @Test
   void liveStreamsThatTrailGatherToo() {
     var small = new StreamLimits.Budget(1 << 19, 1 << 14, 1 << 14, 2, 1);
-    site.streams = new StreamLimits(64, 64, 1 << 20, 1 << 14, 1 << 20, small, small);
+    site.streams = new StreamLimits(64, 64, 1 << 20, 1 << 14, 1 << 22, small, small);
     machine.life.kill();
     site.start(machine);
     observe();

@@ -21,13 +21,9 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import skytile.cluster.Peers;
 import skytile.exposure.Band;
 import skytile.exposure.Exposure;
 import skytile.filter.Where;
-import skytile.owner.AlertSource;
-import skytile.owner.AlertSource.BuildAlerts;
-import skytile.owner.AlertSource.ListAlerts;
 import skytile.owner.StreamPart;
 import skytile.publish.range.Selection;
 import skytile.publish.send.AvroContainer;
@@ -107,19 +103,14 @@ class CrowdedStreamsTest {
   @Test
   void readersAtDifferentExposuresWaitForTheirListings() {
     IntStream.range(0, 8).forEach(_ -> expose(1100));
-    Peers peers = machine.services.peers();
-    Peers owner = new Peers(peers.self(), List.of(), machine.life, new Unplugged());
-    new AlertSource(machine.life.world(), owner, machine.services.shards());
     Set<Long> listed = new HashSet<>();
     CompletableFuture<?> gate = new CompletableFuture<>();
-    peers.handle(
-        ListAlerts.class,
-        request -> {
-          listed.add(request.first());
-          return gate.thenCompose(_ -> owner.call(owner.self(), request));
+    OwnerCalls.intercept(
+        machine,
+        call -> {
+          listed.add(call.first());
+          return gate;
         });
-    peers.handle(
-        BuildAlerts.class, request -> gate.thenCompose(_ -> owner.call(owner.self(), request)));
 
     List<SimulatedSocket> readers = new ArrayList<>();
     for (long id = 1; id <= last; id++) {

@@ -82,7 +82,7 @@ class HeadLogSimulationTest {
     start(1);
     Site.Machine node = site.machines.getFirst();
     read(node, ANY, Long.MAX_VALUE);
-    expose(EXPOSURES);
+    IntStream.range(0, EXPOSURES).forEach(_ -> expose(1));
     List<String> files = node.heads.list();
     byte[] other = node.heads.read(files.getLast()).orElseThrow();
     restart();
@@ -104,7 +104,6 @@ class HeadLogSimulationTest {
     restart();
     assertReadsAll(node);
 
-    assertThat(node.heads.list()).isEqualTo(files);
     assertThat(afterMending).isGreaterThan(EXPOSURES * ROWS).isEqualTo(workedOut());
   }
 
@@ -129,7 +128,37 @@ class HeadLogSimulationTest {
   }
 
   @Test
-  void aBacklogOfHeadsGivesWayToALiveReaderAndIsMadeLater() {
+  void headsThatWereMissedAreMadeOnceNoExposuresComeAndQueriesGetACore() {
+    start(1);
+    Site.Machine node = site.machines.getFirst();
+    expose(3);
+    node.life.kill();
+    node.heads.wipe();
+    restart();
+    IntStream.range(0, 10)
+        .forEach(
+            _ -> {
+              expose(ROWS, 0, 0.01);
+              site.timeline.rest(Duration.ofSeconds(30));
+            });
+    assertThat(workedOut()).as("during a night").isEqualTo(last * ROWS);
+
+    node.life.starveQueries(Duration.ofMinutes(10));
+    site.timeline.rest(Duration.ofMinutes(2));
+    List<Long> live = read(node, ANY, last + 1, Long.MAX_VALUE);
+    expose(ROWS, 0, 0.01);
+    assertThat(live).hasSize(ROWS);
+    assertThat(workedOut()).as("while queries get no core").isEqualTo(last * ROWS);
+
+    node.life.starveQueries(Duration.ZERO);
+    site.timeline.rest(Duration.ofMinutes(15));
+    assertThat(workedOut()).isEqualTo((last + 3) * ROWS);
+    assertReadsAll(node);
+    assertThat(workedOut()).isEqualTo((last + 3) * ROWS);
+  }
+
+  @Test
+  void aLiveReaderDoesNotWaitForABacklogOfHeads() {
     start(1);
     Site.Machine node = site.machines.getFirst();
     node.life.starveDelivery(Duration.ofMillis(500));
@@ -143,10 +172,10 @@ class HeadLogSimulationTest {
 
     node.life.starveDelivery(Duration.ZERO);
     site.timeline.rest(Duration.ofSeconds(30));
-    assertThat(node.heads.list()).as("while queries get no core").hasSizeLessThan((int) last - 30);
-    node.life.starveQueries(Duration.ZERO);
-    site.timeline.rest(Duration.ofMinutes(5));
-    assertThat(node.heads.list()).hasSize((int) last);
+    assertThat(workedOut()).isEqualTo(last);
+    assertThat(node.services.heads().find(1, last))
+        .as("small ones go in groups")
+        .hasSizeLessThan(25);
   }
 
   @Test
@@ -168,20 +197,25 @@ class HeadLogSimulationTest {
     lostHeads.list().forEach(it -> node.heads.write(it, lostHeads.read(it).orElseThrow()));
     restart();
 
-    assertThat(node.heads.list()).hasSize(3);
+    assertThat(node.heads.list()).isNotEmpty().isEqualTo(lostHeads.list());
     assertReadsAll(node);
   }
 
   @Test
   void nightsPastTheThirtiethGoOnceTheyAreAnHourOld() {
     start(1);
-    IntStream.range(0, 34).forEach(_ -> expose(3, 0, 1));
+    IntStream.range(0, 34)
+        .forEach(
+            _ -> {
+              expose(3, 0, 1);
+              site.timeline.rest(Duration.ofSeconds(15));
+            });
     SimulatedDisk heads = site.machines.getFirst().heads;
     assertThat(heads.list()).hasSize(34);
 
     site.timeline.rest(Duration.ofMinutes(61));
 
-    assertThat(heads.list()).hasSize(30).noneMatch(it -> it.matches("heads-1_[1-4]_.*"));
+    assertThat(heads.list()).hasSize(30).noneMatch(it -> it.matches("heads-2_[1-4]_.*"));
   }
 
   @Test

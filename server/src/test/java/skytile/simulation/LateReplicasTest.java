@@ -27,7 +27,7 @@ class LateReplicasTest {
   private final List<Object> ends = new ArrayList<>();
   private Site.Machine leader;
   private Site.Machine follower;
-  private int remoteListings;
+  private int remoteReads;
 
   @BeforeEach
   void watchTheFollower() {
@@ -37,8 +37,8 @@ class LateReplicasTest {
     site.links.onCall =
         (from, request) -> {
           if (from == follower.member.id()
-              && new String(request, US_ASCII).contains("ListAlerts")) {
-            remoteListings++;
+              && new String(request, US_ASCII).contains("ReadHeadPages")) {
+            remoteReads++;
           }
         };
     save(1);
@@ -52,7 +52,7 @@ class LateReplicasTest {
   @Test
   void itAsksOtherReplicas() {
     streamWhileTheReplicasAreLate();
-    assertThat(remoteListings).isPositive();
+    assertThat(remoteReads).isPositive();
   }
 
   @Test

@@ -116,7 +116,7 @@ class OwnLinkTest {
       drill.site.links.heldNanos =
           (from, to, request) ->
               (Links.isNamed(request, "TrialBytes") && (allAreSlow || to == id))
-                      || (Links.isNamed(request, "BuildAlerts") && from == id)
+                      || (Links.isNamed(request, "ReadHeadPages") && from == id)
                   ? 30 * SECOND
                   : 0;
       SimulatedSocket reader = open(drill.site, slow, 1 << 20, 0);

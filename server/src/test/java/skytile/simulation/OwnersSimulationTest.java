@@ -34,6 +34,7 @@ import skytile.owner.BuiltAlerts;
 import skytile.owner.Heads;
 import skytile.owner.ListScope;
 import skytile.owner.LiveWaits;
+import skytile.owner.PagedHeads;
 import skytile.owner.StreamPart;
 import skytile.owner.TileOwners;
 import skytile.save.ledger.Admission;
@@ -130,7 +131,7 @@ class OwnersSimulationTest {
     Function<ListScope, AlertKeys> list =
         scope -> {
           asked.clear();
-          var listed = owners.list(1, 1, RECIPE, scope, true, false);
+          var listed = owners.list(1, 1, RECIPE, scope, true);
           site.timeline.rest(Duration.ofSeconds(30));
           return merged(listed.resultNow());
         };
@@ -151,9 +152,7 @@ class OwnersSimulationTest {
         new TileOwners(
             world, server.services.replicas(), server.services.ledger()::map, () -> 0, waits);
     CompletableFuture<Heads> heads =
-        owners
-            .list(id, id, RECIPE, ListScope.ALL, true, false)
-            .thenCompose(lists -> owners.heads(merged(lists), RECIPE, true));
+        owners.pages(id, id, RECIPE, ListScope.ALL, true).thenApply(PagedHeads::all);
     CompletableFuture<BuiltAlerts> whole = heads.thenCompose(it -> owners.whole(it, true));
     site.timeline.rest(LONGEST_WAIT);
     assertThat(whole).as("exposure %s", id).isCompleted();

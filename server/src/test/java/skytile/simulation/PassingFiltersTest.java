@@ -16,14 +16,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import skytile.cluster.Peers;
 import skytile.exposure.Band;
 import skytile.exposure.Exposure;
 import skytile.exposure.Ids;
 import skytile.filter.Where;
-import skytile.owner.AlertSource;
-import skytile.owner.AlertSource.BuildAlerts;
-import skytile.owner.AlertSource.ListAlerts;
 import skytile.owner.StreamPart;
 import skytile.publish.range.Selection;
 
@@ -35,8 +31,8 @@ class PassingFiltersTest {
   private final Site site = Site.where(each -> each.machines.size() == 1);
   private final Site.Machine machine = site.machines.getFirst();
   private final Telescope telescope = new Telescope(site, 8);
-  private final List<BuildAlerts> builds = new ArrayList<>();
-  private final List<ListAlerts> listings = new ArrayList<>();
+  private final List<OwnerCalls.Call> builds = new ArrayList<>();
+  private final List<OwnerCalls.Call> listings = new ArrayList<>();
   private Duration listingTakes = Duration.ZERO;
   private Supplier<CompletableFuture<Boolean>> gate = () -> CompletableFuture.completedFuture(true);
 
@@ -44,22 +40,20 @@ class PassingFiltersTest {
   void observe() {
     telescope.observeUpTo(8, Timeline.SECOND);
     site.timeline.rest(Duration.ofMinutes(1));
-    Peers peers = machine.services.peers();
-    Peers owner = new Peers(peers.self(), List.of(), machine.life, new Unplugged());
-    new AlertSource(machine.life.world(), owner, machine.services.shards());
-    peers.handle(
-        ListAlerts.class,
-        request -> {
-          listings.add(request);
+    OwnerCalls.intercept(
+        machine,
+        call -> {
           CompletableFuture<Boolean> slowly = new CompletableFuture<>();
-          machine.life.schedule(listingTakes, () -> slowly.complete(true));
-          return slowly.thenCompose(_ -> owner.call(owner.self(), request));
-        });
-    peers.handle(
-        BuildAlerts.class,
-        request -> {
-          builds.add(request);
-          return gate.get().thenCompose(_ -> owner.call(owner.self(), request));
+          machine.life.schedule(
+              call.lists() ? listingTakes : Duration.ZERO, () -> slowly.complete(true));
+          if (call.lists()) {
+            listings.add(call);
+          }
+          if (call.kind() == OwnerCalls.Kind.LISTING) {
+            return slowly;
+          }
+          builds.add(call);
+          return CompletableFuture.allOf(slowly, gate.get());
         });
   }
 
@@ -85,13 +79,13 @@ class PassingFiltersTest {
     listingTakes = Duration.ofSeconds(100);
     telescope.exposures.subList(0, 4).forEach(exposure -> comeAndGo(exposure.id()));
     site.timeline.rest(Duration.ofMinutes(5));
-    assertThat(listings.stream().map(ListAlerts::first).distinct()).hasSize(1);
+    assertThat(listings.stream().map(OwnerCalls.Call::first).distinct()).hasSize(1);
   }
 
   @Test
   void subscribersThatMissedSeveralExposuresOfABurstAreLive() {
     comeAndGo(burst(8, Duration.ofSeconds(1)));
-    assertThat(listings).singleElement().matches(ListAlerts::live);
+    assertThat(listings).singleElement().matches(OwnerCalls.Call::isLive);
   }
 
   @Test
@@ -99,13 +93,13 @@ class PassingFiltersTest {
     long first = burst(8, Duration.ofSeconds(1));
     site.timeline.rest(Duration.ofSeconds(20));
     comeAndGo(first);
-    assertThat(listings).singleElement().matches(listing -> !listing.live());
+    assertThat(listings).singleElement().matches(listing -> !listing.isLive());
   }
 
   @Test
   void aStartMoreThanABacklogIntoABurstIsBehind() {
     comeAndGo(burst(44, Duration.ofMillis(300)));
-    assertThat(listings).singleElement().matches(listing -> !listing.live());
+    assertThat(listings).singleElement().matches(listing -> !listing.isLive());
   }
 
   @Test
@@ -141,9 +135,8 @@ class PassingFiltersTest {
 
   private List<Long> built(boolean history) {
     return builds.stream()
-        .filter(build -> build.history() == history)
-        .flatMap(build -> build.orders().stream())
-        .flatMap(order -> LongStream.of(order.rows().alertIds()).boxed())
+        .filter(build -> build.givesHeads() != history)
+        .flatMap(build -> build.alertIds().stream())
         .toList();
   }
 
@@ -182,8 +175,7 @@ class PassingFiltersTest {
     assertHoldsThePositive(subscribe(queued.id(), "flux > 0", 60 * Timeline.SECOND), queued);
     assertThat(builds.subList(begun, builds.size()))
         .isNotEmpty()
-        .flatMap(BuildAlerts::orders)
-        .allMatch(order -> Ids.exposureOf(order.rows().alertIds()[0]) == queued.id());
+        .allMatch(build -> build.first() == queued.id());
   }
 
   private static void assertHoldsThePositive(List<Long> got, Exposure exposure) {

@@ -24,6 +24,7 @@ import skytile.exposure.ExposureRecord;
 import skytile.exposure.Ids;
 import skytile.exposure.RandomColumns;
 import skytile.exposure.Rider;
+import skytile.heads.HeadLog;
 import skytile.node.Services;
 import skytile.owner.LongCurves;
 import skytile.owner.Screener;
@@ -90,7 +91,13 @@ class ScreenedReplaysTest {
     private void countScreenings(Site.Machine machine) {
       Peers peers = machine.services.peers();
       Peers inner = new Peers(peers.self(), List.of(), machine.life, new Unplugged());
-      new Screener(machine.life.world(), inner, machine.services.shards(), new LongCurves());
+      Services node = machine.services;
+      // A replica that has no heads must list the same from its store.
+      HeadLog none =
+          new HeadLog(machine.headLog(), _ -> false, () -> 0, 1 << 20, machine.life, machine.life);
+      HeadLog log = random.nextBoolean() ? node.heads() : none;
+      new Screener(
+          machine.life.world(), inner, node.ledger(), node.shards(), log, new LongCurves());
       peers.handle(
           Screener.ScreenAlerts.class,
           request -> {

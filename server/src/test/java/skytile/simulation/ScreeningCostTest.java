@@ -19,9 +19,10 @@ import skytile.exposure.Band;
 import skytile.exposure.Exposure;
 import skytile.exposure.Ids;
 import skytile.filter.Where;
+import skytile.node.Services;
 import skytile.owner.AlertKeys;
-import skytile.owner.AlertSource;
 import skytile.owner.LongCurves;
+import skytile.owner.PageSource;
 import skytile.owner.Screener;
 import skytile.owner.StreamPart;
 import skytile.publish.range.Selection;
@@ -54,17 +55,22 @@ class ScreeningCostTest {
     }
     Peers peers = machine.services.peers();
     Peers owner = new Peers(peers.self(), List.of(), machine.life, new Unplugged());
-    new AlertSource(machine.life.world(), owner, machine.services.shards());
-    new Screener(machine.life.world(), owner, machine.services.shards(), new LongCurves());
+    Services node = machine.services;
+    new Screener(
+        machine.life.world(), owner, node.ledger(), node.shards(), node.heads(), new LongCurves());
     peers.handle(
         Screener.ScreenAlerts.class,
         request -> owner.call(owner.self(), request).thenApply(this::note));
-    peers.handle(
-        AlertSource.BuildAlerts.class,
-        request -> {
-          request.orders().forEach(order -> built += order.rows().size());
-          return owner.call(owner.self(), request);
-        });
+    peers.handleWhileWanted(
+        PageSource.ReadHeadPages.class,
+        (request, asker) ->
+            node.pages()
+                .read(request, asker)
+                .thenApply(
+                    reply -> {
+                      reply.answers().forEach(page -> built += page.rows());
+                      return reply;
+                    }));
   }
 
   @AfterEach

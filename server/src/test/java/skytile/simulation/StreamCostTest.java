@@ -27,16 +27,12 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import skytile.cluster.Peers;
 import skytile.exposure.Band;
 import skytile.exposure.Exposure;
 import skytile.exposure.Ids;
 import skytile.filter.Filter;
 import skytile.filter.Watchlist;
 import skytile.filter.Where;
-import skytile.owner.AlertSource;
-import skytile.owner.AlertSource.BuildAlerts;
-import skytile.owner.AlertSource.ListAlerts;
 import skytile.owner.StreamPart;
 import skytile.publish.chunk.ChunkBytes;
 import skytile.publish.range.Selection;
@@ -90,25 +86,16 @@ class StreamCostTest {
 
   @BeforeEach
   void observe() {
-    Peers peers = machine.services.peers();
-    Peers owner = new Peers(peers.self(), List.of(), machine.life, new Unplugged());
-    new AlertSource(machine.life.world(), owner, machine.services.shards());
-    peers.handle(
-        ListAlerts.class,
-        request ->
-            owner
-                .call(owner.self(), request)
-                .thenApply(
-                    lists -> {
-                      lists.answers().forEach(keys -> listed += keys.alertIds().length);
-                      return lists;
-                    }));
-    peers.handle(
-        BuildAlerts.class,
-        request -> {
-          request.orders().forEach(order -> built += order.rows().alertIds().length);
+    OwnerCalls.intercept(
+        machine,
+        call -> {
+          listed += call.lists() ? call.alertIds().size() : 0;
+          if (call.kind() == OwnerCalls.Kind.LISTING) {
+            return CompletableFuture.completedFuture(null);
+          }
+          built += call.alertIds().size();
           builds++;
-          return gate.thenCompose(_ -> owner.call(owner.self(), request));
+          return gate;
         });
   }
 

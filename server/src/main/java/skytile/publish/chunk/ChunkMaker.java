@@ -23,9 +23,6 @@ import skytile.world.World;
 
 /** Turns rows of a sheet into the bytes that are sent. Any thread may use it. */
 public final class ChunkMaker {
-  /** So few are walked along with their histories for less than a call for their heads costs. */
-  private static final int FEW_ROWS = 4;
-
   /** Histories of this mean length cost little more for being scattered. */
   private static final int LONG_BYTES = 16 << 10;
 
@@ -70,31 +67,20 @@ public final class ChunkMaker {
     boolean isLive = timeliness.isLive();
     Recipe recipe = sheet.span().recipe();
     Optional<Heads> known = sheets.find(sheet, true).map(it -> it.heads().select(rows));
-    CompletableFuture<BuiltAlerts> built;
-    if (history && known.isEmpty() && !paysForHeads(sheet, keys, isLive)) {
-      built = owners.whole(keys, recipe, isLive);
-    } else {
-      built =
-          (known.isPresent() ? completedFuture(known.get()) : owners.heads(keys, recipe, isLive))
-              .thenCompose(
-                  heads ->
-                      history
-                          ? spooled(timeliness)
-                              .whole(heads, lacking -> fillIfDue(sheet, rows, lacking, timeliness))
-                          : completedFuture(heads.light()));
-    }
+    CompletableFuture<BuiltAlerts> built =
+        (known.isPresent() ? completedFuture(known.get()) : owners.heads(keys, recipe, isLive))
+            .thenCompose(
+                heads ->
+                    history
+                        ? spooled(timeliness)
+                            .whole(heads, lacking -> fillIfDue(sheet, rows, lacking, timeliness))
+                        : completedFuture(heads.light()));
     return built.thenApply(
         alerts -> {
           (isLive ? liveBytes : lateBytes)
               .increment((double) alerts.bytes().length(0, keys.size()));
           return new ChunkBytes(keys, recipe.schema(), alerts);
         });
-  }
-
-  /** A walk decodes an object once for all its alerts, which suits a replay of a few objects. */
-  private boolean paysForHeads(Sheet.Key sheet, AlertKeys keys, boolean isLive) {
-    return (keys.size() > FEW_ROWS && sheet.span().first() == sheet.span().last())
-        || (keys.hasLongHistories() && (isLive || 2 * keys.objects().length > keys.size()));
   }
 
   private CompletableFuture<?> fillIfDue(
@@ -109,12 +95,8 @@ public final class ChunkMaker {
     }
     return sheets
         .find(key, true)
-        .map(sheet -> completedFuture(sheet.heads()))
-        .orElseGet(
-            () ->
-                owners
-                    .heads(all, key.span().recipe(), timeliness.isLive())
-                    .thenApply(Heads::measured))
+        .map(sheet -> completedFuture(sheet.heads().all()))
+        .orElseGet(() -> owners.heads(all, key.span().recipe(), timeliness.isLive()))
         .thenAccept(spooled(timeliness)::fill);
   }
 

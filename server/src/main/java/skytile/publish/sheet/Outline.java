@@ -8,6 +8,7 @@ import java.util.List;
 import skytile.filter.Filter;
 import skytile.owner.AlertKeys;
 import skytile.owner.ListScope;
+import skytile.owner.PagedHeads;
 import skytile.publish.range.StreamPoint;
 import skytile.sky.Cone;
 import skytile.sky.Healpix;
@@ -16,7 +17,7 @@ import skytile.world.Invariants;
 
 /**
  * Where a span's alerts are cut into {@link Sheet sheets}. It is small, so a stream can keep it
- * however long it waits, and have any one sheet listed again.
+ * however long it waits, and have any one sheet loaded again.
  */
 public final class Outline {
   /** Anchors are taken by their cells of this order, which reach under four arcminutes. */
@@ -32,18 +33,10 @@ public final class Outline {
   private final AlertKeys lasts;
   private final long[] digests;
   private final List<Cone> fields = new ArrayList<>();
-  private final boolean paysForHeads;
-  private final boolean isDeep;
   private final int rows;
   private final long listingNanos;
 
-  public Outline(
-      Span.Key span,
-      AlertKeys listing,
-      int sheetRows,
-      boolean paysForHeads,
-      boolean isDeep,
-      long listingNanos) {
+  public Outline(Span.Key span, AlertKeys listing, int sheetRows, long listingNanos) {
     rows = listing.size();
     this.listingNanos = listingNanos;
     this.span = span;
@@ -60,8 +53,6 @@ public final class Outline {
     }
     firsts = firstKeys.take();
     lasts = lastKeys.take();
-    this.paysForHeads = paysForHeads;
-    this.isDeep = isDeep;
   }
 
   public Span.Key span() {
@@ -83,16 +74,6 @@ public final class Outline {
 
   public int sheets() {
     return firsts.size();
-  }
-
-  /** Whether live streams with no filter should have the heads all the same. */
-  public boolean paysForHeads() {
-    return paysForHeads;
-  }
-
-  /** Whether any stream should, since each of its chunks would otherwise ask for a few. */
-  public boolean isDeep() {
-    return isDeep;
   }
 
   /** The first sheet with an alert that is still to come, or else the number of sheets. */
@@ -125,18 +106,21 @@ public final class Outline {
   }
 
   /** A sheet's keys, from any listing that has them. */
-  public AlertKeys cut(int sheet, AlertKeys listing) {
+  AlertKeys cut(int sheet, AlertKeys listing) {
+    return listing.between(checkedStart(sheet, listing), endOf(sheet).rowIn(listing));
+  }
+
+  /** The same of heads. */
+  PagedHeads cut(int sheet, PagedHeads heads) {
+    return heads.between(checkedStart(sheet, heads.keys()), endOf(sheet).rowIn(heads.keys()));
+  }
+
+  private int checkedStart(int sheet, AlertKeys listing) {
     int from = StreamPoint.at(firsts, sheet).rowIn(listing);
-    int to = endOf(sheet).rowIn(listing);
     Invariants.check(
-        digest(listing, from, to) == digests[sheet],
+        digest(listing, from, endOf(sheet).rowIn(listing)) == digests[sheet],
         "a sheet has the same rows whenever it is listed");
-    if (to - from == listing.size()) {
-      return listing;
-    }
-    var keys = new AlertKeys.Builder(to - from);
-    keys.add(listing, from, to);
-    return keys.take();
+    return from;
   }
 
   private static long digest(AlertKeys listing, int from, int to) {

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 import skytile.alert.AlertColumns;
 import skytile.alert.AlertField;
 import skytile.owner.AlertKeys;
-import skytile.owner.Heads;
+import skytile.owner.PagedHeads;
 
 /**
  * Some thousands of consecutive alerts of a span: their keys and, if anybody needs them, their
@@ -25,14 +25,14 @@ public final class Sheet {
   public static final int KEY_BYTES = 20;
 
   private final AlertKeys keys;
-  private final @Nullable Heads heads;
+  private final @Nullable PagedHeads heads;
   private final boolean hasPrevious;
   private final Set<AlertField> decoded = EnumSet.noneOf(AlertField.class);
 
   /** They are as large as the heads, quick to decode, and seldom needed after the first moment. */
   private WeakReference<AlertColumns> columns = new WeakReference<>(null);
 
-  public Sheet(AlertKeys keys, @Nullable Heads heads, boolean hasPrevious) {
+  public Sheet(AlertKeys keys, @Nullable PagedHeads heads, boolean hasPrevious) {
 
     this.hasPrevious = hasPrevious;
     this.keys = keys;
@@ -47,7 +47,7 @@ public final class Sheet {
     return heads != null;
   }
 
-  public Heads heads() {
+  public PagedHeads heads() {
     return Objects.requireNonNull(heads);
   }
 

@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.apache.commons.lang3.ArrayUtils;
@@ -20,8 +21,8 @@ import skytile.limit.Rota;
 import skytile.limit.RotaLoads;
 import skytile.limit.StreamLimits;
 import skytile.owner.AlertKeys;
-import skytile.owner.Heads;
 import skytile.owner.ListScope;
+import skytile.owner.PagedHeads;
 import skytile.owner.TileOwners;
 import skytile.sky.Ranges;
 import skytile.spool.HistorySpool;
@@ -65,7 +66,6 @@ public final class Sheets {
   private final BooleanSupplier hasLiveFilters;
 
   private final Screens screens = new Screens();
-  private final DeepFields deepFields = new DeepFields();
   private final SharedPool senders;
   private final LongSupplier nanoTime;
   private final int sheetRows;
@@ -155,7 +155,7 @@ public final class Sheets {
         .orElseGet(() -> (asker.isLive ? live : behind).sheet(span, outline, kind, asker));
   }
 
-  private record Listing(AlertKeys keys, boolean isMeasured, Outline outline) {
+  private record Listing(AlertKeys keys, Outline outline) {
     long heapBytes() {
       return 1024 + (long) Sheet.KEY_BYTES * keys.size();
     }
@@ -207,27 +207,21 @@ public final class Sheets {
 
     CompletableFuture<Listing> listing(Span span, Asker asker) {
       Span.Key key = span.key();
-      // Finding the histories' lengths is most of a listing's cost, and heads tell them too.
-      boolean getsHeads = (isLive && hasLiveFilters.getAsBoolean()) || deepFields.has(span);
       Supplier<CompletableFuture<Listing>> job =
           () -> {
             long startNanos = nanoTime.getAsLong();
-            return list(span, key, getsHeads, span.exposures().size() > 1 ? mostScreened : 0)
-                .thenApply(
-                    keys -> {
-                      deepFields.note(span, keys);
-                      boolean paysForHeads = getsHeads || keys.hasLongHistories();
-                      return new Listing(
-                          keys,
-                          !getsHeads,
-                          new Outline(
-                              key,
-                              keys,
-                              span.sheetRows(keys.size(), sheetRows(key.recipe())),
-                              paysForHeads,
-                              deepFields.has(span),
-                              nanoTime.getAsLong() - startNanos));
-                    });
+            Function<AlertKeys, Listing> cut =
+                keys -> {
+                  int rows = span.sheetRows(keys.size(), sheetRows(key.recipe()));
+                  long nanos = nanoTime.getAsLong() - startNanos;
+                  return new Listing(keys, new Outline(key, keys, rows, nanos));
+                };
+            return isLive
+                    && !span.isBlank()
+                    && key.isCommon()
+                    && span.rows() <= sheetRows(key.recipe())
+                ? listByHeads(key, cut)
+                : list(span, key, span.exposures().size() > 1 ? mostScreened : 0).thenApply(cut);
           };
       // A screen bounds the listing of several exposures, but may pass all of a single one.
       long calls = 1 + span.rows() / rowsOfCall;
@@ -242,54 +236,72 @@ public final class Sheets {
           job);
     }
 
+    /**
+     * A live span of about one sheet needs no listing beside its heads, which are cached at once.
+     */
+    private CompletableFuture<Listing> listByHeads(
+        Span.Key span, Function<AlertKeys, Listing> cut) {
+      boolean hasPrevious = owners.knowPrevious();
+      return pages(span)
+          .thenApply(
+              heads -> {
+                Listing listing = cut.apply(heads.keys());
+                for (int index = 0; index < listing.outline.sheets(); index++) {
+                  Kind kind = new Kind(listing.outline.key(index), true, hasPrevious);
+                  Sheet sheet = sheet(listing.outline.cut(index, heads), kind);
+                  var _ = sheets.get(kind, () -> CompletableFuture.completedFuture(sheet));
+                }
+                return listing;
+              });
+    }
+
     CompletableFuture<Sheet> sheet(Span span, Outline outline, Kind kind, Asker asker) {
+      int index = kind.sheet.index();
       Supplier<CompletableFuture<Sheet>> job =
           () ->
-              keys(span, outline, kind.sheet.index(), kind.hasHeads)
-                  .thenCompose(keys -> sheet(keys, kind));
-      Rota.Place place = asker.at(outline.span(), kind.sheet.index());
-      return inTurn(sheets, kind, sheetCalls, 1, asker.requester, place, job);
+              kind.hasHeads
+                  ? heads(span, outline, index).thenApply(heads -> sheet(heads, kind))
+                  : keys(span, outline, index).thenApply(keys -> new Sheet(keys, null, false));
+      return inTurn(
+          sheets, kind, sheetCalls, 1, asker.requester, asker.at(outline.span(), index), job);
     }
 
-    private CompletableFuture<Sheet> sheet(AlertKeys keys, Kind kind) {
-      return kind.hasHeads
-          ? heads(keys, kind.sheet).thenApplyAsync(heads -> sheet(heads.measured(), kind), executor)
-          : CompletableFuture.completedFuture(new Sheet(keys, null, false));
+    /** What was listed for one filter's sake is a few rows of many pages, and is asked by keys. */
+    private CompletableFuture<PagedHeads> heads(Span span, Outline outline, int index) {
+      return outline.span().isCommon()
+          ? pages(outline.around(index)).thenApply(heads -> outline.cut(index, heads))
+          : keys(span, outline, index)
+              .thenCompose(keys -> owners.pages(keys, span.recipe(), isLive));
     }
 
-    private CompletableFuture<Heads> heads(AlertKeys keys, Sheet.Key sheet) {
-      Span.Key span = sheet.span();
-      // Many small exposures of the past are walked together for less than each costs to log.
-      boolean wantsAll = span.isCommon() && (isLive || span.first() == span.last());
-      return owners.heads(keys, span.recipe(), isLive, wantsAll);
+    private CompletableFuture<PagedHeads> pages(Span.Key part) {
+      return owners.pages(part.first(), part.last(), part.recipe(), part.scope(), isLive);
     }
 
-    private Sheet sheet(Heads heads, Kind kind) {
-      Sheet sheet = new Sheet(heads.keys(), heads, kind.hasPrevious);
-      builtBytes(isLive).increment(heads.start(heads.size()));
+    private Sheet sheet(PagedHeads heads, Kind kind) {
+      builtBytes(isLive).increment((double) heads.packedBytes());
       if (!isLive || hasLiveFilters.getAsBoolean()) {
         // A filter takes an object now and then, and its history must not have gaps by then.
         senders.forMany().execute(() -> spool.follow(heads));
       }
-      return sheet;
+      return new Sheet(heads.keys(), heads, kind.hasPrevious);
     }
 
-    private CompletableFuture<AlertKeys> keys(
-        Span span, Outline outline, int index, boolean getsHeads) {
+    private CompletableFuture<AlertKeys> keys(Span span, Outline outline, int index) {
       return behind
           .listings
           .peek(outline.span())
-          .filter(listing -> listing.isMeasured || getsHeads)
           .map(listing -> CompletableFuture.completedFuture(listing.keys))
-          .orElseGet(() -> list(span, outline.around(index), getsHeads, 0))
+          .orElseGet(() -> list(span, outline.around(index), 0))
           .thenApply(keys -> outline.cut(index, keys));
     }
 
     /** Lists a span, or a part of it. Only a limit lets a screening fail as too long. */
-    private CompletableFuture<AlertKeys> list(
-        Span span, Span.Key part, boolean unmeasured, int limit) {
+    private CompletableFuture<AlertKeys> list(Span span, Span.Key part, int limit) {
       if (span.screening().isEmpty()) {
-        return list(part, unmeasured);
+        return owners
+            .list(part.first(), part.last(), part.recipe(), part.scope(), isLive)
+            .thenApplyAsync(AlertKeys::merge, executor);
       }
       Screening screening = span.screening().get();
       long[] exposures = Ranges.between(screening.exposures(), part.first(), part.last() + 1);
@@ -297,12 +309,6 @@ public final class Sheets {
           .screen(exposures, part.recipe(), part.scope(), screens.named(screening.screen()), limit)
           .thenApplyAsync(
               lists -> AlertKeys.merge(lists.orElseThrow(Strides.TooLong::new)), executor);
-    }
-
-    private CompletableFuture<AlertKeys> list(Span.Key span, boolean unmeasured) {
-      return owners
-          .list(span.first(), span.last(), span.recipe(), span.scope(), isLive, unmeasured)
-          .thenApplyAsync(AlertKeys::merge, executor);
     }
 
     /** Drops a job that nobody wants by its turn, so the limit on streams bounds waiting work. */

@@ -1,12 +1,12 @@
 package skytile.publish.stream;
 
+
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import skytile.cluster.Requester;
 import skytile.exposure.ExposureRecord;
 import skytile.filter.FilterIndex;
 import skytile.owner.ListScope;
-import skytile.publish.sheet.Outline;
 import skytile.publish.sheet.Sheets;
 import skytile.sky.Cone;
 
@@ -29,7 +29,7 @@ interface Interest {
   /** The one filter whose hits it wants, if that is in the node's index. */
   FilterIndex.@Nullable Entry indexed();
 
-  boolean needsHeads(Outline outline);
+  boolean needsHeads();
 
   /** Whether it can do without the sheet itself. */
   boolean isServedBy(SheetHits hits);

@@ -1,5 +1,6 @@
 package skytile.publish.stream;
 
+
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -17,7 +18,6 @@ import skytile.limit.Holder;
 import skytile.owner.ListScope;
 import skytile.publish.range.StreamPoint;
 import skytile.publish.range.StreamRange;
-import skytile.publish.sheet.Outline;
 import skytile.publish.sheet.Sheets;
 import skytile.sky.Cone;
 import skytile.world.SerialExecutor;
@@ -299,7 +299,7 @@ final class QuietStreams {
     }
 
     @Override
-    public boolean needsHeads(Outline outline) {
+    public boolean needsHeads() {
       return true;
     }
 

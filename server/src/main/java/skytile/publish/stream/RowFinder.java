@@ -1,5 +1,6 @@
 package skytile.publish.stream;
 
+
 import java.lang.ref.SoftReference;
 import java.util.Arrays;
 import java.util.List;
@@ -16,7 +17,6 @@ import skytile.owner.AlertKeys;
 import skytile.owner.ListScope;
 import skytile.owner.StreamPart;
 import skytile.publish.range.StreamPoint;
-import skytile.publish.sheet.Outline;
 import skytile.publish.sheet.Sheet;
 import skytile.publish.sheet.Sheets;
 import skytile.sky.Cone;
@@ -200,9 +200,8 @@ final class RowFinder implements Interest {
   }
 
   @Override
-  public boolean needsHeads(Outline outline) {
-    return filter != null
-        || (takesBytes && (outline.isDeep() || (stream.isLive() && outline.paysForHeads())));
+  public boolean needsHeads() {
+    return filter != null || takesBytes;
   }
 
   @Override

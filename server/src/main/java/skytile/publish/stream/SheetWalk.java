@@ -184,7 +184,9 @@ final class SheetWalk implements Requester {
     Optional<String> screen = wanted.screen();
     boolean listsAll = scope.equals(ListScope.ALL);
     ListedSpan shared = range.isByIds() ? streams.spans().at(exposureId) : null;
-    if (shared != null && ((listsAll && screen.isEmpty()) || isStored(shared, _ -> true))) {
+    // A screen costs a replay far less than sheets whose hits are not yet those of its filter.
+    Predicate<SheetHits> isOfUse = wanted.asker(this).isReplay() ? wanted::isServedBy : _ -> true;
+    if (shared != null && ((listsAll && screen.isEmpty()) || isStored(shared, isOfUse))) {
       return shared;
     }
     List<DecidedExposure> rest = notBefore(exposureId);
@@ -255,7 +257,7 @@ final class SheetWalk implements Requester {
       ListedSpan listed, Outline outline, int index, Interest wanted) {
     Sheets.Asker asker = wanted.asker(this);
     CompletableFuture<Sheet> coming =
-        sheets.load(listed.span(), outline, index, wanted.needsHeads(outline), asker);
+        sheets.load(listed.span(), outline, index, wanted.needsHeads(), asker);
     var filter = coming.isDone() ? null : wanted.indexed();
     return coming.thenApply(
         sheet -> {

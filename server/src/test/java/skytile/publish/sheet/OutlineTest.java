@@ -40,7 +40,7 @@ class OutlineTest {
               .toList();
       AlertKeys listing = AlertKeys.merge(lists);
       int sheetRows = random.nextInt(1, 100);
-      Outline outline = new Outline(SPAN, listing, sheetRows, false, false, 0);
+      Outline outline = new Outline(SPAN, listing, sheetRows, 0);
 
       int next = 0;
       for (int sheet = 0; sheet < outline.sheets(); sheet++) {
@@ -67,15 +67,14 @@ class OutlineTest {
       if (rows.size() < 2) {
         continue;
       }
-      Outline outline = new Outline(SPAN, of(rows), random.nextInt(1, 100), false, false, 0);
+      Outline outline = new Outline(SPAN, of(rows), random.nextInt(1, 100), 0);
       int at = random.nextInt(rows.size());
       Row gone = rows.remove(at);
       if (seed % 3 > 0) {
         rows.add(at, new Row(gone.objectId + seed % 3 - 1, gone.alertId + 2 - seed % 3, 0));
       }
       int sheet = outline.sheetAt(StreamPoint.at(gone.objectId, gone.alertId));
-      Outline other =
-          new Outline(SPAN, of(rows), Math.ceilDiv(rows.size(), outline.sheets()), false, false, 0);
+      Outline other = new Outline(SPAN, of(rows), Math.ceilDiv(rows.size(), outline.sheets()), 0);
 
       assertThatThrownBy(() -> outline.cut(sheet, of(rows)), "seed %d", seed)
           .hasMessageContaining("the same rows");
@@ -100,7 +99,7 @@ class OutlineTest {
                           Healpix.index(Healpix.MAX_ORDER, at.raDeg(), at.decDeg()), 1L << 28, 0))
               .sorted(Comparator.comparingLong(Row::objectId))
               .toList();
-      Cone field = new Outline(SPAN, of(rows), 100, false, false, 0).field(0);
+      Cone field = new Outline(SPAN, of(rows), 100, 0).field(0);
       for (Row row : rows) {
         var seen =
             AwkwardSky.within(Healpix.centre(row.objectId), Filter.ANCHOR_REACH_ARCSEC, random);

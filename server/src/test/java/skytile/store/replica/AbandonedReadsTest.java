@@ -100,8 +100,8 @@ class AbandonedReadsTest {
             new ShardPages.CopyCurves(0, 1, 0, 9),
             new ShardPages.CopyVisits(0, 1, 1, 9),
             new ListAlerts(List.of(0), 1, 1, Recipe.NEWEST, ListScope.ALL, false, List.of(), false),
-            new BuildAlerts(orders, Recipe.NEWEST, true, true, List.of(), List.of(), true, false),
-            new BuildAlerts(orders, Recipe.NEWEST, false, true, List.of(), List.of(), true, false))
+            new BuildAlerts(orders, Recipe.NEWEST, true, true, List.of(), List.of(), true),
+            new BuildAlerts(orders, Recipe.NEWEST, false, true, List.of(), List.of(), true))
         .flatMap(request -> Stream.of(true, false).map(isLocal -> Arguments.of(request, isLocal)));
   }
 

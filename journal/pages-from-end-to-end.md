@@ -1,0 +1,54 @@
+# Heads stay packed from the owner to the filter
+
+This is part B of [delivery at any lateness](delivery-at-any-lateness.md), which built the head log but left it behind the old calls.
+
+## The problem
+
+The log made a late reader's heads cheap to find, and everything else dearer. A profile of `bench rate --shape 3x2 --detections 40000 --fields 20`, with every alert delivered, showed where.
+
+| share of the nodes' processor time | |
+| --- | --- |
+| the walk for the head log | 23% |
+| a second walk, for the whole stream, which could not use those heads | 20% |
+| packing and writing pages | 4% |
+| listing, twice, of which two thirds went on measuring histories in the index | 3% |
+
+A sheet was a listing, then a request that named every row, then a reply in Avro that the owner had unpacked row by row, and that the server decoded again for its filters. A filter over the past ignored the log.
+Every exposure, however small, cost a reading of every shard and a file.
+
+## What was built
+
+```
+owner:   group of exposures ─▶ list ─▶ walk ─┬▶ pages ─▶ head log
+                                             └▶ short histories, for five seconds
+server:  range ─▶ pages ─▶ sheet ─▶ columns for the sift, and rows unpacked for whoever takes them
+```
+
+**One call, `ReadHeadPages`.** It names a range and a scope, or else some alerts. The owner answers in two steps that other callers need anyway.
+`LogScan` lists a range from the log and says what that lacks, and the screener uses it with a filter. `HeadLookup` cuts named rows out of pages. What either lacks is listed or walked, and packed, so the server sees only pages.
+A page of which every row is wanted goes as it is stored. Otherwise each column's bits are gathered without unpacking a row, so a reader of one part in twelve moves a twelfth of the bytes.
+
+**Every sheet that is sent has heads.** Release 4 guessed whether a sheet should have them, from the lengths of its histories (`DeepFields`, `paysForHeads`), and so had to measure every listing in the index.
+Heads are now there anyway and tell the lengths, so the guess, the measuring and the walk without heads are gone. A live span of about one sheet makes no listing at all.
+A larger exposure still has one, from the visits alone, so that its first sheet need not wait for its last head.
+
+**One walk for both.** Three ways were weighed.
+
+| way | |
+| --- | --- |
+| the whole stream takes the logged heads, and adds histories from the store | It saves only the formulas, which are a quarter of a short walk. The index and the blocks are read again |
+| the stream's walk gives its heads to the log | The log would have to wait for readers, and that is a rule that herds them |
+| **the log's walk keeps the histories for a moment** | Chosen. Nobody waits for anybody, and a miss costs what the first way does |
+
+The price is that a short history now comes from its owner, where a server used to read its own replica. We put a link at 1.5 ns a byte, and a second search took about 3 µs, so the line is drawn at a mean of 2 KiB.
+What has not been read does not give way for five seconds. Otherwise a crowded exposure, whose heads are made faster than one socket takes them, would push out each history just before its reader came.
+
+**Groups.** A set now covers consecutive exposures of up to 32,768 detections, and consecutive sets of one page share a file. The follower takes whatever has gathered, so groups grow with the load, and a lone exposure does not wait.
+A file's name can no longer hold one digest. Each set has that of its last exposure, which covers the earlier ones, and it serves while the register has that digest.
+
+**Scans.** Each column has its own checksum, in the file's directory. A scan reads the columns that its filter names, and the ids only if a row passes.
+A screened sheet names its rows by their places, so the log and the store must list just the same. The plan was to have the log pass over last limits and previous detections, as the store's scan did. We made the store's scan exact instead, since the promise is a filter on any field.
+Release 4.1 still lists more for a filter on last limits. If such a sheet is listed by both releases during an upgrade, its check fails and the stream is cut and resumes.
+
+**What was missed** has one mechanism, `HeadBackfill`, in place of the follower's list of overtaken exposures. The follower is now just a position. The backfill waits until no exposure has come for a minute, since a cold field takes the disk for longer than a night's cadence leaves it free.
+
