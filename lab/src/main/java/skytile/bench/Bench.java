@@ -71,7 +71,7 @@ public final class Bench {
     BadInput.require(
         which != Case.SCATTERED || (local.isPresent() && options.intervalSeconds > 0),
         which + " needs a cluster on this machine, and an --interval above 0");
-    if (which == Case.OBJECT_REPLAY && options.backlog > 0) {
+    if ((which == Case.OBJECT_REPLAY || which == Case.SCAN) && options.backlog > 0) {
       throw new BadInput(which + " takes no --backlog");
     }
     int runs = options.warmUps + which.exposures(options);
@@ -121,6 +121,12 @@ public final class Bench {
     if (which == Case.OBJECT_REPLAY) {
       load(script, lastSaved, firstId - 1);
       return reported(new ObjectReplay(client, script, processes).run(options.warmUps, count));
+    }
+    if (which == Case.SCAN) {
+      load(script, lastSaved, lastLoaded);
+      return reported(
+          new ScanRun(options, mirror.orElse(client), processes, out)
+              .run(script.firstOfWorkload(), lastLoaded, options.warmUps + count));
     }
     double radiusArcsec = processes.map(Processes::matchRadiusArcsec).orElse(DEFAULT_RADIUS_ARCSEC);
     long lastKnown = which.isFollowed() && options.pace.verified == 0 ? 0 : firstId - 1;

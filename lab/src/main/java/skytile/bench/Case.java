@@ -32,6 +32,8 @@ public enum Case {
   RETURNING(1, 280, 4),
   /** One object's alerts, from a small field that has been visited very often. */
   OBJECT_REPLAY(0, 1, 3),
+  /** Narrow filters over all the nights of a month. */
+  SCAN(0, 1, 5),
   /** Long histories at a fixed pace, to a stream in parts and an uneven population. */
   PACED(0, 5000, 0),
   /** Short histories as fast as they are taken: once until published, and once until delivered. */
@@ -129,6 +131,10 @@ public enum Case {
           seed, options.scaled(options.pace.detections(this)), stareFields(options), visits);
     }
     int ordinary = options.scaled(Night.DETECTIONS);
+    if (this == SCAN) {
+      return Night.uncrowded(
+          seed, ordinary, requireNonNullElse(options.fields, 20), ScanRun.VISITS);
+    }
     if (this == NIGHT) {
       return new Night(seed, ordinary, requireNonNullElse(options.fields, 20), options.pastVisits);
     }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.zip.CRC32C;
@@ -94,15 +95,25 @@ public record ReceivedAlert(
     return schema.getField(CONFIDENCE) == null ? 1 : schema.getField("nWithdrawn") == null ? 2 : 3;
   }
 
-  /** Reads many in parallel, and a few on the caller's thread. */
   public static List<ReceivedAlert> of(List<StreamEvent.Alert> alerts) {
+    return readEach(alerts, ReceivedAlert::of);
+  }
+
+  /**
+   * Reads many in parallel, and a few on the caller's thread.
+   *
+   * @param cut takes what it needs of a record, which is then used again, and of its bytes
+   */
+  public static <T> List<T> readEach(
+      List<StreamEvent.Alert> alerts, BiFunction<GenericRecord, byte[], T> cut) {
     return alerts.stream().gather(Gatherers.windowFixed(ALERTS_PER_TASK)).toList().parallelStream()
-        .flatMap(some -> read(some).stream())
+        .flatMap(some -> read(some, cut).stream())
         .toList();
   }
 
-  private static List<ReceivedAlert> read(List<StreamEvent.Alert> alerts) {
-    List<ReceivedAlert> seen = new ArrayList<>();
+  private static <T> List<T> read(
+      List<StreamEvent.Alert> alerts, BiFunction<GenericRecord, byte[], T> cut) {
+    List<T> seen = new ArrayList<>();
     GenericDatumReader<GenericRecord> reader = new GenericDatumReader<>(alerts.getFirst().schema());
     GenericRecord record = null;
     for (StreamEvent.Alert alert : alerts) {
@@ -115,7 +126,7 @@ public record ReceivedAlert(
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
-      seen.add(of(record, alert.bytes()));
+      seen.add(cut.apply(record, alert.bytes()));
     }
     return seen;
   }

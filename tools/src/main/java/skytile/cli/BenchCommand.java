@@ -42,7 +42,7 @@ final class BenchCommand extends Subcommand implements Callable<Integer> {
       paramLabel = "CASE",
       description =
           "ordinary, crowded, deep, year-ten, fan-out, backlog, sustained, night, slow-readers,"
-              + " json, returning, object-replay, paced, rate or scattered.")
+              + " json, returning, object-replay, scan, paced, rate or scattered.")
   private List<String> cases = new ArrayList<>(List.of("ordinary"));
 
   @Mixin private BenchOptions options = new BenchOptions();

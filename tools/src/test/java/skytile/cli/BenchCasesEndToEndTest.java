@@ -22,6 +22,15 @@ class BenchCasesEndToEndTest {
   }
 
   @Test
+  void filtersOverStoredNightsPassJustWhatTheWholeAlertsShow(@TempDir Path dir) throws Exception {
+    try (TestCluster _ = TestCluster.start(dir, 1)) {
+      assertThat(CommandRun.of("bench scan --scale 0.02 --fields 3 --exposures 1", dir).succeeds())
+          .contains("flux - prevFlux: 4 pass", "check: all right")
+          .doesNotContain("refused");
+    }
+  }
+
+  @Test
   void theCasesWithUnusualReadersRunAndCheckWhatTheyGot(@TempDir Path dir) throws Exception {
     String[][] runs = {
       {"returning --scale 0.002 --away 0 --spread --meanwhile 1", "caught up: "},
