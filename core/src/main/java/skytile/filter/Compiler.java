@@ -43,7 +43,7 @@ final class Compiler {
   /** Bounds the passes over a batch. BETWEEN and IN may make several for one operator. */
   static final int MAX_STEPS = 1024;
 
-  private static final int USUAL_STEPS = 64;
+  private static final int USUAL_STEPS = 128;
 
   private static final Map<String, Arithmetic> ARITHMETIC =
       Map.of(

@@ -1,6 +1,5 @@
 package skytile.publish.stream;
 
-
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import skytile.cluster.Requester;

@@ -1,6 +1,5 @@
 package skytile.publish.stream;
 
-
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;

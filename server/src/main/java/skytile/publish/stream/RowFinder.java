@@ -1,6 +1,5 @@
 package skytile.publish.stream;
 
-
 import java.lang.ref.SoftReference;
 import java.util.Arrays;
 import java.util.List;
