@@ -60,13 +60,14 @@ These are three runs each of an `ingest` of 1,000 rows of CSV, on three quiet co
 | no cache | 1.16, 1.19, 1.65 |
 | an archive of classes | 0.86, 0.88, 0.92 |
 | the AOT cache | 0.66, 0.71, 0.72 |
-| the same without its profiles, as the launcher has it | 0.57, 0.59, 0.63 |
+| the same without its profiles, recorded from a real upload | 0.57, 0.59, 0.63 |
 | the AOT cache, and the quick compiler alone, which slows large tables | 0.50, 0.51, 0.61 |
 
 The aim of 0.5 s is missed. The JVM needs 0.15 s to reach `main`, and picocli's classes were still loaded from their jar. We expected the profiles to help, but they set the compiler going at once, and it took two thirds of the processor time.
 
-A cache fits one JDK and one copy of the jars, so it cannot ship. Training it at the build would slow every build, and would need a cluster. So the user's own run is recorded, which also covers that user's format. It costs that one run a few seconds.
+A cache fits one JDK and one copy of the jars. We built two ways to make it.
 
-- The very first run is not recorded, or a container that runs once would always pay and never gain.
-- A record that finds no room makes the JVM exit with an error after a good upload, and so none is made with under a gigabyte free. A quota could still cause that.
-- The launcher still ends in `exec`, so that signals reach Java. It therefore cannot see the exit status, and judges a record by whether it has a class that only an HTTP answer loads.
+- **The launcher records the user's own run** (the commit "Start ingest from a cache of its classes"). That covers the user's format and the HTTP client, and gave the 0.6 s above. But it was 30 lines of shell that passed through four states, it needed a writable
+  installation, and a disk quota could make the JVM exit with an error after a good upload. It lost for those reasons.
+- **The build rehearses a dry run.** That is one option in the launcher, and 6 s more for each build. It lacks the HTTP client's classes. On a busy machine an `ingest` of 1,000 rows took 2.3 to 3.1 s of processor time with it, and 3.7 to 4.4 s without.
+  It has not been timed on quiet cores. A rehearsal against a node in the same process should close the gap, and is untried.
