@@ -1,14 +1,10 @@
 package skytile.alert;
 
-import it.unimi.dsi.fastutil.bytes.ByteArrays;
-import java.util.Arrays;
-import java.util.EnumMap;
-import java.util.EnumSet;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import org.apache.commons.lang3.ArrayFill;
 
 /** The scalar fields of some alerts, as arrays that nobody changes. Safe on any thread. */
 public final class AlertColumns {
@@ -43,42 +39,7 @@ public final class AlertColumns {
       DeclaredValues declared,
       int size) {
     return new AlertColumns(
-        longs, doubles, declared, PreviousDetections.in(ByteArrays.EMPTY_ARRAY, size), size);
-  }
-
-  /** Decodes all fields. */
-  public static AlertColumns decode(AlertSchema schema, byte[] heads, int size) {
-    return decode(schema, heads, size, EnumSet.allOf(AlertField.class));
-  }
-
-  /**
-   * Decodes {@link Alerts#heads heads} that lie end to end, and has only the wanted fields. One
-   * that the schema lacks has its default: null, or 0 for a count.
-   */
-  public static AlertColumns decode(
-      AlertSchema schema, byte[] heads, int size, Set<AlertField> wanted) {
-    return decode(schema, heads, 0, size, wanted);
-  }
-
-  /** The same, from the head that starts at this byte. */
-  public static AlertColumns decode(
-      AlertSchema schema, byte[] heads, int start, int size, Set<AlertField> wanted) {
-    Map<AlertField, long[]> longs = new EnumMap<>(AlertField.class);
-    Map<AlertField, double[]> doubles = new EnumMap<>(AlertField.class);
-    for (AlertField field : wanted) {
-      if (field.mayBeNull()) {
-        double[] nulls = new double[size];
-        Arrays.fill(nulls, Double.NaN);
-        doubles.put(field, nulls);
-      } else {
-        longs.put(field, new long[size]);
-      }
-    }
-    var declared = new DeclaredInAvro(schema.detection(), schema.historyTypeBytes(), heads, size);
-    if (!wanted.isEmpty() || !schema.columns().isEmpty()) {
-      new HeadReader(schema, heads, start, longs, doubles, declared).read(size);
-    }
-    return of(longs, doubles, new DeclaredValues(size, declared), size);
+        longs, doubles, declared, (_, _) -> ArrayFill.fill(new double[size], Double.NaN), size);
   }
 
   /** The same alerts with their previous detections, which are otherwise all null. */

@@ -38,6 +38,16 @@ public record LightAlert(AlertSchema schema, byte[] bytes, int from, int to) {
     return (int) DetectionCodec.Reader.varint(bytes, startOf(AlertField.N_WITHDRAWN));
   }
 
+  public double mjd() {
+    return detection().mjd();
+  }
+
+  public float outburst() {
+    return ByteBuffer.wrap(bytes)
+        .order(ByteOrder.LITTLE_ENDIAN)
+        .getFloat(startOf(AlertField.OUTBURST));
+  }
+
   public double daysSincePrevious() {
     return ByteBuffer.wrap(bytes)
         .order(ByteOrder.LITTLE_ENDIAN)

@@ -65,16 +65,6 @@ public final class PreviousDetections {
 
   private PreviousDetections() {}
 
-  /** The columns of so many rows that lie end to end. Without any bytes, all are null. */
-  public static Columns in(byte[] rows, int size) {
-    return (value, band) -> {
-      double[] column = new double[size];
-      Arrays.setAll(
-          column, row -> rows.length == 0 ? Double.NaN : get(rows, row * ROW_BYTES, value, band));
-      return column;
-    };
-  }
-
   /** The row of an alert with this history and time. */
   static byte[] before(History history, double mjd) {
     byte[] row = NONE.clone();
@@ -111,7 +101,7 @@ public final class PreviousDetections {
     }
   }
 
-  private static double get(byte[] rows, int start, Value value, int band) {
+  static double get(byte[] rows, int start, Value value, int band) {
     return value == Value.MJD
         ? (double) DOUBLE.get(rows, start + value.offset(band))
         : (float) FLOAT.get(rows, start + value.offset(band));

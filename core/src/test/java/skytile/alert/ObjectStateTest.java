@@ -163,7 +163,7 @@ class ObjectStateTest {
                 .as("seed %s, exposure %s", seed, exposure)
                 .isEqualTo(walked.bytes(row));
           }
-          var columns = AlertColumns.decode(star.recipe.schema(), walked.heads(), ids.length);
+          var columns = HeadReader.decode(star.recipe.schema(), walked.heads(), ids.length);
           outbursts += columns.doubles(AlertField.OUTBURST)[0] > 0 ? 1 : 0;
           alerts += ids.length;
           first = exposure + 1;
@@ -197,7 +197,7 @@ class ObjectStateTest {
         int before = star.fromState;
         byte[] alert = star.alertsFrom(visit + 1).get(id);
         assertThat(alert).isEqualTo(star.walked(new long[] {id}, false).bytes(0));
-        var columns = AlertColumns.decode(star.recipe.schema(), alert, 1);
+        var columns = HeadReader.decode(star.recipe.schema(), alert, 1);
         if (columns.doubles(AlertField.OUTBURST)[0] > 0) {
           outbursts++;
           fromState += star.fromState - before;
@@ -259,8 +259,7 @@ class ObjectStateTest {
   private static AlertColumns see(Star star, double day, int band, float flux) {
     long id = Ids.alertId(star.curve.size() + 1L, 0);
     star.curve.add(new Seen(id, 60_000 + day, band, flux, 50, 0));
-    return AlertColumns.decode(
-        star.recipe.schema(), star.alertsFrom(Ids.exposureOf(id)).get(id), 1);
+    return HeadReader.decode(star.recipe.schema(), star.alertsFrom(Ids.exposureOf(id)).get(id), 1);
   }
 
   /** A random cadence and light curve, with or without each kind of mischief. */

@@ -153,10 +153,10 @@ class RecipeTest {
     byte[] heads = alerts.heads();
     byte[] shifted = new byte[3 + heads.length];
     System.arraycopy(heads, 0, shifted, 3, heads.length);
-    AlertColumns all = AlertColumns.decode(recipe.schema(), heads, alerts.size());
+    AlertColumns all = HeadReader.decode(recipe.schema(), heads, alerts.size());
     for (AlertField field : AlertField.ALL) {
       AlertColumns one =
-          AlertColumns.decode(recipe.schema(), shifted, 3, alerts.size(), Set.of(field));
+          HeadReader.decode(recipe.schema(), shifted, 3, alerts.size(), Set.of(field));
       if (field.mayBeNull()) {
         assertThat(one.doubles(field)).isEqualTo(all.doubles(field));
       } else {
@@ -170,7 +170,7 @@ class RecipeTest {
     List<Seen> curve = randomCurve(new Random(7));
     withdrawn = someOf(curve, new Random(7));
     Alerts alerts = build(curve, curve, true);
-    AlertColumns columns = AlertColumns.decode(recipe.schema(), alerts.heads(), alerts.size());
+    AlertColumns columns = HeadReader.decode(recipe.schema(), alerts.heads(), alerts.size());
     for (int row = 0; row < alerts.size(); row++) {
       GenericRecord alert = decode(alerts.bytes(row));
       JsonNode line =
@@ -306,7 +306,7 @@ class RecipeTest {
       long count = curve.stream().filter(s -> recipe.version() > 2 && isWithdrawn(s, asOf)).count();
       expected.set(row, count < 2);
     }
-    AlertColumns columns = AlertColumns.decode(recipe.schema(), alerts.heads(), alerts.size());
+    AlertColumns columns = HeadReader.decode(recipe.schema(), alerts.heads(), alerts.size());
     assertThat(Where.parse("nWithdrawn < 2").passing(columns)).isEqualTo(expected);
     assertThat(expected.cardinality() < curve.size()).isEqualTo(recipe.version() > 2);
   }

@@ -5,6 +5,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import skytile.alert.AlertColumns;
 import skytile.alert.Alerts;
+import skytile.alert.HeadReader;
 import skytile.alert.ObjectRows;
 import skytile.alert.ObjectSchema;
 import skytile.alert.ObjectWalk;
@@ -26,7 +27,7 @@ record FirstDetections(int rows, List<Column> declared, Extras extras) {
     Recipe recipe = Recipe.of(new Edition(Recipe.NEWEST, declared));
     Alerts light =
         recipe.build(objectIds(), ids, curves(), LastLimits.NONE, Withdrawals.NONE, false);
-    return AlertColumns.decode(recipe.schema(), light.heads(), rows);
+    return HeadReader.decode(recipe.schema(), light.heads(), rows);
   }
 
   ObjectRows objects() {

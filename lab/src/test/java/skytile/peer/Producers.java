@@ -13,6 +13,7 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import skytile.alert.AlertColumns;
 import skytile.alert.Alerts;
+import skytile.alert.HeadReader;
 import skytile.alert.Recipe;
 import skytile.filter.Filter;
 import skytile.peer.Brokers.Topic;
@@ -97,7 +98,7 @@ final class Producers implements AutoCloseable {
       return;
     }
     AlertColumns columns =
-        AlertColumns.decode(Recipe.of(Recipe.NEWEST).schema(), alerts.heads(), alerts.size());
+        HeadReader.decode(Recipe.of(Recipe.NEWEST).schema(), alerts.heads(), alerts.size());
     for (int topic = 1; topic < topics.size(); topic++) {
       int[] rows = filters.get(topic - 1).passing(columns).stream().toArray();
       for (int row : rows) {

@@ -82,10 +82,6 @@ final class HeadColumn {
     Long2IntOpenHashMap known = new Long2IntOpenHashMap();
     known.defaultReturnValue(-1);
     for (int row = 0; row < values.length; row++) {
-      if (row > 0 && values[row] == values[row - 1]) {
-        codes[row] = codes[row - 1];
-        continue;
-      }
       int code = known.putIfAbsent(values[row], known.size());
       codes[row] = code < 0 ? known.size() - 1 : code;
       if (known.size() > row / 2 + SPARE_VALUES) {

@@ -2,11 +2,12 @@ package skytile.owner;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.objects.ObjectHeapPriorityQueue;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.apache.commons.lang3.ArrayFill;
@@ -125,21 +126,26 @@ public record AlertKeys(long[] objectIds, long[] alertIds, int[] curveBytes) {
     return shards;
   }
 
+  /** The rows of each shard, for those that are not negative. */
+  static SortedMap<Integer, IntArrayList> rowsByShard(int[] shards) {
+    SortedMap<Integer, IntArrayList> rows = new TreeMap<>();
+    for (int row = 0; row < shards.length; ) {
+      int shard = shards[row];
+      IntArrayList its = rows.computeIfAbsent(shard, _ -> new IntArrayList());
+      for (; row < shards.length && shards[row] == shard; row++) {
+        its.add(row);
+      }
+    }
+    return rows.tailMap(0);
+  }
+
   AlertKeys inShards(Charter charter, IntPredicate isWanted) {
     int[] shards = shards(charter);
     return where(row -> isWanted.test(shards[row]));
   }
 
   public AlertKeys select(BitSet rows) {
-    if (rows.nextClearBit(0) == size()) {
-      return this;
-    }
-    Builder some = new Builder(rows.cardinality());
-    for (int from = rows.nextSetBit(0), to; from >= 0; from = rows.nextSetBit(to)) {
-      to = rows.nextClearBit(from);
-      some.add(this, from, to);
-    }
-    return some.take();
+    return rows.nextClearBit(0) == size() ? this : select(rows.stream().toArray());
   }
 
   /** Puts rows that were gathered in another order into the stream's. */
@@ -236,33 +242,6 @@ public record AlertKeys(long[] objectIds, long[] alertIds, int[] curveBytes) {
     @Override
     public int compareTo(Next other) {
       return Ids.compareInStream(objectId, alertId, other.objectId, other.alertId);
-    }
-  }
-
-  public static final class Builder {
-    private final LongArrayList objectIds;
-    private final LongArrayList alertIds;
-    private final IntArrayList curveBytes;
-
-    public Builder(int expectedRows) {
-      objectIds = new LongArrayList(expectedRows);
-      alertIds = new LongArrayList(expectedRows);
-      curveBytes = new IntArrayList(expectedRows);
-    }
-
-    public int size() {
-      return alertIds.size();
-    }
-
-    public void add(AlertKeys rows, int from, int to) {
-      objectIds.addElements(size(), rows.objectIds, from, to - from);
-      curveBytes.addElements(size(), rows.curveBytes, from, to - from);
-      alertIds.addElements(size(), rows.alertIds, from, to - from);
-    }
-
-    public AlertKeys take() {
-      return new AlertKeys(
-          objectIds.toLongArray(), alertIds.toLongArray(), curveBytes.toIntArray());
     }
   }
 }

@@ -144,7 +144,7 @@ public final class AlertSource {
   private record Turn(int shard, boolean isLive) {}
 
   /** Threads for the lists, heads or walks of one request, which may each wait for the disk. */
-  private static final int WIDE_CREW = 8;
+  static final int WIDE_CREW = 8;
 
   private final World world;
   private final Shards shards;
@@ -177,8 +177,13 @@ public final class AlertSource {
 
   /** Light alerts, from states and walks. */
   CompletableFuture<ByShard<Built>> workOutHeads(
-      List<Order> orders, Recipe recipe, boolean live, Requester asker) {
-    return build(BuildAlerts.light(orders, recipe, live), asker);
+      List<Order> orders, Recipe recipe, boolean live, Requester asker, Executor crew) {
+    return build(BuildAlerts.light(orders, recipe, live), asker, crew);
+  }
+
+  /** Takes tasks in their order, on threads that no histories hold up. */
+  Executor newCrew(boolean live, int threads) {
+    return new Crew(poolForAll(live), threads, world.loop()::nanoTime);
   }
 
   private <T> CompletableFuture<T> read(
@@ -198,7 +203,7 @@ public final class AlertSource {
   }
 
   private CompletableFuture<ByShard<AlertKeys>> list(ListAlerts request, Requester asker) {
-    Executor crew = new Crew(poolForAll(request.live()), WIDE_CREW, world.loop()::nanoTime);
+    Executor crew = newCrew(request.live(), WIDE_CREW);
     Set<Integer> empty = Set.copyOf(request.empty());
     Function<ShardStore, AlertKeys> list =
         store ->
@@ -215,7 +220,13 @@ public final class AlertSource {
   }
 
   private CompletableFuture<ByShard<Built>> build(BuildAlerts request, Requester asker) {
-    Building building = new Building(request, asker);
+    Executor pool = request.history() ? pool(request.live()) : poolForAll(request.live());
+    return build(request, asker, new Crew(pool, WIDE_CREW, world.loop()::nanoTime));
+  }
+
+  private CompletableFuture<ByShard<Built>> build(
+      BuildAlerts request, Requester asker, Executor crew) {
+    Building building = new Building(request, asker, crew);
     var built = ByShard.of(request.orders(), Order::shard, building::build);
     Futures.whenDone(built, building.joined::discard);
     return built.thenApply(ByShard::present);
@@ -235,17 +246,13 @@ public final class AlertSource {
 
     private final AlertBytes.Builder joined;
 
-    Building(BuildAlerts request, Requester asker) {
+    Building(BuildAlerts request, Requester asker, Executor crew) {
       this.request = request;
       recipe = Recipe.of(new Edition(request.recipe(), request.columns()));
       this.asker = asker;
       onlyIfCached = new IntOpenHashSet(request.onlyIfCached());
       pool = pool(request.live());
-      crew =
-          new Crew(
-              request.history() ? pool : poolForAll(request.live()),
-              WIDE_CREW,
-              world.loop()::nanoTime);
+      this.crew = crew;
       joiner = new Crew(pool, 1, world.loop()::nanoTime);
       int rows = 0;
       long bytes = 0;

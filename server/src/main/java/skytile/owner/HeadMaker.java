@@ -68,6 +68,12 @@ final class HeadMaker {
   private final Function<ExposureRecord, CompletableFuture<Recipe>> recipes;
   private final boolean isLive;
   private final Executor pool;
+
+  /**
+   * Of all pages. A cold field's first page then ends first, and is sent while the rest are read.
+   */
+  private final Executor crew;
+
   private final Deque<Job> unbegun = new ArrayDeque<>();
   private CompletableFuture<Void> lastJob = DONE;
 
@@ -88,6 +94,7 @@ final class HeadMaker {
     this.recipes = recipes;
     this.isLive = isLive;
     pool = source.poolForAll(isLive);
+    crew = source.newCrew(isLive, PAGES_AT_ONCE * AlertSource.WIDE_CREW);
   }
 
   Executor pool() {
@@ -264,7 +271,7 @@ final class HeadMaker {
     private CompletableFuture<HeadPage> make(int page) {
       var orders = new HeadOrders(keys.between(firstRow(page), firstRow(page + 1)), charter.get());
       return source
-          .workOutHeads(orders.all(), recipe, isLive, STAYS)
+          .workOutHeads(orders.all(), recipe, isLive, STAYS, crew)
           .thenApplyAsync(
               built -> {
                 if (!built.refused().isEmpty()) {

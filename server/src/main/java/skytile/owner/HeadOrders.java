@@ -7,7 +7,6 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
 import java.util.SortedMap;
-import java.util.TreeMap;
 import skytile.alert.Alerts;
 import skytile.alert.LightAlerts;
 import skytile.alert.Recipe;
@@ -20,18 +19,12 @@ import skytile.owner.AlertSource.Order;
 final class HeadOrders {
   private final AlertKeys keys;
   private final int[] shardOfRow;
-  private final SortedMap<Integer, IntArrayList> rowsOfShard = new TreeMap<>();
+  private final SortedMap<Integer, IntArrayList> rowsOfShard;
 
   HeadOrders(AlertKeys keys, Charter charter) {
     this.keys = keys;
     shardOfRow = keys.shards(charter);
-    for (int row = 0; row < keys.size(); ) {
-      int shard = shardOfRow[row];
-      IntArrayList its = rowsOfShard.computeIfAbsent(shard, _ -> new IntArrayList());
-      for (; row < keys.size() && shardOfRow[row] == shard; row++) {
-        its.add(row);
-      }
-    }
+    rowsOfShard = AlertKeys.rowsByShard(shardOfRow);
   }
 
   /** Those that have any of the alerts. */

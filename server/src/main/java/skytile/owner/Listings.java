@@ -49,7 +49,7 @@ final class Listings {
   static AlertKeys measured(ShardStore store, long[] objectIds, long[] alertIds, long through) {
     AlertKeys rows = new AlertKeys(objectIds, alertIds, new int[objectIds.length]);
     long[] distinct = rows.objects();
-    int[] lengths = store.roughCurveBytes(distinct, through);
+    int[] lengths = store.lightCurveBytes(distinct, through);
     for (int row = 0, object = -1; row < objectIds.length; row++) {
       boolean isNext = object + 1 < distinct.length && distinct[object + 1] == objectIds[row];
       object = isNext ? object + 1 : Arrays.binarySearch(distinct, objectIds[row]);

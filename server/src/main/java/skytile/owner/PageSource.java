@@ -198,8 +198,10 @@ public final class PageSource {
       }
       Recipe recipe = Recipe.of(request.edition());
       HeadOrders orders = new HeadOrders(keys, charter.get());
+      Executor crew = source.newCrew(request.live(), AlertSource.WIDE_CREW);
       return orRefused(
-              orders.shards(), source.workOutHeads(orders.all(), recipe, request.live(), asker))
+              orders.shards(),
+              source.workOutHeads(orders.all(), recipe, request.live(), asker, crew))
           .thenApplyAsync(
               built ->
                   built.size() < orders.shards().size()

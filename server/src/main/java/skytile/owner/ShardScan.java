@@ -14,12 +14,12 @@ import skytile.alert.AlertColumns;
 import skytile.alert.AlertField;
 import skytile.alert.Alerts;
 import skytile.alert.DetectionBatch;
-import skytile.alert.PreviousDetections;
 import skytile.alert.Recipe;
 import skytile.exposure.DetectionLayout;
 import skytile.exposure.Ids;
 import skytile.exposure.Visit;
 import skytile.filter.Filter;
+import skytile.heads.HeadPage;
 import skytile.sky.Ranges;
 import skytile.store.read.FoundCurves;
 import skytile.store.read.OpenCurves;
@@ -210,20 +210,17 @@ final class ShardScan {
   }
 
   private void walkSome(Reading reading) {
-    AlertKeys all = candidates;
-    AlertKeys some = takeCandidates().sorted();
+    AlertKeys some = candidates.between(0, nextCandidates()).sorted();
     Alerts light;
     try {
       light = reading.walkToFilter(some, !Collections.disjoint(fields, LAST_LIMIT));
       pagedBytes = 0;
     } catch (Reading.TooLong found) {
-      candidates = all;
       pagedBytes = found.bytes;
       return;
     }
-    var columns =
-        AlertColumns.decode(reading.recipe().schema(), light.heads(), some.size(), fields);
-    filter.passing(columns.with(PreviousDetections.in(light.previous(), some.size()))).stream()
+    candidates = candidates.between(some.size(), candidates.size());
+    filter.passing(HeadPage.of(reading.recipe().schema(), light).columns(fields)).stream()
         .forEach(row -> passed.add(some.objectIds()[row], some.alertIds()[row]));
   }
 
@@ -239,15 +236,6 @@ final class ShardScan {
       count++;
     }
     return count;
-  }
-
-  private AlertKeys takeCandidates() {
-    BitSet rows = new BitSet();
-    rows.set(0, nextCandidates());
-    AlertKeys first = candidates.select(rows);
-    rows.flip(0, candidates.size());
-    candidates = candidates.select(rows);
-    return first;
   }
 
   /** Whether a candidate shares the walk of the one before it. */

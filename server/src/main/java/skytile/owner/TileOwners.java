@@ -5,14 +5,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import skytile.alert.Alerts;
 import skytile.alert.Recipe;
 import skytile.cluster.ByShard;
@@ -27,10 +25,8 @@ import skytile.filter.Screen;
 import skytile.heads.HeadPage;
 import skytile.owner.AlertSource.BuildAlert;
 import skytile.owner.AlertSource.BuildAlerts;
-import skytile.owner.AlertSource.Built;
 import skytile.owner.AlertSource.FindAlert;
 import skytile.owner.AlertSource.ListAlerts;
-import skytile.owner.AlertSource.Order;
 import skytile.owner.AlertSource.ReadDetections;
 import skytile.owner.PageSource.ReadHeadPages;
 import skytile.world.Futures;
@@ -221,78 +217,9 @@ public final class TileOwners {
 
   /** The alerts of these heads, with their histories. */
   public CompletableFuture<BuiltAlerts> whole(Heads heads, boolean live) {
-    return withMap(live, known -> new Fetch(known, heads, live).whole());
-  }
-
-  /** The calls for some alerts. */
-  private final class Fetch {
-    private final ClusterMap known;
-    private final Heads heads;
-    private final boolean live;
-    private final ShardOrders orders;
-
-    Fetch(ClusterMap known, Heads heads, boolean live) {
-      this.known = known;
-      this.heads = heads;
-      this.live = live;
-      orders = new ShardOrders(heads, known.charter());
-    }
-
-    CompletableFuture<BuiltAlerts> whole() {
-      return orders.shards().isEmpty()
-          ? CompletableFuture.completedFuture(List.<Built>of()).thenApply(orders::alerts)
-          : Futures.attempt(this::fromNearest).thenApplyAsync(orders::alerts, finisher);
-    }
-
-    CompletableFuture<List<Built>> fromOwners(List<Integer> shards) {
-      return replicas
-          .askInOrder(shards, patience(live), some -> request(some, List.of()))
-          .thenApply(ByShard::join);
-    }
-
-    /**
-     * A shard is read on this node if its curves are in the page cache here. Otherwise its owner
-     * reads it, so that a cold field is read once, by all disks together. Short histories always
-     * come from the owner, which may still have them from its walk.
-     */
-    CompletableFuture<List<Built>> fromNearest() {
-      if (heads.keys().allCurveBytes() <= (long) WalkedHistories.MOST_MEAN_BYTES * heads.size()) {
-        return fromOwners(orders.shards());
-      }
-      List<Integer> shared =
-          orders.shards().stream().filter(it -> replicas.isLaterReplica(known, it)).toList();
-      return replicas
-          .ask(orders.shards(), patience(live), some -> request(some, shared))
-          .thenApply(ByShard::join)
-          .thenCompose(
-              cached -> {
-                if (cached.size() == orders.shards().size()) {
-                  return CompletableFuture.completedFuture(cached);
-                }
-                Set<Integer> cold = new TreeSet<>(shared);
-                cached.forEach(built -> cold.remove(built.shard()));
-                return fromOwners(List.copyOf(cold))
-                    .thenApply(rest -> Stream.concat(cached.stream(), rest.stream()).toList());
-              });
-    }
-
-    private BuildAlerts request(List<Integer> shards, List<Integer> onlyIfCached) {
-      return new BuildAlerts(
-          shards.stream().map(this::order).toList(),
-          heads.recipe().version(),
-          /* history= */ true,
-          live,
-          onlyIfCached,
-          heads.recipe().schema().columns(),
-          /* pagesIds= */ true);
-    }
-
-    private Order order(int shard) {
-      Heads some = heads.select(orders.rowsOf(shard));
-      return some.areJoinable()
-          ? new Order(shard, some.keys(), some.bytes(), some.ends())
-          : new Order(shard, some.keys());
-    }
+    return withMap(
+        live,
+        known -> new HistoryFetch(replicas, known, heads, live, patience(live)).run(finisher));
   }
 
   public CompletableFuture<Alerts> build(long objectId, long alertId, Recipe recipe) {

@@ -15,8 +15,8 @@ import skytile.world.Disposable;
 /**
  * Keeps short histories for some seconds from the walk that made their heads. Such a history costs
  * mostly for being found in the store, so its alert then needs one search and not two. Nothing is
- * kept while nobody takes histories, and what may yet be read does not give way to newer ones. Any
- * thread may use it.
+ * kept while nobody takes histories, and what no reader has reached does not give way to newer
+ * ones. Any thread may use it.
  */
 final class WalkedHistories {
   /** Past this mean length, a history costs more to bring from its owner than to find again. */
@@ -39,7 +39,7 @@ final class WalkedHistories {
     final int[] starts;
     final int[] ends;
     final long sinceNanos;
-    int rowsRead;
+    boolean wasRead;
 
     Walk(StoreTag tag, AlertKeys keys, AlertsApart walked, long sinceNanos) {
       this.tag = tag;
@@ -66,6 +66,7 @@ final class WalkedHistories {
   private final long maxBytes;
   private final LongSupplier nanoTime;
   private volatile OptionalLong askedNanos = OptionalLong.empty();
+  private long newestAsked;
 
   WalkedHistories(long maxBytes, LongSupplier nanoTime) {
     this.maxBytes = maxBytes;
@@ -97,7 +98,8 @@ final class WalkedHistories {
   private synchronized boolean makeRoom(long bytes, long nowNanos) {
     Contents held = contents.get();
     for (Walk oldest = held.all.peek(); oldest != null; oldest = held.all.peek()) {
-      boolean givesWay = held.bytes + bytes > maxBytes && oldest.rowsRead >= oldest.keys.size();
+      boolean isPassed = oldest.wasRead || oldest.keys.lastExposure() < newestAsked;
+      boolean givesWay = isPassed && held.bytes + bytes > maxBytes;
       if (!givesWay && nowNanos - oldest.sinceNanos < FRESH.toNanos()) {
         break;
       }
@@ -111,6 +113,7 @@ final class WalkedHistories {
   /** For each alert of one shard, the records of its history, or null. */
   synchronized @Nullable ByteBuffer[] find(StoreTag tag, AlertKeys keys) {
     askedNanos = OptionalLong.of(nanoTime.getAsLong());
+    newestAsked = Math.max(newestAsked, keys.exposureId(0));
     @Nullable ByteBuffer[] found = new ByteBuffer[keys.size()];
     for (Walk walk : contents.get().byStore.getOrDefault(tag, new ArrayDeque<>(0))) {
       if (walk.keys.exposureId(0) <= keys.lastExposure()
@@ -128,7 +131,7 @@ final class WalkedHistories {
       if (order == 0) {
         found[row] =
             ByteBuffer.wrap(walk.records, walk.starts[its], walk.ends[its] - walk.starts[its]);
-        walk.rowsRead++;
+        walk.wasRead = true;
       }
       its += order <= 0 ? 1 : 0;
       row += order >= 0 ? 1 : 0;

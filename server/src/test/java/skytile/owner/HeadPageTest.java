@@ -25,7 +25,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 import skytile.alert.AlertColumns;
 import skytile.alert.AlertField;
 import skytile.alert.Alerts;
-import skytile.alert.PreviousDetections;
+import skytile.alert.HeadReader;
 import skytile.alert.PreviousDetections.Value;
 import skytile.alert.Recipe;
 import skytile.coverage.LastLimits;
@@ -108,8 +108,8 @@ class HeadPageTest {
 
   private static void assertSameColumns(AlertColumns got, Recipe recipe, Alerts light) {
     AlertColumns expected =
-        AlertColumns.decode(recipe.schema(), light.heads(), light.size())
-            .with(PreviousDetections.in(light.previous(), light.size()));
+        HeadReader.decode(recipe.schema(), light.heads(), light.size())
+            .with(HeadReader.previous(light));
     for (AlertField field : AlertField.ALL) {
       if (field.mayBeNull()) {
         assertThat(got.doubles(field)).as(field.fieldName()).isEqualTo(expected.doubles(field));

@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import skytile.alert.AlertColumns;
+import skytile.alert.HeadReader;
 import skytile.alert.Recipe;
 import skytile.coverage.LastLimits;
 import skytile.exposure.Edition;
@@ -38,7 +39,7 @@ class ShardScanTest {
     Reading reading = new Reading(shard.store, recipe, LastLimits.NONE, Withdrawals.NONE);
     AlertKeys all = shard.alerts(1, VISITS);
     byte[] heads = reading.walk(all, false, false).orElseThrow().heads();
-    AlertColumns fields = AlertColumns.decode(recipe.schema(), heads, all.size());
+    AlertColumns fields = HeadReader.decode(recipe.schema(), heads, all.size());
     long[] exposures = {3, 40, 42, 43, 45, VISITS};
     Map<Boolean, String> bySide = new HashMap<>();
     columns.declared().forEach(it -> bySide.put(it.history(), it.name()));

@@ -14,6 +14,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import skytile.alert.AlertColumns;
 import skytile.alert.AlertField;
+import skytile.alert.HeadReader;
 import skytile.alert.ObjectRows;
 import skytile.alert.Recipe;
 import skytile.publish.objects.ObjectSearch;
@@ -51,7 +52,7 @@ final class Enquirer {
   void check(Collection<byte[]> alerts) {
     List<AlertColumns> all =
         alerts.stream()
-            .map(it -> AlertColumns.decode(Recipe.of(Recipe.NEWEST).schema(), it, 1))
+            .map(it -> HeadReader.decode(Recipe.of(Recipe.NEWEST).schema(), it, 1))
             .toList();
     for (Page page : pages) {
       List<Map.Entry<Long, Long>> whole =

@@ -9,7 +9,6 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -20,8 +19,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import skytile.alert.AlertColumns;
 import skytile.alert.AlertField;
+import skytile.alert.HeadReader;
 import skytile.alert.ObjectState;
 import skytile.alert.Recipe;
 import skytile.cluster.Peers;
@@ -133,7 +132,7 @@ class OwnersSimulationTest {
           asked.clear();
           var listed = owners.list(1, 1, RECIPE, scope, true);
           site.timeline.rest(Duration.ofSeconds(30));
-          return merged(listed.resultNow());
+          return AlertKeys.merge(listed.resultNow());
         };
     long star = list.apply(ListScope.ALL).objectIds()[0];
     ListScope one = new ListScope(StreamPart.WHOLE, List.of(star, star + 1));
@@ -168,7 +167,7 @@ class OwnersSimulationTest {
     var expected = walked.stream().map(it -> ByteBuffer.wrap(it.resultNow().bytes(0))).toList();
     assertThat(bytes(whole.join())).isNotEmpty().isEqualTo(expected);
     assertThat(bytes(behind.resultNow())).isEqualTo(expected);
-    var columns = AlertColumns.decode(RECIPE.schema(), heads.join().bytes(), keys.size());
+    var columns = HeadReader.decode(RECIPE.schema(), heads.join().bytes(), keys.size());
     assertThat(Arrays.stream(columns.longs(AlertField.N_HISTORY)))
         .anyMatch(it -> it > ObjectState.LEAST_HISTORY);
     assertThat(Arrays.stream(columns.doubles(AlertField.LAST_LIMIT_MJD))).anyMatch(it -> it > 0);
@@ -216,15 +215,6 @@ class OwnersSimulationTest {
   }
 
   /** Of lists without twins. */
-  private static AlertKeys merged(List<AlertKeys> lists) {
-    AlertKeys.Builder all = new AlertKeys.Builder(STARS);
-    lists.stream()
-        .flatMap(it -> IntStream.range(0, it.size()).mapToObj(row -> it.select(new int[] {row})))
-        .sorted(Comparator.comparingLong(one -> one.objectIds()[0]))
-        .forEach(one -> all.add(one, 0, 1));
-    return all.take();
-  }
-
   private static List<ByteBuffer> bytes(BuiltAlerts built) {
     var alerts = built.bytes();
     var each =

@@ -18,12 +18,16 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import skytile.alert.AlertColumns;
 import skytile.alert.AlertField;
+import skytile.alert.HeadReader;
+import skytile.alert.Recipe;
 import skytile.cluster.Peers;
 import skytile.exposure.Exposure;
 import skytile.exposure.ExposureRecord;
+import skytile.exposure.HistoryDigest;
 import skytile.exposure.Ids;
 import skytile.exposure.RandomColumns;
 import skytile.exposure.Rider;
+import skytile.exposure.UploadReceipt;
 import skytile.heads.HeadLog;
 import skytile.node.Services;
 import skytile.owner.LongCurves;
@@ -55,10 +59,13 @@ class ScreenedReplaysTest {
   @MethodSource("seeds")
   void eachGetsWhatItsFilterPassesOfTheLiveStream(long seed) {
     Survey survey = new Survey(new Site(new Timeline(seed)), seed % 4 == 0 ? 160 : 50);
+    survey.firstRecipe = seed % 3 == 1 ? 2 : Recipe.NEWEST;
     survey.observe(survey.exposures.size() - 8);
     for (int wave = 0; wave < 4; wave++) {
       survey.replay(2);
     }
+    assertThat(survey.await(node -> node.ledger().exposures(1, 0, 1)).getFirst().recipe())
+        .isEqualTo(survey.firstRecipe);
     assertThat(survey.screened).as("requests to screen").isGreaterThan(READERS);
     survey.site.close();
   }
@@ -72,6 +79,9 @@ class ScreenedReplaysTest {
     final Reader light = new Reader();
     final List<AlertColumns> fields = new ArrayList<>();
     final List<Throwable> failures = new ArrayList<>();
+
+    /** It decides which objects a part has. */
+    int firstRecipe;
 
     int saved;
     int screened;
@@ -110,9 +120,14 @@ class ScreenedReplaysTest {
       for (int end = saved + count; saved < end; saved++) {
         Exposure plain = exposures.get(saved);
         Arrays.setAll(plain.flags(), _ -> random.nextInt(4) == 0 ? random.nextInt() : 0);
-        Exposure next = withRiders(plain);
+        boolean isOld = saved == 0 && firstRecipe < Recipe.NEWEST;
+        Exposure next = isOld ? plain : withRiders(plain);
         long previous = saved == 0 ? 0 : exposures.get(saved - 1).id();
-        Terms terms = new Terms(columns.declared(), Optional.empty(), Optional.empty());
+        Terms terms =
+            new Terms(
+                columns.declared(),
+                Optional.of(next).filter(_ -> isOld).map(this::oldReceipt),
+                Optional.empty());
         Admission answer;
         do {
           answer = await(node -> node.ledger().save(next, previous, false, terms));
@@ -120,6 +135,12 @@ class ScreenedReplaysTest {
         } while (answer instanceof Admission.Backlogged);
         assertThat(answer).isInstanceOfAny(Admission.Saved.class, Admission.AlreadySaved.class);
       }
+    }
+
+    /** A resend gets the recipe that its receipt names. */
+    private UploadReceipt oldReceipt(Exposure first) {
+      var past = HistoryDigest.origin(site.first.charter().matchRadiusArcsec());
+      return UploadReceipt.of(ExposureRecord.of(first, firstRecipe), past);
     }
 
     private Exposure withRiders(Exposure plain) {
@@ -266,7 +287,7 @@ class ScreenedReplaysTest {
             && exposure <= until
             && mjd >= fromMjd
             && mjd <= untilMjd
-            && part.inSurveyFrom(3).holds(alert.longs(AlertField.OBJECT_ID)[0])
+            && part.inSurveyFrom(firstRecipe).holds(alert.longs(AlertField.OBJECT_ID)[0])
             && filter.orElseThrow().filter().passing(alert).get(0);
       }
 
@@ -281,7 +302,7 @@ class ScreenedReplaysTest {
         byte[] bytes = chunk.bytes(row);
         alerts.add(new Alert(chunk.alertId(row), chunk.objectId(row), Arrays.hashCode(bytes)));
         if (equals(light)) {
-          fields.add(AlertColumns.decode(chunk.schema(), bytes, 1));
+          fields.add(HeadReader.decode(chunk.schema(), bytes, 1));
         } else if (filter.isPresent()) {
           misbehave(random.nextInt(30 + 3 * alerts.size()));
         }

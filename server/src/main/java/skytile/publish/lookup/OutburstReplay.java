@@ -5,8 +5,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
-import skytile.alert.AlertColumns;
-import skytile.alert.AlertField;
+import skytile.alert.LightAlert;
 import skytile.filter.Where;
 import skytile.owner.StreamPart;
 import skytile.publish.chunk.ChunkBytes;
@@ -66,13 +65,10 @@ public final class OutburstReplay implements Subscriber {
       if (isWithdrawn.test(alerts.alertId(row))) {
         continue;
       }
-      AlertColumns alert = AlertColumns.decode(alerts.schema(), alerts.bytes(row), 1);
+      byte[] bytes = alerts.bytes(row);
+      LightAlert alert = new LightAlert(alerts.schema(), bytes, 0, bytes.length);
       ranking.add(
-          new Candidate(
-              alerts.objectId(row),
-              alerts.alertId(row),
-              alert.doubles(AlertField.MJD)[0],
-              (float) alert.doubles(AlertField.OUTBURST)[0]));
+          new Candidate(alerts.objectId(row), alerts.alertId(row), alert.mjd(), alert.outburst()));
     }
     return to;
   }

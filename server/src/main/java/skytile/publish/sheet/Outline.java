@@ -41,18 +41,18 @@ public final class Outline {
     this.listingNanos = listingNanos;
     this.span = span;
     int sheets = Math.ceilDiv(listing.size(), sheetRows);
-    var firstKeys = new AlertKeys.Builder(sheets);
-    var lastKeys = new AlertKeys.Builder(sheets);
+    int[] firstRows = new int[sheets];
+    int[] lastRows = new int[sheets];
     digests = new long[sheets];
     for (int sheet = 1, from = 0, to; sheet <= sheets; sheet++, from = to) {
       to = (int) ((long) listing.size() * sheet / sheets);
-      firstKeys.add(listing, from, from + 1);
-      lastKeys.add(listing, to - 1, to);
+      firstRows[sheet - 1] = from;
+      lastRows[sheet - 1] = to - 1;
       digests[sheet - 1] = digest(listing, from, to);
       fields.add(fieldOf(listing.objectIds(), from, to));
     }
-    firsts = firstKeys.take();
-    lasts = lastKeys.take();
+    firsts = listing.select(firstRows);
+    lasts = listing.select(lastRows);
   }
 
   public Span.Key span() {

@@ -17,6 +17,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import skytile.alert.AlertColumns;
 import skytile.alert.AlertField;
+import skytile.alert.HeadReader;
 import skytile.alert.ObjectRows;
 import skytile.alert.ObjectSchema;
 import skytile.alert.ObjectWalk;
@@ -186,7 +187,7 @@ final class ModelObjects {
                 withdrawalsBy(exposureId),
                 false)
             .heads();
-    return AlertColumns.decode(recipe.schema(), head, 1);
+    return HeadReader.decode(recipe.schema(), head, 1);
   }
 
   /** Without their nulls and their positions. */

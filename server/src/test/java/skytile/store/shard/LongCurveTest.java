@@ -15,6 +15,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import skytile.alert.AlertColumns;
 import skytile.alert.AlertField;
 import skytile.alert.Alerts;
+import skytile.alert.HeadReader;
 import skytile.alert.LongHistory;
 import skytile.alert.Recipe;
 import skytile.coverage.LastLimits;
@@ -87,7 +88,7 @@ class LongCurveTest {
         Alerts expected = build.apply(whole);
         Alerts paged = LentCurves.read(store, OBJECT, EXPOSURES, ExtrasWanted.ALL, build);
         AlertColumns columns =
-            AlertColumns.decode(Recipe.of(recipe).schema(), paged.heads(), wanted.length);
+            HeadReader.decode(Recipe.of(recipe).schema(), paged.heads(), wanted.length);
         for (int row = 0; row < wanted.length; row++) {
           assertThat(Arrays.mismatch(paged.bytes(row), expected.bytes(row))).isEqualTo(-1);
           assertThat(paged.longHistory(row) != null)

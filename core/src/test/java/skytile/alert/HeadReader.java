@@ -3,14 +3,19 @@ package skytile.alert;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
 import org.apache.avro.io.BinaryDecoder;
 import org.apache.avro.io.DecoderFactory;
 import org.jspecify.annotations.Nullable;
 
-/** Reads alerts' heads into the columns that are given, and passes over the other fields. */
-final class HeadReader {
+/** Reads alerts' heads into columns with Avro's own decoder, for tests to hold pages against. */
+public final class HeadReader {
   /**
    * A field that is wanted, or whose length varies.
    *
@@ -27,7 +32,51 @@ final class HeadReader {
   private final boolean hasColumns;
   private final int length;
 
-  HeadReader(
+  /** Decodes all fields. */
+  public static AlertColumns decode(AlertSchema schema, byte[] heads, int size) {
+    return decode(schema, heads, size, EnumSet.allOf(AlertField.class));
+  }
+
+  /**
+   * Decodes {@link Alerts#heads heads} that lie end to end, and has only the wanted fields. One
+   * that the schema lacks has its default: null, or 0 for a count.
+   */
+  public static AlertColumns decode(
+      AlertSchema schema, byte[] heads, int size, Set<AlertField> wanted) {
+    return decode(schema, heads, 0, size, wanted);
+  }
+
+  /** The same, from the head that starts at this byte. */
+  public static AlertColumns decode(
+      AlertSchema schema, byte[] heads, int start, int size, Set<AlertField> wanted) {
+    Map<AlertField, long[]> longs = new EnumMap<>(AlertField.class);
+    Map<AlertField, double[]> doubles = new EnumMap<>(AlertField.class);
+    for (AlertField field : wanted) {
+      if (field.mayBeNull()) {
+        double[] nulls = new double[size];
+        Arrays.fill(nulls, Double.NaN);
+        doubles.put(field, nulls);
+      } else {
+        longs.put(field, new long[size]);
+      }
+    }
+    var declared = new DeclaredInAvro(schema.detection(), schema.historyTypeBytes(), heads, size);
+    if (!wanted.isEmpty() || !schema.columns().isEmpty()) {
+      new HeadReader(schema, heads, start, longs, doubles, declared).read(size);
+    }
+    return AlertColumns.of(longs, doubles, new DeclaredValues(size, declared), size);
+  }
+
+  /** The columns of light alerts' previous detections. */
+  public static PreviousDetections.Columns previous(Alerts light) {
+    return (value, band) ->
+        IntStream.range(0, light.size())
+            .map(row -> row * PreviousDetections.ROW_BYTES)
+            .mapToDouble(at -> PreviousDetections.get(light.previous(), at, value, band))
+            .toArray();
+  }
+
+  private HeadReader(
       AlertSchema schema,
       byte[] heads,
       int start,
