@@ -33,7 +33,7 @@ record Backlog(Client client, NumberedWorkload numbered, Optional<Processes> pro
             .toList();
     Optional<Processes.Usage> before = usage();
     long startNanos = System.nanoTime();
-    new Player(id -> uploads.get((int) (id - from)), client::save).play(from, until);
+    new Player(id -> uploads.get((int) (id - from)), client::save).playBacklog(from, until);
     double saved = (System.nanoTime() - startNanos) / 1e9;
     RoundRunner.awaitPublished(client, until);
     double published = (System.nanoTime() - startNanos) / 1e9;

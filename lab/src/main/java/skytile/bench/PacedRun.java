@@ -159,8 +159,13 @@ record PacedRun(
     }
     Optional<Processes.Usage> before = processes.map(all -> Uncheck.get(all::usage));
     long startNanos = System.nanoTime();
-    new Player(uploads, id -> (long) ((id - from) * interval * 1e9), client::save, noting)
-        .play(from, until);
+    Player player =
+        new Player(uploads, id -> (long) ((id - from) * interval * 1e9), client::save, noting);
+    if (which == Case.RATE) {
+      player.playBacklog(from, until);
+    } else {
+      player.play(from, until);
+    }
     boolean isInTime = following.await(Taste.Group::isPrompt, until, options.pace.deadlineNanos());
     long stopNanos = System.nanoTime();
     return new Measured(

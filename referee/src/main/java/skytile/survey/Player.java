@@ -30,6 +30,8 @@ public record Player(
     Consumer<Receipt> receipts) {
   public static final Duration PATIENCE = Duration.ofMinutes(5);
   private static final int AT_ONCE = 6;
+  private static final int BACKLOG_AT_ONCE = 64;
+  private static final int BACKLOG_BYTES = 32 << 20;
 
   /** Sends one exposure until it is saved or refused. */
   public interface Sender {
@@ -46,13 +48,25 @@ public record Player(
 
   /** Returns once all are saved, and throws if one will not be. */
   public void play(long fromId, long untilId) throws InterruptedException, ExecutionException {
+    play(fromId, untilId, AT_ONCE);
+  }
+
+  /** The same with as many on their way as {@code ingest} has, for uploads that are ready. */
+  public void playBacklog(long fromId, long untilId)
+      throws InterruptedException, ExecutionException {
+    int bytes = uploads.apply(fromId).body().length;
+    play(fromId, untilId, Math.clamp(BACKLOG_BYTES / bytes, AT_ONCE, BACKLOG_AT_ONCE));
+  }
+
+  private void play(long fromId, long untilId, int atOnce)
+      throws InterruptedException, ExecutionException {
     long startNanos = System.nanoTime();
     ExecutorService threads =
         Executors.newCachedThreadPool(Thread.ofPlatform().name("player").daemon().factory());
     try {
       Queue<Future<?>> open = new ArrayDeque<>();
       for (long next = fromId; next <= untilId || !open.isEmpty(); open.remove().get()) {
-        for (; next <= untilId && open.size() < AT_ONCE; next++) {
+        for (; next <= untilId && open.size() < atOnce; next++) {
           long id = next;
           open.add(threads.submit(() -> play(uploads.apply(id), id - fromId, startNanos)));
         }
