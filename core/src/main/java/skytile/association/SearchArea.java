@@ -1,13 +1,11 @@
 package skytile.association;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.List;
 import skytile.sky.Healpix;
 import skytile.sky.RadixSort;
 import skytile.sky.Ranges;
-import skytile.world.Bisection;
 
 /**
  * A set of object ids, fine enough to follow single detections. A <em>block</em>, a cell of order
@@ -20,8 +18,8 @@ public record SearchArea(long[] ranges, long[] masks) {
   static final int BLOCK_ORDER = 13;
   static final int CELL_ORDER = 16;
 
-  /** With so many ids to a range, it is quicker to search for each range than to walk them. */
-  private static final int SPARSE = 16;
+  /** With so many ids to a range, it is quicker to skip to each range than to walk both. */
+  private static final int SPARSE = 8;
 
   /** Every id in the ranges. */
   public static SearchArea of(long... ranges) {
@@ -132,24 +130,34 @@ public record SearchArea(long[] ranges, long[] masks) {
     }
     int first = rangeFrom(ids[0]);
     int last = Math.min(rangeFrom(ids[count - 1]), size() - 1);
-    return last - first < count / SPARSE
-        ? bisect(ids, count, first, last)
-        : walk(ids, count, first);
+    return last - first < count / SPARSE ? skip(ids, count, first, last) : walk(ids, count, first);
   }
 
-  private int[] bisect(long[] ids, int count, int firstRange, int lastRange) {
-    IntArrayList places = new IntArrayList();
-    for (int range = firstRange; range <= lastRange; range++) {
-      long start = start(range);
-      for (int at = Bisection.first(count, it -> ids[it] >= start);
-          at < count && ids[at] < ranges[2 * range + 1];
-          at++) {
-        if ((masks[range] >>> Healpix.parent(ids[at], CELL_ORDER) & 1) != 0) {
-          places.add(at);
-        }
+  private int[] skip(long[] ids, int count, int firstRange, int lastRange) {
+    int[] places = new int[lastRange + 2 - firstRange];
+    int found = 0;
+    for (int range = firstRange, at = 0; range <= lastRange; range++) {
+      at = firstAtLeast(ids, at, count, start(range));
+      for (long end = ranges[2 * range + 1]; at < count && ids[at] < end; at++) {
+        places = found < places.length ? places : Arrays.copyOf(places, 2 * found);
+        places[found] = at;
+        found += (int) (masks[range] >>> Healpix.parent(ids[at], CELL_ORDER)) & 1;
       }
     }
-    return places.toIntArray();
+    return Arrays.copyOf(places, found);
+  }
+
+  /** It gallops, and then bisects without branches. */
+  private static int firstAtLeast(long[] ids, int from, int count, long id) {
+    int low = from;
+    int length = 8;
+    for (; low + length < count && ids[low + length - 1] < id; length *= 2) {
+      low += length;
+    }
+    for (length /= 2; length > 0; length /= 2) {
+      low += length & (int) ((ids[Math.min(low + length, count) - 1] - id) >> 63);
+    }
+    return low < count && ids[low] < id ? low + 1 : Math.min(low, count);
   }
 
   private int[] walk(long[] ids, int count, int firstRange) {
