@@ -75,7 +75,7 @@ public final class Bench {
       throw new BadInput(which + " takes no --backlog");
     }
     int runs = options.warmUps + which.exposures(options);
-    if (which == Case.OBJECT_REPLAY && options.visits < runs * ObjectReplay.ALERTS) {
+    if (which == Case.OBJECT_REPLAY && options.replayVisits() < runs * ObjectReplay.ALERTS) {
       throw new BadInput("--visits must be at least " + runs * ObjectReplay.ALERTS);
     }
     if (options.victim().isPresent() && client.endpoints().nodes().size() < 3) {
@@ -140,8 +140,11 @@ public final class Bench {
             .daemon()
             .start(options.clients == 1 ? reference : () -> {});
     load(script, lastSaved, lastLoaded);
-    meanwhile.join();
     List<String> besideLines = new ArrayList<>();
+    if (which.isAged() && processes.isPresent()) {
+      processes.get().awaitMerges();
+    }
+    meanwhile.join();
     if (backlog > 0) {
       besideLines.add(new Backlog(client, script, processes).drain(lastLoaded + 1, firstId - 1));
     }
@@ -315,7 +318,7 @@ public final class Bench {
 
   /** Returns once the last is published. */
   private void load(NumberedWorkload script, long lastSaved, long last)
-      throws InterruptedException, ExecutionException {
+      throws IOException, InterruptedException, ExecutionException {
     out.printf("%s: loading %s%n", which, script.workload().describe());
     long startNanos = System.nanoTime();
     if (!script.columns().all().isEmpty()) {
@@ -327,7 +330,16 @@ public final class Bench {
         // The cluster refuses this repeat if what it holds is another benchmark's.
         player.play(lastSaved, lastSaved);
       }
-      player.play(lastSaved + 1, last);
+      long next = lastSaved + 1;
+      for (long id = next; id < last && processes.isPresent(); id++) {
+        if (script.endsNight(id)) {
+          player.play(next, id);
+          next = id + 1;
+          RoundRunner.awaitPublished(client, id);
+          processes.get().awaitMerges();
+        }
+      }
+      player.play(next, last);
     } else {
       while (client.status().lastSaved() < last) {
         Thread.sleep(100);

@@ -3,6 +3,7 @@ package skytile.bench;
 import static skytile.world.BadInput.require;
 
 import java.net.URI;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -143,8 +144,9 @@ public final class BenchOptions {
   @Option(
       names = "--visits",
       paramLabel = "N",
-      description = "Visits to the field of object-replay.")
-  int visits = 4000;
+      description =
+          "Past visits to the field. By default 1000 for aged, and 4000 for object-replay.")
+  @Nullable Integer visits;
 
   @Option(
       names = "--away",
@@ -170,6 +172,20 @@ public final class BenchOptions {
           "Drop the cluster's files from the page cache before each exposure, or before a"
               + " continuous run.")
   boolean cold;
+
+  @Option(
+      names = "--cgroup",
+      paramLabel = "DIR",
+      description =
+          "With --cold: a blkio cgroup of version 1 that you may write to. Each node gets a child"
+              + " of it, which counts its reads and holds them to --disk.")
+  @Nullable Path cgroup;
+
+  @Option(
+      names = "--disk",
+      paramLabel = "MB_S",
+      description = "With --cgroup: how fast each node may read.")
+  int diskMbPerSecond = 250;
 
   @Option(
       names = "--announce",
@@ -239,8 +255,11 @@ public final class BenchOptions {
         "--warm-ups, --past-visits, --interval and --after-exposure cannot be negative");
     require(awaySeconds >= 0 && meanwhile >= 0, "--away and --meanwhile cannot be negative");
     require(announceSeconds == null || announceSeconds >= 0, "--announce cannot be negative");
+    require(visits == null || visits >= 1, "--visits must be at least 1");
+    require(diskMbPerSecond >= 1, "--disk must be at least 1");
     require(backlog >= 0, "--backlog cannot be negative");
     require(backlog == 0 || clients == 1, "--backlog takes no --clients");
+    require(cgroup == null || cold, "--cgroup needs --cold");
     require(ageSeconds >= 0, "--age cannot be negative");
     require(fields == null || fields >= 1, "--fields must be at least 1");
     require(kill == null || pause == null, "give --kill or --pause, not both");
@@ -248,6 +267,10 @@ public final class BenchOptions {
     require(victim().isEmpty() || !lookUps, "look-ups go to every node, so none may fail");
     int most = NumberedWorkload.MAX_BALLAST_FIELDS * NumberedWorkload.BALLAST_OBJECTS;
     require(extraObjects >= 0 && extraObjects <= most, "--extra-objects must be from 0 to " + most);
+  }
+
+  int replayVisits() {
+    return visits == null ? 4000 : visits;
   }
 
   long afterExposure() {
@@ -282,6 +305,7 @@ public final class BenchOptions {
         + (extraObjects > 0 ? ", " + extraObjects + " extra objects" : "")
         + (noCoverage ? ", no coverage" : "")
         + (cold ? ", cold" : "")
+        + (cgroup == null ? "" : ", disks of " + diskMbPerSecond + " MB/s")
         + (announceSeconds == null ? "" : ", announced " + announceSeconds + " s ahead")
         + victim()
             .map(

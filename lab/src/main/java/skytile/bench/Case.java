@@ -5,7 +5,9 @@ import static java.util.stream.Collectors.joining;
 
 import java.util.Arrays;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.Locale;
+import java.util.Map;
 import skytile.bench.ReferenceField.Shape;
 import skytile.sky.Position;
 import skytile.survey.Seeds;
@@ -18,6 +20,9 @@ public enum Case {
   DEEP(1, 0, 5),
   YEAR_TEN(1, 0, 5),
   CROWDED_YEAR_TEN(1, 0, 5),
+  /** A field of 1,000 visits with its junk, in a store that has merged between the nights. */
+  AGED(1, 0, 3),
+  CROWDED_AGED(1, 0, 3),
   /** Crowded, to 300 full subscribers. */
   FAN_OUT(300, 0, 3),
   /** Exposures of many fields, every tenth crowded, all sent at once, and new ones behind. */
@@ -71,12 +76,18 @@ public enum Case {
 
   /** Whether each exposure of a continuous run sets out an interval after the last. */
   boolean isPaced(BenchOptions options) {
-    return this == NIGHT || this == SLOW_READERS || (options.ageSeconds > 0 && hasOneKindOfWait());
+    return this == NIGHT
+        || this == SLOW_READERS
+        || (options.ageSeconds > 0 && hasOneKindOfWait() && !isAged());
   }
 
   /** Whether every exposure is alike, and is timed alone. */
   boolean hasOneKindOfWait() {
     return compareTo(FAN_OUT) <= 0 || this == JSON;
+  }
+
+  boolean isAged() {
+    return this == AGED || this == CROWDED_AGED;
   }
 
   boolean isStare() {
@@ -86,6 +97,15 @@ public enum Case {
   /** Whether its subscribers stay through one run, and are then checked block by block. */
   boolean isFollowed() {
     return isStare() || this == SCATTERED;
+  }
+
+  /** Those of a new cluster. An aged store's days are short, so that it merges between nights. */
+  public Map<String, String> settings(Map<String, String> given) {
+    Map<String, String> all = new HashMap<>(given);
+    if (isAged()) {
+      all.putIfAbsent("flush-seconds", "2");
+    }
+    return all;
   }
 
   /** How many are timed. */
@@ -130,6 +150,13 @@ public enum Case {
       return Night.uncrowded(
           seed, options.scaled(options.pace.detections(this)), stareFields(options), visits);
     }
+    if (isAged()) {
+      return new AgedWorkload(
+          seed,
+          this == AGED ? 40_000 : 400_000,
+          options.scale,
+          requireNonNullElse(options.visits, AgedWorkload.VISITS));
+    }
     int ordinary = options.scaled(Night.DETECTIONS);
     if (this == SCAN) {
       return Night.uncrowded(
@@ -159,7 +186,7 @@ public enum Case {
                   options.scaled(5000),
                   options.scaled(5000),
                   options.scaled(5000),
-                  options.visits,
+                  options.replayVisits(),
                   true,
                   3650);
           default -> new Shape(5 * detections, detections, detections * 4 / 5, 60, false, 180);

@@ -113,9 +113,14 @@ final class Figures {
                 isContinuous ? ", with the uploads and the time between exposures" : ""));
       }
       long read = used.stream().mapToLong(Processes.Usage::diskBytesRead).sum();
+      long reads = used.stream().mapToLong(Processes.Usage::diskReads).sum();
       lines.add(
           String.format(
-              Locale.ROOT, "read from disk: %.1f MB an exposure", read / 1e6 / timings.size()));
+              Locale.ROOT,
+              "read from disk: %.1f MB an exposure%s, and %.1f KB an alert",
+              read / 1e6 / timings.size(),
+              reads == 0 ? "" : " in " + reads / timings.size() + " reads",
+              read / 1e3 / sum(timings, Timing::detections)));
     }
     List<Round> rounds = timings.stream().map(Timing::round).distinct().toList();
     long built = rounds.stream().mapToLong(Round::builtBytes).sum();

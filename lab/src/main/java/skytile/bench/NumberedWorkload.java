@@ -51,6 +51,14 @@ record NumberedWorkload(
     return hasCoverage ? exposure : exposure.with(Coverage.NONE);
   }
 
+  boolean endsNight(long id) {
+    return workload.endsNight((int) (id - firstOfWorkload()));
+  }
+
+  boolean isWarmUp(long id) {
+    return workload.isWarmUp((int) (id - firstOfWorkload()));
+  }
+
   Pointing pointing(long id) {
     return workload.pointing((int) (id - firstOfWorkload()));
   }

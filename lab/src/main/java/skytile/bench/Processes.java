@@ -8,26 +8,31 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.apache.commons.io.FileUtils;
 import skytile.deployment.LocalCluster;
 import skytile.node.Posix;
 import skytile.node.settings.Setting;
+import skytile.world.BadInput;
 
 /** What can only be learnt from, or done to, nodes that run on this machine. */
 final class Processes {
   /**
    * @param byNode each node's core-seconds
    * @param ownCoreSeconds of this process, which holds the subscribers
+   * @param diskReads 0 unless the nodes are throttled
    */
   record Usage(
       List<Double> byNode,
       double mirrorCoreSeconds,
       double ownCoreSeconds,
       long diskBytesRead,
+      long diskReads,
       long diskBytesWritten) {
     Usage since(Usage before) {
       return new Usage(
@@ -37,6 +42,7 @@ final class Processes {
           mirrorCoreSeconds - before.mirrorCoreSeconds,
           ownCoreSeconds - before.ownCoreSeconds,
           diskBytesRead - before.diskBytesRead,
+          diskReads - before.diskReads,
           diskBytesWritten - before.diskBytesWritten);
     }
 
@@ -59,6 +65,9 @@ final class Processes {
   /** A node that uses less of a core than this is idle. */
   private static final double IDLE_CORES = 0.5;
 
+  /** Nodes that write no more in a second are not merging. */
+  private static final long IDLE_BYTES = 1 << 20;
+
   private record Reading(double coreSeconds, long bytesRead, long bytesWritten) {}
 
   /** The latest of each node, which outlasts its death. */
@@ -67,6 +76,7 @@ final class Processes {
   private Optional<Rig> rig = Optional.empty();
   private final LocalCluster cluster;
   private Optional<ProcessHandle> mirror = Optional.empty();
+  private final Set<Path> cgroups = new HashSet<>();
   private long peakAnonymousKib;
   private long peakResidentKib;
 
@@ -114,6 +124,7 @@ final class Processes {
         mirror.map(Processes::coreSeconds).orElse(0.0),
         coreSeconds(ProcessHandle.current()),
         readings.stream().mapToLong(Reading::bytesRead).sum(),
+        diskReads(),
         readings.stream().mapToLong(Reading::bytesWritten).sum());
   }
 
@@ -139,6 +150,46 @@ final class Processes {
       Thread.sleep(Duration.ofMillis(500));
       cores = 2 * usage().since(before).coreSeconds();
     }
+  }
+
+  /** Nodes merge by day once they have had no exposure for {@code flush-seconds}. */
+  void awaitMerges() throws IOException, InterruptedException {
+    int flushSeconds = cluster.node(0).settings().get(Setting.FLUSH_SECONDS);
+    BadInput.require(flushSeconds <= 10, "to age a store, give its cluster --set flush-seconds=2");
+    Thread.sleep(Duration.ofSeconds(flushSeconds));
+    for (long written = Long.MAX_VALUE; written > IDLE_BYTES; ) {
+      Usage before = usage();
+      Thread.sleep(Duration.ofSeconds(1));
+      written = usage().since(before).diskBytesWritten();
+    }
+  }
+
+  /** Gives each node a child of a cgroup, in which it has a disk of this speed to itself. */
+  synchronized void throttle(Path cgroup, int mbPerSecond) throws IOException {
+    long device = (Long) Files.getAttribute(cluster.dir(), "unix:dev");
+    String limit =
+        "%s:%s %s"
+            .formatted(
+                device >> 8 & 0xfff,
+                (device & 0xff) | (device >> 12 & 0xfff00),
+                mbPerSecond * 1_000_000L);
+    for (int node = 0; node < readings.size(); node++) {
+      Path own = Files.createDirectories(cgroup.resolve("node-" + node));
+      Files.writeString(own.resolve("blkio.throttle.read_bps_device"), limit);
+      Files.writeString(
+          own.resolve("cgroup.procs"), "" + cluster.node(node).process().orElseThrow().pid());
+      cgroups.add(own);
+    }
+  }
+
+  private long diskReads() throws IOException {
+    long reads = 0;
+    for (Path cgroup : cgroups) {
+      for (String line : Files.readAllLines(cgroup.resolve("blkio.throttle.io_serviced"))) {
+        reads += line.contains(" Read ") ? Long.parseLong(line.replaceFirst(".* ", "")) : 0;
+      }
+    }
+    return reads;
   }
 
   /** Empties the nodes' own caches. */

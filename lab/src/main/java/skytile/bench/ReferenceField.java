@@ -112,11 +112,11 @@ final class ReferenceField implements Workload {
     long visit = Seeds.of(seed, index);
     SplittableRandom random = new SplittableRandom(visit);
     List<SimulatedDetection> all = new ArrayList<>();
-    known(index, visit).forEach(i -> all.add(sighting(i, east[i], north[i], random)));
+    known(index, visit).forEach(i -> all.add(sighting(plane, i, east[i], north[i], random)));
     while (index >= pastExposures() && all.size() < shape.detections) {
       double[] place = place(random);
       if (isClear(cell(place))) {
-        all.add(sighting(-1, place[0], place[1], random));
+        all.add(sighting(plane, -1, place[0], place[1], random));
       }
     }
     all.sort(Comparator.comparingInt(SimulatedDetection::chip));
@@ -202,7 +202,8 @@ final class ReferenceField implements Workload {
     return row * CELLS + column;
   }
 
-  private SimulatedDetection sighting(int object, double x, double y, SplittableRandom random) {
+  static SimulatedDetection sighting(
+      TangentPlane plane, long object, double x, double y, SplittableRandom random) {
     double noise = Camera.SKY_NOISE_NJY * random.nextDouble(0.8, 1.2);
     return new SimulatedDetection(
         object,

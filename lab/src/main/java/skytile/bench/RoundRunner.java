@@ -87,6 +87,9 @@ record RoundRunner(
                   (Math.max(options.intervalSeconds, bill.warmUp ? 0 : options.ageSeconds) * 1e9)));
       if (options.cold && !bill.warmUp) {
         processes.orElseThrow().dropFilesFromCache();
+        if (options.cgroup != null) {
+          processes.orElseThrow().throttle(options.cgroup, options.diskMbPerSecond);
+        }
       }
       if (options.announceSeconds != null && !bill.warmUp) {
         announcer.announce(bill.from);

@@ -20,6 +20,9 @@ record Schedule(Case which, NumberedWorkload numbered, BenchOptions options, Rou
 
   List<Round> play(long firstId, int count)
       throws IOException, InterruptedException, ExecutionException {
+    if (which.isAged()) {
+      return playAged(firstId, count);
+    }
     List<Round> rounds = new ArrayList<>();
     long from = firstId + options.warmUps;
     for (long id = firstId; id < from; id++) {
@@ -34,16 +37,32 @@ record Schedule(Case which, NumberedWorkload numbered, BenchOptions options, Rou
       long id = from + i;
       // The worst moment is unknown, so the faults sweep the usual wait, most densely at its start.
       Duration delay = usual.multipliedBy((long) i * i).dividedBy((long) count * count);
-      rounds.add(
-          runner.play(
-              single(
-                  id,
-                  false,
-                  options
-                      .victim(runner.client())
-                      .map(node -> new RoundRunner.Fault(node, id, delay, true)))));
+      rounds.add(runner.play(single(id, false, faultIn(id, delay))));
     }
     return rounds;
+  }
+
+  /** Its workload says which exposures are warm-ups. A fault comes with the acknowledgment. */
+  private List<Round> playAged(long firstId, int count)
+      throws IOException, InterruptedException, ExecutionException {
+    List<Round> rounds = new ArrayList<>();
+    long id = firstId;
+    for (int timed = 0; timed < count; timed++, id++) {
+      if (options.cold) {
+        runner.processes().orElseThrow().restartAll();
+      }
+      for (; numbered.isWarmUp(id); id++) {
+        rounds.add(runner.play(single(id, true, Optional.empty())));
+      }
+      rounds.add(runner.play(single(id, false, faultIn(id, Duration.ZERO))));
+    }
+    return rounds;
+  }
+
+  private Optional<RoundRunner.Fault> faultIn(long id, Duration delay) throws InterruptedException {
+    return options
+        .victim(runner.client())
+        .map(node -> new RoundRunner.Fault(node, id, delay, true));
   }
 
   private RoundRunner.Bill single(long id, boolean warmUp, Optional<RoundRunner.Fault> fault) {

@@ -8,6 +8,16 @@ import skytile.sky.Pointing;
 interface Workload {
   int pastExposures();
 
+  /** Whether the nodes get time to merge after this exposure of the past. */
+  default boolean endsNight(int index) {
+    return false;
+  }
+
+  /** Whether it only warms the nodes up, in a workload that has exposures for that. */
+  default boolean isWarmUp(int index) {
+    return false;
+  }
+
   /** Days since the first exposure. */
   double day(int index);
 

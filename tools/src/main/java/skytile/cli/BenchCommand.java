@@ -41,7 +41,8 @@ final class BenchCommand extends Subcommand implements Callable<Integer> {
   @Parameters(
       paramLabel = "CASE",
       description =
-          "ordinary, crowded, deep, year-ten, fan-out, backlog, sustained, night, slow-readers,"
+          "ordinary, crowded, deep, year-ten, aged,"
+              + " fan-out, backlog, sustained, night, slow-readers,"
               + " json, returning, object-replay, scan, paced, rate or scattered.")
   private List<String> cases = new ArrayList<>(List.of("ordinary"));
 
@@ -159,7 +160,7 @@ final class BenchCommand extends Subcommand implements Callable<Integer> {
     try (Rig rig =
         new Rig(scratch, launcher, Integer.parseInt(sizes[0]), Integer.parseInt(sizes[1]))) {
       LocalCluster local =
-          rig.found(settings.values, Duration.ofNanos((long) (roundTripMillis * 1e6)));
+          rig.found(which.settings(settings.values), Duration.ofNanos((long) (roundTripMillis * 1e6)));
       try (Client client = rig.client()) {
         Bench.Result result = run(which, client, Optional.of(local), bench -> bench.on(rig), out);
         return label.isEmpty()
