@@ -8,7 +8,24 @@ import org.junit.jupiter.api.Test;
 class ReadTimesTest {
   private static final long MILLISECOND = 1_000_000;
 
-  private final ReadTimes times = new ReadTimes();
+  private long diskBytes;
+  private final ReadTimes times = new ReadTimes(() -> diskBytes);
+
+  @Test
+  void aDiskThatGivesAllItCanIsNotSlowUntilItGivesLittle() {
+    long now = 0;
+    for (long bytesASample : new long[] {25_000_000, 1_000_000, 25_000_000, 0}) {
+      for (int sample = 0; sample < 12; sample++) {
+        diskBytes += bytesASample;
+        now += 100 * MILLISECOND;
+        times.sample(now);
+        note(100, 50 * MILLISECOND);
+      }
+      assertThat(times.isStreaming())
+          .isEqualTo(bytesASample > 1_000_000)
+          .isNotEqualTo(times.areSlow());
+    }
+  }
 
   @Test
   void aDiskThatTurnsSlowIsSoonKnownAndSoIsItsRecovery() {

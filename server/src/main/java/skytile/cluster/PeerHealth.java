@@ -13,7 +13,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.BooleanSupplier;
 import skytile.world.Futures;
 import skytile.world.Network;
 import skytile.world.Network.Lane;
@@ -29,6 +28,7 @@ import skytile.world.Scheduler;
  *   <li>whether it is <em>silent</em>: a late answer prompted a ping, and it missed that too;
  *   <li>whether it is <em>slow</em>: it answers pings, but lately kept a call too long;
  *   <li>whether it <em>reads slowly</em>: it lately said so in answer to a ping;
+ *   <li>whether it is <em>streaming</em>: it has just said that its disk gives all that it can;
  *   <li>whether it is <em>narrow</em>: its replies lately waited for its link;
  *   <li>whether it is <em>unreached</em>: it has not been heard since it fell silent or a call
  *       failed to get there, or a call for live alerts lately hung until its connection broke;
@@ -60,7 +60,8 @@ public final class PeerHealth {
   private final Map<Integer, Long> slowReadsNanos = new ConcurrentHashMap<>();
   private final Map<Integer, Long> absentSinceNanos = new ConcurrentHashMap<>();
 
-  private volatile BooleanSupplier ownReadsAreSlow = () -> false;
+  private final Map<Integer, Long> streamingNanos = new ConcurrentHashMap<>();
+  private volatile ReadTimes ownReads = new ReadTimes(() -> 0);
 
   PeerHealth(Scheduler loop, Peers peers, Network network) {
     this.network = network;
@@ -68,13 +69,15 @@ public final class PeerHealth {
     this.peers = peers;
   }
 
-  /** From now on, whoever waits for this node learns if these reads are slow. */
-  public void disclose(ReadTimes ownReads) {
-    ownReadsAreSlow = ownReads::areSlow;
+  /** From now on, whoever waits for this node learns if these reads are slow, or streaming. */
+  public void disclose(ReadTimes reads) {
+    ownReads = reads;
+    loop.every(PROBE.dividedBy(2), () -> reads.sample(loop.nanoTime()));
   }
 
   boolean answer(Peers.Ping ping) {
-    return !(ping.asksOfDisk() && ownReadsAreSlow.getAsBoolean());
+    return !(ping.asksOfDisk() && ownReads.areSlow())
+        && !(ping.asksOfStreaming() && ownReads.isStreaming());
   }
 
   void heard(int node) {
@@ -170,7 +173,15 @@ public final class PeerHealth {
    * slowly, before the call ends.
    */
   public void watch(int node, CompletableFuture<?> call, Duration patience, Runnable onDoubt) {
-    probe(node, call, patience, false, isHampered(node), onDoubt);
+    new Watching(node, call, patience, patience, onDoubt).probe(false);
+  }
+
+  /**
+   * The same for a call that reads. While the node is streaming it is not slow, unless it takes far
+   * longer.
+   */
+  void watchRead(int node, CompletableFuture<?> call, Duration patience, Runnable onDoubt) {
+    new Watching(node, call, patience, patience.plus(Timeouts.LOST), onDoubt).probe(false);
   }
 
   boolean isNarrow(int node) {
@@ -186,33 +197,57 @@ public final class PeerHealth {
     return isNarrow(node) || readsSlowly(node);
   }
 
-  private void probe(
-      int node,
-      CompletableFuture<?> call,
-      Duration left,
-      boolean pinged,
-      boolean wasHampered,
-      Runnable onDoubt) {
-    Duration wait = PROBE.plus(peers.distances().to(node));
-    Futures.unlessDone(
-        loop,
-        wait,
-        call,
-        () -> {
-          if (pinged && !heardWithin(node, wait.multipliedBy(2))) {
-            silent.add(node);
-            unanswered.add(node);
-            onDoubt.run();
-          } else if (left.isNegative()) {
-            slowUntilDone(node, call);
-            onDoubt.run();
-          } else if (!wasHampered && isHampered(node)) {
-            onDoubt.run();
-          } else {
-            ping(node);
-            probe(node, call, left.minus(wait), true, wasHampered, onDoubt);
-          }
-        });
+  private final class Watching {
+    private final int node;
+    private final CompletableFuture<?> call;
+    private final Runnable onDoubt;
+    private final boolean wasHampered;
+    private final Duration patience;
+    private final Duration patienceIfStreaming;
+    private Duration waited = Duration.ZERO;
+
+    Watching(
+        int node,
+        CompletableFuture<?> call,
+        Duration patience,
+        Duration patienceIfStreaming,
+        Runnable onDoubt) {
+      this.node = node;
+      this.call = call;
+      this.patience = patience;
+      this.patienceIfStreaming = patienceIfStreaming;
+      this.onDoubt = onDoubt;
+      wasHampered = isHampered(node);
+    }
+
+    void probe(boolean pinged) {
+      Duration wait = PROBE.plus(peers.distances().to(node));
+      Futures.unlessDone(
+          loop,
+          wait,
+          call,
+          () -> {
+            if (pinged && !heardWithin(node, wait.multipliedBy(2))) {
+              silent.add(node);
+              unanswered.add(node);
+              onDoubt.run();
+            } else if (waited.compareTo(isStreaming(node) ? patienceIfStreaming : patience) > 0) {
+              slowUntilDone(node, call);
+              onDoubt.run();
+            } else if (!wasHampered && isHampered(node)) {
+              onDoubt.run();
+            } else {
+              ping(node);
+              waited = waited.plus(wait);
+              probe(true);
+            }
+          });
+    }
+  }
+
+  private boolean isStreaming(int node) {
+    Long said = streamingNanos.get(node);
+    return said != null && !loop.hasPassed(LATE, said);
   }
 
   private void slowUntilDone(int node, CompletableFuture<?> call) {
@@ -223,7 +258,7 @@ public final class PeerHealth {
   void ping(int node) {
     if (pinging.add(node)) {
       Futures.listen(
-          peers.call(node, new Peers.Ping(/* asksOfDisk= */ true), ANSWER),
+          peers.call(node, new Peers.Ping(/* asksOfDisk= */ true, false), ANSWER),
           readsWell -> {
             if (!readsWell) {
               slowReadsNanos.put(node, loop.nanoTime());
@@ -232,6 +267,14 @@ public final class PeerHealth {
             pinging.remove(node);
           },
           _ -> loop.schedule(PROBE, () -> pinging.remove(node)));
+      Futures.listen(
+          peers.call(node, new Peers.Ping(false, /* asksOfStreaming= */ true), ANSWER),
+          isAtRest -> {
+            if (!isAtRest) {
+              streamingNanos.put(node, loop.nanoTime());
+            }
+          },
+          _ -> {});
     }
   }
 }

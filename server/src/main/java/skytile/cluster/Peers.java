@@ -43,10 +43,11 @@ public final class Peers {
    * Asks for a sign of life.
    *
    * @param asksOfDisk to have false for an answer if the node's disk reads slowly
+   * @param asksOfStreaming to have false for an answer if its disk is streaming
    */
-  public record Ping(boolean asksOfDisk) implements Request<Boolean> {
+  public record Ping(boolean asksOfDisk, boolean asksOfStreaming) implements Request<Boolean> {
     public Ping() {
-      this(false);
+      this(false, false);
     }
 
     @Override

@@ -230,7 +230,7 @@ public final class ReplicaCalls {
               passOver.run();
             }
           });
-      peers.health().watch(node, call, patience.slow(), passOver);
+      peers.health().watchRead(node, call, patience.slow(), passOver);
       Futures.whenDone(result, () -> call.cancel(false));
       return result;
     }

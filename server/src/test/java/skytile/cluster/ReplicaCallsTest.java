@@ -87,7 +87,7 @@ class ReplicaCallsTest {
   @Test
   void aReplicaWhoseSlowDiskAnswersEachCallJustInTimeIsPassedOver() {
     ReplicaCalls replicas = replicas(0, 1);
-    ReadTimes disk = new ReadTimes();
+    ReadTimes disk = new ReadTimes(() -> 0);
     Peers slow = peers(0);
     slow.health().disclose(disk);
     slow.handle(
@@ -100,6 +100,32 @@ class ReplicaCallsTest {
           return answer(read, 1);
         });
     assertThatItIsPassedOver(replicas);
+  }
+
+  /**
+   * Its disk gives so many MB a second, for so many seconds. The other replica would answer at
+   * once.
+   */
+  @ParameterizedTest
+  @CsvSource({"250, 60, 17, 18", "250, 8, 8, 11", "20, 60, 0, 3"})
+  void aReadIsHedgedOnlyOnceItsDiskStopsStreamingOrItIsLongOverdue(
+      long mbPerSecond, long seconds, int stillOpenAt, int doneAt) {
+    ReplicaCalls replicas = replicas(0, 1);
+    long startNanos = clock.nanoTime();
+    Peers cold = peers(0);
+    cold.health()
+        .disclose(
+            new ReadTimes(
+                () ->
+                    mbPerSecond
+                        * Math.min(seconds * 1_000_000, (clock.nanoTime() - startNanos) / 1000)));
+    cold.handle(Read.class, read -> answer(read, 25));
+
+    var replies = replicas.ask(List.of(0), Read::new);
+    clock.advance(Duration.ofSeconds(stillOpenAt));
+    assertThat(replies).isNotDone();
+    clock.advance(Duration.ofSeconds(doneAt - stillOpenAt));
+    assertThat(replies).isCompletedWithValue(List.of(List.of(0)));
   }
 
   @Test
