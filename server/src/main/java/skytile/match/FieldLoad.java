@@ -124,8 +124,9 @@ final class FieldLoad {
     Map<Integer, Patches> next = requests.next();
     int limit = (int) (MAX_OBJECTS / next.size());
     return replicas
-        .ask(
+        .askInOrder(
             List.copyOf(next.keySet()),
+            ReplicaCalls.Patience.USUAL,
             shards -> new Propose(asOf, shards.stream().map(next::get).toList(), limit))
         .thenComposeAsync(
             replies -> {

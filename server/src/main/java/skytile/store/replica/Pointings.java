@@ -2,7 +2,6 @@ package skytile.store.replica;
 
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -14,6 +13,7 @@ import java.util.function.Supplier;
 import skytile.cluster.ClusterMap;
 import skytile.cluster.Peers;
 import skytile.cluster.Request;
+import skytile.cluster.Timeouts;
 import skytile.sky.Pointing;
 import skytile.store.Region;
 import skytile.world.Futures;
@@ -21,9 +21,9 @@ import skytile.world.World;
 
 /**
  * Tells every node where the telescope looks next, and reads that field into the page cache. A node
- * starts with the shards whose first replica it is, since cold reads are sent there: so the field
- * is read once, over all disks. With time to spare it reads its other shards too, which saves the
- * network. It makes one read at a time, and changes no data.
+ * reads only the shards whose first replica it is, among those that it hears, since cold reads are
+ * sent there. So the field is read once, over all disks. It makes one read at a time, and changes
+ * no data.
  */
 public final class Pointings {
   /** Passes a pointing on to one node. */
@@ -52,7 +52,7 @@ public final class Pointings {
       AtomicInteger shardsRead) {}
 
   /** What is left to read of one shard's share of a field. */
-  private record Part(Field field, int shard, boolean isFirstReplica, long fromObjectId) {}
+  private record Part(Field field, int shard, long fromObjectId) {}
 
   private final World world;
   private final Peers peers;
@@ -129,15 +129,20 @@ public final class Pointings {
         .ifPresent(
             known -> {
               for (int shard : known.shardsOf(peers.self())) {
-                boolean isFirstReplica =
-                    peers.distances().nearestFirst(known.replicas().get(shard)).getFirst()
-                        == peers.self();
-                if (isFirstReplica || hasTimeToSpare) {
-                  parts.add(new Part(field, shard, isFirstReplica, 0));
+                if (isAskedFirst(known.replicas().get(shard))) {
+                  parts.add(new Part(field, shard, 0));
                 }
               }
             });
     readNext();
+  }
+
+  private boolean isAskedFirst(List<Integer> replicas) {
+    return peers.distances().nearestFirst(replicas).stream()
+        .takeWhile(node -> node != peers.self())
+        .allMatch(
+            node ->
+                peers.health().isSilent(node) || peers.health().isAbsentFor(node, Timeouts.LATE));
   }
 
   private void readNext() {
@@ -146,7 +151,7 @@ public final class Pointings {
     if (isReading || parts.isEmpty()) {
       return;
     }
-    Part part = parts.stream().min(Comparator.comparing(it -> !it.isFirstReplica())).orElseThrow();
+    Part part = parts.getFirst();
     isReading = true;
     Futures.listen(
         world.loop(),
@@ -166,8 +171,7 @@ public final class Pointings {
 
   private void goOn(Part part, long next) {
     isReading = false;
-    parts.replaceAll(
-        it -> it.equals(part) ? new Part(it.field(), it.shard(), it.isFirstReplica(), next) : it);
+    parts.replaceAll(it -> it.equals(part) ? new Part(it.field(), it.shard(), next) : it);
     parts.removeIf(it -> it.fromObjectId() == Region.END);
     Field field = part.field();
     if (next == Region.END

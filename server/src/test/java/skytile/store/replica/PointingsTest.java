@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import skytile.cluster.Charter;
 import skytile.cluster.ClusterMap;
 import skytile.cluster.Member;
+import skytile.cluster.PeerHealth;
 import skytile.cluster.Peers;
 import skytile.cluster.Placement;
 import skytile.exposure.Band;
@@ -53,6 +54,7 @@ class PointingsTest {
   private final Queue<Runnable> reads = new ArrayDeque<>();
   private List<SimulatedDisk> disks;
   private ClusterMap map;
+  private PeerHealth health;
   private Pointings here;
   private Pointings there;
   private int readsRun;
@@ -94,6 +96,7 @@ class PointingsTest {
     DirectLinks links = new DirectLinks();
     Peers first = new Peers(0, MEMBERS, clock, links.of(0));
     Peers second = new Peers(1, MEMBERS, clock, links.of(1));
+    health = first.health();
     here = new Pointings(world, first, () -> Optional.of(map), shards);
     there =
         new Pointings(
@@ -121,12 +124,19 @@ class PointingsTest {
   }
 
   @Test
-  void aNodeReadsTheFieldOnceAndItsOwnShareFirst() {
+  void aNodeReadsOnlyItsOwnShareOfAFieldAndThatOnce() {
     disks.forEach(SimulatedDisk::keepCold);
     long stored = disks.stream().mapToLong(SimulatedDisk::usedBytes).sum();
-    List<Integer> order = announce(TENTH, TENTH);
-    assertThat(order.stream().map(map::firstReplica)).isSorted().contains(0, 1);
-    assertThat(order).contains(0, 1, 2, 3);
+    assertThat(announce(TENTH, TENTH).stream().map(map::firstReplica)).containsOnly(0);
+    assertThat(readBytes()).isBetween(stored / 24, stored / 8);
+  }
+
+  @Test
+  void itAlsoReadsTheShareOfANodeThatIsAbsent() {
+    disks.forEach(SimulatedDisk::keepCold);
+    long stored = disks.stream().mapToLong(SimulatedDisk::usedBytes).sum();
+    health.adopt(List.of(new PeerHealth.Absence(1, 5000)));
+    assertThat(announce(TENTH, TENTH)).contains(0, 1, 2, 3);
     assertThat(readBytes()).isBetween(stored / 12, stored / 4);
   }
 
@@ -182,7 +192,7 @@ class PointingsTest {
     long cached = readBytes();
     disks.forEach(SimulatedDisk::keepCold);
     announce(TENTH);
-    assertThat(readBytes() - cached).isGreaterThan(cached + 10_000 * 10);
+    assertThat(readBytes() - cached).isGreaterThan(cached + 5_000 * 10);
   }
 
   @Test
