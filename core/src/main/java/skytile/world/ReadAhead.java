@@ -24,8 +24,11 @@ import org.slf4j.LoggerFactory;
  * logged.
  */
 final class ReadAhead implements AutoCloseable {
-  /** Reading through this much costs a disk about as much as a seek. */
-  private static final int GAP_BYTES = 64 << 10;
+  /**
+   * Reading through this much costs a disk about as much as a seek, at 250 MB and 10,000 reads a
+   * second.
+   */
+  private static final int GAP_BYTES = 24 << 10;
 
   /** Linux may cut one piece of advice short at its read-ahead size, which by default is this. */
   private static final int PIECE_BYTES = 128 << 10;
@@ -33,7 +36,7 @@ final class ReadAhead implements AutoCloseable {
   /**
    * Advice must start at the start of one of the kernel's pages, which may be as large as 64 KiB.
    */
-  static final long PAGE_BYTES = Math.max(16 << 10, pageBytes());
+  static final long PAGE_BYTES = pageBytes();
 
   private static final int WILL_NEED = 3;
   private static final int PAGE_OUT = 21;
