@@ -50,8 +50,13 @@ public final class CurveBlock {
   /** Marks a run whose blocks and time tables may be shared. Those of formats 2 to 4 lack it. */
   public static final Column SHARING = new Column("sharing", 0, true);
 
+  /**
+   * Marks a run of format 3, so that release 4 refuses it by name and does not take it for damaged.
+   */
+  private static final Column GROUPS = new Column("groups", 0, true);
+
   public static final List<Column> COLUMNS =
-      Stream.concat(IN_BLOCKS.stream(), Stream.of(SHARING)).toList();
+      Stream.concat(IN_BLOCKS.stream(), Stream.of(SHARING, GROUPS)).toList();
 
   /** Those of a run with extras, which lie in {@code Side}s and not in the blocks. */
   public static final List<Column> WITH_EXTRAS =
@@ -150,6 +155,11 @@ public final class CurveBlock {
 
   /** Adds rows of a merge's input, whose times move from the one table to the other. */
   public void addRows(CurveBlock input, int first, int count, TimeTable.Stored from, TimeTable to) {
+    copyRows(input, first, count);
+    from.move(columns[TIME], size - count, size, to);
+  }
+
+  private void copyRows(CurveBlock input, int first, int count) {
     makeRoom(size + count);
     for (int column = 0; column < BYTES.length; column++) {
       if (count == 1) { // most pieces of a crowded field's newest levels
@@ -158,21 +168,26 @@ public final class CurveBlock {
         System.arraycopy(input.columns[column], first, columns[column], size, count);
       }
     }
-    from.move(columns[TIME], size, size + count, to);
+
     size += count;
   }
 
-  /** Packs its first rows at the start of the array, drops them, and gives their length. */
-  public int pack(int rows, byte[] out) {
-    int length = write(rows, BYTES.length, 0, out);
-    size -= rows;
-    for (int column = 0; size > 0 && column < BYTES.length; column++) {
-      System.arraycopy(columns[column], rows, columns[column], 0, size);
-    }
+  /** Moves its last rows to the end of another block. */
+  public void moveLast(int count, CurveBlock into) {
+    size -= count;
+    into.copyRows(this, size, count);
+  }
+
+  /** Packs its rows at the start of the array, drops them, and gives their length. */
+  public int pack(byte[] out) {
+    int length = write(size, BYTES.length, 0, out);
+    size = 0;
     return length;
   }
 
-  /** Packs a merge's input, in place of this empty block. Only its times are packed anew. */
+  /**
+   * Packs a merge's input, in place of this block, which is empty. Only its times are packed anew.
+   */
   public int repack(InputBlock stored, TimeTable times, byte[] out) {
     long mask = BitPacking.wordAt(stored.bytes(), stored.offset()) & ~(-1L << (8 * MASK_BYTES));
     int rest = unpack(stored, TIME + 1);

@@ -15,7 +15,7 @@ import skytile.world.Invariants;
 public final class TimeTable {
   public static final int MAX_SIZE = 1 << 16;
 
-  private static final int ENTRY_BYTES = 17;
+  public static final int ENTRY_BYTES = 17;
   private static final VarHandle LONG =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 

@@ -4,98 +4,129 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import skytile.association.SearchArea;
+import skytile.store.index.LeafValues.Field;
 import skytile.wire.BitPacking;
 
 /**
  * The lowest node of a packed run's index. It has an entry for each piece of a light curve, or each
- * visit. They lie in <em>values</em>, which are end to end in the file: a visit, or a block that
- * has one piece or several short ones.
+ * visit, by rising key. Each is in one {@link PieceGroup}. It is for one thread.
  *
  * <pre>
- * position of the first value 8, entries 4                              (little-endian)
- * its {@code TimeTable}'s length 4, CRC-32C 4 and position 8
- * values 4
- * a {@link BitPacking} block for each {@link Field}
+ * first key 8, entries 4                                                (little-endian)
+ * its time table's length 4, CRC-32C 4 and position 8
+ * for each group: the position of its first value 8
+ * a {@link BitPacking} block of each key less the one before
+ * for each group: a bit for each entry, in words of 8; and if any is set, its {@link LeafValues}
  * only if it has extras, for each {@link Side}: its {@link SideIndex}'s position 8, length 4, CRC-32C 4
  * </pre>
  *
- * <p>In a run without {@code CurveBlock.SHARING}, each entry has a value of its own, and the time
- * table follows the values. Its leaves lack what says so here: the table's position, the number of
- * values, and the last three fields.
+ * <p>Format 2 has one group, and whole keys. It begins with the first value's position in place of
+ * the key, and has the number of values (4) in place of the groups' positions. The keys and the
+ * fields follow. Before release 4 it lacked that number and the time table's position, since the
+ * table followed the values.
  */
-@SuppressWarnings("EnumOrdinal")
-public // the fields are stored in the order of their constants
-final class Leaf implements SortedKeys {
-  public enum Field {
-    KEY,
-    /** Of a value: where it ends, from the first one's position. */
-    END,
-    /** Of a value. */
-    CHECKSUM,
-    /** 1 if the next entry has the same key. */
-    CONTINUES,
-    DETECTIONS,
-    RECORD_BYTES,
-    LAST_ID,
-    EAST_SUM,
-    NORTH_SUM,
-    /** The entry's number less its value's. */
-    VALUE_LAG,
-    /** Where its piece starts in that block. */
-    FIRST_ROW,
-    /** Of a value: the detections of all its pieces. */
-    ROWS;
-
-    int count(int entries, int values) {
-      return this == END || this == CHECKSUM || this == ROWS ? values : entries;
-    }
+@SuppressWarnings("ByteBufferBackingArray") // its buffers wrap whole arrays
+public final class Leaf implements SortedKeys {
+  /** How a run's leaves are written. */
+  public enum Layout {
+    GROUPED,
+    FORMAT_2,
+    UNSHARED
   }
 
-  private static final Field[] FIELDS = Field.values();
-  private static final BitPacking.View ZEROS = new BitPacking.View(new byte[0], 0, 0, 0);
-  private static final int HEADER_BYTES = 32;
-  private static final int TIMES_AT = 12;
+  /** The fields of an entry that is being written. Only an object's total sums have a meaning. */
+  public record Piece(
+      int detections,
+      int recordBytes,
+      long lastId,
+      long eastSum,
+      long northSum,
+      boolean continues) {
+    public static final Piece VISIT = new Piece(0, 0, 0, 0, 0, false);
+  }
 
-  private final long position;
+  private static final PieceGroup[] GROUPS = PieceGroup.values();
+  private static final int TIMES_AT = 12;
+  private static final int POSITIONS_AT = 28;
+  private static final int HEADER_BYTES = POSITIONS_AT + PieceGroup.COUNT * Long.BYTES;
+
   private final int size;
   private final LeafLinks links;
-  private final BitPacking.View[] fields = new BitPacking.View[FIELDS.length];
+  private final @Nullable LeafValues[] groups = new LeafValues[PieceGroup.COUNT];
 
   /** Unpacked, since seeks look at most of them, and padded by a stride. */
   private final long[] keys;
 
-  public Leaf(byte[] bytes, int offset, int length, boolean shares, LeafRoom room) {
-    ByteBuffer header = ByteBuffer.wrap(bytes, offset, length).order(ByteOrder.LITTLE_ENDIAN);
-    position = header.getLong();
-    size = header.getInt();
-    int timesLength = header.getInt();
-    int timesChecksum = header.getInt();
-    long shared = shares ? header.getLong() : 0;
-    int values = shares ? header.getInt() : size;
-    int stored = shares ? FIELDS.length : Field.VALUE_LAG.ordinal();
-    int at = header.position();
-    for (int field = 0; field < stored; field++) {
-      fields[field] = BitPacking.View.at(bytes, at);
-      at = fields[field].end(FIELDS[field].count(size, values));
-    }
-    if (!shares) {
-      Arrays.fill(fields, stored, fields.length, ZEROS);
-      fields[Field.ROWS.ordinal()] = fields[Field.DETECTIONS.ordinal()];
-    }
-    header.position(at);
-    links =
-        new LeafLinks(
-            size,
-            shares ? shared : position(size),
-            timesLength,
-            timesChecksum,
-            nextSide(header),
-            nextSide(header));
+  /** For each 64 entries and each group: which of them it has, and how many it has before those. */
+  private final long[] members;
+
+  public Leaf(byte[] bytes, int offset, int length, Layout layout, LeafRoom room) {
+    ByteBuffer in = ByteBuffer.wrap(bytes, offset, length).order(ByteOrder.LITTLE_ENDIAN);
+    long start = in.getLong();
+    size = in.getInt();
+    int timesLength = in.getInt();
+    int timesChecksum = in.getInt();
+    long timesPosition = layout == Layout.UNSHARED ? 0 : in.getLong();
     keys = room.keys(size + STRIDE);
-    BitPacking.View packed = fields[Field.KEY.ordinal()];
-    BitPacking.unpackBits(bytes, packed.start(), packed.least(), packed.width(), keys, size);
+    members = room.members(2 * PieceGroup.COUNT * wordsFor(size));
+    if (layout == Layout.GROUPED) {
+      readGroups(start, offset, in);
+    } else {
+      LeafValues all = readFormat2(start, layout, in);
+      timesPosition = layout == Layout.UNSHARED ? all.position(size) : timesPosition;
+    }
     Arrays.fill(keys, size, size + STRIDE, Long.MAX_VALUE);
+    links =
+        new LeafLinks(size, timesPosition, timesLength, timesChecksum, nextSide(in), nextSide(in));
+  }
+
+  private void readGroups(long firstKey, int offset, ByteBuffer in) {
+    unpackKeys(in.position(offset + HEADER_BYTES));
+    long key = firstKey;
+    for (int entry = 0; entry < size; entry++) {
+      key += keys[entry];
+      keys[entry] = key;
+    }
+    for (PieceGroup group : GROUPS) {
+      int entries = 0;
+      for (int word = 0; word < wordsFor(size); word++) {
+        entries = setMembers(group, word, in.getLong(), entries);
+      }
+      if (entries > 0) {
+        groups[group.at] =
+            LeafValues.read(group, in.getLong(offset + positionAt(group)), entries, in);
+      }
+    }
+  }
+
+  private LeafValues readFormat2(long position, Layout layout, ByteBuffer in) {
+    int values = layout == Layout.UNSHARED ? size : in.getInt();
+    unpackKeys(in);
+    for (PieceGroup group : GROUPS) {
+      for (int word = 0, entries = 0; word < wordsFor(size); word++) {
+        entries = setMembers(group, word, group == PieceGroup.LONG ? -1 : 0, entries);
+      }
+    }
+    LeafValues all =
+        layout == Layout.UNSHARED
+            ? LeafValues.readUnshared(position, size, in)
+            : LeafValues.readFormat2(position, size, values, in);
+    groups[PieceGroup.LONG.at] = all;
+    return all;
+  }
+
+  private void unpackKeys(ByteBuffer in) {
+    in.position(BitPacking.unpack(in.array(), in.position(), keys, size));
+  }
+
+  /** Gives how many the group has up to the next word. */
+  private int setMembers(PieceGroup group, int word, long bits, int before) {
+    members[2 * (PieceGroup.COUNT * word + group.at)] = bits;
+    members[2 * (PieceGroup.COUNT * word + group.at) + 1] = before;
+    return before + Long.bitCount(bits);
   }
 
   private static SideIndex.Place nextSide(ByteBuffer rest) {
@@ -104,8 +135,42 @@ final class Leaf implements SortedKeys {
         : SideIndex.Place.NONE;
   }
 
+  private static int wordsFor(int entries) {
+    return Math.ceilDiv(entries, Long.SIZE);
+  }
+
+  private static int positionAt(PieceGroup group) {
+    return POSITIONS_AT + Long.BYTES * group.at;
+  }
+
+  /** Those of the groups that have any entry. */
+  public List<LeafValues> values() {
+    return Arrays.stream(groups).filter(Objects::nonNull).toList();
+  }
+
+  /** Those of an entry's group. */
+  public LeafValues valuesOf(int entry) {
+    int word = 2 * PieceGroup.COUNT * (entry / Long.SIZE);
+    int group = (int) ((members[word + 2] >>> entry & 1) + 2 * (members[word + 4] >>> entry & 1));
+    return Objects.requireNonNull(groups[group]);
+  }
+
+  /** The entry's number within that group. */
+  public int slot(LeafValues values, int entry) {
+    int at = 2 * (PieceGroup.COUNT * (entry / Long.SIZE) + values.group().at);
+    return (int) members[at + 1] + Long.bitCount(members[at] & ~(-1L << entry));
+  }
+
   public long get(Field field, int entry) {
-    return fields[field.ordinal()].get(entry);
+    LeafValues values = valuesOf(entry);
+    return values.get(field, slot(values, entry));
+  }
+
+  /** The number of the value that an entry lies in, among those of its group. */
+  public int value(int entry) {
+    LeafValues values = valuesOf(entry);
+    int slot = slot(values, entry);
+    return slot - (int) values.get(Field.VALUE_LAG, slot);
   }
 
   /** The entries whose objects an area holds. */
@@ -160,31 +225,17 @@ final class Leaf implements SortedKeys {
     return keys[size - 1] + 1 - get(Field.CONTINUES, size - 1);
   }
 
-  /** The number of the value that an entry lies in. */
-  public int value(int entry) {
-    return entry - (int) get(Field.VALUE_LAG, entry);
-  }
-
-  /** That of the value after the last is where they end. */
-  public long position(int value) {
-    return position + (value == 0 ? 0 : get(Field.END, value - 1));
-  }
-
-  public int length(int value) {
-    return (int) (position(value + 1) - position(value));
-  }
-
-  public int checksum(int value) {
-    return (int) get(Field.CHECKSUM, value);
-  }
-
   public LeafLinks links() {
     return links;
   }
 
-  /** Finishes a leaf whose position counted from the given one. */
+  /**
+   * Finishes a leaf.
+   *
+   * @param positions by group, where its first value went
+   */
   public static byte[] placed(
-      byte[] leaf, long from, SideIndex.Place history, SideIndex.Place others) {
+      byte[] leaf, long[] positions, SideIndex.Place history, SideIndex.Place others) {
     List<SideIndex.Place> places =
         history.isEmpty() && others.isEmpty() ? List.of() : List.of(history, others);
     ByteBuffer out =
@@ -192,7 +243,8 @@ final class Leaf implements SortedKeys {
             .order(ByteOrder.LITTLE_ENDIAN)
             .put(leaf);
     places.forEach(it -> out.putLong(it.position()).putInt(it.length()).putInt(it.checksum()));
-    return out.putLong(0, from + out.getLong(0)).array();
+    out.position(POSITIONS_AT).asLongBuffer().put(positions);
+    return out.array();
   }
 
   /** Tells a leaf that is being written where its time table went. */
@@ -206,60 +258,62 @@ final class Leaf implements SortedKeys {
   }
 
   public static final class Builder {
-    private final long[][] fields;
+    private final long[] steps;
+    private final long[][] members;
+    private final LeafValues.Builder[] groups =
+        Arrays.stream(GROUPS).map(LeafValues.Builder::new).toArray(LeafValues.Builder[]::new);
     private byte[] room = {};
     private int size;
-    private int values;
-    private long valueBytes;
+    private long firstKey;
+    private long lastKey;
 
     public Builder(int capacity) {
-      fields = new long[FIELDS.length][capacity];
+      steps = new long[capacity];
+      members = new long[PieceGroup.COUNT][wordsFor(capacity)];
     }
 
-    /**
-     * Starts an entry that lies in the next value. Its other fields are zero until they are set.
-     */
-    public void addEntry(long key) {
+    /** It lies in its group's next value. */
+    public void addEntry(long key, PieceGroup group, Piece piece) {
+      firstKey = size == 0 ? key : firstKey;
+      steps[size] = size == 0 ? 0 : key - lastKey;
+      lastKey = key;
+      members[group.at][size / Long.SIZE] |= 1L << size;
+      groups[group.at].addEntry(piece);
       size++;
-      set(Field.KEY, key);
-      set(Field.VALUE_LAG, size - 1L - values);
-    }
-
-    public void set(Field field, long value) {
-      fields[field.ordinal()][size - 1] = value;
     }
 
     /** It follows its entries. */
-    public void addValue(int length, int checksum, int rows) {
-      valueBytes += length;
-      fields[Field.END.ordinal()][values] = valueBytes;
-      fields[Field.CHECKSUM.ordinal()][values] = checksum;
-      fields[Field.ROWS.ordinal()][values++] = rows;
+    public void addValue(PieceGroup group, int length, int checksum) {
+      groups[group.at].addValue(length, checksum);
     }
 
     public int size() {
       return size;
     }
 
-    /** Makes the leaf, whose values end at the given position, and starts afresh. */
-    public byte[] take(long endOfValues) {
-      if (room.length < HEADER_BYTES + FIELDS.length * BitPacking.maxBytes(size)) {
-        room = new byte[HEADER_BYTES + FIELDS.length * BitPacking.maxBytes(size)];
-      }
-      ByteBuffer.wrap(room)
-          .order(ByteOrder.LITTLE_ENDIAN)
-          .putLong(endOfValues - valueBytes)
-          .putInt(size)
-          .putInt(HEADER_BYTES - Integer.BYTES, values);
-      int at = HEADER_BYTES;
-      for (Field field : FIELDS) {
-        at = BitPacking.pack(fields[field.ordinal()], field.count(size, values), room, at);
-        Arrays.fill(fields[field.ordinal()], 0, size, 0);
+    public long lastKey() {
+      return lastKey;
+    }
+
+    /** Makes the leaf, which has yet to be {@link #placed}, and starts afresh. */
+    public byte[] take() {
+      int most =
+          HEADER_BYTES
+              + BitPacking.maxBytes(size)
+              + LeafValues.Builder.maxBytes(size)
+              + PieceGroup.COUNT * (Long.BYTES * wordsFor(size) + LeafValues.Builder.maxBytes(0));
+      room = room.length < most ? new byte[most] : room;
+      ByteBuffer out = ByteBuffer.wrap(room).order(ByteOrder.LITTLE_ENDIAN);
+      out.putLong(firstKey).putInt(size).position(BitPacking.pack(steps, size, room, HEADER_BYTES));
+      for (PieceGroup group : GROUPS) {
+        for (int word = 0; word < wordsFor(size); word++) {
+          out.putLong(members[group.at][word]);
+        }
+        Arrays.fill(members[group.at], 0);
+        groups[group.at].take(out);
       }
       size = 0;
-      values = 0;
-      valueBytes = 0;
-      return Arrays.copyOf(room, at);
+      return Arrays.copyOf(room, out.position());
     }
   }
 }

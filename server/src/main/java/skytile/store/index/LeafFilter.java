@@ -2,7 +2,7 @@ package skytile.store.index;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
-import skytile.store.index.Leaf.Field;
+import skytile.store.index.LeafValues.Field;
 
 /**
  * What is remembered of a leaf, so that it need not be read again: a Bloom filter of its keys and,

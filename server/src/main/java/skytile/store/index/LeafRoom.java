@@ -10,6 +10,7 @@ import it.unimi.dsi.fastutil.longs.LongArrays;
 public final class LeafRoom {
   private byte[] bytes = {};
   private long[] keys = {};
+  private long[] members = {};
   private long[] pairs = {};
 
   byte[] bytes(int least) {
@@ -20,6 +21,11 @@ public final class LeafRoom {
   long[] keys(int least) {
     keys = LongArrays.grow(keys, least, 0);
     return keys;
+  }
+
+  long[] members(int least) {
+    members = LongArrays.grow(members, least, 0);
+    return members;
   }
 
   public long[] pairs(int least) {

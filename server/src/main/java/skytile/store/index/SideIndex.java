@@ -63,15 +63,24 @@ public final class SideIndex {
     private final LongArrayList unpackedBytes = new LongArrayList();
     private long total;
 
-    public void add(PackedSide block) {
+    /** Entries that were passed over have nothing on this side. */
+    public void add(int entry, PackedSide block) {
+      padTo(entry);
       total += block.length();
       ends.add(total);
       checksums.add(Checksum.of(block.bytes(), block.offset(), block.length()));
       unpackedBytes.add(block.unpackedBytes());
     }
 
+    private void padTo(int entries) {
+      while (ends.size() < entries) {
+        add(ends.size(), PackedSide.NONE);
+      }
+    }
+
     /** Makes the index, which has no bytes if no block has any, and starts afresh. */
-    public byte[] take() {
+    public byte[] take(int entries) {
+      padTo(total == 0 ? 0 : entries);
       byte[] bytes = new byte[3 * BitPacking.maxBytes(ends.size())];
       int at = 0;
       for (LongArrayList field : List.of(ends, checksums, unpackedBytes)) {

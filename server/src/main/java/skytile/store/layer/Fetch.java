@@ -8,18 +8,19 @@ import org.jspecify.annotations.Nullable;
 import skytile.store.block.BlockView;
 import skytile.store.block.Times;
 import skytile.store.index.LeafLinks;
+import skytile.store.index.PieceGroup;
 import skytile.store.index.RunFile;
 
 /** Pieces that are read together, so that each run is asked once for all of its own. */
 public final class Fetch {
   private record Asked(StoredBlock stored, int inBatch, BlockView view) {}
 
-  /** What is asked of one run, by rising position. */
+  /** What is asked of one run, by rising key. */
   public static final class OfRun {
     final RunFile file;
     public final ReadBatch values;
     private final List<Asked> blocks = new ArrayList<>();
-    private @Nullable Asked last;
+    private final @Nullable Asked[] lastOfGroup = new Asked[PieceGroup.COUNT];
     private @Nullable SideReads sides;
 
     private OfRun(RunFile file) {
@@ -29,10 +30,12 @@ public final class Fetch {
 
     /** The view is opened once the fetch is read. */
     BlockView block(StoredBlock block) {
+      Asked last = lastOfGroup[block.group().at];
       if (last == null || last.stored.position() != block.position()) {
         int inBatch = values.add(block.position(), block.length(), block.checksum());
         last = new Asked(block, inBatch, new BlockView());
         blocks.add(last);
+        lastOfGroup[block.group().at] = last;
       }
       return last.view;
     }

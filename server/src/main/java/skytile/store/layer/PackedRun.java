@@ -13,9 +13,11 @@ import skytile.store.block.CurveBlock;
 import skytile.store.block.VisitCodec;
 import skytile.store.index.IndexNode;
 import skytile.store.index.Leaf;
-import skytile.store.index.Leaf.Field;
 import skytile.store.index.LeafFilter;
 import skytile.store.index.LeafRoom;
+import skytile.store.index.LeafValues;
+import skytile.store.index.LeafValues.Field;
+import skytile.store.index.PieceGroup;
 import skytile.store.index.RunFile;
 import skytile.store.index.SeekHints;
 import skytile.store.index.SkyCells;
@@ -23,17 +25,17 @@ import skytile.store.index.TableCursor;
 import skytile.wire.Wire;
 
 /**
- * A run of format 2. Its one table holds {@link CurveBlock}s and then visits, under the keys of
- * {@link Region}.
+ * A run of format 3, or of format 2, which differs only in its leaves. Its one table holds {@link
+ * CurveBlock}s and then visits, under the keys of {@link Region}.
  */
 public final class PackedRun extends Run {
-  public static final int FORMAT = 2;
+  public static final int FORMAT = 3;
 
   /** The root lies just before the footer. */
   public record Footer(
       int rootBytes, int rootChecksum, List<CurveBlock.Column> columns, Optional<SkyCells> sky) {}
 
-  private record Top(IndexNode root, SkyCells sky, boolean shares) {}
+  private record Top(IndexNode root, SkyCells sky, Leaf.Layout layout) {}
 
   private volatile @Nullable Top top;
 
@@ -50,14 +52,19 @@ public final class PackedRun extends Run {
       long position = bytes() - label().footerBytes() - footer.rootBytes();
       IndexNode root =
           new IndexNode(file.readChecked(position, footer.rootBytes(), footer.rootChecksum()));
-      known =
-          new Top(
-              root,
-              footer.sky().orElse(SkyCells.UNKNOWN),
-              footer.columns().contains(CurveBlock.SHARING));
+      known = new Top(root, footer.sky().orElse(SkyCells.UNKNOWN), layoutOf(footer));
       top = known;
     }
     return known;
+  }
+
+  private Leaf.Layout layoutOf(Footer footer) {
+    if (label().format() == FORMAT) {
+      return Leaf.Layout.GROUPED;
+    }
+    return footer.columns().contains(CurveBlock.SHARING)
+        ? Leaf.Layout.FORMAT_2
+        : Leaf.Layout.UNSHARED;
   }
 
   @Override
@@ -75,7 +82,7 @@ public final class PackedRun extends Run {
   }
 
   public Leaf leaf(byte[] bytes) {
-    return new Leaf(bytes, 0, bytes.length, top().shares(), new LeafRoom());
+    return new Leaf(bytes, 0, bytes.length, top().layout(), new LeafRoom());
   }
 
   public TableCursor<Leaf> index(SeekHints wanted) {
@@ -89,7 +96,7 @@ public final class PackedRun extends Run {
         known.root(),
         wanted,
         room,
-        (bytes, offset, length) -> new Leaf(bytes, offset, length, known.shares(), room));
+        (bytes, offset, length) -> new Leaf(bytes, offset, length, known.layout(), room));
   }
 
   @Override
@@ -98,8 +105,9 @@ public final class PackedRun extends Run {
     long next = Region.VISITS + first;
     for (; table.seek(next) && table.key() - Region.VISITS <= last; next = table.key() + 1) {
       Leaf leaf = table.leaf();
+      LeafValues values = leaf.valuesOf(table.entry());
       int at = leaf.value(table.entry());
-      byte[] value = file.readChecked(leaf.position(at), leaf.length(at), leaf.checksum(at));
+      byte[] value = file.readChecked(values.position(at), values.length(at), values.checksum(at));
       if (!taker.test(VisitCodec.decode(table.key() - Region.VISITS, value))) {
         return false;
       }
@@ -111,8 +119,9 @@ public final class PackedRun extends Run {
     private final TableCursor<Leaf> table;
     private final LeafRoom room;
     private final long firstExposure = region().after() + 1;
-    private @Nullable StoredBlock block;
-    private int valueOfBlock;
+
+    /** By group, the block of the last piece. */
+    private final @Nullable StoredBlock[] blocks = new StoredBlock[PieceGroup.COUNT];
 
     Blocks(SeekHints wanted, LeafRoom room) {
       this.room = room;
@@ -188,25 +197,27 @@ public final class PackedRun extends Run {
     }
 
     @Override
-    @SuppressWarnings("ReferenceEquality")
     public Place place() {
       Leaf leaf = table.leaf();
       int entry = table.entry();
-      int value = leaf.value(entry);
-      if (block == null || value != valueOfBlock || block.links() != leaf.links()) {
-        block = new StoredBlock(file, leaf, value);
-        valueOfBlock = value;
+      LeafValues values = leaf.valuesOf(entry);
+      int slot = leaf.slot(values, entry);
+      int value = slot - (int) values.get(Field.VALUE_LAG, slot);
+      StoredBlock block = blocks[values.group().at];
+      if (block == null || block.position() != values.position(value)) {
+        block = new StoredBlock(file, leaf.links(), values, value);
+        blocks[values.group().at] = block;
       }
       return new BlockPlace(
           block,
           entry,
-          (int) leaf.get(Field.FIRST_ROW, entry),
-          (int) leaf.get(Field.DETECTIONS, entry),
-          (int) leaf.get(Field.RECORD_BYTES, entry),
+          (int) values.get(Field.FIRST_ROW, slot),
+          (int) values.get(Field.DETECTIONS, slot),
+          (int) values.get(Field.RECORD_BYTES, slot),
           entry > 0 && leaf.key(entry - 1) == leaf.key(entry)
               ? Ids.exposureOf(leaf.get(Field.LAST_ID, entry - 1))
               : firstExposure,
-          leaf.get(Field.LAST_ID, entry));
+          values.get(Field.LAST_ID, slot));
     }
   }
 }

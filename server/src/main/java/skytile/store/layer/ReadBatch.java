@@ -1,11 +1,13 @@
 package skytile.store.layer;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
 import skytile.store.index.RunFile;
 import skytile.world.Extents;
 
-/** Values of one run, by rising position, that are read in one go and then checked. */
+/** Values of one run, which do not overlap, that are read in one go and then checked. */
 public final class ReadBatch {
   private final RunFile file;
   private final LongArrayList positions = new LongArrayList();
@@ -37,20 +39,29 @@ public final class ReadBatch {
     boolean fits = total <= room.length - from - Long.BYTES;
     bytes = fits ? room : new byte[total + Long.BYTES];
     start = fits ? from : 0;
-    Extents extents = new Extents(positions.size());
-    for (int value = 0, at = 0; value < positions.size(); at = ends.getInt(value++)) {
+    int[] order = byPosition();
+    Extents extents = new Extents(order.length);
+    for (int value : order) {
+      int at = value == 0 ? 0 : ends.getInt(value - 1);
       extents.add(positions.getLong(value), ends.getInt(value) - at, start + at);
     }
     file.read(extents, bytes);
-    for (int value = 0; value < extents.size(); value++) {
+    for (int at = 0; at < order.length; at++) {
       file.check(
           bytes,
-          extents.target(value),
-          extents.length(value),
-          checksums.getInt(value),
-          extents.position(value));
+          extents.target(at),
+          extents.length(at),
+          checksums.getInt(order[at]),
+          extents.position(at));
     }
     return fits ? from + total : from;
+  }
+
+  private int[] byPosition() {
+    int[] order = new int[positions.size()];
+    Arrays.setAll(order, value -> value);
+    IntArrays.mergeSort(order, (a, b) -> Long.compare(positions.getLong(a), positions.getLong(b)));
+    return order;
   }
 
   public int start() {

@@ -7,7 +7,6 @@ import java.util.List;
 import skytile.save.ledger.Lineage;
 import skytile.store.CorruptData;
 import skytile.store.Region;
-import skytile.store.layer.PackedRun;
 import skytile.store.layer.Run;
 import skytile.store.migration.runs.PlainRun;
 import skytile.wire.Checksum;
@@ -31,6 +30,7 @@ public record Manifest(Lineage position, List<Run.Label> runs, long sequence) {
   static final int FORMAT = 3;
   public static final Manifest EMPTY = new Manifest(Lineage.NONE, List.of());
 
+  private static final int UNLISTED_FORMAT = 2;
   private static final int HEADER_BYTES = 8;
 
   public Manifest(Lineage position, List<Run.Label> runs) {
@@ -73,7 +73,7 @@ public record Manifest(Lineage position, List<Run.Label> runs, long sequence) {
   public byte[] encode(int shard) {
     byte[] header =
         ByteBuffer.allocate(HEADER_BYTES)
-            .putInt(sequence == 0 ? PackedRun.FORMAT : FORMAT)
+            .putInt(sequence == 0 ? UNLISTED_FORMAT : FORMAT)
             .putInt(shard)
             .array();
     byte[] body = Wire.encode(header, Manifest.class, this);

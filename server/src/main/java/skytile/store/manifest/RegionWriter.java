@@ -95,6 +95,12 @@ public final class RegionWriter implements AutoCloseable {
     return current();
   }
 
+  public void pause() {
+    if (writer != null) {
+      writer.pause();
+    }
+  }
+
   private RunWriter current() {
     if (writer == null) {
       long number = files.reserveNumber();

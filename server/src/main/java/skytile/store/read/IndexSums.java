@@ -4,7 +4,8 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import skytile.association.SearchArea;
 import skytile.exposure.Ids;
 import skytile.store.index.Leaf;
-import skytile.store.index.Leaf.Field;
+import skytile.store.index.LeafValues;
+import skytile.store.index.LeafValues.Field;
 import skytile.store.index.SeekHints;
 import skytile.store.index.TableCursor;
 import skytile.store.layer.PackedRun;
@@ -39,13 +40,15 @@ final class IndexSums {
         Leaf leaf = index.leaf();
         for (int entry : leaf.entriesIn(area)) {
           long id = leaf.key(entry);
-          long lastId = leaf.get(Field.LAST_ID, entry);
+          LeafValues values = leaf.valuesOf(entry);
+          int slot = leaf.slot(values, entry);
+          long lastId = values.get(Field.LAST_ID, slot);
           boolean isPast = Ids.exposureOf(lastId) <= through;
           sums.add(
               id,
-              leaf.get(Field.DETECTIONS, entry),
-              leaf.get(Field.EAST_SUM, entry),
-              leaf.get(Field.NORTH_SUM, entry),
+              values.get(Field.DETECTIONS, slot),
+              values.get(Field.EAST_SUM, slot),
+              values.get(Field.NORTH_SUM, slot),
               isPast ? Ids.exposureOf(lastId) : 0);
           if (isPast) {
             objects += Long.signum(id - added);

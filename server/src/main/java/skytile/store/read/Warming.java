@@ -1,8 +1,12 @@
 package skytile.store.read;
 
 import java.util.List;
+import java.util.stream.Stream;
 import skytile.association.SearchArea;
+import skytile.store.block.TimeTable;
 import skytile.store.index.Leaf;
+import skytile.store.index.LeafValues;
+import skytile.store.index.PieceGroup;
 import skytile.store.index.SeekHints;
 import skytile.store.index.Side;
 import skytile.store.index.SideIndex;
@@ -24,9 +28,15 @@ final class Warming {
   /** Asking the kernel about all of such a run costs less than reading its index. */
   private static final int SMALL_RUN_BYTES = 8 << 20;
 
+  /**
+   * Of objects that were seen once in more visits than these, too few come back to read them all.
+   */
+  private static final int FEW_VISITS = 64;
+
   private final PackedRun run;
   private final Runnable onCold;
-  private final Stretch blocks = new Stretch();
+  private final List<Stretch> blocks =
+      Stream.generate(Stretch::new).limit(PieceGroup.COUNT).toList();
   private final Stretch times = new Stretch();
   private final Stretch sides = new Stretch();
   private long bytes;
@@ -59,13 +69,16 @@ final class Warming {
       from = area.firstFrom(leaf.nextKey());
       found = from < end && index.leaveLeaf(from);
     }
-    List.of(blocks, times, sides).forEach(Stretch::read);
+    blocks.forEach(Stretch::read);
+    times.read();
+    sides.read();
     return next;
   }
 
   /** Gives the last object that it has dealt with. */
   private long add(Leaf leaf, SearchArea area, long end) {
     int[] entries = leaf.entriesIn(area);
+    boolean wantsSingles = leaf.links().timesLength() < FEW_VISITS * TimeTable.ENTRY_BYTES;
     SideIndex.Place place = leaf.links().side(Side.HISTORY);
     SideIndex side =
         place.isEmpty() || entries.length == 0 ? null : new SideIndex(run.file, place, leaf.size());
@@ -76,7 +89,11 @@ final class Warming {
             leaf.links().timesPosition(),
             leaf.links().timesPosition() + leaf.links().timesLength());
       }
-      blocks.add(leaf.position(leaf.value(entry)), leaf.position(leaf.value(entry) + 1));
+      LeafValues values = leaf.valuesOf(entry);
+      if (values.group() != PieceGroup.SINGLE || wantsSingles) {
+        int value = leaf.value(entry);
+        blocks.get(values.group().at).add(values.position(value), values.position(value + 1));
+      }
       if (side != null) {
         sides.add(side.position(entry), side.position(entry + 1));
       }

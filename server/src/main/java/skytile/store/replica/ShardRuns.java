@@ -3,8 +3,12 @@ package skytile.store.replica;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import skytile.cluster.ClusterMap;
+import skytile.cluster.FeatureLevel;
 import skytile.cluster.Peers;
 import skytile.cluster.Request;
 import skytile.cluster.Requester;
@@ -61,7 +65,8 @@ public final class ShardRuns {
     pins = new RunPins(store, world.loop()::nanoTime);
   }
 
-  static void serve(World world, Peers peers, Shards shards, Store store) {
+  static void serve(
+      World world, Peers peers, Shards shards, Store store, Supplier<Optional<ClusterMap>> map) {
     ShardRuns runs = new ShardRuns(world, shards, store);
     peers.handleWhileWanted(
         OfferRuns.class,
@@ -71,7 +76,12 @@ public final class ShardRuns {
                 wanted.asOf(),
                 asker,
                 world.queries().shareOf(asker),
-                first -> new Offered(peers.self(), runs.offer(first, wanted))));
+                first -> {
+                  Offer offer = runs.offer(first, wanted);
+                  boolean areAllNew =
+                      map.get().filter(it -> it.has(FeatureLevel.TIMELINES)).isPresent();
+                  return new Offered(peers.self(), areAllNew ? offer : offer.forRelease4());
+                }));
     peers.handleWhileWanted(
         ReadRuns.class,
         (wanted, asker) ->

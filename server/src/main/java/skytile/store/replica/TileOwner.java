@@ -74,7 +74,7 @@ public final class TileOwner implements LocalTiles {
     AnchorService.serve(world, peers, shards);
     UnprovedSurvey.serve(world, peers, shards);
     ShardPages.serve(world, peers, shards);
-    ShardRuns.serve(world, peers, shards, store);
+    ShardRuns.serve(world, peers, shards, store, heartbeat::map);
   }
 
   /** Until this is called, on the control thread, no shard is opened. */

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import skytile.save.ledger.Lineage;
 import skytile.store.Region;
+import skytile.store.layer.PackedRun;
 import skytile.store.layer.Run;
 
 /**
@@ -49,6 +50,18 @@ public record Offer(long after, long through, List<Lot> lots) {
     return runs.stream().allMatch(run -> run.bytes().length == run.label().bytes())
         ? runs.stream().mapToLong(run -> run.bytes().length).sum()
         : 0;
+  }
+
+  /** The same for a taker of release 4.1, which gets pages of a shard that has a newer run. */
+  public Offer forRelease4() {
+    return new Offer(after, through, lots.stream().map(this::forRelease4).toList());
+  }
+
+  private Lot forRelease4(Lot lot) {
+    return lot.runs().stream().allMatch(run -> run.label().format() < PackedRun.FORMAT)
+        ? lot
+        : new Lot(
+            lot.shard(), lot.source(), List.of(), List.of(Region.ofExposures(after, through)));
   }
 
   /** With the later shards of another offer of the same exposures. */

@@ -64,7 +64,7 @@ public final class RunCheck {
   }
 
   private void below(Leaf leaf) {
-    values(leaf.value(leaf.size() - 1) + 1, leaf::position, leaf::checksum);
+    leaf.values().forEach(group -> values(group.size(), group::position, group::checksum));
     if (leaf.links().timesLength() > 0 && timeTables.add(leaf.links().timesPosition())) {
       checkedBytes += leaf.links().readTimes(file).length;
     }

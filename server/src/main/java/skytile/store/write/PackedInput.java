@@ -1,6 +1,8 @@
 package skytile.store.write;
 
 import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import skytile.store.Region;
 import skytile.store.block.CurveBlock;
@@ -8,7 +10,9 @@ import skytile.store.block.InputBlock;
 import skytile.store.block.PackedSide;
 import skytile.store.block.TimeTable;
 import skytile.store.index.Leaf;
-import skytile.store.index.Leaf.Field;
+import skytile.store.index.LeafValues;
+import skytile.store.index.LeafValues.Field;
+import skytile.store.index.PieceGroup;
 import skytile.store.index.SeekHints;
 import skytile.store.index.Side;
 import skytile.store.index.SideIndex;
@@ -20,18 +24,16 @@ final class PackedInput implements MergeInput {
   private final PackedRun run;
   private final TableCursor<Leaf> index;
   private boolean hasEntry;
-  private final ReadWindow window;
+  private final List<GroupInput> groups;
   private final SideInput history;
   private final SideInput others;
 
   private TimeTable.Stored times = new TimeTable.Stored(new byte[0]);
   private long timesPosition;
-  private final CurveBlock unpacked = new CurveBlock();
-  private InputBlock block = new InputBlock(new byte[0], 0, 0, 0, times);
 
   PackedInput(PackedRun run) {
     this.run = run;
-    window = new ReadWindow(run.file);
+    groups = Stream.generate(GroupInput::new).limit(PieceGroup.COUNT).toList();
     history = new SideInput(Side.HISTORY);
     others = new SideInput(Side.OTHERS);
     index = run.index(SeekHints.ALL);
@@ -48,8 +50,10 @@ final class PackedInput implements MergeInput {
     Leaf leaf = index.leaf();
     int entry = index.entry();
     long key = leaf.key(entry);
+    LeafValues values = leaf.valuesOf(entry);
+    GroupInput group = groups.get(values.group().at);
     if (key >= Region.VISITS) {
-      InputBlock visit = read(leaf, leaf.value(entry));
+      InputBlock visit = group.read(values, leaf.value(entry));
       writer.addVisit(
           key - Region.VISITS,
           Arrays.copyOfRange(visit.bytes(), visit.offset(), visit.offset() + visit.length()));
@@ -57,11 +61,12 @@ final class PackedInput implements MergeInput {
       if (entry == 0) {
         enter(leaf);
       }
+      int slot = leaf.slot(values, entry);
       writer.addPiece(
           key,
-          piece(leaf, entry),
-          leaf.get(Field.EAST_SUM, entry),
-          leaf.get(Field.NORTH_SUM, entry));
+          group.piece(values, slot, entry),
+          values.get(Field.EAST_SUM, slot),
+          values.get(Field.NORTH_SUM, slot));
     }
     if (entry + 1 < leaf.size()) {
       index.next();
@@ -79,40 +84,52 @@ final class PackedInput implements MergeInput {
     others.enter(leaf);
   }
 
-  private InputPiece piece(Leaf leaf, int entry) {
-    int firstRow = (int) leaf.get(Field.FIRST_ROW, entry);
-    int detections = (int) leaf.get(Field.DETECTIONS, entry);
-    if (firstRow == 0) {
-      block = read(leaf, leaf.value(entry));
-    }
-    boolean isLong = detections == block.rows() && detections > RunWriter.SHORT_ROWS;
-    if (firstRow == 0 && !isLong) {
-      unpacked.unpack(block);
-    }
-    return new InputPiece(
-        block,
-        isLong ? null : unpacked,
-        firstRow,
-        detections,
-        (int) leaf.get(Field.RECORD_BYTES, entry),
-        leaf.get(Field.LAST_ID, entry),
-        history.read(entry),
-        others.read(entry));
-  }
-
-  private InputBlock read(Leaf leaf, int value) {
-    int length = leaf.length(value);
-    int offset = window.checked(leaf.position(value), length, leaf.checksum(value), run.bytes());
-    return new InputBlock(window.bytes(), offset, length, (int) leaf.get(Field.ROWS, value), times);
-  }
-
   @Override
   public void pause() {
-    window.drop();
+    groups.forEach(GroupInput::pause);
     history.window.drop();
     others.window.drop();
-    // Any further pieces of this block are unpacked already.
-    block = new InputBlock(new byte[0], 0, 0, block.rows(), times);
+  }
+
+  /** The values of one group, which lie apart from the others'. */
+  private final class GroupInput {
+    private final ReadWindow window = new ReadWindow(run.file);
+    private final CurveBlock unpacked = new CurveBlock();
+    private InputBlock block = new InputBlock(new byte[0], 0, 0, 0, times);
+
+    InputPiece piece(LeafValues values, int slot, int entry) {
+      int firstRow = (int) values.get(Field.FIRST_ROW, slot);
+      int detections = (int) values.get(Field.DETECTIONS, slot);
+      if (firstRow == 0) {
+        block = read(values, slot - (int) values.get(Field.VALUE_LAG, slot));
+      }
+      boolean isLong = detections == block.rows() && PieceGroup.of(detections) == PieceGroup.LONG;
+      if (firstRow == 0 && !isLong) {
+        unpacked.unpack(block);
+      }
+      return new InputPiece(
+          block,
+          isLong ? null : unpacked,
+          firstRow,
+          detections,
+          (int) values.get(Field.RECORD_BYTES, slot),
+          values.get(Field.LAST_ID, slot),
+          history.read(entry),
+          others.read(entry));
+    }
+
+    InputBlock read(LeafValues values, int value) {
+      int length = values.length(value);
+      int offset =
+          window.checked(values.position(value), length, values.checksum(value), run.bytes());
+      return new InputBlock(window.bytes(), offset, length, values.rows(value), times);
+    }
+
+    void pause() {
+      window.drop();
+      // Any further pieces of this block are unpacked already.
+      block = new InputBlock(new byte[0], 0, 0, block.rows(), times);
+    }
   }
 
   /** One side of the present leaf. */

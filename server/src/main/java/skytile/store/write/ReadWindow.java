@@ -4,7 +4,7 @@ import skytile.store.index.RunFile;
 
 /** A stretch of a run that a merge has read ahead. */
 final class ReadWindow {
-  private static final int READ_BYTES = 1 << 20;
+  private static final int READ_BYTES = 256 << 10;
 
   private final RunFile file;
   private byte[] bytes = {};

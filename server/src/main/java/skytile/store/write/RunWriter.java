@@ -2,6 +2,7 @@ package skytile.store.write;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
@@ -20,7 +21,7 @@ import skytile.store.block.PackedSide;
 import skytile.store.block.TimeTable;
 import skytile.store.index.IndexNode;
 import skytile.store.index.Leaf;
-import skytile.store.index.Leaf.Field;
+import skytile.store.index.PieceGroup;
 import skytile.store.index.SkyCells;
 import skytile.store.layer.PackedRun;
 import skytile.store.layer.Run;
@@ -30,24 +31,25 @@ import skytile.world.Disk;
 import skytile.world.Invariants;
 
 /**
- * Writes a {@link PackedRun} from start to end. It holds one block, what its {@link RunBody} holds,
- * one directory's leaves, and the directories. After a failure it can only be closed.
+ * Writes a {@link PackedRun} from start to end. It holds a block of each group, what its {@link
+ * RunBody} holds, one directory's leaves, and the directories. After a failure it can only be
+ * closed.
  */
 public final class RunWriter implements AutoCloseable {
-  /**
-   * Pieces of up to so many detections share blocks. A block's header, checksum and bookkeeping
-   * would cost them more than narrow columns save.
-   */
-  static final int SHORT_ROWS = 16;
-
-  /** A shared block ends at this size, since one object's read takes all of it. */
+  /** A block of short pieces ends at this size, since one object's read takes all of it. */
   private static final int SHARED_ROWS = 128;
 
   private final long number;
   private final Tuning tuning;
   private final RunOutput output;
   private final RunBody body;
-  private final CurveBlock block = new CurveBlock();
+
+  /** By group, the rows that have their entries, and are not yet packed. */
+  private final CurveBlock[] blocks = new CurveBlock[PieceGroup.COUNT];
+
+  /** That of singles. The present piece follows its rows, since most stay there. */
+  private final CurveBlock block;
+
   private final CurveBlock incoming = new CurveBlock();
   private final ExtrasBuffer historySide = new ExtrasBuffer();
   private final ExtrasBuffer othersSide = new ExtrasBuffer();
@@ -68,13 +70,10 @@ public final class RunWriter implements AutoCloseable {
   /** All of the present piece so far. If nothing joins it, most of its bytes are only copied. */
   private @Nullable InputPiece stored;
 
-  /** The rows of the block that come before the present piece, and have their entries. */
-  private int sharedRows;
-
   private int detections;
 
   private long key = -1;
-  private long lastKeyOfLeaf;
+
   private long lastId;
   private int recordBytes;
   private long eastSum;
@@ -83,6 +82,8 @@ public final class RunWriter implements AutoCloseable {
   public RunWriter(long number, Tuning tuning, Disk.Output file) {
     this.number = number;
     this.tuning = tuning;
+    Arrays.setAll(blocks, _ -> new CurveBlock());
+    block = blocks[PieceGroup.SINGLE.at];
     output = new RunOutput(file);
     body = new RunBody(output, tuning.heldBytes(), leaves::add);
     leaf = new Leaf.Builder(tuning.leafEntries());
@@ -184,8 +185,8 @@ public final class RunWriter implements AutoCloseable {
   /** Adds a visit, as {@code VisitCodec} encodes it. */
   public void addVisit(long exposureId, byte[] value) {
     startKey(Region.VISITS + exposureId);
-    addEntry();
-    addValue(value, value.length, 0);
+    leaf.addEntry(key, PieceGroup.LONG, Leaf.Piece.VISIT);
+    addValue(PieceGroup.LONG, value, value.length);
     endFullLeaf();
   }
 
@@ -195,7 +196,6 @@ public final class RunWriter implements AutoCloseable {
     if (key < Region.VISITS && next >= Region.VISITS) {
       endLeaf();
       times = new TimeTable();
-      body.hold(false);
     }
     key = next;
     lastId = 0;
@@ -210,31 +210,21 @@ public final class RunWriter implements AutoCloseable {
         stored == null ? PackedSide.take(historySide, detections, codec) : stored.history();
     PackedSide others =
         stored == null ? PackedSide.take(othersSide, detections, codec) : stored.others();
-    if (!hasExtras && !(history.isEmpty() && others.isEmpty())) {
-      startExtras();
+    if (!history.isEmpty() || !others.isEmpty()) {
+      hasExtras = true;
+      body.addSides(leaf.size(), history, others);
     }
-    if (detections > SHORT_ROWS) {
-      endBlock();
-    }
-    addEntry();
-    if (hasExtras) {
-      body.addSides(history, others);
-    }
-    leaf.set(Field.CONTINUES, continues ? 1 : 0);
-    leaf.set(Field.DETECTIONS, detections);
-    leaf.set(Field.RECORD_BYTES, recordBytes);
-    leaf.set(Field.LAST_ID, lastId);
-    leaf.set(Field.EAST_SUM, eastSum);
-    leaf.set(Field.NORTH_SUM, northSum);
-    leaf.set(Field.FIRST_ROW, sharedRows);
+    PieceGroup group = PieceGroup.of(detections);
+    leaf.addEntry(
+        key, group, new Leaf.Piece(detections, recordBytes, lastId, eastSum, northSum, continues));
     if (stored != null) {
       byte[] room = roomFor(detections);
-      addValue(room, block.repack(stored.block(), times, room), detections);
-    } else {
-      sharedRows += detections;
-    }
-    if (detections > SHORT_ROWS || sharedRows >= SHARED_ROWS) {
-      endBlock();
+      addValue(group, room, blocks[group.at].repack(stored.block(), times, room));
+    } else if (group != PieceGroup.SINGLE) {
+      block.moveLast(detections, blocks[group.at]);
+      if (group == PieceGroup.LONG || blocks[group.at].size() >= SHARED_ROWS) {
+        endBlock(group);
+      }
     }
     stored = null;
     detections = 0;
@@ -244,21 +234,24 @@ public final class RunWriter implements AutoCloseable {
     endFullLeaf();
   }
 
-  /** They start a new leaf, which keeps the table that the present piece's times are in. */
-  private void startExtras() {
+  /** Writes what it holds back, and frees that memory, since many merges can wait at once. */
+  public void pause() {
+    // The present piece's rows stay, and so does the table that their times are in.
+    CurveBlock piece = new CurveBlock();
+    block.moveLast(stored == null ? detections : 0, piece);
     TimeTable inUse = times;
     endLeaf();
     times = inUse;
-    body.hold(true);
-    hasExtras = true;
+    piece.moveLast(piece.size(), block);
+    body.release();
+    body.trim();
   }
 
-  /** Writes the rows that have their entries. */
-  private void endBlock() {
-    if (sharedRows > 0) {
-      byte[] room = roomFor(sharedRows);
-      addValue(room, block.pack(sharedRows, room), sharedRows);
-      sharedRows = 0;
+  private void endBlock(PieceGroup group) {
+    CurveBlock rows = blocks[group.at];
+    if (rows.size() > 0) {
+      byte[] room = roomFor(rows.size());
+      addValue(group, room, rows.pack(room));
     }
   }
 
@@ -269,14 +262,9 @@ public final class RunWriter implements AutoCloseable {
     return packed;
   }
 
-  private void addEntry() {
-    lastKeyOfLeaf = key;
-    leaf.addEntry(key);
-  }
-
-  private void addValue(byte[] value, int length, int rows) {
-    body.addValue(value, length);
-    leaf.addValue(length, Checksum.of(value, 0, length), rows);
+  private void addValue(PieceGroup group, byte[] value, int length) {
+    body.addValue(group, value, length);
+    leaf.addValue(group, length, Checksum.of(value, 0, length));
   }
 
   private void endFullLeaf() {
@@ -291,8 +279,9 @@ public final class RunWriter implements AutoCloseable {
     if (leaf.size() == 0) {
       return;
     }
-    endBlock();
-    body.endLeaf(lastKeyOfLeaf, leaf);
+    endBlock(PieceGroup.SINGLE);
+    endBlock(PieceGroup.SHORT);
+    body.endLeaf(leaf);
     timesOfLeaves.add(times);
     if (!times.endLeaf()) {
       heldTimes += times.size();
@@ -307,7 +296,7 @@ public final class RunWriter implements AutoCloseable {
     body.release();
     if (!leaves.blocks.isEmpty()) {
       writeTimes();
-      directories.add(lastKeyOfLeaf, leaves.writeOut());
+      directories.add(leaf.lastKey(), leaves.writeOut());
     }
   }
 

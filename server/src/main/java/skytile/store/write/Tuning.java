@@ -19,8 +19,8 @@ public record Tuning(
     int maxDepth) {
   public static final Tuning DEFAULT = new Tuning(256, 128, 8 << 20, 512, 256 << 20, 5);
 
-  /** How much of a run with extras is held back, to be written in one stretch: 1 MiB. */
+  /** How much of a run is held back, to be written kind by kind: 2 MiB. */
   int heldBytes() {
-    return leafEntries << 12;
+    return leafEntries << 13;
   }
 }

@@ -43,10 +43,7 @@ class BlockCodecTest {
       byte[] room = new byte[CurveBlock.maxBytes(rows)];
       BlockView view = new BlockView();
       view.open(
-          Arrays.copyOf(room, block.pack(rows, room) + Long.BYTES),
-          0,
-          rows,
-          new Times(times.bytes()));
+          Arrays.copyOf(room, block.pack(room) + Long.BYTES), 0, rows, new Times(times.bytes()));
 
       int cut = random.nextInt(rows + 1);
       byte[] written = new byte[plain.length];

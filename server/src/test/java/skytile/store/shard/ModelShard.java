@@ -76,6 +76,7 @@ final class ModelShard {
   private UnaryOperator<Exposure> addExtras = UnaryOperator.identity();
   private long position;
   private long end;
+  private boolean isSkewed;
 
   ModelShard(SplittableRandom random, int objects) {
     this.random = random;
@@ -86,6 +87,11 @@ final class ModelShard {
   ModelShard with(RandomColumns columns) {
     addExtras = columns::next;
     return this;
+  }
+
+  /** From now on, half of the detections go to one object in 64. */
+  void skewed() {
+    isSkewed = true;
   }
 
   long position() {
@@ -108,7 +114,11 @@ final class ModelShard {
 
   Slice next(int detections, boolean recipe1) {
     position += 1 + random.nextInt(3);
-    long[] ids = random.longs(detections, 0, objects).map(id -> id * ID_STEP).toArray();
+    long[] ids =
+        random
+            .longs(detections, 0, objects)
+            .map(id -> (isSkewed && id % 2 == 0 ? id & -64 : id) * ID_STEP)
+            .toArray();
     boolean wild = random.nextInt(4) == 0;
     Band band = List.of(Band.values()).get(random.nextInt(Band.values().length));
     Exposure rows = Exposure.blank(position, random.nextDouble(6e4, 7e4), band, detections);

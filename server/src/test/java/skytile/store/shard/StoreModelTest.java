@@ -41,6 +41,23 @@ class StoreModelTest {
     }
   }
 
+  /** Leaves of several words, in which single, short and long pieces take turns. */
+  @Test
+  void junkAndLongCurvesSurviveTheSameLivesInOneLeaf() {
+    for (long seed = 2000; seed < 2000 + Long.getLong("store.seeds", 300) / 10; seed++) {
+      try {
+        Life life = new Life(seed, 300, 60, 600);
+        life.model.skewed();
+        if (seed % 3 == 0) {
+          life.model.with(new RandomColumns(seed));
+        }
+        life.live();
+      } catch (RuntimeException | AssertionError e) {
+        throw new AssertionError("seed " + seed, e);
+      }
+    }
+  }
+
   @Test
   void droppingWhatIsUnflushedLeavesTheSyncedPartAndTheShardGoesOn() {
     for (long seed = 0; seed < 40; seed++) {
@@ -80,17 +97,21 @@ class StoreModelTest {
     private ShardStore shard;
 
     Life(long seed) {
+      this(seed, 40, 20, 150);
+    }
+
+    Life(long seed, int leafEntries, int blockDetections, int objects) {
       random = new SplittableRandom(seed);
       disk = new SimulatedDisk(seed);
       tuning =
           new Tuning(
-              random.nextInt(1, 40),
+              random.nextInt(1, leafEntries),
               random.nextInt(1, 5),
               random.nextInt(100, 9000),
-              random.nextInt(1, 20),
+              random.nextInt(1, blockDetections),
               random.nextInt(500, 40_000),
               3);
-      model = new ModelShard(random, random.nextInt(1, 150));
+      model = new ModelShard(random, random.nextInt(1, objects));
       store = new SegmentStore(disk, tuning);
       shard = store.open(SHARD);
     }
