@@ -160,7 +160,8 @@ final class BenchCommand extends Subcommand implements Callable<Integer> {
     try (Rig rig =
         new Rig(scratch, launcher, Integer.parseInt(sizes[0]), Integer.parseInt(sizes[1]))) {
       LocalCluster local =
-          rig.found(which.settings(settings.values), Duration.ofNanos((long) (roundTripMillis * 1e6)));
+          rig.found(
+              which.settings(settings.values), Duration.ofNanos((long) (roundTripMillis * 1e6)));
       try (Client client = rig.client()) {
         Bench.Result result = run(which, client, Optional.of(local), bench -> bench.on(rig), out);
         return label.isEmpty()

@@ -17,7 +17,6 @@ import skytile.store.layer.Run;
 import skytile.store.manifest.RegionWriter;
 import skytile.store.manifest.ShardFiles;
 import skytile.store.manifest.UpkeepSpace;
-import skytile.store.migration.runs.PlainRun;
 import skytile.store.read.Layers;
 import skytile.store.write.MergeOrder;
 
@@ -52,8 +51,12 @@ public final class Merge implements AutoCloseable {
         layers.getFirst().region().after(), layers.getLast().region().through());
   }
 
-  /** The newest of these runs, as many as are due for a merge and have room; or none. */
-  public static List<Run> due(List<Run> runs, Pace pace, ShardFiles files) {
+  /**
+   * The newest of these runs, as many as are due for a merge and have room; or none.
+   *
+   * @param idleThrough the last exposure that the shard had when it was opened, or last idle
+   */
+  public static List<Run> due(List<Run> runs, Pace pace, long idleThrough, ShardFiles files) {
     List<List<Run>> levels =
         List.copyOf(
             runs.stream()
@@ -63,20 +66,21 @@ public final class Merge implements AutoCloseable {
         level -> levels.stream().skip(level).flatMap(List::stream).toList();
     Predicate<List<Run>> fits = files.room().fitting(pace);
     int first =
-        MergePolicy.firstDue(
-            levels.stream().map(Merge::describe).toList(),
-            pace,
-            files.tuning().maxDepth(),
-            from -> depth(levels.subList(from, levels.size())),
-            from -> fits.test(runsFrom.apply(from)));
+        new MergePolicy(files.shard(), files.tuning().maxDepth())
+            .firstDue(
+                levels.stream().map(level -> describe(level, idleThrough)).toList(),
+                pace,
+                from -> depth(levels.subList(from, levels.size())),
+                from -> fits.test(runsFrom.apply(from)));
     return runsFrom.apply(first);
   }
 
-  private static MergePolicy.Level describe(List<Run> level) {
+  private static MergePolicy.Level describe(List<Run> level, long idleThrough) {
     return new MergePolicy.Level(
         level.stream().mapToLong(Run::bytes).sum(),
         level.getFirst().label().isSection(),
-        level.getFirst() instanceof PlainRun);
+        level.stream().mapToInt(run -> run.label().format()).min().orElseThrow(),
+        level.getFirst().region().through() > idleThrough);
   }
 
   /** The most levels that a read of one place must open. */
@@ -108,6 +112,7 @@ public final class Merge implements AutoCloseable {
       levels.copyTo(writer.writerFor(levels.key()));
     }
     levels.pause();
+    writer.pause();
     promise(Math.max(0, inputBytes - writer.bytes()));
     return false;
   }

@@ -61,6 +61,9 @@ final class SegmentShard implements ShardStore {
   /** Merges under way, the newest first. Each covers runs that are newer than the next one's. */
   private final Deque<Merge> merges = new ArrayDeque<>();
 
+  /** Guarded by merges. */
+  private long idleThrough;
+
   /** All of a store's shards share it. */
   private final Object manifestLock;
 
@@ -90,6 +93,7 @@ final class SegmentShard implements ShardStore {
     diskBytes = bytesOf(runs);
     applied = position;
     synced = position;
+    idleThrough = position.exposureId();
     hasWrittenManifest = justWritten;
   }
 
@@ -232,7 +236,8 @@ final class SegmentShard implements ShardStore {
     synchronized (merges) {
       List<Run> all = runs();
       int busy = merges.isEmpty() ? 0 : all.indexOf(merges.getFirst().inputs().getLast()) + 1;
-      List<Run> due = Merge.due(all.subList(busy, all.size()), pace, files);
+      idleThrough = pace == Pace.IDLE ? position().exposureId() : idleThrough;
+      List<Run> due = Merge.due(all.subList(busy, all.size()), pace, idleThrough, files);
       if (!due.isEmpty()) {
         merges.push(new Merge(due, files));
       }

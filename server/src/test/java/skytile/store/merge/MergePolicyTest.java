@@ -6,21 +6,27 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import skytile.store.Pace;
+import skytile.store.layer.PackedRun;
 import skytile.store.write.Tuning;
 
 /**
  * Ten years of one shard under the merge policy. A night has 1,200 exposures, flushed every 20, of
  * 600 out of 1,900 fields, each seen twice. Every tenth night gives 200 of them to one deep field.
- * Sizes count detections. {@link #main} prints what the test bounds.
+ * Sizes count bytes, as if each detection took as many in every level. {@link #main} prints what
+ * the test bounds.
  */
 class MergePolicyTest {
   private static final int FIELDS = 1900;
   private static final int NIGHTS = 3650;
   private static final int FLUSHES_A_NIGHT = 60;
+  private static final long FLUSH_BYTES = 20L * 40_000 * 40 / 256;
+  private static final double TOTAL_BYTES = (double) FLUSH_BYTES * FLUSHES_A_NIGHT * NIGHTS;
+  private static final int SHARDS = 8;
 
-  private record Level(long size, boolean isSection, BitSet fields) {}
+  private record Level(long size, boolean isSection, boolean isTonights, BitSet fields) {}
 
   /**
    * What ten years came to.
@@ -28,7 +34,7 @@ class MergePolicyTest {
    * @param rewrites how often merges wrote a detection
    * @param meanDepth the levels that an exposure's read opens
    * @param largestNightMerge in nights' worth of detections
-   * @param largestMerge as a share of the shard at the end
+   * @param byDay the bytes that each day merged
    */
   private record Outcome(
       double rewrites,
@@ -36,33 +42,69 @@ class MergePolicyTest {
       double meanDepth,
       int worstDepth,
       double largestNightMerge,
-      double largestMerge) {}
+      List<Long> byDay) {}
 
   private final List<Level> levels = new ArrayList<>();
 
-  @Test
-  void tenYearsRewriteLittleKeepReadsShallowAndMergeLittleByNight() {
-    Outcome lazy = live(false);
-    Outcome eager = new MergePolicyTest().live(true);
+  private int shard;
 
-    assertThat(lazy.rewrites()).isLessThan(0.7 * eager.rewrites());
-    assertThat(lazy.nightRewrites()).isLessThan(0.5);
-    assertThat(lazy.meanDepth()).isLessThan(eager.meanDepth() + 0.5);
-    assertThat(lazy.worstDepth())
-        .isLessThanOrEqualTo(eager.worstDepth() + Tuning.DEFAULT.maxDepth());
+  @Test
+  void tenYearsRewriteLittleKeepReadsShallowAndSpreadLargeMergesOverTheDays() {
+    List<Outcome> shards = tenYears();
+
+    assertThat(shards.stream().mapToDouble(Outcome::rewrites).average().orElseThrow())
+        .isLessThan(5.6);
+    assertThat(shards)
+        .allSatisfy(
+            shard -> {
+              assertThat(shard.nightRewrites()).isLessThan(0.5);
+              assertThat(shard.largestNightMerge()).isLessThan(1);
+              assertThat(shard.meanDepth()).isLessThan(8);
+              assertThat(shard.worstDepth()).isLessThan(24);
+            });
+    assertThat(busiestDay(shards)).isLessThan(1.5 / SHARDS);
+  }
+
+  @Test
+  void aShardThatIsRestartedAgainAndAgainAndNeverIdleKeepsItsLevelsBounded() {
+    for (int restart = 0; restart < 1000; restart++) {
+      levels.add(new Level(10 * FLUSH_BYTES, false, true, new BitSet()));
+      endNight();
+      merge(Pace.LIVE, new BitSet());
+      assertThat(levels).hasSizeLessThan(MergePolicy.MAX_LEVELS);
+    }
   }
 
   public static void main(String[] args) {
-    System.out.println("as it is: " + new MergePolicyTest().live(false));
-    System.out.println("as if always idle: " + new MergePolicyTest().live(true));
+    List<Outcome> shards = tenYears();
+    shards.forEach(it -> System.out.println(it.toString().replaceFirst(", byDay.*", "]")));
+    System.out.println(
+        "the busiest day rewrites this share of the last day's store: " + busiestDay(shards));
   }
 
-  private Outcome live(boolean isEager) {
+  private static List<Outcome> tenYears() {
+    return IntStream.range(0, SHARDS)
+        .parallel()
+        .mapToObj(shard -> new MergePolicyTest().live(shard))
+        .toList();
+  }
+
+  private static double busiestDay(List<Outcome> shards) {
+    return IntStream.range(0, NIGHTS)
+            .mapToDouble(
+                day -> shards.stream().mapToLong(it -> it.byDay().get(day)).average().orElseThrow())
+            .max()
+            .orElseThrow()
+        / TOTAL_BYTES;
+  }
+
+  private Outcome live(int number) {
+    shard = number;
     SplittableRandom random = new SplittableRandom(1);
     long all = 0;
     long byNight = 0;
     long largestByNight = 0;
-    long largest = 0;
+    List<Long> byDay = new ArrayList<>();
     long opened = 0;
     int worstDepth = 0;
     for (int night = 0; night < NIGHTS; night++) {
@@ -74,23 +116,28 @@ class MergePolicyTest {
         fields.set(from, from + (isDeep ? 1 : 20));
         opened += depth(from, 0);
         worstDepth = Math.max(worstDepth, depth(from, 0));
-        levels.add(new Level(20, !isEager, fields));
-        long merged = merge(isEager ? Pace.IDLE : Pace.LIVE, fields);
+        levels.add(new Level(FLUSH_BYTES, true, true, fields));
+        long merged = merge(Pace.LIVE, fields);
         byNight += merged;
         largestByNight = Math.max(largestByNight, merged);
       }
       long merged = merge(Pace.IDLE, new BitSet());
       all += merged;
-      largest = Math.max(largest, Math.max(merged, largestByNight));
+      byDay.add(merged);
+      endNight();
     }
-    double total = 20.0 * FLUSHES_A_NIGHT * NIGHTS;
+
     return new Outcome(
-        (all + byNight) / total,
-        byNight / total,
+        (all + byNight) / TOTAL_BYTES,
+        byNight / TOTAL_BYTES,
         (double) opened / FLUSHES_A_NIGHT / NIGHTS,
         worstDepth,
-        largestByNight * NIGHTS / total,
-        largest / total);
+        largestByNight * NIGHTS / TOTAL_BYTES,
+        byDay);
+  }
+
+  private void endNight() {
+    levels.replaceAll(it -> new Level(it.size(), false, false, it.fields()));
   }
 
   private int depth(int field, int first) {
@@ -103,22 +150,27 @@ class MergePolicyTest {
 
   private long merge(Pace pace, BitSet latest) {
     List<MergePolicy.Level> sizes =
-        levels.stream().map(it -> new MergePolicy.Level(it.size(), it.isSection(), false)).toList();
+        levels.stream()
+            .map(
+                it ->
+                    new MergePolicy.Level(
+                        it.size(), it.isSection(), PackedRun.FORMAT, it.isTonights()))
+            .toList();
     List<Level> due =
         levels.subList(
-            MergePolicy.firstDue(
-                sizes,
-                pace,
-                Tuning.DEFAULT.maxDepth(),
-                first -> latest.stream().map(it -> depth(it, first)).max().orElse(0),
-                _ -> true),
+            new MergePolicy(shard, Tuning.DEFAULT.maxDepth())
+                .firstDue(
+                    sizes,
+                    pace,
+                    first -> latest.stream().map(it -> depth(it, first)).max().orElse(0),
+                    _ -> true),
             levels.size());
     BitSet fields = new BitSet();
     due.forEach(level -> fields.or(level.fields()));
     long size = due.stream().mapToLong(Level::size).sum();
     if (size > 0) {
       due.clear();
-      levels.add(new Level(size, false, fields));
+      levels.add(new Level(size, false, pace != Pace.IDLE, fields));
     }
     return size;
   }
