@@ -10,7 +10,7 @@ import skytile.store.migration.runs.PlainRun;
 /**
  * Which of a shard's levels to merge. A level is the runs of one range of exposures, and a merge
  * always takes the newest levels. While exposures come, it merges only enough of the night's own
- * levels to keep reads cheap. The rest waits for idle time. See journal/merging-by-day.md.
+ * levels to keep reads cheap. The rest waits for idle time. See journal/aged-fields.md.
  */
 final class MergePolicy {
   /**
