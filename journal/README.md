@@ -104,6 +104,8 @@ These are the newest, and overtake what other entries say of the resolver, of ch
 | [Deleting from the log](deleting-from-the-log.md) | A failed read is not damage, and a damaged log is set aside until it has been replaced |
 | [Transport and encryption](transport-and-encryption.md) | Nodes talk TLS under the cluster's own authority, and small messages overtake large ones |
 | [Exposure files](exposure-files.md) | Rows and decisions are files on a majority, and the log holds their names, so no slow voter sets the pace |
+| [Small exposures are saved in groups](small-exposures-in-groups.md) | The leader gives those that come together one file and one entry; why not the log itself, and three faults on the way |
+| [Homes for a backlog's files](homes-for-files.md) | All replicas of one shard keep a file in place of the voters, and every node cuts in turn; the model, and what the leader still does |
 | [The register on disk](register-on-disk.md) | Ten years of exposures are pages on every node, and the ledger holds only the newest |
 | [One judge of health](one-judge-of-health.md) | One table of peers and a few named times; the count of rules and lines, five stalls, and a thousand nodes |
 | [Five voters, one slow](five-voters-one-slow.md) | A slow voter keeps no queue of files, and a shard's last replica catches up in memory |

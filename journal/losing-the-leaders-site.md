@@ -62,3 +62,23 @@ What is left above the floor is the backlog's own work, and the slow start of th
 
 One run each at ce9808e6, before the change to pre-votes, with 5,000 detections twenty times a second. The leader's site was cut off in silence.
 With three nodes no alert came for 2.8 s, and the worst exposure waited 3.4 s from when it was due. With six nodes those were 3.1 and 3.7 s. The worst upload took 2.7 and 2.8 s of that.
+
+## Far elections, a second time
+
+On six real nodes at peak load, three losses of the leader's site held uploads for 2.7, 2.6 and 4.6 s, against a floor of 1.85. The disks were nearly full by the third. So we timed the election by itself: real logs in one process, three sites 150 ms apart, twenty entries a second, and the leader's site cut off in silence.
+Cells are the seconds until a new leader had committed, over 18 to 24 losses on a busy machine.
+
+| | five voters: median; worst | three voters |
+| --- | --- | --- |
+| before | 1.65; 2.85 | 1.56; 2.25 |
+| a far voter is asked for no early vote in the first election | 1.64; 3.41 | 1.34; 2.07 |
+| five stand by our own timer, and give way to the longest log and the lowest id | 1.56; 1.98 | |
+| **both** | **1.33; 1.79** | |
+
+The floor is 0.75 s and three round trips, which is 1.2. With five voters the first change gained nothing by itself, because a fifth to a third of the elections split, and that hid it.
+[The timer had been dropped for five](shorter-election.md) for just such splits. They came from a voter that granted one pre-vote and then refused a better candidate with an equal log, and from a candidate that went on though it had given way.
+
+**Counting the early vote would save the same round trip everywhere, and is not safe.** The candidate has not reached that term when it asks. A voter that is wiped meanwhile learns only the old term from those who vouch for it, and may vote again.
+
+Five voters of one site keep Ratis's timers, so nothing changes on one starved machine. A far leader that pauses for 0.8 to 1.3 s now always loses the lead, as among three voters, where it often did. Two false alarms still lengthen that to 2 s.
+A far voter with a slow disk may need one more vote, which is 0.9 s.

@@ -1,0 +1,53 @@
+# Homes for a backlog's files
+
+## The problem
+
+Every voter received and synced every row, and the voters cut all slices. On twelve machines they stored 3.5 times what the others did, and the busiest node did 1.3 times the mean work.
+By [an earlier estimate](what-grows-with-nodes.md#what-saturates-next) five voters on links of 1 Gbit/s bound any cluster at 4 million rows a second.
+
+Whatever replaced them had to keep this promise: nothing is lost unless most voters, or all replicas of a shard, are damaged at once.
+
+## The options
+
+| option | why not |
+| --- | --- |
+| Any three nodes in turn, of which two must sync | Two dead disks would lose an exposure, where today it takes three |
+| Any three nodes, all of which must sync | Those three need not be a shard's replicas, so it adds ways to lose data. The groups would need their own placement, zones and moves |
+| Each row goes to the replicas of its own shard, and there are no files | The shard follows from the object, which is not known until the exposure is matched, after the acknowledgment. Every upload would wait for every node |
+| Files stay with the voters, and only the cutting is shared | It leaves each voter 25 bytes a row, and every other node must fetch them to match and to cut |
+| **All replicas of one shard** | Chosen. Losing them all is already outside the promise, they lie in all zones, and the map already replaces them |
+
+The price of "all" is that any one slow node holds up a quarter of the files on twelve. So the voters stay as the way out: a replica gets 0.2 s longer than the first to answer, and then the file goes to them.
+A lone exposure goes to the voters too. The leader matches it while it is being saved, and each voter cuts it as its decision comes, which a home would put off by two round trips.
+
+That made "backlog" a matter of rows a second, and not of exposures that wait. Between far sites three or more always wait, at any pace.
+
+The node whose turn it is follows from the exposure's id. We had first meant the log to name it. But replicas do not read the log, and a wrong guess only moves 25 bytes a row once more, since files are named by their hashes.
+
+## The model
+
+We added homes to the model of [exposure files](exposure-files.md). Either file of an exposure may be logged at the shard or at the voters, and the replicas and the voters are different nodes.
+
+| world | states | verdict |
+| --- | --- | --- |
+| four nodes, with progress | 229,020 | safe |
+| five nodes, two of three replicas damaged at once | 3,226,883 | safe |
+| four nodes and the shard moves, with progress | 598,504 | safe |
+| the same, two replicas damaged | 1,260,731 | safe |
+| five nodes, the shard moves, two replicas damaged | not finished in six core-minutes | none |
+| most replicas will do to log a file | 1,655 | a loss |
+| a replica that rejoins owes nothing | 20,854 | a loss |
+| a drop needs no receipts for files; or only most | 35,786; 35,378 | a loss |
+
+The simulation now has clusters of six to eight founders whose every burst gets homes. Its audit holds the disks against the rule at each entry.
+
+## What it gains
+
+BENCH
+
+## What is left
+
+- A lost decision is worked out again only by a node that has the log. If all three copies of one at home are lost and none of those nodes votes, `go-on` passes it if the tiles have it, and otherwise cuts there.
+- A mirror's feed reads through a voter, which then fetches each file of a backlog.
+- An exposure of over 450,000 rows still goes to the voters, since one node would hold all its slices.
+- The mirror keeps [its own store of files](mirrors.md), named by content and not by bytes, and with no receipts. Homes share nothing more with it than the voters did, so the two stores stay. So do the two ways to copy a shard: pages mend a damaged run and change the number of shards, which runs cannot.
