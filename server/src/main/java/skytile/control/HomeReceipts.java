@@ -35,6 +35,7 @@ final class HomeReceipts {
 
   private final Set<Replica> owing = new HashSet<>();
   private final Set<Replica> asked = new HashSet<>();
+  private long changesSeen;
 
   HomeReceipts(Scheduler loop, Peers peers, NodeReports reports) {
     this.loop = loop;
@@ -42,8 +43,13 @@ final class HomeReceipts {
     this.reports = reports;
   }
 
-  /** Called at each tick. */
+  /** Called at each tick. Only a new map or a rejoining leaves more to be vouched for. */
   void collect(Custody custody, ClusterMap map) {
+    long changes = map.version() + custody.rejoinings();
+    if (owing.isEmpty() && changes == changesSeen) {
+      return;
+    }
+    changesSeen = changes;
     owing.clear();
     for (HomeReceipt due : custody.unvouched(map, given)) {
       Replica replica = Replica.of(due);

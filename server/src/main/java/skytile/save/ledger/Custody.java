@@ -106,6 +106,11 @@ public final class Custody {
     return incarnations.getOrDefault(node, 0L);
   }
 
+  /** Of all nodes together. */
+  public long rejoinings() {
+    return incarnations.values().stream().mapToLong(Long::longValue).sum();
+  }
+
   /** The receipts that these nodes would give now. */
   public List<Receipt> receiptsOf(Collection<Integer> nodes) {
     return nodes.stream().map(node -> new Receipt(node, incarnation(node))).toList();
