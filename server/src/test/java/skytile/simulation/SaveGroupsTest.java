@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -12,6 +15,7 @@ import skytile.cluster.GivenUp;
 import skytile.exposure.Exposure;
 import skytile.exposure.ExposureFile;
 import skytile.save.access.ClusterStatus;
+import skytile.save.files.LocalFiles;
 import skytile.save.ledger.Admission;
 import skytile.save.ledger.Watermarks;
 import skytile.simulation.Site.Machine;
@@ -60,6 +64,29 @@ class SaveGroupsTest {
 
     assertThat(calls).containsExactly("SaveExposure");
     assertThat(rowsOf(drill.leader)).singleElement().asString().startsWith("rows-1-");
+  }
+
+  @Test
+  void aSmallExposureBetweenTwoLargeOnesDoesNotMakeTheirFilesTakeTurns() {
+
+    Set<Long> sent = new HashSet<>();
+    for (Machine machine : site.machines) {
+      machine
+          .services
+          .peers()
+          .handle(
+              LocalFiles.PutFile.class,
+              put -> {
+                sent.add(put.name().exposureId());
+                return new CompletableFuture<>();
+              });
+    }
+    for (Exposure one : List.of(Drill.allSky(1), Drill.small(2), Drill.allSky(3))) {
+      site.insist(node -> node.ledger().save(one, one.id() - 1, false), _ -> {});
+    }
+    drill.rest(1);
+
+    assertThat(sent).containsExactlyInAnyOrder(1L, 3L);
   }
 
   @Test

@@ -314,6 +314,9 @@ public final class SaveRequests {
         && !stateMachine.ledger().wasSavedBy(save.exposure().id(), request.requestId())) {
       return completedFuture(Optional.empty());
     }
+    if (request.rows().payload() instanceof Payload.Inline && save.previous() > newestId()) {
+      noteCleared(save.exposure().id()); // so that the next file need not wait for an earlier one
+    }
     return stateMachine
         .watch()
         .until(() -> !stateMachine.leads() || isItsTurn(save), WAIT_FOR_PREVIOUS)
@@ -344,7 +347,11 @@ public final class SaveRequests {
         || (!inFlight.containsKey(id)
             && !lacksPremises()
             && !stateMachine.oneZoneCommitsAlone()
-            && save.previous() <= newest().map(ExposureRecord::id).orElse(0L));
+            && save.previous() <= newestId());
+  }
+
+  private long newestId() {
+    return newest().map(ExposureRecord::id).orElse(0L);
   }
 
   private boolean lacksPremises() {
