@@ -176,8 +176,8 @@ class PointingsTest {
             .toList();
     InvocationHandler answers =
         (_, method, arguments) ->
-            method.getName().equals("exposures")
-                ? CompletableFuture.completedFuture(saved.subList(0, (int) arguments[2]))
+            method.getName().equals("peekAtExposures")
+                ? CompletableFuture.completedFuture(saved.subList(0, (int) arguments[1]))
                 : new Watermarks(1 + count, 1, 1, count);
     Object ledger =
         Proxy.newProxyInstance(
