@@ -297,7 +297,9 @@ public final class Peers {
             throw new Unavailable(
                 "node " + node + " cannot be reached: " + Futures.cause(failure).getMessage());
           }
-          health.answered(node, message.lane);
+          if (!request.isLongPoll()) {
+            health.answered(node, message.lane);
+          }
           byte[] reply = came.bytes();
           return switch (reply[0]) {
             case ANSWERED -> Wire.decode(replyType, reply, 1, came.enclosures());

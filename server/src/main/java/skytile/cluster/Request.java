@@ -12,6 +12,11 @@ public interface Request<R> {
     return false;
   }
 
+  /** Whether it waits for news. Its answer then does not show that calls still reach that node. */
+  default boolean isLongPoll() {
+    return false;
+  }
+
   /** The lane of the request and its reply. One whose reply may be large must name another. */
   default Lane lane() {
     return Lane.CONTROL;

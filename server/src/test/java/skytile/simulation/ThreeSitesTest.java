@@ -67,9 +67,12 @@ class ThreeSitesTest {
     }
   }
 
-  @Test
-  void norDoVotersThatHaveJustFallenSilent() {
+  /** The leader may still answer a long poll, at any time within a second. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 350, 700})
+  void norDoVotersThatHaveJustFallenSilent(int laterMillis) {
     try (Drill drill = spread(6)) {
+      drill.site.timeline.rest(Duration.ofMillis(laterMillis));
       drill.site.links.dropsCalls = (_, to) -> to < 2;
 
       assertThat(write(drill, 2)).isLessThan(Duration.ofMillis(1200));

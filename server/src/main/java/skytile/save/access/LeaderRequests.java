@@ -39,7 +39,12 @@ public final class LeaderRequests {
       implements Request<List<ExposureRecord>> {}
 
   /** The next decided exposures past this one; none if there are none for a while. */
-  public record AwaitDecided(long after) implements Request<List<DecidedExposure>> {}
+  public record AwaitDecided(long after) implements Request<List<DecidedExposure>> {
+    @Override
+    public boolean isLongPoll() {
+      return true;
+    }
+  }
 
   /**
    * The digest as of an id, after a quorum read; empty if the id is past the last decided, or if
