@@ -43,7 +43,23 @@ The simulation now has clusters of six to eight founders whose every burst gets 
 
 ## What it gains
 
-BENCH
+In the simulation of twelve nodes, each keeps a quarter of a backlog's rows, within a half either way, and each file is on three disks where it was on five.
+
+Twelve real nodes on a machine far too busy for them took only 0.3 million rows a second, which is at the edge of a backlog. The busiest did 1.48 times the mean work to publish, and 1.18 to deliver.
+Files were then under 3% of any node's time. What a voter did beyond the others was the log, and what the leader did was the log and its control thread:
+
+| core-ns a row, to publish | the leader | another voter | any other node |
+| --- | --- | --- | --- |
+| the log's threads | 345 | 95 | 0 |
+| calls between nodes | 450 | 300 | 185 |
+| the control thread | 350 | 155 | 120 |
+| writing files | 22 | 48 | 23 |
+| all | 2,575 | 2,000 | 1,475 |
+
+So we had overrated the files. These costs go by the second and by the exposure, and not by the row. Every node made a quorum read five times a second for the register's waits, and another for the coming fields, and each costs a round of the log's heartbeats.
+Any voter now answers those from what it has committed. In a long backlog a node also reports five times a second and not 25, which makes fewer entries that publish. Neither was timed by itself.
+
+The same profile on three nodes answers where else a row's cost could fall on this path. Of a delivered row, parsing is 0.8%, writing files 0.6, decoding and cutting 1.2, appending 0.5 and hashing 0.2. None was worth changing.
 
 ## What is left
 
