@@ -1,5 +1,6 @@
 package skytile.publish.chunk;
 
+import java.util.function.BooleanSupplier;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.micrometer.core.instrument.Counter;
@@ -29,6 +30,7 @@ public final class ChunkMaker {
   private final TileOwners owners;
   private final Sheets sheets;
   private final Function<Sheet.Key, Optional<AlertKeys>> storedKeys;
+  private final BooleanSupplier hasLiveFilters;
   private final SheetAccounts onTimeAccounts = new SheetAccounts();
   private final SheetAccounts lateAccounts = new SheetAccounts();
   private final Map<Timeliness, SpooledAlerts> spooled = new EnumMap<>(Timeliness.class);
@@ -45,11 +47,13 @@ public final class ChunkMaker {
       TileOwners owners,
       Sheets sheets,
       Function<Sheet.Key, Optional<AlertKeys>> storedKeys,
+      BooleanSupplier hasLiveFilters,
       HistorySpool spool,
       int chunkBytes) {
     this.owners = owners;
     this.sheets = sheets;
     this.storedKeys = storedKeys;
+    this.hasLiveFilters = hasLiveFilters;
     for (Timeliness each : Timeliness.values()) {
       Executor pool = each.isLive() ? world.delivery() : world.queries();
       spooled.put(each, new SpooledAlerts(owners, spool, chunkBytes, each, pool));
@@ -71,16 +75,25 @@ public final class ChunkMaker {
         (known.isPresent() ? completedFuture(known.get()) : owners.heads(keys, recipe, isLive))
             .thenCompose(
                 heads ->
-                    history
-                        ? spooled(timeliness)
-                            .whole(heads, lacking -> fillIfDue(sheet, rows, lacking, timeliness))
-                        : completedFuture(heads.light()));
+                    history ? whole(sheet, rows, heads, timeliness) : completedFuture(heads.light()));
     return built.thenApply(
         alerts -> {
           (isLive ? liveBytes : lateBytes)
               .increment((double) alerts.bytes().length(0, keys.size()));
           return new ChunkBytes(keys, recipe.schema(), alerts);
         });
+  }
+
+  private CompletableFuture<BuiltAlerts> whole(
+      Sheet.Key sheet, int[] rows, Heads heads, Timeliness timeliness) {
+    // Whole streams that are on time share their chunks, and short histories gain no more here.
+    boolean isSpooled =
+        timeliness != Timeliness.ON_TIME
+            || hasLiveFilters.getAsBoolean()
+            || heads.keys().hasLongHistories();
+    return isSpooled
+        ? spooled(timeliness).whole(heads, lacking -> fillIfDue(sheet, rows, lacking, timeliness))
+        : owners.whole(heads, true);
   }
 
   private CompletableFuture<?> fillIfDue(

@@ -94,7 +94,7 @@ public final class Streams implements AutoCloseable {
 
     sheets = new Sheets(world, owners, spool, scopes::hasLiveFilters, limits);
     hits = new StoredHits(owners::knowPrevious, limits.live().sheetCacheBytes() / 2);
-    maker = new ChunkMaker(world, owners, sheets, hits::keysOf, spool, limits.chunkBytes());
+    maker = new ChunkMaker(world, owners, sheets, hits::keysOf, scopes::hasLiveFilters, spool, limits.chunkBytes());
     starts = new StreamStarts(ledger, owners, sheets, world.loop());
     // Connections hold one quarter of the live lane's memory, and one is never lent.
     long quarter = limits.live().alertCacheBytes() / 4;
