@@ -1,6 +1,7 @@
 package skytile.publish.chunk;
 
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.micrometer.core.instrument.Counter;
@@ -24,11 +25,15 @@ import skytile.world.World;
 
 /** Turns rows of a sheet into the bytes that are sent. Any thread may use it. */
 public final class ChunkMaker {
+  /** More are made on other threads, since one stream's own could not keep its socket busy. */
+  private static final int FEW_ROWS = 128;
+
   /** Histories of this mean length cost little more for being scattered. */
   private static final int LONG_BYTES = 16 << 10;
 
   private final TileOwners owners;
   private final Sheets sheets;
+  private final Executor helpers;
   private final Function<Sheet.Key, Optional<AlertKeys>> storedKeys;
   private final BooleanSupplier hasLiveFilters;
   private final SheetAccounts onTimeAccounts = new SheetAccounts();
@@ -52,6 +57,7 @@ public final class ChunkMaker {
       int chunkBytes) {
     this.owners = owners;
     this.sheets = sheets;
+    helpers = world.senders().forMany();
     this.storedKeys = storedKeys;
     this.hasLiveFilters = hasLiveFilters;
     for (Timeliness each : Timeliness.values()) {
@@ -67,6 +73,14 @@ public final class ChunkMaker {
    * @param rows where the keys lie in the sheet, rising
    */
   public CompletableFuture<ChunkBytes> make(
+      Sheet.Key sheet, boolean history, int[] rows, AlertKeys keys, Timeliness timeliness) {
+    Supplier<CompletableFuture<ChunkBytes>> job = () -> makeNow(sheet, history, rows, keys, timeliness);
+    return rows.length <= FEW_ROWS
+        ? job.get()
+        : CompletableFuture.supplyAsync(job, helpers).thenCompose(Function.identity());
+  }
+
+  private CompletableFuture<ChunkBytes> makeNow(
       Sheet.Key sheet, boolean history, int[] rows, AlertKeys keys, Timeliness timeliness) {
     boolean isLive = timeliness.isLive();
     Recipe recipe = sheet.span().recipe();
