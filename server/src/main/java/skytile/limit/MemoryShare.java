@@ -54,7 +54,7 @@ public enum MemoryShare {
   LIVE_ALERTS(896),
   REPLAY_ALERTS(128),
   /** It comes out of {@link #LIVE_ALERTS}. Its index takes an eighth as much of the heap. */
-  SPOOL(704);
+  SPOOL(640);
 
   /** At this {@code memory-mib}, every limit that the manual states holds in full. */
   public static final int DEFAULT_MIB = 4096;

@@ -1,7 +1,6 @@
 package skytile.spool;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -69,15 +68,21 @@ final class SpoolIndex {
 
   /** Lets an object's histories learn from a joinable head. */
   synchronized void learn(long objectId, LightAlert head, long alertId) {
-    SpooledHistory history = get(recent, objectId, head);
-    if (history != null) {
-      history.learn(head, alertId);
-      recentBytes += recount(history);
+    learn(fitting(recent.get(objectId), head), fitting(filed.get(objectId), head), head, alertId);
+  }
+
+  private void learn(
+      @Nullable SpooledHistory inMemory,
+      @Nullable SpooledHistory inFile,
+      LightAlert head,
+      long alertId) {
+    if (inMemory != null) {
+      inMemory.learn(head, alertId);
+      recentBytes += recount(inMemory);
     }
-    history = get(filed, objectId, head);
-    if (history != null && grows(history) && filedBytes < heapBytes / 2) {
-      history.learn(head, alertId);
-      filedBytes += recount(history);
+    if (inFile != null && grows(inFile) && filedBytes < heapBytes / 2) {
+      inFile.learn(head, alertId);
+      filedBytes += recount(inFile);
     }
   }
 
@@ -86,35 +91,35 @@ final class SpoolIndex {
     return filed.extent != null && ExtentWriter.isLong(filed.extent.length);
   }
 
-  /** The same, and gives the head's history if it has that. */
+  /** Learns from a head, and gives its history if it has that. */
   synchronized @Nullable Prefix find(
       long objectId, LightAlert head, long alertId, boolean isWanted) {
-    learn(objectId, head, alertId);
-    Prefix found = prefix(recent, objectId, head, alertId);
+    SpooledHistory inMemory = fitting(recent.getAndMoveToLast(objectId), head);
+    SpooledHistory inFile = fitting(filed.get(objectId), head);
+    learn(inMemory, inFile, head, alertId);
+    Prefix found = prefix(inMemory, head, alertId);
     if (found == null) {
-      return prefix(filed, objectId, head, alertId);
+      return prefix(inFile, head, alertId);
     }
     // A long history that is still here when its object returns will be wanted again.
-    recent.getAndMoveToLast(objectId).isWanted |=
-        isWanted || (found.laterBytes() > 0 && grows(found.of()));
+    found.of().isWanted |= isWanted || (found.laterBytes() > 0 && grows(found.of()));
     return found;
   }
 
-  private @Nullable Prefix prefix(
-      Long2ObjectMap<SpooledHistory> kind, long objectId, LightAlert head, long alertId) {
-    SpooledHistory history = get(kind, objectId, head);
+  private @Nullable Prefix prefix(@Nullable SpooledHistory history, LightAlert head, long alertId) {
+    if (history == null) {
+      return null;
+    }
     try {
-      return history == null ? null : history.prefixOf(head, Ids.exposureOf(alertId));
+      return history.prefixOf(head, Ids.exposureOf(alertId));
     } catch (Invariants.Broken contradicted) {
-      forget(objectId);
+      forget(history.objectId);
       throw contradicted;
     }
   }
 
   /** Within a survey, the number of declared columns tells which they are. */
-  private static @Nullable SpooledHistory get(
-      Long2ObjectMap<SpooledHistory> kind, long objectId, LightAlert head) {
-    SpooledHistory history = kind.get(objectId);
+  private static @Nullable SpooledHistory fitting(@Nullable SpooledHistory history, LightAlert head) {
     return history != null && history.layout.size() == head.schema().history().size()
         ? history
         : null;
@@ -131,7 +136,7 @@ final class SpoolIndex {
     }
     history.learn(head, alertId);
     recentBytes += recount(history);
-    if (prefix(recent, objectId, head, alertId) != null) {
+    if (prefix(history, head, alertId) != null) {
       return false;
     }
     Claim other = history.claim;

@@ -28,6 +28,9 @@ public final class ChunkMaker {
   /** More are made on other threads, since one stream's own could not keep its socket busy. */
   private static final int FEW_ROWS = 128;
 
+  /** Histories of this mean length cost as much to keep as to read again with their neighbours. */
+  private static final int SHORT_BYTES = 4 << 10;
+
   /** Histories of this mean length cost little more for being scattered. */
   private static final int LONG_BYTES = 16 << 10;
 
@@ -104,7 +107,7 @@ public final class ChunkMaker {
     boolean isSpooled =
         timeliness != Timeliness.ON_TIME
             || hasLiveFilters.getAsBoolean()
-            || heads.keys().hasLongHistories();
+            || heads.keys().allCurveBytes() > (long) SHORT_BYTES * heads.size();
     return isSpooled
         ? spooled(timeliness).whole(heads, lacking -> fillIfDue(sheet, rows, lacking, timeliness))
         : owners.whole(heads, true);

@@ -96,11 +96,12 @@ public final class Streams implements AutoCloseable {
     hits = new StoredHits(owners::knowPrevious, limits.live().sheetCacheBytes() / 2);
     maker = new ChunkMaker(world, owners, sheets, hits::keysOf, scopes::hasLiveFilters, spool, limits.chunkBytes());
     starts = new StreamStarts(ledger, owners, sheets, world.loop());
-    // Connections hold one quarter of the live lane's memory, and one is never lent.
-    long quarter = limits.live().alertCacheBytes() / 4;
-    LongSupplier unlent = () -> Math.max(quarter, 3 * quarter - spool.memoryBytes());
-    loan = new Loan(world.loop(), () -> unlent.getAsLong() - quarter);
-    live = newLane(true, limits.live(), () -> Math.max(quarter, unlent.getAsLong() - loan.bytes()));
+    // Connections hold a quarter of the live lane's memory, and the spool takes what it needs.
+    long allBytes = limits.live().alertCacheBytes();
+    long leastBytes = allBytes / 6;
+    LongSupplier unlent = () -> Math.max(leastBytes, allBytes / 4 * 3 - spool.memoryBytes());
+    loan = new Loan(world.loop(), () -> unlent.getAsLong() - leastBytes);
+    live = newLane(true, limits.live(), () -> Math.max(leastBytes, unlent.getAsLong() - loan.bytes()));
     replay = newLane(false, limits.replay(), limits.replay()::alertCacheBytes);
     keepUntilNanos = world.loop().nanoTime();
     quiet = new QuietStreams(this);
