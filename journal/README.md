@@ -31,8 +31,9 @@ These are the newest, and overtake what other entries say of the resolver, of ch
 | [Owners keep a running state](owners-state.md) | A state that may say "I cannot tell" keeps every recipe's bytes; why there are no checkpoints on disk |
 | [Heads and histories](heads-and-histories.md) | Heads come from the owner, and histories from the nearest replica; where one walk beats that join |
 | [The layout of histories](history-layout.md) | Bit columns beat byte rows, and short pieces share blocks |
-| [Hot histories](hot-histories.md) | A stare's histories are kept as Avro, and filters spare the search for new objects. **Partly overtaken** by [the cost of an entry](cost-of-an-entry.md) |
+| [Hot histories](hot-histories.md) | A stare's histories are kept as Avro, and filters spare the search for new objects. **Overtaken** by [one spool](one-spool.md) |
 | [Delivery at any lateness](delivery-at-any-lateness.md) | Owners log every head once, and servers spool the histories that late readers want. It lists what remains until the convoys can go |
+| [One spool for every history](one-spool.md) | The hot histories and the files become one, which sends from where it lies; why turns stay; the account of the headline load |
 | [Pages from end to end](pages-from-end-to-end.md) | Heads stay packed from the owner to the filter, past nights are scanned by column, and one walk serves heads and short histories |
 | [What an entry costs](cost-of-an-entry.md) | Only two passes touch its bytes; hot histories move from the store to the stream server |
 | [Marks for last limits](last-limit-marks.md) | A last limit follows from the previous alert's, and a deep field's gaps are stored |
