@@ -15,7 +15,7 @@ Every history that is read goes into one spool, by object. It has an **extent**,
 | question | chosen | not chosen, and why (by reasoning, unless it has a figure) |
 | --- | --- | --- |
 | Where does an extent lie? | One of 16 KiB or more has pages of that size to itself, and grows in place. Shorter ones share pages, and are copied beside their heads | Leaving it in the slab where it was built saves a copy. But one alert of 50 kB would then keep 1 MiB alive for a stalled reader, and a growing stare would leave a third of the memory as garbage |
-| What comes in? | All that is read, but short histories that only whole streams take on time | Only what has come back. That needed a table of past uses, and left the second filter to pay as much as the first |
+| What comes in? | All that is read, but runs of short histories where no live filter is open. Keeping those took 7.4 of 96 core-seconds in `bench rate` | Only what has come back. That needed a table of past uses, and left the second filter to pay as much as the first |
 | What is written? | On leaving memory: what was read whole for late streams, and long histories whose objects keep returning | Everything: 180 MB/s in the plane. Whatever a late reader has touched: a lone replay then wrote files, because fields return |
 | A stare that is larger than memory? | The rest lies in files, and so in the page cache. A read costs a sixth of a reading from the store | Refusing newcomers, as the hot histories did, sent over half of this stare's rows to the store |
 | Two readers lack the same history? | The second waits for the first's *claim*, unless the first is behind and the second is not | Merging orders in the scheduler, which is herding |

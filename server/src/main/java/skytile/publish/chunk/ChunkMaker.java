@@ -103,14 +103,13 @@ public final class ChunkMaker {
 
   private CompletableFuture<BuiltAlerts> whole(
       Sheet.Key sheet, int[] rows, Heads heads, Timeliness timeliness) {
-    // Whole streams that are on time share their chunks, and short histories gain no more here.
-    boolean isSpooled =
-        timeliness != Timeliness.ON_TIME
-            || hasLiveFilters.getAsBoolean()
-            || heads.keys().allCurveBytes() > (long) SHORT_BYTES * heads.size();
-    return isSpooled
-        ? spooled(timeliness).whole(heads, lacking -> fillIfDue(sheet, rows, lacking, timeliness))
-        : owners.whole(heads, true);
+    boolean areNeighbours = rows.length > FEW_ROWS && rows[rows.length - 1] - rows[0] < rows.length;
+    boolean keeps =
+        !areNeighbours
+            || heads.keys().allCurveBytes() > (long) SHORT_BYTES * heads.size()
+            || (timeliness.isLive() && hasLiveFilters.getAsBoolean());
+    return spooled(timeliness)
+        .whole(heads, keeps, lacking -> fillIfDue(sheet, rows, lacking, timeliness));
   }
 
   private CompletableFuture<?> fillIfDue(

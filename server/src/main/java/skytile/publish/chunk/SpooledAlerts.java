@@ -56,14 +56,15 @@ final class SpooledAlerts {
   /**
    * The whole alerts of some heads. They are ready at once if the spool has them in memory.
    *
+   * @param keeps whether what the store gives for them goes into the spool
    * @param beforeStore is told which rows the spool lacks, if any, and may {@link #fill} it first
    */
   CompletableFuture<BuiltAlerts> whole(
-      Heads heads, Function<BitSet, CompletableFuture<?>> beforeStore) {
+      Heads heads, boolean keeps, Function<BitSet, CompletableFuture<?>> beforeStore) {
     HistorySpool.Lookup known = spool.find(heads, false);
     BitSet lacking = known.lacking();
     return (lacking.isEmpty() ? completedFuture(null) : beforeStore.apply(lacking))
-        .thenCompose(_ -> fromSpool(known, heads, this::fromStoreOrOthers));
+        .thenCompose(_ -> fromSpool(known, heads, keeps ? this::fromStoreOrOthers : rest -> owners.whole(rest, isLive)));
   }
 
   /**
