@@ -185,10 +185,6 @@ Three people can work side by side, since A, B and C meet only at `HeadPage` and
 
 **C. One spool** (`spool`, `publish.send`)
 
-1. Fold `HotHistories` into it, as its memory: extents that grow from heads, and go to a file only by the rule above.
-2. Send a head and a prefix from where they lie, with one `writev`. Each alert is now copied twice on its way from a file.
-3. Keep files open between reads, and weigh the account by what a read really cost.
-4. On three nodes each server fills its own spool from the owner. Measure that with a cold field, and with fields that never return.
-5. Very long histories and rendered formats bypass it. Decide whether they should.
+It is done, and has [its own entry](one-spool.md).
 
 Not yet measured: scattered readers on three nodes or a mirror, fields that never return, a real night, `bench paced` at full size, and a crowded exposure's wait.

@@ -28,7 +28,12 @@ A cold field is still read once in a cluster. A server reads its own replica onl
 
 ## What it gained
 
-FIGURES
+These are single profiles of `bench paced` on three nodes of a Zen 5 machine, slowed to between 0.7 and 2 exposures a second, on cores that other work shared. The cells are core-seconds for each exposure, with the first reading of the field.
+
+| | with hot histories | with one spool |
+| --- | --- | --- |
+| reading histories from the store | 0.60 | 0.23 to 0.39 |
+| reading and writing the spool's files | none | 0.18 to 0.20 |
 
 ## Turns stay as they are
 
@@ -52,4 +57,5 @@ So the shorter turns tip such readers over, and the longer ones meet the target 
 
 ## What remains
 
-REMAINS
+- Deflate could keep stretches of a history as JSON does. By arithmetic that saves three fifths of its time in a stare, which is 2% of the node's, and costs a quarter more and 3% of bytes where fields do not return. Zstandard could not: some readers take only a block's first frame.
+- The account still weighs a scattered row by a constant, and not by what its reading cost.

@@ -119,7 +119,8 @@ final class SpoolIndex {
   }
 
   /** Within a survey, the number of declared columns tells which they are. */
-  private static @Nullable SpooledHistory fitting(@Nullable SpooledHistory history, LightAlert head) {
+  private static @Nullable SpooledHistory fitting(
+      @Nullable SpooledHistory history, LightAlert head) {
     return history != null && history.layout.size() == head.schema().history().size()
         ? history
         : null;

@@ -1,7 +1,5 @@
 package skytile.publish.chunk;
 
-import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.micrometer.core.instrument.Counter;
@@ -12,7 +10,9 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import skytile.alert.Recipe;
 import skytile.owner.AlertKeys;
 import skytile.owner.BuiltAlerts;
@@ -77,7 +77,8 @@ public final class ChunkMaker {
    */
   public CompletableFuture<ChunkBytes> make(
       Sheet.Key sheet, boolean history, int[] rows, AlertKeys keys, Timeliness timeliness) {
-    Supplier<CompletableFuture<ChunkBytes>> job = () -> makeNow(sheet, history, rows, keys, timeliness);
+    Supplier<CompletableFuture<ChunkBytes>> job =
+        () -> makeNow(sheet, history, rows, keys, timeliness);
     return rows.length <= FEW_ROWS
         ? job.get()
         : CompletableFuture.supplyAsync(job, helpers).thenCompose(Function.identity());
@@ -92,7 +93,9 @@ public final class ChunkMaker {
         (known.isPresent() ? completedFuture(known.get()) : owners.heads(keys, recipe, isLive))
             .thenCompose(
                 heads ->
-                    history ? whole(sheet, rows, heads, timeliness) : completedFuture(heads.light()));
+                    history
+                        ? whole(sheet, rows, heads, timeliness)
+                        : completedFuture(heads.light()));
     return built.thenApply(
         alerts -> {
           (isLive ? liveBytes : lateBytes)

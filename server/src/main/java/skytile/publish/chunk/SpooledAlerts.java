@@ -64,7 +64,12 @@ final class SpooledAlerts {
     HistorySpool.Lookup known = spool.find(heads, false);
     BitSet lacking = known.lacking();
     return (lacking.isEmpty() ? completedFuture(null) : beforeStore.apply(lacking))
-        .thenCompose(_ -> fromSpool(known, heads, keeps ? this::fromStoreOrOthers : rest -> owners.whole(rest, isLive)));
+        .thenCompose(
+            _ ->
+                fromSpool(
+                    known,
+                    heads,
+                    keeps ? this::fromStoreOrOthers : rest -> owners.whole(rest, isLive)));
   }
 
   /**

@@ -94,14 +94,23 @@ public final class Streams implements AutoCloseable {
 
     sheets = new Sheets(world, owners, spool, scopes::hasLiveFilters, limits);
     hits = new StoredHits(owners::knowPrevious, limits.live().sheetCacheBytes() / 2);
-    maker = new ChunkMaker(world, owners, sheets, hits::keysOf, scopes::hasLiveFilters, spool, limits.chunkBytes());
+    maker =
+        new ChunkMaker(
+            world,
+            owners,
+            sheets,
+            hits::keysOf,
+            scopes::hasLiveFilters,
+            spool,
+            limits.chunkBytes());
     starts = new StreamStarts(ledger, owners, sheets, world.loop());
     // Connections hold a quarter of the live lane's memory, and the spool takes what it needs.
     long allBytes = limits.live().alertCacheBytes();
     long leastBytes = allBytes / 6;
     LongSupplier unlent = () -> Math.max(leastBytes, allBytes / 4 * 3 - spool.memoryBytes());
     loan = new Loan(world.loop(), () -> unlent.getAsLong() - leastBytes);
-    live = newLane(true, limits.live(), () -> Math.max(leastBytes, unlent.getAsLong() - loan.bytes()));
+    live =
+        newLane(true, limits.live(), () -> Math.max(leastBytes, unlent.getAsLong() - loan.bytes()));
     replay = newLane(false, limits.replay(), limits.replay()::alertCacheBytes);
     keepUntilNanos = world.loop().nanoTime();
     quiet = new QuietStreams(this);
