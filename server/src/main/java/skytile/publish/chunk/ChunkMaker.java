@@ -12,7 +12,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import skytile.alert.Recipe;
 import skytile.owner.AlertKeys;
 import skytile.owner.BuiltAlerts;
@@ -77,11 +76,10 @@ public final class ChunkMaker {
    */
   public CompletableFuture<ChunkBytes> make(
       Sheet.Key sheet, boolean history, int[] rows, AlertKeys keys, Timeliness timeliness) {
-    Supplier<CompletableFuture<ChunkBytes>> job =
-        () -> makeNow(sheet, history, rows, keys, timeliness);
-    return rows.length <= FEW_ROWS
-        ? job.get()
-        : CompletableFuture.supplyAsync(job, helpers).thenCompose(Function.identity());
+    return completedFuture(rows)
+        .thenComposeAsync(
+            _ -> makeNow(sheet, history, rows, keys, timeliness),
+            rows.length <= FEW_ROWS ? Runnable::run : helpers);
   }
 
   private CompletableFuture<ChunkBytes> makeNow(
