@@ -23,8 +23,11 @@ final class MatcherPings {
   /** Giving a node up costs all the work under way, so a ping gets longer here than elsewhere. */
   private static final Duration LIMIT = Timeouts.HEARTBEAT.multipliedBy(3);
 
-  /** Each is sent after the last was answered, so one pause to collect garbage counts once. */
-  private static final int LATE_IN_A_ROW = 3;
+  /** A node keeps stopping if its late answers in a row lag by so much in all. */
+  private static final long MOST_LAG_NANOS = LAG.toNanos() * 4;
+
+  /** So that one pause to collect garbage is never enough. */
+  private static final long MOST_LAG_AT_ONCE_NANOS = MOST_LAG_NANOS - LAG.toNanos();
 
   private final Scheduler loop;
   private final Peers peers;
@@ -47,16 +50,18 @@ final class MatcherPings {
     }
   }
 
-  private void test(int node, int witness, Consumer<String> onLapse, int timesLate) {
+  private void test(int node, int witness, Consumer<String> onLapse, long laggedNanos) {
     CompletableFuture<Long> other = ping(witness);
     Futures.listen(
         loop,
         ping(node),
         nanos -> {
-          if (other.state() != Future.State.SUCCESS || nanos - other.resultNow() <= LAG.toNanos()) {
+          long lag = other.state() == Future.State.SUCCESS ? nanos - other.resultNow() : 0;
+          long inAll = laggedNanos + Math.min(lag, MOST_LAG_AT_ONCE_NANOS);
+          if (lag <= LAG.toNanos()) {
             underTest.remove(node);
-          } else if (timesLate + 1 < LATE_IN_A_ROW) {
-            loop.schedule(LAG, () -> test(node, witness, onLapse, timesLate + 1));
+          } else if (inAll < MOST_LAG_NANOS) {
+            loop.schedule(LAG, () -> test(node, witness, onLapse, inAll));
           } else {
             underTest.remove(node);
             onLapse.accept("it keeps stopping");
