@@ -150,15 +150,15 @@ def test_heartbeats_do_not_fill_a_stripe_that_waits_for_its_turn(cluster):
 
 
 @pytest.mark.parametrize(
-    ("index", "count", "homes"), [(4, 6, "e"), (5, 12, "c"), (1, 2, "def"), (0, 1, "abcdef")]
+    ("index", "count", "holders"), [(4, 6, "e"), (5, 12, "c"), (1, 2, "def"), (0, 1, "abcdef")]
 )
-def test_a_part_is_first_asked_of_a_node_that_holds_it(index, count, homes):
+def test_a_part_is_first_asked_of_a_node_that_holds_it(index, count, holders):
     first = set()
     for _ in range(300):
         nodes = Nodes([f"http://{name}" for name in "abcdef"], None, 1, Streamed())
-        nodes.start_at_home(index, count)
+        nodes.start_at_part(index, count)
         first.add(nodes.current[-1])
-    assert first == set(homes)
+    assert first == set(holders)
 
 
 def test_stripes_follow_the_distance_and_are_shared_among_parts():

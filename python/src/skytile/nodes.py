@@ -87,7 +87,7 @@ class Nodes:
     def keep_to(self, url: str) -> None:
         self._turn = self._urls.index(url)
 
-    def start_at_home(self, index: int, count: int) -> None:
+    def start_at_part(self, index: int, count: int) -> None:
         """A part lies on the nodes that are as far through the list as it is through the stream."""
         nodes = len(self._urls)
         self._turn = (index * nodes + self._turn % nodes) // max(1, count)

@@ -59,7 +59,7 @@ class _Subscription(Iterator[T]):
         query = query_of(selection)
         index, count = (arguments.whole("part", each) for each in part)
         query["part"] = f"{index}/{count}"
-        nodes.start_at_home(index, count)
+        nodes.start_at_part(index, count)
         query["follow"] = None if arguments.flag("follow", follow) else "false"
         files = files_of(selection)
         self._encoding = self._encoding_of(selection)

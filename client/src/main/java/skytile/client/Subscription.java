@@ -95,7 +95,7 @@ public record Subscription(
    * A part's shards lie on the nodes that are as far through the cluster's list as the part is
    * through the stream. This starts on one of those, which {@link #firstNode} picks.
    */
-  public Subscription startingAtHome(int nodes) {
+  public Subscription startingAtItsPart(int nodes) {
     Matcher part = PART.matcher(parameters.getOrDefault("part", ""));
     if (!part.matches()) {
       return this;

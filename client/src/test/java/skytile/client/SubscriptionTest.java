@@ -14,7 +14,7 @@ class SubscriptionTest {
 
     assertThat(
             IntStream.range(0, 6)
-                .map(any -> subscription.startingOn(any).startingAtHome(6).firstNode())
+                .map(any -> subscription.startingOn(any).startingAtItsPart(6).firstNode())
                 .distinct())
         .isEqualTo(IntStream.rangeClosed(first, last).boxed().toList());
   }

@@ -71,7 +71,8 @@ final class StreamFollower {
     int nodes = cluster.nodes().size();
     int any = taste.group().isBulky() ? number : random.nextInt(nodes);
     String part = taste.selection().query().getOrDefault("part", "0/1");
-    node = Subscription.live().with("part", part).startingOn(any).startingAtHome(nodes).firstNode();
+    node =
+        Subscription.live().with("part", part).startingOn(any).startingAtItsPart(nodes).firstNode();
   }
 
   /**

@@ -25,10 +25,10 @@ import skytile.limit.MemoryShare;
  * shard lacks most of its replicas too. So if each shard has its majority, the log has its own.
  * Zones come first: a pin never costs a shard a zone.
  *
- * <p>The holders are the <em>homes</em> of equal runs of shards, in the order in which a stream's
- * parts divide them. A shard's home is its preferred replica, so a part is read where it lies. The
- * other replicas are scattered, so that all nodes help to replace one. No shard moves only to get
- * home: it goes there when it must gain a replica, or when that node is short of shards.
+ * <p>The holders are <em>assigned</em> equal runs of shards, in the order in which a stream's parts
+ * divide them. A shard's assignee is its preferred replica, so a part is read where it lies. The
+ * other replicas are scattered, so that all nodes help to replace one. No shard moves only to reach
+ * its assignee: it goes there when it must gain a replica, or when that node is short of shards.
  */
 public final class Placement {
   private final List<Member> holders;
@@ -36,7 +36,7 @@ public final class Placement {
   private final Zones zones;
   private final Map<Integer, Member> byId = new HashMap<>();
   private final Int2IntOpenHashMap load = new Int2IntOpenHashMap();
-  private int[] homes = {};
+  private int[] assignees = {};
 
   /**
    * Plans for these nodes.
@@ -193,10 +193,10 @@ public final class Placement {
       nodes.forEach(node -> load.addTo(node, 1));
       shards.add(nodes);
     }
-    homes = homes(charter);
+    assignees = assignees(charter);
     int share = copies * shards.size() / holders.size();
     for (int shard = 0; shard < shards.size(); shard++) {
-      goHome(
+      offerToAssignee(
           shard,
           shards.get(shard),
           shard < pins.size() ? pins.get(shard).size() : 0,
@@ -217,7 +217,7 @@ public final class Placement {
     return withPreferredFirst(shards);
   }
 
-  private int[] homes(Charter charter) {
+  private int[] assignees(Charter charter) {
     List<Integer> ids = holderIds.stream().sorted().toList();
     List<Integer> shards = charter.shardsByPart();
     int[] ofShard = new int[shards.size()];
@@ -227,23 +227,23 @@ public final class Placement {
     return ofShard;
   }
 
-  /** Gives a home that is short of shards a free place, or that of a node with too many. */
-  private void goHome(int shard, List<Integer> nodes, int pinned, int copies, int share) {
-    int home = homes[shard];
-    if (nodes.contains(home) || load.get(home) >= Math.max(1, share)) {
+  /** Gives an assignee that is short of shards a free place, or that of a node with too many. */
+  private void offerToAssignee(int shard, List<Integer> nodes, int pinned, int copies, int share) {
+    int assignee = assignees[shard];
+    if (nodes.contains(assignee) || load.get(assignee) >= Math.max(1, share)) {
       return;
     }
     if (nodes.size() < copies) {
-      if (crowding(home, nodes) == 0) {
-        nodes.add(home);
-        load.addTo(home, 1);
+      if (crowding(assignee, nodes) == 0) {
+        nodes.add(assignee);
+        load.addTo(assignee, 1);
       }
       return;
     }
     List<Integer> fullestFirst = new ArrayList<>(nodes.subList(pinned, nodes.size()));
     fullestFirst.sort(Comparator.comparingInt(node -> -load.get(node.intValue())));
     for (int from : fullestFirst) {
-      if (move(nodes, nodes.indexOf(from), home, (fromLoad, _) -> fromLoad > share)) {
+      if (move(nodes, nodes.indexOf(from), assignee, (fromLoad, _) -> fromLoad > share)) {
         return;
       }
     }
@@ -261,7 +261,7 @@ public final class Placement {
           List<Integer> nodes = shards.get(shard);
           int from = nodes.get(slot);
           int to = best(shard, nodes, without(from, nodes)).orElse(from);
-          moved |= move(nodes, slot, to, from == homes[shard] ? (_, _) -> false : uneven);
+          moved |= move(nodes, slot, to, from == assignees[shard] ? (_, _) -> false : uneven);
         }
       }
     }
@@ -360,20 +360,20 @@ public final class Placement {
     return pairs;
   }
 
-  /** That is its home, unless that lacks it or another replica is preferred much less often. */
+  /** That is its assignee, unless that lacks it or another replica is preferred much less often. */
   private List<List<Integer>> withPreferredFirst(List<List<Integer>> shards) {
     Int2IntOpenHashMap preferred = new Int2IntOpenHashMap();
     for (int shard = 0; shard < shards.size(); shard++) {
-      preferred.addTo(homes[shard], shards.get(shard).contains(homes[shard]) ? 1 : 0);
+      preferred.addTo(assignees[shard], shards.get(shard).contains(assignees[shard]) ? 1 : 0);
     }
     for (int shard = 0; shard < shards.size(); shard++) {
-      int home = homes[shard];
+      int assignee = assignees[shard];
       List<Integer> nodes = shards.get(shard);
       nodes.sort(
-          Comparator.comparing((Integer node) -> node != home)
+          Comparator.comparing((Integer node) -> node != assignee)
               .thenComparingInt(node -> preferred.get(node.intValue()))
               .thenComparingInt(node -> node));
-      preferred.addTo(nodes.getFirst(), nodes.getFirst() == home ? 0 : 1);
+      preferred.addTo(nodes.getFirst(), nodes.getFirst() == assignee ? 0 : 1);
     }
     for (List<Integer> nodes : shards) {
       int idlest =

@@ -293,14 +293,14 @@ class PlacementTest {
     ClusterMap map =
         settled(Placement.found(CHARTER, members(founders, zones)), members(nodes, zones));
 
-    int atHome = 0;
+    int together = 0;
     for (long tile = 0; tile < 10_000; tile++) {
       long id = Healpix.firstId(10, tile);
       int part = new StreamPart(0, nodes, true).partOf(id);
-      atHome += map.firstReplica(CHARTER.shardOf(id)) == part ? 1 : 0;
+      together += map.firstReplica(CHARTER.shardOf(id)) == part ? 1 : 0;
     }
-    // One more node moves only its own share, which leaves some shards away from home.
-    assertThat(atHome).isGreaterThan(founders == 11 || founders > nodes ? 5000 : 9000);
+    // One more node moves only its own share, which leaves some shards with other nodes.
+    assertThat(together).isGreaterThan(founders == 11 || founders > nodes ? 5000 : 9000);
     assertThat(map.allShards().stream().collect(groupingBy(map::firstReplica, counting())).values())
         .hasSize(nodes)
         .allMatch(count -> Math.abs(count * nodes - 256) <= 256 / 6);

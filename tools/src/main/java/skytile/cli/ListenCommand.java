@@ -100,7 +100,7 @@ final class ListenCommand extends Subcommand implements Callable<Integer> {
     file.ifPresent(_ -> NativeCodecs.loadAheadOfAvro());
     try (Client client = cluster.client();
         AlertStream stream =
-            client.alerts(subscription.startingAtHome(client.endpoints().nodes().size()));
+            client.alerts(subscription.startingAtItsPart(client.endpoints().nodes().size()));
         AlertFile saved = file.map(AlertFile::new).orElse(null);
         JsonPrinter lines = json ? new JsonPrinter(out()) : null;
         StreamRecording recording =
