@@ -7,6 +7,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import skytile.sky.Healpix;
 import skytile.sky.Squares;
+import skytile.world.Bisection;
 
 /**
  * Finds the ids that detections could match. Each detection's square marks a rectangle of cells in
@@ -30,27 +31,57 @@ final class SearchAreas implements Squares.Visitor {
 
   private final LongArrayList blocks;
   private final LongArrayList masks;
+
+  // It keeps the blocks from one up to another. Any others belong to other chunks.
+  private final long fromBlock;
+  private final long toBlock;
+  private final LongArrayList strayBlocks = new LongArrayList();
+  private final LongArrayList strayMasks = new LongArrayList();
   private int reach;
 
-  private SearchAreas(int detections) {
-    blocks = new LongArrayList(2 * detections);
-    masks = new LongArrayList(2 * detections);
+  private SearchAreas(Detections detections, int from, int to, double radians) {
+    blocks = new LongArrayList(2 * (to - from));
+    masks = new LongArrayList(2 * (to - from));
+    fromBlock = from == 0 ? 0 : Healpix.parent(detections.ownId(from), BLOCK_ORDER);
+    toBlock =
+        to == detections.size()
+            ? Long.MAX_VALUE
+            : Healpix.parent(detections.ownId(to), BLOCK_ORDER);
+    for (int detection = from; detection < to; detection++) {
+      long cell = detections.cell(detection);
+      reach = Squares.reach(radians * Squares.cellsPerRadian(cell, radians));
+      Squares.around(cell, reach, this);
+    }
   }
 
+  /**
+   * Each chunk of detections gets the blocks of one stretch, so that all are sorted side by side.
+   */
   static SearchArea around(Detections detections, double radians) {
-    SearchArea[] parts = new SearchArea[Chunks.count(detections.size())];
+    SearchAreas[] parts = new SearchAreas[Chunks.count(detections.size())];
     Chunks.forEach(
         detections.size(),
-        (chunk, from, to) -> {
-          SearchAreas marks = new SearchAreas(to - from);
-          for (int detection = from; detection < to; detection++) {
-            long cell = detections.cell(detection);
-            marks.reach = Squares.reach(radians * Squares.cellsPerRadian(cell, radians));
-            Squares.around(cell, marks.reach, marks);
-          }
-          parts[chunk] = SearchArea.ofBlocks(marks.blocks.toLongArray(), marks.masks.toLongArray());
-        });
-    return SearchArea.union(List.of(parts));
+        (chunk, from, to) -> parts[chunk] = new SearchAreas(detections, from, to, radians));
+    for (SearchAreas part : parts) {
+      for (int at = 0; at < part.strayBlocks.size(); at++) {
+        long block = part.strayBlocks.getLong(at);
+        parts[Bisection.first(parts.length, it -> parts[it].toBlock > block)].mark(
+            block, part.strayMasks.getLong(at));
+      }
+    }
+    List<SearchArea> sorted =
+        Chunks.map(
+            List.of(parts),
+            part -> SearchArea.ofBlocks(part.blocks.toLongArray(), part.masks.toLongArray()));
+    return new SearchArea(
+        Chunks.join(sorted.stream().map(SearchArea::ranges).toArray(long[][]::new)),
+        Chunks.join(sorted.stream().map(SearchArea::masks).toArray(long[][]::new)));
+  }
+
+  private void mark(long block, long mask) {
+    boolean isOwn = block >= fromBlock && block < toBlock;
+    (isOwn ? blocks : strayBlocks).add(block);
+    (isOwn ? masks : strayMasks).add(mask);
   }
 
   @Override
@@ -61,8 +92,9 @@ final class SearchAreas implements Squares.Visitor {
       for (int v = Squares.clip(y - reach) >> GRID_TO_CELL; v <= lastY; v = (v | 7) + 1) {
         int columns = (u & 7) << 3 | (Math.min(lastX, u | 7) & 7);
         int rows = (v & 7) << 3 | (Math.min(lastY, v | 7) & 7);
-        blocks.add(Healpix.cell(BLOCK_ORDER, face, u >> 3, v >> 3));
-        masks.add(MASK_OF_RECTANGLE[columns << 6 | rows]);
+        mark(
+            Healpix.cell(BLOCK_ORDER, face, u >> 3, v >> 3),
+            MASK_OF_RECTANGLE[columns << 6 | rows]);
       }
     }
   }

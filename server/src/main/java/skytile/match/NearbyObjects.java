@@ -1,6 +1,6 @@
 package skytile.match;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -13,7 +13,9 @@ import skytile.association.KnownObjects;
 import skytile.association.SearchArea;
 import skytile.cluster.Charter;
 import skytile.limit.MemoryShare;
+import skytile.sky.Healpix;
 import skytile.store.replica.AnchorService.Patches;
+import skytile.world.Bisection;
 import skytile.world.Unavailable;
 
 /**
@@ -76,19 +78,35 @@ public final class NearbyObjects {
 
   /** Cuts an area whose ranges each lie in one tile. */
   public static Map<Integer, Patches> byShard(Charter charter, SearchArea area) {
-    Map<Integer, ShardArea> parts = new TreeMap<>();
-    for (int first = 0, end = 0; first < area.size(); first = end) {
-      long tile = charter.tileOf(area.start(first));
-      while (end < area.size() && charter.tileOf(area.start(end)) == tile) {
-        end++;
-      }
-      parts
-          .computeIfAbsent(charter.shardOf(area.start(first)), _ -> new ShardArea())
-          .add(area, first, end);
+    Map<Integer, IntArrayList> stretches = new TreeMap<>();
+    for (int first = 0, end; first < area.size(); first = end) {
+      long nextTile = Healpix.firstId(charter.tileOrder(), charter.tileOf(area.start(first)) + 1);
+      end = Bisection.first(area.size(), at -> area.start(at) >= nextTile);
+      IntArrayList own =
+          stretches.computeIfAbsent(charter.shardOf(area.start(first)), _ -> new IntArrayList());
+      own.add(first);
+      own.add(end);
     }
     Map<Integer, Patches> patches = new TreeMap<>();
-    parts.forEach((shard, own) -> patches.put(shard, new Patches(shard, own.build())));
+    stretches.forEach((shard, own) -> patches.put(shard, new Patches(shard, copy(area, own))));
     return patches;
+  }
+
+  /** The ranges of some stretches, each of which is given by its first and its end. */
+  private static SearchArea copy(SearchArea area, IntArrayList stretches) {
+    int size = 0;
+    for (int at = 0; at < stretches.size(); at += 2) {
+      size += stretches.getInt(at + 1) - stretches.getInt(at);
+    }
+    SearchArea part = new SearchArea(new long[2 * size], new long[size]);
+    for (int at = 0, filled = 0; at < stretches.size(); at += 2) {
+      int first = stretches.getInt(at);
+      int length = stretches.getInt(at + 1) - first;
+      System.arraycopy(area.ranges(), 2 * first, part.ranges(), 2 * filled, 2 * length);
+      System.arraycopy(area.masks(), first, part.masks(), filled, length);
+      filled += length;
+    }
+    return part;
   }
 
   public CompletableFuture<KnownObjects> read(Map<Integer, Patches> unread) {
@@ -129,19 +147,5 @@ public final class NearbyObjects {
     KnownObjects all = kept.size() == 1 ? kept.getFirst() : KnownObjects.sum(kept);
     kept.clear();
     return all;
-  }
-
-  private static final class ShardArea {
-    private final LongArrayList ranges = new LongArrayList();
-    private final LongArrayList masks = new LongArrayList();
-
-    void add(SearchArea area, int first, int end) {
-      ranges.addElements(ranges.size(), area.ranges(), 2 * first, 2 * (end - first));
-      masks.addElements(masks.size(), area.masks(), first, end - first);
-    }
-
-    SearchArea build() {
-      return new SearchArea(ranges.toLongArray(), masks.toLongArray());
-    }
   }
 }
