@@ -48,3 +48,53 @@ so a batch of one field's visits does not cost the square of their number.
 - An exposure's objects must fit on one node. That was already so for an announced field, and whenever the owners failed.
 - A lone exposure's rule runs on one node's cores.
 - In a stare, each batch is sent the additions of every batch that is not yet committed.
+  So no batch begins while four near it are being matched, and additions travel bit-packed. Without that bound, 26 crowded batches on twelve nodes would each have been sent 400 MB. We saw that by arithmetic, and not in a run.
+
+## The trace again
+
+With the same load and delay, an exposure's matching began as soon as it was saved, where it had waited 31 round trips. It was decided 16 round trips after it was saved, where that had taken 59. Matching made 16 calls for 49.
+The rate rose only from 14 to 17 exposures a second, because the sender's six open uploads now set it. `ingest` keeps up to 64 open, so `bench rate` now does too.
+
+## Where a part lies
+
+A part was already some whole shards, but those were scattered. Each node is now the preferred replica of a run of shards in the parts' order, and the other replicas stay scattered, so that all nodes help to replace one.
+
+| cluster | share of part I of n whose preferred replica is node I |
+| --- | --- |
+| any, before | 1 in n |
+| founded with 12, without and with three zones | 99%; 97% |
+| grown from 3 to 12 | the same |
+| grown from 11 to 12, which moves only the newcomer's share | about 60% |
+
+A redirect would break readers that follow none, such as plain `curl`. So our clients work the node out from the part and their list of nodes, and any node still serves any part.
+
+## The rule's own cost
+
+One thread, 40,000 rows over 120,000 stars after twelve visits, in ns a row. Old and new ran side by side on a busy machine, and gave the same bits.
+
+| change | preparing | the verdicts |
+| --- | --- | --- |
+| none | 74 | 407 to 423 |
+| no index, but a gallop from the last query; a sample is dealt into buckets once; an object with a row's own id is looked for among its candidates | 54 | 316 |
+| the same, but with the index kept, and its cells as large as the field's density allows | 58 | 314 |
+
+The gallop needs no table, but with 400,000 rows and a dense cluster it took 598 for 543: a square that spans a large cell's edge has many points between its corners. So the index stayed.
+Tables for recipe 4's variances and densities, and counting one-offs once, were too small to show through the noise. Recipe 4 had added a third to the rule on this sky (939 for 711 in all), and we have no clean figure since.
+Merging each chunk's own blocks into the search area, in place of sorting them, gained nothing. Finding an area's ids among 16 to a range fell from 135 to 39 ns a range, by galloping.
+
+## Faults that the tests found
+
+- A node with a slow disk held a backlog up for 11 s, since only the rule itself was timed, and not the steps before it. Now every step is.
+- The try after that asked the same node for objects first, which made 1.9 s. The leader now ranks it last.
+- A node that stopped for 250 ms at a time took three pauses to find. Its lags are now added up, and over eight simulated sites it costs at most 1.53 times what a frozen one does.
+
+## A question for separate machines
+
+Do twelve machines now deliver three times what three do? One machine has two cores for each of twelve nodes, shares their caches, and has no tunnels. On each cluster, run:
+
+```sh
+./skytile bench rate --dir PLAN --overlap --detections 40000 --fields 10 --exposures 400
+./skytile bench rate --dir PLAN --overlap --exposures 40 --after-exposure LAST
+```
+
+All readers are then on one machine, whose link must carry about 0.5 GB for each million alerts.
