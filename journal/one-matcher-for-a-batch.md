@@ -82,10 +82,11 @@ The gallop needs no table, but with 400,000 rows and a dense cluster it took 598
 Tables for recipe 4's variances and densities, and counting one-offs once, were too small to show through the noise. Recipe 4 had added a third to the rule on this sky (939 for 711 in all), and we have no clean figure since.
 Merging each chunk's own blocks into the search area, in place of sorting them, gained nothing. Finding an area's ids among 16 to a range fell from 135 to 39 ns a range, by galloping.
 
-## Faults that the tests found
+## Faults on the way
 
 - A node with a slow disk held a backlog up for 11 s, since only the rule itself was timed, and not the steps before it. Now every step is.
 - The try after that asked the same node for objects first, which made 1.9 s. The leader now ranks it last.
+- A profile showed a crowded field being thinned, though it fitted many times over. One node now divides an answer's room among all 256 shards, so a star cluster's shard needed a second read, and any second read had all pieces thinned. Now only what passes that room is.
 - A node that stopped for 250 ms at a time took three pauses to find. Its lags are now added up, and over eight simulated sites it costs at most 1.53 times what a frozen one does.
 
 ## A question for separate machines

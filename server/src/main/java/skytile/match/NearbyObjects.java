@@ -20,8 +20,8 @@ import skytile.world.Unavailable;
 
 /**
  * Reads the objects that a batch's decisions depend on. One answer from the tiles nearly always has
- * them all. A denser field is read in pieces, and each is thinned to what the rule could read, so
- * memory follows the detections and not the field.
+ * them all. A denser field is read in pieces. Beyond one answer's worth, each is thinned to what
+ * the rule could read, so memory follows the detections and not the field.
  */
 public final class NearbyObjects {
   /** Gives, for each of these shards, the first objects of its patches. */
@@ -134,13 +134,18 @@ public final class NearbyObjects {
       }
     }
     KnownObjects piece = KnownObjects.sum(answers);
-    kept.add(kept.isEmpty() && rest.isEmpty() ? piece : thinning.apply(piece));
-    if (kept.stream().mapToLong(KnownObjects::size).sum() > room.whole()) {
+    // A few dense tiles also need a second read, and thinning costs a third as much as the rule.
+    kept.add(keptObjects() + piece.size() <= room.piece() ? piece : thinning.apply(piece));
+    if (keptObjects() > room.whole()) {
       throw new TooDense(
           "%s detections lie near over %s objects, which is more than memory-mib=%s can decide. Start the voters with more"
               .formatted(room.detections(), room.whole(), MemoryShare.PROCESS_MIB));
     }
     return rest;
+  }
+
+  private long keptObjects() {
+    return kept.stream().mapToLong(KnownObjects::size).sum();
   }
 
   private KnownObjects sum() {

@@ -60,6 +60,20 @@ class NearbyObjectsTest {
   }
 
   @Test
+  void oneDenseTileIsReadOnWithoutThinningTheField() {
+    SplittableRandom random = new SplittableRandom(1);
+    KnownObjects field = seen(scattered(PLACES[0], 4000, random), random);
+    ExposureBatch batch =
+        batchOf(List.of(Scenes.exposure(scattered(PLACES[0], DETECTIONS, random), _ -> 9)));
+    int all = batch.area().select(field).size();
+
+    KnownObjects read = read(batch, field, new NearbyObjects.Room(all, Long.MAX_VALUE, DETECTIONS));
+
+    assertThat(pieces).hasSizeGreaterThan(1);
+    assertThat(read.size()).isEqualTo(all);
+  }
+
+  @Test
   void whatCannotFitIsUnavailableAndNamesTheSetting() {
     SplittableRandom random = new SplittableRandom(1);
     KnownObjects field = seen(scattered(PLACES[0], 40_000, random), random);
