@@ -116,7 +116,7 @@ public final class Rota<T> {
 
   /** Takes out the work whose turn it is. Some must be waiting. */
   public T next() {
-    wasShared = owedCost > 0;
+    wasShared = owedCost > 0 || sharesOfTheRear == 0;
     Ticket<T> ticket = (wasShared ? fairly : fromTheRear).first();
     fairCost += wasShared ? Math.ceilDiv(ticket.cost, waiting.size()) : 0;
     charge(ticket.cost);

@@ -127,7 +127,7 @@ final class Frontend {
     ledger.onTimeline(() -> subscribers.hear(ledger.lastTimeline()));
     return Stream.of(
             new Health(follower.peers().self(), world.loop(), ledger, warm, publisher).routes(),
-            List.of(metrics.route()),
+            List.of(metrics.route(subscribers::refreshMetrics)),
             own,
             BackupRoutes.routes(ledger, replicas),
             new FeedRoutes(follower.feed(), ledger, replicas, subscribers).routes(),

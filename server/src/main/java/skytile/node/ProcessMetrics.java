@@ -14,8 +14,10 @@ import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.File;
 import java.lang.management.ManagementFactory;
+import java.util.Arrays;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import skytile.serve.http.Response;
 import skytile.serve.http.Route;
 
@@ -30,6 +32,8 @@ final class ProcessMetrics {
     new JvmMemoryMetrics().bindTo(registry);
     new JvmGcMetrics().bindTo(registry);
     bindProcessor();
+    Stream.of("delivery", "sender", "http-live", "query", "slow-sender", "http-query")
+        .forEach(this::bindPool);
     new FileDescriptorMetrics().bindTo(registry);
     new UptimeMetrics().bindTo(registry);
     Gauge.builder("skytile.build.info", () -> 1)
@@ -64,8 +68,29 @@ final class ProcessMetrics {
         .register(registry);
   }
 
-  Route route() {
-    return Route.get("/metrics", _ -> Response.text("text/plain; version=0.0.4", registry.scrape()))
+  /** Pools' threads last as long as the process, so the sum for each never falls. */
+  private void bindPool(String pool) {
+    FunctionCounter.builder(
+            "skytile.pool.cpu.seconds",
+            ManagementFactory.getThreadMXBean(),
+            threads ->
+                Arrays.stream(threads.getThreadInfo(threads.getAllThreadIds()))
+                        .filter(it -> it != null && it.getThreadName().startsWith(pool + "-"))
+                        .mapToLong(it -> Math.max(0, threads.getThreadCpuTime(it.getThreadId())))
+                        .sum()
+                    / 1e9)
+        .description("The CPU time of the threads that deliver alerts and answer queries")
+        .tag("pool", pool)
+        .register(registry);
+  }
+
+  Route route(Runnable beforeEach) {
+    return Route.get(
+            "/metrics",
+            _ -> {
+              beforeEach.run();
+              return Response.text("text/plain; version=0.0.4", registry.scrape());
+            })
         .asVital();
   }
 }

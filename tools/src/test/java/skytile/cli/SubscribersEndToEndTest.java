@@ -195,6 +195,15 @@ class SubscribersEndToEndTest {
       save("90,10,300,40\n".repeat(600));
     }
     Await.until("a lag", () -> metric("skytile_stream_lag_seconds") > 0);
+    String own = "skytile_stream_reader_lag_seconds{stream=" + subscribers().getFirst().get("id");
+    Await.until(
+        "its own lag",
+        () -> {
+          open.getFirst().socket.getInputStream().skipNBytes(10_000);
+          return RawClient.get(port, "/metrics").text().contains(own);
+        });
+    assertThat(metric("skytile_stream_delivered_bytes_total")).isPositive();
+    assertThat(metric("skytile_pool_cpu_seconds_total{pool=\"sender\"}")).isPositive();
     int unseen = 0;
     for (int read = 0; read < 80; read++) {
       open.getFirst().socket.getInputStream().skipNBytes(10_000);

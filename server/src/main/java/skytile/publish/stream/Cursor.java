@@ -324,6 +324,7 @@ final class Cursor {
         int ofExposure =
             Bisection.first(end - row, at -> Ids.exposureOf(chunk.alertId(row + at)) > exposureId);
         int next = offer(chunk, row, row + ofExposure);
+        streams.noteDelivered(chunk.alerts().length(row, next));
         sent += next - row;
         position = StreamPoint.after(chunk.objectId(next - 1), chunk.alertId(next - 1));
       } while (sent < order.count() && subscriber.room().isDone() && hasTime());

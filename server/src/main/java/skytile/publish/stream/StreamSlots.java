@@ -1,9 +1,10 @@
 package skytile.publish.stream;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
 import java.util.Set;
 import skytile.filter.Filter;
 import skytile.limit.Holder;
@@ -21,6 +22,11 @@ final class StreamSlots {
   private final Limiter replays;
   private final Limiter filterBytes;
   private final Set<Slot> open = new LinkedHashSet<>();
+
+  /** The partitions that one Kafka connection reads count as one replay. */
+  private final Map<Holder, Replay> replaying = new HashMap<>();
+
+  private record Replay(Limiter.Permit permit, Set<Slot> slots) {}
 
   StreamSlots(StreamLimits limits) {
     this.limits = limits;
@@ -42,7 +48,9 @@ final class StreamSlots {
     Slot slot = new Slot(client);
     try {
       // The narrower limits come first: whoever is evicted under them frees a stream too.
-      slot.replay = isReplay ? Optional.of(replays.take(slot, 1)) : Optional.empty();
+      if (isReplay) {
+        joinReplay(slot);
+      }
       slot.permits.add(
           filterBytes.take(slot, selection.filter().map(Filter::memoryBytes).orElse(0L)));
       slot.permits.add(streams.take(slot, 1));
@@ -54,11 +62,30 @@ final class StreamSlots {
     return slot;
   }
 
+  private void joinReplay(Slot slot) {
+    Replay replay = replaying.get(slot.client);
+    if (replay == null) {
+      replay = new Replay(replays.take(slot, 1), new LinkedHashSet<>());
+      replaying.put(slot.client, replay);
+    }
+    replay.slots.add(slot);
+    slot.isReplay = true;
+  }
+
+  private synchronized void leaveReplay(Slot slot) {
+    slot.isReplay = false;
+    Replay replay = replaying.get(slot.client);
+    if (replay != null && replay.slots.remove(slot) && replay.slots.isEmpty()) {
+      replaying.remove(slot.client);
+      replay.permit.close();
+    }
+  }
+
   /** One stream's share of the limits. */
   final class Slot implements Holder {
     private final Holder client;
     private final List<Limiter.Permit> permits = new ArrayList<>();
-    private volatile Optional<Limiter.Permit> replay = Optional.empty();
+    private volatile boolean isReplay;
 
     private Slot(Holder client) {
       this.client = client;
@@ -86,12 +113,13 @@ final class StreamSlots {
     }
 
     boolean isReplay() {
-      return replay.isPresent();
+      return isReplay;
     }
 
     void caughtUp() {
-      replay.ifPresent(Limiter.Permit::close);
-      replay = Optional.empty();
+      if (isReplay) {
+        leaveReplay(this);
+      }
     }
 
     void leave() {

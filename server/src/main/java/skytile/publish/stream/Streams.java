@@ -1,5 +1,7 @@
 package skytile.publish.stream;
 
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Metrics;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -48,6 +50,11 @@ public final class Streams implements AutoCloseable {
   private record Lane(ChunkQueue chunks, LongHistories longHistories) {}
 
   static final Duration LATE = Duration.ofSeconds(5);
+
+  private final Counter deliveredBytes =
+      Counter.builder("skytile.stream.delivered.bytes")
+          .description("Bytes of alerts that this node's streams have taken, as plain Avro")
+          .register(Metrics.globalRegistry);
 
   private final World world;
   private final StreamLimits limits;
@@ -242,6 +249,10 @@ public final class Streams implements AutoCloseable {
   /** As far as this node has heard; or 0. */
   long lastPublished() {
     return ledger.lastWatermarks().lastPublished();
+  }
+
+  void noteDelivered(long bytes) {
+    deliveredBytes.increment((double) bytes);
   }
 
   Scheduler loop() {

@@ -11,7 +11,6 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BiPredicate;
-import java.util.stream.Stream;
 import skytile.limit.Origin;
 import skytile.publish.stream.OpenStream;
 import skytile.serve.http.Call;
@@ -98,13 +97,22 @@ public final class Subscribers {
 
   private Optional<Long> timeline = Optional.empty();
 
-  public Subscribers() {
-    new SubscriberMetrics(this::alertStreams).bindTo(Metrics.globalRegistry);
+  private final SubscriberMetrics metrics =
+      new SubscriberMetrics(this::alertStreams, Metrics.globalRegistry);
+
+  /** Called before the metrics are read. */
+  public void refreshMetrics() {
+    metrics.refresh();
   }
 
-  private Stream<OpenStream> alertStreams() {
-    return entries().stream()
-        .flatMap(entry -> entry.stream() instanceof Alerts(var it) ? Stream.of(it) : Stream.of());
+  private Map<String, OpenStream> alertStreams() {
+    Map<String, OpenStream> streams = new LinkedHashMap<>();
+    for (Entry entry : entries()) {
+      if (entry.stream() instanceof Alerts(var stream)) {
+        streams.put(entry.id(), stream);
+      }
+    }
+    return streams;
   }
 
   List<Route> routes() {
