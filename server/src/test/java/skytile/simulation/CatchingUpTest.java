@@ -2,6 +2,9 @@ package skytile.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Metrics;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.time.Duration;
@@ -56,6 +59,12 @@ class CatchingUpTest {
   private long headNanos = 600_000;
   private long historyNanos = 300_000;
 
+  /** How many times as much a history costs if its neighbour is not read with it. */
+  private int scatteredCost = 1;
+
+  private int fields = 4;
+
+  private final SimpleMeterRegistry meters = new SimpleMeterRegistry();
   private long heads;
   private long histories;
 
@@ -148,6 +157,7 @@ class CatchingUpTest {
   @AfterEach
   void close() {
     site.close();
+    Metrics.removeRegistry(meters);
   }
 
   @Test
@@ -155,7 +165,7 @@ class CatchingUpTest {
     List<Reader> crowd = begin(1);
     scatter(crowd, Reader::freeze);
     crowd.forEach(Reader::wake);
-    assertAllCatchUp(1.3, 3.2);
+    assertAllCatchUp(1.01, 3.2);
   }
 
   @Test
@@ -163,7 +173,34 @@ class CatchingUpTest {
     List<Reader> crowd = begin(1);
     scatter(crowd, reader -> reader.stream.close());
     crowd.forEach(reader -> reader.connect(reader.machine));
-    assertAllCatchUp(2, 3);
+    assertAllCatchUp(1.01, 3);
+  }
+
+  /** They want far more sheets than the spool holds, and a full disk keeps it from writing. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void manyFiltersThatHaveScatteredCostAFewReadingsOfEachSheet(int secondsApart) {
+    fields = 12;
+    scatteredCost = 16;
+    start(1);
+    Site.Machine node = site.machines.getFirst();
+    new Reader(1, node);
+    List<Reader> crowd = IntStream.range(0, 48).mapToObj(it -> new Reader(40 + it, node)).toList();
+    for (int each = -fields; each < crowd.size() / 2; each++) {
+      crowd.subList(Math.max(0, 2 * each), Math.max(0, 2 * each + 2)).forEach(Reader::freeze);
+      save();
+      site.timeline.rest(Duration.ofSeconds(secondsApart));
+    }
+    site.timeline.rest(Duration.ofSeconds(10));
+    node.disk.fillUp(0);
+    long before = histories;
+
+    crowd.forEach(Reader::wake);
+    assertAllHaveEverything();
+
+    // Each by itself would have cost 6.7 readings.
+    assertThat((histories - before) / (double) ROWS / 24).as("readings").isLessThan(3);
+    assertThat(madeHeads()).isLessThan(1.01);
   }
 
   @Test
@@ -177,7 +214,7 @@ class CatchingUpTest {
     crowd.stream()
         .filter(reader -> reader.machine.equals(dead))
         .forEach(reader -> reader.connect(site.machines.getFirst()));
-    assertAllCatchUp(4, 5.5);
+    assertAllCatchUp(2, 5.5);
   }
 
   @Test
@@ -188,7 +225,7 @@ class CatchingUpTest {
     expose(20);
     headNanos /= 2;
     historyNanos /= 2;
-    assertAllCatchUp(1.1, 2);
+    assertAllCatchUp(1.01, 2);
   }
 
   @Test
@@ -262,7 +299,7 @@ class CatchingUpTest {
 
     assertThat(readers).allMatch(it -> it.completed < last);
     assertAllHaveEverything();
-    assertThat((double) heads / ROWS / last).isLessThan(1.01);
+    assertThat(madeHeads()).isGreaterThanOrEqualTo(1).isLessThan(1.01);
     assertThat((double) histories / ROWS / last).isLessThan(1.1);
   }
 
@@ -321,8 +358,7 @@ class CatchingUpTest {
         () -> readers.stream().allMatch(it -> it.completed == last), Duration.ofMinutes(20));
 
     assertThat(readers).allMatch(it -> it.completed == last);
-    // Those of the first seconds were dealt before the node was late.
-    assertThat((double) heads / ROWS / last).isLessThan(1.03);
+    assertThat(madeHeads()).isGreaterThanOrEqualTo(1).isLessThan(1.03);
   }
 
   @ParameterizedTest
@@ -378,6 +414,7 @@ class CatchingUpTest {
             SPOOL_BYTES,
             new StreamLimits.Budget(1 << 21, 1 << 21, 1 << 17, 8, 1),
             new StreamLimits.Budget(1 << 20, 1 << 17, 1 << 17, 2, 1));
+    Metrics.addRegistry(meters);
     site.restartAll();
     site.timeline.rest(Duration.ofSeconds(30));
     site.machines.forEach(this::observe);
@@ -411,7 +448,7 @@ class CatchingUpTest {
           }
           long before = workNanos();
           heads += call.givesHeads() ? call.alertIds().stream().filter(logged::add).count() : 0;
-          histories += call.givesHeads() ? 0 : call.alertIds().size();
+          histories += call.givesHeads() ? 0 : costOf(Set.copyOf(call.alertIds()));
           long nowNanos = machine.life.nanoTime();
           int own = call.givesHeads() ? 0 : 1;
           long nanos = workNanos() - before;
@@ -422,6 +459,16 @@ class CatchingUpTest {
               Duration.ofNanos(freeNanos[own] - nowNanos), () -> turn.complete(null));
           return turn;
         });
+  }
+
+  private long costOf(Set<Long> alertIds) {
+    return alertIds.stream().mapToLong(id -> alertIds.contains(id - 1) ? 1 : scatteredCost).sum();
+  }
+
+  /** How often the owners have really worked out the mean alert's head. */
+  private double madeHeads() {
+    var counters = meters.find("skytile.owner.heads").counters();
+    return counters.stream().mapToDouble(Counter::count).sum() / ROWS / last;
   }
 
   private long workNanos() {
@@ -441,7 +488,7 @@ class CatchingUpTest {
   private void assertAllCatchUp(double mostHeads, double mostHistories) {
     expose(10);
     assertAllHaveEverything();
-    assertThat((double) heads / ROWS / last).isLessThan(mostHeads);
+    assertThat(madeHeads()).isGreaterThanOrEqualTo(1).isLessThan(mostHeads);
     assertThat((double) histories / ROWS / last).isLessThan(mostHistories);
   }
 
@@ -461,7 +508,7 @@ class CatchingUpTest {
     for (int row = 0; row < ROWS; row++) {
       exposure.keys()[row] = row;
       exposure.ra()[row] = 10 + row * 0.02;
-      exposure.dec()[row] = last % 4;
+      exposure.dec()[row] = last % fields;
     }
     CompletableFuture<Object> saved = new CompletableFuture<>();
     site.insist(node -> node.ledger().save(exposure, exposure.id() - 1, false), saved::complete);

@@ -73,17 +73,28 @@ public final class ChunkMaker {
    *
    * @param history false for light alerts
    * @param rows where the keys lie in the sheet, rising
+   * @param crowd how many streams are waiting to have a few rows made, with this one
    */
   public CompletableFuture<ChunkBytes> make(
-      Sheet.Key sheet, boolean history, int[] rows, AlertKeys keys, Timeliness timeliness) {
+      Sheet.Key sheet,
+      boolean history,
+      int[] rows,
+      AlertKeys keys,
+      Timeliness timeliness,
+      int crowd) {
     return completedFuture(rows)
         .thenComposeAsync(
-            _ -> makeNow(sheet, history, rows, keys, timeliness),
+            _ -> makeNow(sheet, history, rows, keys, timeliness, crowd),
             rows.length <= FEW_ROWS ? Runnable::run : helpers);
   }
 
   private CompletableFuture<ChunkBytes> makeNow(
-      Sheet.Key sheet, boolean history, int[] rows, AlertKeys keys, Timeliness timeliness) {
+      Sheet.Key sheet,
+      boolean history,
+      int[] rows,
+      AlertKeys keys,
+      Timeliness timeliness,
+      int crowd) {
     boolean isLive = timeliness.isLive();
     Recipe recipe = sheet.span().recipe();
     Optional<Heads> known = sheets.find(sheet, true).map(it -> it.heads().select(rows));
@@ -92,7 +103,7 @@ public final class ChunkMaker {
             .thenCompose(
                 heads ->
                     history
-                        ? whole(sheet, rows, heads, timeliness)
+                        ? whole(sheet, rows, heads, timeliness, crowd)
                         : completedFuture(heads.light()));
     return built.thenApply(
         alerts -> {
@@ -103,23 +114,23 @@ public final class ChunkMaker {
   }
 
   private CompletableFuture<BuiltAlerts> whole(
-      Sheet.Key sheet, int[] rows, Heads heads, Timeliness timeliness) {
+      Sheet.Key sheet, int[] rows, Heads heads, Timeliness timeliness, int crowd) {
     boolean areNeighbours = rows.length > FEW_ROWS && rows[rows.length - 1] - rows[0] < rows.length;
     boolean keeps =
         !areNeighbours
             || heads.keys().allCurveBytes() > (long) SHORT_BYTES * heads.size()
             || (timeliness.isLive() && hasLiveFilters.getAsBoolean());
     return spooled(timeliness)
-        .whole(heads, keeps, lacking -> fillIfDue(sheet, rows, lacking, timeliness));
+        .whole(heads, keeps, lacking -> fillIfDue(sheet, rows, lacking, timeliness, crowd));
   }
 
   private CompletableFuture<?> fillIfDue(
-      Sheet.Key key, int[] rows, BitSet lacking, Timeliness timeliness) {
+      Sheet.Key key, int[] rows, BitSet lacking, Timeliness timeliness, int crowd) {
     AlertKeys all = storedKeys.apply(key).orElse(null);
     // What was spent on time must not make a lone replay write files.
     SheetAccounts accounts = timeliness == Timeliness.ON_TIME ? onTimeAccounts : lateAccounts;
     if (all == null
-        || !accounts.charge(key, all.size(), rows, lacking)
+        || !accounts.charge(key, all.size(), rows, lacking, crowd)
         || all.allCurveBytes() > (long) LONG_BYTES * all.size()) {
       return completedFuture(null);
     }

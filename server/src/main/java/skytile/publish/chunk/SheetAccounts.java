@@ -14,6 +14,9 @@ final class SheetAccounts {
   /** A history whose neighbours are not wanted costs 7 times as much, and 70 from the disk. */
   private static final int SCATTERED_COST = 16;
 
+  /** A reading counts for so many of those that wait behind it, which would soon do the same. */
+  private static final int MOST_FORESEEN = 16;
+
   private static final int REMEMBERED_SHEETS = 4096;
 
   /** In rows, what has been spent on each sheet since it was last read whole. */
@@ -23,11 +26,14 @@ final class SheetAccounts {
    * Notes a reading, and says whether the whole sheet is due.
    *
    * @param lacking those of the rows that the store must give
+   * @param crowd how many streams are waiting for such a reading, with this one
    */
-  synchronized boolean charge(Sheet.Key sheet, int sheetRows, int[] rows, BitSet lacking) {
+  synchronized boolean charge(
+      Sheet.Key sheet, int sheetRows, int[] rows, BitSet lacking, int crowd) {
     int stretch = rows[lacking.length() - 1] + 1 - rows[lacking.nextSetBit(0)];
     long cost = Math.clamp(stretch, SCATTERED_COST, SCATTERED_COST * lacking.cardinality());
-    boolean isDue = spent.merge(sheet, cost, Long::sum) > sheetRows;
+    boolean isDue =
+        spent.merge(sheet, cost * Math.min(crowd, MOST_FORESEEN), Long::sum) > sheetRows;
     if (isDue) {
       spent.remove(sheet);
     } else if (spent.size() > REMEMBERED_SHEETS) {

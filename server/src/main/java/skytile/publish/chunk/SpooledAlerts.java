@@ -83,7 +83,7 @@ final class SpooledAlerts {
         bytes += all.alert(rows[to++]).mostWholeBytes();
       }
       Heads some = all.select(Arrays.copyOfRange(rows, from, to));
-      Claim claim = spool.claim(some, isLate);
+      Claim claim = spool.claim(some, !isLive);
       Futures.listen(
           fills.run(1, 0, pool, () -> read(claim, some, isLate)),
           built -> built.bytes().release(),
@@ -112,7 +112,7 @@ final class SpooledAlerts {
   }
 
   private CompletableFuture<BuiltAlerts> fromStoreOrOthers(Heads heads) {
-    Claim claim = spool.claim(heads, isLate);
+    Claim claim = spool.claim(heads, !isLive);
     return merge(
         heads,
         claim.rows(),

@@ -14,11 +14,9 @@ import skytile.alert.Recipe;
 import skytile.cluster.Requester;
 import skytile.cluster.SharedCache;
 import skytile.exposure.Ids;
-import skytile.limit.Limiter;
-import skytile.limit.LoadQueue;
 import skytile.limit.Origin;
-import skytile.limit.Rota;
-import skytile.limit.RotaLoads;
+import skytile.limit.QueuedLoads;
+import skytile.limit.ReadQueue;
 import skytile.limit.StreamLimits;
 import skytile.owner.AlertKeys;
 import skytile.owner.ListScope;
@@ -53,8 +51,8 @@ public final class Sheets {
 
   /** For whom something is loaded. */
   public record Asker(Requester requester, Origin origin, boolean isLive, boolean isReplay) {
-    Rota.Place at(Span.Key span, int sheet) {
-      return new Rota.Place(origin, isReplay, span.first(), sheet);
+    ReadQueue.Position at(Span.Key span, int sheet) {
+      return new ReadQueue.Position(origin, isReplay, span.first(), sheet);
     }
   }
 
@@ -168,9 +166,9 @@ public final class Sheets {
     final SharedCache<Kind, Sheet> sheets;
 
     // Heads and screens can take long, and a listing should not wait for those of another stream.
-    final LoadQueue listingCalls;
-    final LoadQueue sheetCalls;
-    final LoadQueue screeningCalls;
+    final QueuedLoads listingCalls;
+    final QueuedLoads sheetCalls;
+    final QueuedLoads screeningCalls;
 
     /** A larger listing counts as several calls, which bounds the memory of those on their way. */
     final long rowsOfCall;
@@ -187,9 +185,9 @@ public final class Sheets {
               halvedIfLive(budget.sheetCacheBytes()),
               it -> Math.min(it.heapBytes(), budget.sheetCacheBytes() / LEAST_SHEETS));
       int atOnce = Math.max(1, budget.fetches() / 2);
-      listingCalls = newQueue("listings", atOnce);
-      sheetCalls = newQueue("sheets", atOnce);
-      screeningCalls = newQueue("screenings", atOnce);
+      listingCalls = new QueuedLoads(atOnce, isLive, executor);
+      sheetCalls = new QueuedLoads(atOnce, isLive, executor);
+      screeningCalls = new QueuedLoads(atOnce, isLive, executor);
 
       rowsOfCall = budget.keyBytes() / Sheet.KEY_BYTES / atOnce;
     }
@@ -197,12 +195,6 @@ public final class Sheets {
     /** Both lanes' caches are full once streams are behind, and the collector then needs room. */
     private LongSupplier halvedIfLive(long bytes) {
       return () -> isLive ? bytes / 2 : bytes;
-    }
-
-    private LoadQueue newQueue(String name, int atOnce) {
-      return isLive
-          ? new LoadQueue.InOrder(new Limiter(name, atOnce), executor)
-          : new RotaLoads(atOnce, executor);
     }
 
     CompletableFuture<Listing> listing(Span span, Asker asker) {
@@ -315,10 +307,10 @@ public final class Sheets {
     private static <K, V> CompletableFuture<V> inTurn(
         SharedCache<K, V> cache,
         K key,
-        LoadQueue calls,
+        QueuedLoads calls,
         long weight,
         Requester asker,
-        Rota.Place place,
+        ReadQueue.Position place,
         Supplier<CompletableFuture<V>> job) {
       CompletableFuture<V> value =
           cache.get(

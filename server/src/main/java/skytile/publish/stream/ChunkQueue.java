@@ -13,10 +13,12 @@ import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.IntFunction;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import skytile.limit.Rota;
+import skytile.limit.ReadQueue;
 import skytile.owner.AlertKeys;
 import skytile.publish.chunk.ChunkBytes;
 import skytile.publish.sheet.Sheet;
@@ -40,9 +42,13 @@ final class ChunkQueue {
 
   /** Has a chunk built. */
   interface Maker {
-    /** The rows say where the keys lie in the sheet. */
+    /**
+     * The rows say where the keys lie in the sheet.
+     *
+     * @param crowd how many streams wait along with one that takes a few rows, or else 1
+     */
     CompletableFuture<ChunkBytes> make(
-        Sheet.Key sheet, boolean history, int[] rows, AlertKeys keys);
+        Sheet.Key sheet, boolean history, int[] rows, AlertKeys keys, int crowd);
   }
 
   private record SharedKey(Sheet.Key sheet, boolean history, IntList rows) {}
@@ -53,14 +59,14 @@ final class ChunkQueue {
     final Set<Order> orders = new LinkedHashSet<>();
 
     /** Null once it is begun. */
-    @Nullable Supplier<CompletableFuture<ChunkBytes>> job;
+    @Nullable IntFunction<CompletableFuture<ChunkBytes>> job;
 
     boolean isOnItsWay;
     volatile @Nullable ChunkBytes bytes;
     volatile @Nullable Throwable failure;
     long weight;
 
-    Chunk(@Nullable SharedKey key, long weight, Supplier<CompletableFuture<ChunkBytes>> job) {
+    Chunk(@Nullable SharedKey key, long weight, IntFunction<CompletableFuture<ChunkBytes>> job) {
       this.key = key;
       this.weight = weight;
       this.job = job;
@@ -120,16 +126,28 @@ final class ChunkQueue {
     void release() {
       change(
           () -> {
-            waiting.remove(this);
+            lineOf(chunk).waiting.remove(this);
             chunk.orders.remove(this);
             settle(chunk);
           });
     }
   }
 
+  /** Own and shared chunks wait apart, so that no narrow filter is behind the whole streams. */
+  private static final class Line {
+    final ReadQueue<Order> waiting;
+    int onTheirWay;
+
+    Line(ReadQueue<Order> waiting) {
+      this.waiting = waiting;
+    }
+  }
+
   private final Maker maker;
   private final Executor executor;
-  private final Rota<Order> waiting;
+  private final LongSupplier nanoTime;
+  private final Line ownLine;
+  private final Line sharedLine;
   private final LongSupplier budget;
   private final int mostOnTheirWay;
   private final int chunkBytes;
@@ -145,24 +163,27 @@ final class ChunkQueue {
   private volatile long heldBytes;
 
   private long spareBytes;
-  private int onTheirWay;
+  private boolean wasOwnLast;
 
   /**
    * Makes an empty one.
    *
    * @param executor begins the chunks that have had to wait
-   * @param waiting is empty, and gives the order in which those go
+   * @param queues makes the queues in which those wait
    */
   ChunkQueue(
       Maker maker,
       Executor executor,
-      Rota<Order> waiting,
+      LongSupplier nanoTime,
+      Supplier<ReadQueue<Order>> queues,
       LongSupplier budget,
       int mostOnTheirWay,
       int chunkBytes) {
     this.maker = maker;
     this.executor = executor;
-    this.waiting = waiting;
+    this.nanoTime = nanoTime;
+    ownLine = new Line(queues.get());
+    sharedLine = new Line(queues.get());
     this.budget = budget;
     this.mostOnTheirWay = mostOnTheirWay;
     this.chunkBytes = chunkBytes;
@@ -175,7 +196,12 @@ final class ChunkQueue {
    * @param wake is run, on any thread, when a chunk that was not ready has come or has failed
    */
   Order order(
-      TakenRows taken, int from, boolean history, long mostBytes, Rota.Place place, Runnable wake) {
+      TakenRows taken,
+      int from,
+      boolean history,
+      long mostBytes,
+      ReadQueue.Position place,
+      Runnable wake) {
     SheetHits sheet = Objects.requireNonNull(taken.sheet());
     if (taken.cuts().length > 0) {
       int found = Arrays.binarySearch(taken.cuts(), from);
@@ -215,23 +241,23 @@ final class ChunkQueue {
     for (int row : rows) {
       bytes += sheet.cost(row, history);
     }
-    return new Chunk(key, bytes, () -> maker.make(sheetKey, history, rows, keys));
+    return new Chunk(key, bytes, crowd -> maker.make(sheetKey, history, rows, keys, crowd));
   }
 
   /** Null if there is no such chunk. */
   private synchronized @Nullable Order join(
-      SharedKey key, int from, int count, Rota.Place place, Runnable wake) {
+      SharedKey key, int from, int count, ReadQueue.Position place, Runnable wake) {
     Chunk chunk = shared.get(key);
     return chunk == null ? null : hold(chunk, from, count, place, wake);
   }
 
-  private Order place(Chunk fresh, int from, int count, Rota.Place place, Runnable wake) {
+  private Order place(Chunk fresh, int from, int count, ReadQueue.Position place, Runnable wake) {
     Order order;
     Runnable begin = () -> {};
     synchronized (this) {
       Chunk chunk = fresh.key == null ? fresh : shared.computeIfAbsent(fresh.key, _ -> fresh);
-      if (chunk.job != null && waiting.isEmpty() && hasRoom()) {
-        begin = begin(chunk);
+      if (chunk.job != null && nobodyWaits() && hasRoom()) {
+        begin = begin(chunk, _ -> {});
       }
       order = hold(chunk, from, count, place, wake);
     }
@@ -239,12 +265,12 @@ final class ChunkQueue {
     return order;
   }
 
-  private Order hold(Chunk chunk, int from, int count, Rota.Place place, Runnable wake) {
+  private Order hold(Chunk chunk, int from, int count, ReadQueue.Position place, Runnable wake) {
     Order order = new Order(chunk, from, count, wake);
     chunk.orders.add(order);
     order.isBegun = chunk.job == null;
     if (!order.isBegun) {
-      waiting.add(order, place, CALL_BYTES + chunk.weight);
+      lineOf(chunk).waiting.add(order, place, CALL_BYTES + chunk.weight);
     } else if (spare.remove(chunk)) {
       spareBytes -= chunk.weight;
       addHeld(chunk.weight);
@@ -252,30 +278,60 @@ final class ChunkQueue {
     return order;
   }
 
-  private boolean hasRoom() {
-    return onTheirWay < mostOnTheirWay && heldBytes < budget.getAsLong();
+  private Line lineOf(Chunk chunk) {
+    return chunk.key == null ? ownLine : sharedLine;
   }
 
-  /** Counts a chunk as begun, and gives what then builds it. */
-  private Runnable begin(Chunk chunk) {
+  private boolean nobodyWaits() {
+    return ownLine.waiting.isEmpty() && sharedLine.waiting.isEmpty();
+  }
+
+  /** Of those in which somebody waits, the one with fewer chunks on their way. */
+  private Line nextLine() {
+    if (ownLine.waiting.isEmpty() || sharedLine.waiting.isEmpty()) {
+      return ownLine.waiting.isEmpty() ? sharedLine : ownLine;
+    }
+    int lead = ownLine.onTheirWay - sharedLine.onTheirWay;
+    wasOwnLast = lead == 0 ? !wasOwnLast : lead < 0;
+    return wasOwnLast ? ownLine : sharedLine;
+  }
+
+  private boolean hasRoom() {
+    return ownLine.onTheirWay + sharedLine.onTheirWay < mostOnTheirWay
+        && heldBytes < budget.getAsLong();
+  }
+
+  /**
+   * Counts a chunk as begun, and gives what then builds it.
+   *
+   * @param charge is given its time, since a miss costs a hundred times what its bytes suggest
+   */
+  private Runnable begin(Chunk chunk, LongConsumer charge) {
     var job = Objects.requireNonNull(chunk.job);
     chunk.job = null;
     chunk.isOnItsWay = true;
-    onTheirWay++;
+    lineOf(chunk).onTheirWay++;
     addHeld(chunk.weight);
     for (Order order : chunk.orders) {
-      waiting.remove(order);
+      lineOf(chunk).waiting.remove(order);
       order.isBegun = true;
     }
+    int crowd = chunk.key == null ? 1 + ownLine.waiting.size() : 1;
+    long startNanos = nanoTime.getAsLong();
     return () ->
         Futures.listen(
-            Futures.attempt(job),
-            made -> change(() -> arrive(chunk, made, null)),
+            Futures.attempt(() -> job.apply(crowd)),
+            made ->
+                change(
+                    () -> {
+                      charge.accept(nanoTime.getAsLong() - startNanos);
+                      arrive(chunk, made, null);
+                    }),
             why -> change(() -> arrive(chunk, null, why)));
   }
 
   private void arrive(Chunk chunk, @Nullable ChunkBytes made, @Nullable Throwable failure) {
-    onTheirWay--;
+    lineOf(chunk).onTheirWay--;
     chunk.isOnItsWay = false;
     long weight = made == null ? 0 : made.weight();
     addHeld(weight - chunk.weight);
@@ -328,8 +384,10 @@ final class ChunkQueue {
     List<Runnable> tasks;
     synchronized (this) {
       step.run();
-      while (!waiting.isEmpty() && hasRoom()) {
-        Runnable build = begin(waiting.next().chunk);
+      while (!nobodyWaits() && hasRoom()) {
+        ReadQueue<Order> waiting = nextLine().waiting;
+        Chunk next = waiting.next().chunk;
+        Runnable build = begin(next, waiting.chargerOfLastTurn());
         due.add(() -> executor.execute(build));
       }
       trim(budget.getAsLong());

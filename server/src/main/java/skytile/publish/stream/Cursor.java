@@ -147,6 +147,7 @@ final class Cursor {
     if (!subscriber.room().isDone() && stream.nanoTime() - stepNanos > TICK.toNanos()) {
       letGo();
       finder.rest();
+      step(); // If it was waiting for an order, it must now wait for room.
     }
     boolean isPrompt = subscriber.room().isDone() && windowBytes >= streams.chunkBytes();
     if (isPrompt && takesEveryHistory() && stream.lag().compareTo(Streams.LATE) > 0) {
@@ -251,7 +252,7 @@ final class Cursor {
     }
     ChunkQueue.Order order =
         streams
-            .chunks(stream.isLive())
+            .chunks(stream.isLive(), taken.listed().lastId())
             .order(
                 taken,
                 from,

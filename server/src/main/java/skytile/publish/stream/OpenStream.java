@@ -13,7 +13,7 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import skytile.limit.Holder;
 import skytile.limit.Origin;
-import skytile.limit.Rota;
+import skytile.limit.ReadQueue;
 import skytile.owner.ListScope;
 import skytile.owner.StreamPart;
 import skytile.publish.chunk.LongHistories;
@@ -279,8 +279,8 @@ public final class OpenStream {
     return streams.longHistories(isLive());
   }
 
-  Rota.Place placeAt(StreamPoint position) {
-    return new Rota.Place(origin(), isReplay(), position.exposureId(), 0);
+  ReadQueue.Position placeAt(StreamPoint position) {
+    return new ReadQueue.Position(origin(), isReplay(), position.exposureId(), 0);
   }
 
   public boolean isLive() {

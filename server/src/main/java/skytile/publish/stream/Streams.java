@@ -17,7 +17,7 @@ import skytile.exposure.ExposureRecord;
 import skytile.filter.Filter;
 import skytile.filter.Screen;
 import skytile.limit.Holder;
-import skytile.limit.Rota;
+import skytile.limit.ReadQueue;
 import skytile.limit.StreamLimits;
 import skytile.owner.ListScope;
 import skytile.owner.LiveWaits;
@@ -46,9 +46,6 @@ import skytile.world.World;
  * {@link ChunkQueue}. No stream ever waits for another. Any thread may use it.
  */
 public final class Streams implements AutoCloseable {
-  /** Live streams have one, and those that are behind have another. */
-  private record Lane(ChunkQueue chunks, LongHistories longHistories) {}
-
   static final Duration LATE = Duration.ofSeconds(5);
 
   private final Counter deliveredBytes =
@@ -74,8 +71,11 @@ public final class Streams implements AutoCloseable {
   private final QuietStreams quiet;
   private final Loan loan;
   private final ChunkMaker maker;
-  private final Lane live;
-  private final Lane replay;
+  private final ChunkQueue onTime;
+  private final ChunkQueue trailing;
+  private final ChunkQueue behind;
+  private final LongHistories liveHistories;
+  private final LongHistories lateHistories;
   private volatile long keepUntilNanos;
 
   public Streams(
@@ -116,26 +116,33 @@ public final class Streams implements AutoCloseable {
     long leastBytes = allBytes / 6;
     LongSupplier unlent = () -> Math.max(leastBytes, allBytes / 4 * 3 - spool.memoryBytes());
     loan = new Loan(world.loop(), () -> unlent.getAsLong() - leastBytes);
-    live =
-        newLane(true, limits.live(), () -> Math.max(leastBytes, unlent.getAsLong() - loan.bytes()));
-    replay = newLane(false, limits.replay(), limits.replay()::alertCacheBytes);
+    LongSupplier liveBytes = () -> Math.max(leastBytes, unlent.getAsLong() - loan.bytes());
+    onTime = newQueue(Timeliness.ON_TIME, () -> liveBytes.getAsLong() * 2 / 3);
+    trailing = newQueue(Timeliness.TRAILING, () -> liveBytes.getAsLong() / 3);
+    behind = newQueue(Timeliness.BEHIND, limits.replay()::alertCacheBytes);
+    liveHistories = newLongHistories(true, limits.live());
+    lateHistories = newLongHistories(false, limits.replay());
     keepUntilNanos = world.loop().nanoTime();
     quiet = new QuietStreams(this);
   }
 
-  private Lane newLane(boolean isLive, StreamLimits.Budget budget, LongSupplier bytes) {
-    return new Lane(
-        new ChunkQueue(
-            (sheet, history, rows, keys) ->
-                maker.make(
-                    sheet, history, rows, keys, isLive ? timelinessAt(sheet) : Timeliness.BEHIND),
-            world.senders().forMany(),
-            isLive ? Rota.byClient() : new Rota<>(),
-            bytes,
-            budget.fetches(),
-            limits.chunkBytes()),
-        new LongHistories(
-            owners, withdrawals, isLive, world.senders(), Math.max(2, budget.renders() / 4)));
+  /** Late streams have few chunks on their way, so that their queue decides which those are. */
+  private ChunkQueue newQueue(Timeliness timeliness, LongSupplier bytes) {
+    boolean isOnTime = timeliness == Timeliness.ON_TIME;
+    return new ChunkQueue(
+        (sheet, history, rows, keys, crowd) ->
+            maker.make(sheet, history, rows, keys, forTheSpool(timeliness), crowd),
+        world.senders().forMany(),
+        world.loop()::nanoTime,
+        isOnTime ? ReadQueue::byClient : ReadQueue::new,
+        bytes,
+        (isOnTime ? limits.live() : limits.replay()).fetches(),
+        limits.chunkBytes());
+  }
+
+  private LongHistories newLongHistories(boolean isLive, StreamLimits.Budget budget) {
+    int atOnce = Math.max(2, budget.renders() / 4);
+    return new LongHistories(owners, withdrawals, isLive, world.senders(), atOnce);
   }
 
   /**
@@ -208,7 +215,7 @@ public final class Streams implements AutoCloseable {
   }
 
   public LongHistories longHistories(boolean isLive) {
-    return lane(isLive).longHistories();
+    return isLive ? liveHistories : lateHistories;
   }
 
   /** Takes the live cache's memory from the system now, and not while subscribers wait. Blocks. */
@@ -241,8 +248,7 @@ public final class Streams implements AutoCloseable {
   /** Frees its cached alerts, for a process that outlives its stream server. */
   @Override
   public void close() {
-    live.chunks().clear();
-    replay.chunks().clear();
+    List.of(onTime, trailing, behind).forEach(ChunkQueue::clear);
     spool.close();
   }
 
@@ -303,8 +309,15 @@ public final class Streams implements AutoCloseable {
     return scopes;
   }
 
-  ChunkQueue chunks(boolean isLive) {
-    return lane(isLive).chunks();
+  /** A live stream trails at an exposure once the next has waited for some seconds. */
+  ChunkQueue chunks(boolean isLive, long exposureId) {
+    if (!isLive) {
+      return behind;
+    }
+    return exposureId < lastPublished()
+            && ledger.arrivals().ageOfFirstAfter(exposureId).compareTo(LATE) > 0
+        ? trailing
+        : onTime;
   }
 
   /** Notes that a stream which takes every history is late, although its reader is not slow. */
@@ -312,20 +325,9 @@ public final class Streams implements AutoCloseable {
     keepUntilNanos = loop().nanoTime() + LATE.toNanos();
   }
 
-  /**
-   * Live streams trail at a sheet once the exposure after it has waited for some seconds. All count
-   * as trailing while a whole stream is late, which will want every history that they have read.
-   */
-  private Timeliness timelinessAt(Sheet.Key sheet) {
-    long last = sheet.span().last();
-    boolean trails =
-        last < lastPublished() && ledger.arrivals().ageOfFirstAfter(last).compareTo(LATE) > 0;
-    return trails || keepUntilNanos - loop().nanoTime() > 0
-        ? Timeliness.TRAILING
-        : Timeliness.ON_TIME;
-  }
-
-  private Lane lane(boolean isLive) {
-    return isLive ? live : replay;
+  /** A whole stream that is late will want every history that those on time have read. */
+  private Timeliness forTheSpool(Timeliness own) {
+    boolean isWanted = own == Timeliness.ON_TIME && keepUntilNanos - loop().nanoTime() > 0;
+    return isWanted ? Timeliness.TRAILING : own;
   }
 }

@@ -20,7 +20,7 @@ import skytile.alert.Recipe;
 import skytile.buffer.AlertBytes;
 import skytile.exposure.Ids;
 import skytile.limit.Origin;
-import skytile.limit.Rota;
+import skytile.limit.ReadQueue;
 import skytile.owner.AlertKeys;
 import skytile.owner.BuiltAlerts;
 import skytile.owner.ListScope;
@@ -180,7 +180,7 @@ class ChunkQueueTest {
 
   private ChunkQueue queue(int chunks, int atOnce) {
     ChunkQueue.Maker maker =
-        (_, _, _, keys) -> {
+        (_, _, _, keys, _) -> {
           builds++;
           pending.add(new Build(keys, new CompletableFuture<>()));
           return pending.getLast().chunk;
@@ -188,7 +188,8 @@ class ChunkQueueTest {
     return new ChunkQueue(
         maker,
         Runnable::run,
-        Rota.byClient(),
+        () -> 0,
+        ReadQueue::byClient,
         () -> (long) chunks * CHUNK_BYTES,
         atOnce,
         CHUNK_BYTES);
@@ -214,8 +215,8 @@ class ChunkQueueTest {
     return queue.order(taken, from, true, CHUNK_BYTES, place(client), () -> {});
   }
 
-  private static Rota.Place place(String client) {
-    return new Rota.Place(new Origin(client, ""), false, 1, 0);
+  private static ReadQueue.Position place(String client) {
+    return new ReadQueue.Position(new Origin(client, ""), false, 1, 0);
   }
 
   /** One row in so many. */

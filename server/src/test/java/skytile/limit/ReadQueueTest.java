@@ -10,10 +10,10 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import skytile.limit.Rota.Place;
+import skytile.limit.ReadQueue.Position;
 import skytile.world.Unavailable;
 
-class RotaTest {
+class ReadQueueTest {
   private static final Origin HOG = new Origin("hog", "");
   private static final Origin MODEST = new Origin("modest", "");
 
@@ -30,22 +30,23 @@ class RotaTest {
   void theRearAndEachClientHaveTheirSharesWhateverAnotherAsksFor(int seed) {
     SplittableRandom random = new SplittableRandom(seed);
     boolean forgesNames = random.nextBoolean();
-    List<Place> places = new ArrayList<>(List.of(new Place(MODEST, random.nextBoolean(), 9999, 0)));
+    List<Position> positions =
+        new ArrayList<>(List.of(new Position(MODEST, random.nextBoolean(), 9999, 0)));
     for (int left = 1 << random.nextInt(10); left > 0; left--) {
       Origin client = forgesNames ? new Origin(HOG.address(), "name" + left) : HOG;
-      places.add(new Place(client, false, places.size(), 0));
+      positions.add(new Position(client, false, positions.size(), 0));
     }
-    long[] costs = random.longs(places.size(), 16_000, 2_000_000).toArray();
-    Rota<Integer> rota = new Rota<>();
-    IntStream.range(0, costs.length).forEach(it -> rota.add(it, places.get(it), costs[it]));
+    long[] costs = random.longs(positions.size(), 16_000, 2_000_000).toArray();
+    ReadQueue<Integer> queue = new ReadQueue<>();
+    IntStream.range(0, costs.length).forEach(it -> queue.add(it, positions.get(it), costs[it]));
 
     double[] got = new double[costs.length];
     double all = 0;
     while (all < 2e10) {
-      int stream = rota.next();
+      int stream = queue.next();
       got[stream] += (double) costs[stream];
       all += (double) costs[stream];
-      rota.add(stream, places.get(stream), costs[stream]);
+      queue.add(stream, positions.get(stream), costs[stream]);
     }
     assertThat(got[0] / all).as("about half of a quarter").isGreaterThan(1.0 / 12);
     assertThat(got[1] / all).isGreaterThan(0.74);
@@ -53,9 +54,9 @@ class RotaTest {
 
   @Test
   void aLoadThatAnotherAskedForFirstStartsInTheTurnOfWhoeverJoinsIt() {
-    RotaLoads loads = new RotaLoads(1, Runnable::run);
+    QueuedLoads loads = new QueuedLoads(1, false, Runnable::run);
     IntStream.range(0, 100).forEach(key -> ask(loads, key, 1));
-    loads.join(99, new Place(MODEST, false, 99, 0));
+    loads.join(99, new Position(MODEST, false, 99, 0));
     while (!running.isEmpty()) {
       running.removeFirst().complete(null);
     }
@@ -66,7 +67,7 @@ class RotaTest {
 
   @Test
   void aHeavyLoadWaitsForRoomUnpassedAndAFailedOneGivesItsRoomBack() {
-    RotaLoads loads = new RotaLoads(3, Runnable::run);
+    QueuedLoads loads = new QueuedLoads(3, false, Runnable::run);
     ask(loads, 5, 1);
     ask(loads, 6, 100);
     ask(loads, 1, 1);
@@ -78,12 +79,12 @@ class RotaTest {
     assertThat(started).containsExactly(5, 6, 1);
   }
 
-  private void ask(RotaLoads loads, int key, long weight) {
+  private void ask(QueuedLoads loads, int key, long weight) {
     var _ =
         loads.run(
             key,
             weight,
-            new Place(HOG, false, key, 0),
+            new Position(HOG, false, key, 0),
             () -> {
               started.add(key);
               running.add(new CompletableFuture<>());

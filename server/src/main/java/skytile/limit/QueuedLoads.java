@@ -10,21 +10,20 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import skytile.limit.Rota.Place;
+import skytile.limit.ReadQueue.Position;
 import skytile.world.Futures;
 
 /**
- * Runs loads for streams that are behind, a few at a time, by a {@link Rota}. One that several want
- * starts at the first turn of any of them, so nobody is held up by who asked before. Any thread may
- * use it.
+ * Runs loads for streams, a few at a time, by a {@link ReadQueue}. One that several want starts at
+ * the first turn of any of them, so nobody is held up by who asked before. Any thread may use it.
  */
-public final class RotaLoads implements LoadQueue {
+public final class QueuedLoads {
   private static final long COST_OF_A_CALL = 1 << 20;
 
   private static final class Load {
     final Object key;
     final long calls;
-    final Set<Place> places = new LinkedHashSet<>();
+    final Set<Position> positions = new LinkedHashSet<>();
     final CompletableFuture<Void> granted = new CompletableFuture<>();
 
     Load(Object key, long calls) {
@@ -33,41 +32,42 @@ public final class RotaLoads implements LoadQueue {
     }
   }
 
-  private record Claim(Load load, Place place) {}
+  private record Claim(Load load, Position position) {}
 
   private final int mostCalls;
   private final Executor executor;
-  private final Rota<Claim> rota = new Rota<>();
+  private final ReadQueue<Claim> queue;
   private final Map<Object, Load> waiting = new HashMap<>();
   private long calls;
 
   /** It has had its turn, and waits for room. */
   private @Nullable Load next;
 
-  public RotaLoads(int mostCalls, Executor executor) {
+  public QueuedLoads(int mostCalls, boolean areLive, Executor executor) {
+    queue = areLive ? ReadQueue.byClient() : new ReadQueue<>();
     this.mostCalls = mostCalls;
     this.executor = executor;
   }
 
-  @Override
+  /** Starts a job in its turn. It counts as so many calls, or as all, until it ends. */
   public <T> CompletableFuture<T> run(
-      Object key, long weight, Place place, Supplier<CompletableFuture<T>> job) {
+      Object key, long weight, Position position, Supplier<CompletableFuture<T>> job) {
     Load load = new Load(key, Math.clamp(weight, 1, mostCalls));
     CompletableFuture<T> result = load.granted.thenComposeAsync(_ -> job.get(), executor);
     Futures.whenDone(result, () -> grant(load.calls));
     synchronized (this) {
       waiting.put(key, load);
-      join(key, place);
+      join(key, position);
     }
     grant(0);
     return result;
   }
 
-  @Override
-  public synchronized void join(Object key, Place place) {
+  /** Notes who else wants a load, if that is waiting. */
+  public synchronized void join(Object key, Position position) {
     Load load = waiting.get(key);
-    if (load != null && load.places.add(place)) {
-      rota.add(new Claim(load, place), place, load.calls * COST_OF_A_CALL);
+    if (load != null && load.positions.add(position)) {
+      queue.add(new Claim(load, position), position, load.calls * COST_OF_A_CALL);
     }
   }
 
@@ -75,7 +75,7 @@ public final class RotaLoads implements LoadQueue {
     List<Load> granted = new ArrayList<>();
     synchronized (this) {
       calls -= endedCalls;
-      while (calls < mostCalls && (next != null || !rota.isEmpty())) {
+      while (calls < mostCalls && (next != null || !queue.isEmpty())) {
         Load load = next != null ? next : takeNext();
         if (calls + load.calls > mostCalls) {
           next = load;
@@ -90,8 +90,8 @@ public final class RotaLoads implements LoadQueue {
   }
 
   private Load takeNext() {
-    Load load = rota.next().load;
-    load.places.forEach(place -> rota.remove(new Claim(load, place)));
+    Load load = queue.next().load;
+    load.positions.forEach(position -> queue.remove(new Claim(load, position)));
     waiting.remove(load.key, load);
     return load;
   }

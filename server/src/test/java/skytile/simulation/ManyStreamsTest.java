@@ -34,7 +34,7 @@ import skytile.publish.stream.OpenStream;
 import skytile.publish.stream.Subscriber;
 
 /** Many live streams on one node. A row's flux is its key. */
-class ConvoysTest {
+class ManyStreamsTest {
   private static final Bounds ALL = Bounds.between(1, Long.MAX_VALUE);
 
   private final Site site =
@@ -173,7 +173,7 @@ class ConvoysTest {
   }
 
   @Test
-  void streamsThatHaveFallenBehindOneByOneGatherAndShareTheirWork() {
+  void streamsThatHaveFallenBehindOneByOneShareTheirWork() {
     List<Reader> readers = IntStream.range(0, 8).mapToObj(_ -> open(ALL, "")).toList();
     for (Reader reader : readers) {
       reader.room = new CompletableFuture<>();
@@ -189,7 +189,7 @@ class ConvoysTest {
   }
 
   @Test
-  void liveStreamsThatTrailGatherToo() {
+  void soDoLiveStreamsThatTrail() {
     var small = new StreamLimits.Budget(1 << 19, 1 << 14, 1 << 14, 2, 1);
     site.streams = new StreamLimits(64, 64, 1 << 20, 1 << 14, 1 << 22, small, small);
     machine.life.kill();
@@ -214,7 +214,7 @@ class ConvoysTest {
   }
 
   @Test
-  void aCrowdThatReconnectsAtManyPlacesGathersAndSharesItsWork() {
+  void soDoesACrowdThatReconnectsAtManyPlaces() {
     IntStream.range(0, 24).forEach(_ -> expose(1100, Duration.ofSeconds(10)));
     CompletableFuture<?> together = new CompletableFuture<>();
     List<Reader> readers =
@@ -278,7 +278,7 @@ class ConvoysTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aFilterTakesItsAlertsFromAWholeStreamsChunksUnlessThatIsSlow(boolean isSlow) {
+  void aFilterSharesItsHistoriesWithAWholeStreamAndNeverWaitsForIt(boolean isSlow) {
     site.streams = StreamLimits.at(256);
     machine.life.kill();
     site.start(machine);
@@ -300,7 +300,7 @@ class ConvoysTest {
   }
 
   @Test
-  void aReaderThatIsSlowButSteadyHoldsAFilterOnlyBriefly() {
+  void aReaderThatIsSlowButSteadyHoldsUpNoFilter() {
     site.streams = StreamLimits.at(256);
     machine.life.kill();
     site.start(machine);

@@ -29,7 +29,7 @@ import skytile.publish.stream.Subscriber;
  * Streams of every kind come, pause, leave and resume on a node that lacks some shards, while an
  * owner dies. A row's flux is its key.
  */
-class ConvoyChurnTest {
+class StreamChurnTest {
   private static final int EXPOSURES = 14;
   private static final double MJD = 61_000;
 

@@ -8,35 +8,38 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeSet;
+import java.util.function.LongConsumer;
 
 /**
- * The order of all work for streams that are behind. The caller does the locking.
+ * The order in which alerts are read for streams. The caller does the locking.
  *
- * <p>Most of it goes to whoever is furthest back, replays last. That one catches up with the next,
- * and from there they share what is built. With fair shares alone, streams that are apart would
- * stay apart, and a crowd of them would cost too much ever to catch up.
+ * <p>Most of the work goes to whoever is furthest back, replays last. What is read for that one is
+ * still in the spool when those just ahead have their turn. With fair shares alone, a scattered
+ * crowd would want more sheets at once than the spool holds, and each would be read many times.
  *
  * <p>The rest is shared equally among clients, wherever they are. So nobody's streams, however many
  * or far back, keep another's from going on.
  */
-public final class Rota<T> {
+public final class ReadQueue<T> {
   /** While both want it, the rear gets so many times the work that is shared among clients. */
   private static final int SHARES_OF_THE_REAR = 3;
 
-  /** Whose work it is, and where in the survey. */
-  public record Place(Origin client, boolean isReplay, long exposureId, int sheet) {}
+  /** A turn that has waited for a dead node must not count against its side for long. */
+  private static final long MOST_OWED_COST = 1L << 32;
 
-  private record Ticket<T>(T work, Place place, boolean isLast, long cost, long due, long number) {}
+  /** Whose work it is, and where in the survey. */
+  public record Position(Origin client, boolean isReplay, long exposureId, int sheet) {}
+
+  private record Ticket<T>(T work, Position position, long cost, long due, long number) {}
 
   private final int sharesOfTheRear;
   private final Map<T, Ticket<T>> tickets = new HashMap<>();
 
   private final NavigableSet<Ticket<T>> fromTheRear =
       new TreeSet<>(
-          comparing((Ticket<T> it) -> it.place.isReplay)
-              .thenComparingLong(it -> it.place.exposureId)
-              .thenComparingInt(it -> it.place.sheet)
-              .thenComparing(it -> it.isLast)
+          comparing((Ticket<T> it) -> it.position.isReplay)
+              .thenComparingLong(it -> it.position.exposureId)
+              .thenComparingInt(it -> it.position.sheet)
               .thenComparingLong(it -> it.number));
 
   private final NavigableSet<Ticket<T>> fairly =
@@ -57,17 +60,21 @@ public final class Rota<T> {
   private long numbers;
 
   /** Makes one in which the rear goes first. */
-  public Rota() {
+  public ReadQueue() {
     this(SHARES_OF_THE_REAR);
   }
 
-  private Rota(int sharesOfTheRear) {
+  private ReadQueue(int sharesOfTheRear) {
     this.sharesOfTheRear = sharesOfTheRear;
   }
 
   /** Makes one that only shares the work among clients, for streams that are all on time. */
-  public static <T> Rota<T> byClient() {
-    return new Rota<>(0);
+  public static <T> ReadQueue<T> byClient() {
+    return new ReadQueue<>(0);
+  }
+
+  public int size() {
+    return tickets.size();
   }
 
   public boolean isEmpty() {
@@ -77,24 +84,15 @@ public final class Rota<T> {
   /**
    * Does nothing if that work waits already.
    *
-   * @param cost in any unit in which the least work has thousands
+   * @param cost in bytes, or in nanoseconds, which are about as dear
    */
-  public void add(T work, Place place, long cost) {
-    add(work, place, false, cost);
-  }
-
-  /** The same for work that other work at its place may make needless. */
-  public void addLast(T work, Place place, long cost) {
-    add(work, place, true, cost);
-  }
-
-  private void add(T work, Place place, boolean isLast, long cost) {
+  public void add(T work, Position position, long cost) {
     if (tickets.containsKey(work)) {
       return;
     }
-    var atAddress = waiting.computeIfAbsent(place.client.address(), _ -> new HashMap<>());
-    long rivals = (long) atAddress.merge(place.client, 1, Integer::sum) * atAddress.size();
-    Ticket<T> ticket = new Ticket<>(work, place, isLast, cost, fairCost + cost * rivals, ++numbers);
+    var atAddress = waiting.computeIfAbsent(position.client.address(), _ -> new HashMap<>());
+    long rivals = (long) atAddress.merge(position.client, 1, Integer::sum) * atAddress.size();
+    Ticket<T> ticket = new Ticket<>(work, position, cost, fairCost + cost * rivals, ++numbers);
     tickets.put(work, ticket);
     fromTheRear.add(ticket);
     fairly.add(ticket);
@@ -108,7 +106,7 @@ public final class Rota<T> {
     }
     fromTheRear.remove(ticket);
     fairly.remove(ticket);
-    Origin client = ticket.place.client;
+    Origin client = ticket.position.client;
     Objects.requireNonNull(waiting.get(client.address()))
         .computeIfPresent(client, (_, count) -> count > 1 ? count - 1 : null);
     waiting.remove(client.address(), Map.of());
@@ -119,13 +117,14 @@ public final class Rota<T> {
     wasShared = owedCost > 0 || sharesOfTheRear == 0;
     Ticket<T> ticket = (wasShared ? fairly : fromTheRear).first();
     fairCost += wasShared ? Math.ceilDiv(ticket.cost, waiting.size()) : 0;
-    charge(ticket.cost);
+    chargerOfLastTurn().accept(ticket.cost);
     remove(ticket.work);
     return ticket.work;
   }
 
-  /** Adds to the cost of the last turn. */
-  public void charge(long cost) {
-    owedCost += wasShared ? -sharesOfTheRear * cost : cost;
+  /** Gives what adds to the cost of the last turn, for a caller who learns of that later. */
+  public LongConsumer chargerOfLastTurn() {
+    long factor = wasShared ? -sharesOfTheRear : 1;
+    return cost -> owedCost = Math.clamp(owedCost + factor * cost, -MOST_OWED_COST, MOST_OWED_COST);
   }
 }
