@@ -1,5 +1,8 @@
 package skytile.publish.stream;
 
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.TestMethodOrder;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -27,6 +30,7 @@ import skytile.world.LongRun;
 /** A subscriber to one field of three, whose stream passes over the exposures of the others. */
 @Timeout(180)
 @LongRun
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class FarFieldsEndToEndTest {
   /** Each exposure's field, as its right ascension, and its count of detections. */
   private static final int[][] EXPOSURES = {
@@ -97,7 +101,9 @@ class FarFieldsEndToEndTest {
     }
   }
 
+  /** It goes first, since sheets that are cached would hide what it fetches. */
   @Test
+  @Order(1)
   void noAlertOfAnotherFieldIsFetched() throws Exception {
     String tooLongToTravel = "cone(10, 0, 1)" + " ".repeat(1024);
     String before = fetched();
