@@ -33,6 +33,8 @@ public final class ChunkMaker {
   /** Histories of this mean length cost little more for being scattered. */
   private static final int LONG_BYTES = 16 << 10;
 
+  private static final int LEAST_CROWD = 8;
+
   private final TileOwners owners;
   private final Sheets sheets;
   private final Executor helpers;
@@ -97,9 +99,8 @@ public final class ChunkMaker {
       int crowd) {
     boolean isLive = timeliness.isLive();
     Recipe recipe = sheet.span().recipe();
-    Optional<Heads> known = sheets.find(sheet, true).map(it -> it.heads().select(rows));
     CompletableFuture<BuiltAlerts> built =
-        (known.isPresent() ? completedFuture(known.get()) : owners.heads(keys, recipe, isLive))
+        heads(sheet, rows, keys, isLive, crowd)
             .thenCompose(
                 heads ->
                     history
@@ -122,6 +123,22 @@ public final class ChunkMaker {
             || (timeliness.isLive() && hasLiveFilters.getAsBoolean());
     return spooled(timeliness)
         .whole(heads, keeps, lacking -> fillIfDue(sheet, rows, lacking, timeliness, crowd));
+  }
+
+  /** A few scattered rows cost a reading of all their sheet's pages, which a crowd should share. */
+  private CompletableFuture<Heads> heads(
+      Sheet.Key key, int[] rows, AlertKeys keys, boolean isLive, int crowd) {
+    return sheets
+        .find(key, true)
+        .map(CompletableFuture::completedFuture)
+        .or(
+            () ->
+                storedKeys
+                    .apply(key)
+                    .filter(_ -> crowd >= LEAST_CROWD)
+                    .map(all -> sheets.loadAgain(key, all, isLive)))
+        .map(sheet -> sheet.thenApply(it -> it.heads().select(rows)))
+        .orElseGet(() -> owners.heads(keys, key.span().recipe(), isLive));
   }
 
   private CompletableFuture<?> fillIfDue(

@@ -153,6 +153,18 @@ public final class Sheets {
         .orElseGet(() -> (asker.isLive ? live : behind).sheet(span, outline, kind, asker));
   }
 
+  /** A sheet that has left the caches, by its keys. The caller bounds how many are on their way. */
+  public CompletableFuture<Sheet> loadAgain(Sheet.Key key, AlertKeys keys, boolean isLive) {
+    Kind kind = kind(key, true);
+    return (isLive ? live : behind)
+        .sheets.get(
+            kind,
+            () ->
+                owners
+                    .pages(keys, key.span().recipe(), isLive)
+                    .thenApply(heads -> new Sheet(keys, heads, kind.hasPrevious)));
+  }
+
   private record Listing(AlertKeys keys, Outline outline) {
     long heapBytes() {
       return 1024 + (long) Sheet.KEY_BYTES * keys.size();
