@@ -21,21 +21,14 @@ final class Directory {
 
   /** False only if that leaf lacks the key. */
   boolean mayHave(int leaf, long key) {
-    LeafFilter filter = filter(leaf);
+    LeafFilter filter = filters.get(leaf);
     return filter == null || filter.mayHave(key);
   }
 
-  @Nullable LeafFilter filter(int leaf) {
-    return filters.get(leaf);
-  }
-
-  LeafFilter learn(int leaf, SortedKeys keys) {
-    LeafFilter filter = filter(leaf);
-    if (filter == null) {
-      filter = new LeafFilter(keys);
-      filters.set(leaf, filter);
+  void learn(int leaf, SortedKeys keys) {
+    if (filters.get(leaf) == null) {
+      filters.set(leaf, new LeafFilter(keys));
     }
-    return filter;
   }
 
   /** Once it has all its filters. */

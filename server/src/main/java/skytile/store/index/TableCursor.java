@@ -62,19 +62,6 @@ public final class TableCursor<L extends SortedKeys> {
     return seek(key);
   }
 
-  /** The filter of the first leaf that reaches a key, which is read only once; or null if none. */
-  public @Nullable LeafFilter filterAt(long key) {
-    if (!findLeaf(key)) {
-      return null;
-    }
-    LeafFilter known = directory.filter(inDirectory);
-    if (known != null) {
-      return known;
-    }
-    enterLeaf(inDirectory);
-    return directory.learn(inDirectory, leaf());
-  }
-
   private boolean findLeaf(long key) {
     if (!directory.leaves.reaches(key)) {
       if (!root.reaches(key)) {

@@ -63,14 +63,6 @@ public interface Layer {
       }
     }
 
-    /**
-     * As {@link #find}, but it may pass over objects with little here, and add at least the length
-     * of that to their bytes.
-     */
-    default void findOrBound(long[] objectIds, int from, int to, long[] bytes, IntConsumer found) {
-      find(objectIds, from, to, found);
-    }
-
     /** Moves to the same object's next piece, if it has one. */
     default boolean nextPiece() {
       return false;

@@ -13,7 +13,6 @@ import skytile.store.block.CurveBlock;
 import skytile.store.block.VisitCodec;
 import skytile.store.index.IndexNode;
 import skytile.store.index.Leaf;
-import skytile.store.index.LeafFilter;
 import skytile.store.index.LeafRoom;
 import skytile.store.index.LeafValues;
 import skytile.store.index.LeafValues.Field;
@@ -161,23 +160,6 @@ public final class PackedRun extends Run {
           found.accept((int) (pairs[at] >>> Integer.SIZE));
         }
         object = end;
-      }
-    }
-
-    @Override
-    public void findOrBound(long[] objectIds, int from, int to, long[] bytes, IntConsumer found) {
-      LeafFilter filter;
-      for (int first = from, end;
-          first < to && (filter = table.filterAt(objectIds[first])) != null;
-          first = end) {
-        end = Math.min(to, Ranges.boundsUpTo(objectIds, filter.lastKey));
-        if (filter.hasLengths()) {
-          for (int object = first; object < end; object++) {
-            bytes[object] += filter.mostBytes(objectIds[object]);
-          }
-        } else {
-          find(objectIds, first, end, found);
-        }
       }
     }
 

@@ -54,7 +54,6 @@ public final class FoundCurves implements AutoCloseable {
         objectIds,
         after,
         through,
-        Layer.Cursor::find,
         (place, object) -> {
           byLayer.add(place);
           objects.add(object);
@@ -70,17 +69,10 @@ public final class FoundCurves implements AutoCloseable {
     }
   }
 
-  /**
-   * The lengths that would be found, but a block that goes on past their end may count whole.
-   *
-   * @param isRough whether a short piece may count as long as one of its neighbours
-   */
+  /** The lengths that would be found, but a block that goes on past their end may count whole. */
   public static long[] mostBytes(
-      Layers layers,
-      long[] objectIds,
-      long through,
-      boolean isRough,
-      BoundedCache<Record, Object> summaries) {
+      Layers layers, long[] objectIds, long through, BoundedCache<Record, Object> summaries) {
+
     long[] bytes = new long[objectIds.length];
     Tally tally = new Tally();
     BitSet cut = new BitSet();
@@ -88,9 +80,6 @@ public final class FoundCurves implements AutoCloseable {
         objectIds,
         0,
         through,
-        isRough
-            ? (cursor, ids, from, to, found) -> cursor.findOrBound(ids, from, to, bytes, found)
-            : Layer.Cursor::find,
         (place, object) -> {
           tally.clear();
           if (!place.count(0, through, tally) && !place.count(0, Long.MAX_VALUE, tally)) {

@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
-import java.util.function.IntConsumer;
 import java.util.function.LongPredicate;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
@@ -43,11 +42,6 @@ public record Layers(List<? extends Layer> layers) implements AutoCloseable {
 
   /** The pieces of a page, and where the next one starts. */
   public record Selection(CurveReader reader, CurvePosition next) {}
-
-  /** {@link Layer.Cursor#find}, or a form of it. */
-  interface Search {
-    void find(Layer.Cursor cursor, long[] objectIds, int from, int to, IntConsumer found);
-  }
 
   public List<Run> runs() {
     return layers.stream().filter(Run.class::isInstance).map(Run.class::cast).toList();
@@ -231,12 +225,8 @@ public record Layers(List<? extends Layer> layers) implements AutoCloseable {
    * Shows the pieces that may have a detection after one exposure, and up to another. It takes one
    * layer at a time, so an object's pieces come oldest first, but not together.
    */
-  void find(
-      long[] objectIds,
-      long after,
-      long through,
-      Search search,
-      ObjIntConsumer<Layer.Place> taker) {
+  void find(long[] objectIds, long after, long through, ObjIntConsumer<Layer.Place> taker) {
+
     for (int object = 1; object < objectIds.length; object++) {
       Invariants.check(objectIds[object - 1] < objectIds[object], "object ids rise strictly");
     }
@@ -249,8 +239,7 @@ public record Layers(List<? extends Layer> layers) implements AutoCloseable {
         Region region = layer.region();
         if (layer.meets(asked) && after < region.through()) {
           Layer.Cursor cursor = layer.objects(wanted, scratch.leaves);
-          search.find(
-              cursor,
+          cursor.find(
               objectIds,
               Bisection.first(objectIds.length, it -> objectIds[it] >= region.fromKey()),
               Bisection.first(objectIds.length, it -> objectIds[it] >= region.toObjectId()),

@@ -382,18 +382,10 @@ final class SegmentShard implements ShardStore {
 
   @Override
   public int[] lightCurveBytes(long[] objectIds, long through) {
-    return curveBytes(objectIds, through, false);
-  }
 
-  @Override
-  public int[] roughCurveBytes(long[] objectIds, long through) {
-    return curveBytes(objectIds, through, true);
-  }
-
-  private int[] curveBytes(long[] objectIds, long through, boolean isRough) {
     noteSearch(objectIds.length);
     try (Layers layers = snapshot(0)) {
-      return Arrays.stream(FoundCurves.mostBytes(layers, objectIds, through, isRough, summaries))
+      return Arrays.stream(FoundCurves.mostBytes(layers, objectIds, through, summaries))
           .mapToInt(bytes -> Math.clamp(bytes, 0, Integer.MAX_VALUE))
           .toArray();
     }

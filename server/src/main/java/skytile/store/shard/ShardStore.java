@@ -128,12 +128,6 @@ public interface ShardStore extends AutoCloseable {
   }
 
   /**
-   * A looser bound, by which a short curve may be as long as a neighbour's. For those it reads no
-   * leaf of the index that has been searched before.
-   */
-  int[] roughCurveBytes(long[] objectIds, long through);
-
-  /**
    * Each object's light curve up to an exposure; an empty one for an unknown object. Blocks that
    * are wholly later are not read. Ids rise strictly.
    */

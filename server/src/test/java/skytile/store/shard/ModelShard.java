@@ -299,11 +299,10 @@ final class ModelShard {
     assertThat(actual.matches().shifts()).isEqualTo(expected.matches().shifts());
     assertThat(actual.extras()).isEqualTo(expected.extras());
     int[] lengths = store.lightCurveBytes(ids, through);
-    int[] rough = store.roughCurveBytes(ids, through);
+
     for (int object = 0; object < ids.length; object++) {
       int exact = expected.ends()[object] - expected.start(object);
       assertThat(lengths[object]).isBetween(exact, through == position ? exact : Integer.MAX_VALUE);
-      assertThat(rough[object]).isGreaterThanOrEqualTo(exact);
     }
   }
 

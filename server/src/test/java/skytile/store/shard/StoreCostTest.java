@@ -130,21 +130,6 @@ class StoreCostTest {
     }
   }
 
-  @Test
-  void roughLengthsOfAKnownFieldCostNoReadAndAreNearTheTrueOnes() {
-    AgedField field = new AgedField(0, 1_000_000);
-    field.age(shard, 30);
-    Slice last = field.fullSlice(31);
-    shard.append(List.of(last), ModelShard.at(31));
-    shard.flush();
-    long[] ids = last.visit().objectIds();
-    int exact = Arrays.stream(shard.lightCurveBytes(ids)).sum();
-
-    assertThat(Arrays.stream(shard.roughCurveBytes(ids, 31)).sum()).isBetween(exact, exact * 3 / 2);
-    assertThat(readsOf(() -> shard.roughCurveBytes(ids, 31))).isZero();
-    assertThat(readsOf(() -> shard.lightCurveBytes(ids, 31))).isPositive();
-  }
-
   private long readsOf(Runnable work) {
     long before = disk.reads();
     work.run();
