@@ -4,11 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static skytile.archive.ArchiveEndToEndTest.clientOf;
-import static skytile.archive.ArchiveEndToEndTest.fails;
 import static skytile.archive.ArchiveEndToEndTest.start;
 import static skytile.archive.ArchiveEndToEndTest.stream;
 import static skytile.archive.ArchiveEndToEndTest.succeeds;
 
+import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -21,6 +21,7 @@ import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import skytile.alert.Recipe;
+import skytile.cli.CommandRun;
 import skytile.client.AlertStream;
 import skytile.client.Client;
 import skytile.client.Endpoints;
@@ -120,15 +121,30 @@ class RecipeRestoreEndToEndTest {
       var table = UploadReader.Part.whole(UploadFormat.CSV, ByteBuffer.wrap(FOURTH.body()));
       Exposure rows = UploadReader.read(new Heading(4, 61_004, Band.R), List.of(table)).whole();
       Path file = Files.write(folder.resolve("rows-4"), ExposureFile.encode(rows));
-      assertThat(fails("resend", file, "--dir", dir)).contains("skytile reopen");
+      resendWaitsForReopening(file, dir);
       Exposure leap = UploadReader.read(new Heading(4, 60_000, Band.R), List.of(table)).whole();
       Path early = Files.write(folder.resolve("rows-4-early"), ExposureFile.encode(leap));
-      assertThat(fails("resend", early, "--dir", dir)).contains("skytile reopen");
+      resendWaitsForReopening(early, dir);
+      assertThat(client.status().lastSaved()).isEqualTo(3);
       Path marker = Files.createFile(folder.resolve("rows-4.unsure"));
       succeeds("reopen", "--dir", dir);
       assertThat(succeeds("resend", file, marker, "--dir", dir)).contains("exposure 4 is saved");
       Upload fifth = new Upload(5, 61_005, "r", Upload.CSV, FOURTH.body());
       assertThat(client.save(fifth, PATIENCE)).isInstanceOf(Outcome.Saved.class);
+    }
+  }
+
+  /** It would go on waiting for two minutes. */
+  private static void resendWaitsForReopening(Path file, Path dir) throws Exception {
+    Process resend =
+        CommandRun.process("resend", file.toString(), "--dir", dir.toString())
+            .redirectErrorStream(true)
+            .start();
+    try (BufferedReader said = resend.inputReader()) {
+      assertThat(said.lines().filter(line -> line.contains("exposure 4")).findFirst().orElseThrow())
+          .contains("waits", "skytile reopen");
+    } finally {
+      resend.destroyForcibly().waitFor();
     }
   }
 
