@@ -1,5 +1,9 @@
 package skytile.publish.send;
 
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.ByteArrayOutputStream;
@@ -68,6 +72,47 @@ class OpenBlockTest {
       block.drop();
     }
     chunk.release();
+  }
+
+  @Test
+  void alertsWhoseHistoriesLieElsewhereHaveTheSameBytes() {
+    for (int seed = 0; seed < 100; seed++) {
+      SplittableRandom random = new SplittableRandom(seed);
+      boolean isTagged = random.nextBoolean();
+      var built = new AlertBytes.Builder(4, random.nextInt(4000));
+      List<byte[]> alerts = new ArrayList<>();
+      for (int row = 0; row < 20; row++) {
+        byte[] alert = new byte[300 + random.nextInt(2) * random.nextInt(100_000)];
+        random.nextBytes(alert);
+        alerts.add(alert);
+        int end = alert.length - random.nextInt(1, 100);
+        SlabRanges history = SlabRanges.copyOf(Arrays.copyOfRange(alert, 200, alert.length));
+        ByteBuffer out = built.begin(300).put(alert, 0, 200);
+        built.insert(history, end - 200);
+        out.put(alert, end, alert.length - end);
+        built.end();
+        history.release();
+      }
+      AlertBytes chunk = built.build();
+
+      OpenBlock block = newBlock(isTagged);
+      ByteArrayOutputStream expected = new ByteArrayOutputStream();
+      for (int row = 0; row < chunk.size(); row += random.nextInt(1, 3)) {
+        assertThat(Arrays.mismatch(chunk.bytes(row), alerts.get(row))).isEqualTo(-1);
+        block.add(chunk, row, row);
+        expected.writeBytes(new byte[isTagged ? 1 : 0]);
+        expected.writeBytes(alerts.get(row));
+        if (random.nextInt(4) == 0) {
+          block.pause();
+        }
+      }
+      block.finish();
+      Set<Slab> slabs = slabsOf(chunk);
+      chunk.release();
+      assertThat(Arrays.mismatch(block.bytes().toArray(), expected.toByteArray())).isEqualTo(-1);
+      block.drop();
+      assertThat(slabs).as("seed %d", seed).noneMatch(Slab::tryRetain);
+    }
   }
 
   private static OpenBlock newBlock(boolean isTagged) {
