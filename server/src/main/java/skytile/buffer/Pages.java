@@ -1,5 +1,7 @@
 package skytile.buffer;
 
+import java.lang.ref.Cleaner;
+import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
@@ -12,6 +14,7 @@ public final class Pages {
   public static final int BYTES = 16 << 10;
 
   private static final int IN_A_SLAB = Slab.USUAL_BYTES / BYTES;
+  private static final Cleaner CLEANER = Cleaner.create();
 
   private static final class Cut {
     final Slab slab = Slab.of(Slab.USUAL_BYTES);
@@ -21,7 +24,7 @@ public final class Pages {
   private final SequencedSet<Cut> withRoom = new LinkedHashSet<>();
   private long takenBytes;
 
-  /** It counts until its last release, and so it must have one. */
+  /** It counts until its last release. As with any slab, the collector takes one that has none. */
   public synchronized Slab take() {
     if (withRoom.isEmpty()) {
       withRoom.add(new Cut());
@@ -33,7 +36,9 @@ public final class Pages {
       withRoom.remove(cut);
     }
     takenBytes += BYTES;
-    return new Slab(cut.slab.view(index * BYTES, BYTES), _ -> free(cut, index));
+    ByteBuffer memory = cut.slab.view(index * BYTES, BYTES);
+    Cleaner.Cleanable freeing = CLEANER.register(memory, () -> free(cut, index));
+    return new Slab(memory, _ -> freeing.clean());
   }
 
   private synchronized void free(Cut cut, int index) {
