@@ -80,7 +80,7 @@ public final class HistorySpool implements AutoCloseable {
 
   /** Lets histories grow by these heads, also where nobody takes their alerts. */
   public void follow(PagedHeads paged) {
-    Heads heads = paged.select(index.holding(paged.keys().objectIds()));
+    Heads heads = paged.select(index.news(paged.keys()));
     for (int row = 0; row < heads.size(); row++) {
       index.learn(heads.keys().objectIds()[row], heads.alert(row), heads.keys().alertIds()[row]);
     }

@@ -11,6 +11,7 @@ import skytile.alert.LightAlert;
 import skytile.buffer.SlabRanges;
 import skytile.exposure.DetectionLayout;
 import skytile.exposure.Ids;
+import skytile.owner.AlertKeys;
 import skytile.spool.SpooledHistory.Prefix;
 import skytile.world.Invariants;
 
@@ -59,11 +60,18 @@ final class SpoolIndex {
     this.heapBytes = heapBytes;
   }
 
-  /** The indexes of those objects that it has anything of. */
-  synchronized int[] holding(long[] objectIds) {
-    return IntStream.range(0, objectIds.length)
-        .filter(at -> recent.containsKey(objectIds[at]) || filed.containsKey(objectIds[at]))
+  /** The rows that a history may learn from. A sheet that is loaded again has few. */
+  synchronized int[] news(AlertKeys keys) {
+    return IntStream.range(0, keys.size())
+        .filter(
+            row ->
+                lacks(recent.get(keys.objectIds()[row]), keys.exposureId(row))
+                    || lacks(filed.get(keys.objectIds()[row]), keys.exposureId(row)))
         .toArray();
+  }
+
+  private static boolean lacks(@Nullable SpooledHistory history, long exposureId) {
+    return history != null && exposureId >= history.wholeBefore;
   }
 
   /** Lets an object's histories learn from a joinable head. */

@@ -63,7 +63,7 @@ final class SpooledHistory {
   private long lastLaterId;
 
   /** It has every detection before this exposure, which spares looking for those. */
-  private long wholeBefore;
+  long wholeBefore;
 
   SpooledHistory(long objectId, DetectionLayout layout) {
     this.objectId = objectId;
