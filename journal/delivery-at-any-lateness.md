@@ -173,15 +173,7 @@ Three people can work side by side, since A, B and C meet only at `HeadPage` and
 5. Rewrite `CatchingUpTest`, `ConvoysTest` and `CrowdedStreamsTest` to bound the work for each delivered byte. Their model charges for requests, and should charge for what the node really does. `norDoFiltersThatAreOverAMinuteAhead` is still the open bug's test.
 6. Expose each reader's lag, and the work for each delivered byte, as metrics.
 
-**B. Pages from end to end** (`heads`, `owner`, `filter`)
-
-1. Add a call that gives a set's pages as they are stored, and make a sheet of them. That drops the listing, the keys in each request, and the unpacking of rows that nobody takes. The call by keys stays for members of 4.1.
-2. Let `Screener` scan the log where it has an exposure. Until sheets no longer name rows by their places, it must list just what a walk lists, and so treat last limits and previous detections as unknown.
-3. Give each column its own checksum, so that a scan reads only what it names. Read declared columns without unpacking rows.
-4. Group small exposures in one file. Each now costs a listing of every owned shard, and a file.
-5. Take look-ups by id, `/v1/outbursts` and the table of objects from the log.
-6. Have a whole stream of short histories use the logged heads, or let one walk give both, and find where the other 4 core-µs of an unread head go.
-7. After a restart the follower begins at the present, and it passes over shards that are catching up. Let it make what it missed when the node is idle, and likewise for a loaded survey's last nights.
+**B. Pages from end to end** is done, and has [its own entry](pages-from-end-to-end.md). It changed the unit, the order and the keys of the head log as they are described above.
 
 **C. One spool** (`spool`, `publish.send`)
 

@@ -52,3 +52,45 @@ Release 4.1 still lists more for a filter on last limits. If such a sheet is lis
 
 **What was missed** has one mechanism, `HeadBackfill`, in place of the follower's list of overtaken exposures. The follower is now just a position. The backfill waits until no exposure has come for a minute, since a cold field takes the disk for longer than a night's cadence leaves it free.
 
+**Pages in order.** On a cold field an owner's four pages shared the disk, and all ended together, so nothing was sent until the whole field had been read. They now share one crew, which takes shards first come, first served.
+Smaller pages and sheets gave a first alert at 0.79 s for 1.04 in a trial on a year-ten field. We kept the sizes, since each sheet costs a sift and a write to every subscriber that it has rows for. The shared crew has not been timed on that field.
+
+## What it measured
+
+`bench scan --shape 1x4 --fields 16 --scale 0.8` has 3.9 million alerts in the page cache, and each filter passes one in 10,000. This is one run of five repeats, on cores that other programs also used. Release 4.1 scanned 0.05 to 0.45 million rows a second.
+
+| filter | million rows a second: median; worst | core-ns a row |
+| --- | --- | --- |
+| `flux` | 27.5; 14.5 | 54 |
+| `rise30` | 34.2; 21.7 | 41 |
+| `score * (peakFlux - baselineFlux) / fluxErr` | 16.1; 7.5 | 77 |
+| `flux - lastLimitFlux` | 18.4; 13.5 | 49 |
+| `flux - prevFlux` | 22.5; 19.6 | 46 |
+
+The scan itself is about a third of that time. A replay takes a tenth of a second, and the compiler, the collector and the alerts that pass have the rest.
+
+Where an unread head's time goes, in a backlog of short histories:
+
+| | share |
+| --- | --- |
+| finding the objects in the index of each unmerged run | 32% |
+| reading their blocks, and decoding them | 27% |
+| the last limit; the outburst score; the other formulas and Avro | 8%; 7%; 9% |
+| packing | 12% |
+
+So the floor of 1.5 core-µs is the formulas and the packing, and the rest is the store's. Only fewer searches would lower it. Walking several visits of a field together would do that in the benchmark, whose 20 fields come round every two seconds, and not in a night. We did not build it.
+
+## Wrong guesses
+
+- That a set whose file was pruned could be forgotten. On a nearly full disk, each of twelve readers of a part then had the whole exposure made again, and delivery took about four walks a row. The newest 1,024 sets now stay known whatever becomes of their files, and a set is made again only where it would be kept, or for a failed owner.
+- That a walk's histories could give way once all of them had been read. Rows that the spool serves, and rows with no history, are never asked for. So the room filled, and over half of the walks kept nothing. They now give way once a reader has touched them or gone past them.
+- That a filter over the past would be screened. Where a whole stream had lately passed, it took that stream's sheets, at 1,000 core-ns a row, of which 600 went on telling the spool of heads that it already had. A replay now takes shared sheets only where their hits know its filter, and the spool is told only of rows that are news to it.
+- That steps in the pool of queries are free. While other programs fill the cores each step waits, and with two more of them a filter took 3.6 times as long as the whole stream in `StarvedQueriesTest`. The screener's first thread now scans pages too.
+
+## What remains
+
+- A new filter that starts fewer than 120 exposures back, where others have just read, still loads whole sheets. A screen would cost it a tenth or less, but its histories would not be shared.
+- Short histories travel to the owner as heads and come back as whole alerts. A call for the histories alone would save about 450 bytes a row on the link.
+- Scans from the disk, on three nodes, and of a real month have not been timed.
+- Stored running states were not tried.
+- `owner` and `heads` have grown by about 1,200 lines. The old calls could not go: a member of release 4.1 makes them, and exposures older than the log need them.

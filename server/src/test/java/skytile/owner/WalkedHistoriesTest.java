@@ -51,7 +51,7 @@ class WalkedHistoriesTest {
   }
 
   private AlertKeys walkNext() {
-    long id = shard.visit(60_000 + shard.store.applied(), Integer.MAX_VALUE);
+    long id = shard.visit(60_000.0 + shard.store.applied(), Integer.MAX_VALUE);
     AlertKeys rows = shard.alerts(id, id);
     shard.reading().walk(rows, null, kept, tag);
     return rows;
