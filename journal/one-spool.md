@@ -35,6 +35,30 @@ These are single profiles of `bench paced` on three nodes of a Zen 5 machine, sl
 | reading histories from the store | 0.60 | 0.23 to 0.39 |
 | reading and writing the spool's files | none | 0.18 to 0.20 |
 
+## The headline is still missed
+
+`bench paced --shape 3x8 --seconds 10` ran on an idle Zen 3 machine, without waiting for idle nodes. It had the spool at 704 MiB and readers that hold only a position, but not yet sheets of pages. Every subscriber got the right bytes.
+
+| small writes | 99th percentile: whole stream and broad filters | narrow filters | the nodes' core-seconds, for 50 exposures |
+| --- | --- | --- | --- |
+| in the usual turns | 11.6 s; 8.8 s | 8.4 s; 1.8 s | 315; 263 |
+| in shorter ones | 9.7 s; 10.3 s | 4.7 s; 7.3 s | 291; 291 |
+
+That is over 5 core-seconds an exposure, as in 4.1.0, where the aim is 2.8. The host took time from all but the run of 263. The cores were full while the uploads lasted, and the large streams bore the shortage.
+A profile of that run caught only half of its samples. These are its shares.
+
+| part | share | what could be done |
+| --- | --- | --- |
+| sockets | 27% | It comes to about 0.7 core-ns a byte there, and was 0.33 on Zen 5. So the target's 9 GB/s alone take 6 of its 14 cores |
+| rendering, and its streams' other work | 16% | Deflate is a quarter of that |
+| reading the field for the first time, on three nodes | 6% | It is paid once, but within the seconds that set the 99th percentile |
+| unpacking and scanning heads again, for streams that had fallen behind | 7% | Sheets of pages have since made both far cheaper |
+| the spool's files | 3 to 4% | More memory |
+| compiling and collecting | 10% | The rehearsal has no history long enough to be sent from its pages |
+| saving, matching, heads, sifting, cursors and waking threads | the rest | No single step is over 3% |
+
+A quarter of a crowded exposure reached one reader of a 3x3 cluster in 0.46 s, and in 0.45 s with 4.1.0. One node's three cores bound both. It took 2.0 core-seconds against 1.5.
+
 ## Turns stay as they are
 
 [Small writes](small-writes-take-turns.md) wait up to 0.6 s, which is most of the target's second. We built shorter turns, and ran the readers in Python against both, on 3x8 with 5,000 filters and 100,000 alerts a second. One run each.
@@ -57,5 +81,7 @@ So the shorter turns tip such readers over, and the longer ones meet the target 
 
 ## What remains
 
+- `bench paced` has not been timed at full size with sheets of pages, nor with a node that dies. Nor has a whole crowded exposure, to one reader or to a crowd.
+- `Loan` stays, though a full spool leaves it nothing to lend. Time `bench json` without it.
 - Deflate could keep stretches of a history as JSON does. By arithmetic that saves three fifths of its time in a stare, which is 2% of the node's, and costs a quarter more and 3% of bytes where fields do not return. Zstandard could not: some readers take only a block's first frame.
 - The account still weighs a scattered row by a constant, and not by what its reading cost.
