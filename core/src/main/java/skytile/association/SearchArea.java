@@ -107,6 +107,14 @@ public record SearchArea(long[] ranges, long[] masks) {
     return new SearchArea(rest, Arrays.copyOfRange(masks, range, masks.length));
   }
 
+  /** Its ids up to this one, which it holds. */
+  public SearchArea upTo(long id) {
+    int size = rangeFrom(id) + 1;
+    long[] first = Arrays.copyOf(ranges, 2 * size);
+    first[2 * size - 1] = id + 1;
+    return new SearchArea(first, Arrays.copyOf(masks, size));
+  }
+
   /** The first range that ends past an id, or {@link #size}. */
   private int rangeFrom(long id) {
     return Ranges.boundsUpTo(ranges, id) / 2;

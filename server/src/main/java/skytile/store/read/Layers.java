@@ -160,7 +160,9 @@ public record Layers(List<? extends Layer> layers) implements AutoCloseable {
    * Of a run's histories it reads only the pieces that end after the exposure, or all if it has no
    * sums.
    */
-  public KnownObjects objects(SearchArea area, long through, int limit) {
+  public KnownObjects objects(SearchArea wanted, long through, int limit) {
+    SearchArea area = wanted;
+    KnownObjects first = KnownObjects.NONE;
     RunningSums sums = new RunningSums(Math.min(limit, 3 * area.size()));
     for (Layer layer : within(area.ranges(), through)) {
       switch (layer) {
@@ -171,10 +173,13 @@ public record Layers(List<? extends Layer> layers) implements AutoCloseable {
         default -> sums.addAll(new Layers(List.of(layer)).sumHistories(area, through, limit));
       }
       if (sums.objects() > limit) {
-        sums.addAll(sums.finish().resized(limit));
+        first = first.plus(sums.finish()).resized(limit);
+        // The oldest layer is the densest, so the others would be searched far past what is kept.
+        area = area.upTo(first.ids()[limit - 1]);
       }
     }
-    return sums.finish();
+    KnownObjects all = first.plus(sums.finish());
+    return all.resized(Math.min(limit, all.size()));
   }
 
   /** The index's sums, less what the exposures after this one added. */
