@@ -20,6 +20,22 @@ With the spool and the new matching under it, the third row gave 1.97 and 2.37 s
 **The aim of 1.2 s is missed, and that of 18 KB is met.** The disks finish at about 0.95 s. But an owner's pages of heads all end together, so nothing is sent before then, and sending takes 0.6 s.
 The trial shows what overlapping them gains. It is not kept, since its cost for short histories was not measured.
 
+The migrated store's alerts passed the verifier, as did those of a tenth of a crowded field.
+
+## A whole crowded field
+
+It has 400 million detections, and takes 12 GB. `load bench crowded-aged` made it in 96 core-minutes, with 64 shards and a load's merges. The verifier is too slow for it, so **these alerts were not verified**.
+Each is one exposure, on twelve cores for everything. To fit the disk, a shard's two later replicas shared their files. The first build of the table of objects and of past heads was turned off.
+
+| | decided, s | wait, s | MB read | KB an alert |
+| --- | --- | --- | --- | --- |
+| unannounced | 9.2 | 30.0 | 7,290 | 18.2 |
+| announced 20 s ahead | 5.7 | 17.7 | 820 after the upload | |
+
+**Both aims, of 12 and 3 s, are missed by far, and the disks are not the cause.** They gave a sixth of their speed during matching, and half of it afterwards. Even announced, 5.3 GB took 11 s to reach the one subscriber.
+Matching gets some 20 million nearby objects in pieces, and each piece took as many from every level as from the densest. Stopping the later levels where the first one ends cut those reads from 734 to 330 core-ms on eight shards. That came after the table.
+What is left for matching is to choose each detection's eight candidates in the store, and not to send a whole cell's objects.
+
 ## Junk apart
 
 Of a field's 8 million objects, nine in ten were seen once. A leaf packed each field at the width of its widest entry, so one star made every entry 20 bytes. And junk's blocks lay between the curves, where reading through gaps took them along.
@@ -58,7 +74,7 @@ A full disk's reads wait over 10 ms, and a cold call takes over 2 s. Both looked
 | Each disk against its peers' | The best sign, but only a busy peer has a speed to compare |
 | **The kernel's count of the process's reads, against 60 MB/s** | Built. A read is still hedged once it is 15 s overdue |
 
-Disks that all give under 60 MB/s still hedge each other.
+Disks that all give under 60 MB/s still hedge each other. The gain was not timed by itself, but the crowded field was read only once, where 4.1 read a tenth of it two and a half times.
 
 ## Pointings
 
@@ -83,5 +99,5 @@ A night's merges kept away from large levels by a ratio lower than the day's. Th
 
 - Adding up a search's objects by merging sorted stretches, in place of a hash table, took 132 ms for 161 on a tenth of a crowded field. On young fields it was no quicker, and made 1.8 times the garbage.
 - The bench first restarted the nodes and warmed them with four exposures. The compiler then took a third of the timed processor time, and with 19 it still takes a quarter.
-- Stored running states were not built. Narrow filters alone still wait for all the histories, about 1 s.
+- Stored running states were not built. Narrow filters alone were not timed, but must still wait for all the histories.
 - Every replica still packs its own runs.
