@@ -40,6 +40,10 @@ We added homes to the model of [exposure files](exposure-files.md). Either file 
 | a drop needs no receipts for files; or only most | 35,786; 35,378 | a loss |
 
 The simulation now has clusters of six to eight founders whose every burst gets homes. Its audit holds the disks against the rule at each entry.
+On the last code, 400 such seeds passed, as did 400 with bursts on the usual clusters, 100 over three sites, and 799 of 800 plain ones.
+
+Seed 10641 fails the audit of the tiles, and has no home. Disks were short, and the leader had given up node 0, whose absence had grown with jumps of the clocks. So it raised the watermark without the newcomer that was to replace that node.
+All three earlier replicas had synced it. The audit counted node 0 as present, since it had run for a second while the leader of the time was paused. We take the audit to be wrong there, and have left it as it is.
 
 ## What it gains
 
@@ -63,6 +67,7 @@ The same profile on three nodes answers where else a row's cost could fall on th
 
 ## What is left
 
+- Homes were not timed against the voters on a quiet machine, nor run on separate ones.
 - A lost decision is worked out again only by a node that has the log. If all three copies of one at home are lost and none of those nodes votes, `go-on` passes it if the tiles have it, and otherwise cuts there.
 - A mirror's feed reads through a voter, which then fetches each file of a backlog.
 - An exposure of over 450,000 rows still goes to the voters, since one node would hold all its slices.

@@ -82,3 +82,4 @@ The floor is 0.75 s and three round trips, which is 1.2. With five voters the fi
 
 Five voters of one site keep Ratis's timers, so nothing changes on one starved machine. A far leader that pauses for 0.8 to 1.3 s now always loses the lead, as among three voters, where it often did. Two false alarms still lengthen that to 2 s.
 A far voter with a slow disk may need one more vote, which is 0.9 s.
+The whole wait, from an upload to its alerts, was not timed again.

@@ -19,6 +19,9 @@ We sampled the nodes' threads, with the kernel's time, while 1,500 such exposure
 The first three rows did not change, and show that the second run was a seventh slower throughout. So groups took a little over a third off the four rows in bold, and by themselves they did not raise the rate at all.
 We had expected the files to be the wall. They were a twenty-fifth of the cost. Heads and matching were mended at the same time, by [other](one-matcher-for-a-batch.md) changes.
 
+With those changes too, the same load cost 35 core-ms an exposure to publish, where it had cost 55, and 55 to deliver, where it had cost 74. Seven to nine of those were the compilers, on nodes a minute old.
+These are single runs on a machine with five times more work than cores, which give no rate. **So the aim of 20 is not shown.**
+
 ## The options
 
 | option | for | against |
