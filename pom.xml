@@ -81,7 +81,7 @@
         <version>3.6.1</version>
         <configuration>
           <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Xmx4g -XX:TieredStopAtLevel=${test.fork.jit}</argLine>
-          <!-- For the nodes, brokers and commands that tests start. Netty watches every buffer for a leak. -->
+          <!-- For the nodes and commands that tests start. Netty watches every buffer for a leak. -->
           <environmentVariables>
             <JAVA_TOOL_OPTIONS>-XX:TieredStopAtLevel=${test.jit} -Dio.netty.leakDetection.samplingInterval=1</JAVA_TOOL_OPTIONS>
             <XDG_STATE_HOME>${project.build.directory}/state</XDG_STATE_HOME>

@@ -65,13 +65,6 @@ groups:
         annotations:
           summary: The backlog is past half of the bound at which exposures are refused.
 
-      - alert: SkytileKafkaStopped
-        expr: max(skytile_kafka_stopped) == 1
-        for: 30s
-        labels: {severity: page}
-        annotations:
-          summary: Kafka gets no alerts. "skytile status" says why.
-
       - alert: SkytilePastCapacity
         expr: skytile_delivery_late_seconds > 10
         for: 30s

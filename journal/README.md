@@ -180,7 +180,7 @@ These are the newest, and overtake what other entries say of the resolver, of ch
 | [A mirror's outlook](mirror-outlook.md) | Waiting orders are kept twice, and taken only from the mirror's own history |
 | [No batch after a gap](kafka-no-batch-after-a-gap.md) | A broker shows, on a batch's own connection, that it holds all before it |
 | [What a topic is owed](kafka-what-a-topic-is-owed.md) | Each Kafka topic has its own filters' history, checks and halts |
-| [The nodes answer Kafka's consumers](kafka-front.md) | Dense offsets from stored counts, which jump at a fork, and Kafka's own coordinator behind a fenced store. It lists the steps that remain before it replaces the publisher |
+| [The nodes answer Kafka's consumers](kafka-front.md) | On HTTP's port, with dense offsets from stored counts, and commits in the log. It **overtakes** the publisher and every other page on Kafka |
 
 ### Running a node
 

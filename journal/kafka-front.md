@@ -1,23 +1,18 @@
 # The nodes answer Kafka's consumers
 
-**State:** the front is built as far as "What is built" says, and only its tests start it. The publisher serves users until [the remaining steps](#the-remaining-steps) are done.
+**State:** every node and mirror serves consumers, and the publisher is deleted. [The manual](../docs/internals/kafka.md) says how it works. This page says why, and [what remains](#what-remains).
 
 ## The problem
 
-The publisher keeps an exact copy of the alerts in a system that it does not control. That took 6,944 lines, gave 59 bugs, and broke the minute in two fault records.
-A filter of one's own needs the operator and a rolling restart. A prototype showed that stock consumers can read from a node that stores no record at all, if it can name each alert by a dense offset.
+The publisher kept an exact copy of the alerts in a system that it did not control. That took 6,944 lines, gave 59 bugs, and broke the minute in two fault records.
+A filter of one's own needed the operator and a rolling restart. A prototype showed that stock consumers can read from a node that stores no record at all, if it can name each alert by a dense offset.
 
-## What is built
+## One port
 
-| package | owns | start at |
-| --- | --- | --- |
-| `publish.offsets` | The stored counts, and the ranges of offsets. It is pure | `TopicOffsets` |
-| `publish.topic` | Counting each exposure, and reading a partition through `publish.pull` | `CountedTopic`, `PartitionReader` |
-| `serve.coordinator` | Kafka's group coordinator, its writer and loader, and the fenced state | `ConsumerGroups`, `CoordinatorState` |
-| `serve.kafka` | Sockets, limits, TLS, SASL and 20 kinds of request | `KafkaSession`, `KafkaRequest` |
+The plan was a fourth port, and a listener whose lines repeated HTTP's. But a Kafka request begins with the high byte of its length, which is zero, and no request of HTTP does. So `ProtocolSwitch` looks at the first byte behind TLS, and hands the connection over.
+The listener, the certificates, the brake on accepting and all three limiters then exist once. No firewall changes, a mirror needs no option, and no cluster whose nodes lie three ports apart breaks. The cost is that an operator cannot close Kafka's port alone.
 
-Four things are handed in, and only tests supply them so far: the `BrokerView`, the list of `TopicDefinition`s, the `CoordinatorStore` and the `KafkaLogins`. `TestFronts` shows the wiring.
-Netty's loops only move bytes. Each request and each topic's counter has a virtual thread, so that code is plain and blocking, and the simulation does not run it.
+With `kafka=embedded` every node also binds the old address with `SO_REUSEPORT`, so it answers while any node lives.
 
 ## Offsets
 
@@ -33,12 +28,20 @@ Each timeline has a range. It begins at its fork's milliseconds since 2025, time
 
 If a fork's clock is behind, its range begins 4 billion offsets above the last known one. A range that a restore has forgotten is kept apart by the clock alone.
 
-An offset in a gap resumes at the next range, and one past the end waits. `OFFSET_OUT_OF_RANGE` is only for a negative offset, and no leader epoch ever ends, so no client resets or truncates.
+An offset in a gap resumes at the next range, and one past the end waits. `OFFSET_OUT_OF_RANGE` is only for a negative offset, and there are no leader epochs, so no client resets or truncates.
 A record's header `skytile-timeline` names its range's timeline. Its timestamp is the exposure's `mjd`, or an earlier exposure's if that is later. That is TAI, so a seek by UTC starts 37 s early and skips nothing.
 
-**One case is open.** Restore a backup of exposure 10, go on, and then restore a backup of exposure 20 of the *first* history. The survey has now forgotten the second timeline.
-A consumer that read there resumes at the newest fork, and never gets the first history's 11 to 20. Those have lower offsets than its own, so no fetch can give them. The same backup twice, or an older one, is right.
-The model asks of such a consumer only that it gets the present timeline. An offset that lies implausibly far into a gap could be refused, but then a stock consumer resets to the end, which is worse. Step B6 has the remedy.
+**One case needs the operator.** Restore a backup of exposure 10, go on, and then restore a backup of exposure 20 of the *first* history. The survey has now forgotten the second timeline.
+A consumer that read there resumes at the newest fork, and never gets the first history's 11 to 20, whose offsets are lower than its own. The same backup twice, or an older one, is right.
+
+| remedy | outcome |
+| --- | --- |
+| Refuse an offset that lies implausibly far into a gap | A stock consumer then resets to the end, which is worse |
+| Serve the missing alerts at spare offsets just below the new range | It must know where the forgotten timeline forked, and only that consumer's offset could say. 27 bits of time and 36 of count leave no room for it |
+| Give such a consumer the whole topic again | Safe, but every second restore of one backup would repeat years |
+| `--reread-after 10` on `restore` and `promote` | Chosen. The fork numbers the exposures past 10 anew. With it, the model's stopped consumers lack nothing, and without it they lack those |
+
+It is a field beside the fork's place, and not a lower place, since streams and mirrors know that 11 to 20 are unchanged.
 
 ### The marker lost alerts
 
@@ -57,20 +60,27 @@ Every node counts every topic itself, and the counts are a cache that costs time
 A page that fails its checksum is deleted, and counting starts again from there. Meanwhile readers wait, and a request for the end waits for the last decided exposure or is refused.
 
 Logging the counts lost: 300 topics would add about 10 KB to every exposure's entries, and mirrors would need them in the feed.
-Past the head log, counting again is a replay. So pages must reach backups, and a new node must copy them from a peer (step A3). They need no agreement for that, since any whole page of a known timeline is right.
+Past the head log, counting again is a replay. So a node that is behind first copies pages from two peers, and a backup copies them by the same code. They need no agreement, since pages end at the same rows everywhere, and any whole page of a known timeline is right.
+
+Counting `alerts` lists every row, and on every node that would cost each survey its rows times its nodes, Kafka or not. So a counter without a filter rests while nobody reads it on that node, and wakes about every five minutes. It then takes what a peer has counted, so the cluster lists each row about once.
+A benchmark of under two and a half minutes therefore never pays for it. Its cost at a saturating load is not measured.
+
+kcat's `-e` stops at the high watermark, and at first it ended with nothing while a counter caught up. A node that knows of an uncounted exposure now reports a watermark one past its counts.
 
 ## Who leads a partition
 
-Any node can serve any partition, so leading only spreads the load, and needs no fence. A topic's partitions go round the members, from a place that its id picks. Only those of a node that is not live move.
-A node that cannot count or stream answers `NOT_LEADER_OR_FOLLOWER`, on which every client keeps its offset and asks again.
+Any node can serve any partition, so leading only spreads the load, and needs no fence. A node that cannot count or stream answers `NOT_LEADER_OR_FOLLOWER`, on which every client keeps its offset and asks again.
 
-The log's leader should make the view from its heartbeats, and send it with their answers. Its epoch is the larger of the last one plus 1 and the seconds since 2025, since clients ignore an epoch that falls, as a counter would at a restore.
-A node that is out of touch must close its Kafka connections, or it would go on giving out its old view. A mirror is a cluster of one.
+The first design had leader epochs, which had to rise across restores, and so came from the clock. But epochs exist to tell a client that its offset now names another record, and here none does. With -1 throughout, all five clients pass, and the epoch, its checks and one kind of request went.
+
+The view does not ride on the heartbeats. Each node keeps one report waiting at the leader, for up to a second. That is a fifth of the heartbeats' messages, carries a change of topics within 200 ms, and stays out of the simulated logic.
+The answer follows a quorum read, or a leader that is cut off would tell clients that it alone is left.
+
+A consumer that subscribed right after `topic add` was told that the topic was unknown, and kcat gave up. A node now reads the ledger before it says so.
 
 ## Consumer groups
 
-Kafka's own coordinator runs on one node, with one partition, and stores members as well as offsets. It is made only when that node is chosen. It should be the log's leader.
-Its 14 jars are on every node's class path, and were already in the release for the embedded brokers.
+Kafka's own coordinator runs on one node, with one partition, and stores members as well as offsets. It runs on the log's leader, and only once a consumer asks.
 
 | store | verdict |
 | --- | --- |
@@ -80,9 +90,11 @@ Its 14 jars are on every node's class path, and were already in the release for 
 | Entries in the one log, paced | Chosen. It survives just what exposures survive, with no new protocol |
 
 One write is in flight, it has at most 256 KiB, and 50 ms pass before the next. So the log gets at most 20 such entries a second, however many commit, and an exposure's entry is behind at most one.
-A consumer that commits after every record gets 20 a second. The state must stay out of the outlook, the feed and backups. **This has not been measured on the real log.** If uploads notice, the second group fits behind the same interface.
+A consumer that commits after every record gets 20 a second. The state stays out of the feed and backups.
+The log used to be trimmed only when exposures' files were freed, and commits go on all day, so 16 MiB of them now start a trim too. A mirror has synced files instead.
 
 **The fence** is in `CoordinatorState`, where writes are ordered. A claim begins an epoch and returns the whole state, and only that epoch's writes count, each in its turn. A commit is answered only once its write has counted.
+The epoch is random: with a counter, a deposed leader could read back its successor's as its own.
 After any write that fails, the coordinator is dropped and a new claim loads the truth. A deposed coordinator can still show an older offset, which only repeats alerts.
 
 A group is stored as `LOGIN/ID`, so logins cannot reach each other's groups. All anonymous clients share theirs. Offsets outlive their topic, so a group starts at the beginning of one that is made again. They expire after 90 days without a member.
@@ -97,64 +109,63 @@ A group is stored as `LOGIN/ID`, so logins cannot reach each other's groups. All
 | unsent answers | the share of that name | A fetch stops early. Stalled clients are evicted |
 | one alert | half of that share | `MESSAGE_TOO_LARGE`. It is never skipped |
 | a group | 1,024 members, and 256 KiB for their record | The coordinator refuses |
-| the groups' store | a size that the wiring gives, and 4 MiB queued | What would grow it is refused, with the rest of its batch |
+| a login's stored groups, and its pace of joins and commits | in the manual | Refused or delayed before the coordinator sees it |
+| the groups' store | 32 MiB, and 4 MiB queued | What would grow it is refused, with the rest of its batch, which may be other logins' |
 
 The fuzz test found two faults in `kafka-clients`. Its keyed arrays take quadratic time when keys repeat, so that the test of 60 KB requests did not end in five minutes. Hence the bound on arrays.
 And its refusal of a `Produce` throws if the records are null.
 
 Kafka's own SCRAM server turned away Debian's kcat (librdkafka 2.0.2), which puts its nonce in front a second time. `ScramChallenge` uses Kafka's messages and hashes, and accepts a nonce that ends with ours.
 
+## Groups, topics and notices
+
+Groups and topics are declarations, so they reach backups, mirrors and a promotion with no new code. But declarations rode in every read of the outlook and every poll of the feed, and 300 groups with a topic each make about 270 KB.
+A reader now names the mark of the lists that it has, and is sent them only when they have changed. That also let one declaration grow to 256 KiB, so a watchlist lies in its topic's document, deflated.
+
+`group add` drew the token on the node at first. The client asks a second node when the first is slow, and on a loaded machine the 189th group got a 409 from its own first try. The caller now draws the secret.
+
+Notices could not be derived from the ledger's state: a withdrawal has no place among the declarations, and a resend reorders those that wait. As declarations they would fill that room for good. So the ledger numbers them as it applies commands, and keeps the newest megabyte.
+
 ## What was measured
 
 | check | result |
 | --- | --- |
-| The model of offsets: forks, restores, topics made again, power cuts and rot | 10,000 seeds pass. Four planted faults fail 109, 91, 39 and 4 of the suite's 150 |
-| A real node, a mirror and two fronts: Java and kcat against the HTTP stream | The same keys, bytes and order in all 8 parts of 8,400 alerts. kcat also agrees on a filtered topic, from within an exposure |
-| kcat reads 800 MB of made-up alerts of 10 KB, on three shared cores | 0.7 to 1.25 s, and 1.7 core-ns a byte in the warm server |
+| The model of offsets: forks, restores, topics made again, copied pages, power cuts and rot | The suite's 150 seeds pass. Before copies and `--reread-after`, 10,000 did, and four planted faults failed 109, 91, 39 and 4 of the 150 |
+| Java, kcat, confluent-kafka 2.3, kafka-python 2.3 and aiokafka 0.10 against the HTTP stream, through faults and four restores | Each has every alert, and no offset names two. kafka-python 2.0.2 hands out each marker as a record. aiokafka 0.7.2 once hung in `stop()`, and 0.10 has not |
+| The longest pause of those five, with three nodes on busy cores | 1.4 to 1.8 s if the leader is killed, 2.4 to 4.0 s if a follower is, 3.0 to 7.2 s if the leader freezes, and 1.7 to 4.2 s if it is cut off from its peers. The cut was made once by hand, with `nft` |
+| `kafka-consumer-groups` | The lag is 0 after 1,000 exposures that pass nothing, and then exactly the 200 alerts that follow |
+| MirrorMaker 2 (4.4) into a real broker, by hand and without TLS | The first copies are the stream's, through kills of the leader, the broker and MirrorMaker |
 
-The prototype took 0.5 to 0.9 core-ns a byte. Ours copies each byte five times: into the value, the batch, the partition's records, the answer and the socket's buffer.
+`GroupsBench` gives 300 groups their uneven shares of an exposure of 400,000 rows, 299,400 alerts in all, from three nodes. Each range is of four to twelve exposures. Both ways give the same checksum, and an upload takes 0.11 to 0.21 s throughout.
 
-By hand, five more clients read a made-up survey in a group: through a restart before a fork, a live fork, and the loss of the coordinator's front.
+| machine and code | way | median wait, s | longest wait, s | core-seconds |
+| --- | --- | --- | --- | --- |
+| 12 cores, release 4's streams | HTTP | | 0.8 to 1.1 | 10 to 13 |
+| | Kafka, at first | | 2.0 to 2.2 | 21 to 25 |
+| 32 cores, the new streams and heads in pages | HTTP | 1.2 to 1.3 | 2.4 to 2.8 | 33 to 41 |
+| | Kafka | 2.4 to 2.9 | 3.1 to 3.4 | 46 to 53 |
+| | Kafka, with all of a topic's partitions on one node | 2.0 to 2.7 | 2.9 to 3.8 | 44 to 61 |
+| | three real brokers, from the first record produced | 0.5 | 0.8 to 0.9 | 10 to 13 |
 
-| client | result, of 720 alerts |
-| --- | --- |
-| confluent-kafka 2.14, with either group protocol | Each once |
-| kafka-python 2.3.0 | Each once |
-| kafka-python 2.0.2 | It also hands out each marker as a record, so the manual must ask for a newer one |
-| aiokafka 0.7.2 | Each once. It then hung in `stop()`, just after the coordinator's loss. The cause is not known, and no newer release was tried |
+The brokers only pass on bytes that are already made. The aim was 1.5 times HTTP. The last group's wait is 1.25 times, and the processor time 1.4 times, but the median group's wait is 2.2 times.
+**The ratio passes only against an HTTP that got slower**, for a reason that has not been profiled. Kafka adds 11 to 14 core-seconds in both settings, and against the first HTTP it missed, at 2.1 times.
 
-Not tried at all: a front inside a node's process, a real fork, a frozen node, an alert that is read in parts, and MirrorMaker.
+Between the two, a reader began to wake its fetch only when it is full or an exposure ends, and counters stopped polling. What that gained by itself is not known.
+A profile had put a third of the time in requests, most of them empty fetches. But leading a topic from one node, which leaves a third of those, gained nothing, so partitions stay beside their shards.
 
-## The upgrade from the publisher
+## The upgrade
 
-1. The operator names an exposure N that is not saved yet. Until then a survey that publishes does not get release 5's feature level.
-2. That declares `alerts`, and each topic of `kafka-topics`, with N as the first exposure and the present as its time. So every old offset lies in the gap below the first range, and resumes at N.
-3. The old leader's publisher must have completed the exposures before N. If it has gone further, those alerts only repeat.
-4. A consumer reads its old topic to the end, and then changes its addresses. Its offsets stay on the old brokers, so it must start with `auto.offset.reset=earliest`.
+A node whose settings name brokers, or that embeds them and has an earlier release's folder, refuses to start before it labels that folder. `kafka-handover` then declares `alerts` and the settings' topics from that exposure, with the present as their time, so every old offset lies in the gap below and resumes there.
 
-Partitions now follow `part=I/N`, and not the key's hash. An object's order therefore holds across the change only for a consumer that finishes the old topic first. Embedded brokers must run until their consumers have done so.
+The first plan had the operator name an exposure that is not saved yet. But the publisher is gone from the first upgraded leader on, so nothing would fill the old topics up to it. The operator now names one that the old topics have reached, and the overlap only repeats. No node can check that number.
 
-## The remaining steps
+A mirror is upgraded before its cluster, so it serves a survey that has no timelines yet. A loss of release 4 would use offsets again there, so the mirror then makes its topics anew.
 
-A and B can be done side by side. A owns `publish.offsets`, `publish.topic`, fetching and `node`. B owns `serve.coordinator`, `GroupAnswers`, logins and the ledger's part.
-A1 comes first, since B's tests on real processes need it.
+## What remains
 
-**A. Nodes, topics and delivery**
-
-1. Start the front in `Frontend`, on a fourth port of each member, with the view as above. Give it HTTP's limiters for requests, answers and connections, and `AcceptBrake`: `KafkaLimits.ofProcess` makes a second set, and ignores descriptors. Share the code that listens.
-2. Declare topics with `DeclarationKind`: `PUT` and `DELETE /v1/topics/NAME`, the command line and Python. The document holds the `TopicOrigin`. A watchlist or region is too large for it, and needs a file that it names by hash. Add JSON values, the registry's subjects and versions, and a bound on a past start.
-3. Put counts into backups, loads and a new node's first start. Delete a topic's folder once a quorum read shows that it is gone. Counters that catch up should take turns, since each is one of a node's 64 replays, and cannot be evicted.
-4. Count the 256 KiB that each open partition reads ahead in a share of memory. A consumer that is behind takes a replay for each partition, so eight such consumers fill a node: read its partitions through one stream, or count them as one. Close the readers of a connection that has stopped fetching. Run requests at delivery's niceness, which virtual threads lack.
-5. Test an alert that is read in parts, and log one that is too large. Add the topic `notices`.
-6. Write records straight into the socket's buffer, and try compression. Then time 300 groups beside HTTP and a real broker.
-
-**B. Groups, faults and the take-over**
-
-1. Make `CoordinatorStore` two kinds of entry in the log, behind the feature level, with the state and its epoch in snapshots. A mirror needs a synced file instead. Measure uploads while 300 groups commit.
-2. Declare groups with tokens, and keep both SCRAM credentials in the document, for `KafkaLogins`. Count a login's connections under its group, and not its address.
-3. Admit a request before the coordinator sees it: cap each login's groups and members, and give anonymous groups a cap and a shorter life. **Until then, members that are still joining take memory without a bound, and one client can fill the store.** Kafka's code also logs an error for a full store, and for some senseless joins.
-4. Add `DescribeConfigs` and `DescribeAcls`, and try `kafka-consumer-groups` and MirrorMaker 2. Its recipe must allow for timestamps that are far from now.
-5. On real processes, with all five clients: a killed node (5 s), a frozen or cut-off one (15 s), and a history that is resent, replaced or lost twice. Find out why aiokafka hung.
-6. Close the open case of offsets. Let `restore` and `promote` be told the earliest exposure at which any forgotten timeline forked, and fork there: the exposures after it then get new offsets, and at worst repeat.
-
-When all of that passes: the upgrade, the manual's pages, and the deletion of the publisher and the embedded brokers.
+- **A flood is not shown to cost others under a tenth.** `GroupsBench` with `-Dskytile.flood=true` adds a group without limits, whose 20 consumers replay `alerts` and commit after each poll. It did not end in the 100 s that it was given, where the plain run takes 80, and nearly twice the processor time was used. Replays and requests need a fair share by group, and not only the limits that an operator sets.
+- **Kafka's own 13 core-seconds an exposure stay open.** Once HTTP is as fast as it was, the ratio will miss again. Each partition is a stream of its own, so 300 groups are 2,400 streams. One reader for a connection's partitions of a topic should cut the median wait. A fetch also waits until its exposure is counted.
+- A partition's read-ahead of 256 KiB counts in no share of memory. Requests run at the priority of queries. Batches are not compressed.
+- A watchlist or region must fit in 250 KiB once deflated, which is about 15,000 positions. Topics have no `matches=true` and no catalogues.
+- A mirror does not serve groups' topics, and a promoted mirror's own topics must be set again.
+- Untested: an alert so long that it is read in parts, a follower that is frozen or cut off, and MirrorMaker over TLS. The suite holds pauses only to the minute, unless `-Dskytile.quiet=true` is given.

@@ -17,6 +17,9 @@
     <dependency><groupId>skytile</groupId><artifactId>skytile-referee</artifactId><version>${project.version}</version><type>test-jar</type><scope>test</scope></dependency>
     <dependency><groupId>skytile</groupId><artifactId>skytile-server</artifactId><version>${project.version}</version><type>test-jar</type><scope>test</scope></dependency>
     <dependency><groupId>skytile</groupId><artifactId>skytile-observatory</artifactId><version>${project.version}</version><type>test-jar</type><scope>test</scope></dependency>
+    <!-- The brokers that the benchmarks compare with -->
+    <dependency><groupId>org.apache.kafka</groupId><artifactId>kafka_2.13</artifactId><version>${kafka.version}</version><scope>test</scope></dependency>
+    <dependency><groupId>org.apache.kafka</groupId><artifactId>kafka-server</artifactId><version>${kafka.version}</version><scope>test</scope></dependency>
     <dependency><groupId>org.postgresql</groupId><artifactId>postgresql</artifactId><version>42.7.15</version><scope>test</scope></dependency>
   </dependencies>
 </project>

@@ -11,9 +11,6 @@
     <dependency><groupId>skytile</groupId><artifactId>skytile-server</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>skytile</groupId><artifactId>skytile-core</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>skytile</groupId><artifactId>skytile-client</artifactId><version>${project.version}</version></dependency>
-    <!-- The embedded brokers -->
-    <dependency><groupId>org.apache.kafka</groupId><artifactId>kafka_2.13</artifactId><version>${kafka.version}</version></dependency>
-    <dependency><groupId>org.apache.kafka</groupId><artifactId>kafka-server</artifactId><version>${kafka.version}</version></dependency>
     <!-- Tests -->
     <dependency><groupId>skytile</groupId><artifactId>skytile-referee</artifactId><version>${project.version}</version><scope>test</scope></dependency>
     <dependency><groupId>skytile</groupId><artifactId>skytile-core</artifactId><version>${project.version}</version><type>test-jar</type><scope>test</scope></dependency>

@@ -7,12 +7,8 @@ Each file says how a bug was found, its cause, its fix and its test. [Some cause
 These are [the known issues](../../README.md#known-issues).
 
 - [overload-lowers-the-rate](overload-lowers-the-rate.md)
-- [kafka-silent-broker-outlasts-take-over](kafka-silent-broker-outlasts-take-over.md)
-- [kafka-far-take-over-outlasts-leaders](kafka-far-take-over-outlasts-leaders.md)
 - [slow-outward-link-starves-stock-readers](slow-outward-link-starves-stock-readers.md)
 - [replica-slow-for-another-cause](replica-slow-for-another-cause.md)
-- [kafka-unfit-mirror-promises-take-over](kafka-unfit-mirror-promises-take-over.md)
-- [kafka-halts-for-an-operator](kafka-halts-for-an-operator.md)
 - [regiven-withdrawals-split-a-receipts-bundle](regiven-withdrawals-split-a-receipts-bundle.md)
 - [deep-field-costs-grow-with-visits](deep-field-costs-grow-with-visits.md)
 - [slow-reader-evicted-in-its-first-pause](slow-reader-evicted-in-its-first-pause.md)
@@ -27,8 +23,6 @@ Each file says why no fix can go further.
 - [damage-that-leaves-a-sound-file](damage-that-leaves-a-sound-file.md)
 - [damaged-gzip-saved-short](damaged-gzip-saved-short.md)
 - [guard-cannot-see-an-old-log-after-reboots](guard-cannot-see-an-old-log-after-reboots.md)
-- [kafka-loss-before-the-upgrade-unseen](kafka-loss-before-the-upgrade-unseen.md)
-- [kafka-tombstone-stops-the-publisher](kafka-tombstone-stops-the-publisher.md)
 - [lost-exposures-still-streamed](lost-exposures-still-streamed.md)
 - [mirror-first-start-on-a-full-disk](mirror-first-start-on-a-full-disk.md)
 - [old-file-resent-with-other-alerts](old-file-resent-with-other-alerts.md)
@@ -152,6 +146,12 @@ Each file says why no fix can go further.
 
 ### Kafka
 
+- [kafka-far-take-over-outlasts-leaders](kafka-far-take-over-outlasts-leaders.md)
+- [kafka-halts-for-an-operator](kafka-halts-for-an-operator.md)
+- [kafka-loss-before-the-upgrade-unseen](kafka-loss-before-the-upgrade-unseen.md)
+- [kafka-silent-broker-outlasts-take-over](kafka-silent-broker-outlasts-take-over.md)
+- [kafka-tombstone-stops-the-publisher](kafka-tombstone-stops-the-publisher.md)
+- [kafka-unfit-mirror-promises-take-over](kafka-unfit-mirror-promises-take-over.md)
 - [broker-cut-from-controller-stops-and-repeats](broker-cut-from-controller-stops-and-repeats.md)
 - [broker-power-cut-skips-alerts](broker-power-cut-skips-alerts.md)
 - [broker-power-cut-stops-kafka-for-good](broker-power-cut-stops-kafka-for-good.md)

@@ -76,3 +76,5 @@ The last two rows are the window's cost. Without the window, [the whole fault ru
 The messages have `StandbyTest.aNodeThatDiedHalfwayWaitsOnlyBrieflyForItsFormerSelf` and `PublisherHealthTest.aTakeOversRefusalEndsWithTheFirstThatPasses`.
 
 Two in `FarBrokersTest` are expected to fail. `aShortLivedLeaderPublishesAnExposure` counts a new leader's requests until its first exposure is checkpointed, and allows the 40 round trips that fit in 6 s. `aShortLivedLeaderPublishesALargeExposure` allows 6 s for 5 MB, through connections as slow as a far stock broker's.
+
+**Closed** in release 5, with the publisher and its tests. [The nodes answer consumers themselves](../kafka-front.md), so there is no copy on a broker to take over, check or mend.

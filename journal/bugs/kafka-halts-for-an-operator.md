@@ -34,3 +34,5 @@ It costs a partition's number in the position, and a few fetches at each retry. 
 The second reader found no way to prevent that. A sequence is the only condition that a broker checks, and it takes any from a producer whose records it has all lost.
 
 **Tests.** `GapTest`, `GapGuardTest`, `HaltPairsTest` and `PastEndToEndTest`. `GapGuardTest.norDoesOneThatAProxyCarriesThroughTheRestart` is expected to fail.
+
+**Closed** in release 5, with the publisher and its tests. [The nodes answer consumers themselves](../kafka-front.md), so there is no copy on a broker to take over, check or mend.

@@ -10,3 +10,5 @@
 Comparing every topic of 3.1 would hold up new alerts for as long as it takes to read a week of old ones, in an upgrade under load. So the operator asks for that, with a tombstone. Release 4.1 [checks it in the background](kafka-old-loss-unseen.md).
 
 **Tests.** In `TopicWatchTest`, `aTopicIsFilledAgainIfItLostAlertsUnderAnEarlierRelease` and `aTombstoneHasTheWholeTopicComparedWhichFindsAnOldHole`.
+
+**Closed** in release 5, with the publisher and its tests. [The nodes answer consumers themselves](../kafka-front.md), so there is no copy on a broker to take over, check or mend.

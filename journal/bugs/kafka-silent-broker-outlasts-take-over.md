@@ -18,3 +18,5 @@ Meanwhile `BrokerReach` hands the lead over, and the next leader begins anew.
 To try: close that producer on another thread, and begin at the last broker that answered.
 
 **Test.** `FarBrokersTest.aTryThatMeetsASilentBrokerEndsAtOnce` is expected to fail. Its close takes 15 s.
+
+**Closed** in release 5, with the publisher and its tests. [The nodes answer consumers themselves](../kafka-front.md), so there is no copy on a broker to take over, check or mend.

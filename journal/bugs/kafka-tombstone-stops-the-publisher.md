@@ -22,3 +22,5 @@ Positions before 4.0.0 name no filter, so the first pair also holds for a filter
 and costs every alert some bytes for the day on which the positions are deleted.
 
 **Tests.** `TopicWatchTest.aSoundTopicGoesOnWithoutItsPosition`, and `ResumptionTest`, whose `withNoTraceOfAPosition` cases keep the safe behaviour.
+
+**Closed** in release 5, with the publisher and its tests. [The nodes answer consumers themselves](../kafka-front.md), so there is no copy on a broker to take over, check or mend.

@@ -8,3 +8,5 @@ The topic kept half an exposure until the node was back. Then nothing was missin
 **Cause.** A mirror publishes only while it is ready, which the manual now says. Why its status keeps the standby's words is not known.
 
 **Test.** None yet.
+
+**Closed** in release 5, with the publisher and its tests. [The nodes answer consumers themselves](../kafka-front.md), so there is no copy on a broker to take over, check or mend.

@@ -1,4 +1,4 @@
-"""A real cluster of three nodes and a Kafka broker, and the faults that a test can deal it."""
+"""A real cluster of three nodes, and the faults that a test can deal it."""
 
 import json
 import math
@@ -41,7 +41,7 @@ def free_ports(count):
 
 
 class Cluster:
-    def __init__(self, folder, nodes=NODES, settings=("kafka=embedded",)):
+    def __init__(self, folder, nodes=NODES, settings=()):
         """With no count of nodes, it brings up the cluster that the folder holds."""
         self.folder = folder
         shape = [f"--nodes={nodes}", f"--base-port={free_ports(10 * nodes)}"] if nodes else []

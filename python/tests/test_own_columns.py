@@ -69,7 +69,7 @@ def observe(cluster, mirror):
         ]
         for exposure in range(1, LAST + 1):
             if exposure == 3:
-                halted = cluster.status(lambda it: topics(it).get("alerts") == 2)["kafka"]
+                served = topics(cluster)
             if exposure in DECLARED:
                 command = ["columns", "add", *DECLARED[exposure], "--dir", cluster.folder]
                 subprocess.run([ROOT / "skytile", *command], check=True)
@@ -90,14 +90,16 @@ def observe(cluster, mirror):
         mirror=mirror,
         client=client,
         sent=sent,
-        halted=halted,
+        served=served,
         live=[each.result() for each in live],
         early=list(fastavro.reader(early.raw)),
     )
 
 
-def topics(status):
-    return {each["name"]: each["completeThrough"] for each in status["kafka"]["topics"]}
+def topics(cluster):
+    access = {"bootstrap.servers": cluster.described["kafka"], "group.id": "topics"}
+    with closing(confluent_kafka.Consumer(access)) as consumer:
+        return set(consumer.list_topics().topics)
 
 
 def own_of(detection):
@@ -201,11 +203,7 @@ def test_fastavro_reads_every_alert_with_the_latest_schema_and_with_each_earlier
 
 @pytest.mark.parametrize("topic", ["alerts", "real"])
 def test_kafkas_stock_clients_get_them_and_a_topic_waits_alone_for_its_column(survey, topic):
-    assert survey.halted["state"] == "halted"
-    assert "'real'" in survey.halted["problem"]
-    survey.cluster.status(
-        lambda it: topics(it).get(topic) == LAST and it["kafka"]["state"] == "publishing"
-    )
+    assert survey.served == {"alerts", "notices"}
 
     def passes(row):
         return topic == "alerts" or row["reliability"] == 0.75

@@ -40,7 +40,7 @@ resolve_name(stream["NAME"])(**stream["OPTIONS"]).listen()
 
 def addressed(code, cluster):
     code = re.sub(r"http://127\.0\.0\.1:74(\d)0", lambda url: cluster.urls[int(url[1])], code)
-    return code.replace("127.0.0.1:7429", cluster.described["kafka"])
+    return code.replace("127.0.0.1:7400,127.0.0.1:7410,127.0.0.1:7420", cluster.described["kafka"])
 
 
 @pytest.fixture

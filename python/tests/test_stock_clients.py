@@ -2,6 +2,7 @@
 
 import io
 import json
+import subprocess
 from contextlib import closing
 
 import confluent_kafka
@@ -13,7 +14,8 @@ import urllib3
 from confluent_kafka.schema_registry import Schema, SchemaRegistryClient, SchemaRegistryError
 from confluent_kafka.schema_registry.avro import AvroDeserializer
 
-from cluster import field, text
+import skytile
+from cluster import ROOT, field, text
 
 
 def test_fastavro_gets_a_lone_alert_at_once_and_raises_at_a_cut(cluster):
@@ -63,12 +65,6 @@ def test_the_registry_refuses_a_body_without_a_schema(cluster, body):
     assert (answer.status_code, answer.json()["error_code"]) == (422, 42201)
 
 
-def await_kafka(cluster):
-    cluster.status(
-        lambda status: [cluster.last] == [t["completeThrough"] for t in status["kafka"]["topics"]]
-    )
-
-
 def partition_ends(cluster):
     access = {"bootstrap.servers": cluster.described["kafka"], "group.id": "ends"}
     with closing(confluent_kafka.Consumer(access)) as raw:
@@ -81,7 +77,7 @@ def partition_ends(cluster):
 def test_a_stock_kafka_consumer_gets_each_alert_once_through_its_own_restarts(cluster):
     """librdkafka stores the offset of a transaction marker that it has only prefetched."""
     stock = {"bootstrap.servers": cluster.described["kafka"], "group.id": "restarting"}
-    await_kafka(cluster)
+    cluster.await_published()
     with closing(confluent_kafka.Consumer(stock)) as consumer:
         ends = partition_ends(cluster).items()
         start = [confluent_kafka.TopicPartition("alerts", i, end) for i, end in ends]
@@ -89,7 +85,7 @@ def test_a_stock_kafka_consumer_gets_each_alert_once_through_its_own_restarts(cl
     saved = []
     for _ in range(10):
         saved += cluster.save(field(12, 300))
-        await_kafka(cluster)
+        cluster.await_published()
 
     got = []
     for _ in range(6):
@@ -102,14 +98,14 @@ def test_a_stock_kafka_consumer_gets_each_alert_once_through_its_own_restarts(cl
     assert sorted(got) == saved
 
 
-def test_confluent_kafka_reads_what_the_stream_gives_though_the_publisher_is_killed(cluster):
+def test_confluent_kafka_reads_what_the_stream_gives_though_the_leader_is_killed(cluster):
     for _ in range(3):
         cluster.save(field(11, 4000))
-    publisher = cluster.status()["leader"]
+    leader = cluster.status()["leader"]
     cluster.save(field(11, 4000))
-    with cluster.killed(publisher):
+    with cluster.killed(leader):
         cluster.save(field(11, 4000))
-    await_kafka(cluster)
+    cluster.await_published()
 
     consumer = confluent_kafka.DeserializingConsumer(
         {
@@ -155,3 +151,43 @@ def test_a_watchlist_whose_charset_would_give_other_names_is_refused(cluster):
     for route in ("/v1/light-curves?radius=1", stream + "&matches=true"):
         assert (status(route, "latin1"), status(route, "utf-8")) == (415, 200)
     assert status(stream, "latin1") == 200
+
+
+def test_a_group_makes_a_topic_for_its_consumer_and_hears_of_a_withdrawal(cluster):
+    def run(*words):
+        command = [ROOT / "skytile", *words, "--dir", cluster.folder]
+        return subprocess.run(command, check=True, capture_output=True, text=True).stdout
+
+    token = run("group", "add", "fink")
+    client = skytile.Client(cluster.urls, token=token)
+    stars = field(14, 30)
+    near = {"watchlist": [star[:2] for star in stars[:7]], "radius": 0.1}
+    with pytest.raises(skytile.Refused, match="valid token"):
+        skytile.Client(cluster.urls).make_topic("near", **near)
+    first = client.make_topic("near", format="json", partitions=2, **near)["from"]
+    with pytest.raises(skytile.Refused, match="never changes"):
+        client.make_topic("near")
+    cluster.save(stars)
+
+    due = [it["alertId"] for it in client.alerts(from_exposure=first, until_exposure=first, **near)]
+    settings = {
+        "bootstrap.servers": cluster.described["kafka"],
+        "group.id": "g",
+        "group.protocol": "consumer",
+        "auto.offset.reset": "earliest",
+        "security.protocol": "SASL_PLAINTEXT",
+        "sasl.mechanism": "SCRAM-SHA-256",
+        "sasl.username": "fink",
+        "sasl.password": token.strip(),
+    }
+    with closing(confluent_kafka.Consumer(settings)) as consumer:
+        consumer.subscribe(["near"])
+        got = [int(json.loads(it.value())["alertId"]) for it in consumer.consume(7, 60)]
+    assert len(due) == 7
+    assert sorted(got) == sorted(due)
+
+    notices = client.notices(([None] + [it["cursor"] for it in client.notices(follow=False)])[-1])
+    run("withdraw", str(first), "--reason=clouds")
+    assert next(notices)["exposureId"] == first
+    client.delete_topic("near")
+    assert [it["name"] for it in client.topics()] == ["alerts"]

@@ -60,19 +60,13 @@ final class Compiler {
   private record Compiled(Term term, int steps) {}
 
   private final WhereText text;
-  private final FilterReading reading;
   private final IdentityHashMap<Expression, Compiled> compiled = new IdentityHashMap<>();
   private int steps;
   private boolean hasRealRemainder;
   private int character = 1;
 
   Compiler(WhereText text) {
-    this(text, FilterReading.PRESENT);
-  }
-
-  Compiler(WhereText text, FilterReading reading) {
     this.text = text;
-    this.reading = reading;
   }
 
   Condition compile() {
@@ -110,7 +104,7 @@ final class Compiler {
       return known.term();
     }
     int stepsBefore = steps;
-    Term term = reading.value(newTerm(node));
+    Term term = newTerm(node);
     compiled.put(node, new Compiled(term, steps - stepsBefore));
     return term;
   }
@@ -168,7 +162,7 @@ final class Compiler {
     BigDecimal sign = BigDecimal.valueOf(signed.getSign() == '-' ? -1 : 1);
     return value instanceof Literal literal
         ? new Literal(literal.value().multiply(sign), literal.writtenWhole())
-        : reading.arithmetic(Arithmetic.MULTIPLY, value, new Literal(sign, true));
+        : Typing.arithmetic(Arithmetic.MULTIPLY, value, new Literal(sign, true));
   }
 
   private Term binary(BinaryExpression binary) {
@@ -201,7 +195,7 @@ final class Compiler {
         throw new BadInput("databases differ on which bit operator comes first. Add parentheses");
       }
     }
-    Term result = reading.arithmetic(operator, left, right);
+    Term result = Typing.arithmetic(operator, left, right);
     hasRealRemainder |= operator == Arithmetic.REMAINDER && result instanceof Real;
     return result;
   }
@@ -307,17 +301,16 @@ final class Compiler {
       case "sqrt" -> Functions.sqrt(only(arguments, "sqrt(value)"));
       case "log10" -> {
         spend(Functions.LOG_STEPS);
-        yield reading.log10(only(arguments, "log10(value)"));
+        yield Functions.log10(only(arguments, "log10(value)"));
       }
       case "power" -> {
         requireUsage(count == 2, "power(base, exponent)");
         spend(Arithmetic.POWER_STEPS);
-        yield reading.arithmetic(Arithmetic.POWER, term(arguments.get(0)), term(arguments.get(1)));
+        yield Typing.arithmetic(Arithmetic.POWER, term(arguments.get(0)), term(arguments.get(1)));
       }
-      case "least" -> Functions.fold(reading, Arithmetic.LEAST, several(arguments, "least"));
-      case "greatest" ->
-          Functions.fold(reading, Arithmetic.GREATEST, several(arguments, "greatest"));
-      case "coalesce" -> Functions.coalesce(reading, several(arguments, "coalesce"));
+      case "least" -> Functions.fold(Arithmetic.LEAST, several(arguments, "least"));
+      case "greatest" -> Functions.fold(Arithmetic.GREATEST, several(arguments, "greatest"));
+      case "coalesce" -> Functions.coalesce(several(arguments, "coalesce"));
       case "cone" -> {
         double[] values = constants(arguments, 3, "cone(ra, dec, arcsec)");
         yield Watchlist.cone(values[0], values[1], values[2]).condition;

@@ -23,25 +23,22 @@ final class Functions {
     return map("sqrt", 1, Typing.real(term), StrictMath::sqrt);
   }
 
-  static Term fold(FilterReading reading, Arithmetic operator, List<Term> terms) {
-    return terms.stream().reduce((a, b) -> reading.arithmetic(operator, a, b)).orElseThrow();
+  static Term fold(Arithmetic operator, List<Term> terms) {
+    return terms.stream().reduce((a, b) -> Typing.arithmetic(operator, a, b)).orElseThrow();
   }
 
   /** Of numbers, of bands or of conditions. */
-  static Term coalesce(FilterReading reading, List<Term> terms) {
+  static Term coalesce(List<Term> terms) {
     Term first = terms.getFirst();
     return switch (first) {
       case BandOfAlert _ ->
-          new BandOfAlert(
-              coalesce(reading, terms.stream().map(it -> Typing.facing(it, first)).toList()));
+          new BandOfAlert(coalesce(terms.stream().map(it -> Typing.facing(it, first)).toList()));
       case Condition _ ->
           Comparison.EQUAL.of(
               (Whole)
-                  coalesce(
-                      reading,
-                      terms.stream().<Term>map(it -> Typing.condition(it).toWhole()).toList()),
+                  coalesce(terms.stream().<Term>map(it -> Typing.condition(it).toWhole()).toList()),
               Whole.of(1));
-      default -> fold(reading, Arithmetic.COALESCE, terms);
+      default -> fold(Arithmetic.COALESCE, terms);
     };
   }
 

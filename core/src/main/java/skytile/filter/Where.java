@@ -48,18 +48,6 @@ public final class Where extends Filter {
     return parse(text, List.of());
   }
 
-  /** Passes what releases up to 4.0 passed for this condition. It is not sent to other nodes. */
-  public static Filter parseAsEarlier(String text, List<Column> declared) {
-    Compiler compiler =
-        new Compiler(new WhereText("where", text, Names.ofAlerts(declared)), new EarlierReading());
-    try {
-      Where earlier = new Where(compiler, text, declared);
-      return new Filter(earlier.condition, earlier.isCostly(), earlier.memoryBytes());
-    } catch (BadInput _) {
-      return parse(text, declared); // they refused it, so it has only one reading
-    }
-  }
-
   /** The fields, functions and words that it has in every survey. */
   public static List<String> ownNames() {
     return Names.own();

@@ -16,7 +16,6 @@ import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
-import skytile.broker.Broker;
 
 /** Three Kafka brokers, each in a JVM of its own. Every partition is on all three. */
 final class Brokers implements AutoCloseable {
@@ -90,7 +89,7 @@ final class Brokers implements AutoCloseable {
             .mapToObj(each -> each + "@" + HOST + ":" + controller.applyAsInt(each))
             .collect(joining(",")));
     Path folder = Files.createDirectory(Path.of("broker-" + id).toAbsolutePath());
-    Broker.start(folder, UUID.fromString(args[0]), properties).awaitStop();
+    PeerBroker.start(folder, UUID.fromString(args[0]), properties).awaitStop();
   }
 
   int port(int broker) {

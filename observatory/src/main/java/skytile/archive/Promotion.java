@@ -86,7 +86,7 @@ public record Promotion(
     Path target = cluster.dir().toFile().getCanonicalFile().toPath();
     BadInput.require(
         !target.equals(own)
-            && Stream.of("shards", "register", "exposures", "secrets", "kafka")
+            && Stream.of("shards", "register", "exposures", "secrets", CountBackups.FOLDER)
                 .map(own::resolve)
                 .noneMatch(target::startsWith),
         cluster.dir()
@@ -142,10 +142,6 @@ public record Promotion(
         Path counts = mirrorDir.resolve(CountBackups.FOLDER);
         if (FolderDisk.exists(counts)) {
           FolderDisk.move(counts, node().path(Setting.DATA_DIR).resolve(CountBackups.FOLDER));
-        }
-        // Embedded brokers keep their topics, and their consumers' offsets.
-        if (FolderDisk.exists(mirrorDir.resolve("kafka"))) {
-          FolderDisk.move(mirrorDir.resolve("kafka"), cluster.kafka());
         }
         preload.adopt(shards);
       }

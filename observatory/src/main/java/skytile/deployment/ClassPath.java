@@ -25,7 +25,7 @@ final class ClassPath {
     return join(entries());
   }
 
-  /** The server, the core and the libraries that the server's build lists: no broker, no tool. */
+  /** The server, the core and the libraries that the server's build lists, and no tool. */
   static String ofNode() {
     Set<Path> names = nodeLibraries();
     List<Path> libraries = entries().filter(jar -> names.contains(jar.getFileName())).toList();

@@ -38,7 +38,6 @@ import skytile.world.FolderDisk;
  * unfinished              is there while the folder is first written
  * adding-node             the address of a node whose add-node has not finished
  * secrets/                the certificate authority and the tokens
- * kafka/                  the embedded brokers' data and log
  * kubernetes.yaml         with kustomization.yaml, for a cluster of pods
  * node-N/node.properties  with node-N/secrets/, all that one node needs
  * </pre>
@@ -335,7 +334,7 @@ public record ClusterFolder(Path dir) {
   }
 
   private void describe(List<Settings> nodes) throws IOException {
-    PrivateFiles.write(dir.resolve("cluster.json"), ClusterJson.of(nodes, tokens(), ca(), kafka()));
+    PrivateFiles.write(dir.resolve("cluster.json"), ClusterJson.of(nodes, tokens(), ca()));
     if (KubernetesPlan.isIn(dir)) {
       KubernetesPlan.describe(dir, nodes);
     }
@@ -392,10 +391,6 @@ public record ClusterFolder(Path dir) {
         .filter(id -> Files.exists(settingsFile(id)))
         .boxed()
         .toList();
-  }
-
-  public Path kafka() {
-    return dir.resolve("kafka");
   }
 
   /** The authorities that vouch for the nodes. */

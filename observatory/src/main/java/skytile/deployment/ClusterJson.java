@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Collectors;
 import skytile.cluster.security.Tokens;
 import skytile.node.NodeMain;
 import skytile.node.settings.Setting;
@@ -14,17 +15,18 @@ import skytile.node.settings.Settings;
 final class ClusterJson {
   private ClusterJson() {}
 
-  static String of(List<Settings> nodes, Tokens tokens, Path ca, Path kafkaFolder) {
+  static String of(List<Settings> nodes, Tokens tokens, Path ca) {
     ObjectNode json = JsonNodeFactory.instance.objectNode();
     json.put("ingestToken", tokens.current(Tokens.Role.INGEST));
     json.put("adminToken", tokens.current(Tokens.Role.ADMIN));
     if (nodes.getFirst().usesHttps()) {
       json.put("ca", ca.toString());
     }
-    nodes.getFirst().kafkaBrokers().ifPresent(brokers -> json.put("kafka", brokers));
-    if (nodes.getFirst().embedsKafka()) {
-      json.put("kafkaPidFile", LocalBroker.pidFile(kafkaFolder).toString());
-    }
+    json.put(
+        "kafka",
+        nodes.stream()
+            .map(node -> node.kafkaAddress().toString())
+            .collect(Collectors.joining(",")));
     ArrayNode list = json.putArray("nodes");
     for (Settings node : nodes) {
       list.addObject()

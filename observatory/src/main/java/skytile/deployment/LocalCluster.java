@@ -7,10 +7,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import skytile.cluster.Protocol;
 import skytile.cluster.security.Tokens;
 import skytile.node.Health;
+import skytile.node.KafkaHandover;
 import skytile.node.NodeMain;
 import skytile.node.Ports;
 import skytile.world.BadInput;
@@ -37,8 +37,7 @@ public final class LocalCluster implements AutoCloseable {
 
   private final ClusterFolder folder;
   private final List<LocalNode> nodes;
-  private final LocalBroker broker;
-  private final Polling polling;
+
   private final Lifetime lifetime;
 
   private LocalCluster(ClusterFolder folder, Lifetime lifetime) throws IOException {
@@ -50,8 +49,7 @@ public final class LocalCluster implements AutoCloseable {
               + dir()
               + " is planned for several machines: start and stop each node on its own");
     }
-    this.broker = new LocalBroker(folder.kafka(), nodes.getFirst().settings());
-    this.polling = new Polling(broker);
+
     this.lifetime = lifetime;
   }
 
@@ -79,33 +77,20 @@ public final class LocalCluster implements AutoCloseable {
     folder.describe();
     List<LocalProcess> started = new ArrayList<>();
     try {
-      if (nodes.getFirst().settings().embedsKafka() && broker.spawnUnlessRunning(lifetime)) {
-        started.add(broker);
-      }
+
       for (LocalNode node : nodes) {
         if (spawnUnlessRunning(node)) {
           started.add(node);
         }
       }
       Map<Integer, String> late =
-          polling.poll(nodes, Health.READY, Polling.PATIENCE, left -> left.size() < nodes.size());
+          Polling.poll(nodes, Health.READY, Polling.PATIENCE, left -> left.size() < nodes.size());
       if (late.size() == nodes.size()) {
         throw new Unavailable(
             "no node is ready after %s s: %s. They still run; see: skytile status --dir %s"
                 .formatted(Polling.PATIENCE.toSeconds(), late, dir()));
       }
-      if (nodes.getFirst().settings().embedsKafka()) {
-        broker.awaitListening(Polling.PATIENCE);
-        // A publisher that has halted waits for the operator.
-        polling.poll(
-            nodes,
-            Health.KAFKA,
-            WAIT_FOR_THE_REST,
-            left ->
-                left.size() < nodes.size()
-                    || left.values().stream().anyMatch(why -> why.contains("halted: ")));
-      }
-      return polling.poll(nodes, Health.READY, WAIT_FOR_THE_REST, Map::isEmpty);
+      return Polling.poll(nodes, Health.READY, WAIT_FOR_THE_REST, Map::isEmpty);
     } catch (IOException | InterruptedException | BadInput e) {
       stop(started.stream().filter(LocalProcess::runsFromHere).toList());
       throw e;
@@ -115,17 +100,18 @@ public final class LocalCluster implements AutoCloseable {
   /** Returns once the node listens: false if it was running already. */
   public boolean startNode(int id) throws IOException, InterruptedException {
     boolean started = spawnUnlessRunning(node(id));
-    polling.await(List.of(node(id)), Health.LIVE);
+    Polling.await(List.of(node(id)), Health.LIVE);
     return started;
   }
 
   /** Returns once the node has warmed up, been let in and caught up. */
   public void awaitReady(int id) throws IOException, InterruptedException {
-    polling.await(List.of(node(id)), Health.READY);
+    Polling.await(List.of(node(id)), Health.READY);
   }
 
   /** Restarts one node, but only once all the others are ready to carry on without it. */
   public void restartSafely(int id) throws IOException, InterruptedException {
+    KafkaHandover.require(node(id).settings());
     List<LocalNode> others = nodes.stream().filter(other -> !other.equals(node(id))).toList();
     for (LocalNode other : others) {
       if (other.process().isEmpty()) {
@@ -134,7 +120,7 @@ public final class LocalCluster implements AutoCloseable {
                 .formatted(other.settings().nodeId(), id, dir()));
       }
     }
-    polling.await(others, Health.READY);
+    Polling.await(others, Health.READY);
     for (LocalNode other : others) {
       Runtime.Version release = other.release();
       BadInput.require(
@@ -149,7 +135,6 @@ public final class LocalCluster implements AutoCloseable {
 
   public void down() throws IOException, InterruptedException {
     stop(nodes);
-    broker.stop();
   }
 
   /** Ends every process as a crash would. */
@@ -157,17 +142,6 @@ public final class LocalCluster implements AutoCloseable {
     for (LocalNode node : nodes) {
       node.kill();
     }
-    broker.kill();
-  }
-
-  /** It runs only if Kafka is embedded. */
-  public LocalBroker broker() {
-    return broker;
-  }
-
-  /** Why Kafka is not being published to at this moment, if it is on and is not. */
-  public Optional<String> kafkaProblem() throws InterruptedException {
-    return nodes.getFirst().probe(Health.KAFKA);
   }
 
   @Override
@@ -210,6 +184,7 @@ public final class LocalCluster implements AutoCloseable {
     if (node.isSettled()) {
       return false;
     }
+    KafkaHandover.require(node.settings());
     Ports.requireFree(node.settings());
     node.spawn(NodeJvm.command(node.settings(), List.of(lifetime.javaOption())), lifetime);
     return true;

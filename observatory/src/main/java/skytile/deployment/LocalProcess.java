@@ -20,7 +20,7 @@ import skytile.world.BadInput;
 import skytile.world.Unavailable;
 
 /** A process on this machine that holds a pid file, whoever started it. */
-public abstract sealed class LocalProcess permits LocalNode, LocalBroker {
+public abstract sealed class LocalProcess permits LocalNode {
   private static final Duration POLL = Duration.ofMillis(25);
   private static final Duration TIME_TO_DIE = Duration.ofSeconds(10);
   private static final int PID_ATTEMPTS = 120;

@@ -10,11 +10,13 @@ import skytile.node.Health;
 import skytile.world.Unavailable;
 
 /** Waits for nodes to pass a route of {@link Health}, and fails at once if a process ends. */
-record Polling(LocalBroker broker) {
+final class Polling {
   static final Duration PATIENCE = Duration.ofMinutes(5);
   private static final Duration POLL = Duration.ofMillis(50);
 
-  void await(List<LocalNode> some, String route) throws IOException, InterruptedException {
+  private Polling() {}
+
+  static void await(List<LocalNode> some, String route) throws IOException, InterruptedException {
     Map<Integer, String> late = poll(some, route, PATIENCE, Map::isEmpty);
     if (!late.isEmpty()) {
       throw new Unavailable(
@@ -26,16 +28,14 @@ record Polling(LocalBroker broker) {
    * Asks until those that fail need no more waiting for, or time is up, and returns why those fail,
    * by id.
    */
-  Map<Integer, String> poll(
+  static Map<Integer, String> poll(
       List<LocalNode> some, String route, Duration patience, Predicate<Map<Integer, String>> isOver)
       throws IOException, InterruptedException {
     long deadline = System.nanoTime() + patience.toNanos();
     Map<Integer, String> late = new TreeMap<>();
     some.forEach(node -> late.put(node.settings().nodeId(), "not asked"));
     while (true) {
-      if (route.equals(Health.KAFKA)) {
-        broker.requireAlive();
-      }
+
       for (LocalNode node : some) {
         node.requireAlive();
         int id = node.settings().nodeId();

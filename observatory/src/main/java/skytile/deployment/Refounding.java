@@ -86,7 +86,10 @@ public final class Refounding {
     return renewed;
   }
 
-  /** Every node that is left is a founder, under its old id. The embedded broker keeps its port. */
+  /**
+   * Every node that is left is a founder, under its old id. The port of {@code kafka=embedded}
+   * stays.
+   */
   private static List<Settings> renewed(List<Settings> nodes) {
     int end = nodes.getLast().get(Setting.NODES).size();
     List<Integer> removed = new ArrayList<>(IntStream.range(0, end).boxed().toList());

@@ -232,7 +232,7 @@ final class MirrorLedger implements LedgerClient {
     return status(lastWatermarks());
   }
 
-  /** The mirror is its own leader for as long as it may stream, and so publish to Kafka. */
+  /** The mirror is its own leader for as long as it may stream. */
   private ClusterStatus status(Watermarks watermarks) {
     ClusterStatus.Node self =
         new ClusterStatus.Node(

@@ -57,6 +57,7 @@ public final class DataFolder implements AutoCloseable {
 
   /** Labels a folder with this release's format, and refuses one that is another node's. */
   public static DataFolder open(Settings settings) throws IOException {
+    KafkaHandover.require(settings);
     Path root = settings.path(Setting.DATA_DIR);
     FolderDisk.make(root);
     DataFolder folder =
@@ -114,6 +115,18 @@ public final class DataFolder implements AutoCloseable {
     UUID id =
         mirrorLabel(root).map(found -> UUID.fromString(found.group(2))).orElseGet(UUID::randomUUID);
     return new DataFolder(root, root.resolve(RegisterStore.FOLDER), id, lock);
+  }
+
+  /** Whether an earlier release has used this folder, and this one has not. */
+  static boolean isOfEarlierRelease(Path root) throws IOException {
+    if (!Files.isDirectory(root)) {
+      return false;
+    }
+    return Stream.concat(labels(root, LABEL).stream(), labels(root, MIRROR_LABEL).stream())
+            .mapToInt(label -> Integer.parseInt(label.group(1)))
+            .max()
+            .orElse(FORMAT)
+        < FORMAT;
   }
 
   private static Optional<Matcher> mirrorLabel(Path root) throws IOException {
@@ -191,7 +204,7 @@ public final class DataFolder implements AutoCloseable {
     return settings.path(Setting.DATA_DIR).resolve(LOADING);
   }
 
-  /** The cluster's id, or the mirror's. Kafka knows the publisher by it. */
+  /** The cluster's id, or the mirror's. */
   public UUID owner() {
     return owner;
   }

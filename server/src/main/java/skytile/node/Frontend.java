@@ -14,9 +14,6 @@ import org.slf4j.LoggerFactory;
 import skytile.cluster.ReplicaCalls;
 import skytile.cluster.security.NodeIdentity;
 import skytile.follow.SurveyFollower;
-import skytile.publish.kafka.KafkaSettings;
-import skytile.publish.kafka.Publisher;
-import skytile.publish.kafka.Topic;
 import skytile.publish.lookup.Lookups;
 import skytile.publish.stream.Streams;
 import skytile.save.access.LedgerClient;
@@ -29,12 +26,11 @@ import skytile.serve.feed.FeedRoutes;
 import skytile.serve.http.Route;
 import skytile.serve.kafka.KafkaFront;
 import skytile.serve.topics.SurveyTopics;
-import skytile.world.FolderDisk;
 import skytile.world.World;
 
 /**
- * What a node and a mirror both show the world: the public routes, backups, the feed, Kafka, probes
- * and metrics. Making one starts the warm-up and the publishing to Kafka.
+ * What a node and a mirror both show the world: the public routes, backups, the feed, probes and
+ * metrics. Making one starts the warm-up.
  */
 final class Frontend {
   private static final Logger LOG = LoggerFactory.getLogger(Frontend.class);
@@ -43,23 +39,22 @@ final class Frontend {
   private final SurveyFollower follower;
   private final CompletableFuture<Void> warm;
   private final Lookups lookups;
-  private final Optional<Publisher> publisher;
+
   private final ProcessMetrics metrics;
-  private final SurveyTopics survey;
+  private final KafkaService kafka;
 
   Frontend(
       World world,
       SurveyFollower follower,
       ProcessMetrics metrics,
       DataFolder data,
-      Optional<KafkaSettings> kafka,
-      SurveyTopics survey,
+      KafkaService kafka,
       boolean warmsUp,
       Optional<NodeIdentity> amongPeers) {
     this.world = world;
     this.follower = follower;
     this.metrics = metrics;
-    this.survey = survey;
+    this.kafka = kafka;
     Streams streams = follower.streams();
     warm =
         warmsUp
@@ -69,15 +64,6 @@ final class Frontend {
                 .thenCompose(_ -> follower.tiles().shards().sky().prepared())
             : CompletableFuture.completedFuture(null);
     lookups = new Lookups(follower.ledger(), follower.replicas(), streams, world.queries());
-    publisher =
-        kafka.map(
-            chosen ->
-                new Publisher(
-                    chosen,
-                    follower.peers(),
-                    follower.ledger(),
-                    lookups,
-                    new FolderDisk(data.root())));
     metrics.gauge("streams.open", "This node's subscribers", streams::openStreams);
     metrics.gauge(
         "delivery.late.seconds",
@@ -101,48 +87,33 @@ final class Frontend {
         "objects.table.unsaved.bytes",
         "The changes to that table that are only in memory",
         follower.objectTables()::heapBytes);
-    metrics.gauge(
-        "kafka.stopped",
-        "1 on a leader that cannot publish to Kafka",
-        () -> publisher.filter(Publisher::isStopped).isPresent() ? 1 : 0);
-    publisher.ifPresent(Publisher::start);
-  }
-
-  /** Before a planned stop. */
-  void standDown() {
-    publisher.ifPresent(Publisher::stop);
   }
 
   /**
    * All the routes.
    *
-   * @param topics those that the schema registry knows
    * @param reads may change the routes that read the survey
    */
-  List<Route> routes(List<Route> own, List<Topic> topics, UnaryOperator<List<Route>> reads) {
+  List<Route> routes(List<Route> own, UnaryOperator<List<Route>> reads) {
+    SurveyTopics survey = kafka.topics();
     LedgerClient ledger = follower.ledger();
     ReplicaCalls replicas = follower.replicas();
     Subscribers subscribers = new Subscribers();
     subscribers.hear(ledger.lastTimeline());
     ledger.onTimeline(() -> subscribers.hear(ledger.lastTimeline()));
     return Stream.of(
-            new Health(follower.peers().self(), world.loop(), ledger, warm, publisher).routes(),
+            new Health(follower.peers().self(), world.loop(), ledger, warm, kafka::requireReady)
+                .routes(),
             List.of(metrics.route(subscribers::refreshMetrics)),
             own,
             BackupRoutes.routes(ledger, replicas),
             new FeedRoutes(follower.feed(), ledger, replicas, subscribers).routes(),
-            new RegistryRoutes(
-                    () ->
-                        Stream.concat(topics.stream().map(Topic::name), survey.inAvro().stream())
-                            .distinct()
-                            .toList(),
-                    ledger::freshRecipe)
-                .routes(),
+            new RegistryRoutes(survey::inAvro, ledger::freshRecipe).routes(),
             survey.readingRoutes(),
             reads.apply(
                 new StreamRoutes(follower.streams(), follower.sender(), subscribers, ledger)
                     .routes().stream().map(survey.groups()::counting).toList()),
-            reads.apply(PublicApi.reading(ledger, lookups, publisher)))
+            reads.apply(PublicApi.reading(ledger, lookups)))
         .flatMap(List::stream)
         .toList();
   }

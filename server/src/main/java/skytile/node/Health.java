@@ -1,11 +1,8 @@
 package skytile.node;
 
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import skytile.publish.kafka.KafkaStatus;
-import skytile.publish.kafka.Publisher;
 import skytile.save.access.ClusterStatus;
 import skytile.save.access.LedgerClient;
 import skytile.serve.http.Call;
@@ -27,7 +24,7 @@ public final class Health {
   private final Scheduler loop;
   private final LedgerClient ledger;
   private final CompletableFuture<?> warm;
-  private final Optional<Publisher> publisher;
+  private final Runnable requireKafka;
   private CompletableFuture<ClusterStatus> asked =
       CompletableFuture.failedFuture(new Unavailable("not asked yet"));
 
@@ -36,12 +33,12 @@ public final class Health {
       Scheduler loop,
       LedgerClient ledger,
       CompletableFuture<?> warm,
-      Optional<Publisher> publisher) {
+      Runnable requireKafka) {
     this.self = self;
     this.loop = loop;
     this.ledger = ledger;
     this.warm = warm;
-    this.publisher = publisher;
+    this.requireKafka = requireKafka;
   }
 
   List<Route> routes() {
@@ -85,10 +82,8 @@ public final class Health {
   }
 
   private Response kafka() {
-    KafkaStatus status =
-        Call.await(publisher.orElseThrow(() -> new Unavailable("Kafka is off")).status());
-    return answer(
-        status.state() == KafkaStatus.State.PUBLISHING, status.state() + ": " + status.problem());
+    requireKafka.run();
+    return ok();
   }
 
   /** Concurrent probes share one request to the leader. */

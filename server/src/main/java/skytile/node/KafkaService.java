@@ -25,7 +25,6 @@ import skytile.serve.kafka.BrokerView;
 import skytile.serve.kafka.HeardView;
 import skytile.serve.kafka.KafkaFront;
 import skytile.serve.topics.SurveyTopics;
-import skytile.serve.topics.TopicSource;
 import skytile.world.FolderDisk;
 import skytile.world.Unavailable;
 import skytile.world.World;
@@ -35,6 +34,7 @@ final class KafkaService {
   private final SurveyTopics topics;
 
   private final KafkaFront front;
+  private final LedgerClient ledger;
 
   private KafkaService(
       SurveyFollower follower,
@@ -43,7 +43,8 @@ final class KafkaService {
       CoordinatorStore store,
       BooleanSupplier leads) {
 
-    topics = new SurveyTopics(follower.ledger(), follower.subscriptions(), counts);
+    ledger = follower.ledger();
+    topics = new SurveyTopics(ledger, follower.subscriptions(), counts);
     ServedTopics served = topics.served();
     var groups =
         new ConsumerGroups(
@@ -51,7 +52,9 @@ final class KafkaService {
             ConsumerGroups.USUAL_MAX_BYTES,
             served,
             () -> leads.getAsBoolean() && served.isLoaded());
-    front = new KafkaFront(follower.peers().self(), view, served, groups, topics.groups());
+    front =
+        new KafkaFront(
+            follower.peers().self(), view, served, topics::refresh, groups, topics.groups());
   }
 
   /** The log's leader makes the view, and coordinates the consumer groups. */
@@ -92,17 +95,19 @@ final class KafkaService {
                             .served()
                             .pagesOf(UUID.fromString(ask.topic()), ask.firstPage()),
                     world.queries()));
-    kafka.topics.start(TopicSource.ofNode());
-    world
-        .loop()
-        .execute(() -> view.start(() -> kafka.isFit(services.ledger()), kafka.topics::hearOf));
+    kafka.topics.startOnNode(services.ledger(), settings.topics());
+    world.loop().execute(() -> view.start(kafka::isFit, kafka.topics::hearOf));
     return kafka;
   }
 
   /** A mirror is a cluster of one. */
   static KafkaService ofMirror(
-      World world, SurveyFollower follower, Address address, DataFolder data) {
+      World world, SurveyFollower follower, MirrorServer.Options options, DataFolder data) {
     int self = follower.peers().self();
+    Address address =
+        options
+            .kafkaAddress()
+            .orElse(new Address(BrokerView.AS_REACHED, options.address().getPort()));
     var only = new BrokerView.Broker(self, address.host(), address.port(), true);
     var view = new BrokerView(data.owner().toString(), List.of(only), self);
     var kafka =
@@ -112,7 +117,7 @@ final class KafkaService {
             () -> view,
             new FileCoordinatorStore(() -> new FolderDisk(data.consumers())),
             () -> true);
-    kafka.topics.start(TopicSource.ofNode());
+    kafka.topics.startOnMirror(new FolderDisk(data.root()), options.topics());
     Runnable hear =
         () ->
             follower
@@ -127,11 +132,17 @@ final class KafkaService {
     return topics;
   }
 
+  /** Throws {@link Unavailable} unless consumers get new alerts from here. */
+  void requireReady() {
+    ledger.requireFitToStream(Long.MAX_VALUE);
+    front.requireServing();
+  }
+
   Guests guests() {
     return new Guests(topics.groups()::allowanceOf, Optional.of(front));
   }
 
-  private boolean isFit(LedgerClient ledger) {
+  private boolean isFit() {
     try {
       ledger.requireFitToStream(Long.MAX_VALUE);
       return topics.served().isLoaded();

@@ -2,6 +2,7 @@ package skytile.node;
 
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Files;
@@ -21,8 +22,6 @@ import skytile.limit.StreamLimits;
 import skytile.mirror.Mirror;
 import skytile.mirror.Rewind;
 import skytile.node.settings.Address;
-import skytile.publish.kafka.KafkaSettings;
-import skytile.publish.kafka.Topic;
 import skytile.save.register.RegisterStore;
 import skytile.serve.api.TimelineRoutes;
 import skytile.serve.backup.BackupRoutes;
@@ -33,6 +32,7 @@ import skytile.serve.http.HttpLimits;
 import skytile.serve.http.HttpServer;
 import skytile.serve.http.Route;
 import skytile.serve.topics.SurveyTopics;
+import skytile.serve.topics.TopicSettings;
 import skytile.store.replica.TileSettings;
 import skytile.store.replica.Tiling;
 import skytile.store.shard.SegmentStore;
@@ -51,6 +51,8 @@ public final class MirrorServer {
    *
    * @param trust for upstreams that use HTTPS
    * @param https makes the mirror's own routes HTTPS
+   * @param kafkaAddress what Kafka's consumers are told, if not the address that they have reached
+   * @param embedsKafka whether it also listens where release 4's embedded brokers did
    * @param rewinds whether it first gives up what the upstream lacks
    */
   public record Options(
@@ -61,7 +63,9 @@ public final class MirrorServer {
       int connections,
       long keptBytes,
       int headLogNights,
-      Optional<KafkaSettings> kafka,
+      TopicSettings topics,
+      Optional<Address> kafkaAddress,
+      boolean embedsKafka,
       boolean warmsUp,
       boolean rewinds) {}
 
@@ -72,14 +76,12 @@ public final class MirrorServer {
   private static final TileSettings TILES =
       new TileSettings(96L << 20, Duration.ofMinutes(10), 16L << 20);
 
+  private static final int EMBEDDED_PORT_ABOVE = 9;
+
   private MirrorServer() {}
 
-  /**
-   * Returns once it listens. It then runs until the process ends.
-   *
-   * @return what it does as the process ends, which another thread may run too, to wait for it
-   */
-  public static Runnable start(DataFolder folder, Options options) throws IOException {
+  /** Returns once it listens. It then runs until the process ends. */
+  public static void start(DataFolder folder, Options options) throws IOException {
     Ports.requireFree("the mirror", options.address());
     Tokens tokens = tokens(folder.root().resolve("secrets"));
     SpillFiles.keepIn(folder.root(), 0);
@@ -107,44 +109,37 @@ public final class MirrorServer {
     mirror.start();
     Tiling.labelOnceProved(
         world, mirror.ledger(), mirror.follower().tiles(), new FolderDisk(folder.shards()));
-    KafkaService consumers =
-        KafkaService.ofMirror(
-            world,
-            mirror.follower(),
-            new Address(options.address().getHostString(), options.address().getPort()),
-            folder);
+    KafkaService kafka = KafkaService.ofMirror(world, mirror.follower(), options, folder);
     Frontend frontend =
         new Frontend(
-            world,
-            mirror.follower(),
-            metrics,
-            folder,
-            options.kafka(),
-            consumers.topics(),
-            options.warmsUp(),
-            Optional.empty());
-    Runtime.getRuntime().addShutdownHook(new Thread(frontend::standDown, "stand-down"));
+            world, mirror.follower(), metrics, folder, kafka, options.warmsUp(), Optional.empty());
+
     addMetrics(metrics, mirror);
     List<Route> routes =
         frontend.routes(
             Stream.concat(
                     MirrorRoutes.refusingUploads().stream(), SurveyTopics.refusingOrders().stream())
                 .toList(),
-            options.kafka().map(KafkaSettings::topics).orElse(List.of(Topic.ALL_ALERTS)),
             reads -> MirrorRoutes.asOfMirror(mirror.ledger(), reads));
-    new HttpServer(
-        options.address(),
-        options.https().map(only -> _ -> only),
-        tokens,
-        routes.stream().map(route -> guarded(ifWhole(route, mirror), options)).toList(),
-        () -> TimelineRoutes.headers(mirror.ledger()),
-        HttpLimits.DEFAULT,
-        consumers.guests());
+    var server =
+        new HttpServer(
+            options.address(),
+            options.https().map(only -> _ -> only),
+            tokens,
+            routes.stream().map(route -> guarded(ifWhole(route, mirror), options)).toList(),
+            () -> TimelineRoutes.headers(mirror.ledger()),
+            HttpLimits.DEFAULT,
+            kafka.guests());
+    if (options.embedsKafka()) {
+      server.alsoListenAt(
+          new InetSocketAddress(
+              InetAddress.ofLiteral(Address.LOOPBACK),
+              options.address().getPort() + EMBEDDED_PORT_ABOVE));
+    }
     LOG.info(LISTENS + " {}:{}", options.address().getHostString(), options.address().getPort());
     if (!options.address().getAddress().isLoopbackAddress()) {
       KernelSettings.warnIfMissing();
     }
-    return frontend::standDown;
   }
 
   private static Route ifWhole(Route route, Mirror mirror) {

@@ -3,6 +3,8 @@ package skytile.node;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.Mapping;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,9 +24,9 @@ import skytile.cluster.security.Tokens;
 import skytile.cluster.transport.Addressee;
 import skytile.cluster.transport.TlsNetwork;
 import skytile.limit.SpillFiles;
+import skytile.node.settings.Address;
 import skytile.node.settings.Setting;
 import skytile.node.settings.Settings;
-import skytile.publish.kafka.KafkaSettings;
 import skytile.save.access.ClusterLedger;
 import skytile.save.raft.LogState;
 import skytile.save.raft.RatisLog;
@@ -73,7 +75,7 @@ final class Node {
     this.settings = settings;
     settings.tokens().check();
     Optional<Mapping<String, SslContext>> https = https();
-    Optional<KafkaSettings> kafka = Wiring.kafka(settings);
+
     Ports.requireFree(settings);
     data.requireNoLoadUnderWay();
     SpillFiles.keepIn(data.root(), Wiring.reserveBytes(settings));
@@ -99,7 +101,7 @@ final class Node {
     services.start(
         LoadCheck.start(world, services.peers(), services.ledger(), settings.founders(), shards));
     Tiling.labelOnceProved(world, services.ledger(), services.follower().tiles(), shards);
-    KafkaService consumers = KafkaService.ofNode(world, services, settings, data);
+    KafkaService kafka = KafkaService.ofNode(world, services, settings, data);
     frontend =
         new Frontend(
             world,
@@ -107,7 +109,6 @@ final class Node {
             metrics,
             data,
             kafka,
-            consumers.topics(),
             warmsUp,
             Optional.of(settings.identity()).filter(_ -> settings.members().size() > 1));
     new NodeMetrics(metrics, settings, world.loop(), services);
@@ -117,14 +118,20 @@ final class Node {
         .every(
             Timeouts.HEARTBEAT,
             () -> services.ledger().map().map(ClusterMap::members).ifPresent(log::hearOf));
-    new HttpServer(
-        settings.listenAt(self.port()),
-        https,
-        settings.tokens(),
-        routes(shards, consumers.topics()),
-        () -> TimelineRoutes.headers(services.ledger()),
-        HttpLimits.DEFAULT,
-        consumers.guests());
+    var server =
+        new HttpServer(
+            settings.listenAt(self.port()),
+            https,
+            settings.tokens(),
+            routes(shards, kafka.topics()),
+            () -> TimelineRoutes.headers(services.ledger()),
+            HttpLimits.DEFAULT,
+            kafka.guests());
+    if (settings.embedsKafka()) {
+      server.alsoListenAt(
+          new InetSocketAddress(
+              InetAddress.ofLiteral(Address.LOOPBACK), settings.brokerAddress().port()));
+    }
     LOG.info("node {} listens on {}, for {}", self.id(), settings.listenHost(), settings.url());
     if (!Settings.isLoopback(settings.listenHost())) {
       KernelSettings.warnIfMissing();
@@ -141,7 +148,7 @@ final class Node {
   /** Hands over the lead before a planned stop, which spares the others an election. */
   void standDown() {
     LOG.info("stopping");
-    frontend.standDown();
+
     services
         .standDown()
         .orTimeout(HAND_OVER_LIMIT.toMillis(), TimeUnit.MILLISECONDS)
@@ -166,7 +173,7 @@ final class Node {
         RejoinRoute.of(
             new GoOnProcedure(world, services.peers(), log, ledger, services.registers(), loads)
                 ::run));
-    return frontend.routes(own, Wiring.topics(settings), UnaryOperator.identity()).stream()
+    return frontend.routes(own, UnaryOperator.identity()).stream()
         .map(route -> route.path().equals(Health.READY) ? needingItsToken(route) : route)
         .toList();
   }

@@ -4,8 +4,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
 import skytile.cluster.ClusterMap;
 import skytile.cluster.Member;
 import skytile.cluster.Placement;
@@ -15,9 +13,6 @@ import skytile.limit.StreamLimits;
 import skytile.match.MatchSizes;
 import skytile.node.settings.Setting;
 import skytile.node.settings.Settings;
-import skytile.node.settings.SettingsFile;
-import skytile.publish.kafka.KafkaSettings;
-import skytile.publish.kafka.Topic;
 import skytile.save.access.HistoryCheck;
 import skytile.save.files.FileSettings;
 import skytile.save.ledger.BacklogBound;
@@ -121,26 +116,6 @@ public final class Wiring {
 
   static long reserveBytes(Settings settings) {
     return settings.get(Setting.RESERVE_MIB) * MIB;
-  }
-
-  static List<Topic> topics(Settings settings) {
-    return Topic.withAllAlerts(settings.get(Setting.KAFKA_TOPICS));
-  }
-
-  static Optional<KafkaSettings> kafka(Settings settings) throws IOException {
-    if (settings.kafkaBrokers().isEmpty()) {
-      return Optional.empty();
-    }
-    return Optional.of(
-        new KafkaSettings(
-            settings.get(Setting.CLUSTER_ID),
-            settings.kafkaBrokers().orElseThrow(),
-            settings.find(Setting.KAFKA_CLIENT_FILE).isPresent()
-                ? SettingsFile.read(settings.path(Setting.KAFKA_CLIENT_FILE))
-                : Map.of(),
-            topics(settings),
-            settings.get(Setting.KAFKA_PARTITIONS),
-            settings.get(Setting.KAFKA_FROM)));
   }
 
   public static ClusterMap firstMap(Settings settings) {

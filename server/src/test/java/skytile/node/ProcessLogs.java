@@ -27,8 +27,7 @@ import skytile.world.TestFolders;
 public final class ProcessLogs implements AfterEachCallback, AfterAllCallback {
   private static final Path KEPT = Path.of("target/failed-tests").toAbsolutePath();
 
-  /** Not Kafka's segments, whose names are numbers. */
-  private static final String LOG_NAME = "\\D.*\\.log";
+  private static final String LOG_NAME = ".*\\.log";
 
   @Override
   public void afterEach(ExtensionContext test) throws IOException {

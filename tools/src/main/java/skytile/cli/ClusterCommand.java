@@ -62,11 +62,9 @@ final class ClusterCommand extends Subcommand {
       String why = late.get(node.settings().nodeId());
       say(node, why == null ? "is ready" : "is not ready yet: " + why);
     }
-    Optional<String> kafka = cluster.nodes().getFirst().settings().kafkaBrokers();
-    if (kafka.isPresent()) {
-      String state =
-          cluster.kafkaProblem().map(why -> "is not ready yet: " + why).orElse("is ready");
-      out().println("Kafka at " + kafka.get() + " " + state);
+    Settings first = cluster.nodes().getFirst().settings();
+    if (first.embedsKafka()) {
+      out().println("Kafka's consumers also find the nodes at " + first.brokerAddress());
     }
     out().println("Tokens and addresses: " + cluster.dir().resolve("cluster.json"));
   }

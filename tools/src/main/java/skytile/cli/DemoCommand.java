@@ -68,13 +68,6 @@ final class DemoCommand extends Subcommand implements Callable<Integer> {
     try (ScratchCluster cluster =
             new ScratchCluster(Path.of(System.getProperty("java.io.tmpdir")), 3, all);
         Client client = cluster.client()) {
-      cluster
-          .local()
-          .node(0)
-          .settings()
-          .kafkaBrokers()
-          .ifPresent(
-              kafka -> out.println("Alerts also go to the Kafka topic 'alerts' at " + kafka));
       String columns = Column.format(PipelineColumns.ALL);
       ColumnsCommand.declare(PipelineColumns.ALL, ClusterOptions.of(cluster.local().dir()));
       out.println("The survey declares its own columns: " + columns.replace(",", " "));

@@ -13,6 +13,8 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import skytile.client.QueryString;
+import skytile.client.Subscription;
+import skytile.cluster.security.Tokens;
 
 @Command(
     name = "group",
@@ -58,7 +60,7 @@ final class GroupCommand extends Subcommand {
       @Mixin ClusterOptions cluster,
       @Mixin LimitOptions limits)
       throws InterruptedException {
-    out().println(order(cluster, name, "add" + limits.query()).required("token").asText());
+    out().println(newToken(cluster, name, "add" + limits.query()));
   }
 
   @Command(description = "Change a group's limits.")
@@ -73,7 +75,7 @@ final class GroupCommand extends Subcommand {
   @Command(description = "Print a new token for a group. Whoever uses the old one is cut off.")
   void token(@Parameters(paramLabel = "NAME") String name, @Mixin ClusterOptions cluster)
       throws InterruptedException {
-    out().println(order(cluster, name, "token").required("token").asText());
+    out().println(newToken(cluster, name, "token"));
   }
 
   @Command(description = "Remove a group, and delete its topics.")
@@ -96,7 +98,21 @@ final class GroupCommand extends Subcommand {
 
   private static JsonNode order(ClusterOptions cluster, String name, String action)
       throws InterruptedException {
-    return cluster.order(PATH + "/" + URLEncoder.encode(name, UTF_8) + "/" + action);
+    return cluster.order(pathOf(name, action));
+  }
+
+  /** The secret is drawn here, since the order may reach two nodes. */
+  private static String newToken(ClusterOptions cluster, String name, String action)
+      throws InterruptedException {
+    var secret = new Subscription.Body("text/plain", Tokens.generate().getBytes(UTF_8));
+    return cluster
+        .order("POST", pathOf(name, action), Optional.of(secret))
+        .required("token")
+        .asText();
+  }
+
+  private static String pathOf(String name, String action) {
+    return PATH + "/" + URLEncoder.encode(name, UTF_8) + "/" + action;
   }
 
   private void print(JsonNode group) {

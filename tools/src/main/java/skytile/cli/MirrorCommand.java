@@ -8,9 +8,7 @@ import java.nio.file.Path;
 import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import javax.net.ssl.SSLContext;
@@ -20,22 +18,20 @@ import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
-import skytile.broker.EmbeddedKafka;
 import skytile.client.Endpoints;
 import skytile.cluster.security.Tls;
 import skytile.deployment.NodeJvm;
-import skytile.exposure.Ids;
 import skytile.heads.HeadLog;
 import skytile.mirror.feed.FeedReader;
 import skytile.node.DataFolder;
+import skytile.node.KafkaHandover;
 import skytile.node.MirrorServer;
 import skytile.node.NodeMain;
 import skytile.node.settings.Address;
 import skytile.node.settings.Setting;
-import skytile.node.settings.SettingsFile;
+import skytile.node.settings.Settings;
 import skytile.publish.feed.SliceRange;
-import skytile.publish.kafka.KafkaSettings;
-import skytile.publish.kafka.Topic;
+import skytile.serve.topics.TopicSettings;
 import skytile.world.BadInput;
 
 @Command(
@@ -45,9 +41,6 @@ import skytile.world.BadInput;
 final class MirrorCommand extends Subcommand implements Callable<Integer> {
   /** Set once this process has become a JVM with a node's options. */
   private static final String TUNED = "skytile.mirror.tuned";
-
-  private static final String EMBEDDED = "embedded";
-  private static final int KAFKA_PORT_ABOVE = 9;
 
   @Spec private CommandSpec command = CommandSpec.create();
 
@@ -120,34 +113,43 @@ final class MirrorCommand extends Subcommand implements Callable<Integer> {
 
   @Option(
       names = "--kafka",
-      paramLabel = "BROKERS",
-      description = "Publish to Kafka: HOST:PORT addresses, or 'embedded' for brokers at PORT + 9.")
-  private @Nullable String kafka;
+      showDefaultValue = Visibility.NEVER,
+      paramLabel = "embedded",
+      description = "Also answer Kafka's consumers at PORT + 9, on loopback.")
+  private String kafka = "";
+
+  @Option(
+      names = "--kafka-address",
+      paramLabel = "HOST:PORT",
+      description =
+          "What Kafka's consumers are told, if not the IP address that they have reached.")
+  private @Nullable String kafkaAddress;
 
   @Option(
       names = "--kafka-topics",
       showDefaultValue = Visibility.NEVER,
       paramLabel = "TOPICS",
-      description =
-          "With --kafka: filtered topics beside 'alerts', as 'NAME: CONDITION; NAME: CONDITION'.")
+      description = "Filtered topics beside 'alerts', as 'NAME: CONDITION; NAME: CONDITION'.")
   private String kafkaTopics = "";
 
-  @Option(
-      names = "--kafka-partitions",
-      paramLabel = "N",
-      description = "With --kafka: those of a new topic.")
+  @Option(names = "--kafka-partitions", paramLabel = "N", description = "Those of a new topic.")
   private String kafkaPartitions = "8";
 
   @Option(
       names = "--kafka-from",
       paramLabel = "EXPOSURE",
-      description = "With --kafka: where a new topic starts.")
-  private long kafkaFrom = 1;
+      description = "Where a new topic starts.")
+  private String kafkaFrom = "1";
 
   @Option(
-      names = "--kafka-client-file",
-      paramLabel = "FILE",
-      description = "With --kafka: properties for Kafka's clients, such as a password.")
+      names = "--kafka-handover",
+      paramLabel = "EXPOSURE",
+      description = "The first that the brokers lack, to which an earlier release published.")
+  private @Nullable String kafkaHandover;
+
+  /** Only release 4 reads it, and it may stay in a service's options through the upgrade. */
+  @SuppressWarnings("unused")
+  @Option(names = "--kafka-client-file", hidden = true)
   private @Nullable Path kafkaClientFile;
 
   @Option(names = "--no-warm-up", description = "Be ready sooner, and slower at first.")
@@ -173,12 +175,8 @@ final class MirrorCommand extends Subcommand implements Callable<Integer> {
     Thread.setDefaultUncaughtExceptionHandler((_, bug) -> NodeMain.halt(bug));
     NodeMain.obeyLifetime();
     NodeMain.loadCodecs();
-    try (DataFolder folder = DataFolder.ofMirror(dir)) {
-      Runnable standDown = MirrorServer.start(folder, options(folder, trust));
-      if (EMBEDDED.equals(kafka)) {
-        new EmbeddedKafka(Address.LOOPBACK, port + KAFKA_PORT_ABOVE)
-            .run(dir.resolve("kafka"), folder.owner(), standDown);
-      }
+    try (DataFolder folder = openFolder()) {
+      MirrorServer.start(folder, options(trust));
       new CountDownLatch(1).await();
     } catch (BadInput refusal) {
       NodeMain.halt(refusal); // with the status that keeps a service manager from trying again
@@ -192,10 +190,9 @@ final class MirrorCommand extends Subcommand implements Callable<Integer> {
         connections >= 1 && connections <= SliceRange.SLICES,
         "--connections must be from 1 to %s, not %s".formatted(SliceRange.SLICES, connections));
     BadInput.require(memoryMib >= 512, "--memory-mib must be at least 512, not " + memoryMib);
-    BadInput.require(
-        kafkaFrom >= 1 && kafkaFrom <= Ids.MAX_EXPOSURE,
-        "--kafka-from must be an exposure's id, not " + kafkaFrom);
-    var _ = Setting.KAFKA_TOPICS.parse(kafkaTopics);
+    var _ = topics();
+    var _ = kafkaAddress();
+    var _ = Setting.KAFKA.parse(kafka);
     var _ = Setting.HEAD_LOG_NIGHTS.parse(headLogNights);
     BadInput.require(keepGib >= 0, "--keep-gib must be at least 0, not " + keepGib);
     BadInput.require((certificate == null) == (key == null), "--certificate and --key go together");
@@ -209,7 +206,7 @@ final class MirrorCommand extends Subcommand implements Callable<Integer> {
         : new Endpoints(urls, Optional.empty(), Optional.ofNullable(ca)).tls();
   }
 
-  private MirrorServer.Options options(DataFolder folder, SSLContext trust) throws IOException {
+  private MirrorServer.Options options(SSLContext trust) throws IOException {
     return new MirrorServer.Options(
         urls,
         trust,
@@ -220,18 +217,27 @@ final class MirrorCommand extends Subcommand implements Callable<Integer> {
         connections,
         (long) keepGib << 30,
         Setting.HEAD_LOG_NIGHTS.parse(headLogNights),
-        kafka == null ? Optional.empty() : Optional.of(kafka(kafka, folder.owner())),
+        topics(),
+        kafkaAddress(),
+        kafka.equals(Settings.EMBEDDED_KAFKA),
         !skipsWarmUp,
         rewinds);
   }
 
-  private KafkaSettings kafka(String brokers, UUID id) throws IOException {
-    return new KafkaSettings(
-        id,
-        brokers.equals(EMBEDDED) ? Address.LOOPBACK + ":" + (port + KAFKA_PORT_ABOVE) : brokers,
-        kafkaClientFile == null ? Map.of() : SettingsFile.read(kafkaClientFile),
-        Topic.withAllAlerts(Setting.KAFKA_TOPICS.parse(kafkaTopics)),
+  private DataFolder openFolder() throws IOException {
+    KafkaHandover.require(kafka, dir, topics());
+    return DataFolder.ofMirror(dir);
+  }
+
+  private TopicSettings topics() {
+    return new TopicSettings(
+        Setting.KAFKA_TOPICS.parse(kafkaTopics),
         Setting.KAFKA_PARTITIONS.parse(kafkaPartitions),
-        kafkaFrom);
+        Setting.KAFKA_FROM.parse(kafkaFrom),
+        Optional.ofNullable(kafkaHandover).map(Setting.KAFKA_HANDOVER::parse));
+  }
+
+  private Optional<Address> kafkaAddress() {
+    return Optional.ofNullable(kafkaAddress).map(Setting.KAFKA_ADDRESS::parse);
   }
 }

@@ -19,7 +19,7 @@ import skytile.world.Unavailable;
     exitCodeList = {
       "0:all is well",
       "1:no majority, or no answer",
-      "3:a node is away, uploads are refused, alerts are late or Kafka is not publishing"
+      "3:a node is away, uploads are refused or alerts are late"
     })
 final class StatusCommand extends Subcommand implements Callable<Integer> {
   private static final Duration PATIENCE = Duration.ofSeconds(8);
@@ -42,8 +42,7 @@ final class StatusCommand extends Subcommand implements Callable<Integer> {
     out.flush();
     boolean whole =
         status.path("nodes").valueStream().allMatch(n -> n.path("reachable").asBoolean())
-            && status.path("problems").isEmpty()
-            && status.at("/kafka/problem").asText().isEmpty();
+            && status.path("problems").isEmpty();
     return status.has("error") ? 1 : whole ? 0 : 3;
   }
 
@@ -82,20 +81,6 @@ final class StatusCommand extends Subcommand implements Callable<Integer> {
     out.printf(
         "shards     %s healthy, %s degraded, %s unavailable%n",
         tiles.path("healthy"), tiles.path("degraded"), tiles.path("unavailable"));
-    JsonNode kafka = status.path("kafka");
-    if (!kafka.isMissingNode()) {
-      out.println(
-          ("kafka      " + kafka.path("state").asText() + "  " + kafka.path("problem").asText())
-              .strip());
-      for (JsonNode topic : kafka.path("topics")) {
-        long from = topic.path("completeFrom").asLong();
-        out.printf(
-            "           %s complete through %s%s%n",
-            topic.path("name").asText(),
-            topic.path("completeThrough"),
-            from > 1 ? ", but may lack alerts before " + from : "");
-      }
-    }
     out.println();
     out.printf(ROW, "node", "address", "zone", "version", "log", "shards", "state");
     for (JsonNode node : status.path("nodes")) {

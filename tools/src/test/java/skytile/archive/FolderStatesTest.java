@@ -220,17 +220,17 @@ class FolderStatesTest {
   }
 
   @Test
-  void aRestoreLeavesTheEmbeddedBrokerOnItsPort() throws IOException {
+  void aRestoreKeepsThePortOfEmbeddedKafka() throws IOException {
     LocalSetup.create(dir, 1, Ports.freeBase(2), Map.of("kafka", "embedded", "shards", "2"));
     ClusterFolder folder = new ClusterFolder(dir);
-    Optional<String> brokers = folder.node(0).kafkaBrokers();
+    Address embedded = folder.node(0).brokerAddress();
     add(folder, Optional.empty(), false);
     PathUtils.deleteDirectory(dir.resolve("node-0/data"));
 
     succeeds("restore", backup, "--dir", dir);
 
     assertThat(folder.node(1).get(Setting.FOUNDERS)).isEqualTo(2);
-    assertThat(folder.nodes()).allMatch(node -> node.kafkaBrokers().equals(brokers));
+    assertThat(folder.nodes()).allMatch(node -> node.brokerAddress().equals(embedded));
   }
 
   /** Another process would wait for the lock, which its own holder cannot. */

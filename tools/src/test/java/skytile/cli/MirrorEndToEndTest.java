@@ -34,7 +34,7 @@ import skytile.cluster.security.NodeIdentity;
 import skytile.exposure.Ids;
 import skytile.node.TestCluster;
 import skytile.node.TestMirror;
-import skytile.publish.kafka.TopicReader;
+import skytile.serve.kafka.TopicReader;
 import skytile.world.Await;
 import skytile.world.LongRun;
 
@@ -150,7 +150,6 @@ class MirrorEndToEndTest {
     assertThat(new String(get(mirror.client(), "/metrics").body(), UTF_8))
         .contains(
             "\nskytile_mirror_ready 1",
-            "\nskytile_kafka_stopped 0",
             "\nskytile_streams_open ",
             "\nskytile_streams_late ",
             "\nskytile_streams_refused_total ",
@@ -181,22 +180,27 @@ class MirrorEndToEndTest {
     }
   }
 
-  /** The brokers are those of a mirror that follows nothing, and so publishes nothing. */
   @Test
   @Order(2)
-  void itServesHttpsAndPublishesToOtherBrokers() throws Exception {
+  void itServesHttpsAndKafkaOverTlsWithATopicOfItsOwn() throws Exception {
     Path secrets = Files.createDirectory(folder.resolve("tls"));
     NodeIdentity tls = Authority.create(secrets).issue(0, List.of(), secrets);
-    try (TestMirror brokers = new TestMirror(folder.resolve("brokers"));
-        TestMirror secure = new TestMirror(folder.resolve("secure"))) {
+    try (TestMirror secure = new TestMirror(folder.resolve("secure"))) {
       URI url = URI.create("https://" + secure.url().getAuthority());
-      String kafka = "127.0.0.1:" + (brokers.url().getPort() + 9);
-      brokers.start(List.of(), "--kafka=embedded");
+      Map<String, String> kafka =
+          Map.of(
+              "bootstrap.servers",
+              url.getAuthority(),
+              "security.protocol",
+              "SSL",
+              "ssl.truststore.type",
+              "PEM",
+              "ssl.truststore.location",
+              tls.ca().toString());
       secure.start(
           List.of(mirror.url()),
           "--certificate=" + tls.certificate(),
           "--key=" + tls.key(),
-          "--kafka=" + kafka,
           "--kafka-topics=bright: flux >= 3000");
       second.start(List.of(url), "--ca=" + tls.ca());
       second.awaitReady();
@@ -205,22 +209,11 @@ class MirrorEndToEndTest {
       try (Client reader =
           new Client(new Endpoints(List.of(url), Optional.empty(), Optional.of(tls.ca())))) {
         assertThat(Arrays.mismatch(alerts(reader, last), alerts(client, last))).isEqualTo(-1);
-        long deadline = System.nanoTime() + PATIENCE.toNanos();
-        while (reader
-                .json("/v1/status")
-                .at("/kafka/topics")
-                .valueStream()
-                .filter(topic -> topic.path("completeThrough").asLong() >= last)
-                .count()
-            < 2) {
-          assertThat(deadline - System.nanoTime()).as(secure.log()).isPositive();
-          Thread.sleep(100);
-        }
       }
-      assertThat(TopicReader.read(Map.of("bootstrap.servers", kafka), "alerts"))
+      assertThat(TopicReader.read(kafka, "alerts"))
           .hasSize(STARS)
           .isEqualTo(TopicReader.streamed(client, Subscription.range(1, last)));
-      assertThat(TopicReader.read(Map.of("bootstrap.servers", kafka), "bright"))
+      assertThat(TopicReader.read(kafka, "bright"))
           .isNotEmpty()
           .isEqualTo(
               TopicReader.streamed(

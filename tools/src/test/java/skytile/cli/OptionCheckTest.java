@@ -17,7 +17,7 @@ class OptionCheckTest {
     "cluster up --dir none --set replicas=1 --set replicas=x, both replicas=1 and replicas=x",
     "simulate --exposures 0 --interval 1, --interval has no effect without --dir or --url",
     "status --dir none --token a --token-file b, --token has no effect with --token-file",
-    "mirror --dir none --port 0 --kafka-from 7, --kafka-from has no effect without --kafka",
+    "export out --backup none --partition-rows 7, --partition-rows has no effect without --hats",
     "bench --dir none --nodes 5, --nodes has no effect with --dir or --url"
   })
   void anOptionThatWouldHaveNoEffectIsRefused(String words, String cause) {

@@ -20,7 +20,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import skytile.client.Container;
 import skytile.client.StreamEvent;
-import skytile.publish.kafka.TopicReader;
+import skytile.serve.kafka.TopicReader;
 
 /**
  * Reads the topic {@code alerts} while faults are dealt, and holds it against a recorded stream. It
@@ -39,7 +39,7 @@ final class KafkaWitness {
   private final Map<Long, Long> lastMillisByExposure = new HashMap<>();
   private final FutureTask<Boolean> reading;
   private long alteredRepeats;
-  private long mostMillisAhead;
+
   private volatile long due = Long.MAX_VALUE;
   private volatile long deadlineMillis = Long.MAX_VALUE;
 
@@ -77,9 +77,6 @@ final class KafkaWitness {
       mistakes.add(
           "%s of Kafka's repeats differ from their first copies".formatted(alteredRepeats));
     }
-    if (mostMillisAhead > PATIENCE.toMillis()) {
-      mistakes.add("a record was stamped %s ms ahead".formatted(mostMillisAhead));
-    }
     return mistakes;
   }
 
@@ -105,8 +102,6 @@ final class KafkaWitness {
         }
         for (ConsumerRecord<Long, byte[]> record : records) {
           add(record.key(), record.value());
-          mostMillisAhead =
-              Math.max(mostMillisAhead, record.timestamp() - System.currentTimeMillis());
         }
       }
     }

@@ -26,10 +26,10 @@ import skytile.telescope.Uploads;
 /**
  * Puts a new cluster under a full-size load while somebody else deals it faults, and judges the
  * record. One exposure in twelve is crowded. The arguments are the cluster's folder, a folder for
- * the record, a seed, and the milliseconds between exposures. A fifth names the Kafka brokers, if
- * the cluster publishes to any. It ends once the record's folder has a file named {@code stop}.
- * While it has one named {@code hold}, the telescope queues its exposures. While it has one named
- * {@code mirror-fault}, the minute does not run for faulty mirrors.
+ * the record, a seed, and the milliseconds between exposures. A fifth, the nodes' addresses, adds a
+ * Kafka consumer. It ends once the record's folder has a file named {@code stop}. While it has one
+ * named {@code hold}, the telescope queues its exposures. While it has one named {@code
+ * mirror-fault}, the minute does not run for faulty mirrors.
  *
  * <p>Its filtered subscribers include cones, watchlists and a region, some of which touch an
  * exposure only at its outermost detection. Each must get exactly what its filter selects from the

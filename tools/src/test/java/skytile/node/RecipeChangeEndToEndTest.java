@@ -41,10 +41,10 @@ import skytile.client.StreamEvent.Alert;
 import skytile.client.Subscription;
 import skytile.client.Upload;
 import skytile.deployment.LocalCluster;
-import skytile.publish.kafka.TopicReader;
 import skytile.publish.send.ArrowStream;
 import skytile.publish.send.AvroContainer;
 import skytile.publish.send.JsonLines;
+import skytile.serve.kafka.TopicReader;
 import skytile.world.LongRun;
 
 /** Readers cross from the stored survey of {@link StoredFolderTest} into exposures of recipe 3. */
@@ -70,7 +70,7 @@ class RecipeChangeEndToEndTest {
   /** The new exposures see the last old one's sources again. */
   @BeforeAll
   static void upgrade() throws Exception {
-    StoredFolderTest.unpack(dir, Map.of("kafka", "embedded", "kafka-from", "" + FIRST));
+    StoredFolderTest.unpack(dir, Map.of("kafka", "embedded", "kafka-handover", "" + FIRST));
     cluster = LocalCluster.open(dir, LocalCluster.Lifetime.THIS_PROCESS);
     cluster.start();
     client = new Client(Endpoints.ofDirectory(dir));

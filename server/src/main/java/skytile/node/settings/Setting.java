@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 import skytile.cluster.Charter;
 import skytile.exposure.Ids;
 import skytile.heads.HeadLog;
-import skytile.publish.kafka.Topic;
+import skytile.serve.topics.ConfiguredTopic;
 import skytile.world.BadInput;
 
 /**
@@ -80,11 +80,15 @@ public record Setting<T>(
   public static final Setting<Integer> SCRUB_MIB_PER_SECOND =
       whole("scrub-mib-per-second", "16", 1, 1 << 16);
   public static final Setting<String> KAFKA =
-      of("kafka", "", "'embedded', or HOST:PORT addresses of brokers", Setting::kafka);
+      of(
+          "kafka",
+          "",
+          "'embedded', or HOST:PORT addresses of the brokers that release 4 published to",
+          Setting::kafka);
   public static final Setting<Address> KAFKA_ADDRESS =
       of("kafka-address", null, "HOST:PORT", Address::parse);
   public static final Setting<Integer> KAFKA_PORT = whole("kafka-port", null, 1, 65_535);
-  public static final Setting<List<Topic>> KAFKA_TOPICS =
+  public static final Setting<List<ConfiguredTopic>> KAFKA_TOPICS =
       of(
           "kafka-topics",
           "",
@@ -93,12 +97,10 @@ public record Setting<T>(
               + " different names, with semicolons between them",
           Setting::topics);
   public static final Setting<Integer> KAFKA_PARTITIONS = whole("kafka-partitions", "8", 1, 256);
-  public static final Setting<Long> KAFKA_FROM =
-      of(
-          "kafka-from",
-          "1",
-          "an exposure's id",
-          text -> within(Long.parseLong(text), 1L, Ids.MAX_EXPOSURE));
+  public static final Setting<Long> KAFKA_FROM = exposure("kafka-from", "1");
+  public static final Setting<Long> KAFKA_HANDOVER = exposure("kafka-handover", null);
+
+  /** Only release 4 reads it, and it may stay in a file through the upgrade. */
   public static final Setting<Path> KAFKA_CLIENT_FILE = path("kafka-client-file", null);
 
   public static final Setting<String> LISTEN = of("listen", null, "an address", any -> any);
@@ -160,6 +162,14 @@ public record Setting<T>(
     return of(key, fallback, expected, text -> within(Integer.parseInt(text), min, max));
   }
 
+  private static Setting<Long> exposure(String key, @Nullable String fallback) {
+    return of(
+        key,
+        fallback,
+        "an exposure's id",
+        text -> within(Long.parseLong(text), 1L, Ids.MAX_EXPOSURE));
+  }
+
   private static Setting<Path> path(String key, @Nullable String fallback) {
     return of(key, fallback, "a path", Path::of);
   }
@@ -192,10 +202,10 @@ public record Setting<T>(
     };
   }
 
-  private static List<Topic> topics(String text) {
-    List<Topic> topics = split(text, ";").stream().map(Topic::parse).toList();
+  private static List<ConfiguredTopic> topics(String text) {
+    List<ConfiguredTopic> topics = split(text, ";").stream().map(ConfiguredTopic::parse).toList();
     if (topics.size() > MAX_TOPICS
-        || topics.stream().map(Topic::name).distinct().count() < topics.size()) {
+        || topics.stream().map(ConfiguredTopic::name).distinct().count() < topics.size()) {
       throw new IllegalArgumentException();
     }
     return topics;

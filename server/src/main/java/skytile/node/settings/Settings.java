@@ -18,6 +18,7 @@ import skytile.cluster.Member;
 import skytile.cluster.Replication;
 import skytile.cluster.security.NodeIdentity;
 import skytile.cluster.security.Tokens;
+import skytile.serve.topics.TopicSettings;
 import skytile.world.BadInput;
 
 /** One node's settings. An instance has been checked, key by key and as a whole. */
@@ -25,7 +26,7 @@ public final class Settings {
   /** Stands in a list of zones for a node that has none. */
   public static final String NO_ZONE = "-";
 
-  static final String EMBEDDED_KAFKA = "embedded";
+  public static final String EMBEDDED_KAFKA = "embedded";
 
   private static final int USUAL_REPLICAS = 3;
 
@@ -218,14 +219,18 @@ public final class Settings {
     return find(Setting.KAFKA_ADDRESS).orElse(get(Setting.NODES).get(nodeId()));
   }
 
-  /** Where Kafka is, if it is on. */
-  public Optional<String> kafkaBrokers() {
-    return embedsKafka()
-        ? Optional.of(brokerAddress().toString())
-        : find(Setting.KAFKA).filter(brokers -> !brokers.isBlank());
+  public TopicSettings topics() {
+    return new TopicSettings(
+        get(Setting.KAFKA_TOPICS),
+        get(Setting.KAFKA_PARTITIONS),
+        get(Setting.KAFKA_FROM),
+        find(Setting.KAFKA_HANDOVER));
   }
 
-  /** Where clients find embedded Kafka: by default, the last of the founders' ports. */
+  /**
+   * Where all nodes also listen under {@code kafka=embedded}: by default, the last of the founders'
+   * ports.
+   */
   public Address brokerAddress() {
     int usual = member(get(Setting.FOUNDERS) - 1).port() + Address.PORTS_APART - 1;
     return new Address(Address.LOOPBACK, find(Setting.KAFKA_PORT).orElse(usual));
@@ -271,7 +276,8 @@ public final class Settings {
         "nodes lists another node too near " + own + ": a node uses its port and the next two");
     require(
         !embedsKafka() || isOnThisMachine(),
-        "kafka=embedded is for a cluster on one machine: give the addresses of your brokers");
+        "kafka=embedded is for a cluster on one machine: consumers find the nodes at their own"
+            + " addresses");
     require(tileOwners() > 0, "stream-only-nodes leaves no node to hold tiles");
     String leadZone = get(Setting.LEAD_ZONE);
     require(

@@ -27,8 +27,7 @@ public final class CountFiles {
     this.pageCells = pageCells;
   }
 
-  /** Whether the folder must be opened anew, so that counting goes on from the lost page. */
-  public boolean hasLostPage() {
+  boolean hasLostPage() {
     return hasLostPage;
   }
 

@@ -72,6 +72,11 @@ public final class TopicOffsets implements PartitionOffsets {
     return new TopicOffsets(known, ranges, firstRanks);
   }
 
+  /** Whether they must be opened again, so that counting goes on from a page that was damaged. */
+  public boolean hasLostPage() {
+    return counts.files().hasLostPage();
+  }
+
   /** Stores the last page too, so that a restart need not count it again. */
   public void save() {
     counts.save();

@@ -41,9 +41,12 @@ final class AlertPull extends PullBuffer<PulledAlert> {
             stream.longHistories().parts(alert)));
   }
 
+  /** A caller that woke for each chunk would send an exposure in dozens of answers. */
   @Override
   public void pause() {
-    announce();
+    if (!room().isDone()) {
+      announce();
+    }
   }
 
   private boolean add(PulledAlert alert) {

@@ -30,7 +30,7 @@ import skytile.world.Unavailable;
 final class CountedTopic implements ServedTopic, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(CountedTopic.class);
 
-  /** How soon it tries again after a failure, and notices a fork that no exposure follows. */
+  /** How soon it tries again after a failure. */
   private static final Duration RECHECK = Duration.ofMillis(500);
 
   /** After a crash or a rest, the exposures of about this much time are left to count. */
@@ -49,6 +49,10 @@ final class CountedTopic implements ServedTopic, AutoCloseable {
   private volatile Optional<TopicOffsets> offsets = Optional.empty();
   private volatile CompletableFuture<Void> changed = new CompletableFuture<>();
   private volatile CompletableFuture<Void> asked = new CompletableFuture<>();
+
+  /** A reader has found that the offsets must be opened again. */
+  private volatile CompletableFuture<Void> outdated = new CompletableFuture<>();
+
   private volatile long askedNanos = System.nanoTime() - SAVE_EVERY.toNanos();
 
   CountedTopic(
@@ -94,8 +98,12 @@ final class CountedTopic implements ServedTopic, AutoCloseable {
     asked.complete(null);
     while (true) {
       CompletableFuture<?> next = changed;
+      Optional<TopicOffsets> known = offsets;
+      if (known.filter(it -> !isCurrent(it) || it.hasLostPage()).isPresent()) {
+        outdated.complete(null);
+      }
       Optional<TopicOffsets> enough =
-          offsets.filter(it -> isCurrent(it) && it.countedThrough() >= exposureId);
+          known.filter(it -> isCurrent(it) && it.countedThrough() >= exposureId);
       long leftNanos = deadlineNanos - System.nanoTime();
       if (enough.isPresent() || leftNanos <= 0) {
         return enough.orElseThrow(() -> new Unavailable("this node is still counting " + name()));
@@ -172,6 +180,7 @@ final class CountedTopic implements ServedTopic, AutoCloseable {
   }
 
   private void countOneTimeline() {
+    outdated = new CompletableFuture<>();
     Ancestry ancestry = survey.ancestry().join();
     long dueThrough = survey.lastHeard();
     CountFiles files = new CountFiles(folders.of(id), CountFiles.PAGE_CELLS);
@@ -184,7 +193,7 @@ final class CountedTopic implements ServedTopic, AutoCloseable {
         subscriptions.counts(definition.filter(), partitions(), from, Holder.NODE).join()) {
       show(Optional.of(known));
       while (!closed.isDone()
-          && !files.hasLostPage()
+          && !outdated.isDone()
           && isCurrent(known)
           && (isWanted() || known.countedThrough() < dueThrough)) {
         known = countMore(known, pull);
@@ -213,7 +222,7 @@ final class CountedTopic implements ServedTopic, AutoCloseable {
 
   private TopicOffsets countMore(TopicOffsets known, Pull<PartCounts> pull) {
     CompletableFuture<?> ready = pull.ready();
-    FutureWaits.forAny(List.of(ready, closed), RECHECK.toNanos());
+    FutureWaits.forAny(List.of(ready, closed, outdated), SAVE_EVERY.toNanos());
     if (!ready.isDone()) {
       return known;
     }

@@ -116,16 +116,20 @@ public record DeclarationKind<T>(String kind, Class<T> type) {
     return all;
   }
 
-  private String write(T value) {
+  public String write(T value) {
     return new String(Json.bytes(value), UTF_8);
   }
 
   private T read(LoggedDeclaration standing) {
+    return read(standing.document().orElseThrow());
+  }
+
+  public T read(String document) {
     try {
       return Json.MAPPER
           .readerFor(type)
           .without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
-          .readValue(standing.document().orElseThrow());
+          .readValue(document);
     } catch (JsonProcessingException e) {
       throw new UncheckedIOException(e);
     }

@@ -2,12 +2,10 @@ package skytile.serve.api;
 
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 import skytile.cluster.FeatureLevel;
 import skytile.exposure.Ids;
-import skytile.publish.kafka.Publisher;
 import skytile.publish.lookup.Lookups;
 import skytile.save.access.ClusterLedger;
 import skytile.save.access.LedgerClient;
@@ -62,11 +60,10 @@ public final class PublicApi {
   }
 
   /** All but ingest, as a mirror serves them. */
-  public static List<Route> reading(
-      LedgerClient ledger, Lookups lookups, Optional<Publisher> kafka) {
+  public static List<Route> reading(LedgerClient ledger, Lookups lookups) {
     ObjectAnswers objects = new ObjectAnswers(ledger, lookups);
     return Stream.of(
-            new StatusRoutes(ledger, kafka).routes(),
+            new StatusRoutes(ledger).routes(),
             List.of(
                 ColumnRoutes.listing(ledger),
                 CameraRoutes.showing(ledger),

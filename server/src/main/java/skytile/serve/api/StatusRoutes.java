@@ -13,8 +13,6 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import skytile.exposure.ExposureRecord;
 import skytile.exposure.Footprint;
-import skytile.publish.kafka.KafkaStatus;
-import skytile.publish.kafka.Publisher;
 import skytile.save.access.ClusterStatus;
 import skytile.save.access.Lapse;
 import skytile.save.access.LedgerClient;
@@ -72,14 +70,12 @@ final class StatusRoutes {
       Optional<Integer> leader,
       List<NodeView> nodes,
       ClusterStatus.Tiles tiles,
-      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Lapse> lapses,
-      @JsonInclude(JsonInclude.Include.NON_ABSENT) Optional<KafkaStatus> kafka) {
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Lapse> lapses) {
     static StatusView of(
         ClusterStatus status,
         Optional<Timelines> timelines,
         List<Lapse> lapses,
-        Optional<String> error,
-        Optional<KafkaStatus> kafka) {
+        Optional<String> error) {
       return new StatusView(
           error,
           status.watermarks(),
@@ -90,8 +86,7 @@ final class StatusRoutes {
           Optional.of(status.leader()).filter(leader -> leader >= 0),
           status.nodes().stream().map(NodeView::of).toList(),
           status.tiles(),
-          lapses,
-          kafka);
+          lapses);
     }
   }
 
@@ -130,13 +125,12 @@ final class StatusRoutes {
   record WaitView(long exposureId, double seconds) {}
 
   private final LedgerClient ledger;
-  private final Optional<Publisher> kafka;
+
   private final HandlerLimiter statusTurns = new HandlerLimiter("status requests", 32);
   private final HandlerLimiter registerTurns = new HandlerLimiter("requests for exposures", 8);
 
-  StatusRoutes(LedgerClient ledger, Optional<Publisher> kafka) {
+  StatusRoutes(LedgerClient ledger) {
     this.ledger = ledger;
-    this.kafka = kafka;
   }
 
   List<Route> routes() {
@@ -151,7 +145,7 @@ final class StatusRoutes {
   }
 
   private Response status() {
-    Optional<CompletableFuture<KafkaStatus>> asked = kafka.map(Publisher::status);
+
     try {
       var fresh =
           statusTurns.pass(
@@ -159,11 +153,7 @@ final class StatusRoutes {
       return Response.json(
           200,
           StatusView.of(
-              fresh.getKey(),
-              Optional.of(fresh.getValue()),
-              ledger.lapses(),
-              Optional.empty(),
-              asked.map(Call::await)));
+              fresh.getKey(), Optional.of(fresh.getValue()), ledger.lapses(), Optional.empty()));
     } catch (Unavailable why) {
       return Response.json(
               503,
@@ -171,8 +161,7 @@ final class StatusRoutes {
                   ledger.lastStatus(),
                   Optional.empty(),
                   ledger.lapses(),
-                  Optional.ofNullable(why.getMessage()),
-                  asked.map(Call::await)))
+                  Optional.ofNullable(why.getMessage())))
           .withHeader("Retry-After", "1");
     }
   }

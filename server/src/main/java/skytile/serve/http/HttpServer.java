@@ -27,6 +27,8 @@ public final class HttpServer implements AutoCloseable {
 
   private final EventLoops loops = new EventLoops();
   private final Dispatcher dispatcher;
+  private final Connections connections;
+  private final ServerBootstrap bootstrap;
   private final InetSocketAddress address;
 
   /** For routes alone. */
@@ -54,7 +56,7 @@ public final class HttpServer implements AutoCloseable {
       Supplier<Map<String, String>> headers,
       HttpLimits limits,
       Guests guests) {
-    Connections connections = new Connections(limits);
+    connections = new Connections(limits);
     connections.fitToDescriptors();
     var _ =
         loops.requests.scheduleWithFixedDelay(
@@ -73,12 +75,11 @@ public final class HttpServer implements AutoCloseable {
             .setHeadersFactory(new FewHeaders())
             .setTrailersFactory(new FewHeaders())
             .setMaxChunkSize(MAX_READ_BYTES);
-    var bound =
+    bootstrap =
         new ServerBootstrap()
             .group(loops.requests)
             .channel(Sockets.listener())
             .option(ChannelOption.SO_REUSEADDR, true)
-            .handler(new AcceptBrake(connections::maxSockets))
             .childOption(ChannelOption.SO_KEEPALIVE, true)
             .childOption(
                 ChannelOption.RECVBUF_ALLOCATOR,
@@ -103,7 +104,19 @@ public final class HttpServer implements AutoCloseable {
                         .ifPresent(channel.pipeline()::addLast);
                     channel.pipeline().addLast(input, new HttpServerCodec(decoding), http);
                   }
-                })
+                });
+    this.address = listen(bootstrap.clone(), address);
+  }
+
+  /** Listens at one more address, which it shares with other processes that do the same. */
+  public void alsoListenAt(InetSocketAddress shared) {
+    var _ = listen(bootstrap.clone().option(Sockets.sharedPort(), true), shared);
+  }
+
+  private InetSocketAddress listen(ServerBootstrap listener, InetSocketAddress address) {
+    var bound =
+        listener
+            .handler(new AcceptBrake(connections::maxSockets))
             .bind(address)
             .awaitUninterruptibly();
     if (!bound.isSuccess()) {
@@ -111,7 +124,7 @@ public final class HttpServer implements AutoCloseable {
       String message = "cannot listen on " + address + ": " + bound.cause().getMessage();
       throw new UncheckedIOException(message, new IOException(bound.cause()));
     }
-    this.address = (InetSocketAddress) bound.channel().localAddress();
+    return (InetSocketAddress) bound.channel().localAddress();
   }
 
   public int port() {

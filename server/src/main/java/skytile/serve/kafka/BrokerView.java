@@ -1,7 +1,7 @@
 package skytile.serve.kafka;
 
 import java.util.List;
-import java.util.UUID;
+import skytile.publish.topic.ServedTopic;
 import skytile.wire.Tag;
 
 /**
@@ -13,6 +13,9 @@ import skytile.wire.Tag;
  * @param coordinator the id of the node that has the consumer groups
  */
 public record BrokerView(String clusterId, List<Broker> brokers, int coordinator) {
+  /** Stands for the address at which each client has reached this node. */
+  public static final String AS_REACHED = "";
+
   /** One node, at the address that it advertises. */
   @Tag("KafkaBroker")
   public record Broker(int id, String host, int port, boolean isLive) {
@@ -21,18 +24,35 @@ public record BrokerView(String clusterId, List<Broker> brokers, int coordinator
     }
   }
 
+  BrokerView reachedAt(String host) {
+    List<Broker> named =
+        brokers.stream()
+            .map(
+                it -> it.host.equals(AS_REACHED) ? new Broker(it.id, host, it.port, it.isLive) : it)
+            .toList();
+    return new BrokerView(clusterId, named, coordinator);
+  }
+
   public List<Broker> live() {
     return brokers.stream().filter(Broker::isLive).toList();
   }
 
-  /** A topic's partitions go round the nodes. Only those of a node that is not live move. */
-  int leaderOf(UUID topic, int partition) {
-    int turn = Math.floorMod(topic.hashCode(), brokers.size()) + partition;
-    Broker home = brokers.get(turn % brokers.size());
+  /**
+   * With a partition for each node, they lie in order, as the shards of their parts do. Fewer go
+   * round the nodes from a place that the topic's id picks. Only those of a node that is not live
+   * move.
+   */
+  int leaderOf(ServedTopic topic, int partition) {
+    int turn = Math.floorMod(topic.id().hashCode(), Short.MAX_VALUE) + partition;
+    Broker home =
+        brokers.get(
+            topic.partitions() >= brokers.size()
+                ? (2 * partition + 1) * brokers.size() / (2 * topic.partitions())
+                : turn % brokers.size());
     if (home.isLive()) {
       return home.id();
     }
     List<Broker> live = live();
-    return live.get(turn / brokers.size() % live.size()).id();
+    return live.get(turn % live.size()).id();
   }
 }

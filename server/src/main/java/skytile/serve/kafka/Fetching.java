@@ -1,5 +1,7 @@
 package skytile.serve.kafka;
 
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Metrics;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -30,8 +32,13 @@ record Fetching(
     KafkaAnswer answer,
     long maxBytes,
     long deadlineNanos) {
+  private static final Counter SENT =
+      Counter.builder("skytile.kafka.sent.bytes")
+          .description("About what the records take that Kafka's consumers have fetched")
+          .register(Metrics.globalRegistry);
+
   /** How long an answer that has some records waits for others that are being built. */
-  private static final Duration LINGER = Duration.ofMillis(20);
+  private static final Duration LINGER = Duration.ofMillis(100);
 
   static long deadlineOf(FetchRequestData request) {
     long waitMillis = Math.clamp(request.maxWaitMs(), 0, KafkaLimits.MAX_FETCH_WAIT.toMillis());
@@ -57,6 +64,7 @@ record Fetching(
     }
     open.closeUnused();
     gather(partitions, abandoned);
+    SENT.increment((double) answer.reserved());
     return response;
   }
 

@@ -5,13 +5,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
-import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.message.ConsumerGroupDescribeResponseData;
 import org.apache.kafka.common.message.DeleteGroupsResponseData;
 import org.apache.kafka.common.message.DescribeGroupsResponseData;
-import org.apache.kafka.common.message.FindCoordinatorResponseData;
 import org.apache.kafka.common.message.ListGroupsResponseData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
@@ -25,8 +23,6 @@ import org.apache.kafka.common.requests.ConsumerGroupDescribeRequest;
 import org.apache.kafka.common.requests.ConsumerGroupHeartbeatRequest;
 import org.apache.kafka.common.requests.DeleteGroupsRequest;
 import org.apache.kafka.common.requests.DescribeGroupsRequest;
-import org.apache.kafka.common.requests.FindCoordinatorRequest;
-import org.apache.kafka.common.requests.FindCoordinatorResponse;
 import org.apache.kafka.common.requests.HeartbeatRequest;
 import org.apache.kafka.common.requests.JoinGroupRequest;
 import org.apache.kafka.common.requests.JoinGroupResponse;
@@ -92,7 +88,6 @@ final class GroupAnswers {
     short version = request.version();
     int bytes = request.body().data().size(new ObjectSerializationCache(), version);
     return switch (request.body()) {
-      case FindCoordinatorRequest it -> find(it);
       case JoinGroupRequest it -> {
         var own = it.data().duplicate().setGroupId(stored(it.data().groupId()));
         claimed().admission().admitJoin(own.groupId(), bytes);
@@ -146,30 +141,6 @@ final class GroupAnswers {
       }
       default -> throw new IllegalStateException(request.header().apiKey() + " has no handler");
     };
-  }
-
-  private FindCoordinatorResponseData find(FindCoordinatorRequest request) {
-    BrokerView view = front.view().get();
-    Node node =
-        view.brokers().stream()
-            .filter(it -> it.id() == view.coordinator())
-            .map(it -> new Node(it.id(), it.host(), it.port()))
-            .findAny()
-            .orElse(Node.noNode());
-    Errors error = node.isEmpty() ? Errors.COORDINATOR_NOT_AVAILABLE : Errors.NONE;
-    if (request.data().keyType() != FindCoordinatorRequest.CoordinatorType.GROUP.id()) {
-      error = Errors.INVALID_REQUEST;
-    }
-    if (request.version() < FindCoordinatorRequest.MIN_BATCHED_VERSION) {
-      return FindCoordinatorResponse.prepareOldResponse(error, node).data();
-    }
-    var answer = new FindCoordinatorResponseData();
-    for (String key : request.data().coordinatorKeys()) {
-      answer
-          .coordinators()
-          .add(FindCoordinatorResponse.prepareCoordinatorResponse(error, key, node));
-    }
-    return answer;
   }
 
   /** Only offsets of partitions that exist are stored, which bounds what one group can take. */

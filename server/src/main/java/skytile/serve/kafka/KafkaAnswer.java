@@ -18,7 +18,7 @@ import skytile.world.Unavailable;
 
 /**
  * One answer, with the memory that it holds until it is closed. Its records are written once, into
- * the buffers that the socket takes. One thread uses it.
+ * the buffers that the socket takes. One thread at a time uses it.
  */
 final class KafkaAnswer implements AutoCloseable {
   private static final Duration PATIENCE = Duration.ofSeconds(1);
@@ -53,7 +53,7 @@ final class KafkaAnswer implements AutoCloseable {
     return reserved;
   }
 
-  /** A buffer of just this length, which lasts as long as the answer. */
+  /** A buffer of just this length, which the answer releases. */
   ByteBuf allocate(int bytes) {
     buffers.add(ByteBufAllocator.DEFAULT.directBuffer(bytes, bytes).writerIndex(bytes));
     return buffers.getLast();
@@ -81,15 +81,22 @@ final class KafkaAnswer implements AutoCloseable {
     out.endPiece();
   }
 
-  /** All of it, after its length. Whoever takes it releases it. */
+  /** Gives all of it away, after its length. Whoever takes it releases it. */
   ByteBuf framed() {
-    return Unpooled.wrappedBuffer(
-        pieces.stream().map(ByteBuf::retainedSlice).toArray(ByteBuf[]::new));
+    ByteBuf all =
+        Unpooled.wrappedBuffer(pieces.stream().map(ByteBuf::retainedSlice).toArray(ByteBuf[]::new));
+    release();
+    return all;
+  }
+
+  private void release() {
+    buffers.forEach(ByteBuf::release);
+    buffers.clear();
   }
 
   @Override
   public void close() {
-    buffers.forEach(ByteBuf::release);
+    release();
     permits.forEach(Limiter.Permit::close);
   }
 

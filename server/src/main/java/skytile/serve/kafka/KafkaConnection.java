@@ -52,7 +52,13 @@ final class KafkaConnection extends SimpleChannelInboundHandler<ByteBuf> impleme
     this.channel = channel;
     this.origin = origin;
     this.limits = limits;
-    session = new KafkaSession(front, limits, this, channel.remoteAddress().getAddress());
+    session =
+        new KafkaSession(
+            front,
+            limits,
+            this,
+            channel.remoteAddress().getAddress(),
+            channel.localAddress().getAddress().getHostAddress());
   }
 
   /**
@@ -154,7 +160,9 @@ final class KafkaConnection extends SimpleChannelInboundHandler<ByteBuf> impleme
   private void start(ByteBuffer request) {
     hasAsked = true;
     isWorking = true;
-    answered = CompletableFuture.runAsync(() -> answer(request), THREADS);
+    answered =
+        CompletableFuture.supplyAsync(() -> session.answer(request), THREADS)
+            .thenCompose(this::send);
     Futures.listen(
         answered.thenRunAsync(this::advanceIfOpen, channel.eventLoop()), _ -> {}, this::fail);
   }
@@ -165,17 +173,23 @@ final class KafkaConnection extends SimpleChannelInboundHandler<ByteBuf> impleme
     }
   }
 
-  /** Blocks until the socket has taken the whole answer, which counts in the limits until then. */
-  private void answer(ByteBuffer request) {
-    try (KafkaAnswer answer = session.answer(request)) {
-      waitingSinceNanos = System.nanoTime();
-      isWorking = false;
-
-      if (!channel.writeAndFlush(answer.framed()).awaitUninterruptibly().isSuccess()) {
-        evict();
-      }
-      waitingSinceNanos = System.nanoTime();
-    }
+  /** The answer counts in the limits until the socket has taken all of it. */
+  private CompletableFuture<Void> send(KafkaAnswer answer) {
+    waitingSinceNanos = System.nanoTime();
+    isWorking = false;
+    CompletableFuture<Void> sent = new CompletableFuture<>();
+    channel
+        .writeAndFlush(answer.framed())
+        .addListener(
+            write -> {
+              answer.close();
+              waitingSinceNanos = System.nanoTime();
+              if (!write.isSuccess()) {
+                evict();
+              }
+              sent.complete(null);
+            });
+    return sent;
   }
 
   private void fail(Throwable failure) {

@@ -21,11 +21,13 @@ import skytile.world.Unavailable;
  * @param self this node's id in the view
  * @param view gives the newest, without blocking. While it throws {@link Unavailable}, every
  *     request closes its connection, so that clients ask another node
+ * @param refreshTopics blocks until the topics are those that were declared before the call
  */
 public record KafkaFront(
     int self,
     Supplier<BrokerView> view,
     ServedTopics topics,
+    Runnable refreshTopics,
     ConsumerGroups groups,
     KafkaLogins logins)
     implements OtherProtocol {
@@ -54,7 +56,7 @@ public record KafkaFront(
   ServedTopic led(String name, int partition) {
     ServedTopic topic =
         find(name, partition).orElseThrow(Errors.UNKNOWN_TOPIC_OR_PARTITION::exception);
-    if (view.get().leaderOf(topic.id(), partition) != self) {
+    if (view.get().leaderOf(topic, partition) != self) {
       throw Errors.NOT_LEADER_OR_FOLLOWER.exception();
     }
     return topic;

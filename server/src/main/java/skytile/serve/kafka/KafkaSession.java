@@ -14,6 +14,7 @@ import org.apache.kafka.common.requests.ApiVersionsRequest;
 import org.apache.kafka.common.requests.DescribeAclsRequest;
 import org.apache.kafka.common.requests.DescribeConfigsRequest;
 import org.apache.kafka.common.requests.FetchRequest;
+import org.apache.kafka.common.requests.FindCoordinatorRequest;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.ProduceRequest;
@@ -53,6 +54,7 @@ final class KafkaSession implements AutoCloseable {
   private final KafkaLimits limits;
   private final Holder connection;
   private final InetAddress address;
+  private final String reachedAt;
   private final CompletableFuture<Void> abandoned = new CompletableFuture<>();
   private final SaslLogin login;
   private Holder client;
@@ -60,7 +62,13 @@ final class KafkaSession implements AutoCloseable {
   private Limiter.Permit slot;
 
   /** Throws {@link Unavailable} at the limit on connections. */
-  KafkaSession(KafkaFront front, KafkaLimits limits, Holder connection, InetAddress address) {
+  KafkaSession(
+      KafkaFront front,
+      KafkaLimits limits,
+      Holder connection,
+      InetAddress address,
+      String reachedAt) {
+    this.reachedAt = reachedAt;
     this.front = front;
     this.limits = limits;
     this.connection = connection;
@@ -132,7 +140,8 @@ final class KafkaSession implements AutoCloseable {
 
   private ApiMessage serve(KafkaRequest request, String name, KafkaAnswer answer) {
     return switch (request.body()) {
-      case MetadataRequest it -> new MetadataAnswers(front).metadata(it);
+      case MetadataRequest it -> new MetadataAnswers(front, view()).metadata(it);
+      case FindCoordinatorRequest it -> new MetadataAnswers(front, view()).coordinator(it);
       case ListOffsetsRequest it -> new OffsetAnswers(front).list(it);
       case FetchRequest it -> fetch(it.data(), answer);
       case ProduceRequest it -> ToolAnswers.refuse(it.data());
@@ -147,6 +156,10 @@ final class KafkaSession implements AutoCloseable {
                   limits.idle())
               .answer(request);
     };
+  }
+
+  private BrokerView view() {
+    return front.view().get().reachedAt(reachedAt);
   }
 
   /** A connection that fetches is one of its group's streams. */

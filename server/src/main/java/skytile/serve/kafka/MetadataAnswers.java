@@ -2,13 +2,17 @@ package skytile.serve.kafka;
 
 import java.util.List;
 import java.util.Optional;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.FindCoordinatorResponseData;
 import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBroker;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.FindCoordinatorRequest;
+import org.apache.kafka.common.requests.FindCoordinatorResponse;
 import org.apache.kafka.common.requests.MetadataRequest;
 import skytile.publish.topic.ServedTopic;
 import skytile.serve.kafka.BrokerView.Broker;
@@ -18,9 +22,32 @@ final class MetadataAnswers {
   private final KafkaFront front;
   private final BrokerView view;
 
-  MetadataAnswers(KafkaFront front) {
+  MetadataAnswers(KafkaFront front, BrokerView view) {
     this.front = front;
-    view = front.view().get();
+    this.view = view;
+  }
+
+  FindCoordinatorResponseData coordinator(FindCoordinatorRequest request) {
+    Node node =
+        view.brokers().stream()
+            .filter(it -> it.id() == view.coordinator())
+            .map(it -> new Node(it.id(), it.host(), it.port()))
+            .findAny()
+            .orElse(Node.noNode());
+    Errors error = node.isEmpty() ? Errors.COORDINATOR_NOT_AVAILABLE : Errors.NONE;
+    if (request.data().keyType() != FindCoordinatorRequest.CoordinatorType.GROUP.id()) {
+      error = Errors.INVALID_REQUEST;
+    }
+    if (request.version() < FindCoordinatorRequest.MIN_BATCHED_VERSION) {
+      return FindCoordinatorResponse.prepareOldResponse(error, node).data();
+    }
+    var answer = new FindCoordinatorResponseData();
+    for (String key : request.data().coordinatorKeys()) {
+      answer
+          .coordinators()
+          .add(FindCoordinatorResponse.prepareCoordinatorResponse(error, key, node));
+    }
+    return answer;
   }
 
   MetadataResponseData metadata(MetadataRequest request) {
@@ -42,6 +69,9 @@ final class MetadataAnswers {
     } else {
       // Each topic is described once, or a small request could ask for a huge answer.
       List<MetadataRequestTopic> asked = request.data().topics();
+      if (asked.stream().anyMatch(it -> find(it).isEmpty())) {
+        front.refreshTopics().run(); // Some clients give up on a topic that is called unknown once.
+      }
       asked.stream()
           .flatMap(it -> find(it).stream())
           .distinct()
@@ -73,7 +103,7 @@ final class MetadataAnswers {
     var described =
         new MetadataResponseTopic().setName(topic.name()).setTopicId(KafkaFront.idOf(topic));
     for (int partition = 0; partition < topic.partitions(); partition++) {
-      int leader = view.leaderOf(topic.id(), partition);
+      int leader = view.leaderOf(topic, partition);
       described
           .partitions()
           .add(

@@ -1,35 +1,49 @@
 package skytile.serve.kafka;
 
+import java.util.List;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.message.DescribeAclsResponseData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.message.DescribeConfigsResponseData;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.DescribeConfigsResponse;
 import skytile.world.BadInput;
 
 /** Answers what Kafka's tools and MirrorMaker ask of a broker, and a node does not have. */
 final class ToolAnswers {
   private ToolAnswers() {}
 
-  /** No topic or node has a setting of Kafka's. */
+  /** A topic has one setting, which MirrorMaker then gives its copy. */
   static DescribeConfigsResponseData configs(DescribeConfigsRequestData request, KafkaFront front) {
     var answer = new DescribeConfigsResponseData();
     for (var asked : request.resources()) {
-      boolean isUnknown =
-          asked.resourceType() == ConfigResource.Type.TOPIC.id()
-              && front.topics().find(asked.resourceName()).isEmpty();
+      boolean isTopic = asked.resourceType() == ConfigResource.Type.TOPIC.id();
+      boolean isUnknown = isTopic && front.topics().find(asked.resourceName()).isEmpty();
       answer
           .results()
           .add(
               new DescribeConfigsResponseData.DescribeConfigsResult()
                   .setResourceType(asked.resourceType())
                   .setResourceName(asked.resourceName())
+                  .setConfigs(isTopic && !isUnknown ? List.of(anyTimestamp()) : List.of())
                   .setErrorCode(
                       (isUnknown ? Errors.UNKNOWN_TOPIC_OR_PARTITION : Errors.NONE).code()));
     }
     return answer;
+  }
+
+  /**
+   * A simulated survey's exposures lie in the future, and brokers refuse such records by default.
+   */
+  private static DescribeConfigsResponseData.DescribeConfigsResourceResult anyTimestamp() {
+    return new DescribeConfigsResponseData.DescribeConfigsResourceResult()
+        .setName(TopicConfig.MESSAGE_TIMESTAMP_AFTER_MAX_MS_CONFIG)
+        .setValue(Long.toString(Long.MAX_VALUE))
+        .setConfigSource(DescribeConfigsResponse.ConfigSource.TOPIC_CONFIG.id())
+        .setConfigType(DescribeConfigsResponse.ConfigType.LONG.id());
   }
 
   /** As a broker without an authorizer does, which MirrorMaker takes calmly. */

@@ -1,5 +1,7 @@
 package skytile.serve.topics;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.util.List;
@@ -10,6 +12,7 @@ import skytile.cluster.security.Tokens;
 import skytile.save.access.ClusterLedger;
 import skytile.save.ledger.Notices;
 import skytile.save.ledger.SurveyDeclarations;
+import skytile.serve.http.BodyReader;
 import skytile.serve.http.Call;
 import skytile.serve.http.HttpError;
 import skytile.serve.http.Query;
@@ -24,6 +27,7 @@ record GroupRoutes(ClusterLedger ledger, HeardOutlook outlook) {
   private static final String PATH = "/v1/admin/groups";
   private static final String[] LIMITS = {"streams", "topics", "mibPerSecond"};
   private static final int MAX_GROUPS = 1000;
+  private static final BodyReader SECRETS = new BodyReader(256, 1 << 20);
 
   /** A token is shown once, since the ledger keeps only what checks it. */
   private record GroupView(
@@ -34,9 +38,9 @@ record GroupRoutes(ClusterLedger ledger, HeardOutlook outlook) {
   List<Route> routes() {
     return Stream.of(
             Route.get(PATH, _ -> list()),
-            Route.of("POST", PATH + "/{name}/add", this::add).taking(LIMITS),
+            Route.of("POST", PATH + "/{name}/add", this::add).taking(LIMITS).withBody(),
             Route.of("POST", PATH + "/{name}/limit", this::limit).taking(LIMITS),
-            Route.of("POST", PATH + "/{name}/token", this::replaceToken),
+            Route.of("POST", PATH + "/{name}/token", this::replaceToken).withBody(),
             Route.of("POST", PATH + "/{name}/remove", this::remove))
         .map(it -> it.needing(Route.Access.ADMIN))
         .toList();
@@ -58,7 +62,8 @@ record GroupRoutes(ClusterLedger ledger, HeardOutlook outlook) {
             .formatted(name));
     Limits limits = limits(call.query(), Limits.USUAL);
     SurveyDeclarations all = declarations();
-    if (all.find(Notices.GROUP, name).isPresent()) {
+    String token = tokenOf(call);
+    if (DeclaredGroup.KIND.find(all, name).filter(it -> !it.secret().isOf(token)).isPresent()) {
       throw new HttpError(
           409,
           "the group %1$s exists; 'skytile group token %1$s' gives it a new token".formatted(name));
@@ -66,7 +71,6 @@ record GroupRoutes(ClusterLedger ledger, HeardOutlook outlook) {
     BadInput.require(
         all.of(Notices.GROUP).size() < MAX_GROUPS,
         "a survey may have %s groups; remove one".formatted(MAX_GROUPS));
-    String token = newToken(name);
     DeclaredGroup.KIND.create(ledger, name, new DeclaredGroup(Secret.of(token), limits));
     return answer(name, limits, Optional.of(token));
   }
@@ -85,7 +89,7 @@ record GroupRoutes(ClusterLedger ledger, HeardOutlook outlook) {
     String name = call.pathText();
     SurveyDeclarations all = declarations();
     Limits limits = find(all, name).limits();
-    String token = newToken(name);
+    String token = tokenOf(call);
     DeclaredGroup.KIND.replace(
         ledger, all, name, Optional.of(new DeclaredGroup(Secret.of(token), limits)));
     return answer(name, limits, Optional.of(token));
@@ -121,8 +125,15 @@ record GroupRoutes(ClusterLedger ledger, HeardOutlook outlook) {
         .orElseThrow(() -> new HttpError(404, "there is no group '" + name + "'"));
   }
 
-  private static String newToken(String name) {
-    return name + "." + Tokens.generate();
+  /** A caller that draws the secret itself can safely repeat its order. */
+  private static String tokenOf(Call call) {
+    try (BodyReader.Body body = SECRETS.open(call, 0)) {
+      String secret = new String(body.bytes(), UTF_8).strip();
+      BadInput.require(
+          secret.matches("(\\p{XDigit}{64})?"),
+          "the body must be empty, or 64 random hexadecimal digits");
+      return call.pathText() + "." + (secret.isEmpty() ? Tokens.generate() : secret);
+    }
   }
 
   /** A rate of 0 lifts that limit. */

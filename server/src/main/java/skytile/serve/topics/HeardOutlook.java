@@ -24,7 +24,9 @@ final class HeardOutlook {
   private final LedgerClient ledger;
   private volatile long mark = Outlook.WHOLE;
 
-  /** Is done once somebody wants another read, and then holds the future of that read. */
+  private String lastFailure = "";
+
+  /** Is done once somebody waits for the next read. */
   private CompletableFuture<Void> wanted = new CompletableFuture<>();
 
   private CompletableFuture<Outlook> nextRead = new CompletableFuture<>();
@@ -83,9 +85,10 @@ final class HeardOutlook {
       }
       result.complete(outlook);
     } catch (RuntimeException e) {
-      if (!(Futures.cause(e) instanceof Unavailable)) {
+      if (!(Futures.cause(e) instanceof Unavailable) && !e.toString().equals(lastFailure)) {
         LOG.warn("the survey's groups and topics cannot be brought up to date here", e);
       }
+      lastFailure = e.toString();
       result.completeExceptionally(e);
       FutureWaits.forAny(List.of(), Timeouts.HEARTBEAT.toNanos());
     }

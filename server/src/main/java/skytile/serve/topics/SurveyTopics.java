@@ -11,6 +11,7 @@ import skytile.save.access.ClusterLedger;
 import skytile.save.access.LedgerClient;
 import skytile.save.ledger.SurveyDeclarations;
 import skytile.serve.http.Route;
+import skytile.world.Disk;
 
 /**
  * Joins a node's or a mirror's groups, topics and notices, and keeps them as the ledger has them.
@@ -30,21 +31,32 @@ public final class SurveyTopics {
     list = new TopicList(outlook, served, folders);
   }
 
-  /** Offsets rest on timelines, so no topic is served while a survey of release 4 has none. */
-  public void start(TopicSource source) {
+  public void startOnNode(ClusterLedger ledger, TopicSettings settings) {
+    start(new NodeTopics(ledger, settings));
+  }
+
+  /** The disk is the mirror's folder. */
+  public void startOnMirror(Disk disk, TopicSettings settings) {
+    start(new MirrorTopics(disk, settings));
+  }
+
+  private void start(TopicSource source) {
     outlook.start(
         next -> {
           groups.hear(new SurveyDeclarations(next.declarations()));
           notices.hear(next);
-          if (next.begun().isPresent()) {
-            list.serve(source.topicsAt(next), next.edition().columns());
-          }
+          source.topicsAt(next).ifPresent(all -> list.serve(all, next.edition().columns()));
         });
   }
 
   /** Hears that the outlook has this {@link Outlook#mark}. It does not block. */
   public void hearOf(long mark) {
     outlook.hearOf(mark);
+  }
+
+  /** Blocks until this node has all that was declared before the call. */
+  public void refresh() {
+    var _ = outlook.fresh();
   }
 
   public KnownGroups groups() {

@@ -84,7 +84,7 @@ public final class TestFronts implements AutoCloseable {
       int self = id;
       var groups =
           new ConsumerGroups(store, MAX_GROUP_BYTES, topics, () -> view.coordinator() == self);
-      KafkaFront front = new KafkaFront(id, () -> view, topics, groups, logins);
+      KafkaFront front = new KafkaFront(id, () -> view, topics, () -> {}, groups, logins);
       fronts.add(front);
       KafkaLimits own = limits.get();
       OtherProtocol kafka =

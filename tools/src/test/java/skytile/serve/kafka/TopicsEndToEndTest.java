@@ -174,6 +174,15 @@ class TopicsEndToEndTest {
     String own = run("group", "add", "alerce", "--topics=1").strip();
     String other = run("group", "add", "antares").strip();
     String make = "PUT /v1/topics/mine?where=snr%3E20";
+    String admin = "Authorization: Bearer " + cluster.local().adminToken();
+    String add = "POST /v1/admin/groups/antares/add";
+    assertThat(
+            RawClient.send(
+                    port(2), add, other.substring("antares.".length()).getBytes(UTF_8), admin)
+                .status())
+        .as("a repeat")
+        .isEqualTo(200);
+    assertRefused(RawClient.send(port(2), add, new byte[0], admin), 409, "exists");
 
     assertRefused(RawClient.send(port(1), make, new byte[0]), 401, "group's valid token");
     assertRefused(order(make, "alerce." + "0".repeat(64)), 401, "group's valid token");
