@@ -33,8 +33,12 @@ Each is one exposure, on twelve cores for everything. To fit the disk, a shard's
 | announced 20 s ahead | 5.7 | 17.7 | 820 after the upload | |
 
 **Both aims, of 12 and 3 s, are missed by far, and the disks are not the cause.** They gave a sixth of their speed during matching, and half of it afterwards. Even announced, 5.3 GB took 11 s to reach the one subscriber.
-Matching gets some 20 million nearby objects in pieces, and each piece took as many from every level as from the densest. Stopping the later levels where the first one ends cut those reads from 734 to 330 core-ms on eight shards. That came after the table.
+Matching gets some 20 million nearby objects in pieces, and each piece took as many from every level as from the densest. Stopping the later levels where the first one ends cut those reads from 734 to 330 core-ms on eight shards. With that, the exposure was decided at 5.3 s.
 What is left for matching is to choose each detection's eight candidates in the store, and not to send a whole cell's objects.
+
+We then had each node read the field ahead once an exposure had waited a second for its decision. The disks ran at full speed and were done by 13 s, but the wait was still 27 s, for a sixth more bytes, so that is not kept.
+It showed another cause: the subscriber's node went on reading 25 to 45 MB a second to the end. To learn whether its own replica was cached, it searched that replica's index, cold and on one thread.
+It now first asks the kernel about one leaf.
 
 ## Junk apart
 

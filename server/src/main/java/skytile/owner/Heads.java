@@ -85,6 +85,9 @@ public record Heads(AlertKeys keys, Recipe recipe, byte[] bytes, int[] ends) {
       AlertBytes.Builder out) {
     long[] objects =
         keys.where(row -> walked[row] == null && alert(row).historyLength() > 0).objects();
+    if (onlyIfCached && !store.isIndexCached(objects)) {
+      return false;
+    }
     try (FoundCurves found = store.find(objects, 0, keys.lastExposure() - 1)) {
       if (onlyIfCached && !found.isCached()) {
         return false;

@@ -113,6 +113,9 @@ record Reading(
 
   private <T> Optional<T> read(
       AlertKeys rows, boolean history, boolean onlyIfCached, Function<OpenCurves, T> use) {
+    if (onlyIfCached && !store.isIndexCached(rows.objects())) {
+      return Optional.empty();
+    }
     try (FoundCurves found = store.find(rows.objects(), 0, rows.lastExposure())) {
       if (onlyIfCached && !found.isCached()) {
         return Optional.empty();

@@ -62,6 +62,13 @@ public final class TableCursor<L extends SortedKeys> {
     return seek(key);
   }
 
+  /** Whether seeking this key would leave the disk alone, once the directory is known. */
+  public boolean isLeafCached(long key) {
+    return !findLeaf(key)
+        || file.isCached(
+            directory.leaves.position(inDirectory), directory.leaves.length(inDirectory));
+  }
+
   private boolean findLeaf(long key) {
     if (!directory.leaves.reaches(key)) {
       if (!root.reaches(key)) {

@@ -282,6 +282,16 @@ public record Layers(List<? extends Layer> layers) implements AutoCloseable {
     return reader.read(true).firstRows(count);
   }
 
+  public boolean isIndexCached(long objectId) {
+    Region place = new Region(objectId, objectId + 1, 0, Long.MAX_VALUE);
+    for (Layer layer : layers) {
+      if (layer instanceof PackedRun run && run.meets(place)) {
+        return run.index(SeekHints.UNKNOWN).isLeafCached(objectId);
+      }
+    }
+    return true;
+  }
+
   /** The oldest run is the largest, so it mostly sets how far the others go. */
   public long readAhead(long[] ranges, long fromObjectId, Runnable onCold) {
     SearchArea left = SearchArea.of(Ranges.from(ranges, fromObjectId));

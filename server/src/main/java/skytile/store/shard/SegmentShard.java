@@ -427,6 +427,13 @@ final class SegmentShard implements ShardStore {
   }
 
   @Override
+  public boolean isIndexCached(long[] objectIds) {
+    try (Layers layers = snapshot()) {
+      return objectIds.length == 0 || layers.isIndexCached(objectIds[objectIds.length / 2]);
+    }
+  }
+
+  @Override
   public long readAhead(long[] ranges, long fromObjectId, Runnable onCold) {
     try (Layers layers = snapshot()) {
       return layers.readAhead(ranges, fromObjectId, onCold);

@@ -152,6 +152,12 @@ public interface ShardStore extends AutoCloseable {
   FoundCurves find(long[] objectIds, long after, long through);
 
   /**
+   * Whether the index that leads to the middle one of these objects is in the page cache, in the
+   * oldest level that may have it. It reads no leaf, as {@link #find} would. It is only a hint.
+   */
+  boolean isIndexCached(long[] objectIds);
+
+  /**
    * Brings a few megabytes of the light curves in the ranges into the page cache, from an id on.
    * Gives the id to go on from, or {@link Region#END}.
    */

@@ -71,7 +71,10 @@ class WarmingTest {
     long[] all = field.fullSlice(1).visit().objectIds();
     long[] half = Arrays.copyOfRange(all, all.length / 4, all.length * 3 / 4);
     try (Layers layers = new Layers(List.of(ShardFiles.open(file, label)))) {
+      assertThat(layers.isIndexCached(half[0])).isFalse();
+      assertThat(layers.isIndexCached(half[0])).as("asking reads no leaf").isFalse();
       assertThat(stepsToWarm(layers, half)).isBetween(2, 3);
+      assertThat(layers.isIndexCached(half[0])).isTrue();
       int cached = input.cached.cardinality();
       assertThat((long) cached).isLessThan(label.bytes() / 2);
 
