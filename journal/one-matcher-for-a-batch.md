@@ -89,6 +89,33 @@ Merging each chunk's own blocks into the search area, in place of sorting them, 
 - A profile showed a crowded field being thinned, though it fitted many times over. One node now divides an answer's room among all 256 shards, so a star cluster's shard needed a second read, and any second read had all pieces thinned. Now only what passes that room is.
 - A node that stopped for 250 ms at a time took three pauses to find. Its lags are now added up, and over eight simulated sites it costs at most 1.53 times what a frozen one does.
 
+## Results
+
+Single runs of `bench rate` on a separate machine of 32 cores, from the commit before this work to one that also has that day's changes to the log, the heads and delivery. So they do not show what matching gained by itself.
+Every subscriber was checked against the plain stream, but the verifier was left out for time. The runs last about 10 s, so compiling is a large share of their core-time.
+
+| load | shape | published a second | delivered a second | core-µs a delivered row | busiest node over the mean, delivering |
+| --- | --- | --- | --- | --- | --- |
+| 120 ordinary exposures that overlap, 3 ms | 3x2 | 329,000 to 387,000 | 222,000 to 211,000 | 25 to 25 | 1.03 to 1.07 |
+| the same | 12x2 | 533,000 to 557,000 | 381,000 to 453,000 | 46 to 32 | 1.28 to **1.59** |
+| 800 exposures of 1,000 rows | 3x2 | 83 to 139 exposures | 64 to 92 exposures | 71 to 52 | 1.28 to 1.26 |
+| 12 crowded exposures of one field, 3 ms | 3x8 | 489,000 to 506,000 | 432,000 to 386,000 | 25 to 27 | 1.06 to 1.12 |
+
+**Every aim is missed.** Twelve nodes deliver 2.1 times what three do, where they gave 1.7, and a little of that is three being slower. On twelve, publishing now ends 0.9 s after the last save, so saving sets the rate, and the busiest node used about two cores while the mean used 1.2. We did not find out which node that was.
+The rates with a delay are far below [the earlier ones without](what-grows-with-nodes.md), for both commits. The stare kept only 7 of 24 cores busy while publishing. We have not shown whether the delay, the way it is made, the disk or the short run is the cause.
+
+**A lone crowded exposure waits longer, which it was not meant to.** These are medians of six, to eight parts and from when it was due.
+
+| shape | from saved to decided | the whole wait |
+| --- | --- | --- |
+| 3x8 | 0.26 to 0.29 s | 0.59 to 0.69 s |
+| 12x2 | 0.35 to 0.56 s | 0.92 to 1.19 s |
+
+The rule on two cores, in place of 24, is the price of this design, and we had guessed 0.05 s for it. An earlier run, before the fix to thinning and others' changes, gave 0.88 and 1.25 s. Ordinary lone exposures were not timed.
+To win it back without the barriers, the tiles could find each row's candidates and gaps as they read the objects, which is about half of the verdicts' work, in the one call that is made anyway. A batch that follows an overlapping one would redo only the rows that it changed, which would also shorten the chain.
+
+Exposures of one field stop scaling at one node's cores. The verdicts and additions take about 0.6 core-µs a crowded row, a fifth of it on one thread. So by estimate the limit is about 2.5 million rows a second on two cores, and 5 million on eight, however many nodes there are. No run has come near that.
+
 ## A question for separate machines
 
 Do twelve machines now deliver three times what three do? One machine has two cores for each of twelve nodes, shares their caches, and has no tunnels. On each cluster, run:
