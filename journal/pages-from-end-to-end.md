@@ -69,6 +69,20 @@ Smaller pages and sheets gave a first alert at 0.79 s for 1.04 in a trial on a y
 
 The scan itself is about a third of that time. A replay takes a tenth of a second, and the compiler, the collector and the alerts that pass have the rest.
 
+**The cost of a delivered row has not been shown to fall.** `bench rate --shape 3x2 --detections 40000 --fields 20 --exposures 100 --verify 0` was run once, on a busy machine, after this work and the new scheduler and spool.
+The figures beside it are from earlier and longer runs, in which the compiler had a smaller share. No pair was run side by side, and that is the first thing to do.
+
+| detections a second; core-µs each | 4.1.0 | the head log alone | now |
+| --- | --- | --- | --- |
+| a backlog with no reader | 643,000; 7.5 | 462,000; 12.5 | 597,000; 9.6 |
+| delivered, in three parts before and twelve now | 370,000; 14.6 | 324,000; 18.1 | 212,000; 22.7 |
+
+A profile shortly before had the second walk gone: adding histories took 3% of the processor time, where that walk had taken 20%. But a whole stream of short histories now pays for what it used to skip.
+The spool's search, claim and keeping took 8%, cutting pages for the parts 4%, unpacking 2%, and the links 7%. The compiler took 12%.
+
+With exposures of 1,000 rows and no reader, a profile gave the heads about 8 core-ms an exposure, of which the walks were 6.4. Listing and writing took 0.3. Another profile, with longer histories and no groups, had given them 32.
+The rate of such exposures was not timed on quiet cores.
+
 Where an unread head's time goes, in a backlog of short histories:
 
 | | share |
@@ -90,6 +104,7 @@ So the floor of 1.5 core-µs is the formulas and the packing, and the rest is th
 ## What remains
 
 - A new filter that starts fewer than 120 exposures back, where others have just read, still loads whole sheets. A screen would cost it a tenth or less, but its histories would not be shared.
+- A whole stream that is on time should pass the spool by for short histories that nobody else wants.
 - Short histories travel to the owner as heads and come back as whole alerts. A call for the histories alone would save about 450 bytes a row on the link.
 - Scans from the disk, on three nodes, and of a real month have not been timed.
 - Stored running states were not tried.
