@@ -156,7 +156,7 @@ def test_the_kafka_guides_consumer_skips_nothing_without_one_registry_or_all(clu
     cluster.save(field(74, 50))
     cluster.await_published()
     awaited = {alert["alertId"] for alert in cluster.streamed(1)}
-    stranded = re.sub(r"127\.0\.0\.1:74\d0", f"127.0.0.1:{free_ports(1)}", code)
+    stranded = re.sub(r"//127\.0\.0\.1:74\d0", f"//127.0.0.1:{free_ports(1)}", code)
     failed = subprocess.run(
         [sys.executable, "-c", addressed(stranded, cluster)], capture_output=True, check=False
     )
