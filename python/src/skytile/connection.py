@@ -123,6 +123,11 @@ class Connection:
         self._taken += size
         return b"".join(pieces)
 
+    def read_rest(self) -> bytes:
+        """For an answer that has no marks, and ends where HTTP says."""
+        with _as_a_cut(), self._watch.waiting(self.interrupt):
+            return self._response.read()
+
     def tell(self) -> int:
         return self._taken
 

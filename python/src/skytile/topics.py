@@ -3,7 +3,6 @@
 import json
 from collections.abc import Mapping
 from contextlib import closing
-from functools import partial
 from typing import Any, cast
 from urllib.parse import quote
 
@@ -19,7 +18,7 @@ def order_topic(
     target = target_of(f"/v1/topics/{quote(name, safe='')}", query)
     try:
         with closing(Connection(node, target, "application/json", files, method)) as answer:
-            body = b"".join(iter(partial(answer.read, 1 << 16), b""))
+            body = answer.read_rest()
     except OtherHistory as taken:  # A stream's 409 means that, but this one is about the name.
         raise Refused(str(taken)) from None
     return cast(dict[str, Any], json.loads(body))
