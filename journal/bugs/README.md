@@ -12,7 +12,6 @@ These are [the known issues](../../README.md#known-issues).
 - [regiven-withdrawals-split-a-receipts-bundle](regiven-withdrawals-split-a-receipts-bundle.md)
 - [deep-field-costs-grow-with-visits](deep-field-costs-grow-with-visits.md)
 - [slow-reader-evicted-in-its-first-pause](slow-reader-evicted-in-its-first-pause.md)
-- [tests-failed-on-a-starved-machine](tests-failed-on-a-starved-machine.md)
 - [node-vanished-in-backup](node-vanished-in-backup.md)
 - [unexplained-stops](unexplained-stops.md)
 
@@ -587,6 +586,7 @@ Each file says why no fix can go further.
 - [rejoin-test-fails-now-and-then](rejoin-test-fails-now-and-then.md)
 - [slow-voter-test-chose-its-placement](slow-voter-test-chose-its-placement.md)
 - [straggler-test-failed-once](straggler-test-failed-once.md)
+- [tests-failed-on-a-starved-machine](tests-failed-on-a-starved-machine.md)
 - [tests-that-check-less-than-they-say](tests-that-check-less-than-they-say.md)
 
 ### Upgrades

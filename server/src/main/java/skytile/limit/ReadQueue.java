@@ -25,7 +25,9 @@ public final class ReadQueue<T> {
   private static final int SHARES_OF_THE_REAR = 3;
 
   /** A turn that has waited for a dead node must not count against its side for long. */
-  private static final long MOST_OWED_COST = 1L << 32;
+  private static final long MOST_COST = 1L << 32;
+
+  private static final long PRESUMED_COST = 1L << 26;
 
   /** Whose work it is, and where in the survey. */
   public record Position(Origin client, boolean isReplay, long exposureId, int sheet) {}
@@ -73,8 +75,12 @@ public final class ReadQueue<T> {
     return new ReadQueue<>(0);
   }
 
-  public int size() {
-    return tickets.size();
+  /**
+   * How many wait that may soon want what the last turn reads. None do if that went to a client out
+   * of the order of positions.
+   */
+  public int followersOfLastTurn() {
+    return wasShared && sharesOfTheRear > 0 ? 0 : tickets.size();
   }
 
   public boolean isEmpty() {
@@ -117,14 +123,20 @@ public final class ReadQueue<T> {
     wasShared = owedCost > 0 || sharesOfTheRear == 0;
     Ticket<T> ticket = (wasShared ? fairly : fromTheRear).first();
     fairCost += wasShared ? Math.ceilDiv(ticket.cost, waiting.size()) : 0;
-    chargerOfLastTurn().accept(ticket.cost);
+    owedCost += wasShared ? -sharesOfTheRear * ticket.cost : ticket.cost;
     remove(ticket.work);
     return ticket.work;
   }
 
-  /** Gives what adds to the cost of the last turn, for a caller who learns of that later. */
+  /**
+   * Gives what adds to the cost of the last turn, for a caller who learns of that when it ends, and
+   * then calls it once. A shared turn counts as dear meanwhile, or several misses would begin
+   * before the first was charged.
+   */
   public LongConsumer chargerOfLastTurn() {
     long factor = wasShared ? -sharesOfTheRear : 1;
-    return cost -> owedCost = Math.clamp(owedCost + factor * cost, -MOST_OWED_COST, MOST_OWED_COST);
+    long presumed = wasShared ? PRESUMED_COST : 0;
+    owedCost += factor * presumed;
+    return cost -> owedCost += factor * (Math.min(cost, MOST_COST) - presumed);
   }
 }

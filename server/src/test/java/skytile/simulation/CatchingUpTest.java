@@ -198,7 +198,7 @@ class CatchingUpTest {
     crowd.forEach(Reader::wake);
     assertAllHaveEverything();
 
-    // Each by itself would have cost 6.7 readings.
+    // Each by itself would have cost 6.7 readings. Those who trail and those behind take one each.
     assertThat((histories - before) / (double) ROWS / 24).as("readings").isLessThan(3);
     assertThat(madeHeads()).isLessThan(1.01);
   }
@@ -448,7 +448,7 @@ class CatchingUpTest {
           }
           long before = workNanos();
           heads += call.givesHeads() ? call.alertIds().stream().filter(logged::add).count() : 0;
-          histories += call.givesHeads() ? 0 : costOf(Set.copyOf(call.alertIds()));
+          histories += call.givesHeads() ? 0 : costOf(call.alertIds().size());
           long nowNanos = machine.life.nanoTime();
           int own = call.givesHeads() ? 0 : 1;
           long nanos = workNanos() - before;
@@ -461,8 +461,9 @@ class CatchingUpTest {
         });
   }
 
-  private long costOf(Set<Long> alertIds) {
-    return alertIds.stream().mapToLong(id -> alertIds.contains(id - 1) ? 1 : scatteredCost).sum();
+  /** A call for a hundred is for neighbours, since no filter here takes so many of a sheet. */
+  private long costOf(int alerts) {
+    return (long) alerts * (alerts < 100 ? scatteredCost : 1);
   }
 
   /** How often the owners have really worked out the mean alert's head. */

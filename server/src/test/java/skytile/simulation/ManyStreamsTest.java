@@ -12,6 +12,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
@@ -310,6 +311,28 @@ class ManyStreamsTest {
     expose(40_000, Duration.ofMillis(2500));
     assertThat(tenth.alertIds.size()).isEqualTo(4000);
     assertThat(whole.alertIds.size()).isBetween(10_000, 30_000);
+  }
+
+  @Test
+  void equalCostlyFiltersThatShareTheirHitsEachGetThemWhereverTheyStart() {
+    site.streams = StreamLimits.at(1024);
+    machine.life.kill();
+    site.start(machine);
+    String costly =
+        IntStream.range(0, 60)
+            .mapToObj(it -> "flux * " + it + " > -1")
+            .collect(Collectors.joining(" AND ", "alertId % 7 = 0 AND ", ""));
+    assertThat(Where.parse(costly).isCostly()).isTrue();
+    List<Long> plain = open(ALL, "").alertIds;
+    expose(8000, Duration.ofSeconds(10));
+
+    for (int skipped : List.of(3000, 1, 2048, 7999, 2049)) {
+      Reader reader = open(Bounds.after(plain.get(skipped - 1)), costly);
+      site.timeline.rest(Duration.ofSeconds(5));
+      assertThat(reader.alertIds)
+          .isEqualTo(plain.stream().skip(skipped).filter(id -> id % 7 == 0).toList());
+      assertThat(reader.completions).endsWith(last);
+    }
   }
 
   @Test

@@ -75,7 +75,7 @@ public final class ChunkMaker {
    *
    * @param history false for light alerts
    * @param rows where the keys lie in the sheet, rising
-   * @param crowd how many streams are waiting to have a few rows made, with this one
+   * @param crowd how many streams will soon have a few rows of it made, with this one
    */
   public CompletableFuture<ChunkBytes> make(
       Sheet.Key sheet,

@@ -194,7 +194,7 @@ public final class Sheets {
               it -> Math.min(it.heapBytes(), budget.keyBytes() / 2));
       sheets =
           new SharedCache<>(
-              halvedIfLive(budget.sheetCacheBytes()),
+              () -> budget.sheetCacheBytes() / 2,
               it -> Math.min(it.heapBytes(), budget.sheetCacheBytes() / LEAST_SHEETS));
       int atOnce = Math.max(1, budget.fetches() / 2);
       listingCalls = new QueuedLoads(atOnce, isLive, executor);

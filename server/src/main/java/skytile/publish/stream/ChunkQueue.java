@@ -13,6 +13,7 @@ import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
 import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
@@ -133,7 +134,10 @@ final class ChunkQueue {
     }
   }
 
-  /** Own and shared chunks wait apart, so that no narrow filter is behind the whole streams. */
+  /**
+   * Own and shared chunks wait and are counted apart, so that no narrow filter is behind the whole
+   * streams.
+   */
   private static final class Line {
     final ReadQueue<Order> waiting;
     int onTheirWay;
@@ -256,8 +260,8 @@ final class ChunkQueue {
     Runnable begin = () -> {};
     synchronized (this) {
       Chunk chunk = fresh.key == null ? fresh : shared.computeIfAbsent(fresh.key, _ -> fresh);
-      if (chunk.job != null && nobodyWaits() && hasRoom()) {
-        begin = begin(chunk, _ -> {});
+      if (chunk.job != null && lineOf(chunk).waiting.isEmpty() && hasRoom(lineOf(chunk))) {
+        begin = begin(chunk, 0, _ -> {});
       }
       order = hold(chunk, from, count, place, wake);
     }
@@ -282,23 +286,19 @@ final class ChunkQueue {
     return chunk.key == null ? ownLine : sharedLine;
   }
 
-  private boolean nobodyWaits() {
-    return ownLine.waiting.isEmpty() && sharedLine.waiting.isEmpty();
+  private boolean hasRoom(Line line) {
+    return line.onTheirWay < mostOnTheirWay && heldBytes < budget.getAsLong();
   }
 
-  /** Of those in which somebody waits, the one with fewer chunks on their way. */
-  private Line nextLine() {
-    if (ownLine.waiting.isEmpty() || sharedLine.waiting.isEmpty()) {
-      return ownLine.waiting.isEmpty() ? sharedLine : ownLine;
+  /** A line in which somebody can begin, if there is one. They take turns at the memory. */
+  private @Nullable Line nextLine() {
+    boolean ownCan = !ownLine.waiting.isEmpty() && hasRoom(ownLine);
+    boolean sharedCan = !sharedLine.waiting.isEmpty() && hasRoom(sharedLine);
+    if (!ownCan && !sharedCan) {
+      return null;
     }
-    int lead = ownLine.onTheirWay - sharedLine.onTheirWay;
-    wasOwnLast = lead == 0 ? !wasOwnLast : lead < 0;
+    wasOwnLast = ownCan && !(sharedCan && wasOwnLast);
     return wasOwnLast ? ownLine : sharedLine;
-  }
-
-  private boolean hasRoom() {
-    return ownLine.onTheirWay + sharedLine.onTheirWay < mostOnTheirWay
-        && heldBytes < budget.getAsLong();
   }
 
   /**
@@ -306,7 +306,7 @@ final class ChunkQueue {
    *
    * @param charge is given its time, since a miss costs a hundred times what its bytes suggest
    */
-  private Runnable begin(Chunk chunk, LongConsumer charge) {
+  private Runnable begin(Chunk chunk, int followers, LongConsumer charge) {
     var job = Objects.requireNonNull(chunk.job);
     chunk.job = null;
     chunk.isOnItsWay = true;
@@ -316,18 +316,20 @@ final class ChunkQueue {
       lineOf(chunk).waiting.remove(order);
       order.isBegun = true;
     }
-    int crowd = chunk.key == null ? 1 + ownLine.waiting.size() : 1;
+    int crowd = chunk.key == null ? 1 + followers : 1;
     long startNanos = nanoTime.getAsLong();
+    BiConsumer<@Nullable ChunkBytes, @Nullable Throwable> end =
+        (made, failure) ->
+            change(
+                () -> {
+                  charge.accept(nanoTime.getAsLong() - startNanos);
+                  arrive(chunk, made, failure);
+                });
     return () ->
         Futures.listen(
             Futures.attempt(() -> job.apply(crowd)),
-            made ->
-                change(
-                    () -> {
-                      charge.accept(nanoTime.getAsLong() - startNanos);
-                      arrive(chunk, made, null);
-                    }),
-            why -> change(() -> arrive(chunk, null, why)));
+            made -> end.accept(made, null),
+            why -> end.accept(null, why));
   }
 
   private void arrive(Chunk chunk, @Nullable ChunkBytes made, @Nullable Throwable failure) {
@@ -384,10 +386,10 @@ final class ChunkQueue {
     List<Runnable> tasks;
     synchronized (this) {
       step.run();
-      while (!nobodyWaits() && hasRoom()) {
-        ReadQueue<Order> waiting = nextLine().waiting;
-        Chunk next = waiting.next().chunk;
-        Runnable build = begin(next, waiting.chargerOfLastTurn());
+      for (Line line = nextLine(); line != null; line = nextLine()) {
+        Chunk next = line.waiting.next().chunk;
+        Runnable build =
+            begin(next, line.waiting.followersOfLastTurn(), line.waiting.chargerOfLastTurn());
         due.add(() -> executor.execute(build));
       }
       trim(budget.getAsLong());

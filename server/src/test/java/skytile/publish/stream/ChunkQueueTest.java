@@ -124,7 +124,7 @@ class ChunkQueueTest {
       } else if (!pending.isEmpty()) {
         pending.removeFirst().chunk.completeExceptionally(new Unavailable("no replica"));
       }
-      assertThat(pending).hasSizeLessThanOrEqualTo(atOnce);
+      assertThat(pending).hasSizeLessThanOrEqualTo(2 * atOnce);
       assertThat(unfreed()).as("alerts in memory").isLessThanOrEqualTo(10 * (chunks + atOnce));
     }
 
