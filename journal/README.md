@@ -32,13 +32,14 @@ These are the newest, and overtake what other entries say of the resolver, of ch
 | [Heads and histories](heads-and-histories.md) | Heads come from the owner, and histories from the nearest replica; where one walk beats that join |
 | [The layout of histories](history-layout.md) | Bit columns beat byte rows, and short pieces share blocks |
 | [Hot histories](hot-histories.md) | A stare's histories are kept as Avro, and filters spare the search for new objects. **Overtaken** by [one spool](one-spool.md) |
-| [Delivery at any lateness](delivery-at-any-lateness.md) | Owners log every head once, and servers spool the histories that late readers want. It lists what remains until the convoys can go |
+| [Delivery at any lateness](delivery-at-any-lateness.md) | Owners log every head once, and servers spool the histories that late readers want. It is the design of the three entries that replaced the convoys |
+| [A reader is a position](a-reader-is-a-position.md) | Hits are stored, and no stream waits for another. A fair queue for live streams collapsed, and oldest first is what keeps a crowd cheap |
 | [One spool for every history](one-spool.md) | The hot histories and the files become one, which sends from where it lies; why turns stay; the account of the headline load |
 | [Pages from end to end](pages-from-end-to-end.md) | Heads stay packed from the owner to the filter, past nights are scanned by column, and one walk serves heads and short histories |
 | [What an entry costs](cost-of-an-entry.md) | Only two passes touch its bytes; hot histories move from the store to the stream server |
 | [Marks for last limits](last-limit-marks.md) | A last limit follows from the previous alert's, and a deep field's gaps are stored |
 | [The index of filters](filter-index.md) | Thousands of filters share terms, sorted thresholds and one search by place |
-| [Convoys](convoys.md) | One sifting for all filters, one fair queue for bytes, and the trap of losing the heads |
+| [Convoys](convoys.md) | One sifting for all filters, one fair queue for bytes, and the trap of losing the heads. **Overtaken** by [positions](a-reader-is-a-position.md) |
 | [Parts by place](parts-by-place.md) | Evenness in small fields is given up, so that twelve parts do not read each leaf twelve times |
 | [What a stream has not sent is a cache](unsent-blocks-are-a-cache.md) | One rule replaces turns, the overflow and the shelf; the limits on the way to 10,000 streams |
 | [Small writes take turns](small-writes-take-turns.md) | Why 5,000 readers on one machine drowned, and how a node spaces its writes to them |
@@ -176,7 +177,7 @@ These are the newest, and overtake what other entries say of the resolver, of ch
 | [The Python client](python-client.md) | Its position is one line, overwritten after each alert and synced once a second |
 | [Kafka without transactions](kafka-without-transactions.md) | Transactions went, since stock consumers lost alerts at their markers. An alert may repeat after a failure |
 | [One writer for a partition](kafka-one-writer.md) | The lock is a compare-and-set on the positions' own order, and a take-over reads the partitions |
-| [Catching up](catching-up.md) | Why cores stood idle beside streams that were behind, and the one rota that orders their work |
+| [Catching up](catching-up.md) | Why cores stood idle beside streams that were behind, and the one rota that orders their work. **Partly overtaken** by [positions](a-reader-is-a-position.md) |
 | [A mirror's outlook](mirror-outlook.md) | Waiting orders are kept twice, and taken only from the mirror's own history |
 | [No batch after a gap](kafka-no-batch-after-a-gap.md) | A broker shows, on a batch's own connection, that it holds all before it |
 | [What a topic is owed](kafka-what-a-topic-is-owed.md) | Each Kafka topic has its own filters' history, checks and halts |

@@ -1,7 +1,6 @@
 # An alert costs the same however late its reader is
 
-Delivery is being rebuilt in three steps. This entry has the whole design, what its first pieces measured, and [what remains](#what-remains).
-The head log and the spool serve today, inside the old scheduler of [convoys and rotas](catching-up.md), which is still to go.
+Delivery was rebuilt in three steps. This entry has the whole design and what its first pieces measured. [Each step](#what-remains) has its own.
 
 ## The problem
 
@@ -162,16 +161,9 @@ The chosen rule left a simulated overload at two exposures a second exactly as i
 
 ## What remains
 
-Three people can work side by side, since A, B and C meet only at `HeadPage` and `Pull`. Measure each step with `bench scattered` at intervals of 0.7 and 0.53 s, and with `bench paced`.
-
 **A. Readers** (`publish.stream`)
 
-1. Write a reader that holds only a position. It takes the sheet's hits, orders a block, and hands that to `Subscriber`. One that has no hits is woken only for its progress, twice a second. Small exposures still go as spans.
-2. Keep hits by the filter's form, apart from the sheet and within `Siftings`' bound.
-3. Share a block among readers that are on time by keeping the last chunks, as `Stock` does, with no pins or orders. Everybody else reads the spool.
-4. Put the two queues in. Then delete `Convoy`, `Convoys`, `Deal`, `Party`, `Pick`, `PickQueue`, `Stock`, `Pacing`, `Promptness`, `Recovery`, `Slipstream`, `Horizon`, `Loan`, `Front`, `WholeFront`, `WholeStream`, `DeepFields` and the two lanes.
-5. Rewrite `CatchingUpTest`, `ConvoysTest` and `CrowdedStreamsTest` to bound the work for each delivered byte. Their model charges for requests, and should charge for what the node really does. `norDoFiltersThatAreOverAMinuteAhead` is still the open bug's test.
-6. Expose each reader's lag, and the work for each delivered byte, as metrics.
+The convoys have gone. [Its entry](a-reader-is-a-position.md) says where the design changed, and that `bench scattered` still falls behind at 0.53 s.
 
 **B. Pages from end to end** is done, and has [its own entry](pages-from-end-to-end.md). It changed the unit, the order and the keys of the head log as they are described above.
 

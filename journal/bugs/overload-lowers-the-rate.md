@@ -5,7 +5,8 @@
 **How it showed.** When exposures came faster than a node could deliver them, its bytes a second fell, in the end to a tenth. After a shortage of cores, whole streams stayed two or three minutes behind for as long as exposures came.
 The aim was eight tenths of the best rate, through two minutes at twice the load. [Lost heads, the collector and spare slabs](../catching-up.md#why-being-behind-was-still-dear) had been fixed before.
 
-The rules below did not cure it. [Delivery is being rebuilt](../delivery-at-any-lateness.md), and `bench scattered` shows how far that has come.
+The rules below did not cure it, and [have gone](../a-reader-is-a-position.md). Its expected failure, `CatchingUpTest.norDoFiltersThatAreOverAMinuteAhead`, now passes unchanged.
+It stays open because `bench scattered --shape 1x2 --set memory-mib=1024 --cold --interval 0.53` still fell further behind, on cores that other work shared. No test of the suite shows that.
 
 ## Causes
 
