@@ -47,6 +47,13 @@ We have no figure for each of the first four alone, and no real run of the last 
 **The benchmark's aim is not reached.** In the last run, heads took 0.5 cores and the collector 0.47, with 370 MB live in a heap of 512. Every reader was behind by then, and so gave way to both, and to the other work.
 Reading for them got 0.2 cores. We could not tell how much of that is the node's own fault.
 
+## A crowded exposure became dearer
+
+With 400,000 rows and 300 filters on three nodes, `GroupsBench` took 0.9 s and 11 core-seconds before the spool, the positions and the pages, and 2.5 s and 33 to 41 after them, on another machine.
+We have no profile: our two runs were starved. By the code, every node bought every sheet, and so read and spooled all rows where its filters wanted about a quarter. The stock had read just those.
+Streams on time now buy only the rows that the sift found, unless one takes every history. In `ManyStreamsTest` that is 39 rows where it was 550. **The benchmark has not been run since.**
+The next suspect is the spool's one lock, which each row passes three times.
+
 ## Wrong guesses
 
 - **That oldest first could order all late work.** In a backlog everybody is late, and a filter then stood behind the slow whole stream, which is the very wait that was to go. Narrow and shared chunks now wait apart.

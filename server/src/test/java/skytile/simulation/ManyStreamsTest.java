@@ -119,11 +119,11 @@ class ManyStreamsTest {
 
     assertThat(stalled.alertIds).hasSize(12);
     assertThat(heads.size()).as("and its own few again").isBetween(12 * 1100, 12 * 1101);
-    // From the third exposure on, the spool has them. Many short calls may cost a whole sheet.
+    // From the third exposure on, the spool has them.
     assertThat(histories)
         .filteredOn(id -> Ids.exposureOf(id) > 1 && !stalled.alertIds.contains(id))
         .doesNotHaveDuplicates()
-        .hasSizeBetween(39, 550)
+        .hasSize(39)
         .allMatch(id -> Ids.exposureOf(id) == 2);
   }
 

@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import skytile.alert.Recipe;
 import skytile.owner.AlertKeys;
 import skytile.owner.BuiltAlerts;
@@ -39,7 +40,9 @@ public final class ChunkMaker {
   private final Sheets sheets;
   private final Executor helpers;
   private final Function<Sheet.Key, Optional<AlertKeys>> storedKeys;
+  private final Function<Sheet.Key, Optional<int[]>> soleHits;
   private final BooleanSupplier hasLiveFilters;
+  private final BooleanSupplier isWholeStreamLate;
   private final SheetAccounts onTimeAccounts = new SheetAccounts();
   private final SheetAccounts lateAccounts = new SheetAccounts();
   private final Map<Timeliness, SpooledAlerts> spooled = new EnumMap<>(Timeliness.class);
@@ -50,20 +53,26 @@ public final class ChunkMaker {
    * Makes one.
    *
    * @param storedKeys gives all of a sheet's keys, which may outlast it
+   * @param soleHits gives the rows that the filters pass, if live streams want no other histories
+   * @param isWholeStreamLate says whether one will want whatever the filters read now
    */
   public ChunkMaker(
       World world,
       TileOwners owners,
       Sheets sheets,
       Function<Sheet.Key, Optional<AlertKeys>> storedKeys,
+      Function<Sheet.Key, Optional<int[]>> soleHits,
       BooleanSupplier hasLiveFilters,
+      BooleanSupplier isWholeStreamLate,
       HistorySpool spool,
       int chunkBytes) {
     this.owners = owners;
     this.sheets = sheets;
     helpers = world.senders().forMany();
     this.storedKeys = storedKeys;
+    this.soleHits = soleHits;
     this.hasLiveFilters = hasLiveFilters;
+    this.isWholeStreamLate = isWholeStreamLate;
     for (Timeliness each : Timeliness.values()) {
       Executor pool = each.isLive() ? world.delivery() : world.queries();
       spooled.put(each, new SpooledAlerts(owners, spool, chunkBytes, each, pool));
@@ -116,13 +125,16 @@ public final class ChunkMaker {
 
   private CompletableFuture<BuiltAlerts> whole(
       Sheet.Key sheet, int[] rows, Heads heads, Timeliness timeliness, int crowd) {
-    boolean areNeighbours = rows.length > FEW_ROWS && rows[rows.length - 1] - rows[0] < rows.length;
+    boolean isRun = rows[rows.length - 1] - rows[0] < rows.length;
+    boolean areNeighbours = rows.length > FEW_ROWS && isRun;
+    boolean isWanted = !isRun && timeliness.isLive() && isWholeStreamLate.getAsBoolean();
     boolean keeps =
         !areNeighbours
             || heads.keys().allCurveBytes() > (long) SHORT_BYTES * heads.size()
             || (timeliness.isLive() && hasLiveFilters.getAsBoolean());
     return spooled(timeliness)
-        .whole(heads, keeps, lacking -> fillIfDue(sheet, rows, lacking, timeliness, crowd));
+        .whole(
+            heads, keeps, isWanted, lacking -> fillIfDue(sheet, rows, lacking, timeliness, crowd));
   }
 
   /** A few scattered rows cost a reading of all their sheet's pages, which a crowd should share. */
@@ -151,10 +163,14 @@ public final class ChunkMaker {
         || all.allCurveBytes() > (long) LONG_BYTES * all.size()) {
       return completedFuture(null);
     }
-    return sheets
-        .find(key, true)
-        .map(sheet -> completedFuture(sheet.heads().all()))
-        .orElseGet(() -> owners.heads(all, key.span().recipe(), timeliness.isLive()))
+    // A whole sheet is several times what the filters want of a crowded exposure.
+    int[] wanted =
+        (timeliness == Timeliness.ON_TIME ? soleHits.apply(key) : Optional.<int[]>empty())
+            .orElseGet(() -> IntStream.range(0, all.size()).toArray());
+    if (wanted.length == 0) {
+      return completedFuture(null);
+    }
+    return heads(key, wanted, all.select(wanted), timeliness.isLive(), 1)
         .thenAccept(spooled(timeliness)::fill);
   }
 

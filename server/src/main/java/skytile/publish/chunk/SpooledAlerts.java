@@ -57,10 +57,14 @@ final class SpooledAlerts {
    * The whole alerts of some heads. They are ready at once if the spool has them in memory.
    *
    * @param keeps whether what the store gives for them goes into the spool
+   * @param isWanted whether that goes to a file when it must leave memory
    * @param beforeStore is told which rows the spool lacks, if any, and may {@link #fill} it first
    */
   CompletableFuture<BuiltAlerts> whole(
-      Heads heads, boolean keeps, Function<BitSet, CompletableFuture<?>> beforeStore) {
+      Heads heads,
+      boolean keeps,
+      boolean isWanted,
+      Function<BitSet, CompletableFuture<?>> beforeStore) {
     HistorySpool.Lookup known = spool.find(heads, false);
     BitSet lacking = known.lacking();
     return (lacking.isEmpty() ? completedFuture(null) : beforeStore.apply(lacking))
@@ -69,7 +73,9 @@ final class SpooledAlerts {
                 fromSpool(
                     known,
                     heads,
-                    keeps ? this::fromStoreOrOthers : rest -> owners.whole(rest, isLive)));
+                    keeps
+                        ? rest -> fromStoreOrOthers(rest, isWanted)
+                        : rest -> owners.whole(rest, isLive)));
   }
 
   /**
@@ -111,12 +117,12 @@ final class SpooledAlerts {
                     rest));
   }
 
-  private CompletableFuture<BuiltAlerts> fromStoreOrOthers(Heads heads) {
+  private CompletableFuture<BuiltAlerts> fromStoreOrOthers(Heads heads, boolean isWanted) {
     Claim claim = spool.claim(heads, !isLive);
     return merge(
         heads,
         claim.rows(),
-        read(claim, heads, false),
+        read(claim, heads, isWanted),
         rest ->
             claim
                 .awaitOthers()

@@ -20,6 +20,7 @@ final class Scopes {
   private final LedgerClient ledger;
   private final Map<StreamPart, Integer> liveParts = new HashMap<>();
   private int liveFilters;
+  private int liveWithEveryHistory;
 
   /** That of the survey's first exposure; 0 until it is known. */
   private volatile int firstRecipe;
@@ -33,6 +34,7 @@ final class Scopes {
     liveParts.merge(selection.share(), change, Integer::sum);
     liveParts.remove(selection.share(), 0);
     liveFilters += selection.filter().isPresent() ? change : 0;
+    liveWithEveryHistory += selection.filter().isEmpty() && selection.history() ? change : 0;
   }
 
   /** Whether {@link #inSurvey} can tell which objects a part has. */
@@ -52,6 +54,11 @@ final class Scopes {
   synchronized ListScope of(StreamPart part, List<Long> patch, boolean isLive) {
     boolean isAllListed = liveParts.containsKey(StreamPart.WHOLE) || liveParts.size() > MOST_PARTS;
     return isLive && isAllListed ? ListScope.ALL : new ListScope(part, patch);
+  }
+
+  /** Whether a live stream takes all histories, at least of its part. */
+  synchronized boolean hasLiveWithEveryHistory() {
+    return liveWithEveryHistory > 0;
   }
 
   synchronized boolean hasLiveFilters() {

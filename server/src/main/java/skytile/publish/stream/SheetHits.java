@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.BitSet;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -114,6 +115,11 @@ final class SheetHits {
     int[] rows = siftedRows(filter);
     BitSet own = rows == null ? scanned.get(filter) : null;
     return own == null ? rows : own.stream().toArray();
+  }
+
+  /** The rows that the sift found for any filter, rising. */
+  Optional<int[]> passed() {
+    return Optional.ofNullable(sifted).map(it -> it.union().stream().toArray());
   }
 
   /** True only if the sift has shown that the filter passes nothing. */

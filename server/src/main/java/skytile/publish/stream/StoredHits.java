@@ -81,6 +81,11 @@ final class StoredHits {
     return Optional.ofNullable(find(key)).map(SheetHits::keys);
   }
 
+  /** The rows that any filter is known to pass, rising. Empty if the sheet has not been sifted. */
+  Optional<int[]> passedOf(Sheet.Key key) {
+    return Optional.ofNullable(find(key)).flatMap(SheetHits::passed);
+  }
+
   /** Those of a sheet, which are empty if none were stored. */
   SheetHits of(Sheet.Key key, Sheet sheet) {
     SheetHits known = find(key);

@@ -107,7 +107,9 @@ public final class Streams implements AutoCloseable {
             owners,
             sheets,
             hits::keysOf,
+            sheet -> scopes.hasLiveWithEveryHistory() ? Optional.empty() : hits.passedOf(sheet),
             scopes::hasLiveFilters,
+            this::isWholeStreamLate,
             spool,
             limits.chunkBytes());
     starts = new StreamStarts(ledger, owners, sheets, world.loop());
@@ -325,9 +327,13 @@ public final class Streams implements AutoCloseable {
     keepUntilNanos = loop().nanoTime() + LATE.toNanos();
   }
 
+  private boolean isWholeStreamLate() {
+    return keepUntilNanos - loop().nanoTime() > 0;
+  }
+
   /** A whole stream that is late will want every history that those on time have read. */
   private Timeliness forTheSpool(Timeliness own) {
-    boolean isWanted = own == Timeliness.ON_TIME && keepUntilNanos - loop().nanoTime() > 0;
+    boolean isWanted = own == Timeliness.ON_TIME && isWholeStreamLate();
     return isWanted ? Timeliness.TRAILING : own;
   }
 }
