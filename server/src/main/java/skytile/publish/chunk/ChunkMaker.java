@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import skytile.alert.Recipe;
 import skytile.owner.AlertKeys;
@@ -41,7 +42,7 @@ public final class ChunkMaker {
   private final Executor helpers;
   private final Function<Sheet.Key, Optional<AlertKeys>> storedKeys;
   private final Function<Sheet.Key, Optional<int[]>> soleHits;
-  private final BooleanSupplier hasLiveFilters;
+  private final Predicate<Boolean> hasFiltersNear;
   private final BooleanSupplier isWholeStreamLate;
   private final SheetAccounts onTimeAccounts = new SheetAccounts();
   private final SheetAccounts lateAccounts = new SheetAccounts();
@@ -54,6 +55,7 @@ public final class ChunkMaker {
    *
    * @param storedKeys gives all of a sheet's keys, which may outlast it
    * @param soleHits gives the rows that the filters pass, if live streams want no other histories
+   * @param hasFiltersNear is told whether a stream is live, and says whether filters may follow it
    * @param isWholeStreamLate says whether one will want whatever the filters read now
    */
   public ChunkMaker(
@@ -62,7 +64,7 @@ public final class ChunkMaker {
       Sheets sheets,
       Function<Sheet.Key, Optional<AlertKeys>> storedKeys,
       Function<Sheet.Key, Optional<int[]>> soleHits,
-      BooleanSupplier hasLiveFilters,
+      Predicate<Boolean> hasFiltersNear,
       BooleanSupplier isWholeStreamLate,
       HistorySpool spool,
       int chunkBytes) {
@@ -71,7 +73,7 @@ public final class ChunkMaker {
     helpers = world.senders().forMany();
     this.storedKeys = storedKeys;
     this.soleHits = soleHits;
-    this.hasLiveFilters = hasLiveFilters;
+    this.hasFiltersNear = hasFiltersNear;
     this.isWholeStreamLate = isWholeStreamLate;
     for (Timeliness each : Timeliness.values()) {
       Executor pool = each.isLive() ? world.delivery() : world.queries();
@@ -131,7 +133,7 @@ public final class ChunkMaker {
     boolean keeps =
         !areNeighbours
             || heads.keys().allCurveBytes() > (long) SHORT_BYTES * heads.size()
-            || (timeliness.isLive() && hasLiveFilters.getAsBoolean());
+            || hasFiltersNear.test(timeliness.isLive());
     return spooled(timeliness)
         .whole(
             heads, keeps, isWanted, lacking -> fillIfDue(sheet, rows, lacking, timeliness, crowd));

@@ -79,6 +79,8 @@ public final class OpenStream {
     screen =
         named.filter(_ -> !isLive()).flatMap(it -> streams.screens().use(it, start, isReplay()));
     screen.ifPresent(use -> whenStopped(use::end));
+    streams.scopes().countOpen(selection, 1);
+    whenStopped(() -> streams.scopes().countOpen(selection, -1));
     whenStopped(() -> countAsLive(false));
     countAsLive(isLive());
   }

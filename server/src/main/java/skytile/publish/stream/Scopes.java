@@ -19,6 +19,7 @@ final class Scopes {
 
   private final LedgerClient ledger;
   private final Map<StreamPart, Integer> liveParts = new HashMap<>();
+  private int openFilters;
   private int liveFilters;
   private int liveWithEveryHistory;
 
@@ -59,6 +60,16 @@ final class Scopes {
   /** Whether a live stream takes all histories, at least of its part. */
   synchronized boolean hasLiveWithEveryHistory() {
     return liveWithEveryHistory > 0;
+  }
+
+  /** Notes that a stream has been opened, with 1, or has stopped, with -1. */
+  synchronized void countOpen(Selection selection, int change) {
+    openFilters += selection.filter().isPresent() ? change : 0;
+  }
+
+  /** Whether filters may soon want what is read for a stream that is live, or one that is not. */
+  synchronized boolean hasFiltersNear(boolean isLive) {
+    return openFilters > (isLive ? 0 : liveFilters);
   }
 
   synchronized boolean hasLiveFilters() {

@@ -108,7 +108,7 @@ public final class Streams implements AutoCloseable {
             sheets,
             hits::keysOf,
             sheet -> scopes.hasLiveWithEveryHistory() ? Optional.empty() : hits.passedOf(sheet),
-            scopes::hasLiveFilters,
+            scopes::hasFiltersNear,
             this::isWholeStreamLate,
             spool,
             limits.chunkBytes());
