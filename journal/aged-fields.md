@@ -38,7 +38,10 @@ What is left for matching is to choose each detection's eight candidates in the 
 
 We then had each node read the field ahead once an exposure had waited a second for its decision. The disks ran at full speed and were done by 13 s, but the wait was still 27 s, for a sixth more bytes, so that is not kept.
 It showed another cause: the subscriber's node went on reading 25 to 45 MB a second to the end. To learn whether its own replica was cached, it searched that replica's index, cold and on one thread.
-It now first asks the kernel about one leaf.
+It now first asks the kernel about one leaf. With both fixes, on ten shared cores, the exposure was decided at 3.9 s and **waited 21.3 s, for 6,755 MB, which is 16.9 KB an alert**.
+The disks were done at 14 s, so sending is now the limit. The ordinary and the announced field were not timed again.
+
+With a node killed at the acknowledgment, the build that read ahead waited 29.8 s. That was one exposure, so it does not show that two nodes keep up with one every 30 s.
 
 ## Junk apart
 
