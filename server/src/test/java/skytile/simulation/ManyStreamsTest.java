@@ -192,7 +192,7 @@ class ManyStreamsTest {
   @Test
   void soDoLiveStreamsThatTrail() {
     var small = new StreamLimits.Budget(1 << 19, 1 << 14, 1 << 14, 2, 1);
-    site.streams = new StreamLimits(64, 64, 1 << 20, 1 << 14, 1 << 22, small, small);
+    site.streams = new StreamLimits(64, 64, 1 << 20, 1 << 14, 1 << 20, small, small);
     machine.life.kill();
     site.start(machine);
     observe();
