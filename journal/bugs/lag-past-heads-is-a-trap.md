@@ -14,4 +14,4 @@ In a night, 19 whole streams reached the live lane nearly together, and then spr
 
 **Cost.** Up to 4 GiB of spare disk. Streams that trail share at most eight fetches, and get half of the building while others wait. We did not time that with distant replicas.
 
-**Tests.** `ConvoysTest.liveStreamsThatTrailGatherToo`, which was expected to fail, `CatchingUpTest`, `SheetFilesTest` and `StockTest.streamsThatTrailAndThoseThatKeepUpGetHalfEach`.
+**Tests.** `ManyStreamsTest.soDoLiveStreamsThatTrail`, which was expected to fail, `CatchingUpTest`, `SheetFilesTest` and `StockTest.streamsThatTrailAndThoseThatKeepUpGetHalfEach`.

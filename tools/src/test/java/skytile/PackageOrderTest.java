@@ -64,6 +64,17 @@ class PackageOrderTest {
         .doesNotHaveDuplicates();
   }
 
+  @Test
+  void everyPackageSaysWhatItOwns() {
+    assertThat(
+            MODULES.stream()
+                .map(module -> new File(module, "src/main/java"))
+                .flatMap(src -> FileUtils.listFiles(src, new String[] {"java"}, true).stream())
+                .map(source -> new File(source.getParentFile(), "package-info.java")))
+        .isNotEmpty()
+        .allMatch(File::isFile);
+  }
+
   private static List<String> imports(BiPredicate<String, String> which) {
     return SOURCE.stream()
         .flatMap(type -> type.getDirectDependenciesFromSelf().stream())

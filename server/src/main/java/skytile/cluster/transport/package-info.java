@@ -1,0 +1,2 @@
+/** Carries the calls between nodes over TLS, with a connection for each class of work. */
+package skytile.cluster.transport;
