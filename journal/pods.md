@@ -25,7 +25,7 @@ A kustomization names the nodes' own files, so the plan holds no second copy, an
 
 ## Addresses
 
-We had not thought of this one. A pod comes back under a new address, and Java keeps a name for 30 s and its absence for 10. A node now keeps both for a second.
+We had not thought of this one. A pod comes back under a new address, and Java keeps a name for 30 s and its absence for 10. A node now keeps both for a second. We found this by reading, and did not see the test fail without the change.
 
 ## What was run
 

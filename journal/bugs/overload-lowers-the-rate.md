@@ -115,4 +115,4 @@ The median wait was 27 s, and the worst 305 s. In the three slow minutes the nod
 - Once filters have gone on alone, their rows are built twice again. With 100 whole streams on a node that could just serve them, a backlog left the filters 25 s late, and the whole streams losing 0.3 s a second, at 0.7 of the best rate.
 - We did not time a node that keeps up, before and after. It takes a few more locks for each sheet.
 
-**Tests.** Four cases of `CatchingUpTest` fail without the fix, among them the former expected failure, unchanged. See also `PacingTest`, `PromptnessTest` and `StockTest`.
+**Tests.** Four cases of `CatchingUpTest` failed without those rules, and pass with the delivery that replaced them.
