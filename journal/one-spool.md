@@ -85,3 +85,10 @@ So the shorter turns tip such readers over, and the longer ones meet the target 
 - `Loan` stays, though a full spool leaves it nothing to lend. Time `bench json` without it.
 - Deflate could keep stretches of a history as JSON does. By arithmetic that saves three fifths of its time in a stare, which is 2% of the node's, and costs a quarter more and 3% of bytes where fields do not return. Zstandard could not: some readers take only a block's first frame.
 - The account still weighs a scattered row by a constant, and not by what its reading cost.
+
+## Two runs that ended without a verdict
+
+`bench paced` for 30 s on 3x8, with heads as pages, was cut by our own time limit during its check. The nodes had used about 20 cores for about 50 s, so delivery fell roughly 20 s behind.
+
+`bench crowded --announce 2 --history hit` printed no wait within 115 s, where 4.1.0 printed 0.79 to 0.87 s. On a machine that was busy with other work it later got through its five exposures, so it does not hang.
+Nearly two minutes lay between the end of its load and its first exposure. We suspect that the nodes were making the heads of the loaded nights. That run's check was cut too, so the crowded wait to one reader is still unknown.

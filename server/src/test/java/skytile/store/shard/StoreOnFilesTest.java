@@ -92,12 +92,15 @@ class StoreOnFilesTest {
     ModelShard model = new ModelShard(new SplittableRandom(3), 3);
     Disk disk = new FolderDisk(folder.resolve("not/there/yet"));
     try (ShardStore shard = new SegmentStore(disk).open(0)) {
-      for (int visit = 0; visit < 3; visit++) {
+      for (int visit = 0; visit < 10; visit++) {
         shard.append(List.of(model.next(30_000), model.next(2)), model.lineage());
         shard.flush();
-        assertThat(shard.merge()).isEqualTo(visit > 0);
-        model.checkAll(shard);
       }
+      model.checkAll(shard);
+      assertThat(shard.merge()).as("ten levels are due for a merge").isTrue();
+      do {
+        model.checkAll(shard);
+      } while (shard.merge());
       Path run = folder.resolve("not/there/yet").resolve(disk.list().getFirst());
       try (FileChannel file = FileChannel.open(run, StandardOpenOption.WRITE)) {
         file.truncate(file.size() / 2);
