@@ -1,7 +1,5 @@
 package skytile.serve.kafka;
 
-import io.micrometer.core.instrument.Counter;
-import io.micrometer.core.instrument.Metrics;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -32,11 +30,6 @@ record Fetching(
     KafkaAnswer answer,
     long maxBytes,
     long deadlineNanos) {
-  private static final Counter SENT =
-      Counter.builder("skytile.kafka.sent.bytes")
-          .description("About what the records take that Kafka's consumers have fetched")
-          .register(Metrics.globalRegistry);
-
   /** How long an answer that has some records waits for others that are being built. */
   private static final Duration LINGER = Duration.ofMillis(100);
 
@@ -64,7 +57,7 @@ record Fetching(
     }
     open.closeUnused();
     gather(partitions, abandoned);
-    SENT.increment((double) answer.reserved());
+    KafkaFront.SENT.increment((double) answer.reserved());
     return response;
   }
 

@@ -1,5 +1,7 @@
 package skytile.serve.kafka;
 
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Metrics;
 import io.netty.channel.socket.SocketChannel;
 import java.util.Optional;
 import java.util.UUID;
@@ -31,6 +33,12 @@ public record KafkaFront(
     ConsumerGroups groups,
     KafkaLogins logins)
     implements OtherProtocol {
+  /** It is here so that it is served from the start, before any fetch. */
+  static final Counter SENT =
+      Counter.builder("skytile.kafka.sent.bytes")
+          .description("About what the records take that Kafka's consumers have fetched")
+          .register(Metrics.globalRegistry);
+
   @Override
   public Holder take(SocketChannel channel, Origin origin, Shared shared) {
     return KafkaConnection.open(channel, origin, this, KafkaLimits.within(shared));

@@ -21,6 +21,7 @@ public record KafkaLimits(
     int maxAlertBytes,
     Duration stall,
     Duration idle) {
+
   /** Holds a fetch from 7,000 partitions. */
   static final int MAX_REQUEST_BYTES = 256 << 10;
 
