@@ -197,6 +197,7 @@ These are the newest, and overtake what other entries say of the resolver, of ch
 
 | entry | what it decided |
 | --- | --- |
+| [A second reading of release 5's changed tests](second-reading-of-tests.md) | Six had become weaker, and one could no longer see the fault that it was written for |
 | [The benchmark](benchmark.md) | Timed subscribers only count and checksum, and a second read goes through the verifier |
 | [A gauge for steady loads](paced-bench.md) | Thousands of subscribers are checked after the clock stops; the figures from before the owners kept any state |
 | [Modules](modules.md) | The build has modules, of which `lab` holds what no survey runs, and the server's folders follow an exposure |

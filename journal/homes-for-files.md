@@ -43,7 +43,7 @@ The simulation now has clusters of six to eight founders whose every burst gets 
 On the last code, 400 such seeds passed, as did 400 with bursts on the usual clusters, 100 over three sites, and 799 of 800 plain ones.
 
 Seed 10641 fails the audit of the tiles, and has no home. Disks were short, and the leader had given up node 0, whose absence had grown with jumps of the clocks. So it raised the watermark without the newcomer that was to replace that node.
-All three earlier replicas had synced it. The audit counted node 0 as present, since it had run for a second while the leader of the time was paused. We take the audit to be wrong there, and have left it as it is.
+Two of the three earlier replicas had synced it, and the third was damaged. The audit counted node 0 as present, since it had run for a second while the leader of the time was paused. [A second reading](second-reading-of-tests.md#seed-10641) found the audit wrong there, and it is mended.
 
 ## What it gains
 

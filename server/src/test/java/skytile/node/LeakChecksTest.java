@@ -30,14 +30,14 @@ class LeakChecksTest {
   void aLeakInANodesLogIsFoundAndTheLogIsKept(@TempDir Path dir, @TempDir Path kept)
       throws IOException {
     Path log = Files.createDirectory(dir.resolve("node-0")).resolve("node.log");
-    Files.writeString(dir.resolve("0000.log"), "a segment");
+    Files.writeString(dir.resolve("rows-1"), "no log");
     Files.writeString(log, "warmed up\n");
     assertThat(ProcessLogs.leakIn(List.of(dir))).isEmpty();
 
     assertThat(ProcessLogs.keep(List.of(dir), kept)).isTrue();
     Path copy = kept.resolve(dir.getFileName());
     assertThat(copy.resolve("node-0/node.log")).hasContent("warmed up");
-    assertThat(copy.resolve("0000.log")).doesNotExist();
+    assertThat(copy.resolve("rows-1")).doesNotExist();
 
     Files.writeString(log, "LEAK: ByteBuf.release() was not called\n");
     assertThat(ProcessLogs.leakIn(List.of(dir))).isPresent();

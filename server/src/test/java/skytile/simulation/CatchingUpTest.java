@@ -448,7 +448,7 @@ class CatchingUpTest {
           }
           long before = workNanos();
           heads += call.givesHeads() ? call.alertIds().stream().filter(logged::add).count() : 0;
-          histories += call.givesHeads() ? 0 : costOf(call.alertIds().size());
+          histories += call.givesHeads() ? 0 : costOf(call.alertIds());
           long nowNanos = machine.life.nanoTime();
           int own = call.givesHeads() ? 0 : 1;
           long nanos = workNanos() - before;
@@ -461,9 +461,15 @@ class CatchingUpTest {
         });
   }
 
-  /** A call for a hundred is for neighbours, since no filter here takes so many of a sheet. */
-  private long costOf(int alerts) {
-    return (long) alerts * (alerts < 100 ? scatteredCost : 1);
+  /** A row costs its distance from the one before it in the call, up to that of a lone row. */
+  private long costOf(List<Long> alertIds) {
+    long cost = 0;
+    long previous = -scatteredCost;
+    for (long id : alertIds.stream().sorted().toList()) {
+      cost += Math.min(scatteredCost, id - previous);
+      previous = id;
+    }
+    return cost;
   }
 
   /** How often the owners have really worked out the mean alert's head. */

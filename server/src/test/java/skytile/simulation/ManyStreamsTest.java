@@ -33,6 +33,7 @@ import skytile.publish.range.Selection;
 import skytile.publish.range.Selection.Bounds;
 import skytile.publish.stream.OpenStream;
 import skytile.publish.stream.Subscriber;
+import skytile.world.KnownBug;
 
 /** Many live streams on one node. A row's flux is its key. */
 class ManyStreamsTest {
@@ -105,7 +106,17 @@ class ManyStreamsTest {
 
   @Test
   void headsComeOnceAndOnlyHistoriesThatAreTakenThoughAReaderStalls() {
-    var budget = new StreamLimits.Budget(1 << 14, 1 << 20, 1 << 14, 2, 1);
+    stallOneOfForty(1 << 20);
+  }
+
+  @Test
+  @KnownBug(value = "stalled-filter-fetches-every-head-again", fails = "and its own few again")
+  void soItIsOnceItsHitsHaveLeftTheCache() {
+    stallOneOfForty(1 << 14);
+  }
+
+  private void stallOneOfForty(int sheetBytes) {
+    var budget = new StreamLimits.Budget(1 << 14, sheetBytes, 1 << 14, 2, 1);
     restartWith(budget, site.streams.replay(), site.streams.spoolBytes());
     List<Reader> readers =
         IntStream.range(0, 40).mapToObj(key -> open(ALL, "flux = " + key)).toList();

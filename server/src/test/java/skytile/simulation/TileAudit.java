@@ -36,7 +36,11 @@ final class TileAudit {
     for (Machine machine : site.machines) {
       int id = machine.member.id();
       if (machine.life.isRunning()
-          && site.log.leader().stream().anyMatch(leader -> site.links.bothWays(id, leader))) {
+          && site.log.leader().stream()
+              .anyMatch(
+                  leader ->
+                      site.machines.get(leader).life.isRunning()
+                          && site.links.bothWays(id, leader))) {
         lastPresentNanos.put(id, latestNanos());
       }
     }

@@ -141,8 +141,8 @@ class SecurityEndToEndTest {
         Files.readString(Path.of("deploy/alarms.yml"))
             + Files.readString(Path.of("docs/reference/monitoring.md"));
     List<String> names =
-        // WatchEndToEndTest and MirrorEndToEndTest have the others.
-        Pattern.compile("skytile_(?!watcher_|mirror_)\\w+")
+        // The tests of the watcher, the mirror and lagging subscribers have the others.
+        Pattern.compile("skytile_(?!watcher_|mirror_|stream_reader_lag)\\w+")
             .matcher(named)
             .results()
             .map(match -> match.group())

@@ -164,6 +164,7 @@ class ChunkQueueTest {
       if (first != null && first.failure() != null) {
         letGo();
       } else if (first != null && first.bytes() != null) {
+        first.bytes().alerts().retain().release(); // fails if the chunk has been freed
         for (int row = first.from(); row < first.from() + first.count(); row++) {
           assertThat(first.bytes().alertId(row)).isEqualTo(Ids.alertId(1, taken.rows()[sent++]));
         }
