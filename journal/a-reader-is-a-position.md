@@ -68,3 +68,19 @@ The next suspect is the spool's one lock, which each row passes three times.
 - A filed history takes 160 bytes of heap, where an index by sheet and row would take 4. That is why the spool holds seven sheets at 1 GiB.
 - Streams that are behind give way to the making of heads that nobody wants yet. When no stream is live, they should not.
 - `Loan` still lends memory to rendered blocks, and sheets still have two caches.
+
+## Beside the convoys, on quiet cores
+
+We ran `bench scattered --cold` on one node of two cores, at the last commit with convoys and at the end of this work. Three cases ran side by side on one disk, each from a copy of a loaded folder. No reader was checked.
+Each figure is one run. Two more of each failed at both commits with "no leader with a majority", probably because of how we put the folder back. The readers return 50 s behind.
+
+| interval; memory | build | calm, core-µs an alert | rate against calm, in the first 30 s | the rear's lag then | later |
+| --- | --- | --- | --- | --- | --- |
+| 0.7 s; 1 GiB | convoys | 17.1 | 0.25 | 54 s | our time limit cut it |
+| | positions | 17.3 | 0.25 | 58 s | 70 s behind after 70 s, at 0.39 |
+| 0.53 s; 1 GiB | convoys | 15.7 | 0.15 | 61 s | our time limit cut it |
+| | positions | 15.4 | 0.26 | 63 s | 79 s behind after 70 s, at 0.34 |
+| 0.53 s; 4 GiB | convoys | 9.3 | 1.41 | 12 s | on time after 40 s |
+| | positions | 9.7 | 1.20 | 31 s | on time after 60 s |
+
+So positions have gained nothing yet. At 0.7 s and 1 GiB they are probably worse, since an earlier run of the convoys was only 20 s behind after 100 s. With the default memory both recover, which points at what the spool and the sheets can hold.
