@@ -18,7 +18,7 @@ With `kafka=embedded` every node also binds the old address with `SO_REUSEPORT`,
 
 An offset is a function of three things that every node has: the topic's origin, the timelines, and the count of each exposure and part. So nodes agree on offsets without a message.
 
-Each timeline has a range. It begins at its fork's milliseconds since 2025, times 2^22, and runs densely through the exposures that no later fork has replaced. A topic's first range begins likewise at the time when it was made, and that of `alerts` at 0.
+Each timeline has a range. It begins at its fork's milliseconds since 2025, times 2^22, and has every alert of that timeline's history at its rank in the partition, as far as no later fork has replaced it. A reader from the start enters it at the fork's rank. A topic's first range begins likewise at the time when it was made, and that of `alerts` at 0.
 
 | choice for a range's start | outcome |
 | --- | --- |
@@ -31,17 +31,26 @@ If a fork's clock is behind, its range begins 4 billion offsets above the last k
 An offset in a gap resumes at the next range, and one past the end waits. `OFFSET_OUT_OF_RANGE` is only for a negative offset, and there are no leader epochs, so no client resets or truncates.
 A record's header `skytile-timeline` names its range's timeline. Its timestamp is the exposure's `mjd`, or an earlier exposure's if that is later. That is TAI, so a seek by UTC starts 37 s early and skips nothing.
 
-**One case needs the operator.** Restore a backup of exposure 10, go on, and then restore a backup of exposure 20 of the *first* history. The survey has now forgotten the second timeline.
-A consumer that read there resumes at the newest fork, and never gets the first history's 11 to 20, whose offsets are lower than its own. The same backup twice, or an older one, is right.
+### A timeline that the survey has forgotten
+
+Restore a backup of exposure 10, go on, and then restore a backup of exposure 20 of the *first* history. The survey has now forgotten the second timeline.
+A consumer that read there resumed at the newest fork, and never got the first history's 11 to 20, whose offsets were lower than its own. Our model had excused that case. Once it demanded no skip after any restores and promotions, 79 of its 150 seeds failed.
 
 | remedy | outcome |
 | --- | --- |
+| `--reread-after 10` on `restore` and `promote` | Built first, and removed. By default it skipped in silence |
 | Refuse an offset that lies implausibly far into a gap | A stock consumer then resets to the end, which is worse |
-| Serve the missing alerts at spare offsets just below the new range | It must know where the forgotten timeline forked, and only that consumer's offset could say. 27 bits of time and 36 of count leave no room for it |
-| Give such a consumer the whole topic again | Safe, but every second restore of one backup would repeat years |
-| `--reread-after 10` on `restore` and `promote` | Chosen. The fork numbers the exposures past 10 anew. With it, the model's stopped consumers lack nothing, and without it they lack those |
+| Bound the fork by the forgotten range's time | On paper. The time bounds what it kept from above, and we need a bound from below: it may have come from any old backup |
+| A coarse place of the fork in the offset | On paper. Seconds take 31 bits and ranks 32. And the forgotten timeline's parent may be forgotten too, so the place must be the lowest of all its forks, which is the upgrade or the first reboot |
+| A hash of the parent and the fork in the offset | On paper. It is exact for one backup restored twice, but with room for a night's alerts it takes one stranger in 4,096 for a sibling, and then skips |
+| A record of each restore, left with the backup | On paper. It must name the range, whose time the first leader draws later. A record of the restore alone cannot exclude a fork from another copy |
+| A range names all ranks, and an unknown offset resumes at rank 0 | Chosen. It stores nothing, and removed a field from the log |
 
-It is a field beside the fork's place, and not a lower place, since streams and mirrors know that 11 to 20 are unchanged.
+An offset up to 2^28 past the end of a known range is that range's own, and resumes at the fork. Any other is a stranger's. So an alert can have an offset in several ranges, but no offset has two alerts.
+**The cost is that one backup restored twice repeats the whole topic** for consumers that read in between, and so does a restore after a lone node's reboot that no backup has seen. A stopped group pays that at any restore, since its commits are gone.
+A consumer from a timeline that began *later* than the serving one, as when an old cluster reboots beside its successor, is past the end, and waits until the next fork.
+
+Notices had the same fault. Their topic repeats them just below the next fork's offset. A cursor is text and has room, so it also names the last notice before its fork, and the common cases repeat nothing.
 
 ### The marker lost alerts
 
@@ -130,7 +139,7 @@ Notices could not be derived from the ledger's state: a withdrawal has no place 
 
 | check | result |
 | --- | --- |
-| The model of offsets: forks, restores, topics made again, copied pages, power cuts and rot | The suite's 150 seeds pass. Before copies and `--reread-after`, 10,000 did, and four planted faults failed 109, 91, 39 and 4 of the 150 |
+| The model of offsets: forks, restores, topics made again, copied pages, power cuts and rot | The suite's 150 seeds pass, and so did 5,000. In its first form, four planted faults failed 109, 91, 39 and 4 of the 150 |
 | Java, kcat, confluent-kafka 2.3, kafka-python 2.3 and aiokafka 0.10 against the HTTP stream, through faults and four restores | Each has every alert, and no offset names two. kafka-python 2.0.2 hands out each marker as a record. aiokafka 0.7.2 once hung in `stop()`, and 0.10 has not |
 | The longest pause of those five, with three nodes on busy cores | 1.4 to 1.8 s if the leader is killed, 2.4 to 4.0 s if a follower is, 3.0 to 7.2 s if the leader freezes, and 1.7 to 4.2 s if it is cut off from its peers. The cut was made once by hand, with `nft` |
 | `kafka-consumer-groups` | The lag is 0 after 1,000 exposures that pass nothing, and then exactly the 200 alerts that follow |

@@ -124,9 +124,6 @@ public record Promotion(
             .formatted(first, address));
     PlannedFork begun = mirror.fork().orElse(fork);
     BadInput.require(
-        begun.rereadAfter().equals(fork.rereadAfter()),
-        "this promotion began with another --reread-after. Give the same again.");
-    BadInput.require(
         begun.reopens() == fork.reopens(),
         fork.reopens()
             ? "this promotion began without --reopen. Leave it out, and once the cluster runs, run"

@@ -79,11 +79,10 @@ abstract class BackupCommands extends Subcommand implements Callable<Integer> {
   static final class Restore extends BackupCommands {
     @Mixin private NewNodesOptions options = new NewNodesOptions();
     @Mixin private ReopenOption reopen = new ReopenOption();
-    @Mixin private RereadOption reread = new RereadOption();
 
     @Override
     String run() throws IOException {
-      PlannedFork fork = reread.fork(SurveyTimeline.Cause.RESTORE, reopen);
+      PlannedFork fork = new PlannedFork(SurveyTimeline.Cause.RESTORE, reopen.isGiven);
       options.announce();
       try (Backup backup = new Backup(folder)) {
         SurveySnapshot snapshot = backup.snapshot(options.place());

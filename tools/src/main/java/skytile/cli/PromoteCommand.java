@@ -15,6 +15,7 @@ import skytile.deployment.LocalSetup;
 import skytile.node.settings.Address;
 import skytile.node.settings.Settings;
 import skytile.save.ledger.EarlierRelease;
+import skytile.save.ledger.PlannedFork;
 import skytile.save.ledger.SurveyTimeline;
 import skytile.serve.backup.BackupContents;
 
@@ -57,7 +58,6 @@ final class PromoteCommand extends Subcommand implements Callable<Integer> {
 
   @Mixin private SetOption settings = new SetOption();
   @Mixin private ReopenOption reopen = new ReopenOption();
-  @Mixin private RereadOption reread = new RereadOption();
 
   @Override
   public Integer call() throws IOException {
@@ -70,7 +70,7 @@ final class PromoteCommand extends Subcommand implements Callable<Integer> {
                 cluster,
                 address,
                 settings.values,
-                reread.fork(SurveyTimeline.Cause.PROMOTION, reopen),
+                new PlannedFork(SurveyTimeline.Cause.PROMOTION, reopen.isGiven),
                 despiteDamage)
             .run();
     if (contents.endsInEarlierRelease()) {

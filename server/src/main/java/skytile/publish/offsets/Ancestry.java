@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
-import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -14,14 +13,8 @@ public record Ancestry(List<Start> timelines) {
    * Where a timeline began. Every node must have the same values.
    *
    * @param afterExposure the last exposure that it took over, or 0
-   * @param numberedAfter the exposures past this one get its offsets, though it took some over. A
-   *     consumer from a timeline that it has never known can get those in no other way
    */
-  public record Start(long id, long afterExposure, long millis, long numberedAfter) {
-    public Start(long id, long afterExposure, long millis) {
-      this(id, afterExposure, millis, afterExposure);
-    }
-  }
+  public record Start(long id, long afterExposure, long millis) {}
 
   public long current() {
     return timelines.getLast().id();
@@ -35,20 +28,16 @@ public record Ancestry(List<Start> timelines) {
 
   /** The last exposure of a timeline that no fork has replaced. Empty for an unknown timeline. */
   OptionalLong sharedThrough(long timeline) {
-    return placeOf(timeline).stream()
-        .mapToLong(place -> leastFrom(place + 1, Start::afterExposure))
-        .findAny();
+    return placeOf(timeline).stream().mapToLong(place -> keptFrom(place + 1)).findAny();
   }
 
-  /**
-   * The last exposure that keeps its offsets through the fork at this place, and all later ones.
-   */
-  long numberedBefore(int place) {
-    return leastFrom(place, Start::numberedAfter);
-  }
-
-  private long leastFrom(int place, ToLongFunction<Start> exposure) {
-    return timelines.stream().skip(place).mapToLong(exposure).min().orElse(Long.MAX_VALUE);
+  /** The last exposure that is kept by the fork at this place, and by all later ones. */
+  long keptFrom(int place) {
+    return timelines.stream()
+        .skip(place)
+        .mapToLong(Start::afterExposure)
+        .min()
+        .orElse(Long.MAX_VALUE);
   }
 
   OptionalInt placeOf(long timeline) {

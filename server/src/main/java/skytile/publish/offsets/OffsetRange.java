@@ -6,13 +6,13 @@ import java.util.List;
 import skytile.world.Unavailable;
 
 /**
- * The offsets that one timeline gives out in a topic. They run without a gap from {@code
- * firstOffset}, through the exposures up to the next range's.
+ * The offsets that one timeline gives out in a topic. The alert of each rank in its history, even
+ * from before its fork, is at {@code firstOffset} plus that rank.
  *
  * <p>A restored survey cannot know how high the lost offsets went, so a range starts at the time of
  * its fork, counted in steps of a quarter of a nanosecond. No partition grows that fast.
  *
- * @param afterExposure the last exposure of the ranges before it
+ * @param afterExposure the last exposure that a reader from the start gets in the ranges before it
  */
 record OffsetRange(long timeline, long afterExposure, long firstOffset) {
   private static final long ZERO_MILLIS = Instant.parse("2025-01-01T00:00:00Z").toEpochMilli();
@@ -37,7 +37,7 @@ record OffsetRange(long timeline, long afterExposure, long firstOffset) {
       Ancestry.Start fork = ancestry.timelines().get(place);
       long firstOffset =
           Math.max(offsetAt(fork.millis()), ranges.getLast().firstOffset + LEAST_ROOM);
-      ranges.add(new OffsetRange(fork.id(), ancestry.numberedBefore(place), firstOffset));
+      ranges.add(new OffsetRange(fork.id(), ancestry.keptFrom(place), firstOffset));
     }
     return List.copyOf(ranges);
   }

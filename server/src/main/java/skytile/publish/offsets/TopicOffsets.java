@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.IntFunction;
 import skytile.publish.offsets.OffsetPlace.InExposure;
+import skytile.publish.offsets.OffsetPlace.InGap;
 import skytile.world.Bisection;
 import skytile.world.Invariants;
 
@@ -12,6 +13,9 @@ import skytile.world.Invariants;
  * The offsets of a topic's partitions, as of one moment. They are a function of the topic's origin,
  * the survey's timelines and the counts, so nodes agree on them without a word. It never changes,
  * and any thread may ask it. A call may block on the disk.
+ *
+ * <p>Nobody skips an alert, because a reader at a rank of a range has had all lower ranks of that
+ * range's history. A gap leads it to the same or a lower rank, up to which both histories agree.
  */
 public final class TopicOffsets implements PartitionOffsets {
   private final TopicCounts counts;
@@ -104,15 +108,19 @@ public final class TopicOffsets implements PartitionOffsets {
 
   @Override
   public OffsetPlace find(int part, long offset) {
-    int reached = firstRanks.size();
-    int range = Bisection.first(reached, it -> endOf(it, part) > offset);
-    if (range == reached) {
+    int next = Bisection.first(ranges.size(), it -> offsetOf(it, 0) > offset);
+    if (next == 0) {
+      return new InGap(start());
+    }
+    int range = next - 1;
+    if (range < firstRanks.size() && offset < endOf(range, part)) {
+      return exposureOf(range, part, offset - offsetOf(range, 0));
+    }
+    if (next >= firstRanks.size()) {
       return new OffsetPlace.PastEnd();
     }
-    long first = ranges.get(range).firstOffset();
-    return offset < first
-        ? new OffsetPlace.InGap(first)
-        : exposureOf(range, part, firstRanks.get(range)[part] + offset - first);
+    long sharedRanks = InGap.isOfRange(offset - endOf(range, part)) ? endRank(range, part) : 0;
+    return new InGap(offsetOf(next, sharedRanks));
   }
 
   @Override
@@ -130,20 +138,20 @@ public final class TopicOffsets implements PartitionOffsets {
         ranges.get(range).timeline(),
         ranks.exposureId(),
         ranks.millis(),
-        offsetOf(range, part, ranks.first()),
-        offsetOf(range, part, ranks.end()));
+        offsetOf(range, ranks.first()),
+        offsetOf(range, ranks.end()));
   }
 
   private long endOf(int range, int part) {
-    return offsetOf(range, part, endRank(range, part));
+    return offsetOf(range, endRank(range, part));
   }
 
   private long endRank(int range, int part) {
     return range + 1 < firstRanks.size() ? firstRanks.get(range + 1)[part] : counts.total(part);
   }
 
-  private long offsetOf(int range, int part, long rank) {
-    return ranges.get(range).firstOffset() + rank - firstRanks.get(range)[part];
+  private long offsetOf(int range, long rank) {
+    return ranges.get(range).firstOffset() + rank;
   }
 
   /** The offset just before a range must be free, since the marker that leads there takes it. */

@@ -37,13 +37,7 @@ public record LedgerHistory(LedgerClient ledger) implements SurveyHistory {
     }
     return new Ancestry(
         known.all().stream()
-            .map(
-                it ->
-                    new Ancestry.Start(
-                        it.id(),
-                        it.forkedAfter(),
-                        it.forkedMillis(),
-                        Math.min(it.forkedAfter(), it.rereadAfter().orElse(Long.MAX_VALUE))))
+            .map(it -> new Ancestry.Start(it.id(), it.forkedAfter(), it.forkedMillis()))
             .toList());
   }
 }

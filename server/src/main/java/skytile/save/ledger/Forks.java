@@ -42,8 +42,7 @@ public record Forks(Timelines timelines, Breaks noted) {
             .map(it -> it.timelines().after(it.losses(), id, lastSaved))
             .orElse(Timelines.founded(id, millis));
     if (planned.isPresent()) {
-      first =
-          first.forked(id, planned.get().cause(), lastSaved, millis, planned.get().rereadAfter());
+      first = first.forked(id, planned.get().cause(), lastSaved, millis);
       first = planned.get().reopens() ? first.reopened() : first;
     }
     return new Forks(first, new Breaks(0, 0, reboots));

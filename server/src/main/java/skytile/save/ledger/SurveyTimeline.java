@@ -1,7 +1,6 @@
 package skytile.save.ledger;
 
 import java.util.HexFormat;
-import java.util.Optional;
 
 /**
  * A stretch of a survey's life in which it loses nothing. Its history only grows, so within one
@@ -10,11 +9,8 @@ import java.util.Optional;
  * @param id random, so that no other stretch has it, even after another restore of the same backup
  * @param forkedAfter the last exposure that it has from the timeline before it, or 0
  * @param forkedMillis when it began, by the leader's clock. It rises from each timeline to the next
- * @param rereadAfter where a timeline forked that this one's past has never known, if an operator
- *     has said so. A Kafka consumer of that one lacks the exposures from there on
  */
-public record SurveyTimeline(
-    long id, Cause cause, long forkedAfter, long forkedMillis, Optional<Long> rereadAfter) {
+public record SurveyTimeline(long id, Cause cause, long forkedAfter, long forkedMillis) {
   /** Why a timeline began. */
   public enum Cause {
     /** The survey did. */
@@ -34,10 +30,6 @@ public record SurveyTimeline(
 
   /** The first timeline of every survey that release 4 or an earlier one founded. */
   static final SurveyTimeline EARLIER = new SurveyTimeline(0, Cause.FOUNDING, 0, 0);
-
-  public SurveyTimeline(long id, Cause cause, long forkedAfter, long forkedMillis) {
-    this(id, cause, forkedAfter, forkedMillis, Optional.empty());
-  }
 
   /** As users see an id. */
   public static String text(long id) {

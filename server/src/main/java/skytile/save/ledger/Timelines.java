@@ -36,13 +36,7 @@ public record Timelines(List<SurveyTimeline> all, boolean awaitsReopen) {
 
   /** With one more. What an operator has ordered closes the survey to new exposures. */
   public Timelines forked(long id, Cause cause, long after, long millis) {
-    return forked(id, cause, after, millis, Optional.empty());
-  }
-
-  Timelines forked(long id, Cause cause, long after, long millis, Optional<Long> rereadAfter) {
-    var next =
-        new SurveyTimeline(
-            id, cause, after, Math.max(millis, current().forkedMillis() + 1), rereadAfter);
+    var next = new SurveyTimeline(id, cause, after, Math.max(millis, current().forkedMillis() + 1));
     boolean isOrdered = List.of(Cause.RESTORE, Cause.PROMOTION, Cause.GO_ON).contains(cause);
     return new Timelines(
         Stream.concat(all.stream(), Stream.of(next)).toList(), awaitsReopen || isOrdered);

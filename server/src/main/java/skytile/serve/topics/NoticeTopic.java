@@ -41,7 +41,7 @@ final class NoticeTopic implements ServedTopic {
 
   void hear(Outlook next) {
     CompletableFuture<Void> awaited = changed;
-    notices = Optional.of(NumberedNotices.of(next));
+    notices = Optional.of(NumberedNotices.of(next.timelines(), next.notices()));
     changed = new CompletableFuture<>();
     awaited.complete(null);
   }
@@ -59,11 +59,9 @@ final class NoticeTopic implements ServedTopic {
     String cursor = query.text("after").filter(it -> !it.isEmpty()).orElse(known().firstCursor());
     while (true) {
       CompletableFuture<?> news = changed;
+      NumberedNotices known = known();
       List<ObjectNode> found =
-          known().after(cursor).entrySet().stream()
-              .limit(limit)
-              .map(it -> NumberedNotices.jsonOf(it.getKey(), it.getValue()))
-              .toList();
+          known.after(cursor).keySet().stream().limit(limit).map(known::jsonAt).toList();
       long leftNanos = deadlineNanos - System.nanoTime();
       if (!found.isEmpty() || leftNanos <= 0) {
         String next = found.isEmpty() ? cursor : found.getLast().get("cursor").asText();
@@ -112,8 +110,9 @@ final class NoticeTopic implements ServedTopic {
   @Override
   public RecordReader reader(int partition, Holder client) {
     return (offsets, _, offset) -> {
-      Notice notice = ((NumberedNotices) offsets).at(offset);
-      byte[] json = Json.bytes(NumberedNotices.jsonOf(offset, notice));
+      var known = (NumberedNotices) offsets;
+      Notice notice = known.at(offset);
+      byte[] json = Json.bytes(known.jsonAt(offset));
       return List.of(new NumberedRecord(offset, notice.number(), json.length, () -> List.of(json)));
     };
   }

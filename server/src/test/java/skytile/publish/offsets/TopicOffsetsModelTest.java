@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -22,8 +24,9 @@ import skytile.world.SimulatedDisk;
 import skytile.world.Unavailable;
 
 /**
- * A survey grows, forks, and is restored from old backups, while nodes count it at their own pace,
- * lose power and rot. Every offset that any node gives out is held against all the others.
+ * A survey grows, forks, and is restored or promoted from copies of any branch, while nodes count
+ * it at their own pace, lose power and rot. Every offset that any node gives out is held against
+ * all the others, and consumers that stop anywhere must never skip an alert.
  */
 class TopicOffsetsModelTest {
   private static final int PARTS = 3;
@@ -32,7 +35,9 @@ class TopicOffsetsModelTest {
   /** An exposure as one timeline saved it. */
   private record Saved(long timeline, ExposureCount count) {}
 
-  private record Alert(Saved exposure, int index) {}
+  private record Alert(TopicOrigin topic, Saved exposure, int index) {}
+
+  private record Copy(History history, TopicOrigin origin) {}
 
   private record History(List<Ancestry.Start> timelines, List<Saved> exposures) {
     long last() {
@@ -44,8 +49,13 @@ class TopicOffsetsModelTest {
     }
   }
 
-  /** A consumer that has stopped at an offset, with all that it has read. */
-  private record Stopped(int part, long timeline, long offset, List<Alert> read) {}
+  /**
+   * A consumer that has stopped at an offset, with all that it has read.
+   *
+   * @param wasForgotten whether it has ever resumed in a survey that did not know where it had read
+   */
+  private record Stopped(
+      int part, Copy readIn, long offset, Set<Alert> read, boolean wasForgotten) {}
 
   private SplittableRandom random = new SplittableRandom(0);
   private long millis = Instant.parse("2027-01-01T00:00:00Z").toEpochMilli();
@@ -53,8 +63,7 @@ class TopicOffsetsModelTest {
   private TopicOrigin origin = TopicOrigin.FOUNDING;
   private final Map<List<Long>, Alert> named = new HashMap<>();
   private final List<Stopped> consumers = new ArrayList<>();
-  private final List<Ancestry.Start> allForks = new ArrayList<>();
-  private boolean isToldOfForgottenForks;
+  private final Set<List<Long>> readFromStart = new HashSet<>();
 
   static IntStream seeds() {
     return IntStream.range(0, Integer.getInteger("offsets.seeds", 150));
@@ -64,18 +73,20 @@ class TopicOffsetsModelTest {
   @MethodSource("seeds")
   void offsetsAreTheSameEverywhereDenseNeverReusedAndResumeAtTheFork(int seed) {
     random = new SplittableRandom(seed);
-    isToldOfForgottenForks = seed % 2 == 0;
     List<Counter> nodes = Stream.generate(Counter::new).limit(3).toList();
-    List<History> backups = new ArrayList<>(List.of(history));
+    List<Copy> copies = new ArrayList<>(List.of(new Copy(history, origin)));
     for (int step = 0; step < 120; step++) {
       millis += random.nextInt(1000, 100_000);
       Counter node = nodes.get(random.nextInt(nodes.size()));
       switch (random.nextInt(20)) {
         case 0 -> fork(history, random.nextInt(history.exposures.size() + 1));
-        case 1 -> backups.add(history);
+        case 1, 15 -> copies.add(new Copy(history, origin));
         case 2 -> {
-          History backup = backups.get(random.nextInt(backups.size()));
-          fork(backup, backup.exposures.size());
+          Copy copy = copies.get(random.nextInt(copies.size()));
+          int held = copy.history.exposures.size();
+          origin = copy.origin;
+          // A mirror may have heard of more than it holds.
+          fork(copy.history, random.nextBoolean() ? held : random.nextInt(held + 1));
         }
         case 3 -> node.crash();
         case 4 -> node.disk.flipBit();
@@ -154,25 +165,14 @@ class TopicOffsetsModelTest {
 
   private void fork(History from, int kept) {
     History cut = new History(from.timelines, from.exposures.subList(0, kept));
-    long rereadAfter =
-        allForks.stream()
-            .filter(it -> isToldOfForgottenForks && !from.timelines.contains(it))
-            .mapToLong(Ancestry.Start::numberedAfter)
-            .reduce(cut.last(), Math::min);
-    var start = new Ancestry.Start(random.nextLong(), cut.last(), millis, rereadAfter);
-    allForks.add(start);
+    var start = new Ancestry.Start(random.nextLong(), cut.last(), millis);
     history = new History(plus(from.timelines, start), cut.exposures);
-    if (origin.madeIn().isPresent() && !knows(origin.madeIn().getAsLong())) {
-      makeAgain(); // the backup is older than the topic
-    }
   }
 
   private void makeAgain() {
     origin =
         new TopicOrigin(
             1 + random.nextLong(history.last() + 2), millis, OptionalLong.of(history.current()));
-    // To the new topic they have read nothing, so they must get all of it.
-    consumers.replaceAll(it -> new Stopped(it.part, history.current(), it.offset, List.of()));
   }
 
   private boolean knows(long timeline) {
@@ -184,7 +184,9 @@ class TopicOffsetsModelTest {
         .filter(it -> it.count.exposureId() >= origin.fromExposure())
         .filter(it -> it.count.exposureId() <= through)
         .flatMap(
-            it -> IntStream.range(0, it.count.byPart().get(part)).mapToObj(n -> new Alert(it, n)))
+            it ->
+                IntStream.range(0, it.count.byPart().get(part))
+                    .mapToObj(n -> new Alert(origin, it, n)))
         .toList();
   }
 
@@ -261,7 +263,7 @@ class TopicOffsetsModelTest {
   private void check(TopicOffsets offsets, int part) {
     List<Alert> all = expected(part, offsets.countedThrough());
     List<Alert> read = new ArrayList<>();
-    long end = read(offsets, part, offsets.start(), read);
+    long end = read(offsets, part, offsets.start(), Integer.MAX_VALUE, read);
     assertThat(read).isEqualTo(all);
     assertThat(end).as("a reader's lag ends at 0").isEqualTo(offsets.end(part));
 
@@ -271,47 +273,50 @@ class TopicOffsetsModelTest {
         .isEqualTo(all.stream().filter(it -> it.exposure.count.millis() >= from).findFirst());
 
     if (offsets.countedThrough() >= history.last()) {
-      consumers.stream().filter(it -> it.part == part).forEach(it -> resume(it, offsets, all));
+      consumers.replaceAll(it -> it.part == part ? resume(it, offsets, all) : it);
     }
-    consumers.add(new Stopped(part, history.current(), end, read));
+    consumers.add(new Stopped(part, new Copy(history, origin), end, Set.copyOf(read), false));
   }
 
-  /** It gets just the alerts of the present history that it lacks. */
-  private void resume(Stopped consumer, TopicOffsets offsets, List<Alert> all) {
+  /** It would get all that it lacks, and no more if its past is known. It may stop again midway. */
+  private Stopped resume(Stopped consumer, TopicOffsets offsets, List<Alert> all) {
     List<Alert> rest = new ArrayList<>();
-    assertThat(read(offsets, consumer.part, consumer.offset, rest))
+    assertThat(read(offsets, consumer.part, consumer.offset, Integer.MAX_VALUE, rest))
         .isEqualTo(offsets.end(consumer.part));
     List<Alert> lacking = all.stream().filter(it -> !consumer.read.contains(it)).toList();
-    if (isToldOfForgottenForks) {
+    boolean isForgotten =
+        consumer.wasForgotten
+            || !knows(consumer.readIn.history.current())
+            || !consumer.readIn.origin.equals(origin);
+    if (isForgotten) {
       assertThat(rest).as("it may get some again, but skips none").containsAll(lacking);
-    } else if (knows(consumer.timeline)) {
-      assertThat(rest).isEqualTo(lacking);
+      assertThat(rest).isEqualTo(all.subList(all.size() - rest.size(), all.size()));
     } else {
-      // Its timeline is forgotten, so it resumes at the first fork that came after its own.
-      assertThat(rest).containsAll(savedAfter(consumer.offset, consumer.part, all));
+      assertThat(rest).isEqualTo(lacking);
     }
-  }
-
-  private List<Alert> savedAfter(long offset, int part, List<Alert> all) {
-    return named.entrySet().stream()
-        .filter(it -> it.getKey().getFirst() == part && it.getKey().getLast() >= offset)
-        .map(Map.Entry::getValue)
-        .filter(all::contains)
-        .filter(it -> it.exposure.timeline == history.current())
-        .toList();
+    if (random.nextInt(3) > 0) {
+      return consumer;
+    }
+    List<Alert> more = new ArrayList<>();
+    long offset =
+        read(offsets, consumer.part, consumer.offset, random.nextInt(rest.size() + 2), more);
+    more.addAll(consumer.read);
+    return new Stopped(
+        consumer.part, new Copy(history, origin), offset, Set.copyOf(more), isForgotten);
   }
 
   /** Reads as a consumer does, and returns where it ends. */
-  private long read(TopicOffsets offsets, int part, long from, List<Alert> into) {
+  private long read(TopicOffsets offsets, int part, long from, int most, List<Alert> into) {
     Optional<InExposure> last = Optional.empty();
-    for (long offset = from; ; ) {
+    long offset = from;
+    while (into.size() < most) {
       switch (offsets.find(part, offset)) {
         case OffsetPlace.PastEnd _ -> {
           return offset;
         }
         case OffsetPlace.InGap(long next) -> {
           assertThat(next).isGreaterThan(offset);
-          assertThat(named).as("the marker's offset").doesNotContainKey(key(part, next - 1));
+          assertThat(readFromStart.contains(key(part, next - 1))).as("a marker's offset").isFalse();
           offset = next;
         }
         case InExposure place -> {
@@ -323,14 +328,18 @@ class TopicOffsetsModelTest {
                   .filter(it -> it.count.exposureId() == place.exposureId())
                   .findAny()
                   .orElseThrow();
-          Alert alert = new Alert(exposure, (int) (offset - place.firstOffset()));
+          Alert alert = new Alert(origin, exposure, (int) (offset - place.firstOffset()));
           assertThat(named.computeIfAbsent(key(part, offset), _ -> alert)).isEqualTo(alert);
+          if (from == offsets.start()) {
+            readFromStart.add(key(part, offset));
+          }
           into.add(alert);
           last = Optional.of(place);
           offset++;
         }
       }
     }
+    return offset;
   }
 
   private static List<Long> key(long part, long offset) {

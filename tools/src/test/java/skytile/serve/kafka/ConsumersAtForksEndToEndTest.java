@@ -56,8 +56,9 @@ class ConsumersAtForksEndToEndTest {
         consumer.stop();
       }
       field.expose(3, 40);
+      withdraw(client, 4);
       run("backup", dir.resolve("late"));
-      String cursor = withdraw(client, 4);
+      String cursor = client.json("/v1/notices").required("next").asText();
 
       restore("early", 2);
       assertThat(FolderDisk.filesUnder(cluster.dataDir(0).resolve("counts"))).hasSize(1);
@@ -74,10 +75,12 @@ class ConsumersAtForksEndToEndTest {
 
       restore("early", 2);
       exposeAndRead(1, 60);
+      cursor = client.json("/v1/notices").required("next").asText();
 
       // Nobody has read its exposures 3 to 5, whose first offsets lie below everybody's.
-      restore("late", 5, "--reread-after=2");
+      restore("late", 5);
       exposeAndRead(1, 70);
+      assertThat(kindsAfter(client, cursor)).containsExactly("withdrawal", "fork");
     }
     Map<List<Long>, ByteBuffer> named = new HashMap<>();
     for (Kcat.Read it :
@@ -116,11 +119,9 @@ class ConsumersAtForksEndToEndTest {
     }
   }
 
-  private void restore(String backup, long through, String... more) throws Exception {
+  private void restore(String backup, long through) throws Exception {
     cluster.wipe(0);
-    run(
-        Stream.concat(Stream.of("restore", dir.resolve(backup), "--reopen"), Stream.of(more))
-            .toArray());
+    run("restore", dir.resolve(backup), "--reopen");
     cluster = TestCluster.open(dir.resolve("cluster"));
     cluster.local().start();
     field.goBackTo(through);
