@@ -85,12 +85,8 @@ public final class Bench {
 
   private static void requireFitForAStare(Case which, BenchOptions options) {
     BadInput.require(
-        options.clients == 1
-            && options.pause == null
-            && options.extraObjects == 0
-            && options.feedReaders == 0
-            && !options.lookUps,
-        which + " takes no --clients, --pause, --extra-objects, --feed-readers or --look-ups");
+        options.clients == 1 && options.pause == null && !options.lookUps,
+        which + " takes no --clients, --pause or --look-ups");
     BadInput.require(
         which.stareFields(options) <= Stare.MAX_FIELDS
             && requireNonNullElse(options.filtered, 0) <= SubscriberPopulation.MAX_FILTERED,
@@ -204,15 +200,9 @@ public final class Bench {
                 interests,
                 new Announcer(client, script::pointing)));
     List<Round> rounds;
-    try (LookUps lookUps = options.lookUps ? new LookUps(readers, script) : null;
-        FeedReaders feeds =
-            options.feedReaders > 0
-                ? new FeedReaders(
-                    client.endpoints(), options.relays, options.feedReaders, firstId - 1)
-                : null) {
+    try (LookUps lookUps = options.lookUps ? new LookUps(readers, script) : null) {
       rounds = programme.play(firstId, count);
       besideLines.addAll(lookUps == null ? List.of() : lookUps.finish());
-      besideLines.addAll(feeds == null ? List.of() : feeds.finish(rounds));
     }
 
     out.printf("%s: checking what was received%n", which);
@@ -305,12 +295,11 @@ public final class Bench {
   private static NumberedWorkload script(Case which, BenchOptions options, double afterMjd) {
     long after = options.afterExposure();
     double firstMjd = after == 0 ? SimulatedSurvey.FIRST_MJD : afterMjd + 1;
-    int ballast = Math.ceilDiv(options.extraObjects, NumberedWorkload.BALLAST_OBJECTS);
+
     return new NumberedWorkload(
         options.seed,
         after,
         firstMjd,
-        ballast,
         !options.noCoverage,
         BenchColumns.of(options.pace.columns, options.pace.historyColumns),
         which.workload(options));

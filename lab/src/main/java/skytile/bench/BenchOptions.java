@@ -2,10 +2,7 @@ package skytile.bench;
 
 import static skytile.world.BadInput.require;
 
-import java.net.URI;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -46,19 +43,6 @@ public final class BenchOptions {
           "One more whole stream, read in this many parts. Without --full, by default 8 for paced"
               + " and 12 for rate.")
   int parts;
-
-  @Option(
-      names = "--feed-readers",
-      paramLabel = "N",
-      description = "Stand-ins for mirrors on this machine, which take the feed and only check it.")
-  int feedReaders;
-
-  @Option(
-      names = "--relay-url",
-      split = ",",
-      paramLabel = "URL",
-      description = "What the stand-ins for mirrors follow, in place of the cluster.")
-  List<URI> relays = new ArrayList<>();
 
   @Option(
       names = "--exposures",
@@ -109,12 +93,6 @@ public final class BenchOptions {
       paramLabel = "FACTOR",
       description = "Multiplies the detections and objects of a field.")
   double scale = 1;
-
-  @Option(
-      names = "--extra-objects",
-      paramLabel = "N",
-      description = "Objects to found elsewhere on the sky first.")
-  int extraObjects;
 
   @Option(names = "--no-coverage", description = "Send no coverage, so that no alert has a limit.")
   boolean noCoverage;
@@ -245,10 +223,7 @@ public final class BenchOptions {
     require(client >= 0 && client < clients, "--client must be from 0 to below --clients");
     require(exposures == null || exposures > 0, "--exposures must be at least 1");
     require(
-        (full == null || full >= 0)
-            && (filtered == null || filtered >= 0)
-            && parts >= 0
-            && feedReaders >= 0,
+        (full == null || full >= 0) && (filtered == null || filtered >= 0) && parts >= 0,
         "a number of subscribers cannot be negative");
     require(
         warmUps >= 0 && pastVisits >= 0 && intervalSeconds >= 0 && afterExposure() >= 0,
@@ -265,8 +240,6 @@ public final class BenchOptions {
     require(kill == null || pause == null, "give --kill or --pause, not both");
     require(victim().isEmpty() || warmUps > 0, "a fault needs a warm-up, to learn the usual wait");
     require(victim().isEmpty() || !lookUps, "look-ups go to every node, so none may fail");
-    int most = NumberedWorkload.MAX_BALLAST_FIELDS * NumberedWorkload.BALLAST_OBJECTS;
-    require(extraObjects >= 0 && extraObjects <= most, "--extra-objects must be from 0 to " + most);
   }
 
   int replayVisits() {
@@ -302,7 +275,6 @@ public final class BenchOptions {
         + (clients > 1 ? ", client " + client + " of " + clients : "")
         + (allHistories() ? "" : ", histories only for those that are hit")
         + (ageSeconds > 0 ? ", connections " + ageSeconds + " s old" : "")
-        + (extraObjects > 0 ? ", " + extraObjects + " extra objects" : "")
         + (noCoverage ? ", no coverage" : "")
         + (cold ? ", cold" : "")
         + (cgroup == null ? "" : ", disks of " + diskMbPerSecond + " MB/s")

@@ -4,7 +4,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Option;
 
 /** How failovers are timed. */
@@ -21,7 +20,6 @@ public final class FailoverOptions {
   @Option(
       names = "--on",
       split = ",",
-      showDefaultValue = Visibility.NEVER,
       paramLabel = "NODE",
       description =
           "The nodes that get subscribers, by their place among the URLs. By default all.")

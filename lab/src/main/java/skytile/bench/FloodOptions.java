@@ -2,7 +2,6 @@ package skytile.bench;
 
 import java.util.ArrayList;
 import java.util.List;
-import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -10,7 +9,6 @@ import picocli.CommandLine.Parameters;
 public final class FloodOptions {
   @Parameters(
       paramLabel = "FLOOD",
-      showDefaultValue = Visibility.NEVER,
       description = "Such as live-json, replay or cone. By default all.")
   List<String> floods = new ArrayList<>();
 

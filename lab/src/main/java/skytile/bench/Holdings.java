@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.zip.CRC32C;
 import skytile.exposure.Ids;
+import skytile.world.Bisection;
 
 /**
  * All that is kept of a stream in a paced run: for each whole block, its exposure, count, size,
@@ -70,16 +71,7 @@ final class Holdings {
 
   /** The first block of this exposure or a later one, or else the number of blocks. */
   int firstBlockFrom(long exposure) {
-    int low = 0;
-    for (int high = exposures.size(); low < high; ) {
-      int middle = (low + high) >>> 1;
-      if (exposures.getLong(middle) < exposure) {
-        low = middle + 1;
-      } else {
-        high = middle;
-      }
-    }
-    return low;
+    return Bisection.first(exposures.size(), block -> exposures.getLong(block) >= exposure);
   }
 
   int count(int block) {

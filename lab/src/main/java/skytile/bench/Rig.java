@@ -27,8 +27,8 @@ import skytile.world.BadInput;
 import skytile.world.Unavailable;
 
 /**
- * A new cluster to time, of this build or another, whose nodes may each have cores of their own. It
- * goes with all its data when it is closed, or on Ctrl-C.
+ * A new cluster, of this build or another, whose nodes may each have cores of their own. It goes
+ * with all its data when it is closed, or on Ctrl-C.
  */
 public final class Rig implements AutoCloseable {
   private static final int PIN_ATTEMPTS = 20;

@@ -26,7 +26,7 @@ class CheckerEndToEndTest {
     options.intervalSeconds = 0;
     NumberedWorkload script =
         new NumberedWorkload(
-            1, 0, 61_000, 0, true, BenchColumns.NONE, Case.ORDINARY.workload(options));
+            1, 0, 61_000, true, BenchColumns.NONE, Case.ORDINARY.workload(options));
     long id = script.lastOfPast() + 1;
     List<SubscriberChoice> interests =
         SubscriberChoice.mix(

@@ -118,7 +118,7 @@ public final class FarNight {
             options.pastVisits,
             timetable()::isCrowded);
     return new NumberedWorkload(
-        options.seed, 0, SimulatedSurvey.FIRST_MJD, 0, true, BenchColumns.NONE, night);
+        options.seed, 0, SimulatedSurvey.FIRST_MJD, true, BenchColumns.NONE, night);
   }
 
   /** Number 0, or the first {@code --full}, take everything. The others have filters. */

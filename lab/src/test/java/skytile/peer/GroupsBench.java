@@ -32,6 +32,7 @@ import skytile.client.Subscription;
 import skytile.client.Upload;
 import skytile.cluster.security.Tokens;
 import skytile.deployment.LocalCluster;
+import skytile.deployment.LocalSetup;
 import skytile.node.Ports;
 import skytile.wire.Checksum;
 import skytile.world.Await;
@@ -118,9 +119,11 @@ public final class GroupsBench {
   }
 
   private void onNodes(Path dir, boolean isKafka) throws Exception {
-    try (LocalCluster cluster = LocalCluster.up(dir, 3, Ports.freeBase(3), Map.of());
+    LocalSetup.create(dir, 3, Ports.freeBase(3), Map.of());
+    try (LocalCluster cluster = LocalCluster.open(dir, LocalCluster.Lifetime.THIS_PROCESS);
         Client client = new Client(Endpoints.ofDirectory(dir));
         Client admin = new Client(client.endpoints().withToken(cluster.adminToken()))) {
+      cluster.start();
       String brokers =
           cluster.urls().stream().map(URI::getAuthority).collect(Collectors.joining(","));
       for (Reader reader : readers) {

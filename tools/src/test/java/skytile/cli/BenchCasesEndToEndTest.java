@@ -34,7 +34,7 @@ class BenchCasesEndToEndTest {
   void theCasesWithUnusualReadersRunAndCheckWhatTheyGot(@TempDir Path dir) throws Exception {
     String[][] runs = {
       {"returning --scale 0.002 --away 0 --spread --meanwhile 1", "caught up: "},
-      {"json --scale 0.002 --feed-readers 2", "feed: until the last of 2 readers"},
+      {"json --scale 0.002", "wait: median"},
       {"slow-readers --scale 0.001 --filtered 1 --exposures 1 --warm-ups 0", "slowest reader"},
       {"crowded --scale 0.001 --backlog 5", "backlog: 5 exposures were saved in"},
       {"backlog --scale 0.002 --fields 3 --past-visits 2", "total: "},

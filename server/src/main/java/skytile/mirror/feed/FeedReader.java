@@ -91,7 +91,6 @@ public final class FeedReader {
 
   private boolean isHandingOn;
   private boolean isHedging;
-  private boolean isClosed;
 
   /**
    * Prepares to follow.
@@ -111,17 +110,10 @@ public final class FeedReader {
     tick();
   }
 
-  public void close() {
-    isClosed = true;
-    links.close();
-  }
-
   private void tick() {
-    if (!isClosed) {
-      links.tend();
-      advance();
-      loop.schedule(Timeouts.HEARTBEAT, this::tick);
-    }
+    links.tend();
+    advance();
+    loop.schedule(Timeouts.HEARTBEAT, this::tick);
   }
 
   private void advance() {
@@ -145,7 +137,7 @@ public final class FeedReader {
         Optional.ofNullable(pulls.get(taken)).map(Files::both).orElse(List.of()).stream()
             .filter(it -> it.isOpen() && it.isDue())
             .toList();
-    isHedging = !due.isEmpty() && !isClosed;
+    isHedging = !due.isEmpty();
     if (isHedging) {
       List<DataConnection> connections = connections();
       due.forEach(download -> download.hedge(connections));

@@ -146,9 +146,4 @@ final class UpstreamLinks {
     int each = Math.ceilDiv(connections, Math.max(1, Math.min(AT_ONCE, sources.urls().size())));
     return of.stream().flatMap(link -> link.connections(each).stream()).toList();
   }
-
-  void close() {
-    links.forEach(UpstreamLink::close);
-    links.clear();
-  }
 }
