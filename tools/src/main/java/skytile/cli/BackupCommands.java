@@ -9,7 +9,6 @@ import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -43,7 +42,6 @@ abstract class BackupCommands extends Subcommand implements Callable<Integer> {
 
   @Parameters(
       paramLabel = "FOLDER",
-      showDefaultValue = Visibility.NEVER,
       description = "The backup's folder, or for export the one to write.")
   Path folder = Path.of("");
 
@@ -146,7 +144,6 @@ abstract class BackupCommands extends Subcommand implements Callable<Integer> {
     @Mixin private ClusterOptions cluster = new ClusterOptions();
 
     @Option(
-        showDefaultValue = Visibility.NEVER,
         names = "--backup",
         paramLabel = "FOLDER",
         description = "Read a backup, and not a running cluster.")
@@ -158,7 +155,6 @@ abstract class BackupCommands extends Subcommand implements Callable<Integer> {
     private boolean hats;
 
     @Option(
-        showDefaultValue = Visibility.NEVER,
         names = "--partition-rows",
         paramLabel = "N",
         description = "With --hats, split a part of the sky that has more rows (default: 1000000).")

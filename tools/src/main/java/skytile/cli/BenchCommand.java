@@ -14,7 +14,6 @@ import java.util.concurrent.ExecutionException;
 import java.util.function.UnaryOperator;
 import org.apache.commons.io.file.PathUtils;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -57,7 +56,6 @@ final class BenchCommand extends Subcommand implements Callable<Integer> {
   @Option(
       names = "--shape",
       split = ",",
-      showDefaultValue = Visibility.NEVER,
       paramLabel = "NODESxCORES",
       description =
           "In place of --nodes: pin each node to cores of its own, as in 3x8, and the subscribers"
@@ -67,7 +65,6 @@ final class BenchCommand extends Subcommand implements Callable<Integer> {
   @Option(
       names = "--build",
       split = ",",
-      showDefaultValue = Visibility.NEVER,
       paramLabel = "LAUNCHER",
       description =
           "Run each case on a new cluster of each of these: the skytile launcher of another"
@@ -96,7 +93,6 @@ final class BenchCommand extends Subcommand implements Callable<Integer> {
   @Option(
       names = "--mirror-url",
       split = ",",
-      showDefaultValue = Visibility.NEVER,
       paramLabel = "URL",
       description = "Have them read from these running mirrors of the cluster.")
   private List<URI> mirrorUrls = new ArrayList<>();

@@ -6,10 +6,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import skytile.client.Client;
 
 @Command(
     name = "camera",
@@ -24,7 +22,6 @@ final class CameraCommand extends Subcommand implements Callable<Integer> {
   @Option(
       names = "--chips",
       paramLabel = "LIST",
-      showDefaultValue = Visibility.NEVER,
       description = "Its chips, such as 0-199 or 0-3,7.")
   private Optional<String> chips = Optional.empty();
 
@@ -34,14 +31,12 @@ final class CameraCommand extends Subcommand implements Callable<Integer> {
   @Option(
       names = "--deadline",
       paramLabel = "SECONDS",
-      showDefaultValue = Visibility.NEVER,
       description = "Save an exposure without its other chips once none has come for this long.")
   private Optional<Double> deadlineSeconds = Optional.empty();
 
   @Option(
       names = "--at-least",
       paramLabel = "N",
-      showDefaultValue = Visibility.NEVER,
       description = "The chips that it needs for that. By default, all but a tenth or all but one.")
   private Optional<Integer> atLeast = Optional.empty();
 
@@ -62,14 +57,8 @@ final class CameraCommand extends Subcommand implements Callable<Integer> {
     Map.of("coverage", coverage, "oneTable", oneTable, "remove", remove).entrySet().stream()
         .filter(Map.Entry::getValue)
         .forEach(flag -> given.put(flag.getKey(), "true"));
-    print(given.isEmpty() ? declared() : cluster.declare("camera", given));
+    print(given.isEmpty() ? cluster.declared("camera") : cluster.declare("camera", given));
     return 0;
-  }
-
-  private JsonNode declared() throws InterruptedException {
-    try (Client client = cluster.client()) {
-      return client.json("/v1/camera", "camera").required("camera");
-    }
   }
 
   private void print(JsonNode camera) {

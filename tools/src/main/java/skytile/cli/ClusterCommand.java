@@ -7,7 +7,6 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -37,14 +36,9 @@ final class ClusterCommand extends Subcommand {
       })
   void up(
       @Mixin FolderOption folder,
-      @Option(
-              showDefaultValue = Visibility.NEVER,
-              names = "--nodes",
-              paramLabel = "N",
-              description = "A new cluster has 3 by default.")
+      @Option(names = "--nodes", paramLabel = "N", description = "A new cluster has 3 by default.")
           Optional<Integer> nodes,
       @Option(
-              showDefaultValue = Visibility.NEVER,
               names = "--base-port",
               paramLabel = "PORT",
               description = "Each node takes 10 ports from here up; 7400 by default.")

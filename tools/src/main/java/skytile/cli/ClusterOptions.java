@@ -31,7 +31,6 @@ final class ClusterOptions {
 
   @Option(
       names = "--url",
-      showDefaultValue = Visibility.NEVER,
       split = ",",
       paramLabel = "URL",
       description = "A node of a remote cluster. Name several, so that one may fail.")
@@ -126,6 +125,13 @@ final class ClusterOptions {
           "this needs this release on every node, and one does not know the order; give it again"
               + " once all have it");
       return (reply.status() == 201 ? reply : reply.succeeded()).json();
+    }
+  }
+
+  /** The only declaration of a kind, or a null node. */
+  JsonNode declared(String kind) throws InterruptedException {
+    try (Client client = client()) {
+      return client.json("/v1/" + kind, kind).required(kind);
     }
   }
 

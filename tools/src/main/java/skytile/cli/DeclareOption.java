@@ -2,7 +2,6 @@ package skytile.cli;
 
 import java.util.ArrayList;
 import java.util.List;
-import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Option;
 import skytile.alert.AlertSchema;
 import skytile.exposure.Column;
@@ -15,7 +14,6 @@ final class DeclareOption {
       names = "--declare",
       split = ",",
       paramLabel = "NAME:TYPE[:history]",
-      showDefaultValue = Visibility.NEVER,
       description =
           "One of the survey's own columns, as for 'columns add', from the first exposure.")
   private List<String> declarations = new ArrayList<>();

@@ -13,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
@@ -20,11 +21,14 @@ import org.apache.avro.generic.GenericRecord;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import skytile.bench.Rig;
 import skytile.client.AlertStream;
 import skytile.client.Client;
+import skytile.client.Endpoints;
 import skytile.client.StreamEvent;
 import skytile.client.Subscription;
 import skytile.client.Upload;
+import skytile.deployment.LocalCluster;
 import skytile.exposure.Column;
 import skytile.exposure.Ids;
 import skytile.node.settings.Setting;
@@ -65,13 +69,18 @@ final class DemoCommand extends Subcommand implements Callable<Integer> {
     out.println("Starting three nodes...");
     Map<String, String> all = new HashMap<>(Map.of(Setting.WARM_UP.key(), "false"));
     all.putAll(settings.values);
-    try (ScratchCluster cluster =
-            new ScratchCluster(Path.of(System.getProperty("java.io.tmpdir")), 3, all);
-        Client client = cluster.client()) {
+    try (Rig rig = new Rig(Path.of(System.getProperty("java.io.tmpdir")), Optional.empty(), 3, 0)) {
+      return run(rig.found(all), out);
+    }
+  }
+
+  private int run(LocalCluster cluster, PrintWriter out)
+      throws IOException, InterruptedException, ExecutionException {
+    try (Client client = new Client(Endpoints.ofDirectory(cluster.dir()))) {
       String columns = Column.format(PipelineColumns.ALL);
-      ColumnsCommand.declare(PipelineColumns.ALL, ClusterOptions.of(cluster.local().dir()));
+      ColumnsCommand.declare(PipelineColumns.ALL, ClusterOptions.of(cluster.dir()));
       out.println("The survey declares its own columns: " + columns.replace(",", " "));
-      Path record = cluster.local().dir().resolve("record");
+      Path record = cluster.dir().resolve("record");
       try (Recorder recorder = new Recorder(record)) {
         show(play(client, recorder, out), out);
         out.printf("%nReading it all again from another node, and checking both streams...%n");
@@ -79,11 +88,10 @@ final class DemoCommand extends Subcommand implements Callable<Integer> {
         recorder.finish(client, Player.PATIENCE);
         recorder.lookUpSample(client);
       }
-      Audit audit =
-          Audit.of(record, cluster.local().node(0).settings().charter().matchRadiusArcsec());
+      Audit audit = Audit.of(record, cluster.node(0).settings().charter().matchRadiusArcsec());
       out.println(audit);
       if (stay) {
-        stay(client, cluster.local().dir(), out);
+        stay(client, cluster.dir(), out);
       }
       out.printf("%nTo watch it in a browser: skytile demo --stay%n");
       return audit.findings().broken().isEmpty() ? 0 : 1;

@@ -2,7 +2,6 @@ package skytile.cli;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Option;
 import skytile.deployment.ClusterFolder;
 import skytile.deployment.LocalCluster;
@@ -13,7 +12,6 @@ final class FolderOption {
       names = "--dir",
       required = true,
       paramLabel = "DIR",
-      showDefaultValue = Visibility.NEVER,
       description = "The cluster's folder.")
   Path dir = Path.of("");
 

@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -25,21 +24,18 @@ final class GroupCommand extends Subcommand {
     @Option(
         names = "--streams",
         paramLabel = "N",
-        showDefaultValue = Visibility.NEVER,
         description = "Its streams and fetching Kafka connections on each node. At first 256.")
     private Optional<String> streams = Optional.empty();
 
     @Option(
         names = "--topics",
         paramLabel = "N",
-        showDefaultValue = Visibility.NEVER,
         description = "The topics that it may have. At first 16.")
     private Optional<String> topics = Optional.empty();
 
     @Option(
         names = "--mib-per-second",
         paramLabel = "RATE",
-        showDefaultValue = Visibility.NEVER,
         description = "The alerts that each node sends it. At first 0, which is no limit.")
     private Optional<String> mibPerSecond = Optional.empty();
 

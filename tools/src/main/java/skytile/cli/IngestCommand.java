@@ -11,7 +11,6 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -37,11 +36,7 @@ import skytile.world.BadInput;
     })
 final class IngestCommand extends Subcommand implements Callable<Integer> {
 
-  @Parameters(
-      arity = "1..*",
-      paramLabel = "FILE_OR_FOLDER",
-      showDefaultValue = Visibility.NEVER,
-      description = "What to send.")
+  @Parameters(arity = "1..*", paramLabel = "FILE_OR_FOLDER", description = "What to send.")
   private List<Path> paths = new ArrayList<>();
 
   @Mixin private ClusterOptions cluster = new ClusterOptions();

@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Option;
 import skytile.exposure.Chips;
 import skytile.table.Field;
@@ -38,7 +37,6 @@ final class IngestOptions {
   @Option(
       names = "--column",
       paramLabel = "FIELD=NAME",
-      showDefaultValue = Visibility.NEVER,
       description =
           "The column that holds chip, source, ra, dec, flux, fluxErr, flags, exposureId, mjd,"
               + " band or limitFlux. An empty NAME says that none does.")
@@ -47,7 +45,6 @@ final class IngestOptions {
   @Option(
       names = "--unit",
       paramLabel = "FIELD=UNIT",
-      showDefaultValue = Visibility.NEVER,
       description = "A column's unit, such as flux=mJy or ra=rad, over any that the file declares.")
   private Map<String, String> units = new LinkedHashMap<>();
 

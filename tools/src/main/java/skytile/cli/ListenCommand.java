@@ -13,7 +13,6 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import skytile.client.AlertFile;
@@ -37,11 +36,7 @@ final class ListenCommand extends Subcommand implements Callable<Integer> {
   @Mixin private ClusterOptions cluster = new ClusterOptions();
   @Mixin private StreamOptions which = new StreamOptions();
 
-  @Option(
-      names = "--count",
-      showDefaultValue = Visibility.NEVER,
-      paramLabel = "N",
-      description = "End after this many alerts.")
+  @Option(names = "--count", paramLabel = "N", description = "End after this many alerts.")
   private Optional<Long> count = Optional.empty();
 
   @Option(names = "--json", description = "Print whole alerts as JSON lines, in place of a table.")
@@ -49,14 +44,12 @@ final class ListenCommand extends Subcommand implements Callable<Integer> {
 
   @Option(
       names = "--out",
-      showDefaultValue = Visibility.NEVER,
       paramLabel = "FILE",
       description = "Save the alerts in a new Avro file, in place of a table.")
   private Optional<Path> file = Optional.empty();
 
   @Option(
       names = "--record",
-      showDefaultValue = Visibility.NEVER,
       paramLabel = "DIR",
       description = "Keep the alerts and their times here, for 'verify', in place of a table.")
   private Optional<Path> record = Optional.empty();

@@ -1,30 +1,25 @@
 package skytile.cli;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
-import java.net.URLEncoder;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import skytile.client.Client;
-import skytile.client.Endpoints;
+import skytile.client.QueryString;
 import skytile.cluster.Member;
-import skytile.cluster.security.Tokens;
 import skytile.deployment.ClusterFolder;
 import skytile.deployment.LocalCluster;
 import skytile.node.settings.Settings;
 
 /** The commands that grow and shrink a running cluster. Either may be run again if cut short. */
 abstract class MemberCommands extends Subcommand implements Callable<Integer> {
-  private static final Duration PATIENCE = Duration.ofSeconds(30);
+
   private static final Duration POLL = Duration.ofMillis(500);
 
   @Mixin FolderOption folder = new FolderOption();
@@ -34,17 +29,12 @@ abstract class MemberCommands extends Subcommand implements Callable<Integer> {
       description = "Add a node. Shards and votes move to it by themselves.")
   static final class Add extends MemberCommands {
     @Parameters(
-        showDefaultValue = Visibility.NEVER,
         arity = "0..1",
         paramLabel = "HOST[:PORT]",
         description = "Its address. Leave it out for a cluster on this machine.")
     private Optional<String> address = Optional.empty();
 
-    @Option(
-        showDefaultValue = Visibility.NEVER,
-        names = "--zone",
-        paramLabel = "NAME",
-        description = "Its failure domain.")
+    @Option(names = "--zone", paramLabel = "NAME", description = "Its failure domain.")
     private Optional<String> zone = Optional.empty();
 
     @Option(names = "--stream-only", description = "It serves clients, and holds no tiles.")
@@ -55,17 +45,20 @@ abstract class MemberCommands extends Subcommand implements Callable<Integer> {
       ClusterFolder cluster = folder.get();
       Settings node = cluster.draftNode(address.map(ClusterCommand::address), zone, streamOnly);
       Member member = node.self();
-      try (Client admin = admin()) {
-        post(
-            admin,
-            "%s/join?host=%s&port=%s&zone=%s&streamOnly=%b"
-                .formatted(
-                    member.id(),
-                    URLEncoder.encode(member.host(), UTF_8),
-                    member.port(),
-                    URLEncoder.encode(member.zone(), UTF_8),
-                    !member.holdsTiles()));
-      }
+      order(
+          "%s/join?%s"
+              .formatted(
+                  member.id(),
+                  QueryString.encode(
+                      Map.of(
+                          "host",
+                          member.host(),
+                          "port",
+                          "" + member.port(),
+                          "zone",
+                          member.zone(),
+                          "streamOnly",
+                          "" + !member.holdsTiles()))));
       cluster.add(node);
       if (node.isOnThisMachine()) {
         LocalCluster local = folder.local();
@@ -94,26 +87,22 @@ abstract class MemberCommands extends Subcommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
       Settings node = folder.get().node(id);
       folder.get().requireRemovable(node);
-      try (Client admin = admin()) {
-        String told = "";
-        for (JsonNode left = post(admin, id + "/leave");
-            !left.path("gone").asBoolean();
-            left = post(admin, id + "/leave")) {
-          String progress =
-              left.path("problems")
-                  .valueStream()
-                  .map(problem -> "\n  " + problem.asText())
-                  .collect(
-                      Collectors.joining(
-                          "",
-                          "node " + id + " still holds " + left.path("shards") + " shards",
-                          ""));
-          if (!progress.equals(told)) {
-            out().println(progress);
-            told = progress;
-          }
-          Thread.sleep(POLL);
+      String told = "";
+      for (JsonNode left = order(id + "/leave");
+          !left.path("gone").asBoolean();
+          left = order(id + "/leave")) {
+        String progress =
+            left.path("problems")
+                .valueStream()
+                .map(problem -> "\n  " + problem.asText())
+                .collect(
+                    Collectors.joining(
+                        "", "node " + id + " still holds " + left.path("shards") + " shards", ""));
+        if (!progress.equals(told)) {
+          out().println(progress);
+          told = progress;
         }
+        Thread.sleep(POLL);
       }
       if (node.isOnThisMachine()) {
         folder.local().node(id).stop();
@@ -124,12 +113,7 @@ abstract class MemberCommands extends Subcommand implements Callable<Integer> {
     }
   }
 
-  final Client admin() {
-    String token = folder.get().tokens().current(Tokens.Role.ADMIN);
-    return new Client(Endpoints.ofDirectory(folder.dir).withToken(token));
-  }
-
-  static JsonNode post(Client admin, String target) throws InterruptedException {
-    return admin.post("/v1/admin/nodes/" + target, PATIENCE).succeeded().json();
+  final JsonNode order(String target) throws InterruptedException {
+    return ClusterOptions.of(folder.dir).order("/v1/admin/nodes/" + target);
   }
 }

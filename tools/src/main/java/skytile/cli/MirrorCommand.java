@@ -14,7 +14,6 @@ import java.util.concurrent.CountDownLatch;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -46,7 +45,6 @@ final class MirrorCommand extends Subcommand implements Callable<Integer> {
 
   @Option(
       names = "--url",
-      showDefaultValue = Visibility.NEVER,
       split = ",",
       paramLabel = "URL",
       description = "A node or another mirror to follow. Without one it serves what it holds.")
@@ -55,7 +53,6 @@ final class MirrorCommand extends Subcommand implements Callable<Integer> {
   @Option(
       names = "--dir",
       required = true,
-      showDefaultValue = Visibility.NEVER,
       paramLabel = "DIR",
       description = "The mirror's own folder.")
   private Path dir = Path.of("");
@@ -63,7 +60,6 @@ final class MirrorCommand extends Subcommand implements Callable<Integer> {
   @Option(
       names = "--port",
       required = true,
-      showDefaultValue = Visibility.NEVER,
       paramLabel = "PORT",
       description = "Where it serves HTTP.")
   private int port;
@@ -113,7 +109,6 @@ final class MirrorCommand extends Subcommand implements Callable<Integer> {
 
   @Option(
       names = "--kafka",
-      showDefaultValue = Visibility.NEVER,
       paramLabel = "embedded",
       description = "Also answer Kafka's consumers at PORT + 9, on loopback.")
   private String kafka = "";
@@ -127,7 +122,6 @@ final class MirrorCommand extends Subcommand implements Callable<Integer> {
 
   @Option(
       names = "--kafka-topics",
-      showDefaultValue = Visibility.NEVER,
       paramLabel = "TOPICS",
       description = "Filtered topics beside 'alerts', as 'NAME: CONDITION; NAME: CONDITION'.")
   private String kafkaTopics = "";

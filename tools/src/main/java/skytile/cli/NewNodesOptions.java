@@ -6,7 +6,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import skytile.archive.Preload;
@@ -21,30 +20,20 @@ import skytile.world.BadInput;
 /** Names nodes that have not started yet: all of a cluster's, or the one on this machine. */
 final class NewNodesOptions {
   @Option(
-      showDefaultValue = Visibility.NEVER,
       names = "--dir",
       paramLabel = "DIR",
       description = "A cluster's folder, for all its nodes. It is set up if it is not there.")
   private Optional<Path> dir = Optional.empty();
 
-  @Option(
-      showDefaultValue = Visibility.NEVER,
-      names = "--nodes",
-      paramLabel = "N",
-      description = "A new cluster has 3 by default.")
+  @Option(names = "--nodes", paramLabel = "N", description = "A new cluster has 3 by default.")
   private Optional<Integer> nodes = Optional.empty();
 
-  @Option(
-      showDefaultValue = Visibility.NEVER,
-      names = "--base-port",
-      paramLabel = "PORT",
-      description = "7400 by default.")
+  @Option(names = "--base-port", paramLabel = "PORT", description = "7400 by default.")
   private Optional<Integer> basePort = Optional.empty();
 
   @Mixin private SetOption chosen = new SetOption();
 
   @Option(
-      showDefaultValue = Visibility.NEVER,
       names = "--settings",
       paramLabel = "FILE",
       description = "One node's settings, as 'cluster plan' wrote them, for that node alone.")

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -25,14 +24,12 @@ import skytile.serve.backup.BackupContents;
 final class PromoteCommand extends Subcommand implements Callable<Integer> {
   @Parameters(
       paramLabel = "MIRROR_DIR",
-      showDefaultValue = Visibility.NEVER,
       description = "The mirror's folder, which never runs as a mirror again.")
   private Path mirror = Path.of("");
 
   @Option(
       names = "--dir",
       required = true,
-      showDefaultValue = Visibility.NEVER,
       paramLabel = "DIR",
       description = "A new folder for the cluster, on the mirror's file system.")
   private Path dir = Path.of("");

@@ -9,7 +9,6 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import skytile.exposure.Band;
@@ -29,7 +28,6 @@ final class SealCommand extends Subcommand implements Callable<Integer> {
   @Parameters(
       arity = "1..*",
       paramLabel = "NAME",
-      showDefaultValue = Visibility.NEVER,
       description = "A table, a folder of chip files, or e7 for e7-chip0.csv and its siblings.")
   private List<Path> names = List.of();
 
@@ -72,7 +70,6 @@ final class SealCommand extends Subcommand implements Callable<Integer> {
   @Option(
       names = "--column",
       paramLabel = "FIELD=NAME",
-      showDefaultValue = Visibility.NEVER,
       description = "As for ingest, so that the tables' id, time and band can be read.")
   private Map<String, String> columns = new LinkedHashMap<>();
 

@@ -2,7 +2,6 @@ package skytile.cli;
 
 import java.util.LinkedHashMap;
 import java.util.Map;
-import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Option;
 
 /** Settings for all of a cluster's nodes. */
@@ -10,7 +9,6 @@ final class SetOption {
   @Option(
       names = "--set",
       paramLabel = "KEY=VALUE",
-      showDefaultValue = Visibility.NEVER,
       description =
           "A setting for every node, such as tile-order, match-radius-arcsec, replicas,"
               + " max-backlog-exposures or kafka. All are in docs/reference/settings.md.")

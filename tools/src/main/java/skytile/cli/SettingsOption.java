@@ -2,7 +2,6 @@ package skytile.cli;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Option;
 import skytile.node.settings.Settings;
 
@@ -12,7 +11,6 @@ final class SettingsOption {
       names = "--settings",
       required = true,
       paramLabel = "FILE",
-      showDefaultValue = Visibility.NEVER,
       description = "The node's settings, as 'cluster plan' wrote them.")
   private Path file = Path.of("");
 

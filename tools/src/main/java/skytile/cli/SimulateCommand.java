@@ -10,7 +10,6 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import skytile.client.Client;
@@ -60,7 +59,6 @@ final class SimulateCommand extends Subcommand implements Callable<Integer> {
 
   @Option(
       names = "--record",
-      showDefaultValue = Visibility.NEVER,
       paramLabel = "DIR",
       description = "Keep each upload and its answers here, for 'verify'.")
   private Optional<Path> record = Optional.empty();

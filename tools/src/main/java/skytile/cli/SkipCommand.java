@@ -4,7 +4,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -18,16 +17,12 @@ import picocli.CommandLine.Parameters;
 final class SkipCommand extends Subcommand implements Callable<Integer> {
   @Mixin private ClusterOptions cluster = new ClusterOptions();
 
-  @Parameters(
-      paramLabel = "ID",
-      showDefaultValue = Visibility.NEVER,
-      description = "The exposure's id.")
+  @Parameters(paramLabel = "ID", description = "The exposure's id.")
   private long id;
 
   @Option(
       names = "--previous",
       paramLabel = "ID",
-      showDefaultValue = Visibility.NEVER,
       description = "The exposure that it would have followed, if that is not its id less one.")
   private Optional<Long> previous = Optional.empty();
 

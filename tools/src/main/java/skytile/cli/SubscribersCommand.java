@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -44,10 +43,7 @@ final class SubscribersCommand {
 
     @Override
     public Integer call() throws InterruptedException {
-      Endpoints all;
-      try (Client admin = cluster.admin()) {
-        all = admin.endpoints();
-      }
+      Endpoints all = cluster.adminEndpoints();
       Map<URI, JsonNode> answers = new LinkedHashMap<>();
       for (URI url : all.nodes()) {
         try (Client node = new Client(new Endpoints(List.of(url), all.token(), all.ca()))) {
@@ -120,17 +116,12 @@ final class SubscribersCommand {
       name = "limit",
       description = "Limit an address's streams on each node, until that node restarts.")
   static final class Limit extends OnEveryNode {
-    @Parameters(
-        index = "0",
-        paramLabel = "ADDRESS",
-        description = "As 'list' shows it.",
-        showDefaultValue = Visibility.NEVER)
+    @Parameters(index = "0", paramLabel = "ADDRESS", description = "As 'list' shows it.")
     private String address = "";
 
     @Parameters(
         index = "1",
         paramLabel = "STREAMS",
-        showDefaultValue = Visibility.NEVER,
         description =
             "The newest past this many are cut. 0 allows no stream; 'none' lifts the limit.")
     private String streams = "";
@@ -150,10 +141,7 @@ final class SubscribersCommand {
 
   @Command(name = "drop", description = "Cut one stream. Its client may resume, unless limited.")
   static final class Drop extends OnEveryNode {
-    @Parameters(
-        paramLabel = "ID",
-        description = "As 'list' shows it.",
-        showDefaultValue = Visibility.NEVER)
+    @Parameters(paramLabel = "ID", description = "As 'list' shows it.")
     private String id = "";
 
     @Override

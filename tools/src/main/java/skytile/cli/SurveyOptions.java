@@ -1,7 +1,6 @@
 package skytile.cli;
 
 import java.util.Optional;
-import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Option;
 import skytile.survey.SimulatedSurvey;
 import skytile.survey.SurveyPlan;
@@ -24,7 +23,6 @@ final class SurveyOptions {
   private int crowdedFields = 1;
 
   @Option(
-      showDefaultValue = Visibility.NEVER,
       names = "--per-night",
       paramLabel = "N",
       description = "Exposures a night, 30 s apart. By default, one of each field.")

@@ -5,11 +5,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import skytile.client.Client;
 import skytile.table.SurveyUnits;
 import skytile.world.BadInput;
 
@@ -24,7 +22,6 @@ final class UnitsCommand extends Subcommand implements Callable<Integer> {
 
   @Parameters(
       paramLabel = "FIELD=UNIT",
-      showDefaultValue = Visibility.NEVER,
       description = "For ra, dec, flux or mjd, such as flux=uJy, ra=deg,ICRS or mjd=UTC.")
   private List<String> statements = List.of();
 
@@ -37,7 +34,7 @@ final class UnitsCommand extends Subcommand implements Callable<Integer> {
     SurveyUnits given = SurveyUnits.parse(String.join(" ", statements));
     JsonNode units =
         statements.isEmpty() && !clear
-            ? declared()
+            ? cluster.declared("units")
             : cluster.declare("units", Map.of("stated", given.toString()));
     String stated = units.required("stated").asText();
     out()
@@ -49,11 +46,5 @@ final class UnitsCommand extends Subcommand implements Callable<Integer> {
       out().println("A time in an upload's URL, in --mjd or in a path is always an MJD in TAI.");
     }
     return 0;
-  }
-
-  private JsonNode declared() throws InterruptedException {
-    try (Client client = cluster.client()) {
-      return client.json("/v1/units", "units").required("units");
-    }
   }
 }

@@ -8,7 +8,6 @@ import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -29,7 +28,6 @@ import skytile.world.BadInput;
 final class VerifyCommand extends Subcommand implements Callable<Integer> {
   @Parameters(
       paramLabel = "RECORD",
-      showDefaultValue = Visibility.NEVER,
       description = "The folder that 'simulate --record' and 'listen --record' wrote.")
   private Path record = Path.of("");
 

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -23,10 +22,7 @@ import skytile.exposure.Rider;
           + " scores and limits. No earlier alert changes. It needs the admin token."
     })
 final class WithdrawCommand extends Subcommand implements Callable<Integer> {
-  @Parameters(
-      paramLabel = "EXPOSURE",
-      showDefaultValue = Visibility.NEVER,
-      description = "The id of a saved exposure.")
+  @Parameters(paramLabel = "EXPOSURE", description = "The id of a saved exposure.")
   private long exposureId;
 
   @Option(
@@ -39,7 +35,6 @@ final class WithdrawCommand extends Subcommand implements Callable<Integer> {
       names = "--reason",
       required = true,
       paramLabel = "TEXT",
-      showDefaultValue = Visibility.NEVER,
       description = "What was wrong, in up to 1,000 characters. It is public.")
   private String reason = "";
 
