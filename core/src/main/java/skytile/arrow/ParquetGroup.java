@@ -2,11 +2,10 @@ package skytile.arrow;
 
 import com.github.luben.zstd.Zstd;
 import java.io.ByteArrayOutputStream;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import org.apache.commons.io.function.Uncheck;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.CompressionCodec;
@@ -100,12 +99,8 @@ public final class ParquetGroup {
             Zstd.compressByteArray(
                 packed, 0, packed.length, page.array(), page.arrayOffset(), length, level);
     int start = pages.size();
-    try {
-      Util.writePageHeader(
-          header.setUncompressed_page_size(length).setCompressed_page_size(size), pages);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    header.setUncompressed_page_size(length).setCompressed_page_size(size);
+    Uncheck.accept(Util::writePageHeader, header, pages);
     long headerBytes = (long) pages.size() - start;
     pages.write(packed, 0, size);
     column.total_compressed_size += headerBytes + size;

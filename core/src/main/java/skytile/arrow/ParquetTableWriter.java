@@ -3,7 +3,6 @@ package skytile.arrow;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
@@ -50,13 +49,9 @@ public final class ParquetTableWriter implements TableWriter {
     ByteArrayOutputStream pages = new ByteArrayOutputStream(length / 2);
     ParquetGroup group = new ParquetGroup(1, pages);
     group.start(table.rows());
-    try {
-      for (ArrowColumn column : table.children()) {
-        byte[] page = page(column);
-        group.addPlain(describe(column.field()), ByteBuffer.wrap(page).position(page.length));
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+    for (ArrowColumn column : table.children()) {
+      byte[] page = Uncheck.get(() -> page(column));
+      group.addPlain(describe(column.field()), ByteBuffer.wrap(page).position(page.length));
     }
     byte[] bytes = pages.toByteArray();
     RowGroup about = group.about();

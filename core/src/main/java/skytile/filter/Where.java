@@ -57,8 +57,4 @@ public final class Where extends Filter {
   List<Screen.Clause> clauses() {
     return List.of(new Screen.WhereClause(text, named));
   }
-
-  public String text() {
-    return text;
-  }
 }

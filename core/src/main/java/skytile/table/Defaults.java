@@ -102,10 +102,6 @@ public final class Defaults {
     return new Evidence(this, binding, watched, split.newTally());
   }
 
-  boolean isOpen(Doubt doubt) {
-    return open.contains(doubt);
-  }
-
   boolean areAllStated() {
     return open.isEmpty();
   }

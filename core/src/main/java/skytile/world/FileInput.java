@@ -9,6 +9,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.commons.io.function.Uncheck;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -141,7 +142,7 @@ final class FileInput implements Disk.Input {
 
   private void fill(ByteBuffer buffer, long position) {
     long startNanos = System.nanoTime();
-    FolderDisk.run(
+    Uncheck.run(
         () -> {
           while (buffer.hasRemaining()) {
             if (channel.read(buffer, position + buffer.position()) < 0) {
@@ -157,6 +158,6 @@ final class FileInput implements Disk.Input {
     if (readAhead != null) {
       readAhead.close();
     }
-    FolderDisk.run(channel::close);
+    Uncheck.run(channel::close);
   }
 }

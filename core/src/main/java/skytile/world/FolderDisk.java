@@ -131,11 +131,8 @@ public final class FolderDisk implements Disk {
   @Override
   public Output create(String name) {
     delete(name);
-    try {
-      return new ChannelOutput(FileChannel.open(folder.resolve(name), CREATE_NEW, WRITE));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    return new ChannelOutput(
+        Uncheck.get(() -> FileChannel.open(folder.resolve(name), CREATE_NEW, WRITE)));
   }
 
   @Override
@@ -151,45 +148,29 @@ public final class FolderDisk implements Disk {
 
   @Override
   public void rename(String from, String to) {
-    run(() -> rename(folder.resolve(from), folder.resolve(to), openFiles));
+    Uncheck.run(() -> rename(folder.resolve(from), folder.resolve(to), openFiles));
   }
 
   @Override
   public void delete(String name) {
     Path file = folder.resolve(name);
-    run(() -> openFiles.changeNames(List.of(file), () -> Files.deleteIfExists(file)));
+    Uncheck.run(() -> openFiles.changeNames(List.of(file), () -> Files.deleteIfExists(file)));
   }
 
   @Override
   public void syncFolder() {
-    run(() -> sync(folder));
+    Uncheck.run(() -> sync(folder));
   }
 
   @Override
   public long freeBytes() {
-    try {
-      return store.getUsableSpace();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
-  interface Action {
-    void run() throws IOException;
-  }
-
-  static void run(Action action) {
-    try {
-      action.run();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    return Uncheck.getAsLong(store::getUsableSpace);
   }
 
   private record ChannelOutput(FileChannel channel) implements Output {
     @Override
     public void append(byte[] bytes, int offset, int length) {
-      run(
+      Uncheck.run(
           () -> {
             for (int done = 0; done < length; ) {
               int step = Math.min(length - done, MAX_WRITE_BYTES);
@@ -200,12 +181,12 @@ public final class FolderDisk implements Disk {
 
     @Override
     public void sync() {
-      run(() -> channel.force(false));
+      Uncheck.run(() -> channel.force(false));
     }
 
     @Override
     public void close() {
-      run(channel::close);
+      Uncheck.run(channel::close);
     }
   }
 }

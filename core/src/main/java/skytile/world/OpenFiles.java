@@ -21,6 +21,8 @@ import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import org.apache.commons.io.function.IORunnable;
+import org.apache.commons.io.function.Uncheck;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -97,7 +99,7 @@ public final class OpenFiles {
   }
 
   /** Runs what takes these files' names from them, or those of all files in these folders. */
-  void changeNames(List<Path> paths, FolderDisk.Action change) throws IOException {
+  void changeNames(List<Path> paths, IORunnable change) throws IOException {
     names.readLock().lock();
     try {
       for (Path path : paths) {
@@ -207,7 +209,7 @@ public final class OpenFiles {
       synchronized (this) {
         wasShut = file == null;
         if (wasShut) {
-          FolderDisk.run(this::rescue);
+          Uncheck.run(this::rescue);
         }
         if (file == null) {
           throw new UncheckedIOException(

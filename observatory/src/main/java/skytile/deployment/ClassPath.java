@@ -5,8 +5,6 @@ import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toSet;
 
 import java.io.File;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -14,6 +12,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.commons.io.IOUtils;
+import org.apache.commons.io.function.Uncheck;
 import skytile.node.NodeMain;
 import skytile.world.Invariants;
 
@@ -37,12 +36,8 @@ final class ClassPath {
   }
 
   private static Set<Path> nodeLibraries() {
-    try {
-      String list = IOUtils.resourceToString("/skytile/node/libraries.txt", UTF_8);
-      return split(list).map(Path::getFileName).collect(toSet());
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    String list = Uncheck.get(() -> IOUtils.resourceToString("/skytile/node/libraries.txt", UTF_8));
+    return split(list).map(Path::getFileName).collect(toSet());
   }
 
   private static Path moduleOf(Class<?> type) {

@@ -53,15 +53,6 @@ public final class LocalCluster implements AutoCloseable {
     this.lifetime = lifetime;
   }
 
-  /** Founds a cluster whose nodes end with this JVM, and returns once it accepts exposures. */
-  public static LocalCluster up(Path dir, int nodes, int basePort, Map<String, String> settings)
-      throws IOException, InterruptedException {
-    LocalSetup.create(dir, nodes, basePort, settings);
-    LocalCluster cluster = open(dir, Lifetime.THIS_PROCESS);
-    cluster.start();
-    return cluster;
-  }
-
   /** The cluster in this folder, whether or not it runs. */
   public static LocalCluster open(Path dir, Lifetime lifetime) throws IOException {
     return new LocalCluster(new ClusterFolder(dir), lifetime);

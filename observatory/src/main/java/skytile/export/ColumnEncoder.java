@@ -6,13 +6,12 @@ import com.fasterxml.jackson.databind.util.ByteBufferBackedOutputStream;
 import it.unimi.dsi.fastutil.Hash;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.stream.LongStream;
+import org.apache.commons.io.function.Uncheck;
 import org.apache.parquet.bytes.BytesUtils;
 import org.apache.parquet.column.values.bitpacking.BytePacker;
 import org.apache.parquet.column.values.bitpacking.Packer;
@@ -158,12 +157,8 @@ final class ColumnEncoder {
 
   /** Writes the first codes as one bit-packed run of Parquet's hybrid encoding. */
   private void putRun(int size, int width) {
-    try {
-      BytesUtils.writeUnsignedVarInt(
-          Math.ceilDiv(size, GROUP) << 1 | 1, new ByteBufferBackedOutputStream(page));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    int header = Math.ceilDiv(size, GROUP) << 1 | 1;
+    Uncheck.accept(BytesUtils::writeUnsignedVarInt, header, new ByteBufferBackedOutputStream(page));
     putCodes(size, width);
   }
 

@@ -99,11 +99,6 @@ public final class ReplicaCalls {
     return peers.call(node, request, limit);
   }
 
-  /** Whether the node is this one, or in its site. */
-  public boolean isNear(int node) {
-    return peers.distances().isNear(node);
-  }
-
   /**
    * A shard's replicas: those of this site in the map's order, and then the others, the nearest
    * first. So a site's nodes agree on the first.

@@ -175,15 +175,6 @@ final class MirrorFiles implements ExposureFiles, HeldExposures {
                     .map(decision -> Slicer.cut(charter, rows, decision)));
   }
 
-  /** Blocks. The last exposure that any file is of, or 0. */
-  static long lastIn(Disk disk) {
-    return disk.list().stream()
-        .filter(NAME.asMatchPredicate())
-        .mapToLong(MirrorFiles::idOf)
-        .max()
-        .orElse(0);
-  }
-
   /** Throws {@link Wire.Malformed} unless they are the rows that the record names. */
   static Exposure checked(ExposureRecord exposure, Exposure rows) {
     if (rows.id() != exposure.id() || !ContentHash.of(rows).equals(exposure.hash())) {

@@ -2,9 +2,8 @@ package skytile.node;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import org.apache.commons.io.IOUtils;
+import org.apache.commons.io.function.Uncheck;
 
 /** The release that this code belongs to. */
 public final class Version {
@@ -14,10 +13,6 @@ public final class Version {
   private Version() {}
 
   private static String read() {
-    try {
-      return IOUtils.resourceToString("/skytile/node/version.txt", UTF_8).strip();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    return Uncheck.get(() -> IOUtils.resourceToString("/skytile/node/version.txt", UTF_8)).strip();
   }
 }

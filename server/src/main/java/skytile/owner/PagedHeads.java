@@ -72,10 +72,6 @@ public final class PagedHeads {
     return keys;
   }
 
-  public Recipe recipe() {
-    return recipe;
-  }
-
   public int size() {
     return keys.size();
   }

@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiFunction;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -17,8 +16,6 @@ import skytile.exposure.Exposure;
 import skytile.owner.StreamPart;
 import skytile.publish.chunk.ChunkBytes;
 import skytile.publish.range.Selection;
-import skytile.publish.stream.OpenStream;
-import skytile.publish.stream.Streams;
 import skytile.publish.stream.Subscriber;
 
 /** A stream on a follower whose replicas are late. */
@@ -81,23 +78,6 @@ class LateReplicasTest {
     assertThat((site.timeline.now() - saved) / Timeline.SECOND).isBetween(10L, 11L);
   }
 
-  @Test
-  void aSubscriberThatCannotMoveIsNotCutThen() {
-    rest(1);
-    subscribeTo(2, 3, Streams::openToStay);
-    subscribeTo(2, 3);
-    rest(1);
-    follower.life.stallDisk(15 * Timeline.SECOND);
-    save(Telescope.oneMebibyte(2));
-    rest(14);
-    assertThat(ends).singleElement().asString().contains("fallen behind");
-
-    ends.clear();
-    save(3);
-    site.timeline.runUntil(() -> !ends.isEmpty(), Duration.ofMinutes(5));
-    assertThat(ends).containsExactly(true);
-  }
-
   private void streamWhileTheReplicasAreLate() {
     rest(1);
     // The delays of a slow disk are random, and may all be within a stream's patience.
@@ -113,17 +93,13 @@ class LateReplicasTest {
   }
 
   private void subscribeTo(long first, long last) {
-    subscribeTo(first, last, Streams::open);
-  }
 
-  private void subscribeTo(
-      long first, long last, BiFunction<Streams, Selection, CompletableFuture<OpenStream>> open) {
     Selection selection =
         new Selection(
             Selection.Bounds.between(first, last), StreamPart.WHOLE, Optional.empty(), true);
     site.ask(
         follower,
-        node -> open.apply(node.streams(), selection),
+        node -> node.streams().open(selection),
         stream -> stream.deliverTo(new Taker(), follower.life),
         ends::add);
   }

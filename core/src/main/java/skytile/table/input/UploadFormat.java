@@ -24,10 +24,6 @@ public enum UploadFormat {
     this.mediaType = mediaType;
   }
 
-  public String mediaType() {
-    return mediaType;
-  }
-
   /** The format that a Content-Type names, whatever its letter case and parameters. */
   public static Optional<UploadFormat> ofMediaType(String contentType) {
     String type = contentType.split(";", 2)[0].strip().toLowerCase(Locale.ROOT);

@@ -89,13 +89,6 @@ final class XmlCursor extends StreamReaderDelegate {
     return isStartElement();
   }
 
-  /** Moves from an element's start to its end. */
-  void skipElement() {
-    while (nextChild()) {
-      skipElement();
-    }
-  }
-
   boolean isAt(String tag) {
     return isStartElement() && getLocalName().equals(tag);
   }

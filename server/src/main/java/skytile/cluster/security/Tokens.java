@@ -13,6 +13,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import org.apache.commons.io.function.Uncheck;
 import org.jspecify.annotations.Nullable;
 import skytile.world.BadInput;
 import skytile.world.SmallFiles;
@@ -101,11 +102,7 @@ public final class Tokens {
 
   /** Every token that is accepted, the newest first. */
   public List<String> all(Role role) {
-    try {
-      return in(file(role));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    return Uncheck.get(() -> in(file(role)));
   }
 
   /** The tokens of a file in that form. */

@@ -1,6 +1,5 @@
 package skytile.publish.chunk;
 
-import java.nio.ByteBuffer;
 import java.util.NavigableMap;
 import java.util.Objects;
 import skytile.alert.AlertSchema;
@@ -45,14 +44,6 @@ public final class ChunkBytes {
 
   public long objectId(int row) {
     return keys.objectIds()[row];
-  }
-
-  public int length(int from, int to) {
-    return Math.toIntExact(alerts.length(from, to));
-  }
-
-  public void copy(int row, ByteBuffer out) {
-    alerts.copy(row, out);
   }
 
   public byte[] bytes(int row) {

@@ -39,10 +39,6 @@ final class SendMemory {
     outboxes.remove(outbox);
   }
 
-  int streams() {
-    return outboxes.size();
-  }
-
   long unsentBytes() {
     return unsentBytes.get();
   }

@@ -9,7 +9,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import skytile.limit.Holder;
 import skytile.limit.Origin;
@@ -39,7 +38,7 @@ public final class OpenStream {
   private final List<Long> patch;
   private final Optional<Screens.Use> screen;
   private final StreamRange start;
-  private final LongConsumer requireFit;
+
   private final StreamSlots.Slot slot;
   private final CompletableFuture<Void> stopped = new CompletableFuture<>();
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
@@ -52,11 +51,7 @@ public final class OpenStream {
   /** Whether {@link Scopes} counts it. */
   private volatile boolean countsAsLive;
 
-  /**
-   * Takes a slot, or throws {@link Unavailable}.
-   *
-   * @param requireFit is given where the stream ends, and throws if the node should not serve it
-   */
+  /** Takes a slot, or throws {@link Unavailable}. */
   OpenStream(
       Streams streams,
       Selection selection,
@@ -64,9 +59,8 @@ public final class OpenStream {
       Optional<Screens.Named> named,
       StreamRange start,
       SubscriberLag lag,
-      Holder client,
-      LongConsumer requireFit) {
-    this.requireFit = requireFit;
+      Holder client) {
+
     this.streams = streams;
     this.selection = selection;
     this.patch = patch;
@@ -225,7 +219,7 @@ public final class OpenStream {
   }
 
   void requireFit() {
-    requireFit.accept(start.until());
+    streams.ledger().requireFitToStream(start.until());
   }
 
   public boolean isStopped() {

@@ -6,7 +6,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import skytile.alert.Alerts;
 import skytile.alert.Recipe;
@@ -153,15 +152,7 @@ public final class Streams implements AutoCloseable {
    * behind, or past a limit.
    */
   public CompletableFuture<OpenStream> open(Selection selection, Holder client) {
-    return open(selection, false, client, ledger::requireFitToStream);
-  }
-
-  /**
-   * For a subscriber inside this node, which cannot move to another. It goes on while the node's
-   * own shards lag, since other replicas serve it.
-   */
-  public CompletableFuture<OpenStream> openToStay(Selection selection) {
-    return open(selection, true, Holder.NODE, ledger::requireInTouch);
+    return open(selection, false, client);
   }
 
   /**
@@ -173,11 +164,11 @@ public final class Streams implements AutoCloseable {
 
   /** The same for a client of a front that checks which history the client's positions are of. */
   public CompletableFuture<OpenStream> openTrusted(Selection selection, Holder client) {
-    return open(selection, true, client, ledger::requireFitToStream);
+    return open(selection, true, client);
   }
 
   private CompletableFuture<OpenStream> open(
-      Selection selection, boolean isTrusted, Holder client, LongConsumer requireFit) {
+      Selection selection, boolean isTrusted, Holder client) {
     if (selection.filter().filter(Filter::readsPrevious).isPresent() && !owners.knowPrevious()) {
       return Futures.unavailable(
           "filters know the previous detections once every node runs release 5");
@@ -190,9 +181,9 @@ public final class Streams implements AutoCloseable {
         .find(selection.bounds(), isTrusted)
         .thenApply(
             start -> {
-              requireFit.accept(start.range().until());
+              ledger.requireFitToStream(start.range().until());
               return new OpenStream(
-                  this, selection, patch, screen, start.range(), start.lag(), client, requireFit);
+                  this, selection, patch, screen, start.range(), start.lag(), client);
             });
   }
 

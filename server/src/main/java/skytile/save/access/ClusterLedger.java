@@ -262,15 +262,10 @@ public final class ClusterLedger implements LedgerClient {
   }
 
   @Override
-  public void requireInTouch(long until) {
+  public void requireFitToStream(long until) {
     if (!heartbeat.answeredWithin(IN_TOUCH)) {
       throw new Unavailable("this node has lost touch with the cluster");
     }
-  }
-
-  @Override
-  public void requireFitToStream(long until) {
-    requireInTouch(until);
     if (heartbeat.isBehind()) {
       throw new Unavailable("this node has fallen behind the others; try another");
     }

@@ -52,11 +52,6 @@ public record ClusterStatus(
     this(watermarks, leader, nodes, tiles, flow, "", List.of());
   }
 
-  /** For one who knows of no exposure that waits. */
-  public ClusterStatus(Watermarks watermarks, int leader, List<Node> nodes, Tiles tiles) {
-    this(watermarks, leader, nodes, tiles, new Flow(0, 0, true));
-  }
-
   /** With what holds senders up. */
   public ClusterStatus with(List<WaitingExposure> unsaved, Optional<String> closure) {
     List<String> all = Stream.concat(closure.stream(), hazards.stream()).toList();

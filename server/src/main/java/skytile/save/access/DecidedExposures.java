@@ -10,7 +10,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
 import skytile.cluster.Timeouts;
 import skytile.exposure.DecidedExposure;
-import skytile.exposure.ExposureRecord;
 import skytile.save.ledger.Lineage;
 import skytile.world.Futures;
 import skytile.world.Scheduler;
@@ -68,11 +67,6 @@ public final class DecidedExposures {
   /** All that this node knows to be decided. No proved shard passes it. Any thread may ask. */
   public Lineage lineage() {
     return lineage;
-  }
-
-  /** The one that follows an id, if it is among the newest. */
-  public Optional<ExposureRecord> next(long after) {
-    return nextWithDigest(after).map(DecidedExposure::exposure);
   }
 
   public Optional<DecidedExposure> nextWithDigest(long after) {

@@ -61,11 +61,6 @@ public interface LedgerClient {
    */
   void requireFitToStream(long until);
 
-  /** The same, but a node passes whose shards lag while other replicas can serve it. */
-  default void requireInTouch(long until) {
-    requireFitToStream(until);
-  }
-
   /**
    * Throws {@link Unavailable} also at the first signs that another node would serve live streams
    * better. No stream is cut for those yet, but subscribers who ask are told, so that they can

@@ -1,10 +1,9 @@
 package skytile.save.files;
 
 import java.nio.ByteBuffer;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.Comparator;
 import java.util.HexFormat;
+import skytile.exposure.ContentHash;
 
 /**
  * Names an exposure file by its kind, its last exposure and the first 128 bits of the SHA-256 of
@@ -35,12 +34,8 @@ public record FileName(Kind kind, long exposureId, long high, long low)
           .thenComparingLong(FileName::low);
 
   public static FileName of(Kind kind, long exposureId, byte[] bytes) {
-    try {
-      ByteBuffer hash = ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(bytes));
-      return new FileName(kind, exposureId, hash.getLong(), hash.getLong());
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException(e);
-    }
+    ByteBuffer hash = ByteBuffer.wrap(ContentHash.sha256().digest(bytes));
+    return new FileName(kind, exposureId, hash.getLong(), hash.getLong());
   }
 
   /** Sorts after every file of this exposure, and before those of the next. */

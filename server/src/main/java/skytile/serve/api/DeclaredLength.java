@@ -47,9 +47,6 @@ final class DeclaredLength implements StreamConnection {
   public void end() {}
 
   @Override
-  public void abort() {}
-
-  @Override
   public CompletableFuture<Void> closed() {
     return closed;
   }

@@ -65,10 +65,6 @@ public record BackupContents(
                         () -> new CorruptData("the file " + FILE + " fails its checksum")));
   }
 
-  public static boolean isIn(Disk folder) {
-    return folder.list().contains(FILE);
-  }
-
   public void write(Disk folder) {
     byte format = outlook.orElse(Outlook.EARLIER).formatOr(StoredFormat.NOT_FOR_RELEASE_3);
     folder.write(FILE, Envelope.encode(this, format));

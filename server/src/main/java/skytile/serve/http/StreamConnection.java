@@ -15,8 +15,5 @@ public interface StreamConnection {
   /** Ends cleanly, after all that was written. */
   void end();
 
-  /** Closes so that the reader sees a cut. */
-  void abort();
-
   CompletableFuture<Void> closed();
 }

@@ -3,7 +3,6 @@ package skytile.serve.topics;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.security.GeneralSecurityException;
-import java.security.MessageDigest;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +12,7 @@ import java.util.regex.Pattern;
 import org.apache.kafka.common.security.scram.ScramCredential;
 import org.apache.kafka.common.security.scram.internals.ScramFormatter;
 import org.apache.kafka.common.security.scram.internals.ScramMechanism;
+import skytile.exposure.ContentHash;
 import skytile.save.ledger.Notices;
 import skytile.serve.api.DeclarationKind;
 
@@ -76,11 +76,7 @@ record DeclaredGroup(Secret secret, Limits limits) {
     }
 
     private static String hashOf(String token) {
-      try {
-        return text(MessageDigest.getInstance("SHA-256").digest(token.getBytes(UTF_8)));
-      } catch (GeneralSecurityException e) {
-        throw new IllegalStateException(e);
-      }
+      return text(ContentHash.sha256().digest(token.getBytes(UTF_8)));
     }
 
     private static String text(byte[] bytes) {

@@ -72,11 +72,6 @@ public final class OpenCurves implements CurveSource, AutoCloseable {
     return Math.toIntExact(all);
   }
 
-  /** At least the length of a curve that was opened. */
-  long recordBytes(int index) {
-    return partBytes[index];
-  }
-
   /** About the length of the longest that {@link #read} gives in pages, or 0 if there is none. */
   public long longestPagedBytes() {
     long longest = 0;
@@ -84,10 +79,6 @@ public final class OpenCurves implements CurveSource, AutoCloseable {
       longest = Math.max(longest, heldBytes(index));
     }
     return longest > HELD_CURVE_BYTES ? longest : 0;
-  }
-
-  int pieces(int index) {
-    return placesBefore[index + 1] - placesBefore[index];
   }
 
   private long recordBytes(Part part) {

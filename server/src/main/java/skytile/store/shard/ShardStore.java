@@ -157,14 +157,6 @@ public interface ShardStore extends AutoCloseable {
    */
   boolean isIndexCached(long[] objectIds);
 
-  /**
-   * Brings a few megabytes of the light curves in the ranges into the page cache, from an id on.
-   * Gives the id to go on from, or {@link Region#END}.
-   */
-  default long readAhead(long[] ranges, long fromObjectId) {
-    return readAhead(ranges, fromObjectId, () -> {});
-  }
-
   /** The same, and calls back for each stretch that was not cached. */
   long readAhead(long[] ranges, long fromObjectId, Runnable onCold);
 

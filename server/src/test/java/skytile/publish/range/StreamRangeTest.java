@@ -113,7 +113,11 @@ class StreamRangeTest {
               : Outlook.EARLIER;
       case "ownStatus" ->
           new ClusterStatus(
-              new Watermarks(last, last, last, 0), 0, List.of(), new ClusterStatus.Tiles(1, 0, 0));
+              new Watermarks(last, last, last, 0),
+              0,
+              List.of(),
+              new ClusterStatus.Tiles(1, 0, 0),
+              new ClusterStatus.Flow(0, 0, true));
       default -> throw new AssertionError(what);
     };
   }
