@@ -19,6 +19,7 @@ the names and the figures of its own time. [The manual](../docs/README.md) descr
 | [The size of a tile](tile-size.md) | Tiles are of order 10 by default, since no other order was measurably faster |
 | [The tagged format](tagged-format.md) | Messages and log entries are CBOR, with arrays of numbers as raw bytes after it |
 | [The oldest release that is served](oldest-release-served.md) | Below the level of 4.1 a node serves nothing, and the map rises once most voters can go on alone |
+| [A smaller house](smaller-house.md) | Little code is dead or repeated, so the bound on lines is missed; what went, and why each large candidate stayed |
 | [The manual, by reader](manual-by-reader.md) | Each job has a short guide with one safe way to do it, and the rules are in the reference and the internals |
 
 ### Growing to 100,000 alerts a second
