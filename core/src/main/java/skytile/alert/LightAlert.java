@@ -54,10 +54,26 @@ public record LightAlert(AlertSchema schema, byte[] bytes, int from, int to) {
         .getDouble(startOf(AlertField.DAYS_SINCE_PREVIOUS));
   }
 
-  /** Of a field that follows {@code nHistory}. */
+  /** Where the records begin in a whole alert that has some, and that starts at this offset. */
+  public static int startOfHistory(AlertSchema schema, byte[] whole, int from) {
+    int at = new LightAlert(schema, whole, from, whole.length).startOf(schema.fields().size());
+    long withdrawn = schema.listsWithdrawn() ? DetectionCodec.Reader.varint(whole, at) : 0;
+    // The list's count and ids, unless it is empty; its end; and the history's count.
+    long varints = (withdrawn > 0 ? withdrawn + 1 : 0) + (schema.listsWithdrawn() ? 2 : 1);
+    for (; varints > 0; varints--) {
+      at = BinaryData.skipLong(whole, at);
+    }
+    return at;
+  }
+
   private int startOf(AlertField wanted) {
+    return startOf(AlertField.ALL.indexOf(wanted));
+  }
+
+  /** Of a field that follows {@code nHistory}, by its index. */
+  private int startOf(int wanted) {
     int at = startOfCount();
-    for (int index = COUNT_FIELD; AlertField.ALL.get(index) != wanted; index++) {
+    for (int index = COUNT_FIELD; index < wanted; index++) {
       AlertField field = AlertField.ALL.get(index);
       if (!field.isOptional() || bytes[at++] != 0) {
         at =

@@ -6,11 +6,13 @@ import static java.util.stream.Collectors.joining;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Predicate;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import skytile.bench.ExposureAudit.Delivered;
 import skytile.bench.ExposureAudit.Outcome;
@@ -139,7 +141,9 @@ record PacedFigures(
     for (Group group : Group.values()) {
       double[] own = waits(kind -> kind.group() == group);
       if (own.length > 0) {
-        lines.add("wait of " + group.words + ": " + Percentiles.of(Arrays.stream(own)).in(" s"));
+        lines.add(
+            "wait of %s: %s; the worst of each tenth: %s"
+                .formatted(group.words, Percentiles.of(Arrays.stream(own)).in(" s"), tenths(own)));
       }
     }
     followers.stream()
@@ -150,6 +154,14 @@ record PacedFigures(
         .filter(kind -> waits(kind::equals).length > 0)
         .forEach(kind -> lines.add(account(kind)));
     return lines;
+  }
+
+  private static String tenths(double[] waits) {
+    return Arrays.stream(waits)
+        .boxed()
+        .gather(Gatherers.windowFixed(Math.ceilDiv(waits.length, 10)))
+        .map(some -> String.format(Locale.ROOT, "%.2f", Collections.max(some)))
+        .collect(joining(" "));
   }
 
   private String account(Kind kind) {

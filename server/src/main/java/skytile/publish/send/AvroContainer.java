@@ -113,6 +113,11 @@ public record AvroContainer(String codec, boolean hasProgress, boolean hasMatche
   }
 
   @Override
+  public boolean setsApart(int alertBytes) {
+    return isRendered() && alertBytes >= LoneAlert.LEAST_BYTES;
+  }
+
+  @Override
   public Frame frame(int count, int length) {
     return new Frame(opening(count, length), SYNC);
   }
@@ -192,7 +197,7 @@ public record AvroContainer(String codec, boolean hasProgress, boolean hasMatche
         tail.put(fields, before, end - before).put(stored.closing).put(SYNC).flip());
   }
 
-  private StoredCodec stored() {
+  StoredCodec stored() {
     return StoredCodec.valueOf(codec.toUpperCase(Locale.ROOT));
   }
 

@@ -149,6 +149,10 @@ final class BlockWriter implements Subscriber {
       return to;
     }
     beginAlert(chunk.schema(), chunk.alertId(from));
+    boolean isApart = isApart(chunk, from);
+    if (isApart) {
+      finishBlock();
+    }
     if (count == 0) {
       firstObjectId = chunk.objectId(from);
       firstAlertId = chunk.alertId(from);
@@ -156,15 +160,20 @@ final class BlockWriter implements Subscriber {
     }
     int blockBytes = progress.format().blockBytes();
     int end = from;
-    while (end < to && length < blockBytes) {
+    do {
       gather(chunk, end++);
-    }
+    } while (end < to && length < blockBytes && !isApart && !isApart(chunk, end));
     lastAlertId = chunk.alertId(end - 1);
-    if (length >= blockBytes) {
+    if (length >= blockBytes || isApart) {
       finishBlock();
       outbox.flush();
     }
     return end;
+  }
+
+  /** Stripes may come from nodes of an earlier release, and all must cut their blocks alike. */
+  private boolean isApart(ChunkBytes chunk, int row) {
+    return framing.stripes() == 1 && progress.format().setsApart(chunk.alerts().length(row));
   }
 
   private void gather(ChunkBytes chunk, int row) {
@@ -308,7 +317,7 @@ final class BlockWriter implements Subscriber {
   }
 
   private OpenBlock newBlock() {
-    return new OpenBlock(progress.format(), toMatch);
+    return new OpenBlock(progress.format(), schema, toMatch);
   }
 
   private void finishBlock() {

@@ -4,22 +4,33 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
+import java.util.function.Supplier;
 import java.util.zip.CRC32C;
+import org.apache.commons.io.function.Uncheck;
 import skytile.alert.AlertJson;
 import skytile.alert.HistoryJson;
 import skytile.buffer.SlabRanges;
+import skytile.exposure.DetectionCodec;
 import skytile.exposure.DetectionLayout;
 
 /**
- * Keeps the JSON of long histories, in stretches from their start. An object's next alert begins
- * with the same ones, which are then sent from where they lie. Any thread may use it.
+ * Keeps long histories as JSON or compressed, in stretches from their start. An object's next alert
+ * begins with the same ones, which are then sent from where they lie. Any thread may use it.
  */
 final class HistoryTexts {
   /** Their usual text nearly fills a slab. */
   static final int STRETCH_ENTRIES = 176;
 
   /** A detection's id tells its object, and so the stretch. The checksum only makes sure. */
-  private record Stretch(long lastId, long checksum, DetectionLayout layout) {}
+  record Stretch(Object form, DetectionLayout layout, long firstId, int bytes, long checksum) {
+    /** Some bytes that begin with a record, in a form that they may be turned into. */
+    static Stretch of(Object form, DetectionLayout layout, byte[] records, int from, int to) {
+      CRC32C checksum = new CRC32C();
+      checksum.update(records, from, to - from);
+      long firstId = DetectionCodec.Reader.varint(records, from);
+      return new Stretch(form, layout, firstId, to - from, checksum.getValue());
+    }
+  }
 
   private final long mostBytes;
 
@@ -45,15 +56,13 @@ final class HistoryTexts {
       for (int entry = 0; entry < STRETCH_ENTRIES; entry++) {
         boolean _ = record.next();
       }
-      CRC32C checksum = new CRC32C();
-      checksum.update(records, start, record.end() - start);
-      Stretch stretch = new Stretch(record.id(), checksum.getValue(), layout);
-      if (!share(stretch, out)) {
-        SlabRanges text = render(layout, records, start, record.end());
-        out.share(text);
-        keep(stretch, text);
-      }
-      start = record.end();
+      int first = start;
+      int end = record.end();
+      append(
+          Stretch.of(JsonLines.class, layout, records, first, end),
+          () -> Uncheck.get(() -> render(layout, records, first, end)),
+          out);
+      start = end;
     }
     return HistoryJson.write(
         layout, records, start, left, out.copier(AlertJson.GROWTH * (records.length - start)));
@@ -66,6 +75,19 @@ final class HistoryTexts {
     int _ = HistoryJson.write(layout, records, from, STRETCH_ENTRIES, out);
     out.write(',');
     return text;
+  }
+
+  synchronized boolean has(Stretch stretch) {
+    return texts.containsKey(stretch);
+  }
+
+  /** Appends a stretch, which is made unless it has been kept. */
+  void append(Stretch stretch, Supplier<SlabRanges> maker, SlabRanges out) {
+    if (!share(stretch, out)) {
+      SlabRanges text = maker.get();
+      out.share(text);
+      keep(stretch, text);
+    }
   }
 
   private synchronized boolean share(Stretch stretch, SlabRanges out) {

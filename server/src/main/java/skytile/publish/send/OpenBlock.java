@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import skytile.alert.AlertSchema;
 import skytile.alert.MatchPages;
 import skytile.alert.MatchedAlert;
 import skytile.alert.Section;
@@ -46,12 +47,15 @@ final class OpenBlock {
   private int runTo;
   private int runBytes;
 
+  private final AlertSchema schema;
+  private int lastAlertBytes;
   private int count;
   private int droppedBytes;
   private int matchBytes;
   private int leftOutBytes;
 
-  OpenBlock(StreamFormat format, Optional<Watchlist> toMatch) {
+  OpenBlock(StreamFormat format, AlertSchema schema, Optional<Watchlist> toMatch) {
+    this.schema = schema;
     tagBytes = format.isTagged() ? AlertBytes.TAG_BYTES : 0;
     isRendered = format.isRendered();
     this.toMatch = toMatch;
@@ -66,7 +70,8 @@ final class OpenBlock {
       runFrom = row;
     }
     runTo = row + 1;
-    runBytes += tagBytes + alerts.length(row);
+    lastAlertBytes = alerts.length(row);
+    runBytes += tagBytes + lastAlertBytes;
     count++;
     if (toMatch.isPresent()) {
       endRun();
@@ -121,6 +126,13 @@ final class OpenBlock {
       run = null;
       runBytes = 0;
     }
+  }
+
+  /** Present if this format compresses it as one, given all its bytes. */
+  Optional<LoneAlert> asLoneAlert(StreamFormat format, byte[] all) {
+    return count == 1 && format instanceof AvroContainer avro && avro.setsApart(lastAlertBytes)
+        ? Optional.of(new LoneAlert(avro, schema, all, lastAlertBytes))
+        : Optional.empty();
   }
 
   int count() {

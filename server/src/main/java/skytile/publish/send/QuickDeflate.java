@@ -67,9 +67,21 @@ final class QuickDeflate {
   }
 
   static byte[] compress(byte[] raw) {
+    return compress(raw, true);
+  }
+
+  /** Unless it is the last, other blocks may follow it from the next byte on. */
+  static byte[] compress(byte[] raw, boolean isLast) {
     QuickDeflate block = new QuickDeflate(raw);
     block.findRepeats();
+    block.put(isLast ? 1 : 0, 1);
     block.write();
+    if (!isLast) {
+      // An empty stored block, whose length begins at a byte.
+      block.put(0, 3);
+      block.put(0, -block.pendingBits & 7);
+      block.put(0xffff0000L, Integer.SIZE);
+    }
     return Arrays.copyOf(block.packed, block.packedBytes + Math.ceilDiv(block.pendingBits, 8));
   }
 
@@ -125,13 +137,13 @@ final class QuickDeflate {
       HuffmanCode distances = HuffmanCode.fitting(distanceCounts);
       if (DESCRIPTION_BITS + symbols.bits(symbolCounts) + distances.bits(distanceCounts)
           < fixedBits) {
-        put(0b101, 3); // the last block, with its own codes
+        put(0b10, 2); // with its own codes
         describe(symbols, distances);
         write(symbols, distances);
         return;
       }
     }
-    put(0b011, 3); // the last block, with the fixed codes
+    put(0b01, 2); // with the fixed codes
     write(FIXED_SYMBOLS, FIXED_DISTANCES);
   }
 

@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -153,12 +154,20 @@ final class Renderer {
   private CompletableFuture<Rendered> start(
       StreamFormat format, boolean history, Executor helpers, OpenBlock block) {
     byte[] avro = block.bytes().toArray();
+    Optional<LoneAlert> lone = block.asLoneAlert(format, avro);
+    Supplier<SlabRanges> body =
+        () ->
+            lone.isPresent()
+                ? lone.get().compress(histories)
+                : SlabRanges.copyOf(format.render(avro));
     Supplier<Rendered> work =
         () ->
             format instanceof JsonLines json
                 ? asJson(json, history, block, avro)
-                : new Rendered(block.count(), SlabRanges.copyOf(format.render(avro)), List.of());
-    if (avro.length < format.blockBytes() || !places.tryAcquire()) {
+                : new Rendered(block.count(), body.get(), List.of());
+    boolean isQuick =
+        lone.map(it -> it.isKeptIn(histories)).orElse(avro.length < format.blockBytes());
+    if (isQuick || !places.tryAcquire()) {
       return Futures.attempt(() -> completedFuture(work.get()));
     }
     var rendered = CompletableFuture.supplyAsync(work, helpers);

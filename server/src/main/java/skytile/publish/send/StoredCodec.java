@@ -1,26 +1,39 @@
 package skytile.publish.send;
 
+import com.github.luben.zstd.ZstdCompressCtx;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 import skytile.alert.LongHistory;
 import skytile.alert.Section;
 import skytile.exposure.DetectionCodec;
 
 /**
- * Avro's codecs, used without compressing. An Avro block starts with its length, so one that is too
- * long to hold must have a length that is known beforehand. Deflate's stored blocks (RFC 1951,
- * 3.2.4) and Zstandard's raw blocks (RFC 8878, 3.1.1.2) give that.
+ * Avro's codecs, put together from parts, most of which are not compressed. An Avro block starts
+ * with its length, so one that is too long to hold must have a length that is known beforehand.
+ * Deflate's stored blocks (RFC 1951, 3.2.4) and Zstandard's raw blocks (RFC 8878, 3.1.1.2) give
+ * that.
  */
 @SuppressWarnings("ImmutableEnumChecker") // nobody changes the arrays
 enum StoredCodec {
   NULL(0, new byte[0], new byte[0]) {
     @Override
     void putHeader(int length, ByteBuffer out) {}
+
+    @Override
+    byte[] compress(byte[] part) {
+      return part;
+    }
   },
   DEFLATE(5, new byte[0], new byte[] {1, 0, 0, -1, -1}) {
     @Override
     void putHeader(int length, ByteBuffer out) {
       out.put((byte) 0).putShort((short) length).putShort((short) ~length);
+    }
+
+    @Override
+    byte[] compress(byte[] part) {
+      return QuickDeflate.compress(part, false);
     }
   },
   /** The frame's header names a window of 128 KiB, and no size or checksum. */
@@ -29,7 +42,30 @@ enum StoredCodec {
     void putHeader(int length, ByteBuffer out) {
       out.putShort((short) (length << 3)).put((byte) (length >> 13));
     }
+
+    // The blocks of a frame with the same header, of which none then says that it is the last.
+    @Override
+    byte[] compress(byte[] part) {
+      byte[] frame;
+      try (ZstdCompressCtx zstd = new ZstdCompressCtx()) {
+        frame = zstd.setLevel(1).setWindowLog(WINDOW_LOG).setContentSize(false).compress(part);
+      }
+      int at = opening.length;
+      while ((frame[at] & LAST_BLOCK) == 0) {
+        int header =
+            (frame[at] & 0xff) | (frame[at + 1] & 0xff) << 8 | (frame[at + 2] & 0xff) << 16;
+        at += 3 + ((header & BLOCK_TYPE) == ONE_BYTE_REPEATED ? 1 : header >> 3);
+      }
+      frame[at] ^= LAST_BLOCK;
+      return Arrays.copyOfRange(frame, opening.length, frame.length);
+    }
   };
+
+  // Zstandard's window, and the low bits of its blocks' headers.
+  private static final int WINDOW_LOG = 17;
+  private static final byte LAST_BLOCK = 0b001;
+  private static final int BLOCK_TYPE = 0b110;
+  private static final int ONE_BYTE_REPEATED = 0b010;
 
   private static final int BLOCK_BYTES = 0xffff;
 
@@ -48,6 +84,17 @@ enum StoredCodec {
   }
 
   abstract void putHeader(int length, ByteBuffer out);
+
+  /**
+   * A part that may lie between stored ones. A body may have only one, since Zstandard's begin with
+   * what the last has left of its recent offsets.
+   */
+  abstract byte[] compress(byte[] part);
+
+  /** A part that is a range of bytes as they are. */
+  byte[] store(byte[] bytes, int from, int to) {
+    return storeIn(Arrays.copyOfRange(bytes, from, to), Math.ceilDiv(to - from, BLOCK_BYTES));
+  }
 
   /** What storing adds to a page. */
   int bytesAPage() {

@@ -47,6 +47,11 @@ public sealed interface StreamFormat permits ArrowStream, AvroContainer, JsonLin
     return 128 << 10;
   }
 
+  /** Whether an alert of this length is better sent as a block by itself. */
+  default boolean setsApart(int alertBytes) {
+    return false;
+  }
+
   /** A whole block of some Avro alerts. */
   default byte[] block(int count, byte[] alerts) {
     byte[] body = render(alerts);

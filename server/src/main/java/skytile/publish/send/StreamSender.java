@@ -46,7 +46,7 @@ public final class StreamSender {
    * Makes one that borrows no memory.
    *
    * @param budgetBytes for unfinished and unsent blocks. Cached ones may take a third as much, and
-   *     so may the text of histories
+   *     rendered histories half
    */
   public StreamSender(World world, long budgetBytes, int renders, int writesPerSecond) {
     this(
@@ -71,7 +71,7 @@ public final class StreamSender {
     alertTurns = new Turns(clock, writesPerSecond, Duration.ofMillis(600));
     markTurns = new Turns(clock, writesPerSecond / 7, Duration.ofMillis(4800));
     endTurns = new Turns(clock, writesPerSecond / 4, Duration.ofMillis(2400));
-    HistoryTexts histories = new HistoryTexts(Math.max(0, budgetBytes - LEAST_BUDGET_BYTES) / 3);
+    HistoryTexts histories = new HistoryTexts(Math.max(0, budgetBytes - LEAST_BUDGET_BYTES) / 2);
     renderer = new Renderer(renders, budgetBytes / 3, loan, histories);
     lateness = new Lateness(world.loop(), world.senders(), link);
   }

@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import skytile.alert.Recipe;
 import skytile.buffer.AlertBytes;
 import skytile.buffer.Slab;
 import skytile.buffer.SlabRanges;
@@ -116,7 +117,10 @@ class OpenBlockTest {
   }
 
   private static OpenBlock newBlock(boolean isTagged) {
-    return new OpenBlock(new AvroContainer("null", isTagged, false), Optional.empty());
+    return new OpenBlock(
+        new AvroContainer("null", isTagged, false),
+        Recipe.of(Recipe.NEWEST).schema(),
+        Optional.empty());
   }
 
   private static Set<Slab> slabsOf(AlertBytes chunk) {

@@ -14,6 +14,7 @@ import java.util.concurrent.Executors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import skytile.alert.Recipe;
 import skytile.buffer.SlabRanges;
 import skytile.limit.Holder;
 import skytile.limit.Origin;
@@ -94,7 +95,7 @@ class OutboxTest {
       Outbox outbox = new Outbox(socket, memory, turns, () -> 0, () -> {});
       var format = new AvroContainer("null", false, false);
       var block = new Unsent.Block(format, 1, 1, 1);
-      var source = new OpenBlock(format, Optional.empty());
+      var source = new OpenBlock(format, Recipe.of(Recipe.NEWEST).schema(), Optional.empty());
       Thread other = new Thread(closes ? socket::end : outbox::drop);
       try {
         outbox.add(block, source);

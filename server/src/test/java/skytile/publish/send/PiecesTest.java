@@ -77,7 +77,7 @@ class PiecesTest {
   }
 
   private static byte[] inPieces(StreamFormat format, AlertBytes alerts, Watchlist list) {
-    OpenBlock block = new OpenBlock(format, Optional.of(list));
+    OpenBlock block = new OpenBlock(format, SCHEMA, Optional.of(list));
     IntStream.range(0, ALERTS).forEach(row -> block.add(alerts, row, row));
     block.finish();
     assertThat(block.length())

@@ -59,7 +59,7 @@ class RendererTest {
     Renderer renderer = renderer(1 << 20);
     var broken = new AlertBytes.Builder(1, 1);
     broken.add(new byte[] {-1});
-    OpenBlock block = new OpenBlock(JSON, Optional.empty());
+    OpenBlock block = new OpenBlock(JSON, JSON.schema(), Optional.empty());
     block.add(alerts, 8, 7);
     block.add(broken.build(), 0, 9);
     block.finish();
@@ -94,7 +94,7 @@ class RendererTest {
 
   /** A row's number stands for its id. */
   private OpenBlock block(int... rows) {
-    OpenBlock block = new OpenBlock(JSON, Optional.empty());
+    OpenBlock block = new OpenBlock(JSON, JSON.schema(), Optional.empty());
     IntStream.of(rows).forEach(row -> block.add(alerts, row, row));
     block.finish();
     return block;

@@ -24,6 +24,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
+import skytile.alert.Recipe;
 import skytile.buffer.AlertBytes;
 import skytile.cluster.security.Tokens;
 import skytile.serve.http.HttpLimits;
@@ -128,7 +129,7 @@ final class SendBenchmark {
             () -> {});
     return number -> {
       outbox.room().get();
-      OpenBlock source = new OpenBlock(format, Optional.empty());
+      OpenBlock source = new OpenBlock(format, Recipe.of(Recipe.NEWEST).schema(), Optional.empty());
       for (int row = number * alertsABlock; row < (number + 1) * alertsABlock; row++) {
         source.add(alerts, row, row);
       }
