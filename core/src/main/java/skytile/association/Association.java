@@ -1,7 +1,6 @@
 package skytile.association;
 
 import java.util.BitSet;
-import java.util.List;
 import skytile.exposure.Decision;
 import skytile.exposure.Exposure;
 import skytile.exposure.Ids;
@@ -53,20 +52,8 @@ public final class Association {
     return detections.areWithin(cone);
   }
 
-  /**
-   * Those of some objects that the rule could read for any of these exposures: each detection's
-   * candidates, and the object with its own id. More objects only push candidates out. So pieces of
-   * a field may be thinned one by one, and the decisions are those of the whole field.
-   */
-  public static KnownObjects thinned(KnownObjects piece, List<Association> exposures) {
-    Catalog known = new Catalog(piece, exposures.getFirst().scale);
-    BitSet read = new BitSet(piece.size());
-    for (PairedRows paired : Chunks.map(exposures, one -> one.pairedWith(known))) {
-      for (int detection = 0; detection < paired.detections().size(); detection++) {
-        paired.markObjects(detection, read);
-      }
-    }
-    return piece.at(read.stream().toArray());
+  public Seekers seekers() {
+    return detections.seekers(scale);
   }
 
   /** Decides, given at least the objects that {@link #area} holds, as of the exposure before. */
@@ -82,10 +69,6 @@ public final class Association {
   /** The same, from objects that were made ready. */
   public Verdicts judge(Catalog known) {
     Invariants.check(known.scale().equals(scale), "a catalog is made for one match radius");
-    return new Verdicts(exposure.id(), pairedWith(known), chips);
-  }
-
-  private PairedRows pairedWith(Catalog known) {
-    return PairedRows.of(detections, known, rule);
+    return new Verdicts(exposure.id(), PairedRows.of(detections, known, rule), chips);
   }
 }

@@ -21,6 +21,10 @@ final class Detections {
     index = new CellIndex(columns.ownIds(), scale);
   }
 
+  Seekers seekers(Scale scale) {
+    return new Seekers(columns.ownIds(), xyz, scale.unitArcsec());
+  }
+
   int crowd(int detection) {
     return columns.crowds()[detection];
   }

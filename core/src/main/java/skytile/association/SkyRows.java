@@ -40,6 +40,11 @@ record SkyRows(
     return all;
   }
 
+  /** Only for finding candidates. */
+  static SkyRows ofPlaces(long[] ownIds, double[] xyz) {
+    return new SkyRows(ownIds, xyz, new int[0], new byte[0], new double[0], new int[0]);
+  }
+
   private static SkyRows blank(int[] rows) {
     int size = rows.length;
     return new SkyRows(
@@ -88,6 +93,6 @@ record SkyRows(
   }
 
   int size() {
-    return rows.length;
+    return ownIds.length;
   }
 }

@@ -150,7 +150,7 @@ class RandomSurveysTest {
           .skip(asOf)
           .map(area.coarsened(random.nextInt(14))::select)
           .reduce(
-              random.nextBoolean() ? Association.thinned(stored, List.of(prepared)) : stored,
+              random.nextBoolean() ? Seekers.thinned(stored, List.of(prepared.seekers())) : stored,
               KnownObjects::plus);
     }
 

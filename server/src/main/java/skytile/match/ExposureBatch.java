@@ -5,6 +5,7 @@ import java.util.Map;
 import skytile.association.Association;
 import skytile.association.KnownObjects;
 import skytile.association.SearchArea;
+import skytile.association.Seekers;
 import skytile.cluster.Charter;
 import skytile.exposure.Decision;
 import skytile.store.replica.AnchorService.Patches;
@@ -59,9 +60,8 @@ public final class ExposureBatch {
     return known.plus(area.select(added));
   }
 
-  /** As {@link Association#thinned}. */
-  KnownObjects thinned(KnownObjects piece) {
-    return Association.thinned(piece, exposures);
+  List<Seekers> seekers() {
+    return exposures.stream().map(Association::seekers).toList();
   }
 
   /** Each exposure's decision, given each shard's objects as of the exposure before the first. */

@@ -8,9 +8,9 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.UnaryOperator;
 import skytile.association.KnownObjects;
 import skytile.association.SearchArea;
+import skytile.association.Seekers;
 import skytile.cluster.Charter;
 import skytile.limit.MemoryShare;
 import skytile.sky.Healpix;
@@ -20,8 +20,10 @@ import skytile.world.Unavailable;
 
 /**
  * Reads the objects that a batch's decisions depend on. One answer from the tiles nearly always has
- * them all. A denser field is read in pieces. Beyond one answer's worth, each is thinned to what
- * the rule could read, so memory follows the detections and not the field.
+ * them all. A denser field is read in pieces, and once those are over one answer's worth, each is
+ * thinned to what the rule could read. So memory follows the detections and not the field. The
+ * tiles thin first, each for the detections that reach it, or a year-ten crowd would send six times
+ * as many objects.
  */
 public final class NearbyObjects {
   /** Gives, for each of these shards, the first objects of its patches. */
@@ -55,22 +57,19 @@ public final class NearbyObjects {
   }
 
   private final Charter charter;
-  private final UnaryOperator<KnownObjects> thinning;
+  private final List<Seekers> seekers;
   private final Executor workers;
   private final Tiles tiles;
   private final Room room;
 
-  /** One step at a time uses it. */
+  // One step at a time uses these.
   private final List<KnownObjects> kept = new ArrayList<>();
+  private List<Map<Integer, Seekers>> seekersByShard = List.of();
 
   public NearbyObjects(
-      Charter charter,
-      UnaryOperator<KnownObjects> thinning,
-      Executor workers,
-      Tiles tiles,
-      Room room) {
+      Charter charter, List<Seekers> seekers, Executor workers, Tiles tiles, Room room) {
     this.charter = charter;
-    this.thinning = thinning;
+    this.seekers = seekers;
     this.workers = workers;
     this.tiles = tiles;
     this.room = room;
@@ -133,15 +132,25 @@ public final class NearbyObjects {
         }
       }
     }
+    // Where most shards have more, the whole field is dense.
+    if (seekersByShard.isEmpty() && 2 * rest.size() > asked.size()) {
+      seekersByShard = seekers.stream().map(one -> one.byPart(charter::shardOf)).toList();
+    }
+    rest.replaceAll((shard, patches) -> new Patches(shard, patches.area(), seekersOf(shard)));
     KnownObjects piece = KnownObjects.sum(answers);
     // A few dense tiles also need a second read, and thinning costs a third as much as the rule.
-    kept.add(keptObjects() + piece.size() <= room.piece() ? piece : thinning.apply(piece));
+    kept.add(
+        keptObjects() + piece.size() <= room.piece() ? piece : Seekers.thinned(piece, seekers));
     if (keptObjects() > room.whole()) {
       throw new TooDense(
           "%s detections lie near over %s objects, which is more than memory-mib=%s can decide. Start the voters with more"
               .formatted(room.detections(), room.whole(), MemoryShare.PROCESS_MIB));
     }
     return rest;
+  }
+
+  private List<Seekers> seekersOf(int shard) {
+    return seekersByShard.stream().map(one -> one.get(shard)).filter(Objects::nonNull).toList();
   }
 
   private long keptObjects() {

@@ -39,7 +39,7 @@ public final class Proposals {
     long rows = batch.detections();
     return new NearbyObjects(
             batch.charter(),
-            batch::thinned,
+            batch.seekers(),
             workers,
             (patches, limit) -> propose(patches, asOf, limit, rows, requester),
             NearbyObjects.Room.at(memoryMib, rows))

@@ -35,6 +35,9 @@ class NearbyObjectsTest {
 
   private final List<Integer> pieces = new ArrayList<>();
 
+  /** Those of release 4.1 do not. */
+  private boolean tilesThin;
+
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11})
   void aFieldThatIsReadInPiecesGivesTheSameDecisionsFromFewObjects(int seed) {
@@ -56,7 +59,17 @@ class NearbyObjectsTest {
     assertThat(encoded(batch.judge(batch.plus(read, between)).decisions()))
         .containsExactlyElementsOf(encoded(batch.judge(field.plus(between)).decisions()));
     assertThat(pieces).hasSizeGreaterThan(1).allMatch(size -> size <= 600);
-    assertThat(read.size()).isLessThan(pieces.stream().mapToInt(it -> it).sum());
+    int sent = pieces.stream().mapToInt(it -> it).sum();
+    assertThat(read.size()).isLessThan(sent);
+
+    tilesThin = true;
+    pieces.clear();
+    read = read(batch, field, new NearbyObjects.Room(600, Long.MAX_VALUE, DETECTIONS));
+
+    assertThat(encoded(batch.judge(batch.plus(read, between)).decisions()))
+        .containsExactlyElementsOf(encoded(batch.judge(field.plus(between)).decisions()));
+    assertThat(pieces).allMatch(size -> size <= 600);
+    assertThat(pieces.stream().mapToInt(it -> it).sum()).isLessThan(sent);
   }
 
   @Test
@@ -92,15 +105,19 @@ class NearbyObjectsTest {
         (asked, limit) -> {
           List<KnownObjects> answers = new ArrayList<>();
           for (Patches patches : asked.values()) {
-            KnownObjects all = patches.area().select(field);
-            answers.add(all.resized(Math.min(limit, all.size())));
+            Patches known = tilesThin ? patches : new Patches(patches.shard(), patches.area());
+            answers.add(known.answer((area, most) -> first(area.select(field), most), limit));
           }
           pieces.add(answers.stream().mapToInt(KnownObjects::size).sum());
           return CompletableFuture.completedFuture(answers);
         };
-    return new NearbyObjects(CHARTER, batch::thinned, Runnable::run, tiles, room)
+    return new NearbyObjects(CHARTER, batch.seekers(), Runnable::run, tiles, room)
         .read(batch.patches())
         .join();
+  }
+
+  private static KnownObjects first(KnownObjects all, int most) {
+    return all.resized(Math.min(most, all.size()));
   }
 
   private static ExposureBatch batchOf(List<Exposure> exposures) {

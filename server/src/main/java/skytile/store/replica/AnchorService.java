@@ -2,8 +2,10 @@ package skytile.store.replica;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import skytile.association.KnownObjects;
 import skytile.association.SearchArea;
+import skytile.association.Seekers;
 import skytile.cluster.ByShard;
 import skytile.cluster.Peers;
 import skytile.cluster.Request;
@@ -21,8 +23,34 @@ public final class AnchorService {
   public record Propose(long asOf, List<Patches> shards, int limit)
       implements Request.Saving<ByShard<KnownObjects>> {}
 
-  /** The part of the search area that lies in one shard. */
-  public record Patches(int shard, SearchArea area) {}
+  /**
+   * The part of the search area that lies in one shard.
+   *
+   * @param seekers if any, all that reach into it. The answer then need only have their candidates
+   */
+  public record Patches(int shard, SearchArea area, List<Seekers> seekers) {
+    /** So many objects are thinned at a time, within the processor's cache. */
+    private static final int PIECE_OBJECTS = 32_768;
+
+    public Patches(int shard, SearchArea area) {
+      this(shard, area, List.of());
+    }
+
+    /** Answers from a reader, which gives the first so many objects of an area. */
+    public KnownObjects answer(BiFunction<SearchArea, Integer, KnownObjects> reader, int limit) {
+      if (seekers.isEmpty()) {
+        return reader.apply(area, limit);
+      }
+      int most = (int) Math.min(PIECE_OBJECTS, 4L * limit);
+      KnownObjects kept = KnownObjects.NONE;
+      for (SearchArea rest = area; rest.size() > 0 && kept.size() < limit; ) {
+        KnownObjects piece = reader.apply(rest, most);
+        kept = KnownObjects.sum(List.of(kept, Seekers.thinned(piece, seekers)));
+        rest = piece.size() < most ? SearchArea.of() : rest.after(piece.ids()[most - 1]);
+      }
+      return kept.resized(Math.min(limit, kept.size()));
+    }
+  }
 
   private AnchorService() {}
 
@@ -45,6 +73,6 @@ public final class AnchorService {
         asOf,
         requester,
         world.readers(),
-        store -> store.objects(patches.area(), asOf, limit));
+        store -> patches.answer((area, most) -> store.objects(area, asOf, most), limit));
   }
 }
