@@ -28,7 +28,9 @@ import skytile.limit.MemoryShare;
 import skytile.save.ledger.Lineage;
 import skytile.save.ledger.RowQuery;
 import skytile.sky.Ranges;
+import skytile.store.read.FoundCurves;
 import skytile.store.replica.Shards;
+import skytile.store.shard.ShardStore;
 import skytile.world.Futures;
 import skytile.world.Unavailable;
 
@@ -48,6 +50,13 @@ final class HeadMaker {
 
   /** Before it is packed, a page takes at most about this part of the log's memory. */
   private static final int PAGES_IN_MEMORY = 32;
+
+  /**
+   * A cold field has so many pages at least, so that its first are sent while the rest are read.
+   */
+  private static final int COLD_PAGES = 8;
+
+  private static final int SAMPLED_ROWS = 32;
 
   private static final CompletableFuture<Void> DONE = CompletableFuture.completedFuture(null);
   private static final Requester STAYS = () -> false;
@@ -69,10 +78,11 @@ final class HeadMaker {
   private final boolean isLive;
   private final Executor pool;
 
-  /**
-   * Of all pages. A cold field's first page then ends first, and is sent while the rest are read.
-   */
+  /** Of all pages, so that the first page ends first. */
   private final Executor crew;
+
+  /** Its threads mostly wait for the disk, so it leaves some of the pool to the histories. */
+  private final Executor coldCrew;
 
   private final Deque<Job> unbegun = new ArrayDeque<>();
   private CompletableFuture<Void> lastJob = DONE;
@@ -95,6 +105,7 @@ final class HeadMaker {
     this.isLive = isLive;
     pool = source.poolForAll(isLive);
     crew = source.newCrew(isLive, PAGES_AT_ONCE * AlertSource.WIDE_CREW);
+    coldCrew = source.newCrew(isLive, Math.max(3, Runtime.getRuntime().availableProcessors() / 2));
   }
 
   Executor pool() {
@@ -193,6 +204,26 @@ final class HeadMaker {
             });
   }
 
+  /** Going by the curves of a few alerts in the middle. It blocks. */
+  private boolean isCold(AlertKeys all) {
+    if (all.size() < COLD_PAGES * LEAST_PAGE_ROWS) {
+      return false;
+    }
+    AlertKeys near = all.between(all.size() / 2, all.size() / 2 + SAMPLED_ROWS);
+    int shard = charter.get().shardOf(near.objectIds()[0]);
+    long[] objects = near.inShards(charter.get(), it -> it == shard).objects();
+    Function<ShardStore, Boolean> lacksThem =
+        store -> {
+          try (FoundCurves found = store.find(objects, 0, near.lastExposure())) {
+            return !found.isCached();
+          }
+        };
+    return shards
+        .read(shard, near.lastExposure(), STAYS, Runnable::run, lacksThem)
+        .exceptionally(_ -> false) // The pages will meet the same failure.
+        .getNow(false);
+  }
+
   private static void report(long exposureId, @Nullable Throwable failure) {
     if (failure != null && !(Futures.cause(failure) instanceof Unavailable)) {
       LOG.warn("heads up to exposure {} are left out of the head log", exposureId, failure);
@@ -204,6 +235,7 @@ final class HeadMaker {
     private final DecidedExposure last;
     private final Recipe recipe;
     private final AlertKeys keys;
+    private final boolean isCold;
     private final int count;
     private final HeadLog.Draft draft;
 
@@ -216,7 +248,9 @@ final class HeadMaker {
       this.last = last;
       this.recipe = recipe;
       keys = AlertKeys.merge(lists.answers());
-      count = Math.ceilDiv(keys.size(), pageRows(recipe.schema()));
+      isCold = isCold(keys);
+      count =
+          Math.max(isCold ? COLD_PAGES : 0, Math.ceilDiv(keys.size(), pageRows(recipe.schema())));
       BitSet listed = new BitSet();
       asked.forEach(listed::set);
       lists.refused().forEach(listed::clear);
@@ -271,7 +305,7 @@ final class HeadMaker {
     private CompletableFuture<HeadPage> make(int page) {
       var orders = new HeadOrders(keys.between(firstRow(page), firstRow(page + 1)), charter.get());
       return source
-          .workOutHeads(orders.all(), recipe, isLive, STAYS, crew)
+          .workOutHeads(orders.all(), recipe, isLive, STAYS, isCold ? coldCrew : crew)
           .thenApplyAsync(
               built -> {
                 if (!built.refused().isEmpty()) {
