@@ -74,6 +74,9 @@ public interface Disk {
     /** Copies each extent to its target offset in the array. */
     void read(Extents extents, byte[] into);
 
+    /** Has the disk begin on extents that will be read, and does not wait for it. Only a hint. */
+    default void expect(Extents extents) {}
+
     /** Whether reading these bytes would leave the disk alone. It is only a hint. */
     default boolean isCached(long position, int length) {
       return true;

@@ -60,10 +60,17 @@ final class FileInput implements Disk.Input {
   public void read(Extents extents, byte[] into) {
     if (isPlain()) {
       plainReads.decrementAndGet();
-    } else if (extents.size() != 1 || extents.position(0) > 0 || extents.end(0) < size) {
-      readAhead().fetch(extents);
+    } else {
+      expect(extents);
     }
     copy(extents, into);
+  }
+
+  @Override
+  public void expect(Extents extents) {
+    if (!isPlain() && (extents.size() != 1 || extents.position(0) > 0 || extents.end(0) < size)) {
+      readAhead().fetch(extents);
+    }
   }
 
   @Override

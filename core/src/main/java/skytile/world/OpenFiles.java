@@ -249,6 +249,16 @@ public final class OpenFiles {
     }
 
     @Override
+    public void expect(Extents extents) {
+      var _ =
+          use(
+              held -> {
+                held.expect(extents);
+                return held;
+              });
+    }
+
+    @Override
     public boolean isCached(long position, int length) {
       return use(held -> held.isCached(position, length));
     }

@@ -77,6 +77,15 @@ public final class RunFile {
     }
   }
 
+  /** A failure is left to the read that follows. */
+  public void expect(Extents extents) {
+    try {
+      input.expect(extents);
+    } catch (UncheckedIOException _) {
+      // It was only a hint.
+    }
+  }
+
   /** For a copy, whose taker judges the bytes. */
   public byte[] readOnce(long position, int length) {
     return input.readOnce(position, length);

@@ -47,13 +47,21 @@ public final class Fetch {
       return sides;
     }
 
-    private int read(byte[] room, int from) {
-      int used = values.read(room, from);
-      if (sides != null) {
-        for (ReadBatch batch : sides.batches()) {
-          used = batch.read(room, used);
-        }
+    private int begin(byte[] room, int from) {
+      int used = values.begin(room, from);
+      for (ReadBatch batch : sideBatches()) {
+        used = batch.begin(room, used);
       }
+      return used;
+    }
+
+    private List<ReadBatch> sideBatches() {
+      return sides == null ? List.of() : sides.batches();
+    }
+
+    private void finish() {
+      values.finish();
+      sideBatches().forEach(ReadBatch::finish);
       // Last, since a time table that lies among the values has then come from the disk with them.
       Times times = Times.NONE;
       long timesPosition = -1;
@@ -65,7 +73,6 @@ public final class Fetch {
         }
         block.view.open(values.bytes(), values.start() + block.inBatch, block.stored.rows(), times);
       }
-      return used;
     }
   }
 
@@ -76,11 +83,15 @@ public final class Fetch {
     return known != null ? known : runs.computeIfAbsent(file, OfRun::new);
   }
 
-  /** Reads and checks all that was asked for, into this array as far as it has room. */
+  /**
+   * Reads and checks all that was asked for, into this array as far as it has room. The disk works
+   * on all the runs at once.
+   */
   public void read(byte[] room) {
     int used = 0;
     for (OfRun run : runs.values()) {
-      used = run.read(room, used);
+      used = run.begin(room, used);
     }
+    runs.values().forEach(OfRun::finish);
   }
 }

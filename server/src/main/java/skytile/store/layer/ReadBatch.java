@@ -16,6 +16,8 @@ public final class ReadBatch {
   private int total;
   private byte[] bytes = {};
   private int start;
+  private int[] order = {};
+  private Extents extents = new Extents(0);
 
   ReadBatch(RunFile file) {
     this.file = file;
@@ -30,8 +32,11 @@ public final class ReadBatch {
     return total - length;
   }
 
-  /** Reads into an array from an offset on, if there is room, and gives the first unused offset. */
-  int read(byte[] room, int from) {
+  /**
+   * Takes its place in an array from an offset on, if there is room, and gives the first unused
+   * offset. The disk begins on it meanwhile.
+   */
+  int begin(byte[] room, int from) {
     if (positions.isEmpty()) {
       return from;
     }
@@ -39,13 +44,20 @@ public final class ReadBatch {
     boolean fits = total <= room.length - from - Long.BYTES;
     bytes = fits ? room : new byte[total + Long.BYTES];
     start = fits ? from : 0;
-    int[] order = byPosition();
-    Extents extents = new Extents(order.length);
+    order = byPosition();
+    extents = new Extents(order.length);
     for (int value : order) {
       int at = value == 0 ? 0 : ends.getInt(value - 1);
       extents.add(positions.getLong(value), ends.getInt(value) - at, start + at);
     }
-    file.read(extents, bytes);
+    file.expect(extents);
+    return fits ? from + total : from;
+  }
+
+  void finish() {
+    if (order.length > 0) {
+      file.read(extents, bytes);
+    }
     for (int at = 0; at < order.length; at++) {
       file.check(
           bytes,
@@ -54,7 +66,6 @@ public final class ReadBatch {
           checksums.getInt(order[at]),
           extents.position(at));
     }
-    return fits ? from + total : from;
   }
 
   private int[] byPosition() {

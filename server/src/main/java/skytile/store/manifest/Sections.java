@@ -84,6 +84,11 @@ public final class Sections {
     }
 
     @Override
+    public void expect(Extents extents) {
+      file.input.ifPresent(input -> input.expect(extents.movedBy(label.offset())));
+    }
+
+    @Override
     public boolean isCached(long position, int length) {
       return position + length <= size()
           && file.input.orElseThrow().isCached(label.offset() + position, length);
