@@ -126,3 +126,5 @@ Do twelve machines now deliver three times what three do? One machine has two co
 ```
 
 All readers are then on one machine, whose link must carry about 0.5 GB for each million alerts.
+
+What does a backlog wait for there, with ordinary and with crowded exposures? [The answer](a-backlog-on-twelve-machines.md) has its own entry.

@@ -1,0 +1,53 @@
+# A backlog on twelve machines
+
+## The question
+
+One machine gave twelve nodes two cores each, and they delivered [2.1 times what three did](one-matcher-for-a-batch.md#results). It cannot give them four, and it has no real links.
+What do twelve machines of four cores deliver beside three, and what do they wait for? That takes twelve machines and a sender.
+
+The load is 16 million rows after six visits of each field, with 20 uploads open. The fields lie in a row and overlap their neighbours by 3%: forty fields of 40,000 rows, or four of 400,000.
+A tenth of the stars lie in one cluster. Twelve readers take the whole stream in parts, each on the machine that serves its part. A throw-away patch noted every stage and every call.
+
+The machines are virtual, 2 ms apart, and their links are tunnels that use their cores. Other guests took up to half of a machine's time, and not always the same machine's. Every figure is one run.
+
+## Where the time went
+
+**The limit.** Three full machines spent 21 core-µs on a delivered row. At that price, 12 and 48 cores need 28 and 7 s. No link carried over 40 MB/s, and no disk was busy for over a sixth of the time.
+
+| | ordinary, 3 machines | ordinary, 12 | crowded, 3 | crowded, 12 |
+| --- | --- | --- | --- | --- |
+| time, and the limit, in s | 33.9; 28 | 22.0; 7 | 48.0; 28 | 19.1; 7 |
+| million alerts a second | 0.47 | 0.73 (1.5 times) | 0.33 | 0.84 (2.5 times) |
+| all saved; all decided | 7.5; 26.5 | 16.1; 18.8 | 5.1; 33.6 | 2.9; 17.7 |
+| appended: half of the machines, 90%, the last | 26.6; 26.6; 26.6 | 18.8; 19.1; 19.9 | 33.8; 33.8; 33.8 | 18.2; 18.2; 18.3 |
+| delivered: half of the parts, 90%, the last | 33.5; 33.9; 33.9 | 19.9; 21.3; over 22 | 42.8; 47.8; 48.0 | 19.1; 19.1; 19.1 |
+| share of the cores: the node computing | 71% | 39% | 64% | 36% |
+| the node in the kernel, sending and writing | 13% | 8% | 10% | 6% |
+| tunnels and readers | 7% | 6% | 6% | 7% |
+| taken by other guests | 2% | 10% | 8% | 14% |
+| waiting for the disk | 0.2% | 0.2% | 0.2% | 0.1% |
+| idle | 7% | 36% | 12% | 37% |
+| core-µs a row; the busiest node over the mean | 21; 1.03 | 30; 1.23 | 27; 1.06 | 24; 1.66 |
+
+The crowded parts had the same checksums on three machines and on twelve. In the ordinary run on twelve, our script stopped the nodes before the slowest machine's reader had ended, so that column is too kind.
+`bench rate` then ran 100 overlapping exposures on the twelve, held every part against the plain stream and ten exposures against the verifier, and found no mistake.
+
+An exposure's steps, in ms, as the median and the slowest 1%:
+
+| step | ordinary, 3 | ordinary, 12 | crowded, 12 |
+| --- | --- | --- | --- |
+| its upload, in all | 346; 616 | 708; 1,780 | 1,409; 1,809 |
+| of that, waiting until the one before is parsed | 67; 216 | 267; 747 | 297; 679 |
+| and until the one before is on its disks | 31; 116 | 162; 826 | 209; 573 |
+| waiting for a place among the batches | 10,349; 18,628 | 75; 1,751 | 4,491; 12,621 |
+| reading the objects | 80; 276 | 199; 850 | 509; 1,104 |
+| **waiting for its neighbour's additions** | 319; 615 | 365; 1,354 | 672; 2,217 |
+| the rule | 46; 143 | 21; 183 | 301; 1,098 |
+| from its neighbour's verdicts to its own: the median; the mean | 64; 65 | 36; 53 | 451; 402 |
+| from decided until appended everywhere | 50; 188 | 597; 1,845 | 572; 1,373 |
+
+**Twelve machines wait for the chain of neighbours.** In each run, the time until all was decided is the number of exposures times the mean link. That mean takes in every pause of every machine, one after another.
+The crowded run also had only about five batches under way, since no more than four may lie near a new one.
+
+The last were last because their machines were slower. One needed 1.5 times the processor time for the same work, and lost a third of its time to other guests. It also took every twelfth upload, which all later ones then waited for twice.
+Parts do live where they are read: the calls that build alerts moved under 0.6 MB between nodes for each 18 MB that was delivered, heads from a slow node included.
