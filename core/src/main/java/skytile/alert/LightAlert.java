@@ -128,13 +128,20 @@ public record LightAlert(AlertSchema schema, byte[] bytes, int from, int to) {
 
   /** Appends its whole form, with its list and a step that appends its history's records. */
   public void writeWith(byte[] withdrawn, Runnable records, ByteBuffer out) {
+    if (writeUpToRecords(withdrawn, out)) {
+      records.run();
+    }
+    out.put((byte) 0);
+  }
+
+  /** Begins the same, and says whether any records follow. A zero byte ends it. */
+  public boolean writeUpToRecords(byte[] withdrawn, ByteBuffer out) {
     int count = startOfCount();
     out.put(bytes, from, to - 2 - from).put(withdrawn).put(bytes[to - 2]);
     if (bytes[count] != 0) {
       out.put(bytes, count, BinaryData.skipLong(bytes, count) - count);
-      records.run();
     }
-    out.put((byte) 0);
+    return bytes[count] != 0;
   }
 
   /** The list in its whole form, which fills the buffer. */
@@ -174,15 +181,20 @@ public record LightAlert(AlertSchema schema, byte[] bytes, int from, int to) {
 
   /** Of {@code nHistory}, which follows the ids, the detection and {@code isPrimary}. */
   private int startOfCount() {
-    return schema.detection().skip(bytes, detection().end()) + schema.historyTypeBytes() + 1;
+    int end = DetectionCodec.Reader.endOfRecord(bytes, startOfDetection());
+    return schema.detection().skip(bytes, end) + schema.historyTypeBytes() + 1;
+  }
+
+  private int startOfDetection() {
+    int at = from;
+    for (int id = 0; id < IDS; id++) {
+      at = DetectionCodec.Reader.endOfVarint(bytes, at);
+    }
+    return at;
   }
 
   private DetectionCodec.Reader detection() {
-    int at = from;
-    for (int id = 0; id < IDS; id++) {
-      at = BinaryData.skipLong(bytes, at);
-    }
-    var detection = new DetectionCodec.Reader(bytes, at, to);
+    var detection = new DetectionCodec.Reader(bytes, startOfDetection(), to);
     detection.next();
     return detection;
   }

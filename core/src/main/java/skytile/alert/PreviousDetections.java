@@ -3,7 +3,6 @@ package skytile.alert;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
-import java.util.Arrays;
 import skytile.exposure.Exposure;
 
 /**
@@ -68,13 +67,10 @@ public final class PreviousDetections {
   /** The row of an alert with this history and time. */
   static byte[] before(History history, double mjd) {
     byte[] row = NONE.clone();
-    double[] latest = new double[Past.BANDS];
-    Arrays.fill(latest, Double.NEGATIVE_INFINITY);
     // From the end, so that few detections of a sorted history are taken.
     for (int at = history.earlier - 1; at >= 0; at--) {
       int i = history.at(at);
-      if (history.mjd[i] >= latest[history.band[i]] && history.mjd[i] <= mjd) {
-        latest[history.band[i]] = history.mjd[i];
+      if (!(history.mjd[i] < mjdOf(row, history.band[i])) && history.mjd[i] <= mjd) {
         offer(row, history.mjd[i], history.band[i], history.flux[i], history.fluxErr[i]);
       }
     }
@@ -86,11 +82,11 @@ public final class PreviousDetections {
    * lower flux and the lower error, so the order of the calls does not show.
    */
   static void offer(byte[] row, double mjd, int band, float flux, float fluxErr) {
-    double keptMjd = get(row, 0, Value.MJD, band);
-    float keptFlux = (float) get(row, 0, Value.FLUX, band);
-    float keptErr = (float) get(row, 0, Value.FLUX_ERR, band);
+    double keptMjd = mjdOf(row, band);
     int order = Double.isNaN(keptMjd) ? 1 : Double.compare(mjd, keptMjd);
     if (order == 0) {
+      float keptFlux = (float) get(row, 0, Value.FLUX, band);
+      float keptErr = (float) get(row, 0, Value.FLUX_ERR, band);
       order =
           Double.compare(Exposure.strength(flux, fluxErr), Exposure.strength(keptFlux, keptErr));
       order = order != 0 ? order : Float.compare(keptFlux, flux);
@@ -99,6 +95,10 @@ public final class PreviousDetections {
     if (order > 0) {
       put(row, band, mjd, flux, fluxErr);
     }
+  }
+
+  private static double mjdOf(byte[] row, int band) {
+    return (double) DOUBLE.get(row, band * BAND_BYTES);
   }
 
   static double get(byte[] rows, int start, Value value, int band) {

@@ -9,9 +9,12 @@ import skytile.exposure.Withdrawals;
 
 /** Makes light alerts from objects' states, without their histories. For one thread. */
 public final class RunningAlerts {
-  /** Takes a light alert, as a range of bytes that it must copy, and its previous detections. */
+  /**
+   * Takes a light alert, as the first bytes of an array that it must copy, and its previous
+   * detections.
+   */
   public interface Sink {
-    void add(long alertId, byte[] bytes, int from, int to, byte[] previous);
+    void add(long objectId, long alertId, byte[] bytes, int length, byte[] previous);
   }
 
   /** A step of a state costs as much as walking so many rows. */
@@ -56,7 +59,7 @@ public final class RunningAlerts {
         detection.next();
         head.clear();
         head.write(state.objectId(), state.anchor(), detection, tail, row, shared, 0);
-        sink.add(detection.id(), head.bytes(), 0, head.length(), shared.previous());
+        sink.add(state.objectId(), detection.id(), head.bytes(), head.length(), shared.previous());
       }
     }
     return tail.size;

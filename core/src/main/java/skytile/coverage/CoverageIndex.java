@@ -170,6 +170,9 @@ public final class CoverageIndex {
   private final class Searches implements LastLimits {
     private final Map<Square, LimitSearch> bySquare = new HashMap<>();
 
+    /** Neighbours come together. */
+    private @Nullable LimitSearch last;
+
     @Override
     public @Nullable UpperLimit before(
         long objectId,
@@ -184,7 +187,7 @@ public final class CoverageIndex {
 
     @Override
     public @Nullable LimitMark after(
-        LimitMark last,
+        LimitMark mark,
         Vector anchor,
         long exposureId,
         double mjd,
@@ -192,17 +195,15 @@ public final class CoverageIndex {
         int detections,
         Withdrawals withdrawals) {
       return at(anchor)
-          .after(last, anchor, exposureId, mjd, detectedSince, detections, withdrawals);
+          .after(mark, anchor, exposureId, mjd, detectedSince, detections, withdrawals);
     }
 
     private LimitSearch at(Vector anchor) {
       Square square = Square.of(anchor);
-      LimitSearch search = bySquare.get(square);
-      if (search == null) {
-        search = new LimitSearch(square, visits(square), chips);
-        bySquare.put(square, search);
+      if (last == null || !last.isOf(square)) {
+        last = bySquare.computeIfAbsent(square, it -> new LimitSearch(it, visits(it), chips));
       }
-      return search;
+      return last;
     }
   }
 }

@@ -61,6 +61,12 @@ final class LimitSearch {
     near = new Walk[walks.length];
   }
 
+  boolean isOf(Square other) {
+    return square.face() == other.face()
+        && square.column() == other.column()
+        && square.row() == other.row();
+  }
+
   /** As {@link LastLimits#before}. */
   @Nullable UpperLimit before(
       Vector anchor,

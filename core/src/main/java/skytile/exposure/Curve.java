@@ -29,6 +29,7 @@ public final class Curve {
 
   public byte[] records;
   public int recordsEnd;
+  private DetectionCodec.Reader written;
 
   /** By row, as far as {@link #extrasWanted} says. */
   public final ExtrasBuffer extras = new ExtrasBuffer();
@@ -54,6 +55,7 @@ public final class Curve {
     this.withdrawals = withdrawals;
     this.keepsRecords = keepsRecords;
     records = new byte[recordBytes];
+    written = new DetectionCodec.Reader(records, 0, recordBytes);
   }
 
   /** Empties the columns, for an object with alerts in this range of exposures. */
@@ -109,6 +111,7 @@ public final class Curve {
     }
     if (recordsEnd + recordBytes > records.length) {
       records = Arrays.copyOf(records, 2 * (recordsEnd + recordBytes));
+      written = new DetectionCodec.Reader(records, 0, records.length);
     }
   }
 
@@ -153,7 +156,7 @@ public final class Curve {
    * alert's exposure, and says whether it did.
    */
   public boolean addWritten(int confidence) {
-    var record = new DetectionCodec.Reader(records, recordsEnd, records.length);
+    DetectionCodec.Reader record = written.restart(recordsEnd);
     boolean isWanted = record.next() && Ids.exposureOf(record.id()) <= lastAlertExposure;
     if (isWanted) {
       addRow(record, confidence);

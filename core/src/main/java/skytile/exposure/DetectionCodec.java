@@ -117,6 +117,12 @@ public final class DetectionCodec {
       this.limit = to;
     }
 
+    /** Goes to before the record that starts at an offset. */
+    public Reader restart(int offset) {
+      end = offset;
+      return this;
+    }
+
     /** Moves to the next record, and says whether there is one. */
     public boolean next() {
       if (end >= limit) {
@@ -157,12 +163,26 @@ public final class DetectionCodec {
       return zigzag >>> 1 ^ -(zigzag & 1);
     }
 
-    private static int endOfVarint(byte[] bytes, int from) {
+    public static int endOfVarint(byte[] bytes, int from) {
+      long lastBytes = from + Long.BYTES > bytes.length ? 0 : lastBytes(bytes, from);
+      if (lastBytes != 0) {
+        return from + ((Long.numberOfTrailingZeros(lastBytes) + 1) >> 3);
+      }
       int at = from;
       while (bytes[at] < 0) {
         at++;
       }
       return at + 1;
+    }
+
+    /** The high bit of each byte of a word that could end a varint. */
+    private static long lastBytes(byte[] bytes, int from) {
+      return ~(long) LONG.get(bytes, from) & 0x8080808080808080L;
+    }
+
+    /** The offset after the record that starts at this one. */
+    public static int endOfRecord(byte[] bytes, int from) {
+      return endOfVarint(bytes, endOfVarint(bytes, from) + 33);
     }
 
     /** Copies the record to an offset, and returns the offset after it. */

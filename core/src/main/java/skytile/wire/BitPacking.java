@@ -25,7 +25,11 @@ public final class BitPacking {
   /** Packs the first values, and gives the offset at which the block ends. */
   public static int pack(long[] values, int count, byte[] out, int offset) {
     long least = least(values, count);
-    int width = width(values, count, least);
+    return pack(values, count, least, width(values, count, least), out, offset);
+  }
+
+  /** The same, if their least value and their width are known. */
+  public static int pack(long[] values, int count, long least, int width, byte[] out, int offset) {
     out[offset] = (byte) width;
     LONG.set(out, offset + 1, least);
     return packBits(values, count, least, width, out, offset + HEADER_BYTES);
@@ -54,7 +58,7 @@ public final class BitPacking {
     int at = offset;
     long word = 0;
     int filled = 0;
-    for (int i = 0; i < count; i++) {
+    for (int i = width == 0 ? count : 0; i < count; i++) {
       long excess = values[i] - least;
       word |= excess << filled;
       filled += width;

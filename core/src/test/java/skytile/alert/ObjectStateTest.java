@@ -78,7 +78,7 @@ class ObjectStateTest {
       Map<Long, byte[]> alerts = new HashMap<>();
       if (state != null) {
         RunningAlerts.Sink sink =
-            (id, it, from, to, _) -> alerts.put(id, Arrays.copyOfRange(it, from, to));
+            (_, id, it, length, _) -> alerts.put(id, Arrays.copyOf(it, length));
         new RunningAlerts(recipe, LastLimits.NONE, withdrawals, sink)
             .advance(state, records(after(Ids.lastOf(state.through()))), 0, last);
         fromState += alerts.size();

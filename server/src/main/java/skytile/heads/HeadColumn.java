@@ -1,7 +1,6 @@
 package skytile.heads;
 
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongArrays;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
@@ -48,49 +47,64 @@ final class HeadColumn {
     width = values.width();
   }
 
-  /** The room that {@link #pack} and {@link #select} work in, for so many rows. */
-  static byte[] room(int rows) {
-    return new byte[Integer.BYTES + 2 * BitPacking.maxBytes(rows)];
-  }
+  /** Packs column after column of one length. For one thread. */
+  static final class Packer {
+    private final byte[] room;
+    private final long[] codes;
+    private final long[] distinct;
 
-  /** The smaller form of some values. */
-  static byte[] pack(long[] values, byte[] room) {
-    int rows = values.length;
-    int width = BitPacking.width(values, rows, BitPacking.least(values, rows));
-    long[] codes = new long[width < LEAST_CODED_BITS ? 0 : rows];
-    long[] distinct = codes.length == 0 ? codes : code(values, codes);
-    int codeBits = Integer.SIZE - Integer.numberOfLeadingZeros(distinct.length - 1);
-    long codedBits = (long) distinct.length * width + (long) rows * codeBits;
-    return distinct.length == 0 || codedBits + 2 * Long.SIZE >= (long) rows * width
-        ? write(LongArrays.EMPTY_ARRAY, values, room)
-        : write(distinct, codes, room);
-  }
+    /** An open table of the distinct values' places, plus one. It is at most half full. */
+    private final char[] places;
 
-  private static byte[] write(long[] dictionary, long[] values, byte[] room) {
-    ByteBuffer.wrap(room).putInt(dictionary.length);
-    int at = Integer.BYTES;
-    if (dictionary.length > 0) {
-      at = BitPacking.pack(dictionary, dictionary.length, room, at);
+    Packer(int rows) {
+      room = new byte[Integer.BYTES + 2 * BitPacking.maxBytes(rows)];
+      codes = new long[rows];
+      distinct = new long[Math.min(rows / 2 + SPARE_VALUES, Character.MAX_VALUE)];
+      places = new char[HashCommon.nextPowerOfTwo(2 * distinct.length)];
     }
-    int end = BitPacking.pack(values, values.length, room, at);
-    Arrays.fill(room, end, end + Long.BYTES, (byte) 0);
-    return Arrays.copyOf(room, end + Long.BYTES);
-  }
 
-  /** Fills in the codes and gives their dictionary, or none if most values differ. */
-  private static long[] code(long[] values, long[] codes) {
-    Long2IntOpenHashMap known = new Long2IntOpenHashMap();
-    known.defaultReturnValue(-1);
-    for (int row = 0; row < values.length; row++) {
-      int code = known.putIfAbsent(values[row], known.size());
-      codes[row] = code < 0 ? known.size() - 1 : code;
-      if (known.size() > row / 2 + SPARE_VALUES) {
-        return new long[0];
+    /** The smaller form of the values. */
+    byte[] pack(long[] values) {
+      int rows = values.length;
+      long least = BitPacking.least(values, rows);
+      int width = BitPacking.width(values, rows, least);
+      int size = width < LEAST_CODED_BITS ? 0 : code(values, codes, distinct, places);
+      int codeBits = Integer.SIZE - Integer.numberOfLeadingZeros(size - 1);
+      long codedBits = (long) size * width + (long) rows * codeBits + 2 * Long.SIZE;
+      if (size == 0 || codedBits >= (long) rows * width) {
+        ByteBuffer.wrap(room).putInt(0);
+        return upTo(BitPacking.pack(values, rows, least, width, room, Integer.BYTES));
       }
+      ByteBuffer.wrap(room).putInt(size);
+      int at = BitPacking.pack(distinct, size, least, width, room, Integer.BYTES);
+      return upTo(BitPacking.pack(codes, rows, 0, codeBits, room, at));
     }
-    long[] distinct = new long[known.size()];
-    known.long2IntEntrySet().fastForEach(it -> distinct[it.getIntValue()] = it.getLongKey());
-    return distinct;
+
+    private byte[] upTo(int end) {
+      Arrays.fill(room, end, end + Long.BYTES, (byte) 0);
+      return Arrays.copyOf(room, end + Long.BYTES);
+    }
+
+    /** Fills in the codes and their dictionary, and gives its size, or 0 if most values differ. */
+    private static int code(long[] values, long[] codes, long[] distinct, char[] places) {
+      Arrays.fill(places, (char) 0);
+      int size = 0;
+      for (int row = 0; row < values.length; row++) {
+        int slot = (int) HashCommon.mix(values[row]) & (places.length - 1);
+        while (places[slot] != 0 && distinct[places[slot] - 1] != values[row]) {
+          slot = (slot + 1) & (places.length - 1);
+        }
+        if (places[slot] == 0) {
+          if (size == Math.min(row / 2 + SPARE_VALUES, distinct.length)) {
+            return 0;
+          }
+          distinct[size++] = values[row];
+          places[slot] = (char) size;
+        }
+        codes[row] = places[slot] - 1L;
+      }
+      return size;
+    }
   }
 
   long get(int row) {
@@ -118,16 +132,35 @@ final class HeadColumn {
     return all;
   }
 
-  /** The bytes of a column with just these rows. It looks for no new dictionary. */
-  byte[] select(int[] rows, byte[] room) {
+  /**
+   * The bytes of a column with just some rows. It looks for no new dictionary.
+   *
+   * @param runs where each run of those rows starts, and where it ends
+   */
+  byte[] select(int[] rows, int[] runs) {
     if (width == 0) {
       return bytes;
     }
-    boolean staysCoded = dictionary.length <= rows.length / 2;
-    long[] some = new long[rows.length];
-    for (int at = 0; at < rows.length; at++) {
-      some[at] = staysCoded ? stored(rows[at]) : get(rows[at]);
+    if (dictionary.length > rows.length / 2) {
+      byte[] some = new byte[Integer.BYTES + BitPacking.maxBytes(rows.length)];
+      long[] values = new long[rows.length];
+      Arrays.setAll(values, at -> get(rows[at]));
+      int end = BitPacking.pack(values, rows.length, some, Integer.BYTES);
+      return Arrays.copyOf(some, end + Long.BYTES);
     }
-    return write(staysCoded ? dictionary : LongArrays.EMPTY_ARRAY, some, room);
+    byte[] some = new byte[start + Math.ceilDiv(width * rows.length, Byte.SIZE) + Long.BYTES];
+    System.arraycopy(bytes, 0, some, 0, start);
+    for (int run = 0, to = Byte.SIZE * start; run < runs.length; run += 2) {
+      int from = Byte.SIZE * start + width * runs[run];
+      for (int left = width * (runs[run + 1] - runs[run]); left > 0; ) {
+        int taken = Math.min(left, Long.SIZE - Byte.SIZE);
+        long bits = (long) LONG.get(bytes, from >>> 3) >>> (from & 7) & ~(-1L << taken);
+        LONG.set(some, to >>> 3, (some[to >>> 3] & 0xff) | bits << (to & 7));
+        from += taken;
+        to += taken;
+        left -= taken;
+      }
+    }
+    return some;
   }
 }

@@ -1,11 +1,13 @@
 package skytile.heads;
 
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+import static java.util.Objects.requireNonNull;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.apache.avro.io.BinaryData;
 import skytile.alert.Alerts;
 import skytile.alert.PreviousDetections;
 import skytile.alert.PreviousDetections.Value;
@@ -15,40 +17,39 @@ import skytile.world.Invariants;
 
 /** Turns light alerts into the columns of a {@link HeadPage}. */
 final class HeadPacker {
+  private static final VarHandle INT =
+      MethodHandles.byteArrayViewVarHandle(int[].class, LITTLE_ENDIAN);
+  private static final VarHandle LONG =
+      MethodHandles.byteArrayViewVarHandle(long[].class, LITTLE_ENDIAN);
+
   private final Alerts light;
-  private final ByteBuffer heads;
 
   /** Where each alert's next value lies. */
   private final int[] next;
 
   private final long[] values;
-  private final byte[] room;
+  private final HeadColumn.Packer packer;
 
   HeadPacker(Alerts light) {
     this.light = light;
-    heads = ByteBuffer.wrap(light.heads()).order(ByteOrder.LITTLE_ENDIAN);
     next = new int[light.size()];
     Arrays.setAll(next, light::headStart);
     values = new long[light.size()];
-    room = HeadColumn.room(light.size());
+    packer = new HeadColumn.Packer(light.size());
   }
 
   List<byte[]> pack(HeadLayout layout) {
     List<byte[]> columns = new ArrayList<>(layout.columns());
     for (HeadLayout.Slot slot : layout.slots()) {
       read(slot);
-      columns.add(HeadColumn.pack(values, room));
+      columns.add(packer.pack(values));
     }
     Invariants.check(
         Arrays.equals(next, light.headEnds()), "a light alert has the values of its schema");
-    ByteBuffer previous = ByteBuffer.wrap(light.previous()).order(ByteOrder.LITTLE_ENDIAN);
     for (int band = 0; band < Band.values().length; band++) {
       for (Value value : Value.values()) {
-        for (int row = 0; row < values.length; row++) {
-          int at = row * PreviousDetections.ROW_BYTES + value.offset(band);
-          values[row] = value == Value.MJD ? previous.getLong(at) : previous.getInt(at);
-        }
-        columns.add(HeadColumn.pack(values, room));
+        readPrevious(light.previous(), value.offset(band), value == Value.MJD, values);
+        columns.add(packer.pack(values));
       }
     }
     return columns;
@@ -60,27 +61,46 @@ final class HeadPacker {
     while (slot.isOptional() && firstPresent < values.length && values[firstPresent] == 0) {
       firstPresent++;
     }
-    for (int row = firstPresent; row < values.length; row++) {
-      // A null repeats a neighbour's value, which makes the column no wider.
-      values[row] = slot.isOptional() && values[row] == 0 ? values[row - 1] : read(slot, row);
-    }
     if (firstPresent < values.length) {
+      read(slot, firstPresent);
       Arrays.fill(values, 0, firstPresent, values[firstPresent]);
     }
   }
 
-  private long read(HeadLayout.Slot slot, int row) {
-    int at = next[row];
-    next[row] =
-        switch (slot.encoding()) {
-          case FLOAT -> at + Float.BYTES;
-          case DOUBLE -> at + Double.BYTES;
-          case VARINT -> BinaryData.skipLong(light.heads(), at);
-        };
-    return switch (slot.encoding()) {
-      case FLOAT -> heads.getInt(at);
-      case DOUBLE -> heads.getLong(at);
-      case VARINT -> DetectionCodec.Reader.varint(light.heads(), at);
-    };
+  /** A node's compiler moves no check for null out of a loop, so they are made before it. */
+  private void read(HeadLayout.Slot slot, int firstRow) {
+    byte[] heads = requireNonNull(light.heads());
+    int[] starts = requireNonNull(next);
+    long[] column = requireNonNull(values);
+    boolean isOptional = slot.isOptional();
+    boolean isFloat = slot.encoding() == HeadLayout.Encoding.FLOAT;
+    boolean isDouble = slot.encoding() == HeadLayout.Encoding.DOUBLE;
+    long value = 0;
+    for (int row = firstRow; row < column.length; column[row++] = value) {
+      int at = starts[row];
+      if (isOptional && column[row] == 0) {
+        continue; // A null repeats a neighbour's value, which makes the column no wider.
+      }
+      if (isFloat) {
+        value = (int) INT.get(heads, at);
+        starts[row] = at + Float.BYTES;
+      } else if (isDouble) {
+        value = (long) LONG.get(heads, at);
+        starts[row] = at + Double.BYTES;
+      } else if (heads[at] >= 0) {
+        value = heads[at] >> 1 ^ -(heads[at] & 1);
+        starts[row] = at + 1;
+      } else {
+        value = DetectionCodec.Reader.varint(heads, at);
+        starts[row] = DetectionCodec.Reader.endOfVarint(heads, at);
+      }
+    }
+  }
+
+  private static void readPrevious(byte[] previous, int offset, boolean isDouble, long[] column) {
+    requireNonNull(previous);
+    for (int row = 0, at = offset; row < column.length; row++, at += PreviousDetections.ROW_BYTES) {
+      column[row] = isDouble ? (long) LONG.get(previous, at) : (int) INT.get(previous, at);
+    }
   }
 }

@@ -1,5 +1,6 @@
 package skytile.heads;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -76,10 +77,18 @@ public final class HeadPage {
     if (rows.length == size) {
       return packed();
     }
-    byte[] room = HeadColumn.room(rows.length);
+    IntArrayList bounds = new IntArrayList();
+    for (int from = 0, to = 1; to <= rows.length; to++) {
+      if (to == rows.length || rows[to] > rows[to - 1] + 1) {
+        bounds.add(rows[from]);
+        bounds.add(rows[to - 1] + 1);
+        from = to;
+      }
+    }
+    int[] runs = bounds.toIntArray();
     return new Packed(
         rows.length,
-        IntStream.range(0, columns.length).mapToObj(it -> column(it).select(rows, room)).toList());
+        IntStream.range(0, columns.length).mapToObj(it -> column(it).select(rows, runs)).toList());
   }
 
   public long heapBytes() {

@@ -60,16 +60,20 @@ public record AlertKeys(long[] objectIds, long[] alertIds, int[] curveBytes) {
         heads.enqueue(new Next(lists.get(list), list));
       }
     }
-    for (int row = 0; row < size; row++) {
-      Next head = heads.first();
-      merged.objectIds()[row] = head.objectId;
-      merged.alertIds()[row] = head.alertId;
-      merged.curveBytes()[row] = head.rows.curveBytes()[head.row];
-      listOfRow[row] = head.list;
-      if (head.next()) {
-        heads.changed();
-      } else {
-        heads.dequeue();
+    // Shards take turns by whole tiles, so a list mostly gives a run of rows.
+    for (int row = 0; row < size; ) {
+      Next head = heads.dequeue();
+      Next rival = heads.isEmpty() ? null : heads.first();
+      boolean hasMore;
+      do {
+        merged.objectIds[row] = head.objectId;
+        merged.alertIds[row] = head.alertId;
+        merged.curveBytes[row] = head.rows.curveBytes[head.row];
+        listOfRow[row++] = head.list;
+        hasMore = head.next();
+      } while (hasMore && (rival == null || head.compareTo(rival) < 0));
+      if (hasMore) {
+        heads.enqueue(head);
       }
     }
     return merged;

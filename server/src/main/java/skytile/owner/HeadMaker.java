@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -42,8 +43,14 @@ import skytile.world.Unavailable;
 final class HeadMaker {
   private static final Logger LOG = LoggerFactory.getLogger(HeadMaker.class);
 
-  /** Keeps the threads busy while a page waits for its slowest shard. */
-  private static final int PAGES_AT_ONCE = 4;
+  /** Keeps the threads busy while a walk waits for its slowest shard. */
+  private static final int WALKS_AT_ONCE = 4;
+
+  /**
+   * A walk reads whole leaves and blocks, which the rows of neighbouring pages lie in too. So more
+   * pages cost less for each, but the first of them comes later.
+   */
+  private static final int MOST_PAGES_A_WALK = 5;
 
   private static final int MOST_PAGE_ROWS = 8192;
   private static final int LEAST_PAGE_ROWS = 256;
@@ -88,7 +95,7 @@ final class HeadMaker {
   private CompletableFuture<Void> lastJob = DONE;
 
   /** Only the job whose turn it is uses it. */
-  private final Deque<CompletableFuture<?>> lastPages = new ArrayDeque<>();
+  private final Deque<CompletableFuture<?>> lastWalks = new ArrayDeque<>();
 
   HeadMaker(
       HeadLog log,
@@ -104,7 +111,7 @@ final class HeadMaker {
     this.recipes = recipes;
     this.isLive = isLive;
     pool = source.poolForAll(isLive);
-    crew = source.newCrew(isLive, PAGES_AT_ONCE * AlertSource.WIDE_CREW);
+    crew = source.newCrew(isLive, WALKS_AT_ONCE * AlertSource.WIDE_CREW);
     coldCrew = source.newCrew(isLive, Math.max(3, Runtime.getRuntime().availableProcessors() / 2));
   }
 
@@ -277,33 +284,40 @@ final class HeadMaker {
       if (page == count) {
         return DONE;
       }
-      CompletableFuture<?> room = lastPages.size() < PAGES_AT_ONCE ? DONE : lastPages.remove();
+      CompletableFuture<?> room = lastWalks.size() < WALKS_AT_ONCE ? DONE : lastWalks.remove();
       return room.thenComposeAsync(
           _ -> {
-            lastPages.add(start(page));
-            return startFrom(page + 1);
+            int walks = Math.ceilDiv(count - page, mostPagesFrom(page));
+            int end = page + Math.ceilDiv(count - page, walks);
+            lastWalks.add(start(page, end));
+            return startFrom(end);
           },
           pool);
     }
 
-    /** It does not fail, and whatever happens, the page's readers stop waiting. */
-    private CompletableFuture<?> start(int page) {
-      return CompletableFuture.completedFuture(page)
-          .thenCompose(this::make)
-          .handle(
-              (made, failure) -> {
-                report(last.id(), failure);
-                if (failure == null) {
-                  draft.put(page, made);
-                } else {
-                  draft.lose(page, failure);
-                }
-                return null;
-              });
+    /** A set begins with single pages, unless later exposures are waiting. */
+    private int mostPagesFrom(int page) {
+      boolean isBehind = shards.register().end().exposureId() > last.id();
+      return isCold ? 1 : Math.clamp(isBehind ? count : page, 1, MOST_PAGES_A_WALK);
     }
 
-    private CompletableFuture<HeadPage> make(int page) {
-      var orders = new HeadOrders(keys.between(firstRow(page), firstRow(page + 1)), charter.get());
+    /** It does not fail, and whatever happens, the pages' readers stop waiting. */
+    private CompletableFuture<?> start(int from, int to) {
+      CompletableFuture<IntFunction<HeadPage>> walked = Futures.attempt(() -> walk(from, to));
+      return Futures.all(
+          IntStream.range(from, to)
+              .mapToObj(
+                  page ->
+                      walked
+                          .thenApplyAsync(packer -> packer.apply(page), pool)
+                          .handle((made, failure) -> end(page, made, failure)))
+              .toList());
+    }
+
+    /** Gives what packs each of these pages. */
+    private CompletableFuture<IntFunction<HeadPage>> walk(int from, int to) {
+      int first = firstRow(from);
+      var orders = new HeadOrders(keys.between(first, firstRow(to)), charter.get());
       return source
           .workOutHeads(orders.all(), recipe, isLive, STAYS, isCold ? coldCrew : crew)
           .thenApplyAsync(
@@ -314,9 +328,24 @@ final class HeadMaker {
                 if (!shards.register().continues(Lineage.of(last))) {
                   throw new Unavailable("the history has changed");
                 }
-                return orders.pack(recipe, built.answers());
+                return page ->
+                    orders.pack(
+                        recipe,
+                        built.answers(),
+                        firstRow(page) - first,
+                        firstRow(page + 1) - first);
               },
               pool);
+    }
+
+    private boolean end(int page, HeadPage made, @Nullable Throwable failure) {
+      report(last.id(), failure);
+      if (failure == null) {
+        draft.put(page, made);
+      } else {
+        draft.lose(page, failure);
+      }
+      return failure == null;
     }
   }
 }

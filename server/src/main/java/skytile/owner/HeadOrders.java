@@ -50,12 +50,20 @@ final class HeadOrders {
 
   /** There is an answer for each shard. */
   HeadPage pack(Recipe recipe, List<Built> answers) {
+    return pack(recipe, answers, 0, keys.size());
+  }
+
+  /** The same of a range of its rows. */
+  HeadPage pack(Recipe recipe, List<Built> answers, int from, int to) {
     Alerts[] byShard = new Alerts[rowsOfShard.lastKey() + 1];
     answers.forEach(built -> byShard[built.shard()] = built.alerts());
     int[] next = new int[byShard.length];
-    LightAlerts light = new LightAlerts(keys.size());
-    for (int row = 0; row < keys.size(); row++) {
-      light.put(row, byShard[shardOfRow[row]], next[shardOfRow[row]]++);
+    for (int row = 0; row < from; row++) {
+      next[shardOfRow[row]]++;
+    }
+    LightAlerts light = new LightAlerts(to - from);
+    for (int row = from; row < to; row++) {
+      light.put(row - from, byShard[shardOfRow[row]], next[shardOfRow[row]]++);
     }
     return HeadPage.of(recipe.schema(), light.finish());
   }

@@ -118,12 +118,14 @@ public record Heads(AlertKeys keys, Recipe recipe, byte[] bytes, int[] ends) {
 
   private void join(Histories histories, Withdrawals withdrawals, AlertBytes.Builder out) {
     byte[] room = ByteArrays.EMPTY_ARRAY;
-    for (int next = 0; next < keys.size(); next++) {
-      int row = next;
+    for (int row = 0; row < keys.size(); row++) {
       LightAlert light = alert(row);
       ByteBuffer alert = out.begin(light.mostWholeBytes());
       if (light.nWithdrawn() == 0) {
-        light.writeWith(ByteArrays.EMPTY_ARRAY, () -> histories.write(row, alert), alert);
+        if (light.writeUpToRecords(ByteArrays.EMPTY_ARRAY, alert)) {
+          histories.write(row, alert);
+        }
+        alert.put((byte) 0);
       } else {
         // The list comes before the records that it is made from.
         room = ByteArrays.grow(room, light.mostWholeBytes(), 0);

@@ -2,7 +2,6 @@ package skytile.owner;
 
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -10,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAccumulator;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import skytile.alert.Alerts;
 import skytile.alert.LightAlerts;
@@ -47,56 +45,77 @@ final class Owner {
   /** Some light alerts of one shard. It blocks. */
   Alerts heads(int shard, Reading reading, AlertKeys rows) {
     StoreTag tag = tagOf(shard, reading.store());
-    Draft draft = new Draft(rows);
     newest.accumulate(rows.lastExposure());
     // A state that has gone past an alert stays as it is, for the alerts to come.
     AlertKeys passed = rows.exposureId(0) < newest.get() ? hot.passed(tag, rows) : AlertKeys.NONE;
+    Draft draft = new Draft(rows);
     if (passed.size() > 0) {
       draft.add(passed, walk(tag, reading, passed, null));
     }
     AlertKeys lacking = draft.lacking();
-    if (lacking.size() > 0) {
-      long[] objects = lacking.objects();
-      @Nullable ObjectState[] states = hot.take(tag, objects);
-      AlertKeys rest = advance(reading, lacking, states, draft);
-      try {
-        if (rest.size() > 0) {
-          walk(tag, reading, rest, objects, states, draft);
+    long[] objects = lacking.objects();
+    @Nullable ObjectState[] states = hot.take(tag, objects);
+    AlertKeys rest = lacking.size() == 0 ? lacking : advance(reading, lacking, states, draft);
+    try {
+      if (rest.size() > 0) {
+        Alerts walked = walk(tag, reading, rest, keeper(rest, objects, states));
+        if (rest.size() == rows.size()) {
+          return walked;
         }
-      } finally {
-        hot.offer(tag, states);
+        draft.add(rest, walked);
       }
+    } finally {
+      hot.offer(tag, states);
     }
-    return draft.found.finish();
+    return draft.found().finish();
   }
 
   /** Some alerts, which are worked out in any order. */
   private static final class Draft {
-    final AlertKeys rows;
-    final LightAlerts found;
-    private final Long2IntOpenHashMap rowOf;
+    private final AlertKeys rows;
+
+    /** Most often all rows are walked at once, and then it is never made. */
+    private @Nullable LightAlerts found;
+
+    private int likelyRow;
 
     Draft(AlertKeys rows) {
       this.rows = rows;
-      found = new LightAlerts(rows.size());
-      rowOf = new Long2IntOpenHashMap(rows.alertIds(), IntStream.range(0, rows.size()).toArray());
+    }
+
+    LightAlerts found() {
+      if (found == null) {
+        found = new LightAlerts(rows.size());
+      }
+      return found;
     }
 
     AlertKeys lacking() {
-      return rows.where(row -> !found.has(row));
+      return found == null ? rows : rows.where(row -> !found().has(row));
     }
 
     /** A state also gives the alerts on its way, which nobody has asked for. */
-    void add(long alertId, byte[] bytes, int from, int to, byte[] previous) {
-      if (rowOf.containsKey(alertId)) {
-        found.put(rowOf.get(alertId), bytes, from, to, previous, 0);
+    void add(long objectId, long alertId, byte[] bytes, int length, byte[] previous) {
+      int row = rowOf(objectId, alertId);
+      if (row >= 0) {
+        found().put(row, bytes, 0, length, previous, 0);
       }
     }
 
     void add(AlertKeys keys, Alerts light) {
       for (int row = 0; row < keys.size(); row++) {
-        found.put(rowOf.get(keys.alertIds()[row]), light, row);
+        found().put(rowOf(keys.objectIds()[row], keys.alertIds()[row]), light, row);
       }
+    }
+
+    private int rowOf(long objectId, long alertId) {
+      int row = has(likelyRow, alertId) ? likelyRow : rows.firstFrom(objectId, alertId);
+      likelyRow = row + 1;
+      return has(row, alertId) ? row : -1;
+    }
+
+    private boolean has(int row, long alertId) {
+      return row < rows.size() && rows.alertIds()[row] == alertId;
     }
   }
 
@@ -150,30 +169,27 @@ final class Owner {
     return draft.lacking();
   }
 
-  private void walk(
-      StoreTag tag,
-      Reading reading,
-      AlertKeys rows,
-      long[] objects,
-      @Nullable ObjectState[] states,
-      Draft draft) {
+  /** Puts the new states of the rows' objects in the place of those that they had. */
+  private ObjectState.Keeper keeper(
+      AlertKeys rows, long[] objects, @Nullable ObjectState[] states) {
     // One that could not give its alert will never get past it.
-    for (long objectId : rows.objectIds()) {
-      states[Arrays.binarySearch(objects, objectId)] = null;
+    long[] walked = rows.objects();
+    for (int at = 0; at < objects.length; at++) {
+      if (states[at] != null && Arrays.binarySearch(walked, objects[at]) >= 0) {
+        states[at] = null;
+      }
     }
-    var keeper =
-        new ObjectState.Keeper() {
-          @Override
-          public boolean wants(long objectId, int detections) {
-            return hot.wants(objectId, detections);
-          }
+    return new ObjectState.Keeper() {
+      @Override
+      public boolean wants(long objectId, int detections) {
+        return hot.wants(objectId, detections);
+      }
 
-          @Override
-          public void take(ObjectState state) {
-            states[Arrays.binarySearch(objects, state.objectId())] = state;
-          }
-        };
-    draft.add(rows, walk(tag, reading, rows, keeper));
+      @Override
+      public void take(ObjectState state) {
+        states[Arrays.binarySearch(objects, state.objectId())] = state;
+      }
+    };
   }
 
   private Alerts walk(

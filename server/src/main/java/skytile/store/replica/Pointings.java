@@ -113,7 +113,9 @@ public final class Pointings {
         || parts.stream().anyMatch(part -> part.field().pointing().equals(pointing))) {
       return;
     }
-    shards.keeper().sky().prepare(pointing.cone());
+    if (hasTimeToSpare) {
+      shards.keeper().sky().prepare(pointing.cone());
+    }
     Field field =
         new Field(
             pointing,
