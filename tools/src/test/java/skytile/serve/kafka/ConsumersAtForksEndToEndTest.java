@@ -16,12 +16,14 @@ import org.junit.jupiter.api.io.TempDir;
 import skytile.cli.CommandRun;
 import skytile.client.Client;
 import skytile.node.TestCluster;
+import skytile.node.TestMirror;
 import skytile.world.FolderDisk;
 import skytile.world.LongRun;
 
 /**
- * A survey is restored three times under five clients that keep running, and one that stops and
- * keeps its own offsets. No offset may name two alerts, and nobody may skip one.
+ * A survey is restored four times and then promoted from a mirror, under five clients that keep
+ * running, and one that stops and keeps its own offsets. No offset may name two alerts, and nobody
+ * may skip one.
  */
 @LongRun
 class ConsumersAtForksEndToEndTest {
@@ -44,7 +46,8 @@ class ConsumersAtForksEndToEndTest {
     StockConsumer.installPythonClients();
     cluster = TestCluster.start(dir.resolve("cluster"), 1, Map.of("shards", "4"));
     brokers = StarField.addressesOf(cluster.local().urls());
-    try (Client client = cluster.client()) {
+    try (Client client = cluster.client();
+        TestMirror mirror = new TestMirror(dir.resolve("mirror"))) {
       field = new StarField(client, 60);
       for (String name : StockConsumer.CLIENTS) {
         live.add(new StockConsumer(name, brokers, "alerts", dir).start());
@@ -58,6 +61,11 @@ class ConsumersAtForksEndToEndTest {
       field.expose(3, 40);
       withdraw(client, 4);
       run("backup", dir.resolve("late"));
+      field.expose(1, 45);
+      mirror.start(cluster.local().urls());
+      mirror.awaitReady();
+      assertThat(Kcat.toEnd(mirror.url().getAuthority(), "-C", "-t", "alerts")).hasSize(6 * 60);
+      mirror.kill();
       String cursor = client.json("/v1/notices").required("next").asText();
 
       restore("early", 2);
@@ -81,6 +89,25 @@ class ConsumersAtForksEndToEndTest {
       restore("late", 5);
       exposeAndRead(1, 70);
       assertThat(kindsAfter(client, cursor)).containsExactly("withdrawal", "fork");
+    }
+
+    // Nobody has read the first history's exposure 6, and the mirror has heard of no fork.
+    cluster.close();
+    Path heir = dir.resolve("heir");
+    CommandRun.succeeding(
+        heir,
+        "promote",
+        dir.resolve("mirror"),
+        "--reopen",
+        "--set=warm-up=false",
+        "--set=marks-dir=marks",
+        "--base-port=" + cluster.local().urls().getFirst().getPort());
+    cluster = TestCluster.open(heir);
+    cluster.local().start();
+    try (Client client = cluster.client()) {
+      field = new StarField(client, 60);
+      field.goBackTo(6);
+      exposeAndRead(1, 80);
     }
     Map<List<Long>, ByteBuffer> named = new HashMap<>();
     for (Kcat.Read it :

@@ -3,6 +3,7 @@ package skytile.serve.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -10,23 +11,29 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.apache.kafka.clients.admin.Admin;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import skytile.cli.CommandRun;
+import skytile.cli.FarSites;
 import skytile.client.Client;
+import skytile.client.Endpoints;
 import skytile.node.TestCluster;
+import skytile.node.settings.Settings;
 import skytile.world.Await;
 import skytile.world.LongRun;
 
 /**
  * Five stock clients read while exposures keep coming and nodes fail. It prints their pauses, and
  * holds those to the minute. On cores that nothing else uses, {@code -Dskytile.quiet=true} holds
- * them to the manual's 5 s after a kill and 15 s after a freeze.
+ * them to the manual's 5 s after a kill and 15 s after a freeze or a cut.
  */
 @LongRun
 class ConsumersUnderFaultsEndToEndTest {
   private static final boolean IS_QUIET = Boolean.getBoolean("skytile.quiet");
+  private static final List<String> HOSTS = List.of("a.test", "b.test", "c.test");
 
   private interface Fault {
     void deal(int node) throws IOException, InterruptedException;
@@ -34,9 +41,11 @@ class ConsumersUnderFaultsEndToEndTest {
 
   @TempDir private Path dir;
   private final List<StockConsumer> consumers = new ArrayList<>();
+  private final List<Process> nodes = new ArrayList<>();
 
   @AfterEach
-  void killConsumers() {
+  void killAll() {
+    nodes.forEach(node -> node.destroyForcibly().onExit().join());
     consumers.forEach(StockConsumer::close);
   }
 
@@ -63,12 +72,15 @@ class ConsumersUnderFaultsEndToEndTest {
         field.expose(1, 30);
         awaitAll(field);
       }
-      int frozen = leader(client);
-      strike(field, frozen, cluster::pause, "frozen leader", 15);
-      cluster.resume(frozen);
-      cluster.local().awaitReady(frozen);
-      field.expose(1, 30);
-      awaitAll(field);
+      for (boolean strikesLeader : List.of(true, false)) {
+        int node = (leader(client) + (strikesLeader ? 0 : 1)) % 3;
+        strike(
+            field, node, cluster::pause, strikesLeader ? "frozen leader" : "frozen follower", 15);
+        cluster.resume(node);
+        cluster.local().awaitReady(node);
+        field.expose(1, 30);
+        awaitAll(field);
+      }
 
       Map<String, Integer> had = new HashMap<>();
       awaitNoLag(cluster);
@@ -87,6 +99,67 @@ class ConsumersUnderFaultsEndToEndTest {
           .as("each goes on from its commits")
           .allMatch(it -> it.records().size() == had.get(it.toString()) + 60);
     }
+  }
+
+  /** The node can still be reached by consumers, and must send them away by itself. */
+  @Test
+  void theyGetJustWhatTheStreamHasWhileANodeIsCutOffFromItsPeers() throws Exception {
+    StockConsumer.installPythonClients();
+    try (FarSites sites = new FarSites(HOSTS, Duration.ZERO);
+        Client client = new Client(startAt(sites))) {
+      StarField field = new StarField(client, 60);
+      field.expose(1, 30);
+      awaitAllWell(client);
+      for (String name : StockConsumer.CLIENTS) {
+        consumers.add(
+            new StockConsumer(
+                    name, StarField.addressesOf(client.endpoints().nodes()), "alerts", dir)
+                .start());
+      }
+      field.expose(2, 30);
+      awaitAll(field);
+      for (boolean strikesLeader : List.of(false, true)) {
+        int node = (leader(client) + (strikesLeader ? 0 : 1)) % 3;
+        strike(field, node, sites::cutOff, strikesLeader ? "cut leader" : "cut follower", 15);
+        sites.heal();
+        awaitAllWell(client);
+        field.expose(1, 30);
+        awaitAll(field);
+      }
+    }
+  }
+
+  private static void awaitAllWell(Client client) throws InterruptedException {
+    Await.passing(
+        StarField.PATIENCE,
+        () -> assertThat(client.json("/v1/status").required("problems")).isEmpty());
+  }
+
+  private Endpoints startAt(FarSites sites) throws IOException, InterruptedException {
+    Path cluster = dir.resolve("cluster");
+    CommandRun.succeeding(
+        cluster,
+        "cluster",
+        "plan",
+        "--set=warm-up=false",
+        "--set=marks-dir=marks",
+        "--set=https=false",
+        HOSTS.get(0),
+        HOSTS.get(1),
+        HOSTS.get(2));
+    List<URI> urls = new ArrayList<>();
+    for (int id = 0; id < HOSTS.size(); id++) {
+      Path file = cluster.resolve("node-" + id + "/node.properties");
+      String address = sites.address(id) + ":" + FarSites.PORT;
+      Settings.read(file).with(Map.of("listen", HOSTS.get(id), "kafka-address", address)).write();
+      ProcessBuilder found = CommandRun.process("cluster", "found", "--settings", file.toString());
+      assertThat(sites.besideAll(dir, found).start().waitFor()).isZero();
+      ProcessBuilder node = CommandRun.process("node", "--settings", file.toString());
+      node.redirectErrorStream(true).redirectOutput(dir.resolve("node-" + id + ".log").toFile());
+      nodes.add(sites.at(id, dir, node).start());
+      urls.add(URI.create("http://" + address));
+    }
+    return new Endpoints(urls, Endpoints.ofDirectory(cluster).token(), Optional.empty());
   }
 
   /** Exposures go on until every consumer has had some of each partition from after the fault. */
