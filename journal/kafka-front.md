@@ -116,6 +116,7 @@ A group is stored as `LOGIN/ID`, so logins cannot reach each other's groups. All
 | requests in memory | their bytes while they arrive, and 64 times that once decoded | Stalled or greedy clients are evicted |
 | a fetch | 8 MiB, and a wait of 30 s | It is answered with what it has |
 | unsent answers | the share of that name | A fetch stops early. Stalled clients are evicted |
+| read-ahead | 256 KiB a partition, and 64 MiB in all | Each holds 16 KiB. Counting it among unsent answers lost on paper: it could fill the room that a fetch needs to drain it |
 | one alert | half of that share | `MESSAGE_TOO_LARGE`. It is never skipped |
 | a group | 1,024 members, and 256 KiB for their record | The coordinator refuses |
 | a login's stored groups, and its pace of joins and commits | in the manual | Refused or delayed before the coordinator sees it |
@@ -140,8 +141,8 @@ Notices could not be derived from the ledger's state: a withdrawal has no place 
 | check | result |
 | --- | --- |
 | The model of offsets: forks, restores, topics made again, copied pages, power cuts and rot | The suite's 150 seeds pass, and so did 5,000. In its first form, four planted faults failed 109, 91, 39 and 4 of the 150 |
-| Java, kcat, confluent-kafka 2.3, kafka-python 2.3 and aiokafka 0.10 against the HTTP stream, through faults and four restores | Each has every alert, and no offset names two. kafka-python 2.0.2 hands out each marker as a record. aiokafka 0.7.2 once hung in `stop()`, and 0.10 has not |
-| The longest pause of those five, with three nodes on busy cores | 1.4 to 1.8 s if the leader is killed, 2.4 to 4.0 s if a follower is, 3.0 to 7.2 s if the leader freezes, and 1.7 to 4.2 s if it is cut off from its peers. The cut was made once by hand, with `nft` |
+| Java, kcat, confluent-kafka 2.3, kafka-python 2.3 and aiokafka 0.10 against the HTTP stream, through faults, four restores and a promotion | Each has every alert, and no offset names two. kafka-python 2.0.2 hands out each marker as a record. aiokafka 0.7.2 once hung in `stop()`, and 0.10 has not |
+| The longest pause of those five, with three nodes on busy cores | 1.4 to 1.8 s if the leader is killed, 1.4 to 4.0 s if a follower is, and 2.0 to 7.2 s if the leader freezes. In one run each, 3.6 to 5.7 s if a follower freezes, 3.3 to 4.9 s if the leader is cut off from its peers, and 4.1 to 4.9 s if a follower is |
 | `kafka-consumer-groups` | The lag is 0 after 1,000 exposures that pass nothing, and then exactly the 200 alerts that follow |
 | MirrorMaker 2 (4.4) into a real broker, by hand and without TLS | The first copies are the stream's, through kills of the leader, the broker and MirrorMaker |
 
@@ -174,7 +175,7 @@ A mirror is upgraded before its cluster, so it serves a survey that has no timel
 
 - **A flood is not shown to cost others under a tenth.** `GroupsBench` with `-Dskytile.flood=true` adds a group without limits, whose 20 consumers replay `alerts` and commit after each poll. It did not end in the 100 s that it was given, where the plain run takes 80, and nearly twice the processor time was used. Replays and requests need a fair share by group, and not only the limits that an operator sets.
 - **Kafka's own 13 core-seconds an exposure stay open.** Once HTTP is as fast as it was, the ratio will miss again. Each partition is a stream of its own, so 300 groups are 2,400 streams. One reader for a connection's partitions of a topic should cut the median wait. A fetch also waits until its exposure is counted.
-- A partition's read-ahead of 256 KiB counts in no share of memory. Requests run at the priority of queries. Batches are not compressed.
+- Requests run at the priority of queries. Batches are not compressed.
 - A watchlist or region must fit in 250 KiB once deflated, which is about 15,000 positions. Topics have no `matches=true` and no catalogues.
-- A mirror does not serve groups' topics, and a promoted mirror's own topics must be set again.
-- Untested: an alert so long that it is read in parts, a follower that is frozen or cut off, and MirrorMaker over TLS. The suite holds pauses only to the minute, unless `-Dskytile.quiet=true` is given.
+- A mirror does not serve groups' topics, since the contract asks it only for `alerts`, and a promoted mirror's own topics must be set again.
+- Untested: an alert so long that it is read in parts and MirrorMaker over TLS. The suite holds pauses only to the minute, unless `-Dskytile.quiet=true` is given.

@@ -211,7 +211,7 @@ public final class SurveyFollower {
   }
 
   public Subscriptions subscriptions() {
-    return new StreamSubscriptions(streams);
+    return new StreamSubscriptions(streams, MemoryShare.KAFKA_READ_AHEAD.bytes());
   }
 
   public Feed feed() {

@@ -39,6 +39,8 @@ class SubscriptionsTest {
   private static final WantedAlerts ALL =
       new WantedAlerts(Optional.empty(), StreamPart.WHOLE, true);
 
+  private static final int SHARE_BYTES = 512 << 10;
+
   private final Site site = Site.where(it -> it.machines.size() == 3);
   private final Map<Long, byte[]> pushedBytes = new HashMap<>();
   private long last;
@@ -98,6 +100,29 @@ class SubscriptionsTest {
     assertThat(ready.items().stream().mapToLong(PulledAlert::length).sum())
         .isBetween(256L << 10, 257L << 10);
     assertThat(ready.items().size() + drain(pull, new SplittableRandom(1)).size()).isEqualTo(4000);
+  }
+
+  @Test
+  void callersThatTakeNothingHoldLittleMoreThanTheShareAndGiveItBack() {
+    site.timeline.rest(Duration.ofSeconds(30));
+    IntStream.range(0, 8).forEach(_ -> expose(500));
+    Subscriptions shared = open(CompletableFuture::completedFuture);
+    for (int round = 0; round < 2; round++) {
+      List<Pull<PulledAlert>> pulls =
+          IntStream.range(0, 10)
+              .mapToObj(_ -> open(_ -> shared.alerts(ALL, 1, 0, Holder.NODE)))
+              .toList();
+      site.timeline.rest(Duration.ofSeconds(60));
+
+      List<List<PulledAlert>> held =
+          pulls.stream().map(it -> it.take(Long.MAX_VALUE).items()).toList();
+
+      assertThat(held.stream().flatMap(List::stream).mapToLong(PulledAlert::length).sum())
+          .isBetween((long) SHARE_BYTES, SHARE_BYTES + 10 * (17L << 10));
+      assertThat(held.getLast().size() + drain(pulls.getLast(), new SplittableRandom(1)).size())
+          .isEqualTo(4000);
+      pulls.forEach(Pull::close);
+    }
   }
 
   @Test
@@ -165,7 +190,8 @@ class SubscriptionsTest {
   private <T> CompletableFuture<T> ask(Function<Subscriptions, CompletableFuture<T>> request) {
     Site.Machine node = site.machines.get(1);
     CompletableFuture<T> answer =
-        CompletableFuture.completedFuture(new StreamSubscriptions(node.services.streams()))
+        CompletableFuture.completedFuture(
+                new StreamSubscriptions(node.services.streams(), SHARE_BYTES))
             .thenComposeAsync(request, node.life);
     site.timeline.runUntil(answer::isDone, Duration.ofMinutes(1));
     return answer;

@@ -7,13 +7,10 @@ import skytile.publish.stream.OpenStream;
 
 /** Copies a stream's alerts to the heap, so that a slow caller pins nothing that is shared. */
 final class AlertPull extends PullBuffer<PulledAlert> {
-  /** The heap that one pull may hold, but for its last alert. */
-  private static final int AHEAD_BYTES = 256 << 10;
-
   private final OpenStream stream;
 
-  AlertPull(OpenStream stream) {
-    super(stream, AHEAD_BYTES);
+  AlertPull(OpenStream stream, PullMemory ahead) {
+    super(stream, ahead);
     this.stream = stream;
   }
 

@@ -13,7 +13,6 @@ import skytile.world.Bisection;
 
 /** Counts a stream's alerts by exposure and part. */
 final class CountPull extends PullBuffer<PartCounts> implements KeySubscriber {
-  private static final int AHEAD_BYTES = 64 << 10;
   private static final int EXPOSURE_BYTES = 512;
 
   /** Any of the parts, as this survey divides its objects. */
@@ -23,8 +22,8 @@ final class CountPull extends PullBuffer<PartCounts> implements KeySubscriber {
   private List<DecidedExposure> expected = List.of();
   private Optional<DecidedExposure> counted = Optional.empty();
 
-  CountPull(OpenStream stream, StreamPart first) {
-    super(stream, AHEAD_BYTES);
+  CountPull(OpenStream stream, StreamPart first, PullMemory ahead) {
+    super(stream, ahead);
     division = stream.inSurvey(first);
     counts = new int[first.count()];
   }

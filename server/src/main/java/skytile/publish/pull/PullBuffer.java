@@ -16,18 +16,23 @@ abstract class PullBuffer<T> implements Pull<T>, Subscriber {
   private record Held<T>(T item, long exposureId, long bytes) {}
 
   private final OpenStream stream;
-  private final long aheadBytes;
+  private final PullMemory ahead;
   private final Deque<Held<T>> held = new ArrayDeque<>();
   private long heldBytes;
+
+  /** Those of the last batch, which its taker holds until it takes the next. */
+  private long takenBytes;
+
+  private boolean isClosed;
   private long pushedThrough;
   private long takenThrough;
   private @Nullable Throwable failure;
   private CompletableFuture<Void> room = CompletableFuture.completedFuture(null);
   private CompletableFuture<Void> news = new CompletableFuture<>();
 
-  PullBuffer(OpenStream stream, long aheadBytes) {
+  PullBuffer(OpenStream stream, PullMemory ahead) {
     this.stream = stream;
-    this.aheadBytes = aheadBytes;
+    this.ahead = ahead;
     pushedThrough = stream.completeThrough();
     takenThrough = pushedThrough;
   }
@@ -43,7 +48,8 @@ abstract class PullBuffer<T> implements Pull<T>, Subscriber {
   synchronized boolean add(T item, long exposureId, long bytes) {
     held.add(new Held<>(item, exposureId, bytes));
     heldBytes += bytes;
-    if (heldBytes >= aheadBytes && room.isDone()) {
+    count(bytes);
+    if (heldBytes >= ahead.bytesOfOne() && room.isDone()) {
       room = new CompletableFuture<>();
     }
     return room.isDone();
@@ -86,6 +92,7 @@ abstract class PullBuffer<T> implements Pull<T>, Subscriber {
     long through;
     CompletableFuture<Void> freed;
     synchronized (this) {
+      count(-takenBytes);
       long left = mostBytes;
       while (!held.isEmpty() && (items.isEmpty() || held.element().bytes <= left)) {
         Held<T> next = held.remove();
@@ -93,10 +100,11 @@ abstract class PullBuffer<T> implements Pull<T>, Subscriber {
         heldBytes -= next.bytes;
         items.add(next.item);
       }
+      takenBytes = mostBytes - left;
       through = held.isEmpty() ? pushedThrough : held.element().exposureId - 1;
       takenThrough = Math.max(takenThrough, through);
       pushedThrough = Math.max(pushedThrough, through);
-      freed = heldBytes < aheadBytes ? room : null;
+      freed = heldBytes < ahead.bytesOfOne() ? room : null;
     }
     if (freed != null) {
       freed.complete(null);
@@ -107,6 +115,14 @@ abstract class PullBuffer<T> implements Pull<T>, Subscriber {
   @Override
   public void close() {
     stream.close();
+    synchronized (this) {
+      count(-heldBytes - takenBytes);
+      isClosed = true;
+    }
+  }
+
+  private void count(long moreBytes) {
+    ahead.count(isClosed ? 0 : moreBytes);
   }
 
   @Override

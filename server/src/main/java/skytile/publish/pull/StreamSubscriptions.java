@@ -18,8 +18,11 @@ import skytile.world.Unavailable;
 /** Serves subscriptions with the streams that HTTP has, so that both share all their work. */
 public final class StreamSubscriptions implements Subscriptions {
   private final Streams streams;
+  private final PullMemory ahead;
 
-  public StreamSubscriptions(Streams streams) {
+  /** Past so many bytes in all of them together, each pull reads only a little ahead. */
+  public StreamSubscriptions(Streams streams, long aheadBytes) {
+    ahead = new PullMemory(aheadBytes);
     this.streams = streams;
   }
 
@@ -37,7 +40,7 @@ public final class StreamSubscriptions implements Subscriptions {
                 .thenApply(Bounds::after);
     return start
         .thenCompose(bounds -> open(subscription, bounds, client))
-        .thenApply(stream -> new AlertPull(stream).start());
+        .thenApply(stream -> new AlertPull(stream, ahead).start());
   }
 
   @Override
@@ -46,7 +49,7 @@ public final class StreamSubscriptions implements Subscriptions {
     var light = new WantedAlerts(filter, StreamPart.WHOLE, false);
     StreamPart first = new StreamPart(0, parts);
     return open(light, Bounds.between(exposureId, Long.MAX_VALUE), client)
-        .thenApply(stream -> new CountPull(stream, first).start());
+        .thenApply(stream -> new CountPull(stream, first, ahead).start());
   }
 
   private CompletableFuture<OpenStream> open(WantedAlerts of, Bounds bounds, Holder client) {
