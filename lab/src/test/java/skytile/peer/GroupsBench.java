@@ -17,10 +17,8 @@ import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
-import org.apache.kafka.common.serialization.ByteBufferDeserializer;
 import org.apache.kafka.common.serialization.LongSerializer;
 import skytile.client.AlertStream;
 import skytile.client.Client;
@@ -46,13 +44,13 @@ import skytile.world.Invariants;
  *
  * <p>The arguments are {@code none}, {@code http}, {@code kafka} or {@code broker}, a scratch
  * folder, the groups, the rows of an exposure, and how many exposures to time after as many others.
- * {@code -Dskytile.flood=true} adds one more group, which takes all that it can over Kafka.
+ * {@code -Dskytile.flood=8-11} adds a {@link GroupFlood} on those cores, as if on its own machine,
+ * and {@code -Dskytile.floodMib=50} gives it that limit.
  */
 public final class GroupsBench {
   private static final Duration PATIENCE = Duration.ofMinutes(3);
   private static final int FLUXES = 4000;
   private static final int FRAME_BYTES = 5;
-  private static final int FLOODERS = 20;
 
   /** About that of an alert halfway through the timed exposures. */
   private static final int BROKERS_VALUE_BYTES = 450;
@@ -96,6 +94,7 @@ public final class GroupsBench {
   private final List<Reader> readers;
   private final int rows;
   private final int rounds;
+  private Optional<ProcessHandle> flood = Optional.empty();
 
   private GroupsBench(int groups, int rows, int rounds) {
     readers = IntStream.range(0, groups).mapToObj(it -> new Reader(Share.of(it))).toList();
@@ -128,7 +127,7 @@ public final class GroupsBench {
           cluster.urls().stream().map(URI::getAuthority).collect(Collectors.joining(","));
       for (Reader reader : readers) {
         String name = reader.share.name();
-        String token = addGroup(admin, name);
+        String token = addGroup(admin, name, 0);
         Client member = new Client(client.endpoints().withToken(token));
         if (isKafka) {
           String target =
@@ -143,8 +142,10 @@ public final class GroupsBench {
           start(() -> stream(reader, member));
         }
       }
-      if (Boolean.getBoolean("skytile.flood")) {
-        flood(brokers, loginOf("flood", addGroup(admin, "flood")));
+      String cores = System.getProperty("skytile.flood");
+      if (cores != null) {
+        String token = addGroup(admin, GroupFlood.GROUP, Integer.getInteger("skytile.floodMib", 0));
+        flood = Optional.of(GroupFlood.start(cores, brokers, token));
       }
       byte[] table = table();
       time(
@@ -242,60 +243,34 @@ public final class GroupsBench {
     return text.toString().getBytes(UTF_8);
   }
 
-  private static double coreSeconds() {
-    return ProcessHandle.current().children().mapToDouble(Servers::coreSeconds).sum();
+  private double coreSeconds() {
+    return ProcessHandle.current()
+        .children()
+        .filter(it -> !flood.equals(Optional.of(it)))
+        .mapToDouble(Servers::coreSeconds)
+        .sum();
   }
 
-  private static String addGroup(Client admin, String name) throws InterruptedException {
+  private static String addGroup(Client admin, String name, int mibPerSecond)
+      throws InterruptedException {
     var secret = new Subscription.Body("text/plain", Tokens.generate().getBytes(UTF_8));
     return admin
-        .send("POST", "/v1/admin/groups/" + name + "/add", Optional.of(secret), PATIENCE)
+        .send(
+            "POST",
+            "/v1/admin/groups/" + name + "/add?mibPerSecond=" + mibPerSecond,
+            Optional.of(secret),
+            PATIENCE)
         .succeeded()
         .json()
         .get("token")
         .asText();
   }
 
-  /**
-   * Each consumer reads the start of the whole survey again and again, and commits after each poll.
-   */
-  private static void flood(String brokers, Map<String, Object> login) {
-    for (int at = 0; at < FLOODERS; at++) {
-      Map<String, Object> settings = new HashMap<>(login);
-      settings.putAll(
-          Map.of(
-              "bootstrap.servers",
-              brokers,
-              "group.id",
-              "g" + at,
-              "max.poll.records",
-              100_000,
-              "check.crcs",
-              false));
-      start(
-          () -> {
-            try (var consumer =
-                new KafkaConsumer<>(
-                    settings, new ByteBufferDeserializer(), new ByteBufferDeserializer())) {
-              consumer.assign(
-                  IntStream.range(0, 8).mapToObj(it -> new TopicPartition("alerts", it)).toList());
-              for (int polls = 0; ; polls++) {
-                if (polls % 20 == 0) {
-                  consumer.seekToBeginning(List.of());
-                }
-                consumer.poll(Duration.ofMillis(100));
-                consumer.commitAsync();
-              }
-            }
-          });
-    }
-  }
-
   private static void start(Runnable reading) {
     Thread.ofPlatform().daemon().start(reading);
   }
 
-  private static Map<String, Object> loginOf(String name, String token) {
+  static Map<String, Object> loginOf(String name, String token) {
     return Map.of(
         "security.protocol",
         "SASL_PLAINTEXT",
