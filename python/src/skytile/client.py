@@ -325,6 +325,10 @@ class Client:
         """The survey's own columns, each with its ``name``, ``type`` and ``history``."""
         return cast(list[dict[str, Any]], self._get_any("/v1/columns", json.load)["columns"])
 
+    def catalogs(self) -> list[dict[str, Any]]:
+        """What ``near()`` can name, each with its ``name``, ``hash``, ``rows`` and ``columns``."""
+        return cast(list[dict[str, Any]], self._get_any("/v1/catalogs", json.load)["catalogs"])
+
     def make_topic(
         self,
         name: str,

@@ -17,9 +17,9 @@ def read_blocks(container: IO[bytes], *, lazy: bool) -> Iterator[Iterator[Any]]:
     blocks = fastavro.block_reader(container)
     union, matches = json.loads(blocks.metadata["avro.schema"]), None
     if union[0]["name"] == "MatchedAlert":
-        alert, matches = (field["type"] for field in union[0]["fields"])
-        union[0] = {"namespace": union[0]["namespace"]} | alert
-        matches = fastavro.parse_schema(matches)
+        alert, *beside = union[0]["fields"]
+        matches = fastavro.parse_schema(union[0] | {"fields": beside})
+        union[0] = {"namespace": union[0]["namespace"]} | alert["type"]
     entries = _entries_of(union[0]["fields"])
     if entries is None:
         yield from (map(_flat, block) for block in blocks)
@@ -29,8 +29,8 @@ def read_blocks(container: IO[bytes], *, lazy: bool) -> Iterator[Iterator[Any]]:
 
 
 def _flat(record: Any) -> Any:
-    """An alert with its matches as one more key, where it came in a record around it."""
-    return record["alert"] | {"matches": record["matches"]} if "alert" in record else record
+    """An alert with its matches as further keys, where it came in a record around it."""
+    return record.pop("alert") | record if "alert" in record else record
 
 
 def _decode(
@@ -85,5 +85,5 @@ def _split(
         else:
             raise SkytileError(f"alert {records[-1]['alertId']} has a malformed history")
         if matches and "history" in records[-1]:
-            records[-1]["matches"] = fastavro.schemaless_reader(block, matches, None)
+            records[-1] |= fastavro.schemaless_reader(block, matches, None)
     return records, histories

@@ -55,6 +55,8 @@ class Alert(TypedDict):
     history: list[Detection]
     # Only with matches=True.
     matches: NotRequired[list[Match]]
+    # Only with that and near(): by catalog, the row's number, separation and columns.
+    catalogs: NotRequired[dict[str, dict[str, float | None] | None]]
 
 
 class SkyObject(TypedDict):

@@ -35,7 +35,8 @@ class Selection(TypedDict, total=False):
     watchlist_units: str | None
     """Its units and frame, as in ``ra=deg,ICRS,radius=arcmin``."""
     matches: bool
-    """True gives each alert its ``matches``: the watchlist's cones that hold it."""
+    """True gives each alert its ``matches``: the watchlist's cones that hold it. With ``near()``
+    it also gets ``catalogs``: the row that was found in each."""
     exclude: Watchlist | None
     """A list like a watchlist, whose alerts are left out."""
     radius: Angle | None

@@ -17,12 +17,12 @@ class PackageOrderTest {
   private static final List<String> ORDER =
       List.of(
 """
-          world avro wire sky exposure coverage table table.text table.fits table.votable table.parquet table.avro table.input
+          world avro wire sky exposure coverage table table.text table.fits table.votable table.parquet table.avro table.input catalog
           association alert arrow filter adql client limit buffer cluster save.log save.rejoin
           save.raft save.files save.consumers save.ledger save.register save.access save.chips store store.block store.index store.layer store.migration.runs store.read store.write
           store.manifest store.merge store.shard store.migration.proof store.replica store.objects match decide control heads owner spool
           publish.range publish.sheet publish.chunk publish.stream publish.pull publish.offsets publish.topic publish.send publish.lookup publish.objects publish.feed follow mirror.feed mirror cluster.security cluster.transport serve.http serve.api
-          serve.backup serve.feed serve.coordinator serve.kafka serve.topics node.settings node deployment archive export telescope verify survey bench cli\
+          serve.backup serve.feed serve.coordinator serve.kafka serve.topics serve.catalogs node.settings node deployment archive export telescope verify survey bench cli\
 """
               .split("\\s"));
 

@@ -3,7 +3,9 @@ package skytile.client;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import org.apache.avro.Schema;
 import org.apache.avro.generic.GenericDatumReader;
 import org.apache.avro.generic.GenericRecord;
@@ -46,6 +48,20 @@ public sealed interface StreamEvent {
                       Optional.ofNullable(match.get("name")).map(Object::toString),
                       (double) match.get("separationArcsec")))
           .toList();
+    }
+
+    /** With matches, the rows that the filter's {@code near} found, by their catalogues. */
+    public Map<String, GenericRecord> catalogRows() {
+      Map<String, GenericRecord> rows = new TreeMap<>();
+      if (hasMatches() && schema.getField("catalogs") != null) {
+        GenericRecord all = (GenericRecord) read(schema).get("catalogs");
+        for (Schema.Field catalog : all.getSchema().getFields()) {
+          if (all.get(catalog.pos()) instanceof GenericRecord row) {
+            rows.put(catalog.name(), row);
+          }
+        }
+      }
+      return rows;
     }
 
     public long exposureId() {

@@ -11,14 +11,17 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
+import org.apache.avro.Schema;
 import org.apache.avro.io.BinaryDecoder;
 import org.apache.avro.io.DecoderFactory;
 import org.apache.commons.io.function.Uncheck;
 import org.jspecify.annotations.Nullable;
 import skytile.exposure.Band;
+import skytile.exposure.Column;
 import skytile.exposure.DetectionLayout;
 import skytile.world.Invariants;
 
@@ -60,15 +63,19 @@ public final class AlertJson {
 
   /** Turns Avro alerts that lie end to end into one line each. */
   public static byte[] lines(AlertSchema schema, byte[] alerts, int length) {
-    return lines(schema, false, alerts, length);
+    return lines(schema, false, Optional.empty(), alerts, length);
   }
 
-  /** The same, for alerts that may each be a {@link MatchedAlert}. */
-  public static byte[] lines(AlertSchema schema, boolean hasMatches, byte[] alerts, int length) {
+  /**
+   * The same, for alerts that may each be a {@link MatchedAlert}, with these rows of catalogues.
+   */
+  public static byte[] lines(
+      AlertSchema schema, boolean hasMatches, Optional<Schema> rows, byte[] alerts, int length) {
     ByteArrayOutputStream out = new ByteArrayOutputStream(GROWTH * length);
     writeLines(
         schema,
         hasMatches,
+        rows,
         alerts,
         0,
         length,
@@ -81,6 +88,7 @@ public final class AlertJson {
   public static void writeLines(
       AlertSchema schema,
       boolean hasMatches,
+      Optional<Schema> rows,
       byte[] alerts,
       int from,
       int to,
@@ -102,6 +110,10 @@ public final class AlertJson {
             });
         if (hasMatches) {
           writeMatches(json, in);
+        }
+        if (rows.isPresent()) {
+          json.writeFieldName(MatchedAlert.CATALOGS);
+          writeValue(json, in, rows.get());
         }
         json.writeEndObject();
         json.writeRaw('\n');
@@ -206,6 +218,32 @@ public final class AlertJson {
     json.writeEndArray();
   }
 
+  /** Writes the Avro rows of catalogues as an object. */
+  public static void writeRows(Schema rows, byte[] avro, OutputStream out) throws IOException {
+    try (JsonGenerator json = unfinished(out)) {
+      writeValue(json, DecoderFactory.get().binaryDecoder(avro, null), rows);
+    }
+  }
+
+  private static void writeValue(JsonGenerator json, BinaryDecoder in, Schema schema)
+      throws IOException {
+    switch (schema.getType()) {
+      case UNION -> writeValue(json, in, schema.getTypes().get(in.readIndex()));
+      case NULL -> json.writeNull();
+      case INT -> write(json, in, AlertField.Type.INT);
+      case LONG -> write(json, in, AlertField.Type.of(Column.Type.LONG));
+      case DOUBLE -> write(json, in, AlertField.Type.DOUBLE);
+      default -> {
+        json.writeStartObject();
+        for (Schema.Field field : schema.getFields()) {
+          json.writeFieldName(field.name());
+          writeValue(json, in, field.schema());
+        }
+        json.writeEndObject();
+      }
+    }
+  }
+
   /** Writes matches as elements of an array, which follow those of the earlier pages. */
   public static void writeMatches(MatchPages.Page page, OutputStream out) throws IOException {
     if (page.first() > 0) {
@@ -256,29 +294,34 @@ public final class AlertJson {
       json.writeFieldName(field.name());
       if (field.isOptional() && in.readIndex() == 0) {
         json.writeNull();
-        continue;
+      } else {
+        write(json, in, field.type());
       }
-      switch (field.type()) {
-        case ID -> json.writeString(Long.toString(in.readLong()));
-        case INT -> json.writeNumber(in.readLong());
-        case FLAGS -> json.writeNumber(Integer.toUnsignedLong(in.readInt()));
-        case BOOLEAN -> json.writeBoolean(in.readBoolean());
-        case BAND -> json.writeString(Band.ofCode(in.readInt()).letter());
-        case FLOAT -> {
-          float value = in.readFloat();
-          if (Float.isFinite(value)) {
-            json.writeNumber(value);
-          } else {
-            json.writeNull();
-          }
+    }
+  }
+
+  private static void write(JsonGenerator json, BinaryDecoder in, AlertField.Type type)
+      throws IOException {
+    switch (type) {
+      case ID -> json.writeString(Long.toString(in.readLong()));
+      case INT -> json.writeNumber(in.readLong());
+      case FLAGS -> json.writeNumber(Integer.toUnsignedLong(in.readInt()));
+      case BOOLEAN -> json.writeBoolean(in.readBoolean());
+      case BAND -> json.writeString(Band.ofCode(in.readInt()).letter());
+      case FLOAT -> {
+        float value = in.readFloat();
+        if (Float.isFinite(value)) {
+          json.writeNumber(value);
+        } else {
+          json.writeNull();
         }
-        case DOUBLE -> {
-          double value = in.readDouble();
-          if (Double.isFinite(value)) {
-            json.writeNumber(value);
-          } else {
-            json.writeNull();
-          }
+      }
+      case DOUBLE -> {
+        double value = in.readDouble();
+        if (Double.isFinite(value)) {
+          json.writeNumber(value);
+        } else {
+          json.writeNull();
         }
       }
     }

@@ -36,14 +36,20 @@ public final class MatchPages {
   private final Supplier<List<Match>> search;
   private final List<Cut> cuts = new ArrayList<>();
   private final BitSet unnamed = new BitSet(0);
+  private final byte[] rows;
   private final int size;
   private final int nameBytes;
 
   /** A reader may stall for long, so they are found again rather than kept. */
   private volatile WeakReference<List<Match>> found;
 
-  /** The search gives the same matches each time. */
-  public MatchPages(Supplier<List<Match>> search) {
+  /**
+   * The search gives the same matches each time.
+   *
+   * @param rows those of the catalogues in Avro, or no bytes if the filter names none
+   */
+  public MatchPages(Supplier<List<Match>> search, byte[] rows) {
+    this.rows = rows;
     this.search = search;
     List<Match> all = search.get();
     found = new WeakReference<>(all);
@@ -62,6 +68,10 @@ public final class MatchPages {
       cuts.add(new Cut(first, end, namesBefore, avroBytes));
     }
     nameBytes = names;
+  }
+
+  public byte[] rows() {
+    return rows;
   }
 
   public int size() {
@@ -86,7 +96,7 @@ public final class MatchPages {
         .toList();
   }
 
-  /** The whole array, as it follows an alert. */
+  /** The whole array and the rows, as they follow an alert. */
   public List<Section.Ready> asAvro() {
     List<Section.Ready> all =
         new ArrayList<>(sections((page, out) -> MatchedAlert.writeItems(page.matches(), out)));
@@ -94,6 +104,7 @@ public final class MatchPages {
       all.addFirst(Section.avroCount(size));
     }
     all.add(Section.avroCount(0));
+    all.add(new Section.Bytes(rows));
     return all;
   }
 

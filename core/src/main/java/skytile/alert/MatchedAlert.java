@@ -18,7 +18,10 @@ import org.apache.commons.lang3.ArrayUtils;
 import skytile.exposure.DetectionCodec;
 import skytile.sky.Vector;
 
-/** An alert's Avro bytes, unchanged, and after them the cones of a watchlist that hold it. */
+/**
+ * An alert's Avro bytes, unchanged, then the cones of a watchlist that hold it, and last, if its
+ * filter names catalogues, their rows.
+ */
 public final class MatchedAlert {
   /** A cone, by its row in the watchlist, from 0. */
   public record Match(int row, Optional<String> name, double separationArcsec) {
@@ -38,6 +41,8 @@ public final class MatchedAlert {
   /** An alert's Avro bytes, with matches that have not been written. */
   public record Apart(byte[] alert, MatchPages matches) {}
 
+  public static final String CATALOGS = "catalogs";
+
   private static final Schema MATCH =
       SchemaBuilder.record("skytile.Match")
           .fields()
@@ -48,15 +53,15 @@ public final class MatchedAlert {
 
   private MatchedAlert() {}
 
-  /** A record of the alert and its matches. */
-  public static Schema around(Schema alert) {
-    return withMatches(Stream.of(new Schema.Field("alert", alert)));
+  /** A record of the alert, its matches, and any rows of catalogues. */
+  public static Schema around(Schema alert, Optional<Schema> rows) {
+    return withMatches(Stream.of(new Schema.Field("alert", alert)), rows);
   }
 
-  /** The same bytes as one record, in which the matches are the alert's last field. */
-  public static Schema flat(Schema alert) {
+  /** The same bytes as one record, in which those are the alert's last fields. */
+  public static Schema flat(Schema alert, Optional<Schema> rows) {
     return withMatches(
-        alert.getFields().stream().map(field -> new Schema.Field(field, field.schema())));
+        alert.getFields().stream().map(field -> new Schema.Field(field, field.schema())), rows);
   }
 
   /** Adds the matches of the alert's detection. */
@@ -112,9 +117,12 @@ public final class MatchedAlert {
     return Vector.of(detection.ra(), detection.dec());
   }
 
-  private static Schema withMatches(Stream<Schema.Field> fields) {
-    Schema.Field matches = new Schema.Field("matches", Schema.createArray(MATCH));
+  private static Schema withMatches(Stream<Schema.Field> fields, Optional<Schema> rows) {
+    Stream<Schema.Field> beside =
+        Stream.concat(
+            Stream.of(new Schema.Field("matches", Schema.createArray(MATCH))),
+            rows.map(it -> new Schema.Field(CATALOGS, it)).stream());
     return Schema.createRecord(
-        "MatchedAlert", null, "skytile", false, Stream.concat(fields, Stream.of(matches)).toList());
+        "MatchedAlert", null, "skytile", false, Stream.concat(fields, beside).toList());
   }
 }

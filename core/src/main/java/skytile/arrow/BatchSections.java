@@ -27,6 +27,7 @@ import java.util.function.BiConsumer;
 import org.apache.avro.Schema;
 import skytile.alert.LongHistory;
 import skytile.alert.MatchPages;
+import skytile.alert.MatchedAlert;
 import skytile.alert.MatchedAlert.Apart;
 import skytile.alert.MatchedAlert.Match;
 import skytile.alert.Section;
@@ -56,7 +57,8 @@ public final class BatchSections {
       byte[] light,
       DetectionLayout entries,
       LongHistory history,
-      Optional<MatchPages> matches) {
+      Optional<MatchPages> matches,
+      Optional<Schema> rows) {
     BatchSections batch = new BatchSections();
     for (ArrowColumn column : columns(alert, light)) {
       if (column.field().name().equals("history")) {
@@ -67,17 +69,17 @@ public final class BatchSections {
         batch.add(column);
       }
     }
-    matches.map(List::of).ifPresent(batch::addMatches);
+    matches.map(List::of).ifPresent(all -> batch.addMatches(all, rows));
     return batch.finish(1);
   }
 
   /** That of alerts with many matches. All its sections are {@link Section.Ready}. */
-  public static List<Section> ofMatched(Schema alert, List<Apart> alerts) {
+  public static List<Section> ofMatched(Schema alert, List<Apart> alerts, Optional<Schema> rows) {
     ByteArrayOutputStream bare = new ByteArrayOutputStream();
     alerts.forEach(it -> bare.writeBytes(it.alert()));
     BatchSections batch = new BatchSections();
     columns(alert, bare.toByteArray()).forEach(batch::add);
-    batch.addMatches(alerts.stream().map(Apart::matches).toList());
+    batch.addMatches(alerts.stream().map(Apart::matches).toList(), rows);
     return batch.finish(alerts.size());
   }
 
@@ -123,7 +125,7 @@ public final class BatchSections {
     endBuffer(ID.length(count));
   }
 
-  private void addMatches(List<MatchPages> all) {
+  private void addMatches(List<MatchPages> all, Optional<Schema> rows) {
     int[] sizes = all.stream().mapToInt(MatchPages::size).toArray();
     int count = Arrays.stream(sizes).sum();
     addLists(sizes);
@@ -131,6 +133,12 @@ public final class BatchSections {
     addNumbers(all, count, Integer.BYTES, (out, match) -> out.putInt(match.row()));
     addNames(all, count);
     addNumbers(all, count, Double.BYTES, (out, match) -> out.putDouble(match.separationArcsec()));
+    if (rows.isPresent()) {
+      ByteArrayOutputStream avro = new ByteArrayOutputStream();
+      all.forEach(it -> avro.writeBytes(it.rows()));
+      ArrowField field = new ArrowField(MatchedAlert.CATALOGS, rows.get());
+      add(ArrowColumn.of(field, avro.toByteArray(), avro.size()));
+    }
   }
 
   private void addNumbers(

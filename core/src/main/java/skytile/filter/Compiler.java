@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -15,6 +16,7 @@ import net.sf.jsqlparser.expression.BinaryExpression;
 import net.sf.jsqlparser.expression.BooleanValue;
 import net.sf.jsqlparser.expression.DoubleValue;
 import net.sf.jsqlparser.expression.Expression;
+import net.sf.jsqlparser.expression.ExpressionVisitorAdapter;
 import net.sf.jsqlparser.expression.Function;
 import net.sf.jsqlparser.expression.HexValue;
 import net.sf.jsqlparser.expression.LongValue;
@@ -28,6 +30,9 @@ import net.sf.jsqlparser.expression.operators.relational.InExpression;
 import net.sf.jsqlparser.expression.operators.relational.IsBooleanExpression;
 import net.sf.jsqlparser.expression.operators.relational.IsNullExpression;
 import net.sf.jsqlparser.schema.Column;
+import skytile.catalog.CatalogLabel;
+import skytile.catalog.CatalogSearch;
+import skytile.catalog.Catalogs;
 import skytile.filter.Term.Condition;
 import skytile.filter.Term.Literal;
 import skytile.filter.Term.Real;
@@ -61,6 +66,7 @@ final class Compiler {
 
   private final WhereText text;
   private final IdentityHashMap<Expression, Compiled> compiled = new IdentityHashMap<>();
+  private final List<Near> calls = new ArrayList<>();
   private int steps;
   private boolean hasRealRemainder;
   private int character = 1;
@@ -77,6 +83,7 @@ final class Compiler {
   <T> T compile(java.util.function.Function<Term, T> typing) {
     Expression tree = text.parse();
     try {
+      findCalls(tree);
       return typing.apply(term(tree));
     } catch (BadInput e) {
       throw text.mistake(character, String.valueOf(e.getMessage()));
@@ -85,7 +92,78 @@ final class Compiler {
 
   /** Of what was compiled. One remainder of real numbers can cost as much as a thousand sums. */
   boolean isCostly() {
-    return steps > USUAL_STEPS || hasRealRemainder;
+    return steps > USUAL_STEPS || hasRealRemainder || calls.stream().anyMatch(Near::isCostly);
+  }
+
+  /** The distinct calls of near. */
+  List<Near> calls() {
+    return calls.stream().distinct().toList();
+  }
+
+  /** A catalogue's column may stand before the call that it belongs to. */
+  private void findCalls(Expression tree) {
+    tree.accept(
+        new ExpressionVisitorAdapter<Void>() {
+          @Override
+          public <S> Void visit(Function call, S context) {
+            if (call.getName().equalsIgnoreCase("near") && call.getParameters() != null) {
+              locate(call);
+              calls.add(near(call.getParameters()));
+            }
+            return super.visit(call, context);
+          }
+        },
+        null);
+  }
+
+  private Near near(List<? extends Expression> arguments) {
+    String usage = "near(catalog, arcsec) or near(catalog), with no quotes around the name";
+    requireUsage(arguments.size() <= 2 && arguments.getFirst() instanceof Column, usage);
+    String name = nameOf((Column) arguments.getFirst());
+    Catalogs all = text.names.catalogs();
+    CatalogLabel catalog =
+        all.find(name)
+            .orElseThrow(
+                () ->
+                    new BadInput(
+                        "%s is no catalog. %s".formatted(name, text.names.catalogAdvice())));
+    if (arguments.size() == 1) {
+      BadInput.require(
+          catalog.hasRadius(),
+          "the catalog %1$s has no radius, so write near(%1$s, arcsec)".formatted(name));
+      return new Near(catalog, all.shelf(), CatalogSearch.OWN_RADII);
+    }
+    double arcsec = constant(arguments.get(1));
+    BadInput.require(
+        arcsec >= 0 && Double.isFinite(arcsec),
+        "the distance is " + arcsec + ", but must be 0 or more arcsec, and finite");
+    return new Near(catalog, all.shelf(), arcsec);
+  }
+
+  /** Such as {@code galaxies.z}. */
+  private Term ofCatalog(CatalogLabel catalog, String word) {
+    String name = catalog.name();
+    BadInput.require(
+        word.length() > name.length(),
+        "%1$s is a catalog. Write near(%1$s, arcsec), and %1$s.column for a value".formatted(name));
+    List<Near> own = calls().stream().filter(it -> it.catalog().equals(catalog)).toList();
+    BadInput.require(
+        own.size() == 1,
+        "%s is of the row that near(%s, ...) finds, so it needs exactly one such call, and there are %s"
+            .formatted(word, name, own.size()));
+    spend(Near.STEPS);
+    return own.getFirst()
+        .value(word.substring(name.length() + 1))
+        .orElseThrow(
+            () ->
+                new BadInput(
+                    "the catalog %s has no such column. It has %s and %s"
+                        .formatted(
+                            name,
+                            catalog.columns().stream()
+                                .map(it -> it.name())
+                                .collect(Collectors.joining(", ")),
+                            CatalogLabel.SEPARATION)));
   }
 
   int steps() {
@@ -116,11 +194,15 @@ final class Compiler {
     }
   }
 
-  private Term newTerm(Expression node) {
-    // Leaves know their place, so a mistake is reported at the last one that was read.
+  /** Leaves know their place, so a mistake is reported at the last one that was read. */
+  private void locate(Expression node) {
     if (node.getASTNode() != null) {
       character = node.getASTNode().jjtGetFirstToken().beginColumn;
     }
+  }
+
+  private Term newTerm(Expression node) {
+    locate(node);
     spend(1);
     return switch (node) {
       case Column column when column.toString().equals(column.getColumnName()) -> field(column);
@@ -150,7 +232,11 @@ final class Compiler {
   }
 
   private Term field(Column column) {
-    return text.names.field(nameOf(column)).orElseThrow(Compiler::unsupported);
+    String word = nameOf(column);
+    return text.names
+        .field(word)
+        .or(() -> text.names.catalogOf(word).map(catalog -> ofCatalog(catalog, word)))
+        .orElseThrow(Compiler::unsupported);
   }
 
   private String nameOf(Column column) {
@@ -314,6 +400,10 @@ final class Compiler {
       case "cone" -> {
         double[] values = constants(arguments, 3, "cone(ra, dec, arcsec)");
         yield Watchlist.cone(values[0], values[1], values[2]).condition;
+      }
+      case "near" -> {
+        spend(Near.STEPS);
+        yield near(arguments).condition();
       }
       case "separation" -> {
         double[] values = constants(arguments, 2, "separation(ra, dec)");

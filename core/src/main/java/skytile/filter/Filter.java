@@ -3,6 +3,7 @@ package skytile.filter;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.BitSet;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -11,6 +12,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import skytile.alert.AlertColumns;
 import skytile.alert.AlertField;
+import skytile.catalog.CatalogLabel;
 import skytile.exposure.Column;
 import skytile.exposure.ExposureRecord;
 import skytile.filter.Term.Condition;
@@ -25,7 +27,7 @@ public sealed class Filter permits Where, Watchlist, Exclusion, SkyRegion, Filte
   public static final double ANCHOR_REACH_ARCSEC = 60;
 
   private static final long OF_DETECTION =
-      Form.bitsOf(EnumSet.range(AlertField.ALERT_ID, AlertField.FLAGS));
+      Form.bitsOf(EnumSet.range(AlertField.ALERT_ID, AlertField.FLAGS)) | Form.CATALOG;
 
   private static final long OF_EXPOSURE =
       Form.bitsOf(EnumSet.of(AlertField.EXPOSURE_ID, AlertField.MJD, AlertField.BAND));
@@ -52,7 +54,7 @@ public sealed class Filter permits Where, Watchlist, Exclusion, SkyRegion, Filte
    * above a check, so taking the other checks for true loses no row.
    */
   public final BitSet mayPass(AlertColumns alerts, Set<AlertField> known) {
-    return mayPass(alerts, Form.bitsOf(known));
+    return mayPass(alerts, Form.bitsOf(known) | Form.CATALOG);
   }
 
   /** False only if an exposure's id, time or band rules out all its alerts. */
@@ -112,6 +114,16 @@ public sealed class Filter permits Where, Watchlist, Exclusion, SkyRegion, Filte
     return (condition.form().fields & Form.PREVIOUS) != 0;
   }
 
+  /** Its distinct calls of {@code near}. */
+  List<Near> calls() {
+    return List.of();
+  }
+
+  /** Those that it reads. */
+  public final List<CatalogLabel> catalogs() {
+    return calls().stream().map(Near::catalog).distinct().toList();
+  }
+
   /** Those of its parts that can be sent. */
   List<Screen.Clause> clauses() {
     return List.of();
@@ -129,6 +141,11 @@ public sealed class Filter permits Where, Watchlist, Exclusion, SkyRegion, Filte
   /** About how much heap this filter holds, with its part of an index. */
   public final long memoryBytes() {
     return memoryBytes;
+  }
+
+  /** The part of that which is in lists, by a key that is equal where filters share one copy. */
+  public Map<Object, Long> sharedBytes() {
+    return Map.of();
   }
 
   /** Whether it takes many times as long as usual filters do. */
@@ -176,6 +193,8 @@ public sealed class Filter permits Where, Watchlist, Exclusion, SkyRegion, Filte
   static final class Both extends Filter {
     private final Optional<Watchlist> toMatch;
     private final List<Screen.Clause> clauses;
+    private final List<Near> calls;
+    private final Map<Object, Long> sharedBytes = new HashMap<>();
 
     Both(Filter first, Filter second) {
       super(
@@ -184,6 +203,19 @@ public sealed class Filter permits Where, Watchlist, Exclusion, SkyRegion, Filte
           first.memoryBytes + second.memoryBytes);
       toMatch = first.toMatch().or(second::toMatch);
       clauses = Stream.concat(first.clauses().stream(), second.clauses().stream()).toList();
+      calls = Stream.concat(first.calls().stream(), second.calls().stream()).distinct().toList();
+      sharedBytes.putAll(first.sharedBytes());
+      sharedBytes.putAll(second.sharedBytes());
+    }
+
+    @Override
+    public Map<Object, Long> sharedBytes() {
+      return sharedBytes;
+    }
+
+    @Override
+    List<Near> calls() {
+      return calls;
     }
 
     @Override

@@ -11,6 +11,9 @@ final class Form {
   /** Among {@link #fields}, it stands for the previous detections, which are no field. */
   static final long PREVIOUS = 1L << (Long.SIZE - 2);
 
+  /** Among them, it stands for a catalogue, which may be unreadable for a while. */
+  static final long CATALOG = 1L << (Long.SIZE - 3);
+
   private final Object operator;
   private final List<Form> operands;
   private final int hash;
@@ -55,6 +58,11 @@ final class Form {
   /** A function of the detection's position. */
   static Form ofPlace(int steps, Object operator) {
     return new Form(operator, steps, bit(AlertField.RA) | bit(AlertField.DEC));
+  }
+
+  /** The same, which reads a catalogue. */
+  static Form ofCatalog(int steps, Object operator) {
+    return new Form(operator, steps, CATALOG | bit(AlertField.RA) | bit(AlertField.DEC));
   }
 
   static Set<AlertField> fieldsIn(long bits) {

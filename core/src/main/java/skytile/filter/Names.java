@@ -12,6 +12,8 @@ import org.apache.commons.text.similarity.DamerauLevenshteinDistance;
 import skytile.alert.AlertColumns;
 import skytile.alert.AlertField;
 import skytile.alert.PreviousDetections;
+import skytile.catalog.CatalogLabel;
+import skytile.catalog.Catalogs;
 import skytile.exposure.Band;
 import skytile.exposure.Column;
 import skytile.filter.Term.BandOfAlert;
@@ -30,6 +32,7 @@ final class Names {
           "hoursVisible",
           "least",
           "log10",
+          "near",
           "power",
           "sqrt");
   static final List<String> KEYWORDS = List.of("AND", "OR", "NOT", "IN", "IS", "BETWEEN");
@@ -56,9 +59,41 @@ final class Names {
   private final Map<String, Term> fields = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
   private final List<String> functions;
 
+  private final Catalogs catalogs;
+
   Names(Map<String, Term> fields, List<String> functions) {
+    this(fields, functions, Catalogs.NONE);
+  }
+
+  private Names(Map<String, Term> fields, List<String> functions, Catalogs catalogs) {
     this.fields.putAll(fields);
     this.functions = functions;
+    this.catalogs = catalogs;
+  }
+
+  Names with(Catalogs others) {
+    return others.labels().isEmpty() ? this : new Names(fields, functions, others);
+  }
+
+  Catalogs catalogs() {
+    return catalogs;
+  }
+
+  /** Whether a word is a field, a catalogue, or a catalogue and a dot and more. */
+  boolean isValue(String word) {
+    return field(word).isPresent() || catalogOf(word).isPresent();
+  }
+
+  /** The catalogue that a word names, before any dot. */
+  Optional<CatalogLabel> catalogOf(String word) {
+    return catalogs.find(word.split("\\.", -1)[0]);
+  }
+
+  String catalogAdvice() {
+    return catalogs.labels().isEmpty()
+        ? "The survey has no catalogs"
+        : "The catalogs are "
+            + String.join(", ", catalogs.labels().stream().map(CatalogLabel::name).toList());
   }
 
   private static void addPrevious(String name, Function<AlertColumns, double[]> column) {

@@ -12,6 +12,7 @@ import skytile.alert.AlertField;
 import skytile.alert.ObjectColumn;
 import skytile.alert.ObjectRows;
 import skytile.alert.ObjectSchema;
+import skytile.catalog.Catalogs;
 import skytile.exposure.Detection;
 import skytile.filter.Term.BandOfAlert;
 import skytile.filter.Term.Real;
@@ -42,6 +43,10 @@ public final class ObjectNames {
   private final Map<Form, Integer> columnOfForm = new HashMap<>();
 
   public ObjectNames(ObjectSchema schema, Optional<Position> centre) {
+    this(schema, centre, Catalogs.NONE);
+  }
+
+  public ObjectNames(ObjectSchema schema, Optional<Position> centre, Catalogs catalogs) {
     Map<String, Term> terms = new HashMap<>();
     for (int index = 0; index < schema.columns().size(); index++) {
       ObjectColumn column = schema.columns().get(index);
@@ -49,7 +54,7 @@ public final class ObjectNames {
     }
     terms.put("galLat", new Real(Form.ofPlace(PLACE_STEPS, "galLat"), Derived.GAL_LAT.values()));
     centre.ifPresent(at -> terms.put(SEPARATION, separation(at.raDeg(), at.decDeg())));
-    names = new Names(terms, FUNCTIONS);
+    names = new Names(terms, FUNCTIONS).with(catalogs);
   }
 
   Compiler compiler(String parameter, String text) {

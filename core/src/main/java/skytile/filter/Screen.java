@@ -2,6 +2,9 @@ package skytile.filter;
 
 import java.util.List;
 import java.util.Optional;
+import skytile.catalog.CatalogLabel;
+import skytile.catalog.CatalogShelf;
+import skytile.catalog.Catalogs;
 import skytile.exposure.Column;
 
 /**
@@ -16,21 +19,22 @@ public record Screen(List<Clause> clauses) {
 
   /** What one kind of filter is made from. */
   public sealed interface Clause {
-    Filter compile();
+    Filter compile(CatalogShelf shelf);
   }
 
-  /** A condition, with the declared columns that it names. */
-  public record WhereClause(String text, List<Column> columns) implements Clause {
+  /** A condition, with the declared columns and the catalogues that it names. */
+  public record WhereClause(String text, List<Column> columns, List<CatalogLabel> catalogs)
+      implements Clause {
     @Override
-    public Filter compile() {
-      return Where.parse(text, columns);
+    public Filter compile(CatalogShelf shelf) {
+      return Where.parse(text, columns, new Catalogs(catalogs, shelf));
     }
   }
 
   /** A watchlist or an exclusion, as the nodes of its {@link BallTree}. */
   public record ConesClause(double[] nodes, boolean excludes, boolean isCostly) implements Clause {
     @Override
-    public Filter compile() {
+    public Filter compile(CatalogShelf shelf) {
       Term.Condition inside = Watchlist.insideRowByRow(new BallTree(nodes));
       return new Filter(
           excludes ? inside.not() : inside, isCostly, (long) Double.BYTES * nodes.length);
@@ -40,7 +44,7 @@ public record Screen(List<Clause> clauses) {
   /** A region, as ranges of ids. */
   public record RegionClause(long[] ranges) implements Clause {
     @Override
-    public Filter compile() {
+    public Filter compile(CatalogShelf shelf) {
       return new SkyRegion(ranges);
     }
   }
@@ -50,7 +54,7 @@ public record Screen(List<Clause> clauses) {
     return Optional.of(filter.clauses()).filter(some -> !some.isEmpty()).map(Screen::new);
   }
 
-  public Filter compile() {
-    return clauses.stream().map(Clause::compile).reduce(Filter::and).orElseThrow();
+  public Filter compile(CatalogShelf shelf) {
+    return clauses.stream().map(it -> it.compile(shelf)).reduce(Filter::and).orElseThrow();
   }
 }

@@ -14,6 +14,7 @@ import skytile.filter.FilterIndex.Entry;
 import skytile.filter.FilterIndex.Member;
 import skytile.filter.Gate.Check;
 import skytile.filter.Keys.Probe;
+import skytile.world.Unavailable;
 
 /**
  * Runs the filters that a {@link FilterIndex} had at one moment, with the results of {@link
@@ -83,7 +84,7 @@ public final class Sieve {
 
   /**
    * The same, but it gives up on each entry that passes more rows than this, or that has its own
-   * cones or regions searched for several times as many.
+   * cones or regions searched for several times as many, or whose catalogue cannot be read.
    */
   public Sifted sift(AlertColumns alerts, int maxRows) {
     Hits hits = new Hits(maxRows);
@@ -111,14 +112,18 @@ public final class Sieve {
       int more = rows.cardinality();
       if (more > maxRows - (all == null ? 0 : all.size())
           || searched[number] / SEARCHES_A_ROW > maxRows) {
-        broad.set(number);
-        byNumber[number] = null;
+        giveUp(number);
       } else if (more > 0) {
         all = byNumber[number] = all == null ? new IntArrayList(more) : all;
         for (int row = rows.nextSetBit(0); row >= 0; row = rows.nextSetBit(row + 1)) {
           all.add(first + row);
         }
       }
+    }
+
+    void giveUp(int number) {
+      broad.set(number);
+      byNumber[number] = null;
     }
 
     Sifted sifted() {
@@ -153,22 +158,43 @@ public final class Sieve {
     /** The rows that were searched for on behalf of the entry at hand. */
     private int searches;
 
+    /** Whether a catalogue could not be read. That must not hold up the filters that need none. */
+    private boolean lacksCatalog;
+
     Block(TestedRows batch) {
       this.batch = batch;
       idle.or(keyedSlots);
       // A probe of a filter that was being added or removed may read a column that is not there.
-      probes.stream().filter(it -> (it.form().fields & ~fields) == 0).forEach(this::lookUp);
+      for (Probe probe : probes) {
+        try {
+          if ((probe.form().fields & ~fields) == 0) {
+            lookUp(probe);
+          }
+        } catch (Unavailable _) {
+          lacksCatalog = true;
+        }
+      }
     }
 
     void sift(Hits hits) {
       BitSet rows = new BitSet(batch.size());
       for (int number = 0; number < members.length; number++) {
         Member member = members[number];
-        if (!hits.broad.get(number) && member != null && member.gate().mayPass(this)) {
-          rows.set(0, batch.size());
-          searches = 0;
-          member.gate().narrow(rows, this);
-          hits.add(number, batch.first(), rows, searches);
+        if (member == null || hits.broad.get(number)) {
+          continue;
+        }
+        try {
+          if (lacksCatalog && (member.fields() & Form.CATALOG) != 0) {
+            hits.giveUp(number);
+          } else if (member.gate().mayPass(this)) {
+            rows.set(0, batch.size());
+            searches = 0;
+            member.gate().narrow(rows, this);
+            hits.add(number, batch.first(), rows, searches);
+          }
+        } catch (Unavailable _) {
+          lacksCatalog = true;
+          hits.giveUp(number);
         }
       }
     }

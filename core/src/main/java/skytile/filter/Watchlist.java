@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.function.Function;
@@ -72,6 +73,11 @@ public final class Watchlist extends Filter {
         test,
         field -> tree.touches(field.centre(), field.chord()),
         keys.isPresent() ? keys.get() : new Shape.Opaque());
+  }
+
+  @Override
+  public Map<Object, Long> sharedBytes() {
+    return Map.of(condition.form(), memoryBytes() - names.map(ConeNames::memoryBytes).orElse(0L));
   }
 
   @Override
@@ -152,7 +158,7 @@ public final class Watchlist extends Filter {
             throw new BadInput.TooLarge(
                 "the table has more than the limit of " + maxRows + " rows");
           }
-          check(raDeg, decDeg, radiusArcsec);
+          WatchlistReader.check(raDeg, decDeg, radiusArcsec);
           ra.add(raDeg);
           dec.add(decDeg);
           radius.add(radiusArcsec);
@@ -176,28 +182,13 @@ public final class Watchlist extends Filter {
   }
 
   static Watchlist cone(double raDeg, double decDeg, double radiusArcsec) {
-    check(raDeg, decDeg, radiusArcsec);
+    WatchlistReader.check(raDeg, decDeg, radiusArcsec);
     return new Watchlist(
         new double[] {raDeg},
         new double[] {decDeg},
         new double[] {radiusArcsec},
         Optional.empty(),
         MAX_POSITIONS);
-  }
-
-  private static void check(double raDeg, double decDeg, double radiusArcsec) {
-    require(raDeg >= -360 && raDeg <= 720, "ra", raDeg, "from -360 to 720 degrees");
-    require(Math.abs(decDeg) <= 90, "dec", decDeg, "from -90 to 90 degrees");
-    boolean isRadius = radiusArcsec >= 0 && Double.isFinite(radiusArcsec);
-    require(isRadius, "radius", radiusArcsec, "0 or more arcsec, and finite");
-  }
-
-  private static void require(boolean holds, String name, double value, String wanted) {
-    if (!holds) {
-      throw new BadInput(
-          "%s is %s, but must be %s"
-              .formatted(name, Double.isNaN(value) ? "empty" : value, wanted));
-    }
   }
 
   /** How many rows. */

@@ -1,6 +1,7 @@
 package skytile.filter;
 
 import java.util.List;
+import skytile.catalog.Catalogs;
 import skytile.exposure.Column;
 import skytile.world.BadInput;
 
@@ -14,7 +15,7 @@ public final class Where extends Filter {
   /** A step has a form, and may be a check with its place in an index. */
   private static final int BYTES_PER_STEP = 256;
 
-  /** The mistake that declaring a column would mend. */
+  /** The mistake that declaring a column or a catalogue would mend. */
   public static final class UnknownName extends BadInput {
     public UnknownName(String message) {
       super(message);
@@ -23,6 +24,7 @@ public final class Where extends Filter {
 
   private final String text;
   private final List<Column> named;
+  private final List<Near> calls;
 
   private Where(Compiler compiler, String text, List<Column> declared) {
     super(
@@ -31,6 +33,7 @@ public final class Where extends Filter {
         (long) BYTES_PER_CHARACTER * text.length() + (long) BYTES_PER_STEP * compiler.steps());
     this.text = text;
     named = declared.stream().filter(this::reads).toList();
+    calls = compiler.calls();
   }
 
   /**
@@ -38,9 +41,14 @@ public final class Where extends Filter {
    *
    * @throws skytile.world.BadInput with the place of the mistake, and a remedy
    */
+  public static Where parse(String text, List<Column> declared, Catalogs catalogs) {
+    Names names = Names.ofAlerts(declared).with(catalogs);
+    return new Where(new Compiler(new WhereText("where", text, names)), text, declared);
+  }
+
+  /** The same without catalogues. */
   public static Where parse(String text, List<Column> declared) {
-    return new Where(
-        new Compiler(new WhereText("where", text, Names.ofAlerts(declared))), text, declared);
+    return parse(text, declared, Catalogs.NONE);
   }
 
   /** The same with only the names that every survey has. */
@@ -55,6 +63,16 @@ public final class Where extends Filter {
 
   @Override
   List<Screen.Clause> clauses() {
-    return List.of(new Screen.WhereClause(text, named));
+    return List.of(new Screen.WhereClause(text, named, catalogs()));
+  }
+
+  @Override
+  List<Near> calls() {
+    return calls;
+  }
+
+  /** The words that a condition's calls of {@code near} give as their catalogues' names. */
+  public static List<String> catalogNamesIn(String text) {
+    return WhereText.catalogNamesIn(text);
   }
 }

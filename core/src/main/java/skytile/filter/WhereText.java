@@ -1,5 +1,6 @@
 package skytile.filter;
 
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
@@ -30,6 +31,7 @@ final class WhereText {
       Pattern.compile("0X[0-9A-F]{1,16}|(?=.{1,60}$)(\\d+\\.?\\d*|\\.\\d+)(E[-+]?\\d{1,3})?");
   private static final Pattern WORD_OR_QUOTE = Pattern.compile("'[^']*+'|\"[^\"]*+\"|[\\w.]++");
   private static final Pattern OPENING = Pattern.compile("[\\s\\h]*+\\(");
+  private static final Pattern NEAR = Pattern.compile("(?i)\\bnear[\\s\\h]*+\\([\\s\\h]*+(\\w++)");
   private static final Set<String> OPERATORS =
       Set.of("+ - * / % & | << >> = <> != < <= > >=".split(" "));
   private static final Map<String, String> HABITS =
@@ -71,10 +73,19 @@ final class WhereText {
             .replaceAll(it -> isBareField(it) ? "z".repeat(it.group().length()) : "$0");
   }
 
+  static List<String> catalogNamesIn(String text) {
+    return NEAR.matcher(text).results().map(it -> it.group(1)).distinct().toList();
+  }
+
+  /** A name that a call of near gives was meant as a catalogue's. */
+  private String adviceOn(String unknown) {
+    return catalogNamesIn(text).contains(unknown) ? names.catalogAdvice() : names.advice(unknown);
+  }
+
   /** A survey's column may be named like a function that came later. */
   private boolean isBareField(MatchResult found) {
     String word = found.group();
-    return !word.startsWith("\"") && names.field(word).isPresent() && !isCall(word, found.end());
+    return !word.startsWith("\"") && names.isValue(word) && !isCall(word, found.end());
   }
 
   private boolean isCall(String word, int end) {
@@ -168,7 +179,7 @@ final class WhereText {
     if (names.functions().stream().anyMatch(token.image::equalsIgnoreCase)) {
       return Kind.FUNCTION;
     }
-    if (names.field(written(token.image, at)).isPresent()
+    if (names.isValue(written(token.image, at))
         || NUMBER.matcher(word).matches()
         || word.startsWith("'")) {
       return Kind.VALUE;
@@ -183,8 +194,7 @@ final class WhereText {
           throw word.matches("\"?[A-Z_].*")
               ? new Where.UnknownName(
                   String.valueOf(
-                      mistake(at, "there is no such name. " + names.advice(token.image))
-                          .getMessage()))
+                      mistake(at, "there is no such name. " + adviceOn(token.image)).getMessage()))
               : unexpected(token);
     };
   }

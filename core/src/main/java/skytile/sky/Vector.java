@@ -73,7 +73,11 @@ public record Vector(double x, double y, double z) {
   }
 
   public double separationArcsec(Vector other) {
-    double halfChord = Math.min(1, Math.sqrt(chordSquared(other)) / 2);
+    return arcsecOfChordSquared(chordSquared(other));
+  }
+
+  public static double arcsecOfChordSquared(double chordSquared) {
+    double halfChord = Math.min(1, Math.sqrt(chordSquared) / 2);
     return Math.toDegrees(2 * StrictMath.asin(halfChord)) * ARCSEC_PER_DEGREE;
   }
 

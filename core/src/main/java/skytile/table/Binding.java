@@ -451,13 +451,18 @@ public final class Binding {
     return isEmpty(row, field) ? "" : row.text(field.slot);
   }
 
-  /** The titles of the columns that nothing is read from. */
-  public List<String> leftOut() {
+  /** The columns that nothing is read from. */
+  public List<Column> unread() {
     return IntStream.range(0, table.columns().size())
         .filter(
             column -> Arrays.stream(declared.columnOfSlot()).noneMatch(taken -> taken == column))
-        .mapToObj(column -> Row.quote(table.columns().get(column).title()))
+        .mapToObj(table.columns()::get)
         .toList();
+  }
+
+  /** Their titles. */
+  public List<String> leftOut() {
+    return unread().stream().map(column -> Row.quote(column.title())).toList();
   }
 
   /** Such as "ra=RA (x 57.3), band='r'". */

@@ -40,9 +40,28 @@ public record DeclaredColumn(
 
   /** Adds the row's value, unless it has none. */
   public void read(Row row, ExtrasBuffer into) {
-    if (!row.saysNoValue(slot) && !row.isTrue(maskSlot) && !storage.isNull(row, slot)) {
+    if (hasValue(row)) {
       bits(row).ifPresent(bits -> into.put(0, number, column, bits));
     }
+  }
+
+  /**
+   * The row's value whatever the type: a Long if it is written whole or is a truth, and NaN for
+   * none.
+   */
+  public Number number(Row row) {
+    if (!hasValue(row)) {
+      return Double.NaN;
+    } else if (row.isInteger(slot)) {
+      return row.integer(slot);
+    } else if (row.isText(slot) && row.text(slot).matches("(?i)true|false")) {
+      return truth(row);
+    }
+    return real(row);
+  }
+
+  private boolean hasValue(Row row) {
+    return !row.saysNoValue(slot) && !row.isTrue(maskSlot) && !storage.isNull(row, slot);
   }
 
   private OptionalLong bits(Row row) {

@@ -26,6 +26,7 @@ import skytile.adql.AdqlQuery;
 import skytile.adql.TapSchema;
 import skytile.alert.AlertColumns;
 import skytile.alert.ObjectRows;
+import skytile.catalog.CatalogShelf;
 import skytile.exposure.Column;
 import skytile.exposure.RandomColumns;
 
@@ -228,7 +229,7 @@ class ExtremeValuesTest {
           int[] rows = IntStream.range(0, ROWS).filter(conditions.get(text)).toArray();
           assertThat(where.passing(ALERTS).stream().toArray()).as(text).isEqualTo(rows);
           assertThat(live.rows(entries.get(text))).as("live: " + text).isEqualTo(rows);
-          Filter screen = Screen.of(where).orElseThrow().compile();
+          Filter screen = Screen.of(where).orElseThrow().compile(CatalogShelf.EMPTY);
           assertThat(screen.mayPass(ALERTS, screen.fields()).stream().toArray())
               .as("replay: " + text)
               .isEqualTo(rows);

@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.zip.CRC32C;
@@ -172,7 +173,8 @@ final class ExposureAudit {
           checksum.update(bytes);
         }
         case JSON ->
-            checksum.update(AlertJson.lines(schema, taste.hasMatches(), bytes, bytes.length));
+            checksum.update(
+                AlertJson.lines(schema, taste.hasMatches(), Optional.empty(), bytes, bytes.length));
         case ARROW -> rows.writeBytes(bytes);
       }
       entriesInBlock += taste.isLight() ? 0 : alert.nHistory;
@@ -183,7 +185,8 @@ final class ExposureAudit {
 
     private void closeBlock() {
       if (taste.encoding() == Taste.Encoding.ARROW) {
-        var record = taste.hasMatches() ? MatchedAlert.flat(schema.avro()) : schema.avro();
+        var record =
+            taste.hasMatches() ? MatchedAlert.flat(schema.avro(), Optional.empty()) : schema.avro();
         checksum.update(
             new ArrowEncoder(record, false).batch(rows.toByteArray(), rows.size(), Map.of()));
         rows.reset();

@@ -40,10 +40,15 @@ public final class BackupWriter {
 
   /** The folder is new or empty, or has an earlier or unfinished backup of the same history. */
   public static void write(SurveySnapshot from, Path folder) throws IOException {
-    write(from, folder, FolderDisk::new);
+    write(from, folder, FolderDisk::new, () -> {});
   }
 
-  static void write(SurveySnapshot from, Path folder, Function<Path, Disk> disks)
+  /** The same, with a step that adds more before the new backup counts. */
+  public static void write(SurveySnapshot from, Path folder, Runnable addition) throws IOException {
+    write(from, folder, FolderDisk::new, addition);
+  }
+
+  static void write(SurveySnapshot from, Path folder, Function<Path, Disk> disks, Runnable addition)
       throws IOException {
     BackupWriter writer = new BackupWriter(from, folder, disks);
     // A folder that is refused does not even get the lock's file.
@@ -54,6 +59,8 @@ public final class BackupWriter {
         FileLock lock = file.tryLock()) {
       BadInput.require(lock != null, "another backup is being written into " + folder);
       writer.write(writer.requireFit());
+      addition.run();
+      from.contents().write(writer.top);
     }
   }
 
@@ -69,7 +76,6 @@ public final class BackupWriter {
       next.fill(from);
       at = next.end();
     }
-    from.contents().write(top);
   }
 
   private Lineage writeFirst() {

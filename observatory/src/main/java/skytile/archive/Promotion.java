@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import skytile.catalog.CatalogShelf;
 import skytile.cluster.Charter;
 import skytile.cluster.security.PrivateFiles;
 import skytile.deployment.ClusterFolder;
@@ -86,7 +87,13 @@ public record Promotion(
     Path target = cluster.dir().toFile().getCanonicalFile().toPath();
     BadInput.require(
         !target.equals(own)
-            && Stream.of("shards", "register", "exposures", "secrets", CountBackups.FOLDER)
+            && Stream.of(
+                    "shards",
+                    "register",
+                    "exposures",
+                    "secrets",
+                    CountBackups.FOLDER,
+                    CatalogShelf.FOLDER)
                 .map(own::resolve)
                 .noneMatch(target::startsWith),
         cluster.dir()
@@ -136,9 +143,11 @@ public record Promotion(
     try (Preload preload = Preload.begin(List.of(node()))) {
       if (!mirror.isHandedOver()) {
         Path shards = mirror.retire(fork);
-        Path counts = mirrorDir.resolve(CountBackups.FOLDER);
-        if (FolderDisk.exists(counts)) {
-          FolderDisk.move(counts, node().path(Setting.DATA_DIR).resolve(CountBackups.FOLDER));
+        for (String folder : List.of(CountBackups.FOLDER, CatalogShelf.FOLDER)) {
+          if (FolderDisk.exists(mirrorDir.resolve(folder))) {
+            FolderDisk.move(
+                mirrorDir.resolve(folder), node().path(Setting.DATA_DIR).resolve(folder));
+          }
         }
         preload.adopt(shards);
       }

@@ -83,7 +83,7 @@ class BackupWriterTest {
           write(old, folder);
         }
         try {
-          BackupWriter.write(next, folder, dyingAfter(step));
+          BackupWriter.write(next, folder, dyingAfter(step), () -> {});
           assertThat(step).isGreaterThan(10);
         } catch (UncheckedIOException | CompletionException _) {
           kills++;
@@ -180,7 +180,8 @@ class BackupWriterTest {
   void anUnfinishedIncrementThatTheSourceLacksIsLeftAsItIs() throws IOException {
     Path folder = root.resolve("backup");
     write(survey(1, 3), folder);
-    assertThatThrownBy(() -> BackupWriter.write(survey(1, 6), folder, dyingAfter(8))).isNotNull();
+    assertThatThrownBy(() -> BackupWriter.write(survey(1, 6), folder, dyingAfter(8), () -> {}))
+        .isNotNull();
     Path unfinished = folder.resolve(Increment.name(open(folder).contents().lineage()));
     Map<Path, ByteBuffer> before = files(unfinished);
     SurveySnapshot shorter = survey(1, 4);
@@ -200,7 +201,8 @@ class BackupWriterTest {
         Path copy = Files.createTempDirectory(root, "copy");
         write(old, folder);
         Function<Path, Disk> dying = dyingAfter(step);
-        wasKilled = catchThrowable(() -> BackupWriter.write(killed, folder, dying)) != null;
+        wasKilled =
+            catchThrowable(() -> BackupWriter.write(killed, folder, dying, () -> {})) != null;
         if (wasKilled) {
           // A larger addition would have come to a list with a higher number.
           Disk unfinished =
@@ -384,7 +386,7 @@ class BackupWriterTest {
   }
 
   private static void write(SurveySnapshot from, Path folder) throws IOException {
-    BackupWriter.write(from, folder, dyingAfter(Integer.MAX_VALUE));
+    BackupWriter.write(from, folder, dyingAfter(Integer.MAX_VALUE), () -> {});
   }
 
   /**

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import skytile.catalog.CatalogShelf;
 import skytile.cluster.ClusterMap;
 import skytile.cluster.Peers;
 import skytile.cluster.ReplicaCalls;
@@ -71,7 +72,8 @@ public final class SurveyFollower {
       Supplier<CompletableFuture<LastSaved>> lastSaved) {}
 
   /** What it keeps on disk. */
-  public record Disks(RegisterKeeper register, Store shards, HeadLog.Settings heads) {}
+  public record Disks(
+      RegisterKeeper register, Store shards, HeadLog.Settings heads, CatalogShelf catalogs) {}
 
   private final Peers peers;
   private final ReplicaCalls replicas;
@@ -86,6 +88,7 @@ public final class SurveyFollower {
   private final HeadLog heads;
   private final PageSource pages;
   private final HistorySpool spool;
+  private final CatalogShelf catalogs;
 
   public SurveyFollower(
       World world,
@@ -98,6 +101,7 @@ public final class SurveyFollower {
     this.peers = peers;
     this.replicas = replicas;
     ledger = source.ledger();
+    catalogs = disks.catalogs();
     slices = new SliceService(peers, source.held());
     tiles =
         new TileOwner(
@@ -139,7 +143,7 @@ public final class SurveyFollower {
     pages =
         new PageSource(
             world, peers, ledger, replicas, tiles.shards(), alerts, heads, streams::recipeOf);
-    new Screener(world, peers, ledger, tiles.shards(), heads, alerts.longCurves());
+    new Screener(world, peers, ledger, tiles.shards(), heads, alerts.longCurves(), catalogs);
     serveObjects(world);
     sender =
         new StreamSender(
@@ -155,7 +159,7 @@ public final class SurveyFollower {
         new TableUpkeep(
             world, tiles.shards(), tables, standpoints, () -> ledger.map().map(this::held));
     ledger.decided().onAdvance(() -> upkeep.onDecided(ledger.decided().last()));
-    new ObjectScans(world, peers, tiles.shards(), tables, standpoints, upkeep::hurry);
+    new ObjectScans(world, peers, tiles.shards(), tables, standpoints, catalogs, upkeep::hurry);
   }
 
   private TableUpkeep.Held held(ClusterMap map) {
@@ -168,6 +172,10 @@ public final class SurveyFollower {
 
   public HistorySpool spool() {
     return spool;
+  }
+
+  public CatalogShelf catalogs() {
+    return catalogs;
   }
 
   public HeadLog heads() {

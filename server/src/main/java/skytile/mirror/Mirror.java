@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import skytile.catalog.CatalogShelf;
 import skytile.cluster.ClusterMap;
 import skytile.cluster.NoNetwork;
 import skytile.cluster.Peers;
@@ -87,7 +88,12 @@ public final class Mirror {
 
   /** Blocks while it reads the disk, and throws if that fails. */
   public Mirror(
-      World world, Storage storage, HeadLog.Settings heads, Upstream upstream, Config config) {
+      World world,
+      Storage storage,
+      HeadLog.Settings heads,
+      CatalogShelf catalogs,
+      Upstream upstream,
+      Config config) {
     this.world = world;
     this.config = config;
     Scheduler loop = world.loop();
@@ -129,7 +135,7 @@ public final class Mirror {
                 files,
                 new GapPages(pages, files),
                 upstream::lastSaved),
-            new SurveyFollower.Disks(register.keeper(), storage.shards(), heads),
+            new SurveyFollower.Disks(register.keeper(), storage.shards(), heads, catalogs),
             config.tiles(),
             config.streams());
     Pointings pointings = follower.pointings();

@@ -11,8 +11,10 @@ import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import skytile.catalog.CatalogShelf;
 import skytile.cluster.security.PrivateFiles;
 import skytile.heads.HeadLog;
+import skytile.limit.MemoryShare;
 import skytile.node.settings.Setting;
 import skytile.node.settings.Settings;
 import skytile.save.raft.LogState;
@@ -223,6 +225,11 @@ public final class DataFolder implements AutoCloseable {
 
   HeadLog.Settings heads(int nights) {
     return new HeadLog.Settings(() -> new FolderDisk(root.resolve("heads")), nights);
+  }
+
+  CatalogShelf catalogs() {
+    return new CatalogShelf(
+        new FolderDisk(root.resolve(CatalogShelf.FOLDER)), MemoryShare.CATALOG_PAGES.bytes());
   }
 
   /** Has a folder of counts for each topic. */

@@ -22,6 +22,7 @@ import skytile.serve.api.RegistryRoutes;
 import skytile.serve.api.StreamRoutes;
 import skytile.serve.api.Subscribers;
 import skytile.serve.backup.BackupRoutes;
+import skytile.serve.catalogs.CatalogRoutes;
 import skytile.serve.feed.FeedRoutes;
 import skytile.serve.http.Route;
 import skytile.serve.kafka.KafkaFront;
@@ -98,6 +99,7 @@ final class Frontend {
     SurveyTopics survey = kafka.topics();
     LedgerClient ledger = follower.ledger();
     ReplicaCalls replicas = follower.replicas();
+    Route catalogFiles = CatalogRoutes.copying(follower.catalogs());
     Subscribers subscribers = new Subscribers();
     subscribers.hear(ledger.lastTimeline());
     ledger.onTimeline(() -> subscribers.hear(ledger.lastTimeline()));
@@ -107,11 +109,18 @@ final class Frontend {
             List.of(metrics.route(subscribers::refreshMetrics)),
             own,
             BackupRoutes.routes(ledger, replicas),
-            new FeedRoutes(follower.feed(), ledger, replicas, subscribers).routes(),
+            new FeedRoutes(follower.feed(), ledger, replicas, subscribers).routes(catalogFiles),
+            List.of(catalogFiles),
+            reads.apply(List.of(CatalogRoutes.listing(ledger))),
             new RegistryRoutes(survey::inAvro, ledger::freshRecipe).routes(),
             survey.readingRoutes(),
             reads.apply(
-                new StreamRoutes(follower.streams(), follower.sender(), subscribers, ledger)
+                new StreamRoutes(
+                        follower.streams(),
+                        follower.sender(),
+                        subscribers,
+                        ledger,
+                        follower.catalogs())
                     .routes().stream().map(survey.groups()::counting).toList()),
             reads.apply(PublicApi.reading(ledger, lookups)))
         .flatMap(List::stream)

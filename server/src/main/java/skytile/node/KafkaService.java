@@ -41,10 +41,12 @@ final class KafkaService {
       NodeCountFolders counts,
       Supplier<BrokerView> view,
       CoordinatorStore store,
-      BooleanSupplier leads) {
+      BooleanSupplier leads,
+      Runnable onDeclared) {
 
     ledger = follower.ledger();
-    topics = new SurveyTopics(ledger, follower.subscriptions(), counts);
+    topics =
+        new SurveyTopics(ledger, follower.subscriptions(), counts, follower.catalogs(), onDeclared);
     ServedTopics served = topics.served();
     var groups =
         new ConsumerGroups(
@@ -58,7 +60,8 @@ final class KafkaService {
   }
 
   /** The log's leader makes the view, and coordinates the consumer groups. */
-  static KafkaService ofNode(World world, Services services, Settings settings, DataFolder data) {
+  static KafkaService ofNode(
+      World world, Services services, Settings settings, DataFolder data, Runnable onDeclared) {
     int self = settings.nodeId();
     Address address = settings.kafkaAddress();
     var view =
@@ -82,7 +85,8 @@ final class KafkaService {
             new NodeCountFolders(data.counts(), services.peers(), others),
             view::current,
             new LoggedCoordinatorStore(world, log),
-            () -> log.term() != 0);
+            () -> log.term() != 0,
+            onDeclared);
     services
         .peers()
         .handle(
@@ -102,7 +106,11 @@ final class KafkaService {
 
   /** A mirror is a cluster of one. */
   static KafkaService ofMirror(
-      World world, SurveyFollower follower, MirrorServer.Options options, DataFolder data) {
+      World world,
+      SurveyFollower follower,
+      MirrorServer.Options options,
+      DataFolder data,
+      Runnable onDeclared) {
     int self = follower.peers().self();
     Address address =
         options
@@ -116,7 +124,8 @@ final class KafkaService {
             new NodeCountFolders(data.counts(), follower.peers(), List::of),
             () -> view,
             new FileCoordinatorStore(() -> new FolderDisk(data.consumers())),
-            () -> true);
+            () -> true,
+            onDeclared);
     kafka.topics.startOnMirror(new FolderDisk(data.root()), options.topics());
     Runnable hear =
         () ->

@@ -22,9 +22,12 @@ import skytile.limit.StreamLimits;
 import skytile.mirror.Mirror;
 import skytile.mirror.Rewind;
 import skytile.node.settings.Address;
+import skytile.save.ledger.SurveyDeclarations;
 import skytile.save.register.RegisterStore;
 import skytile.serve.api.TimelineRoutes;
 import skytile.serve.backup.BackupRoutes;
+import skytile.serve.catalogs.CatalogKeeper;
+import skytile.serve.catalogs.CatalogRoutes;
 import skytile.serve.feed.HttpUpstream;
 import skytile.serve.feed.MirrorRoutes;
 import skytile.serve.feed.PresentHistory;
@@ -39,6 +42,7 @@ import skytile.store.shard.SegmentStore;
 import skytile.world.BadInput;
 import skytile.world.Disk;
 import skytile.world.FolderDisk;
+import skytile.world.Unavailable;
 import skytile.world.World;
 
 /**
@@ -98,6 +102,7 @@ public final class MirrorServer {
             world,
             storage(folder),
             folder.heads(options.headLogNights()),
+            folder.catalogs(),
             upstream,
             new Mirror.Config(
                 options.connections(),
@@ -109,7 +114,15 @@ public final class MirrorServer {
     mirror.start();
     Tiling.labelOnceProved(
         world, mirror.ledger(), mirror.follower().tiles(), new FolderDisk(folder.shards()));
-    KafkaService kafka = KafkaService.ofMirror(world, mirror.follower(), options, folder);
+    var catalogs =
+        new CatalogKeeper(
+            mirror.follower().catalogs(),
+            () -> heardDeclarations(mirror),
+            file -> upstream.file(CatalogRoutes.COPIES + file),
+            System::nanoTime);
+    catalogs.start();
+    KafkaService kafka =
+        KafkaService.ofMirror(world, mirror.follower(), options, folder, catalogs::wake);
     Frontend frontend =
         new Frontend(
             world, mirror.follower(), metrics, folder, kafka, options.warmsUp(), Optional.empty());
@@ -140,6 +153,14 @@ public final class MirrorServer {
     if (!options.address().getAddress().isLoopbackAddress()) {
       KernelSettings.warnIfMissing();
     }
+  }
+
+  private static SurveyDeclarations heardDeclarations(Mirror mirror) {
+    return mirror
+        .ledger()
+        .heardOutlook()
+        .map(it -> new SurveyDeclarations(it.outlook().declarations()))
+        .orElseThrow(() -> new Unavailable("the mirror has not heard from its upstream"));
   }
 
   private static Route ifWhole(Route route, Mirror mirror) {

@@ -14,6 +14,7 @@ import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import skytile.catalog.CatalogShelf;
 import skytile.cluster.Charter;
 import skytile.cluster.ClusterMap;
 import skytile.cluster.Member;
@@ -42,6 +43,8 @@ import skytile.serve.api.UnitsRoutes;
 import skytile.serve.api.WithdrawalRoute;
 import skytile.serve.backup.BackupContents;
 import skytile.serve.backup.LoadCheck;
+import skytile.serve.catalogs.CatalogPeers;
+import skytile.serve.catalogs.CatalogRoutes;
 import skytile.serve.http.HttpLimits;
 import skytile.serve.http.HttpServer;
 import skytile.serve.http.Route;
@@ -87,6 +90,7 @@ final class Node {
     ProcessMetrics metrics = new ProcessMetrics(data.root().toFile());
     world = new RealWorld("", onBug).world();
     log = new RatisLog(world, network(self.logPort()), Wiring.log(settings, data));
+    CatalogShelf shelf = data.catalogs();
     services =
         new Services(
             world,
@@ -95,13 +99,18 @@ final class Node {
             new RegisterStore(new FolderDisk(data.register()), RegisterStore.PAGE_ROWS),
             new FolderDisk(data.exposures()),
             data.heads(settings.get(Setting.HEAD_LOG_NIGHTS)),
+            shelf,
             _ -> log,
             Wiring.services(settings, shards));
     services.peers().health().disclose(ReadTimes.OF_PROCESS);
+    var catalogs = new CatalogPeers(services.peers(), services.ledger(), shelf, world.queries());
     services.start(
-        LoadCheck.start(world, services.peers(), services.ledger(), settings.founders(), shards));
+        LoadCheck.start(world, services.peers(), services.ledger(), settings.founders(), shards),
+        catalogs.keeper()::waitingFor);
+    catalogs.keeper().start();
     Tiling.labelOnceProved(world, services.ledger(), services.follower().tiles(), shards);
-    KafkaService kafka = KafkaService.ofNode(world, services, settings, data);
+    KafkaService kafka =
+        KafkaService.ofNode(world, services, settings, data, catalogs.keeper()::wake);
     frontend =
         new Frontend(
             world,
@@ -123,7 +132,10 @@ final class Node {
             settings.listenAt(self.port()),
             https,
             settings.tokens(),
-            routes(shards, kafka.topics()),
+            routes(
+                shards,
+                kafka.topics(),
+                new CatalogRoutes(services.ledger(), shelf, catalogs, store::spareBytes)),
             () -> TimelineRoutes.headers(services.ledger()),
             HttpLimits.DEFAULT,
             kafka.guests());
@@ -156,13 +168,14 @@ final class Node {
         .join();
   }
 
-  private List<Route> routes(Disk shards, SurveyTopics topics) {
+  private List<Route> routes(Disk shards, SurveyTopics topics, CatalogRoutes catalogs) {
     ClusterLedger ledger = services.ledger();
     List<Route> own = new ArrayList<>(new MemberRoutes(ledger).routes());
     own.addAll(PublicApi.ingest(ledger, services.heartbeat()::leastMemoryMib));
     own.addAll(CameraRoutes.orders(ledger));
     own.add(ColumnRoutes.declaring(ledger));
     own.add(UnitsRoutes.stating(ledger));
+    own.addAll(catalogs.orders());
     own.addAll(topics.orders(ledger, settings.tokens()));
     own.add(new WithdrawalRoute(ledger, frontend.lookups()).route());
     own.add(TimelineRoutes.reopening(ledger));

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import skytile.catalog.CatalogShelf;
 import skytile.cluster.ClusterClock;
 import skytile.cluster.Member;
 import skytile.cluster.Peers;
@@ -115,6 +116,7 @@ public final class Services {
       RegisterStore register,
       Disk exposures,
       HeadLog.Settings heads,
+      CatalogShelf catalogs,
       Function<Peers, ReplicatedLog> logOf,
       Config config) {
     this.world = world;
@@ -194,7 +196,7 @@ public final class Services {
                 new LogFiles(stateMachine, peers, replicas),
                 ShardCopy.from(replicas),
                 () -> LastSaved.read(ledger)),
-            new SurveyFollower.Disks(registerKeeper, store, heads),
+            new SurveyFollower.Disks(registerKeeper, store, heads, catalogs),
             config.tiles(),
             config.streams());
     new SharedCuts(
@@ -245,11 +247,15 @@ public final class Services {
   }
 
   public void start() {
-    start(CompletableFuture.completedFuture(null));
+    start(CompletableFuture.completedFuture(null), () -> "");
   }
 
-  /** Starts, but leaves the shards on disk alone until they are cleared for use. */
-  public void start(CompletableFuture<Void> shardsCleared) {
+  /**
+   * Starts, but leaves the shards on disk alone until they are cleared for use.
+   *
+   * @param catalogLack says what the node lacks of its catalogues, or nothing
+   */
+  public void start(CompletableFuture<Void> shardsCleared, Supplier<String> catalogLack) {
     Futures.listen(world.loop(), shardsCleared, _ -> follower.tiles().start(), _ -> {});
     world
         .loop()
@@ -257,7 +263,7 @@ public final class Services {
             () -> {
               heartbeat.start(
                   follower.tiles(),
-                  keeper::standing,
+                  held -> keeper.standing(held).orWaitingFor(catalogLack.get()),
                   files::isSlowAndAsked,
                   follower.streams()::longestLiveWait,
                   follower.sender()::lateness);

@@ -18,6 +18,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import skytile.alert.AlertSchema;
+import skytile.catalog.CatalogShelf;
 import skytile.cluster.Charter;
 import skytile.cluster.Member;
 import skytile.cluster.NoNetwork;
@@ -108,6 +109,7 @@ final class WarmUp {
               new RegisterStore(disk, RegisterStore.PAGE_ROWS),
               disk,
               new HeadLog.Settings(() -> disk, 1),
+              CatalogShelf.EMPTY,
               _ -> new InMemoryLog(),
               config());
       // The threads end first, since streams that are cut short still read their pages.

@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import skytile.alert.Recipe;
+import skytile.catalog.CatalogShelf;
 import skytile.cluster.ByShard;
 import skytile.cluster.Charter;
 import skytile.cluster.Peers;
@@ -73,6 +74,7 @@ public final class Screener {
   private final LedgerClient ledger;
   private final Shards shards;
   private final LongCurves longCurves;
+  private final CatalogShelf catalogs;
   private final Executor queries;
 
   /** All screening has one share of the threads, beside look-ups and the building of alerts. */
@@ -84,7 +86,9 @@ public final class Screener {
       LedgerClient ledger,
       Shards shards,
       HeadLog log,
-      LongCurves longCurves) {
+      LongCurves longCurves,
+      CatalogShelf catalogs) {
+    this.catalogs = catalogs;
     this.ledger = ledger;
     this.log = log;
     this.longCurves = longCurves;
@@ -122,7 +126,7 @@ public final class Screener {
       this.request = request;
       this.asker = asker;
       recipe = Recipe.of(new Edition(request.recipe(), request.columns()));
-      filter = request.screen().compile();
+      filter = request.screen().compile(catalogs);
     }
 
     /**

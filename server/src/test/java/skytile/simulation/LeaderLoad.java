@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
+import skytile.catalog.CatalogShelf;
 import skytile.cluster.Charter;
 import skytile.cluster.ClusterMap;
 import skytile.cluster.Member;
@@ -176,6 +177,7 @@ public final class LeaderLoad {
             new RegisterStore(new SimulatedDisk(id), RegisterStore.PAGE_ROWS),
             new SimulatedDisk(id),
             new HeadLog.Settings(() -> new SimulatedDisk(id), 0),
+            CatalogShelf.EMPTY,
             _ -> log.of(id, life),
             new Services.Config(
                 id,

@@ -20,6 +20,7 @@ import skytile.alert.AlertColumns;
 import skytile.alert.AlertField;
 import skytile.alert.HeadReader;
 import skytile.alert.Recipe;
+import skytile.catalog.CatalogShelf;
 import skytile.cluster.Peers;
 import skytile.exposure.Exposure;
 import skytile.exposure.ExposureRecord;
@@ -107,7 +108,13 @@ class ScreenedReplaysTest {
           new HeadLog(machine.headLog(), _ -> false, () -> 0, 1 << 20, machine.life, machine.life);
       HeadLog log = random.nextBoolean() ? node.heads() : none;
       new Screener(
-          machine.life.world(), inner, node.ledger(), node.shards(), log, new LongCurves());
+          machine.life.world(),
+          inner,
+          node.ledger(),
+          node.shards(),
+          log,
+          new LongCurves(),
+          CatalogShelf.EMPTY);
       peers.handle(
           Screener.ScreenAlerts.class,
           request -> {

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import skytile.catalog.CatalogShelf;
 import skytile.cluster.ByShard;
 import skytile.cluster.Peers;
 import skytile.exposure.Band;
@@ -57,7 +58,13 @@ class ScreeningCostTest {
     Peers owner = new Peers(peers.self(), List.of(), machine.life, new Unplugged());
     Services node = machine.services;
     new Screener(
-        machine.life.world(), owner, node.ledger(), node.shards(), node.heads(), new LongCurves());
+        machine.life.world(),
+        owner,
+        node.ledger(),
+        node.shards(),
+        node.heads(),
+        new LongCurves(),
+        CatalogShelf.EMPTY);
     peers.handle(
         Screener.ScreenAlerts.class,
         request -> owner.call(owner.self(), request).thenApply(this::note));

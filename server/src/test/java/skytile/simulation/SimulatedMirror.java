@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import skytile.catalog.CatalogShelf;
 import skytile.cluster.Member;
 import skytile.limit.StreamLimits;
 import skytile.mirror.Mirror;
@@ -143,6 +144,7 @@ final class SimulatedMirror {
               machine.life.world(),
               storageWith(disks.get(2)),
               machine.headLog(),
+              CatalogShelf.EMPTY,
               new SimulatedUpstream(site, machine.life, upstreams, path, () -> pagesCopied++),
               config));
       mirror().start();

@@ -16,6 +16,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import skytile.catalog.CatalogShelf;
 import skytile.cluster.Charter;
 import skytile.cluster.ClusterMap;
 import skytile.cluster.Member;
@@ -270,6 +271,7 @@ final class Site {
             new RegisterStore(machine.register, pageRows),
             machine.exposures,
             machine.headLog(),
+            CatalogShelf.EMPTY,
             _ -> log.of(id, life),
             config.apply(machine.member));
     machine.services.start();

@@ -26,6 +26,7 @@ import skytile.export.ParquetExport;
 import skytile.node.settings.Setting;
 import skytile.node.settings.Settings;
 import skytile.save.ledger.EarlierRelease;
+import skytile.save.ledger.Outlook;
 import skytile.save.ledger.PlannedFork;
 import skytile.save.ledger.SurveyTimeline;
 import skytile.save.register.RegisterStore;
@@ -33,6 +34,7 @@ import skytile.save.register.SkyIndex;
 import skytile.serve.backup.BackupContents;
 import skytile.serve.backup.BackupRoutes;
 import skytile.serve.backup.SurveySnapshot;
+import skytile.serve.catalogs.CatalogBackups;
 import skytile.serve.topics.CountBackups;
 import skytile.world.BadInput;
 import skytile.world.Futures;
@@ -65,9 +67,10 @@ abstract class BackupCommands extends Subcommand implements Callable<Integer> {
     String run() throws IOException {
       try (Client admin = cluster.admin()) {
         SurveySnapshot snapshot = BackupRoutes.snapshot(new AdminPost(admin));
-        BackupWriter.write(snapshot, folder);
-        CountBackups.update(
-            folder, snapshot.contents().outlook().orElseThrow(), new AdminPost(admin));
+        Outlook outlook = snapshot.contents().outlook().orElseThrow();
+        BackupWriter.write(
+            snapshot, folder, () -> CatalogBackups.update(folder, outlook, new AdminPost(admin)));
+        CountBackups.update(folder, outlook, new AdminPost(admin));
         return "Backed up " + snapshot.contents().describe();
       }
     }
@@ -125,6 +128,7 @@ abstract class BackupCommands extends Subcommand implements Callable<Integer> {
           indexed.join();
           for (Settings node : nodes) {
             CountBackups.restore(folder, node.path(Setting.DATA_DIR));
+            CatalogBackups.restore(folder, contents.outlook(), node.path(Setting.DATA_DIR));
           }
 
           preload.commit(contents.withCharter(charter).forking(fork));

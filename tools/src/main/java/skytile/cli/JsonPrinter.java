@@ -6,6 +6,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.PrintWriter;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -13,6 +14,7 @@ import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
 import skytile.alert.AlertJson;
 import skytile.alert.AlertSchema;
+import skytile.alert.MatchedAlert;
 import skytile.alert.Recipe;
 import skytile.client.StreamEvent;
 
@@ -33,6 +35,7 @@ final class JsonPrinter implements AutoCloseable {
   private @Nullable Schema schema;
   private AlertSchema bare = Recipe.of(Recipe.NEWEST).schema();
   private boolean hasMatches;
+  private Optional<Schema> catalogRows = Optional.empty();
 
   JsonPrinter(PrintWriter out) {
     this.out = out;
@@ -45,6 +48,10 @@ final class JsonPrinter implements AutoCloseable {
       schema = alert.schema();
       bare = AlertSchema.of(alert.bareSchema());
       hasMatches = alert.hasMatches();
+      catalogRows =
+          Optional.ofNullable(schema.getField(MatchedAlert.CATALOGS))
+              .filter(_ -> hasMatches)
+              .map(Schema.Field::schema);
     }
     batch.writeBytes(alert.bytes());
     if (batch.size() >= BATCH_BYTES) {
@@ -61,9 +68,10 @@ final class JsonPrinter implements AutoCloseable {
     batch.reset();
     AlertSchema theirs = bare;
     boolean matched = hasMatches;
+    Optional<Schema> rows = catalogRows;
     CompletableFuture<byte[]> lines =
         CompletableFuture.supplyAsync(
-            () -> AlertJson.lines(theirs, matched, alerts, alerts.length), renderers);
+            () -> AlertJson.lines(theirs, matched, rows, alerts, alerts.length), renderers);
     // After a failure nothing more is written, so the output has no hole.
     CompletableFuture<Void> before =
         unwritten.isEmpty() ? CompletableFuture.completedFuture(null) : unwritten.getLast();

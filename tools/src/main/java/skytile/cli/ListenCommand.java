@@ -178,7 +178,7 @@ final class ListenCommand extends Subcommand implements Callable<Integer> {
     if (lines != null) {
       lines.print(alert);
     } else if (isTable()) {
-      out.print(Terminal.line(alert.decode()) + Terminal.names(alert.matches()) + "\n");
+      out.print(Terminal.line(alert.decode()) + Terminal.names(alert) + "\n");
     }
     alerts++;
     lastAlertId = alert.alertId();

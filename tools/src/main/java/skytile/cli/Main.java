@@ -59,6 +59,7 @@ public final class Main {
           ReopenCommand.class,
           ResendCommand.class,
           SubscribersCommand.class,
+          CatalogCommand.class,
           GroupCommand.class,
           TopicCommand.class,
           TokenCommand.class,

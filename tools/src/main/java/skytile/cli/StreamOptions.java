@@ -40,7 +40,11 @@ final class StreamOptions {
       description = "Only exposures up to this time.")
   private @Nullable Double untilMjd;
 
-  @Option(names = "--matches", description = "Say which of the watchlist's rows hold each alert.")
+  @Option(
+      names = "--matches",
+      description =
+          "Say which of the watchlist's rows hold each alert, and give the row that each near()"
+              + " found.")
   private boolean matches;
 
   @Option(names = "--part", paramLabel = "I/N", description = "One of N disjoint parts, from 0.")

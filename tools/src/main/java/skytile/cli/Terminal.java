@@ -1,7 +1,9 @@
 package skytile.cli;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import org.apache.avro.generic.GenericRecord;
 import skytile.client.StreamEvent;
@@ -29,7 +31,17 @@ final class Terminal {
   private Terminal() {}
 
   /** What follows an alert's line: each match's name, or else its row, with its separation. */
-  static String names(List<StreamEvent.Match> matches) {
+  static String names(StreamEvent.Alert alert) {
+    List<StreamEvent.Match> matches = new ArrayList<>(alert.matches());
+    alert
+        .catalogRows()
+        .forEach(
+            (catalog, row) ->
+                matches.add(
+                    new StreamEvent.Match(
+                        (int) row.get("row"),
+                        Optional.of(catalog + " row " + row.get("row")),
+                        (double) row.get("separationArcsec"))));
     return matches.stream()
         .map(
             match ->

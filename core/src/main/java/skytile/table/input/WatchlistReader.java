@@ -26,7 +26,7 @@ public final class WatchlistReader {
   private final double defaultRadiusArcsec;
   private String column = "";
 
-  private WatchlistReader(Binding binding, double defaultRadiusArcsec) {
+  WatchlistReader(Binding binding, double defaultRadiusArcsec) {
     this.binding = binding;
     this.defaultRadiusArcsec = defaultRadiusArcsec;
   }
@@ -90,7 +90,23 @@ public final class WatchlistReader {
     return FileFormat.of(MemorySegment.ofArray(file)).mayBeCompressed();
   }
 
-  private void visit(Row row, Visitor visitor) {
+  /** Throws {@link BadInput} unless these are a cone. */
+  public static void check(double raDeg, double decDeg, double radiusArcsec) {
+    require(raDeg >= -360 && raDeg <= 720, "ra", raDeg, "from -360 to 720 degrees");
+    require(Math.abs(decDeg) <= 90, "dec", decDeg, "from -90 to 90 degrees");
+    boolean isRadius = radiusArcsec >= 0 && Double.isFinite(radiusArcsec);
+    require(isRadius, "radius", radiusArcsec, "0 or more arcsec, and finite");
+  }
+
+  private static void require(boolean holds, String name, double value, String wanted) {
+    if (!holds) {
+      throw new BadInput(
+          "%s is %s, but must be %s"
+              .formatted(name, Double.isNaN(value) ? "empty" : value, wanted));
+    }
+  }
+
+  void visit(Row row, Visitor visitor) {
     try {
       row.checkShape();
       double ra = angle(row, Field.RA);

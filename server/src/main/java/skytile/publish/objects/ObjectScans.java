@@ -14,6 +14,7 @@ import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import skytile.alert.ObjectRows;
 import skytile.alert.ObjectSchema;
+import skytile.catalog.CatalogShelf;
 import skytile.cluster.ByShard;
 import skytile.cluster.Peers;
 import skytile.cluster.Request;
@@ -97,6 +98,7 @@ public final class ObjectScans {
   private final Shards shards;
   private final ObjectTables tables;
   private final Standpoints standpoints;
+  private final CatalogShelf catalogs;
   private final Runnable onSlowScan;
   private final Limiter memory =
       new Limiter("bytes for scans of objects", MemoryShare.OBJECT_SCANS.bytes());
@@ -107,7 +109,9 @@ public final class ObjectScans {
       Shards shards,
       ObjectTables tables,
       Standpoints standpoints,
+      CatalogShelf catalogs,
       Runnable onSlowScan) {
+    this.catalogs = catalogs;
     this.world = world;
     this.shards = shards;
     this.tables = tables;
@@ -121,7 +125,7 @@ public final class ObjectScans {
     record OfShard(ShardStart next, long count) {}
     long startNanos = world.loop().nanoTime();
     Reads reads = new Reads(asked.exposureId(), asked.declared(), requester);
-    Sifting sifting = new Sifting(asked);
+    Sifting sifting = new Sifting(asked, catalogs);
     Function<ShardStart, CompletableFuture<OfShard>> scanShard =
         start -> {
           long[] count = {0};

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.DoubleConsumer;
+import skytile.catalog.CatalogShelf;
 import skytile.cluster.ByShard;
 import skytile.cluster.Charter;
 import skytile.filter.ObjectFilter;
@@ -49,7 +50,8 @@ public final class ObjectSearch {
     this.view = view;
     this.question = question;
     this.betweenTurns = betweenTurns;
-    Question.Compiled compiled = question.compile(view.schema());
+    // Only the owners test rows, so no catalogue is read here.
+    Question.Compiled compiled = question.compile(view.schema(), CatalogShelf.EMPTY);
     keys = compiled.order().keyCount();
     ranges =
         compiled.filters().stream()

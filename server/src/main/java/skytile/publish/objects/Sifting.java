@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import skytile.alert.ObjectRows;
+import skytile.catalog.CatalogShelf;
 import skytile.filter.ObjectFilter;
 import skytile.filter.ObjectOrder;
 import skytile.publish.objects.ObjectScans.ScanObjects;
@@ -17,11 +18,13 @@ final class Sifting {
   private record Ready(List<ObjectFilter> filters, ObjectOrder order, FirstRanks first) {}
 
   private final ScanObjects asked;
+  private final CatalogShelf catalogs;
 
   /** The columns are known only once a shard has reached the exposure. */
   private volatile @Nullable Ready ready;
 
-  Sifting(ScanObjects asked) {
+  Sifting(ScanObjects asked, CatalogShelf catalogs) {
+    this.catalogs = catalogs;
     this.asked = asked;
   }
 
@@ -67,7 +70,7 @@ final class Sifting {
   private synchronized Ready readyFor(TablePass pass) {
     Ready now = ready;
     if (now == null) {
-      Question.Compiled compiled = asked.question().compile(pass.schema());
+      Question.Compiled compiled = asked.question().compile(pass.schema(), catalogs);
 
       now =
           new Ready(

@@ -20,7 +20,11 @@ import skytile.publish.chunk.LongAlert;
  * metadata holds the mark.
  */
 public record ArrowStream(
-    AlertSchema alerts, boolean isCompressed, boolean hasProgress, boolean hasMatches)
+    AlertSchema alerts,
+    boolean isCompressed,
+    boolean hasProgress,
+    boolean hasMatches,
+    Optional<Schema> catalogRows)
     implements StreamFormat {
   public static final String MEDIA_TYPE = "application/vnd.apache.arrow.stream";
 
@@ -29,8 +33,15 @@ public record ArrowStream(
   /** What all streams of one format share. Those that keep up all send the same marks. */
   private record Shared(ArrowEncoder encoder, byte[] header, AtomicReferenceArray<Marked> marks) {}
 
-  /** A survey has a handful of schemas. */
+  /** A survey has a handful of schemas, but filters may name any set of its catalogues. */
+  private static final int MOST_SHARED = 256;
+
   private static final Map<ArrowStream, Shared> SHARED = new ConcurrentHashMap<>();
+
+  public ArrowStream(
+      AlertSchema alerts, boolean isCompressed, boolean hasProgress, boolean hasMatches) {
+    this(alerts, isCompressed, hasProgress, hasMatches, Optional.empty());
+  }
 
   @Override
   public String mediaType() {
@@ -57,12 +68,12 @@ public record ArrowStream(
   @Override
   public List<Section> sections(LongAlert alert, Optional<MatchPages> matches) {
     return BatchSections.ofLong(
-        alerts.avro(), alert.light(), alerts.history(), alert.history(), matches);
+        alerts.avro(), alert.light(), alerts.history(), alert.history(), matches, catalogRows);
   }
 
   @Override
   public List<Section> sections(AlertSchema schema, List<MatchedAlert.Apart> some) {
-    return BatchSections.ofMatched(schema.avro(), some);
+    return BatchSections.ofMatched(schema.avro(), some, catalogRows);
   }
 
   @Override
@@ -92,6 +103,9 @@ public record ArrowStream(
   }
 
   private Shared shared() {
+    if (SHARED.size() > MOST_SHARED) {
+      SHARED.clear();
+    }
     return SHARED.computeIfAbsent(
         this,
         _ -> {
@@ -102,6 +116,6 @@ public record ArrowStream(
 
   private Schema schema() {
     Schema alert = alerts.avro();
-    return hasMatches ? MatchedAlert.flat(alert) : alert;
+    return hasMatches ? MatchedAlert.flat(alert, catalogRows) : alert;
   }
 }

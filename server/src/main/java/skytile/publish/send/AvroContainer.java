@@ -33,7 +33,8 @@ import skytile.publish.chunk.LongAlert;
  *
  * @param codec {@code null}, {@code deflate} or {@code zstandard}
  */
-public record AvroContainer(String codec, boolean hasProgress, boolean hasMatches)
+public record AvroContainer(
+    String codec, boolean hasProgress, boolean hasMatches, Optional<Schema> catalogRows)
     implements StreamFormat {
   public static final String MEDIA_TYPE = "application/avro";
   public static final AvroContainer PLAIN = new AvroContainer("null", false, false);
@@ -71,6 +72,10 @@ public record AvroContainer(String codec, boolean hasProgress, boolean hasMatche
   /** A survey has a handful of schemas, and thousands of streams may open at once. */
   private static final Map<Headed, byte[]> HEADERS = new ConcurrentHashMap<>();
 
+  public AvroContainer(String codec, boolean hasProgress, boolean hasMatches) {
+    this(codec, hasProgress, hasMatches, Optional.empty());
+  }
+
   /** A whole container that holds one alert. */
   public static byte[] single(AlertSchema schema, byte[] alert) {
     ByteArrayOutputStream out = new ByteArrayOutputStream();
@@ -86,12 +91,15 @@ public record AvroContainer(String codec, boolean hasProgress, boolean hasMatche
 
   @Override
   public byte[] header(AlertSchema schema) {
-    return HEADERS.computeIfAbsent(new Headed(this, schema), _ -> newHeader(schema));
+    // There is no end to the sets of catalogues.
+    return catalogRows.isPresent()
+        ? newHeader(schema)
+        : HEADERS.computeIfAbsent(new Headed(this, schema), _ -> newHeader(schema));
   }
 
   private byte[] newHeader(AlertSchema schema) {
     Schema bare = schema.avro();
-    Schema alert = hasMatches ? MatchedAlert.around(bare) : bare;
+    Schema alert = hasMatches ? MatchedAlert.around(bare, catalogRows) : bare;
     ByteArrayOutputStream out = new ByteArrayOutputStream();
     try (DataFileWriter<Object> file = new DataFileWriter<>(new GenericDatumWriter<>())) {
       file.setCodec(CodecFactory.fromString(codec));

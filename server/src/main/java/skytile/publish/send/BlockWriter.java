@@ -11,14 +11,12 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skytile.alert.AlertSchema;
-import skytile.alert.MatchPages;
 import skytile.alert.MatchedAlert;
 import skytile.alert.Section;
 import skytile.buffer.AlertBytes;
 import skytile.exposure.DecidedExposure;
 import skytile.exposure.Ids;
-import skytile.filter.Filter;
-import skytile.filter.Watchlist;
+import skytile.filter.Matching;
 import skytile.publish.chunk.ChunkBytes;
 import skytile.publish.chunk.LongAlert;
 import skytile.publish.stream.OpenStream;
@@ -47,7 +45,7 @@ final class BlockWriter implements Subscriber {
   private final OpenStream stream;
   private final StreamSocket socket;
   private final Framing framing;
-  private final Optional<Watchlist> toMatch;
+  private final Optional<Matching> toMatch;
   private final boolean isTagged;
   private final Executor executor;
   private final Outbox outbox;
@@ -84,10 +82,14 @@ final class BlockWriter implements Subscriber {
     this.stream = stream;
     this.socket = socket;
     this.framing = framing;
-    toMatch = stream.selection().filter().flatMap(Filter::toMatch);
+
     schema = stream.start().schema();
     StreamFormat format = formats.apply(schema);
     isTagged = format.isTagged();
+    toMatch =
+        Optional.of(stream.selection().filter())
+            .filter(_ -> format.hasMatches())
+            .map(Matching::new);
     boolean rendersHistories = format.isRendered() && stream.selection().history();
     executor = stream.newExecutor(() -> rendersHistories || rendersMuch, this::cut);
     outbox =
@@ -233,9 +235,7 @@ final class BlockWriter implements Subscriber {
       StreamFormat format = progress.format();
       Vector direction = MatchedAlert.directionOf(alert.light());
       Supplier<List<Section>> sections =
-          () ->
-              format.sections(
-                  alert, toMatch.map(list -> new MatchPages(() -> list.matches(direction))));
+          () -> format.sections(alert, toMatch.map(it -> it.pages(direction)));
       outbox.add(new Unsent.Paged(stream.longHistories().parts(alert, sections)));
     }
     outbox.flush();

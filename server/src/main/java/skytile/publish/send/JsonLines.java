@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import org.apache.avro.Schema;
 import skytile.alert.AlertJson;
 import skytile.alert.AlertSchema;
 import skytile.alert.MatchPages;
@@ -17,7 +18,8 @@ import skytile.exposure.DetectionLayout;
 import skytile.publish.chunk.LongAlert;
 
 /** One JSON object a line. */
-public record JsonLines(AlertSchema schema, boolean hasProgress, boolean hasMatches)
+public record JsonLines(
+    AlertSchema schema, boolean hasProgress, boolean hasMatches, Optional<Schema> catalogRows)
     implements StreamFormat {
   public static final String MEDIA_TYPE = "application/x-ndjson";
 
@@ -33,6 +35,10 @@ public record JsonLines(AlertSchema schema, boolean hasProgress, boolean hasMatc
     public byte[] render(byte[] records, int firstRow) {
       return AlertJson.elements(layout, records, firstRow == 0);
     }
+  }
+
+  public JsonLines(AlertSchema schema, boolean hasProgress, boolean hasMatches) {
+    this(schema, hasProgress, hasMatches, Optional.empty());
   }
 
   @Override
@@ -52,7 +58,7 @@ public record JsonLines(AlertSchema schema, boolean hasProgress, boolean hasMatc
 
   @Override
   public byte[] render(byte[] alerts) {
-    return AlertJson.lines(schema, hasMatches, alerts, alerts.length);
+    return AlertJson.lines(schema, hasMatches, catalogRows, alerts, alerts.length);
   }
 
   /** Appends the text of the alerts in a range, which is too large to pass through the heap. */
@@ -61,6 +67,7 @@ public record JsonLines(AlertSchema schema, boolean hasProgress, boolean hasMatc
     AlertJson.writeLines(
         schema,
         hasMatches,
+        catalogRows,
         alerts,
         from,
         to,
@@ -101,11 +108,18 @@ public record JsonLines(AlertSchema schema, boolean hasProgress, boolean hasMatc
     return new Section.Made(alert.length, out -> AlertJson.writeOpen(schema, alert, out));
   }
 
-  private static void close(Optional<MatchPages> matches, List<Section> line) {
+  private void close(Optional<MatchPages> matches, List<Section> line) {
     if (matches.isPresent()) {
       line.add(text(",\"matches\":["));
       line.addAll(matches.get().sections(AlertJson::writeMatches));
       line.add(text("]"));
+      if (catalogRows.isPresent()) {
+        byte[] rows = matches.get().rows();
+        line.add(text(",\"" + MatchedAlert.CATALOGS + "\":"));
+        line.add(
+            new Section.Made(
+                rows.length, out -> AlertJson.writeRows(catalogRows.get(), rows, out)));
+      }
     }
     line.add(text("}\n"));
   }

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import org.apache.commons.lang3.ArrayUtils;
 import org.jspecify.annotations.Nullable;
 import skytile.alert.AlertSchema;
 import skytile.alert.MatchPages;
@@ -15,7 +16,7 @@ import skytile.alert.MatchedAlert;
 import skytile.alert.Section;
 import skytile.buffer.AlertBytes;
 import skytile.buffer.SlabRanges;
-import skytile.filter.Watchlist;
+import skytile.filter.Matching;
 import skytile.sky.Vector;
 
 /** The Avro alerts that are being gathered for one block. */
@@ -29,7 +30,7 @@ final class OpenBlock {
   private final int mostMatchBytes;
   private final int tagBytes;
   private final boolean isRendered;
-  private final Optional<Watchlist> toMatch;
+  private final Optional<Matching> toMatch;
   private final LongArrayList alertIds = new LongArrayList();
   private final IntArrayList ends = new IntArrayList();
 
@@ -54,7 +55,7 @@ final class OpenBlock {
   private int matchBytes;
   private int leftOutBytes;
 
-  OpenBlock(StreamFormat format, AlertSchema schema, Optional<Watchlist> toMatch) {
+  OpenBlock(StreamFormat format, AlertSchema schema, Optional<Matching> toMatch) {
     this.schema = schema;
     tagBytes = format.isTagged() ? AlertBytes.TAG_BYTES : 0;
     isRendered = format.isRendered();
@@ -80,7 +81,7 @@ final class OpenBlock {
         alertBounds.add(length() - leftOutBytes - alerts.length(row));
         alertBounds.add(length() - leftOutBytes);
       }
-      addMatches(toMatch.get().matches(MatchedAlert.directionOf(start)));
+      addMatches(toMatch.get(), MatchedAlert.directionOf(start));
     }
     if (isRendered && !isDropped()) {
       alertIds.add(alertId);
@@ -88,14 +89,17 @@ final class OpenBlock {
     }
   }
 
-  private void addMatches(List<MatchedAlert.Match> matches) {
+  private void addMatches(Matching matching, Vector direction) {
+    List<MatchedAlert.Match> matches = matching.cones(direction);
+    byte[] rows = matching.rows(direction);
     Optional<byte[]> encoded = MatchedAlert.encode(matches, mostMatchBytes - matchBytes);
     if (encoded.isPresent()) {
-      matchBytes += encoded.get().length;
-      latest.copy(ByteBuffer.wrap(encoded.get()));
+      matchBytes += encoded.get().length + rows.length;
+      latest.copy(ByteBuffer.wrap(ArrayUtils.addAll(encoded.get(), rows)));
     } else {
       leftOutBytes +=
-          new MatchPages(() -> matches).asAvro().stream().mapToInt(Section.Ready::weight).sum();
+          new MatchPages(() -> matches, rows)
+              .asAvro().stream().mapToInt(Section.Ready::weight).sum();
     }
   }
 
@@ -108,14 +112,14 @@ final class OpenBlock {
 
   /** Releases a finished block, and gives its alerts. */
   List<MatchedAlert.Apart> takeApart() {
-    Watchlist list = toMatch.orElseThrow();
+    Matching matching = toMatch.orElseThrow();
     byte[] all = bytes.toArray();
     bytes.release();
     List<MatchedAlert.Apart> alerts = new ArrayList<>();
     for (int at = 0; at < alertBounds.size(); at += 2) {
       byte[] alert = Arrays.copyOfRange(all, alertBounds.getInt(at), alertBounds.getInt(at + 1));
       Vector direction = MatchedAlert.directionOf(alert);
-      alerts.add(new MatchedAlert.Apart(alert, new MatchPages(() -> list.matches(direction))));
+      alerts.add(new MatchedAlert.Apart(alert, matching.pages(direction)));
     }
     return alerts;
   }

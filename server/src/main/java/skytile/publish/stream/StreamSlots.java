@@ -5,7 +5,10 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedSet;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import skytile.filter.Filter;
 import skytile.limit.Holder;
 import skytile.limit.Limiter;
@@ -25,6 +28,9 @@ final class StreamSlots {
 
   /** The partitions that one Kafka connection reads count as one replay. */
   private final Map<Holder, Replay> replaying = new HashMap<>();
+
+  /** The streams that have each list, of which the oldest pays for its one copy. */
+  private final Map<Object, SequencedSet<Slot>> sharing = new HashMap<>();
 
   private record Replay(Limiter.Permit permit, Set<Slot> slots) {}
 
@@ -51,8 +57,7 @@ final class StreamSlots {
       if (isReplay) {
         joinReplay(slot);
       }
-      slot.permits.add(
-          filterBytes.take(slot, selection.filter().map(Filter::memoryBytes).orElse(0L)));
+      selection.filter().ifPresent(filter -> charge(slot, filter));
       slot.permits.add(streams.take(slot, 1));
     } catch (Unavailable full) {
       slot.leave();
@@ -60,6 +65,24 @@ final class StreamSlots {
     }
     open.add(slot);
     return slot;
+  }
+
+  private void charge(Slot slot, Filter filter) {
+    long bytes = filter.memoryBytes();
+    slot.lists = filter.sharedBytes();
+    for (var list : slot.lists.entrySet()) {
+      SequencedSet<Slot> others =
+          sharing.computeIfAbsent(list.getKey(), _ -> new LinkedHashSet<>());
+      bytes -= others.isEmpty() ? 0 : list.getValue();
+      others.add(slot);
+    }
+    slot.filterPermit = filterBytes.take(slot, bytes);
+    slot.permits.add(slot.filterPermit);
+    slot.payFor(bytes);
+    // Evicting a stream frees nothing while another has its list.
+    if (filterBytes.used() > limits.filterBytes()) {
+      throw new Unavailable("this node is making room for the stream's filter");
+    }
   }
 
   private void joinReplay(Slot slot) {
@@ -85,6 +108,9 @@ final class StreamSlots {
   final class Slot implements Holder {
     private final Holder client;
     private final List<Limiter.Permit> permits = new ArrayList<>();
+    private Map<Object, Long> lists = Map.of();
+    private Limiter.@Nullable Permit filterPermit;
+    private long paidBytes;
     private volatile boolean isReplay;
 
     private Slot(Holder client) {
@@ -122,10 +148,30 @@ final class StreamSlots {
       }
     }
 
+    private void leaveList(Object list, long bytes) {
+      SequencedSet<Slot> others = Objects.requireNonNull(sharing.get(list));
+      boolean wasPayer = others.getFirst().equals(this);
+      others.remove(this);
+      if (others.isEmpty()) {
+        sharing.remove(list);
+      } else if (wasPayer) {
+        others.getFirst().payFor(bytes);
+      }
+    }
+
+    private void payFor(long moreBytes) {
+      paidBytes += moreBytes;
+      if (filterPermit != null) {
+        filterPermit.resize(Math.min(paidBytes, limits.filterBytes()));
+      }
+    }
+
     void leave() {
       synchronized (StreamSlots.this) {
         caughtUp();
         permits.forEach(Limiter.Permit::close);
+        lists.forEach(this::leaveList);
+        lists = Map.of();
         open.remove(this);
       }
     }

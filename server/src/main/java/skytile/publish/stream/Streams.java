@@ -11,7 +11,6 @@ import skytile.alert.Alerts;
 import skytile.alert.Recipe;
 import skytile.buffer.Slab;
 import skytile.cluster.ReplicaCalls;
-import skytile.exposure.Column;
 import skytile.exposure.ExposureRecord;
 import skytile.filter.Filter;
 import skytile.filter.Screen;
@@ -192,9 +191,9 @@ public final class Streams implements AutoCloseable {
     return owners.objectOf(alertId);
   }
 
-  /** All that are declared, also those that no exposure has yet. A crowd shares the quorum read. */
-  public CompletableFuture<List<Column>> columns() {
-    return outlooks.get(ledger).thenApply(outlook -> outlook.edition().columns());
+  /** What is declared, for a filter that names some of it. A crowd shares the quorum read. */
+  public CompletableFuture<Outlook> outlook() {
+    return outlooks.get(ledger);
   }
 
   /** What a saved exposure's alerts are built with. */

@@ -70,6 +70,21 @@ public record NodeReport(
       int missing) {
     public static final Files WELL =
         new Files("", false, false, false, List.of(), Long.MAX_VALUE, 0, 0);
+
+    /** The same if it waits for anything. Else it waits for this, and serves meanwhile. */
+    public Files orWaitingFor(String lack) {
+      return lack.isEmpty() || !waitingFor.isEmpty()
+          ? this
+          : new Files(
+              lack,
+              true,
+              isShortOfSpace,
+              refusesRows,
+              unobtainable,
+              spareBytes,
+              firstMissing,
+              missing);
+    }
   }
 
   /**

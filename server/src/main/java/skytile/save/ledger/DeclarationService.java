@@ -19,10 +19,19 @@ public final class DeclarationService {
    * @param document empty to remove it
    * @param ifNumber unless the declaration that stands has this number, or none stands and this is
    *     0, nothing changes. {@link #isMetBy} the answer tells whether it did
+   * @param ifLast likewise, for the number of the last change of any kind
    */
   public record Declare(
-      String kind, String name, Optional<String> document, Optional<Long> ifNumber)
+      String kind,
+      String name,
+      Optional<String> document,
+      Optional<Long> ifNumber,
+      Optional<Long> ifLast)
       implements Request<SurveyDeclarations> {
+    public Declare(String kind, String name, Optional<String> document, Optional<Long> ifNumber) {
+      this(kind, name, document, ifNumber, Optional.empty());
+    }
+
     public boolean isMetBy(SurveyDeclarations all) {
       return all.find(kind, name).flatMap(LoggedDeclaration::document).equals(document);
     }
@@ -44,7 +53,9 @@ public final class DeclarationService {
     }
     SurveyDeclarations all = ledger.declarations();
     long standing = all.find(order.kind(), order.name()).map(LoggedDeclaration::number).orElse(0L);
-    if (order.isMetBy(all) || order.ifNumber().orElse(standing) != standing) {
+    if (order.isMetBy(all)
+        || order.ifNumber().orElse(standing) != standing
+        || order.ifLast().orElse(all.last()) != all.last()) {
       return completedFuture(all);
     }
     LoggedDeclaration next =

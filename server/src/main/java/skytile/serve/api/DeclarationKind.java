@@ -21,6 +21,7 @@ import skytile.serve.http.Json;
 import skytile.serve.http.Query;
 import skytile.serve.http.Response;
 import skytile.serve.http.Route;
+import skytile.world.Unavailable;
 
 /**
  * One kind of {@link SurveyDeclarations}, whose documents are the JSON of a type. The names of that
@@ -71,6 +72,15 @@ public record DeclarationKind<T>(String kind, Class<T> type) {
     Declare order = new Declare(kind, name, value.map(this::write), Optional.of(number));
     if (!order.isMetBy(Call.await(ledger.declare(order)))) {
       throw new HttpError(409, "the %s '%s' has just changed; try again".formatted(kind, name));
+    }
+  }
+
+  /** Removes a document, unless anything at all has been declared since that reading. */
+  public void removeUnlessChanged(ClusterLedger ledger, SurveyDeclarations read, String name) {
+    Declare order =
+        new Declare(kind, name, Optional.empty(), Optional.empty(), Optional.of(read.last()));
+    if (!order.isMetBy(Call.await(ledger.declare(order)))) {
+      throw new Unavailable("something else has just been declared; try again");
     }
   }
 

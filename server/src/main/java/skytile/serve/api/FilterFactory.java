@@ -5,7 +5,6 @@ import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import skytile.exposure.Column;
 import skytile.filter.Exclusion;
 import skytile.filter.Filter;
 import skytile.filter.SkyRegion;
@@ -35,7 +34,7 @@ final class FilterFactory {
   private static final int MAX_CELLS =
       MemoryShare.rowsAt(MemoryShare.PROCESS_MIB, SkyRegion.MAX_CELLS);
 
-  private final Supplier<List<Column>> declared;
+  private final Supplier<Vocabulary> declared;
 
   private record Charged(Filter filter, Limiter.Permit memory) {}
 
@@ -45,8 +44,8 @@ final class FilterFactory {
   private final Limiter waitingBytes =
       new Limiter("bytes of filters for streams that are opening", WAITING_BYTES);
 
-  /** The supplier blocks while it reads the survey's own columns. */
-  FilterFactory(Supplier<List<Column>> declared) {
+  /** The supplier blocks while it reads what the survey has declared. */
+  FilterFactory(Supplier<Vocabulary> declared) {
     this.declared = declared;
   }
 
@@ -62,9 +61,7 @@ final class FilterFactory {
       boolean withMatches,
       Function<Optional<Filter>, T> taker) {
     List<String> names = parts.stream().map(Part::name).toList();
-    BadInput.require(
-        !withMatches || names.contains("watchlist"),
-        "matches=true tells which cones of a watchlist hold an alert, and there is no watchlist");
+
     BadInput.require(
         options.mapping().equals(Mapping.NONE) || names.contains("watchlist"),
         "watchlistColumns and watchlistUnits are about a watchlist, and there is none");
@@ -78,11 +75,11 @@ final class FilterFactory {
     }
     Charged made;
     try {
-      made = inTurn(parts, () -> make(where, List.of(), parts, options, withMatches));
+      made = inTurn(parts, () -> make(where, Vocabulary.NONE, parts, options, withMatches));
     } catch (Where.UnknownName _) {
       // A quorum read can be slow, and so takes no turn.
-      List<Column> columns = declared.get();
-      made = inTurn(parts, () -> make(where, columns, parts, options, withMatches));
+      Vocabulary known = declared.get();
+      made = inTurn(parts, () -> make(where, known, parts, options, withMatches));
     }
     try (var _ = made.memory()) {
       return taker.apply(Optional.of(made.filter()));
@@ -116,12 +113,12 @@ final class FilterFactory {
 
   static Filter make(
       Optional<String> where,
-      List<Column> columns,
+      Vocabulary known,
       List<Part> parts,
       WatchlistOptions options,
       boolean withMatches) {
     return Stream.<Filter>concat(
-            where.map(text -> Where.parse(text, columns)).stream(),
+            where.map(text -> Where.parse(text, known.columns(), known.catalogs())).stream(),
             parts.stream().map(part -> read(part, options, withMatches)))
         .reduce(Filter::and)
         .orElseThrow();

@@ -63,7 +63,7 @@ final class ObjectPlaces {
   private static final int MAX_BODY_BYTES = MemoryShare.FILTER_BODIES.statedBytes();
 
   private final BodyReader bodies = new BodyReader(MAX_BODY_BYTES, MAX_BODY_BYTES);
-  private final FilterFactory filters = new FilterFactory(List::of);
+  private final FilterFactory filters = new FilterFactory(() -> Vocabulary.NONE);
   private final HandlerLimiter searches = new HandlerLimiter("queries with a watchlist", 3);
   private final Limiter listings = new Limiter("listings of objects in the making", 4);
 

@@ -9,6 +9,10 @@ import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 import org.apache.commons.io.function.IOConsumer;
 import skytile.arrow.TableWriter;
+import skytile.catalog.CatalogLabel;
+import skytile.catalog.CatalogShelf;
+import skytile.catalog.Catalogs;
+import skytile.filter.Where;
 import skytile.limit.MemoryShare;
 import skytile.publish.objects.ObjectSearch;
 import skytile.publish.objects.ObjectView;
@@ -83,7 +87,8 @@ final class ObjectRoutes {
   private Response answer(Call call, boolean hasBody) {
     Query query = call.query();
     Question question =
-        new Question(query.text("where"), query.text("orderBy"), circle(query, hasBody));
+        new Question(
+            query.text("where"), query.text("orderBy"), circle(query, hasBody), catalogsFor(query));
     WatchlistOptions given = WatchlistOptions.of(query);
     WatchlistOptions options = question.circle().isEmpty() ? given : given.withoutRadius();
     return hasBody
@@ -91,9 +96,25 @@ final class ObjectRoutes {
         : answer(call, question, Sent.NOTHING);
   }
 
+  /** Those that the condition names. If one is missing, all, so that the refusal can list them. */
+  private List<CatalogLabel> catalogsFor(Query query) {
+    List<String> names = query.text("where").map(Where::catalogNamesIn).orElse(List.of());
+    if (names.isEmpty()) {
+      return List.of();
+    }
+    var all =
+        new Catalogs(
+            Vocabulary.catalogsIn(Call.await(answers.ledger.outlook())), CatalogShelf.EMPTY);
+    List<Optional<CatalogLabel>> named = names.stream().map(all::find).distinct().toList();
+    return named.contains(Optional.empty())
+        ? all.labels()
+        : named.stream().map(Optional::orElseThrow).toList();
+  }
+
   private Response answer(Call call, Question question, Sent sent) {
     Query query = call.query();
-    String wording = question + sent.fingerprint() + (question.wasReadOtherwise() ? " 4.1" : "");
+    String wording =
+        question.wording() + sent.fingerprint() + (question.wasReadOtherwise() ? " 4.1" : "");
     // A plain cone can also go on from an id, and the web page begins with 0.
     boolean isFromId =
         question.isPlainCone()

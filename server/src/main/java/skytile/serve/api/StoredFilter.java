@@ -12,7 +12,7 @@ import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.zip.DeflaterInputStream;
 import java.util.zip.InflaterInputStream;
-import skytile.exposure.Column;
+import skytile.catalog.CatalogLabel;
 import skytile.filter.Filter;
 import skytile.serve.http.BodyReader;
 import skytile.serve.http.Call;
@@ -48,26 +48,32 @@ public record StoredFilter(
     private final BodyReader bodies = new BodyReader(MAX_BODY_BYTES, 2L * MAX_BODY_BYTES);
     private final FilterFactory filters;
 
-    /** The supplier blocks while it reads the survey's own columns. */
-    public Reader(Supplier<List<Column>> declared) {
+    /** The supplier blocks while it reads what the survey has declared. */
+    public Reader(Supplier<Vocabulary> declared) {
       filters = new FilterFactory(declared);
     }
 
-    /** A filter that is sound, and how many characters it counts as. */
-    public record Weighed(StoredFilter filter, long chars) {}
+    /**
+     * A filter that is sound, how many characters it counts as, and the catalogues that it reads.
+     */
+    public record Weighed(StoredFilter filter, long chars, List<CatalogLabel> catalogs) {}
 
     public Weighed read(Call call) {
       Query query = call.query();
       WatchlistOptions options = WatchlistOptions.of(query);
       try (BodyReader.Body body = bodies.open(call, 0)) {
         List<Part> parts = partsOf(call, body);
-        long memoryBytes =
+        record Made(long memoryBytes, List<CatalogLabel> catalogs) {}
+        Made made =
             filters.handOver(
                 query.text("where"),
                 parts,
                 options,
                 /* withMatches= */ false,
-                made -> made.map(Filter::memoryBytes).orElse(0L));
+                filter ->
+                    filter
+                        .map(it -> new Made(it.memoryBytes(), it.catalogs()))
+                        .orElse(new Made(0, List.of())));
         Map<String, String> packed = new TreeMap<>();
         parts.forEach(it -> packed.put(it.name(), pack(it.bytes())));
         var filter =
@@ -78,7 +84,9 @@ public record StoredFilter(
                 query.text(WatchlistOptions.UNITS).orElse(""),
                 packed);
         return new Weighed(
-            filter, Math.max(Json.bytes(filter).length, memoryBytes / MEMORY_BYTES_A_CHAR));
+            filter,
+            Math.max(Json.bytes(filter).length, made.memoryBytes() / MEMORY_BYTES_A_CHAR),
+            made.catalogs());
       }
     }
 
@@ -97,8 +105,8 @@ public record StoredFilter(
     return new StoredFilter(where, Optional.empty(), "", "", Map.of());
   }
 
-  /** Throws {@link BadInput} if it names a column that is not among these. */
-  public Optional<Filter> build(List<Column> columns) {
+  /** Throws {@link BadInput} if it names a column or a catalogue that is not known. */
+  public Optional<Filter> build(Vocabulary known) {
     if (where.isEmpty() && parts.isEmpty()) {
       return Optional.empty();
     }
@@ -110,7 +118,7 @@ public record StoredFilter(
         parts.entrySet().stream()
             .map(it -> new Part(it.getKey(), "", unpack(it.getValue())))
             .toList();
-    return Optional.of(FilterFactory.make(where, columns, unpacked, options, false));
+    return Optional.of(FilterFactory.make(where, known, unpacked, options, false));
   }
 
   private static String pack(byte[] bytes) {

@@ -15,9 +15,12 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.avro.Schema;
 import org.apache.commons.lang3.ArrayUtils;
 import skytile.alert.AlertSchema;
+import skytile.catalog.CatalogShelf;
 import skytile.exposure.Ids;
+import skytile.filter.Matching;
 import skytile.limit.MemoryShare;
 import skytile.owner.StreamPart;
 import skytile.publish.range.ResumeDigest;
@@ -55,6 +58,7 @@ public final class StreamRoutes {
   private static final int MAX_DESCRIBED = 1024;
 
   private final LedgerClient ledger;
+  private final CatalogShelf shelf;
   private final Streams streams;
   private final StreamSender sender;
   private final Subscribers subscribers;
@@ -71,12 +75,17 @@ public final class StreamRoutes {
   private final BodyReader bodies = new BodyReader(MAX_BODY_BYTES, MAX_BODY_BYTES);
 
   public StreamRoutes(
-      Streams streams, StreamSender sender, Subscribers subscribers, LedgerClient ledger) {
+      Streams streams,
+      StreamSender sender,
+      Subscribers subscribers,
+      LedgerClient ledger,
+      CatalogShelf shelf) {
+    this.shelf = shelf;
     this.ledger = ledger;
     this.subscribers = subscribers;
     this.streams = streams;
     this.sender = sender;
-    filters = new FilterFactory(() -> Call.await(streams.columns()));
+    filters = new FilterFactory(() -> Vocabulary.of(Call.await(streams.outlook()), shelf));
     FunctionCounter.builder("skytile.stream.rewinds", sender, StreamSender::rewinds)
         .description("How often a stream has gone back for blocks that were dropped for memory")
         .register(Metrics.globalRegistry);
@@ -104,31 +113,41 @@ public final class StreamRoutes {
     }
   }
 
+  private record Opened(OpenStream stream, Optional<Schema> catalogRows) {}
+
   private Response stream(Call call, boolean hasBody) {
     Query query = call.query();
     boolean checkpoints = query.flag("checkpoints").orElse(false);
     Framing framing =
         pair(query, "stripe", (index, count) -> new Framing(checkpoints, index, count));
     boolean matches = query.flag("matches").orElse(false);
-    Function<AlertSchema, StreamFormat> formatOfSchema =
+    BiFunction<AlertSchema, Optional<Schema>, StreamFormat> formats =
         format(call, query.flag("progress").orElse(false) || checkpoints, matches);
     Selection.Bounds bounds = bounds(query);
     StreamPart share = pair(query, "part", StreamPart::new);
     boolean history = query.flag("history").orElse(true);
     Optional<Long> timeline = ledger.lastTimeline();
-    OpenStream subscription;
+    Opened opened;
     // A body stays charged to the reader's budget until the stream's own limit takes over.
     try (BodyReader.Body body = bodies.open(call, 0)) {
       List<Part> parts = hasBody ? distinct(body.parts(3)) : List.of();
-      subscription =
+      opened =
           filters.handOver(
               query.text("where"),
               parts,
               WatchlistOptions.of(query),
               matches,
-              filter ->
-                  open(call, new Selection(bounds, share, filter, history), describe(call, parts)));
+              filter -> {
+                filter.ifPresent(it -> it.catalogs().forEach(shelf::requirePresent));
+                Optional<Schema> rows =
+                    matches ? new Matching(filter).rowsSchema() : Optional.empty();
+                Selection selection = new Selection(bounds, share, filter, history);
+                return new Opened(open(call, selection, describe(call, parts)), rows);
+              });
     }
+    OpenStream subscription = opened.stream();
+    Optional<Schema> catalogRows = opened.catalogRows();
+    Function<AlertSchema, StreamFormat> formatOfSchema = it -> formats.apply(it, catalogRows);
     // A stream has the exposures of one timeline alone. One that is listed is cut at a fork.
     if (timeline.isEmpty() || !timeline.equals(ledger.lastTimeline())) {
       subscription.close();
@@ -186,7 +205,7 @@ public final class StreamRoutes {
     }
   }
 
-  private static Function<AlertSchema, StreamFormat> format(
+  private static BiFunction<AlertSchema, Optional<Schema>, StreamFormat> format(
       Call call, boolean progress, boolean matches) {
     String codec = call.query().oneOf("codec", "null", "deflate", "zstandard").orElse("null");
     return switch (call.preferred(
@@ -195,13 +214,14 @@ public final class StreamRoutes {
         BadInput.require(
             codec.equals("null"),
             "codec '" + codec + "' compresses Avro blocks; JSON lines have none");
-        yield schema -> new JsonLines(schema, progress, matches);
+        yield (schema, rows) -> new JsonLines(schema, progress, matches, rows);
       }
       case ArrowStream.MEDIA_TYPE -> {
         BadInput.require(!codec.equals("deflate"), "Arrow has no codec 'deflate'; use zstandard");
-        yield schema -> new ArrowStream(schema, codec.equals("zstandard"), progress, matches);
+        yield (schema, rows) ->
+            new ArrowStream(schema, codec.equals("zstandard"), progress, matches, rows);
       }
-      default -> _ -> new AvroContainer(codec, progress, matches);
+      default -> (_, rows) -> new AvroContainer(codec, progress, matches, rows);
     };
   }
 

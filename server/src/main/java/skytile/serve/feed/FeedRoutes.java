@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.apache.commons.lang3.math.NumberUtils;
 import skytile.cluster.ReplicaCalls;
 import skytile.exposure.HistoryDigest;
@@ -56,7 +57,8 @@ public final class FeedRoutes {
     followers = new Followers(subscribers, ledger);
   }
 
-  public List<Route> routes() {
+  /** With that of a backup which gives the files of catalogues. */
+  public List<Route> routes(Route catalogFiles) {
     List<Route> routes = new ArrayList<>();
     routes.add(Route.get(PATH, FeedRoutes::refuseOlderMirror).withQueryUnchecked());
     routes.add(
@@ -64,8 +66,8 @@ public final class FeedRoutes {
     routes.add(Route.get(PATH + SliceRoute.PATH, this::slices).taking(SliceRoute.PARAMETERS));
     routes.add(Route.get(PATH + "/saved", _ -> answer(Call.await(feed.lastSaved()))));
     routes.add(Route.get(PATH + "/digest/{exposureId}", this::digest));
-    BackupRoutes.routes(ledger, replicas).stream()
-        .filter(route -> route.path().matches(".*(\\{shard}|/rows|/offer|/runs)"))
+    Stream.concat(BackupRoutes.routes(ledger, replicas).stream(), Stream.of(catalogFiles))
+        .filter(route -> route.path().matches(".*(\\{shard}|\\{hash}|/rows|/offer|/runs)"))
         .map(
             page ->
                 Route.get(PATH + pageTarget(page.path()), call -> inTurn(call, page.handler()))

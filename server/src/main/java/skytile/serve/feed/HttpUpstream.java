@@ -68,6 +68,7 @@ public final class HttpUpstream implements Upstream {
   private final Errands questions = new Errands("the cluster's state", Timeouts.LATE, threads);
   private final Errands registerPages = new Errands("the register", Timeouts.LOST, threads);
   private final Errands shardPages = new Errands("a page", Timeouts.LOST, threads);
+  private final Errands files = new Errands("a file", Timeouts.LOST, threads);
   private List<URI> learnt;
 
   /** With no URL, it never answers. */
@@ -129,6 +130,7 @@ public final class HttpUpstream implements Upstream {
     questions.offer(all.subList(0, best.size()));
     registerPages.offer(all);
     shardPages.offer(all);
+    files.offer(all);
   }
 
   @Override
@@ -156,6 +158,11 @@ public final class HttpUpstream implements Upstream {
   public ShardCopy.Source pages(LongFunction<CompletableFuture<Lineage>> history) {
     return BackupRoutes.pages(
         target -> page(shardPages, target, true), asOf -> history.apply(asOf).join(), threads);
+  }
+
+  /** What a backup would get from this path. It blocks, and tries once. */
+  public byte[] file(String backupTarget) {
+    return page(files, backupTarget, false);
   }
 
   @Override

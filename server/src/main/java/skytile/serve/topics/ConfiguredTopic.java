@@ -30,7 +30,10 @@ public record ConfiguredTopic(String name, String condition) {
     try {
       var _ = Where.parse(topic.condition);
     } catch (Where.UnknownName _) {
-      topic.requireUnknownNamesQuoted();
+      // Only the catalogues can tell what the other names are.
+      if (Where.catalogNamesIn(topic.condition).isEmpty()) {
+        topic.requireUnknownNamesQuoted();
+      }
     } catch (BadInput mistake) {
       throw topic.naming(String.valueOf(mistake.getMessage()));
     }

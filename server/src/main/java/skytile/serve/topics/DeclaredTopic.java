@@ -2,11 +2,13 @@ package skytile.serve.topics;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
-import skytile.exposure.Column;
+import java.util.stream.Collectors;
+import skytile.catalog.CatalogLabel;
 import skytile.publish.offsets.TopicOrigin;
 import skytile.publish.topic.TopicDefinition;
 import skytile.publish.topic.ValueFormat;
@@ -16,14 +18,21 @@ import skytile.save.ledger.SurveyDeclarations;
 import skytile.save.ledger.SurveyTimeline;
 import skytile.serve.api.DeclarationKind;
 import skytile.serve.api.StoredFilter;
+import skytile.serve.api.Vocabulary;
 
 /**
  * A topic, as the ledger keeps it under its name. It never changes, and all of it is public.
  *
  * @param group its owner, unless the operator made it
  * @param chars what it counts as in the {@link TopicRoom}
+ * @param catalogs the hashes of those that its filter reads, by their names
  */
-record DeclaredTopic(Optional<String> group, Content content, TopicOrigin origin, long chars) {
+record DeclaredTopic(
+    Optional<String> group,
+    Content content,
+    TopicOrigin origin,
+    long chars,
+    Map<String, String> catalogs) {
   static final DeclarationKind<DeclaredTopic> KIND =
       new DeclarationKind<>(Notices.TOPIC, DeclaredTopic.class);
 
@@ -39,10 +48,23 @@ record DeclaredTopic(Optional<String> group, Content content, TopicOrigin origin
           Optional.empty(),
           new Content(USUAL_PARTITIONS, ValueFormat.AVRO, true, StoredFilter.NONE),
           TopicOrigin.FOUNDING,
-          0);
+          0,
+          Map.of());
 
   /** How far a topic's first offset lies above that of whatever came before it. */
   private static final long LEAD_MILLIS = 1000;
+
+  DeclaredTopic {
+    catalogs = new TreeMap<>(Objects.requireNonNullElse(catalogs, Map.of()));
+  }
+
+  static Map<String, String> pinsOf(List<CatalogLabel> read) {
+    return read.stream().collect(Collectors.toMap(CatalogLabel::name, CatalogLabel::hash));
+  }
+
+  boolean pins(CatalogLabel catalog) {
+    return catalog.hash().equals(catalogs.get(catalog.name()));
+  }
 
   /** What its maker chose, apart from its start. */
   record Content(int partitions, ValueFormat format, boolean history, StoredFilter filter) {}
@@ -71,13 +93,16 @@ record DeclaredTopic(Optional<String> group, Content content, TopicOrigin origin
     return all;
   }
 
-  /** Throws {@link BadInput} if its filter names a column that is not among these. */
-  TopicDefinition definition(String name, List<Column> columns) {
+  /**
+   * Throws {@link BadInput} if its filter names a column that is not known, or its catalogue is
+   * not.
+   */
+  TopicDefinition definition(String name, Vocabulary known) {
     return new TopicDefinition(
         name,
         content.partitions,
         origin,
-        content.filter.build(columns),
+        content.filter.build(known.keeping(this::pins)),
         content.history,
         content.format);
   }

@@ -73,7 +73,9 @@ final class MirrorTopics implements TopicSource {
               topic != null
                   && !hasLost
                   && topic.origin().madeIn().stream().allMatch(outlook.timelines()::has);
-          all.put(name, stays ? topic : settings.make(name, content, outlook));
+          if (stays || settings.canMake(content, outlook)) {
+            all.put(name, stays ? topic : settings.make(name, content, outlook));
+          }
         });
     keep(outlook.losses().size(), all);
     all.computeIfAbsent(TopicList.ALERTS, DeclaredTopic.allIn(outlook)::get);

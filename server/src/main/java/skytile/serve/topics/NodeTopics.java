@@ -1,7 +1,9 @@
 package skytile.serve.topics;
 
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skytile.save.access.ClusterLedger;
@@ -15,7 +17,7 @@ final class NodeTopics implements TopicSource {
 
   private final ClusterLedger ledger;
   private final TopicSettings settings;
-  private boolean hasDeclared;
+  private final Set<String> declared = new HashSet<>();
 
   NodeTopics(ClusterLedger ledger, TopicSettings settings) {
     this.ledger = ledger;
@@ -28,11 +30,15 @@ final class NodeTopics implements TopicSource {
     if (outlook.begun().isEmpty()) {
       return Optional.empty();
     }
-    if (hasDeclared || settings.contents().isEmpty()) {
+    Map<String, DeclaredTopic.Content> due = settings.contents();
+    due.entrySet()
+        .removeIf(
+            it -> declared.contains(it.getKey()) || !settings.canMake(it.getValue(), outlook));
+    if (due.isEmpty()) {
       return Optional.of(DeclaredTopic.allIn(outlook));
     }
-    settings.contents().forEach((name, content) -> declare(name, content, outlook));
-    hasDeclared = true;
+    due.forEach((name, content) -> declare(name, content, outlook));
+    declared.addAll(due.keySet());
     return Optional.of(DeclaredTopic.allIn(Call.await(ledger.outlook())));
   }
 

@@ -1,7 +1,10 @@
 package skytile.serve.topics;
 
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
+import skytile.catalog.CatalogLabel;
+import skytile.catalog.CatalogShelf;
 import skytile.cluster.security.Tokens;
 import skytile.publish.pull.Subscriptions;
 import skytile.publish.topic.CountFolders;
@@ -10,6 +13,7 @@ import skytile.publish.topic.ServedTopics;
 import skytile.save.access.ClusterLedger;
 import skytile.save.access.LedgerClient;
 import skytile.save.ledger.SurveyDeclarations;
+import skytile.serve.api.Vocabulary;
 import skytile.serve.http.Route;
 import skytile.world.Disk;
 
@@ -22,8 +26,18 @@ public final class SurveyTopics {
   private final NoticeTopic notices;
   private final ServedTopics served;
   private final TopicList list;
+  private final CatalogShelf shelf;
+  private final Runnable onChange;
 
-  public SurveyTopics(LedgerClient ledger, Subscriptions alerts, CountFolders folders) {
+  /** The listener hears of each change to the declarations, and must not block. */
+  public SurveyTopics(
+      LedgerClient ledger,
+      Subscriptions alerts,
+      CountFolders folders,
+      CatalogShelf shelf,
+      Runnable onChange) {
+    this.shelf = shelf;
+    this.onChange = onChange;
     outlook = new HeardOutlook(ledger);
     groups = new KnownGroups(outlook);
     notices = new NoticeTopic(outlook);
@@ -43,9 +57,10 @@ public final class SurveyTopics {
   private void start(TopicSource source) {
     outlook.start(
         next -> {
+          onChange.run();
           groups.hear(new SurveyDeclarations(next.declarations()));
           notices.hear(next);
-          source.topicsAt(next).ifPresent(all -> list.serve(all, next.edition().columns()));
+          source.topicsAt(next).ifPresent(all -> list.serve(all, Vocabulary.of(next, shelf)));
         });
   }
 
@@ -57,6 +72,14 @@ public final class SurveyTopics {
   /** Blocks until this node has all that was declared before the call. */
   public void refresh() {
     var _ = outlook.fresh();
+  }
+
+  /** The names of the topics that read a catalogue. */
+  public static List<String> pinning(CatalogLabel catalog, SurveyDeclarations all) {
+    return DeclaredTopic.KIND.all(all).entrySet().stream()
+        .filter(it -> it.getValue().pins(catalog))
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   public KnownGroups groups() {
@@ -86,7 +109,7 @@ public final class SurveyTopics {
   public List<Route> orders(ClusterLedger ledger, Tokens tokens) {
     return Stream.of(
             new GroupRoutes(ledger, outlook).routes(),
-            new TopicRoutes(ledger, outlook, groups, tokens).routes())
+            new TopicRoutes(ledger, outlook, groups, tokens, shelf).routes())
         .flatMap(List::stream)
         .toList();
   }

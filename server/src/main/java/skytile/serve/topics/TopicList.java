@@ -12,11 +12,11 @@ import java.util.UUID;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import skytile.exposure.Column;
 import skytile.publish.topic.CountFolders;
 import skytile.publish.topic.ServedTopics;
 import skytile.publish.topic.TopicDefinition;
 import skytile.publish.topic.ValueFormat;
+import skytile.serve.api.Vocabulary;
 import skytile.serve.http.HttpError;
 import skytile.serve.http.Response;
 import skytile.serve.http.Route;
@@ -34,6 +34,7 @@ final class TopicList {
    * A topic as users see it.
    *
    * @param parts the names of those of the body that made it
+   * @param catalogs the hashes of those that it pins, by their names
    */
   record View(
       String name,
@@ -43,7 +44,8 @@ final class TopicList {
       boolean history,
       long from,
       Optional<String> where,
-      Set<String> parts) {
+      Set<String> parts,
+      Map<String, String> catalogs) {
     static View of(String name, DeclaredTopic topic) {
       DeclaredTopic.Content content = topic.content();
       return new View(
@@ -54,7 +56,8 @@ final class TopicList {
           content.history(),
           topic.origin().fromExposure(),
           content.filter().where(),
-          content.filter().parts().keySet());
+          content.filter().parts().keySet(),
+          topic.catalogs());
     }
   }
 
@@ -96,7 +99,7 @@ final class TopicList {
   }
 
   /** Serves just these. One whose column is not declared waits until it is. */
-  void serve(Map<String, DeclaredTopic> all, List<Column> columns) {
+  void serve(Map<String, DeclaredTopic> all, Vocabulary known) {
 
     Map<UUID, TopicDefinition> next = new HashMap<>();
     Set<UUID> ids = new HashSet<>();
@@ -107,8 +110,7 @@ final class TopicList {
           try {
             next.put(
                 id,
-                Objects.requireNonNullElseGet(
-                    built.get(id), () -> topic.definition(name, columns)));
+                Objects.requireNonNullElseGet(built.get(id), () -> topic.definition(name, known)));
           } catch (BadInput unreadable) {
             LOG.warn("topic {} is not served for now: {}", name, unreadable.getMessage());
           }

@@ -6,6 +6,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
+import skytile.catalog.CatalogShelf;
 import skytile.cluster.security.Tokens;
 import skytile.exposure.ExposureRecord;
 import skytile.exposure.Ids;
@@ -15,6 +16,7 @@ import skytile.save.access.ClusterLedger;
 import skytile.save.ledger.Outlook;
 import skytile.save.ledger.SurveyDeclarations;
 import skytile.serve.api.StoredFilter;
+import skytile.serve.api.Vocabulary;
 import skytile.serve.http.Call;
 import skytile.serve.http.HttpError;
 import skytile.serve.http.Query;
@@ -42,12 +44,17 @@ final class TopicRoutes {
   /** By group. Each order is an entry of the log, which every node then reads. */
   private final Map<String, BytePace> paces = new ConcurrentHashMap<>();
 
-  TopicRoutes(ClusterLedger ledger, HeardOutlook outlook, KnownGroups groups, Tokens tokens) {
+  TopicRoutes(
+      ClusterLedger ledger,
+      HeardOutlook outlook,
+      KnownGroups groups,
+      Tokens tokens,
+      CatalogShelf shelf) {
     this.ledger = ledger;
     this.outlook = outlook;
     this.groups = groups;
     this.tokens = tokens;
-    filters = new StoredFilter.Reader(() -> Call.await(ledger.outlook()).edition().columns());
+    filters = new StoredFilter.Reader(() -> Vocabulary.of(Call.await(ledger.outlook()), shelf));
   }
 
   List<Route> routes() {
@@ -94,7 +101,8 @@ final class TopicRoutes {
             group.map(it -> it.allowance().name()),
             content,
             DeclaredTopic.originOf(name, from.orElse(now.lastSaved() + 1), now),
-            read.chars());
+            read.chars(),
+            DeclaredTopic.pinsOf(read.catalogs()));
     DeclaredTopic standing =
         DeclaredTopic.KIND
             .find(new SurveyDeclarations(now.declarations()), name)
@@ -135,13 +143,23 @@ final class TopicRoutes {
             .map(Map.Entry::getValue)
             .toList();
     DeclaredTopic standing = Objects.requireNonNull(all.get(name));
-    objection = TopicRoom.objection(wanted, earlier, most).filter(_ -> standing.equals(wanted));
+    objection =
+        TopicRoom.objection(wanted, earlier, most)
+            .or(() -> lostCatalog(wanted, after))
+            .filter(_ -> standing.equals(wanted));
     if (objection.isPresent()) {
       DeclaredTopic.KIND.replace(ledger, after, name, Optional.empty());
       throw new HttpError(403, objection.get());
     }
     var _ = outlook.fresh();
     return standing;
+  }
+
+  /** Once a topic stands beside its catalogues, they cannot be removed. */
+  private static Optional<String> lostCatalog(DeclaredTopic topic, SurveyDeclarations all) {
+    long standing = Vocabulary.CATALOGS.all(all).values().stream().filter(topic::pins).count();
+    return Optional.of("a catalog of this filter has just been removed")
+        .filter(_ -> standing < topic.catalogs().size());
   }
 
   private Response delete(Call call) {

@@ -4,9 +4,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
+import skytile.catalog.CatalogLabel;
+import skytile.catalog.CatalogShelf;
+import skytile.filter.Where;
 import skytile.publish.topic.ValueFormat;
 import skytile.save.ledger.Outlook;
 import skytile.serve.api.StoredFilter;
+import skytile.serve.api.Vocabulary;
 
 /**
  * The topics that a node's settings or a mirror's options ask for. Each is made if it is missing.
@@ -27,11 +32,29 @@ public record TopicSettings(
     return all;
   }
 
+  /** False while its filter names a catalogue that has yet to be added. */
+  boolean canMake(DeclaredTopic.Content content, Outlook outlook) {
+    Vocabulary known = Vocabulary.of(outlook, CatalogShelf.EMPTY);
+    return catalogNames(content).allMatch(name -> known.catalogs().find(name).isPresent());
+  }
+
+  private static Stream<String> catalogNames(DeclaredTopic.Content content) {
+    return content.filter().where().stream().flatMap(it -> Where.catalogNamesIn(it).stream());
+  }
+
   /** No publisher can have got past the last exposure, so a later hand-over is a mistake. */
   DeclaredTopic make(String name, DeclaredTopic.Content content, Outlook outlook) {
     long first = handover.map(it -> Math.min(it, outlook.lastSaved() + 1)).orElse(from);
+    List<CatalogLabel> read =
+        Vocabulary.catalogsIn(outlook).stream()
+            .filter(it -> catalogNames(content).anyMatch(it.name()::equalsIgnoreCase))
+            .toList();
     return new DeclaredTopic(
-        Optional.empty(), content, DeclaredTopic.originOf(name, first, outlook), 0);
+        Optional.empty(),
+        content,
+        DeclaredTopic.originOf(name, first, outlook),
+        0,
+        DeclaredTopic.pinsOf(read));
   }
 
   private DeclaredTopic.Content contentOf(StoredFilter filter) {

@@ -30,6 +30,7 @@ import skytile.exposure.DetectionCodec;
 import skytile.exposure.Ids;
 import skytile.exposure.LightCurves;
 import skytile.exposure.Withdrawals;
+import skytile.filter.Matching;
 import skytile.filter.Watchlist;
 
 /** Blocks whose matches are too many to hold, against the same blocks made whole. */
@@ -77,7 +78,7 @@ class PiecesTest {
   }
 
   private static byte[] inPieces(StreamFormat format, AlertBytes alerts, Watchlist list) {
-    OpenBlock block = new OpenBlock(format, SCHEMA, Optional.of(list));
+    OpenBlock block = new OpenBlock(format, SCHEMA, Optional.of(new Matching(Optional.of(list))));
     IntStream.range(0, ALERTS).forEach(row -> block.add(alerts, row, row));
     block.finish();
     assertThat(block.length())

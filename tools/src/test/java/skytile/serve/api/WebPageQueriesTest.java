@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.net.URLEncoder;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.openqa.selenium.Keys;
+import skytile.cli.CommandRun;
 import skytile.node.TestCluster;
 import skytile.serve.http.RawClient;
 import skytile.sky.Healpix;
@@ -88,6 +90,21 @@ class WebPageQueriesTest {
     browser.awaitText("#failure", "onerror");
     assertThat(browser.texts("#failure img, #answers tr")).isEmpty();
     assertThat(browser.complaints()).singleElement().asString().contains("400");
+  }
+
+  @Test
+  void bothConditionsKnowTheCatalogsAndAlertsShowTheirRows() throws IOException {
+    Path table = Files.writeString(folder.resolve("hosts.csv"), "ra,dec,z\n10,10.001,0.0375\n");
+    CommandRun.succeeding(cluster.local().dir(), "catalog", "add", "hosts", table);
+    open("#night");
+    browser.awaitText("#feed-catalogs", "hosts has ra, dec, z.");
+    browser.type("#where", "near(hosts, 5) AND hosts.z < 0.1");
+    browser.awaitText("#feed thead", "hosts.separationArcsec hosts.z");
+    browser.awaitText("#feed tbody", "3.6 0.0375");
+    open("#objects?where=near(hosts,5)");
+    browser.awaitText("#query-note", "1 object,");
+    browser.awaitText("#query-catalogs", "hosts has");
+    assertThat(browser.complaints()).isEmpty();
   }
 
   @Test

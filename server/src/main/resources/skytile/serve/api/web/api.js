@@ -83,13 +83,13 @@ export async function checkFilter(where, signal) {
 }
 
 /** The first light alerts of one exposure that pass. Hanging up spares both sides the rest. */
-export async function firstAlerts(exposureId, where, limit, signal) {
+export async function firstAlerts(exposureId, where, matches, limit, signal) {
   const query = {
     from: exposureId,
     until: exposureId,
     history: false,
     progress: true,
-    ...(where ? { where } : {}),
+    ...(where ? { where, matches } : {}),
   };
   const response = await request("v1/alerts", query, "application/x-ndjson", { signal });
   const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();

@@ -3,6 +3,7 @@
 
 import { go, linkWith } from "./address.js";
 import { checkFilter, firstAlerts, messageOf } from "./api.js";
+import { catalogColumns, hasMatches, showCatalogs } from "./catalogs.js";
 import { inDegrees } from "./coordinates.js";
 import { cellOf, declaredIn, namedIn } from "./declared.js";
 import { byId, extra, fillTable, isInUse, minor, patch, showMessage, spare } from "./dom.js";
@@ -99,6 +100,7 @@ function columnsOf(alerts) {
   return [
     ["Object", (a) => [objectLink(a), ...(isWithdrawn(a) ? [withdrawnMark()] : [])]],
     ...declared.filter((name) => named.includes(name)).map((name) => [name, own(name)]),
+    ...catalogColumns(alerts, search.where),
     ...usual,
     ...declared
       .slice(0, USUAL_DECLARED)
@@ -137,7 +139,9 @@ async function readNext(own) {
   await addExposures(own);
   const { alerts, next } = progress(own);
   if (next !== null) {
-    own.found.set(next, await firstAlerts(next, own.where, ROWS - alerts.length, own.stop.signal));
+    const { where, stop } = own;
+    const wanted = ROWS - alerts.length;
+    own.found.set(next, await firstAlerts(next, where, hasMatches(where), wanted, stop.signal));
   } else if (!own.isChecked && own.found.size === 0) {
     await checkFilter(own.where, own.stop.signal);
     own.isChecked = true;
@@ -185,6 +189,7 @@ export function feedExposures(exposures, status) {
 export function startFeed(options, isAgain) {
   const wanted = newSearch(options);
   byId("where").value = wanted.where;
+  showCatalogs(byId("feed-catalogs"));
   if (isAgain || wanted.choice !== search.choice) {
     search.stop.abort();
     search = wanted;

@@ -2,6 +2,7 @@
 
 import { go, linkTo, linkWith } from "./address.js";
 import { getJson } from "./api.js";
+import { showCatalogs } from "./catalogs.js";
 import { inSexagesimal, parsePosition } from "./coordinates.js";
 import { cellOf, namedIn } from "./declared.js";
 import { byId, fillTable, html, minor, patch, spare } from "./dom.js";
@@ -87,6 +88,7 @@ export const queryView = {
     for (const id of ["answers", "query-note", "query-links"]) {
       patch(byId(id));
     }
+    showCatalogs(byId("query-catalogs"));
     const query = queryOf(options);
     const page = { limit: ROWS, ...(options.next ? { next: options.next } : {}) };
     await readOrders(signal);
