@@ -60,7 +60,7 @@ class SubscriptionsTest {
     site.timeline.rest(Duration.ofSeconds(30));
     Pull<PartCounts> counting = open(it -> it.counts(filter, parts, 1, Holder.NODE));
     IntStream.range(0, 12).forEach(it -> expose(it == 3 ? 0 : random.nextInt(1, 90)));
-    List<PartCounts> counts = drain(counting, random);
+    List<PartCounts> counts = drain(counting);
 
     for (int part = 0; part < parts; part++) {
       var subscription = new WantedAlerts(filter, new StreamPart(part, parts), seed % 2 == 0);
@@ -77,8 +77,7 @@ class SubscriptionsTest {
       long skipped =
           pushed.stream().limit(from).filter(it -> Ids.exposureOf(it) == exposureId).count();
       List<PulledAlert> pulled =
-          drain(
-              open(it -> it.alerts(subscription, exposureId, (int) skipped, Holder.NODE)), random);
+          drain(open(it -> it.alerts(subscription, exposureId, (int) skipped, Holder.NODE)));
       assertThat(pulled.stream().map(PulledAlert::alertId))
           .containsExactlyElementsOf(pushed.subList(from, pushed.size()));
       for (PulledAlert alert : pulled) {
@@ -95,11 +94,11 @@ class SubscriptionsTest {
     Pull<PulledAlert> pull = open(it -> it.alerts(ALL, 1, 0, Holder.NODE));
     site.timeline.rest(Duration.ofSeconds(60));
 
-    Pull.Batch<PulledAlert> ready = pull.take(Long.MAX_VALUE);
+    Pull.Batch<PulledAlert> ready = pull.take();
 
     assertThat(ready.items().stream().mapToLong(PulledAlert::length).sum())
         .isBetween(256L << 10, 257L << 10);
-    assertThat(ready.items().size() + drain(pull, new SplittableRandom(1)).size()).isEqualTo(4000);
+    assertThat(ready.items().size() + drain(pull).size()).isEqualTo(4000);
   }
 
   @Test
@@ -114,13 +113,11 @@ class SubscriptionsTest {
               .toList();
       site.timeline.rest(Duration.ofSeconds(60));
 
-      List<List<PulledAlert>> held =
-          pulls.stream().map(it -> it.take(Long.MAX_VALUE).items()).toList();
+      List<List<PulledAlert>> held = pulls.stream().map(it -> it.take().items()).toList();
 
       assertThat(held.stream().flatMap(List::stream).mapToLong(PulledAlert::length).sum())
           .isBetween((long) SHARE_BYTES, SHARE_BYTES + 10 * (17L << 10));
-      assertThat(held.getLast().size() + drain(pulls.getLast(), new SplittableRandom(1)).size())
-          .isEqualTo(4000);
+      assertThat(held.getLast().size() + drain(pulls.getLast()).size()).isEqualTo(4000);
       pulls.forEach(Pull::close);
     }
   }
@@ -131,7 +128,7 @@ class SubscriptionsTest {
     expose(5);
     CompletableFuture<?> past = ask(it -> it.alerts(ALL, 1, 6, Holder.NODE));
     Pull<PulledAlert> atTheEnd = open(it -> it.alerts(ALL, 1, 5, Holder.NODE));
-    assertThat(drain(atTheEnd, new SplittableRandom(1))).isEmpty();
+    assertThat(drain(atTheEnd)).isEmpty();
     CompletableFuture<?> ready = atTheEnd.ready();
 
     atTheEnd.close();
@@ -140,13 +137,13 @@ class SubscriptionsTest {
     assertThat(ready.exceptionNow()).isInstanceOf(Unavailable.class);
   }
 
-  private <T> List<T> drain(Pull<T> pull, SplittableRandom random) {
+  private <T> List<T> drain(Pull<T> pull) {
     List<T> all = new ArrayList<>();
     for (long through = 0; through < last; ) {
       CompletableFuture<?> ready = pull.ready();
       site.timeline.runUntil(ready::isDone, Duration.ofMinutes(1));
       assertThat(ready).isCompleted();
-      Pull.Batch<T> batch = pull.take(random.nextInt(4000));
+      Pull.Batch<T> batch = pull.take();
       assertThat(batch.completeThrough()).isGreaterThanOrEqualTo(through);
       for (T item : batch.items()) {
         assertThat(

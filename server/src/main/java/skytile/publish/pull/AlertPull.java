@@ -1,6 +1,5 @@
 package skytile.publish.pull;
 
-import skytile.exposure.Ids;
 import skytile.publish.chunk.ChunkBytes;
 import skytile.publish.chunk.LongAlert;
 import skytile.publish.stream.OpenStream;
@@ -47,6 +46,6 @@ final class AlertPull extends PullBuffer<PulledAlert> {
   }
 
   private boolean add(PulledAlert alert) {
-    return add(alert, Ids.exposureOf(alert.alertId()), alert.length());
+    return add(alert, alert.length());
   }
 }

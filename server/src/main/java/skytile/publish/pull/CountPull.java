@@ -55,7 +55,6 @@ final class CountPull extends PullBuffer<PartCounts> implements KeySubscriber {
         exposure ->
             add(
                 new PartCounts(exposure, Arrays.stream(counts).boxed().toList()),
-                exposure.id(),
                 EXPOSURE_BYTES + (long) Long.BYTES * counts.length));
     counted = Optional.empty();
     Arrays.fill(counts, 0);

@@ -22,8 +22,8 @@ public interface Pull<T> extends AutoCloseable {
    */
   CompletableFuture<?> ready();
 
-  /** Gives what is ready, up to so many bytes. The first item is given whatever its size. */
-  Batch<T> take(long mostBytes);
+  /** Gives all that is ready. */
+  Batch<T> take();
 
   @Override
   void close();

@@ -1,8 +1,6 @@
 package skytile.publish.pull;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -13,11 +11,9 @@ import skytile.world.Unavailable;
 
 /** Holds what a stream has pushed until it is pulled, and stops the stream while that is much. */
 abstract class PullBuffer<T> implements Pull<T>, Subscriber {
-  private record Held<T>(T item, long exposureId, long bytes) {}
-
   private final OpenStream stream;
   private final PullMemory ahead;
-  private final Deque<Held<T>> held = new ArrayDeque<>();
+  private List<T> held = new ArrayList<>();
   private long heldBytes;
 
   /** Those of the last batch, which its taker holds until it takes the next. */
@@ -45,8 +41,8 @@ abstract class PullBuffer<T> implements Pull<T>, Subscriber {
   }
 
   /** Adds an item, and says whether there is room for more. {@link #announce} tells of it. */
-  synchronized boolean add(T item, long exposureId, long bytes) {
-    held.add(new Held<>(item, exposureId, bytes));
+  synchronized boolean add(T item, long bytes) {
+    held.add(item);
     heldBytes += bytes;
     count(bytes);
     if (heldBytes >= ahead.bytesOfOne() && room.isDone()) {
@@ -87,29 +83,20 @@ abstract class PullBuffer<T> implements Pull<T>, Subscriber {
   }
 
   @Override
-  public Batch<T> take(long mostBytes) {
-    List<T> items = new ArrayList<>();
-    long through;
+  public Batch<T> take() {
+    Batch<T> batch;
     CompletableFuture<Void> freed;
     synchronized (this) {
+      batch = new Batch<>(held, pushedThrough);
       count(-takenBytes);
-      long left = mostBytes;
-      while (!held.isEmpty() && (items.isEmpty() || held.element().bytes <= left)) {
-        Held<T> next = held.remove();
-        left -= next.bytes;
-        heldBytes -= next.bytes;
-        items.add(next.item);
-      }
-      takenBytes = mostBytes - left;
-      through = held.isEmpty() ? pushedThrough : held.element().exposureId - 1;
-      takenThrough = Math.max(takenThrough, through);
-      pushedThrough = Math.max(pushedThrough, through);
-      freed = heldBytes < ahead.bytesOfOne() ? room : null;
+      takenBytes = heldBytes;
+      takenThrough = pushedThrough;
+      held = new ArrayList<>();
+      heldBytes = 0;
+      freed = room;
     }
-    if (freed != null) {
-      freed.complete(null);
-    }
-    return new Batch<>(items, through);
+    freed.complete(null);
+    return batch;
   }
 
   @Override

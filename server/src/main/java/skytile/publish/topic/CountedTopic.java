@@ -227,7 +227,7 @@ final class CountedTopic implements ServedTopic, AutoCloseable {
       return known;
     }
     ready.join();
-    Pull.Batch<PartCounts> batch = pull.take(Long.MAX_VALUE);
+    Pull.Batch<PartCounts> batch = pull.take();
     if (!isCurrent(known)) {
       return known;
     }

@@ -21,8 +21,6 @@ import skytile.world.Unavailable;
  * consecutive offsets, and checks every alert against the counts.
  */
 final class PartitionReader implements RecordReader {
-  private static final int TAKE_BYTES = 64 << 10;
-
   private final CountedTopic topic;
   private final int partition;
   private final Subscriptions subscriptions;
@@ -56,7 +54,7 @@ final class PartitionReader implements RecordReader {
     }
     if (taken.isEmpty() && stream.isDone() && stream.join().ready().isDone()) {
       stream.join().ready().join();
-      Pull.Batch<PulledAlert> batch = stream.join().take(TAKE_BYTES);
+      Pull.Batch<PulledAlert> batch = stream.join().take();
       if (!topic.isCurrent(offsets)) {
         throw new Unavailable("the survey has begun another timeline");
       }

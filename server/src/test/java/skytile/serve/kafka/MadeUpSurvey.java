@@ -165,7 +165,7 @@ final class MadeUpSurvey implements SurveyHistory, Subscriptions {
           }
 
           @Override
-          public Batch<T> take(long mostBytes) {
+          public Batch<T> take() {
             synchronized (MadeUpSurvey.this) {
               List<T> items = new ArrayList<>();
               while (items.size() < 5 && through < exposures.size()) {
