@@ -116,7 +116,7 @@ A group is stored as `LOGIN/ID`, so logins cannot reach each other's groups. All
 | requests in memory | their bytes while they arrive, and 64 times that once decoded | Stalled or greedy clients are evicted |
 | a fetch | 8 MiB, and a wait of 30 s | It is answered with what it has |
 | unsent answers | the share of that name | A fetch stops early. Stalled clients are evicted |
-| read-ahead | 256 KiB a partition, and 64 MiB in all | Each holds 16 KiB. Counting it among unsent answers lost on paper: it could fill the room that a fetch needs to drain it |
+| read-ahead | Twice 256 KiB a partition, and 64 MiB in all | Each holds twice 16 KiB. Counting it among unsent answers lost on paper: it could fill the room that a fetch needs to drain it |
 | one alert | half of that share | `MESSAGE_TOO_LARGE`. It is never skipped |
 | a group | 1,024 members, and 256 KiB for their record | The coordinator refuses |
 | a login's stored groups, and its pace of joins and commits | in the manual | Refused or delayed before the coordinator sees it |
@@ -163,6 +163,29 @@ The brokers only pass on bytes that are already made. The aim was 1.5 times HTTP
 Between the two, a reader began to wake its fetch only when it is full or an exposure ends, and counters stopped polling. What that gained by itself is not known.
 A profile had put a third of the time in requests, most of them empty fetches. But leading a topic from one node, which leaves a third of those, gained nothing, so partitions stay beside their shards.
 
+### Where the time goes
+
+This is the same load on 8 cores that nothing else used, shared by the nodes and the readers, with four timed exposures in a run. The nearest thing to a limit is the brokers' row above, which only passes on 135 MB of finished bytes, on 32 cores.
+
+| way | runs | median wait, s | longest wait, s | core-seconds |
+| --- | --- | --- | --- | --- |
+| HTTP | 2 | 1.06 to 1.26 | 1.19 to 1.42 | 9.8 to 14.6 |
+| Kafka, under the profiler | 1 | 1.52 to 1.94 | 1.57 to 1.99 | 14.3 to 16.9 |
+| Kafka, with read-ahead counted | 2 | 1.65 to 1.96 | 1.71 to 2.03 | 14.7 to 22.5 |
+| and a flood, under the profiler, cut short after three exposures | 1 | 6.7 to 10.6 | 6.9 to 10.9 | 47 to 70 |
+| and a flood that is limited to 50 MiB/s | 1 | 4.7 to 11.1 | 5.0 to 11.4 | 36 to 75 |
+
+In the one pair that ran back to back, Kafka's means were 1.53 times HTTP's for the median wait, 1.40 for the longest, and 1.41 for processor time. Nothing here was made quicker for it. There is no tail: the last group ends 0.1 s after the median.
+
+Of Kafka's 1,521 samples in Java, 48% are on the senders, 12% on delivery and 8% in Kafka's requests. The JIT compiler took more time than any pool, so this short run also measures warming up.
+Picking a partition's rows from its filter's takes 3%. So we did not build one reader for a connection's partitions, which had been the next idea.
+What we suspect, from reading only: every node has every topic's filter, for its counts. So it reads the histories of all topics' hits in all parts, though it serves a third of the parts. That would also explain why leading a topic from one node gained nothing.
+
+The flood is `GroupFlood`: 20 consumers of one group read `alerts` from its start again and again, and commit after each poll. It used to run in the readers' process, and now has two cores of its own.
+The senders have 60% of the samples, mostly building chunks and filling the spool, and Kafka's requests have 12%. A limit on its bytes helps little, so sending is not the cost.
+Its streams start at recent exposures, and so are live. One live stream without a filter has every node read whole sheets, and each chunk is built as a new client of the fair pool, so no group is charged for it.
+A gate in the fetch, by which a heavy client waits while light ones are served, lost on paper: it cannot stop that reading, and would starve a broker that takes everything.
+
 ## The upgrade
 
 A node whose settings name brokers, or that embeds them and has an earlier release's folder, refuses to start before it labels that folder. `kafka-handover` then declares `alerts` and the settings' topics from that exposure, with the present as their time, so every old offset lies in the gap below and resumes there.
@@ -173,9 +196,9 @@ A mirror is upgraded before its cluster, so it serves a survey that has no timel
 
 ## What remains
 
-- **A flood is not shown to cost others under a tenth.** `GroupsBench` with `-Dskytile.flood=true` adds a group without limits, whose 20 consumers replay `alerts` and commit after each poll. It did not end in the 100 s that it was given, where the plain run takes 80, and nearly twice the processor time was used. Replays and requests need a fair share by group, and not only the limits that an operator sets.
-- **Kafka's own 13 core-seconds an exposure stay open.** Once HTTP is as fast as it was, the ratio will miss again. Each partition is a stream of its own, so 300 groups are 2,400 streams. One reader for a connection's partitions of a topic should cut the median wait. A fetch also waits until its exposure is counted.
+- **A flood costs the others three to six times their wait, and the aim is a tenth.** The streams must charge the building of a chunk to the client that ordered it, and read only the parts that the node serves.
+- **The median group waits 1.53 times as long as over HTTP,** and the aim is 1.5. The second of those changes should close that.
 - Requests run at the priority of queries. Batches are not compressed.
 - A watchlist or region must fit in 250 KiB once deflated, which is about 15,000 positions. Topics have no `matches=true` and no catalogues.
 - A mirror does not serve groups' topics, since the contract asks it only for `alerts`, and a promoted mirror's own topics must be set again.
-- Untested: an alert so long that it is read in parts and MirrorMaker over TLS. The suite holds pauses only to the minute, unless `-Dskytile.quiet=true` is given.
+- Untested: an alert so long that it is read in parts, and MirrorMaker over TLS. The suite holds pauses only to the minute, unless `-Dskytile.quiet=true` is given.

@@ -96,6 +96,7 @@ Each file says why no fix can go further.
 - [restore-fills-a-plan](restore-fills-a-plan.md)
 - [restore-forgets-added-node](restore-forgets-added-node.md)
 - [unacknowledged-upload-counted-as-late](unacknowledged-upload-counted-as-late.md)
+- [kafka-skips-after-a-forgotten-timeline](kafka-skips-after-a-forgotten-timeline.md)
 - [second-restore-forgets-the-first](second-restore-forgets-the-first.md)
 - [restore-founder-drops-others-loss-records](restore-founder-drops-others-loss-records.md)
 - [restore-founder-drops-others-waiting-orders](restore-founder-drops-others-waiting-orders.md)
