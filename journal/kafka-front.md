@@ -169,13 +169,14 @@ This is the same load on 8 cores that nothing else used, shared by the nodes and
 
 | way | runs | median wait, s | longest wait, s | core-seconds |
 | --- | --- | --- | --- | --- |
-| HTTP | 2 | 1.06 to 1.26 | 1.19 to 1.42 | 9.8 to 14.6 |
+| HTTP | 3 | 0.97 to 1.26 | 1.09 to 1.42 | 9.4 to 14.6 |
 | Kafka, under the profiler | 1 | 1.52 to 1.94 | 1.57 to 1.99 | 14.3 to 16.9 |
 | Kafka, with read-ahead counted | 2 | 1.65 to 1.96 | 1.71 to 2.03 | 14.7 to 22.5 |
-| and a flood, under the profiler, cut short after three exposures | 1 | 6.7 to 10.6 | 6.9 to 10.9 | 47 to 70 |
-| and a flood that is limited to 50 MiB/s | 1 | 4.7 to 11.1 | 5.0 to 11.4 | 36 to 75 |
+| Kafka, once a pull gives all that it holds | 1 | 1.44 to 1.71 | 1.47 to 1.76 | 13.4 to 15.7 |
+| Kafka before that, and a flood, under the profiler, cut short after three exposures | 1 | 6.7 to 10.6 | 6.9 to 10.9 | 47 to 70 |
+| The same without the profiler, and with the flood limited to 50 MiB/s | 1 | 4.7 to 11.1 | 5.0 to 11.4 | 36 to 75 |
 
-In the one pair that ran back to back, Kafka's means were 1.53 times HTTP's for the median wait, 1.40 for the longest, and 1.41 for processor time. Nothing here was made quicker for it. There is no tail: the last group ends 0.1 s after the median.
+In two pairs that ran back to back, before and after that change, Kafka's means were 1.53 times HTTP's for the median wait both times, 1.40 and 1.42 for the longest, and 1.41 and 1.36 for processor time. Nothing here was made quicker for it. There is no tail: the last group ends 0.1 s after the median.
 
 Of Kafka's 1,521 samples in Java, 48% are on the senders, 12% on delivery and 8% in Kafka's requests. The JIT compiler took more time than any pool, so this short run also measures warming up.
 Picking a partition's rows from its filter's takes 3%. So we did not build one reader for a connection's partitions, which had been the next idea.
