@@ -51,3 +51,31 @@ The crowded run also had only about five batches under way, since no more than f
 
 The last were last because their machines were slower. One needed 1.5 times the processor time for the same work, and lost a third of its time to other guests. It also took every twelfth upload, which all later ones then waited for twice.
 Parts do live where they are read: the calls that build alerts moved under 0.6 MB between nodes for each 18 MB that was delivered, heads from a slow node included.
+
+## Guessing at the edge
+
+| option | a link | why not, or why |
+| --- | --- | --- |
+| redo only the rows that the neighbour changed | the medians, the far edge's verdicts and a message | it needs a second form of the rule, and the chain would still add up every pause |
+| go ahead on a guess, and have the leader drop all later batches after a wrong one | none | one wrong guess would waste a second of the whole cluster's work |
+| **go ahead on a guess, and hold the result until the true additions have come** | a message | a wrong guess costs one link, as every link did before |
+
+[The earlier entry](one-matcher-for-a-batch.md#the-options) had dismissed guessing, since a neighbour always changes something. That is the wrong thing to guess at.
+A neighbour on the left moves the medians by a hair, and what an exposure adds on its right is only which object each row joins, and its chip's shift. So verdicts that lack the left neighbour nearly always give the right one its exact bytes.
+A batch makes that first attempt only if it is asked for a guess before its own neighbour's has come. The leader allows no guess where three batches lie near each other, as in a stare.
+
+The log, the files and the leader's order did not change. The matcher's part is one small class, and its test tries every order of its events, with guesses that are right, wrong and lost.
+
+We asked twelve machines again whether they still wait, and whether three lose by the work that is done twice. These were calmer machines. The timed run came straight after the six visits, so alerts had 290 bytes for 460.
+**Do not compare these figures with the first table's.** Three clusters of three ran side by side, on different machines. All runs of one load gave the same checksums.
+
+| million alerts a second | 12 machines: published; delivered | 3 machines, delivered | the rule's attempts for each exposure |
+| --- | --- | --- | --- |
+| ordinary, no guesses | 1.35; 1.33 | 0.41 | 1 |
+| ordinary, with guesses | 1.75; 1.53 | 0.50, 0.45 and 0.39 | 1.4 to 1.7 |
+| and three batches for each node, and files that do not wait for the one before | 1.88; 1.52 | | 1.7 |
+| crowded, with guesses | 1.52; 1.46 | 0.66 | 1.3 to 1.4 |
+| and eight batches in one place, for four | 1.50; 1.47 | 0.33, with 12 batches dropped | 1.2 to 1.4 |
+
+The median link fell from 39 to 9 ms. Twelve machines were then 22% idle, and the four slowest 6%, so the slowest machines' cores now set the rate. Neither of the two other changes gained anything, and neither was kept.
+On these calm machines the old code already gave 3.3 times. The first run's 1.5 was the chain and the noise together.

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import skytile.exposure.ExposureRecord;
 import skytile.exposure.Footprint;
@@ -46,6 +47,9 @@ final class Batch {
 
   /** The matching of the later batches that ask that node what this one adds. */
   final List<CompletableFuture<MatchedBatch>> readers = new ArrayList<>();
+
+  /** The last of the earlier batches that it asks, by its key. */
+  OptionalLong lastAsked = OptionalLong.empty();
 
   /** Where its rows lie. Until they are saved, that may be anywhere. */
   List<Cone> sky = List.of(new Cone(Vector.of(0, 0), Cone.WHOLE_SKY_ARCSEC));

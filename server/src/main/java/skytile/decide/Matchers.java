@@ -152,13 +152,14 @@ public final class Matchers {
   void start(Batch batch, List<MatchBatch.Rows> rows, List<Batch> before, Ledger ledger) {
     List<Batch> near = before.stream().filter(one -> one.isNear(batch.sky)).toList();
     near.forEach(one -> one.readers.add(batch.matched));
+    batch.lastAsked = near.stream().mapToLong(one -> one.key).reduce((_, later) -> later);
     ClusterMap map = ledger.map().orElseThrow();
     MatchBatch request =
         new MatchBatch(
             batch.key,
             map.charter(),
             ledger.lastDecided(),
-            near.stream().map(one -> new MatchBatch.Earlier(one.key, one.node)).toList(),
+            near.stream().map(one -> asEarlier(one, near)).toList(),
             rows,
             homes.ofDecisions(batch.through));
     boolean isOwn = batch.node == peers.self();
@@ -186,6 +187,13 @@ public final class Matchers {
           pingWhileOpen(batch, needed, map, MatcherPings.LAG);
         },
         batch.matched::completeExceptionally);
+  }
+
+  /** Its guess lacks the additions of the last batch that it asks, so that must lie far off. */
+  private static MatchBatch.Earlier asEarlier(Batch one, List<Batch> near) {
+    boolean canGuess =
+        one.lastAsked.stream().anyMatch(key -> near.stream().noneMatch(it -> it.key == key));
+    return new MatchBatch.Earlier(one.key, one.node, canGuess && !one.matched.isDone());
   }
 
   private void awaitOther(Batch batch, CompletableFuture<MatchedBatch> call, long rows) {

@@ -29,8 +29,10 @@ public final class Additions {
   /**
    * Asks what a batch adds within an area. The answer waits for that batch's verdicts only if its
    * rows come near the area.
+   *
+   * @param orGuess to have them as of its first verdicts, which may not stand
    */
-  public record GetAdditions(long key, SearchArea within)
+  public record GetAdditions(long key, SearchArea within, boolean orGuess)
       implements Request.Saving<PackedObjects> {}
 
   /** Says that nobody will ask about a batch any more. */
@@ -43,10 +45,17 @@ public final class Additions {
 
     final CompletableFuture<KnownObjects> added = new CompletableFuture<>();
 
+    final CompletableFuture<KnownObjects> guess = new CompletableFuture<>();
+    final CompletableFuture<Boolean> guessWanted = new CompletableFuture<>();
+
     /** Whether a later batch needs the additions. */
     volatile boolean isAwaited;
 
     private volatile boolean isBegun;
+
+    Entry() {
+      Futures.listen(added, guess::complete, guess::completeExceptionally);
+    }
 
     void fail(Throwable why) {
       reach.completeExceptionally(why);
@@ -82,21 +91,25 @@ public final class Additions {
     return entry.reach.thenCompose(
         reach ->
             reach.meets(call.within())
-                ? addedWithin(entry, call.within())
+                ? addedWithin(entry, call)
                 : completedFuture(PackedObjects.of(KnownObjects.NONE)));
   }
 
-  private CompletableFuture<PackedObjects> addedWithin(Entry entry, SearchArea area) {
+  private CompletableFuture<PackedObjects> addedWithin(Entry entry, GetAdditions call) {
     entry.isAwaited = true;
-    Function<KnownObjects, PackedObjects> part = added -> PackedObjects.of(area.select(added));
-    if (entry.added.state() != Future.State.SUCCESS) {
+    if (call.orGuess()) {
+      entry.guessWanted.complete(true);
+    }
+    CompletableFuture<KnownObjects> added = call.orGuess() ? entry.guess : entry.added;
+    Function<KnownObjects, PackedObjects> part = all -> PackedObjects.of(call.within().select(all));
+    if (added.state() != Future.State.SUCCESS) {
       // The matcher's own thread sends what it has just worked out, so that no queue delays it.
-      return entry.added.thenApply(part);
+      return added.thenApply(part);
     }
     return Futures.within(
         world.loop(),
-        Matcher.stepLimit(entry.added.resultNow().size()),
-        entry.added.thenApplyAsync(part, world.workers()),
+        Matcher.stepLimit(added.resultNow().size()),
+        added.thenApplyAsync(part, world.workers()),
         () -> "the node of an earlier batch is slow");
   }
 

@@ -24,8 +24,12 @@ public record MatchBatch(
     List<Rows> exposures,
     Optional<Home> home)
     implements Request.Saving<MatchedBatch> {
-  /** A batch that the tiles may not have yet, and the node that matches it. */
-  public record Earlier(long key, int node) {}
+  /**
+   * A batch that the tiles may not have yet, and the node that matches it.
+   *
+   * @param canGuess whether it can likely tell what it adds here before its own turn has come
+   */
+  public record Earlier(long key, int node, boolean canGuess) {}
 
   /** An exposure, and the recipe whose rule decides it. */
   public record Rows(long id, int detections, Payload payload, int recipe) {

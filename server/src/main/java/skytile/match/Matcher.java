@@ -3,6 +3,7 @@ package skytile.match;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -32,7 +33,10 @@ import skytile.world.World;
  *
  * <p>A batch's objects are those of the tiles as of a committed exposure, plus the {@link
  * Additions} of the batches since. Reading the rows and the tiles waits for no other batch. So
- * between two batches that overlap there is only the rule itself, and one message.
+ * between two batches that overlap there is at most the rule itself, and one message.
+ *
+ * <p>In a row of fields, what a batch adds at one edge hardly depends on what it gets at the other.
+ * So it gives the next batch a guess, and then there is only the message that bears that out.
  *
  * <p>It is safe because the answer is a function of the request: a replica answers as of the named
  * exposure or refuses, and a key names one try of one batch, whose decisions the leader logs first
@@ -159,23 +163,38 @@ public final class Matcher {
       entry.reach.complete(reach);
       CompletableFuture<KnownObjects> known =
           proposals.read(all, batch.committed(), this::work, requester);
-      CompletableFuture<PackedObjects> latest =
-          completedFuture(PackedObjects.of(KnownObjects.NONE));
-      // The oldest come first, so they are added in while the latest is awaited.
-      for (MatchBatch.Earlier one : batch.earlier()) {
-        if (!one.equals(batch.earlier().getFirst())) {
-          known =
-              known.thenCombineAsync(
-                  latest, (sum, added) -> all.plus(sum, added.unpacked()), this::work);
-        }
-        latest = additionsOf(one, reach);
+      if (batch.earlier().isEmpty()) {
+        return known.thenApplyAsync(all::judge, this::work);
       }
-      return known.thenCombineAsync(
-          latest, (sum, last) -> all.judge(all.plus(sum, last.unpacked())), this::work);
+      // The oldest come first, so they are added in while the last is awaited.
+      for (MatchBatch.Earlier one : batch.earlier().subList(0, batch.earlier().size() - 1)) {
+        known =
+            known.thenCombineAsync(
+                additionsOf(one, reach, false),
+                (sum, added) -> all.plus(sum, added.unpacked()),
+                this::work);
+      }
+      return lastAdditions(reach)
+          .apply(
+              known.thenApply(sum -> last -> all.judge(all.plus(sum, last.unpacked()))),
+              entry.guessWanted,
+              (Ruling early) -> entry.guess.complete(early.added()),
+              this::work);
     }
 
-    private CompletableFuture<PackedObjects> additionsOf(MatchBatch.Earlier one, SearchArea reach) {
-      var call = peers.call(one.node(), new GetAdditions(one.key(), reach));
+    private Speculation<PackedObjects> lastAdditions(SearchArea reach) {
+      MatchBatch.Earlier last = batch.earlier().getLast();
+      CompletableFuture<PackedObjects> truth = additionsOf(last, reach, false);
+      return new Speculation<>(
+          PackedObjects.of(KnownObjects.NONE),
+          last.canGuess() ? additionsOf(last, reach, true) : truth,
+          truth,
+          (a, b) -> a.size() == b.size() && Arrays.equals(a.blocks(), b.blocks()));
+    }
+
+    private CompletableFuture<PackedObjects> additionsOf(
+        MatchBatch.Earlier one, SearchArea reach, boolean orGuess) {
+      var call = peers.call(one.node(), new GetAdditions(one.key(), reach, orGuess));
       Futures.whenDone(answer, () -> call.cancel(false));
       return call;
     }

@@ -265,7 +265,7 @@ class SharedMatchingTest {
   @Test
   void aNodeThatDoesNotHaveABatchSoonRefusesItsAdditions() {
     Site site = threeNodes();
-    var call = new Additions.GetAdditions(7, SearchArea.of(Ranges.wholeSky()));
+    var call = new Additions.GetAdditions(7, SearchArea.of(Ranges.wholeSky()), false);
     List<Throwable> refusals = new ArrayList<>();
     Backlog.of(
         site,
