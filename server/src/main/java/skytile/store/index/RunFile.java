@@ -105,6 +105,12 @@ public final class RunFile {
     return new IndexNode(value(parent, entry));
   }
 
+  /** Whether {@link #directory} would leave the disk alone. */
+  boolean hasDirectory(IndexNode root, int entry) {
+    return caches.directories().get(new NodeKey(token, root.position(entry))) != null
+        || isCached(root.position(entry), root.length(entry));
+  }
+
   Directory directory(IndexNode root, int entry) {
     NodeKey key = new NodeKey(token, root.position(entry));
     Directory directory = caches.directories().get(key);

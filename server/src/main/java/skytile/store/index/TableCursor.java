@@ -62,11 +62,13 @@ public final class TableCursor<L extends SortedKeys> {
     return seek(key);
   }
 
-  /** Whether seeking this key would leave the disk alone, once the directory is known. */
+  /** Whether seeking this key would leave the disk alone. To tell that, it leaves it alone too. */
   public boolean isLeafCached(long key) {
-    return !findLeaf(key)
-        || file.isCached(
-            directory.leaves.position(inDirectory), directory.leaves.length(inDirectory));
+    return !root.reaches(key)
+        || (file.hasDirectory(root, root.ceiling(key, 0))
+            && findLeaf(key)
+            && file.isCached(
+                directory.leaves.position(inDirectory), directory.leaves.length(inDirectory)));
   }
 
   private boolean findLeaf(long key) {
