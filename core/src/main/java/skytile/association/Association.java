@@ -52,6 +52,10 @@ public final class Association {
     return detections.areWithin(cone);
   }
 
+  public Rule rule() {
+    return rule;
+  }
+
   public Seekers seekers() {
     return detections.seekers(scale);
   }

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import skytile.association.Association;
 import skytile.association.KnownObjects;
+import skytile.association.Rule;
 import skytile.association.SearchArea;
 import skytile.association.Seekers;
 import skytile.cluster.Charter;
@@ -58,6 +59,11 @@ public final class ExposureBatch {
   /** Some objects, with what other exposures have added within reach of this batch. */
   KnownObjects plus(KnownObjects known, KnownObjects added) {
     return known.plus(area.select(added));
+  }
+
+  /** No exposure gets such a recipe while a member runs an earlier release. */
+  boolean needsRelease5() {
+    return exposures.getFirst().rule() == Rule.BY_AGE;
   }
 
   List<Seekers> seekers() {

@@ -21,9 +21,8 @@ import skytile.world.Unavailable;
 /**
  * Reads the objects that a batch's decisions depend on. One answer from the tiles nearly always has
  * them all. A denser field is read in pieces, and once those are over one answer's worth, each is
- * thinned to what the rule could read. So memory follows the detections and not the field. The
- * tiles thin first, each for the detections that reach it, or a year-ten crowd would send six times
- * as many objects.
+ * thinned to what the rule could read. So memory follows the detections and not the field. Where
+ * the whole field is dense the tiles do that, each for the detections that reach it.
  */
 public final class NearbyObjects {
   /** Gives, for each of these shards, the first objects of its patches. */
@@ -58,6 +57,7 @@ public final class NearbyObjects {
 
   private final Charter charter;
   private final List<Seekers> seekers;
+  private final boolean tilesThin;
   private final Executor workers;
   private final Tiles tiles;
   private final Room room;
@@ -66,10 +66,21 @@ public final class NearbyObjects {
   private final List<KnownObjects> kept = new ArrayList<>();
   private List<Map<Integer, Seekers>> seekersByShard = List.of();
 
+  /**
+   * Prepares a read.
+   *
+   * @param tilesThin false while some may run release 4.1, which ignores the detections
+   */
   public NearbyObjects(
-      Charter charter, List<Seekers> seekers, Executor workers, Tiles tiles, Room room) {
+      Charter charter,
+      List<Seekers> seekers,
+      boolean tilesThin,
+      Executor workers,
+      Tiles tiles,
+      Room room) {
     this.charter = charter;
     this.seekers = seekers;
+    this.tilesThin = tilesThin;
     this.workers = workers;
     this.tiles = tiles;
     this.room = room;
@@ -132,15 +143,16 @@ public final class NearbyObjects {
         }
       }
     }
+    boolean isThin = !seekersByShard.isEmpty();
     // Where most shards have more, the whole field is dense.
-    if (seekersByShard.isEmpty() && 2 * rest.size() > asked.size()) {
+    if (tilesThin && !isThin && 2 * rest.size() > asked.size()) {
       seekersByShard = seekers.stream().map(one -> one.byPart(charter::shardOf)).toList();
     }
     rest.replaceAll((shard, patches) -> new Patches(shard, patches.area(), seekersOf(shard)));
     KnownObjects piece = KnownObjects.sum(answers);
     // A few dense tiles also need a second read, and thinning costs a third as much as the rule.
-    kept.add(
-        keptObjects() + piece.size() <= room.piece() ? piece : Seekers.thinned(piece, seekers));
+    boolean fits = keptObjects() + piece.size() <= room.piece();
+    kept.add(isThin || fits ? piece : Seekers.thinned(piece, seekers));
     if (keptObjects() > room.whole()) {
       throw new TooDense(
           "%s detections lie near over %s objects, which is more than memory-mib=%s can decide. Start the voters with more"

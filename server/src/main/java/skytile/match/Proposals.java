@@ -40,6 +40,7 @@ public final class Proposals {
     return new NearbyObjects(
             batch.charter(),
             batch.seekers(),
+            batch.needsRelease5(),
             workers,
             (patches, limit) -> propose(patches, asOf, limit, rows, requester),
             NearbyObjects.Room.at(memoryMib, rows))

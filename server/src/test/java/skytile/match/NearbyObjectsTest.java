@@ -105,13 +105,12 @@ class NearbyObjectsTest {
         (asked, limit) -> {
           List<KnownObjects> answers = new ArrayList<>();
           for (Patches patches : asked.values()) {
-            Patches known = tilesThin ? patches : new Patches(patches.shard(), patches.area());
-            answers.add(known.answer((area, most) -> first(area.select(field), most), limit));
+            answers.add(patches.answer((area, most) -> first(area.select(field), most), limit));
           }
           pieces.add(answers.stream().mapToInt(KnownObjects::size).sum());
           return CompletableFuture.completedFuture(answers);
         };
-    return new NearbyObjects(CHARTER, batch.seekers(), Runnable::run, tiles, room)
+    return new NearbyObjects(CHARTER, batch.seekers(), tilesThin, Runnable::run, tiles, room)
         .read(batch.patches())
         .join();
   }

@@ -29,8 +29,10 @@ public final class AnchorService {
    * @param seekers if any, all that reach into it. The answer then need only have their candidates
    */
   public record Patches(int shard, SearchArea area, List<Seekers> seekers) {
-    /** So many objects are thinned at a time, within the processor's cache. */
-    private static final int PIECE_OBJECTS = 32_768;
+    /** A piece has so many ranges. In a crowd of year ten, that fits the processor's cache. */
+    private static final int PIECE_RANGES = 128;
+
+    private static final int PIECE_OBJECTS = 1 << 16;
 
     public Patches(int shard, SearchArea area) {
       this(shard, area, List.of());
@@ -41,12 +43,12 @@ public final class AnchorService {
       if (seekers.isEmpty()) {
         return reader.apply(area, limit);
       }
-      int most = (int) Math.min(PIECE_OBJECTS, 4L * limit);
       KnownObjects kept = KnownObjects.NONE;
       for (SearchArea rest = area; rest.size() > 0 && kept.size() < limit; ) {
-        KnownObjects piece = reader.apply(rest, most);
+        long lastId = rest.ranges()[2 * Math.min(PIECE_RANGES, rest.size()) - 1] - 1;
+        KnownObjects piece = reader.apply(rest.upTo(lastId), PIECE_OBJECTS);
         kept = KnownObjects.sum(List.of(kept, Seekers.thinned(piece, seekers)));
-        rest = piece.size() < most ? SearchArea.of() : rest.after(piece.ids()[most - 1]);
+        rest = rest.after(piece.size() < PIECE_OBJECTS ? lastId : piece.ids()[PIECE_OBJECTS - 1]);
       }
       return kept.resized(Math.min(limit, kept.size()));
     }
