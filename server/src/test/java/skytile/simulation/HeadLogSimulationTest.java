@@ -67,6 +67,23 @@ class HeadLogSimulationTest {
   }
 
   @Test
+  void aColdFieldComesInManyPagesThatHaveEachAlertOnce() {
+    start(1);
+    Site.Machine node = site.machines.getFirst();
+    List<Long> got = read(node, ANY, Long.MAX_VALUE);
+    expose(2 * ROWS, 0, 1);
+    site.timeline.rest(Duration.ofMinutes(2));
+    expose(2 * ROWS, 0, 1);
+    node.disk.keepCold();
+    expose(2 * ROWS, 0, 1);
+
+    assertThat(node.services.heads().find(2, 3))
+        .extracting(it -> it.set().pages().size())
+        .containsExactly(1, 8);
+    assertThat(got).hasSize(6 * ROWS).doesNotHaveDuplicates();
+  }
+
+  @Test
   void liveReadersOnEveryNodeShareOneMakingOfEachHead() {
     start(3);
     List<List<Long>> got = site.machines.stream().map(it -> read(it, ANY, Long.MAX_VALUE)).toList();

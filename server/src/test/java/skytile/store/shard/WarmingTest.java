@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import skytile.store.Region;
 import skytile.store.index.Caches;
 import skytile.store.index.RunFile;
+import skytile.store.layer.PackedRun;
 import skytile.store.layer.Run;
 import skytile.store.manifest.Manifest;
 import skytile.store.manifest.ShardFiles;
@@ -71,7 +72,10 @@ class WarmingTest {
     long[] all = field.fullSlice(1).visit().objectIds();
     long[] half = Arrays.copyOfRange(all, all.length / 4, all.length * 3 / 4);
     try (Layers layers = new Layers(List.of(ShardFiles.open(file, label)))) {
+      var _ = ((PackedRun) layers.runs().getFirst()).root();
+      long opened = disk.readBytes();
       assertThat(layers.isIndexCached(half[0])).isFalse();
+      assertThat(disk.readBytes()).as("asking leaves the disk alone").isEqualTo(opened);
       assertThat(layers.isIndexCached(half[0])).as("asking reads no leaf").isFalse();
       assertThat(stepsToWarm(layers, half)).isBetween(2, 3);
       assertThat(layers.isIndexCached(half[0])).isTrue();
