@@ -129,36 +129,22 @@ public final class Recipe {
     return new AlertBuilder(this, objectIds, alertIds, curves, assessor, form).build();
   }
 
-  /** Builds light alerts in the same way, and hands over the states that are worth keeping. */
+  /**
+   * Builds light alerts in the same way, and hands over the states that are worth keeping.
+   *
+   * @param givesHistories whether their records lie beside the heads, which then lack their counts
+   */
   public Alerts buildLight(
       long[] objectIds,
       long[] alertIds,
       CurveSource curves,
       LastLimits limits,
       Withdrawals withdrawals,
-      ObjectState.@Nullable Keeper keeper) {
+      ObjectState.@Nullable Keeper keeper,
+      boolean givesHistories) {
     var assessor = new Assessor(this, limits, withdrawals, isFirst() ? null : keeper);
-    return new AlertBuilder(this, objectIds, alertIds, curves, assessor, AlertBuilder.Form.LIGHT)
-        .build();
-  }
-
-  /** The same, and gives the histories too, which cost little once their curves are at hand. */
-  public AlertsApart buildApart(
-      long[] objectIds,
-      long[] alertIds,
-      CurveSource curves,
-      LastLimits limits,
-      Withdrawals withdrawals,
-      ObjectState.@Nullable Keeper keeper) {
-    var assessor = new Assessor(this, limits, withdrawals, isFirst() ? null : keeper);
-    Alerts both =
-        new AlertBuilder(this, objectIds, alertIds, curves, assessor, AlertBuilder.Form.APART)
-            .build();
-    return new AlertsApart(
-        Alerts.light(both.heads(), both.headEnds(), both.previous()),
-        both.histories(),
-        both.historyStarts(),
-        both.historyEnds());
+    var form = givesHistories ? AlertBuilder.Form.APART : AlertBuilder.Form.LIGHT;
+    return new AlertBuilder(this, objectIds, alertIds, curves, assessor, form).build();
   }
 
   @Override

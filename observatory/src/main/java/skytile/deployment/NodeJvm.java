@@ -63,6 +63,8 @@ public final class NodeJvm {
                     + "m",
                 "-XX:MaxTenuringThreshold=2", // what outlives a request is cached for long
                 "-XX:G1ReservePercent=20", // or full caches leave no room to copy into
+                // Or a crowded exposure's large arrays take that room, and all is then compacted.
+                "-XX:MaxNewSize=" + memoryMib / 6 + "m",
                 // Or the first detection of a new kind would throw compiled code away, and all
                 // cores would then fight over the counters of the profiled code that replaces it.
                 "-XX:PerMethodTrapLimit=0",

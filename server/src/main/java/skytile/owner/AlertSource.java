@@ -2,7 +2,6 @@ package skytile.owner;
 
 import io.micrometer.core.instrument.Metrics;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -13,7 +12,6 @@ import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import skytile.alert.Alerts;
 import skytile.alert.LongHistory;
 import skytile.alert.Recipe;
@@ -65,7 +63,8 @@ public final class AlertSource {
   /**
    * Builds alerts.
    *
-   * @param onlyIfCached shards that the reply leaves out if their curves are not in the page cache
+   * @param onlyIfCached shards that the reply leaves out if their curves are not in the page cache.
+   *     An order without heads is then left out unless its alerts have just been walked
    * @param columns those of their edition
    * @param pagesIds always true. Release 4.1 otherwise puts a long alert's {@code withdrawnIds}
    *     into its head
@@ -148,6 +147,7 @@ public final class AlertSource {
 
   private final World world;
   private final Shards shards;
+  private final WalkedAlerts walked;
   private final Owner owner;
   private final LongCurves longCurves = new LongCurves();
 
@@ -157,10 +157,11 @@ public final class AlertSource {
   public AlertSource(World world, Peers peers, Shards shards) {
     this.world = world;
     this.shards = shards;
+    walked = new WalkedAlerts(MemoryShare.WALKED_ALERTS.bytes(), world.loop()::nanoTime);
     owner =
         new Owner(
             new HotObjects(MemoryShare.HOT_OBJECTS.bytes(), world.loop()::nanoTime),
-            new WalkedHistories(MemoryShare.WALKED_HISTORIES.bytes(), world.loop()::nanoTime),
+            walked,
             Metrics.globalRegistry);
     peers.handleWhileWanted(ListAlerts.class, this::list);
     peers.handleWhileWanted(BuildAlerts.class, this::build);
@@ -257,10 +258,14 @@ public final class AlertSource {
       int rows = 0;
       long bytes = 0;
       for (Order order : request.orders()) {
-        rows += order.headEnds().length;
-        bytes += order.heads().length + order.rows().allCurveBytes();
+        rows += isJoined(order) ? order.rows().size() : 0;
+        bytes += order.rows().allCurveBytes();
       }
-      joined = new AlertBytes.Builder(rows, bytes);
+      joined = new AlertBytes.Builder(rows, bytes + (long) rows * recipe.schema().maxHeadBytes());
+    }
+
+    private boolean isJoined(Order order) {
+      return order.headEnds().length > 0 || onlyIfCached.contains(order.shard());
     }
 
     private CompletableFuture<Order> whenApplied(Order order) {
@@ -270,7 +275,7 @@ public final class AlertSource {
 
     CompletableFuture<Optional<Built>> build(Order order) {
       int longest = order.rows().longestCurveBytes();
-      if (order.headEnds().length > 0) {
+      if (isJoined(order)) {
         return shards.readWithCoverage(
             order.shard(),
             order.rows().lastExposure(),
@@ -328,21 +333,20 @@ public final class AlertSource {
     }
 
     private Optional<Built> walk(Order order, Reading reading) {
-      return reading
-          .walk(order.rows(), true, onlyIfCached.contains(order.shard()))
-          .map(alerts -> new Built(order.shard(), alerts));
+      return Optional.of(new Built(order.shard(), reading.walkWhole(order.rows())));
     }
 
     private Optional<Built> join(Order order, ShardStore store, Withdrawals withdrawals) {
-      Heads heads = new Heads(order.rows(), recipe, order.heads(), order.headEnds());
       int first = joined.size();
-      @Nullable ByteBuffer[] walked = owner.walkedHistories(order.shard(), store, order.rows());
-      if (walked[0] != null) {
+      StoreTag tag = owner.tagOf(order.shard(), store);
+      if (walked.write(tag, order.rows(), recipe, withdrawals, joined)) {
         shards.noteShortPart();
+      } else if (order.headEnds().length == 0
+          || !new Heads(order.rows(), recipe, order.heads(), order.headEnds())
+              .join(store, withdrawals, onlyIfCached.contains(order.shard()), joined)) {
+        return Optional.empty();
       }
-      return heads.join(store, walked, withdrawals, onlyIfCached.contains(order.shard()), joined)
-          ? Optional.of(new Built(order.shard(), Alerts.NONE, Optional.of(joined.since(first))))
-          : Optional.empty();
+      return Optional.of(new Built(order.shard(), Alerts.NONE, Optional.of(joined.since(first))));
     }
 
     private <T> CompletableFuture<T> read(
@@ -412,6 +416,11 @@ public final class AlertSource {
    */
   Executor poolForAll(boolean live) {
     return live ? world.delivery().shareOf(this) : world.queries();
+  }
+
+  /** As {@link WalkedAlerts#isAheadOfReaders}. */
+  boolean isAheadOfReaders() {
+    return walked.isAheadOfReaders();
   }
 
   public LongCurves longCurves() {

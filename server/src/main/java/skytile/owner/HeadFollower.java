@@ -105,7 +105,9 @@ final class HeadFollower {
 
   /** Says whether the next group is due at once. */
   private CompletableFuture<Boolean> follow(long after, List<ExposureGroup> groups) {
-    if (groups.isEmpty()) {
+    // Readers then ask for what they need, and it is still at hand when they come for its
+    // histories.
+    if (groups.isEmpty() || (live.isAheadOfReaders())) {
       return CompletableFuture.completedFuture(false);
     }
     ExposureGroup group = groups.getFirst();

@@ -5,7 +5,6 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.function.LongPredicate;
-import org.jspecify.annotations.Nullable;
 import skytile.alert.LightAlert;
 import skytile.alert.Recipe;
 import skytile.buffer.AlertBytes;
@@ -74,17 +73,11 @@ public record Heads(AlertKeys keys, Recipe recipe, byte[] bytes, int[] ends) {
    * Adds their whole alerts, and says so. They are {@linkplain #areJoinable joinable}, and of this
    * one shard.
    *
-   * @param walked by row, the history's records if they need not be read from the store
    * @param onlyIfCached to do nothing if the histories would have to come from the disk
    */
   boolean join(
-      ShardStore store,
-      @Nullable ByteBuffer[] walked,
-      Withdrawals withdrawals,
-      boolean onlyIfCached,
-      AlertBytes.Builder out) {
-    long[] objects =
-        keys.where(row -> walked[row] == null && alert(row).historyLength() > 0).objects();
+      ShardStore store, Withdrawals withdrawals, boolean onlyIfCached, AlertBytes.Builder out) {
+    long[] objects = keys.where(row -> alert(row).historyLength() > 0).objects();
     if (onlyIfCached && !store.isIndexCached(objects)) {
       return false;
     }
@@ -92,51 +85,45 @@ public record Heads(AlertKeys keys, Recipe recipe, byte[] bytes, int[] ends) {
       if (onlyIfCached && !found.isCached()) {
         return false;
       }
-      try (OpenCurves curves = found.open(recipe.schema().history().wanted())) {
-        DetectionLayout layout = recipe.schema().history();
-        join(
+      DetectionLayout layout = recipe.schema().history();
+      try (OpenCurves curves = found.open(layout.wanted())) {
+        Histories stored =
             (row, to) -> {
-              ByteBuffer records = walked[row];
-              if (records != null) {
-                to.put(records);
-              } else {
-                int object = Arrays.binarySearch(objects, keys.objectIds()[row]);
-                curves.write(object, keys.exposureId(row) - 1, layout, ByteSink.into(to));
-              }
-            },
-            withdrawals,
-            out);
+              int object = Arrays.binarySearch(objects, keys.objectIds()[row]);
+              curves.write(object, keys.exposureId(row) - 1, layout, ByteSink.into(to));
+            };
+        for (int row = 0; row < size(); row++) {
+          join(row, stored, withdrawals, out);
+        }
       }
       return true;
     }
   }
 
   /** Appends the records of a row's history. */
-  private interface Histories {
+  interface Histories {
     void write(int row, ByteBuffer to);
   }
 
-  private void join(Histories histories, Withdrawals withdrawals, AlertBytes.Builder out) {
-    byte[] room = ByteArrays.EMPTY_ARRAY;
-    for (int row = 0; row < keys.size(); row++) {
-      LightAlert light = alert(row);
-      ByteBuffer alert = out.begin(light.mostWholeBytes());
-      if (light.nWithdrawn() == 0) {
-        if (light.writeUpToRecords(ByteArrays.EMPTY_ARRAY, alert)) {
-          histories.write(row, alert);
-        }
-        alert.put((byte) 0);
-      } else {
-        // The list comes before the records that it is made from.
-        room = ByteArrays.grow(room, light.mostWholeBytes(), 0);
-        ByteBuffer records = ByteBuffer.wrap(room);
-        histories.write(row, records);
-        LongPredicate isWithdrawn = withdrawals.asOf(keys.exposureId(row));
-        byte[] list = light.listWithdrawn(room, records.position(), isWithdrawn);
-        light.writeWith(list, () -> alert.put(records.flip()), alert);
+  /** Adds one whole alert. */
+  void join(int row, Histories histories, Withdrawals withdrawals, AlertBytes.Builder out) {
+    LightAlert light = alert(row);
+    ByteBuffer alert = out.begin(light.mostWholeBytes());
+    if (light.nWithdrawn() == 0) {
+      if (light.writeUpToRecords(ByteArrays.EMPTY_ARRAY, alert)) {
+        histories.write(row, alert);
       }
-      out.end();
+      alert.put((byte) 0);
+    } else {
+      // The list comes before the records that it is made from.
+      byte[] room = new byte[light.mostWholeBytes()];
+      ByteBuffer records = ByteBuffer.wrap(room);
+      histories.write(row, records);
+      LongPredicate isWithdrawn = withdrawals.asOf(keys.exposureId(row));
+      byte[] list = light.listWithdrawn(room, records.position(), isWithdrawn);
+      light.writeWith(list, () -> alert.put(records.flip()), alert);
     }
+    out.end();
   }
 
   /** The light alerts, ready to send. The caller releases them. */

@@ -1,10 +1,11 @@
 package skytile.owner;
 
+import static java.util.Objects.requireNonNull;
+
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -12,7 +13,9 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import skytile.alert.LongHistory;
+import skytile.alert.Recipe;
 import skytile.buffer.AlertBytes;
 import skytile.cluster.ByShard;
 import skytile.cluster.ClusterMap;
@@ -23,7 +26,7 @@ import skytile.owner.AlertSource.Built;
 import skytile.owner.AlertSource.Order;
 import skytile.world.Futures;
 
-/** Has replicas add the histories of some heads, and puts their answers in the stream's order. */
+/** Has replicas build whole alerts, and puts their answers in the stream's order. */
 final class HistoryFetch {
   /** Shorter runs of one shard's alerts cost less to copy together than to send apart. */
   private static final int LEAST_SHARED_BYTES = 8 << 10;
@@ -32,23 +35,34 @@ final class HistoryFetch {
 
   private final ReplicaCalls replicas;
   private final ClusterMap known;
-  private final Heads heads;
+  private final AlertKeys keys;
+  private final Recipe recipe;
+  private final @Nullable Heads heads;
   private final boolean live;
   private final Patience patience;
   private final int[] shardOfRow;
   private final SortedMap<Integer, IntArrayList> rowsOfShard;
 
-  /** An alert whose history is empty goes to no shard. */
+  /** An alert whose head shows that it has no history goes to no shard. */
   HistoryFetch(
-      ReplicaCalls replicas, ClusterMap known, Heads heads, boolean live, Patience patience) {
+      ReplicaCalls replicas,
+      ClusterMap known,
+      AlertKeys keys,
+      Recipe recipe,
+      @Nullable Heads heads,
+      boolean live,
+      Patience patience) {
     this.replicas = replicas;
     this.known = known;
+    this.keys = keys;
+    this.recipe = recipe;
     this.heads = heads;
     this.live = live;
     this.patience = patience;
-    shardOfRow = heads.keys().shards(known.charter());
-    Arrays.setAll(
-        shardOfRow, row -> heads.alert(row).historyLength() == 0 ? NO_SHARD : shardOfRow[row]);
+    shardOfRow = keys.shards(known.charter());
+    for (int row = 0; heads != null && row < shardOfRow.length; row++) {
+      shardOfRow[row] = heads.alert(row).historyLength() == 0 ? NO_SHARD : shardOfRow[row];
+    }
     rowsOfShard = AlertKeys.rowsByShard(shardOfRow);
   }
 
@@ -59,8 +73,28 @@ final class HistoryFetch {
   /** The answers may come on a thread of the network, and are put together on another. */
   CompletableFuture<BuiltAlerts> run(Executor finisher) {
     return rowsOfShard.isEmpty()
-        ? CompletableFuture.completedFuture(heads).thenApply(Heads::light)
+        ? CompletableFuture.completedFuture(List.<Built>of()).thenApply(this::alerts)
         : Futures.attempt(this::fromNearest).thenApplyAsync(this::alerts, finisher);
+  }
+
+  /** The same without heads. It is empty unless the owners have just walked all the alerts. */
+  CompletableFuture<Optional<BuiltAlerts>> runIfWalked(Executor finisher) {
+    return replicas
+        .askInOrder(shards(), patience, some -> request(some, some))
+        .thenApply(ByShard::join)
+        .thenApplyAsync(
+            answers -> {
+              if (answers.size() < rowsOfShard.size()) {
+                release(answers);
+                return Optional.empty();
+              }
+              return Optional.of(alerts(answers));
+            },
+            finisher);
+  }
+
+  static boolean areShort(AlertKeys keys) {
+    return keys.allCurveBytes() <= (long) WalkedAlerts.MOST_MEAN_BYTES * keys.size();
   }
 
   private CompletableFuture<List<Built>> fromOwners(List<Integer> shards) {
@@ -75,7 +109,7 @@ final class HistoryFetch {
    * from the owner, which may still have them from its walk.
    */
   private CompletableFuture<List<Built>> fromNearest() {
-    if (heads.keys().allCurveBytes() <= (long) WalkedHistories.MOST_MEAN_BYTES * heads.size()) {
+    if (areShort(keys)) {
       return fromOwners(shards());
     }
     List<Integer> shared =
@@ -98,19 +132,20 @@ final class HistoryFetch {
   private BuildAlerts request(List<Integer> shards, List<Integer> onlyIfCached) {
     return new BuildAlerts(
         shards.stream().map(this::order).toList(),
-        heads.recipe().version(),
+        recipe.version(),
         /* history= */ true,
         live,
         onlyIfCached,
-        heads.recipe().schema().columns(),
+        recipe.schema().columns(),
         /* pagesIds= */ true);
   }
 
   private Order order(int shard) {
-    Heads some = heads.select(Objects.requireNonNull(rowsOfShard.get(shard)).toIntArray());
-    return some.areJoinable()
+    int[] rows = requireNonNull(rowsOfShard.get(shard)).toIntArray();
+    Heads some = heads == null ? null : heads.select(rows);
+    return some != null && some.areJoinable()
         ? new Order(shard, some.keys(), some.bytes(), some.ends())
-        : new Order(shard, some.keys());
+        : new Order(shard, keys.select(rows));
   }
 
   /** It releases the answers. */
@@ -120,7 +155,7 @@ final class HistoryFetch {
     long ownBytes = 0;
     for (int row = 0, last = NO_SHARD; row < shardOfRow.length; row++) {
       if (shardOfRow[row] == NO_SHARD) {
-        ownBytes += heads.end(row) - heads.start(row);
+        ownBytes += recipe.schema().maxHeadBytes();
       } else if (shardOfRow[row] != last) {
         last = shardOfRow[row];
         runs++;
@@ -137,7 +172,7 @@ final class HistoryFetch {
     int[] next = new int[byShard.length];
     for (int row = 0; row < shardOfRow.length; row++) {
       if (shardOfRow[row] == NO_SHARD) {
-        heads.copy(row, out);
+        requireNonNull(heads).copy(row, out);
         continue;
       }
       Built built = byShard[shardOfRow[row]];
@@ -155,7 +190,11 @@ final class HistoryFetch {
         out.copy(built.joined().get(), at);
       }
     }
-    answers.forEach(built -> built.joined().ifPresent(AlertBytes::release));
+    release(answers);
     return new BuiltAlerts(out.build(), leftOut);
+  }
+
+  private static void release(List<Built> answers) {
+    answers.forEach(built -> built.joined().ifPresent(AlertBytes::release));
   }
 }

@@ -2,7 +2,6 @@ package skytile.owner;
 
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -27,7 +26,7 @@ import skytile.store.shard.ShardStore;
 final class Owner {
 
   private final HotObjects hot;
-  private final WalkedHistories histories;
+  private final WalkedAlerts histories;
   private final Map<Integer, StoreTag> tags = new ConcurrentHashMap<>();
   private final Counter fromStates;
   private final Counter fromWalks;
@@ -35,7 +34,7 @@ final class Owner {
   /** The last exposure that it was asked for. */
   private final LongAccumulator newest = new LongAccumulator(Math::max, 0);
 
-  Owner(HotObjects hot, WalkedHistories histories, MeterRegistry meters) {
+  Owner(HotObjects hot, WalkedAlerts histories, MeterRegistry meters) {
     this.histories = histories;
     this.hot = hot;
     fromStates = counter("state", meters);
@@ -124,12 +123,7 @@ final class Owner {
     return walk(tagOf(shard, reading.store()), reading, rows, null);
   }
 
-  /** As {@link WalkedHistories#find}. */
-  @Nullable ByteBuffer[] walkedHistories(int shard, ShardStore store, AlertKeys rows) {
-    return histories.find(tagOf(shard, store), rows);
-  }
-
-  private StoreTag tagOf(int shard, ShardStore store) {
+  StoreTag tagOf(int shard, ShardStore store) {
     return tags.compute(shard, (_, it) -> it != null && it.isOf(store) ? it : new StoreTag(store));
   }
 

@@ -1,10 +1,8 @@
 package skytile.owner;
 
-import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import skytile.alert.Alerts;
-import skytile.alert.AlertsApart;
 import skytile.alert.ObjectState;
 import skytile.alert.Recipe;
 import skytile.coverage.LastLimits;
@@ -15,8 +13,7 @@ import skytile.store.read.OpenCurves;
 import skytile.store.shard.ShardStore;
 
 /**
- * One thread's reading of a shard for alerts, with all that they are a function of. A call with
- * {@code onlyIfCached} does nothing if the light curves would have to come from the disk.
+ * One thread's reading of a shard for alerts, with all that they are a function of.
  *
  * @param mayPage if not, a walk throws {@link TooLong} at a curve that would be read in pages
  */
@@ -49,39 +46,37 @@ record Reading(
     return new Reading(store, recipe, limits, withdrawals, false);
   }
 
-  /** Builds alerts in one pass over their light curves. */
-  Optional<Alerts> walk(AlertKeys rows, boolean history, boolean onlyIfCached) {
+  /** Builds whole alerts in one pass over their light curves. */
+  Alerts walkWhole(AlertKeys rows) {
     return read(
         rows,
-        history,
-        onlyIfCached,
+        true,
         curves ->
-            recipe.build(rows.objectIds(), rows.alertIds(), curves, limits, withdrawals, history));
+            recipe.build(rows.objectIds(), rows.alertIds(), curves, limits, withdrawals, true));
   }
 
   /** The same for light alerts, and their objects' states. */
   Alerts walk(AlertKeys rows, ObjectState.@Nullable Keeper keeper) {
-    return read(rows, false, false, curves -> light(rows, curves, limits, keeper)).orElseThrow();
+    return read(rows, false, curves -> light(rows, curves, limits, keeper, false));
   }
 
-  /** The same, and leaves their histories to be kept, if those are wanted. */
+  /** The same, and leaves them to be kept with their histories, if those are wanted. */
   Alerts walk(
-      AlertKeys rows, ObjectState.@Nullable Keeper keeper, WalkedHistories kept, StoreTag tag) {
-    boolean areAsked = kept.areAsked();
+      AlertKeys rows, ObjectState.@Nullable Keeper keeper, WalkedAlerts kept, StoreTag tag) {
+    if (!kept.areAsked()) {
+      return walk(rows, keeper);
+    }
     Function<OpenCurves, Alerts> build =
         curves -> {
-          if (!areAsked
-              || curves.longestPagedBytes() > 0
-              || !kept.takes(rows.size(), curves.recordBytes())) {
-            return light(rows, curves, limits, keeper);
+          boolean isKept =
+              curves.longestPagedBytes() == 0 && kept.takes(rows.size(), curves.recordBytes());
+          Alerts walked = light(rows, curves, limits, keeper, isKept);
+          if (isKept) {
+            kept.add(tag, rows, recipe, walked);
           }
-          AlertsApart walked =
-              recipe.buildApart(
-                  rows.objectIds(), rows.alertIds(), curves, limits, withdrawals, keeper);
-          kept.add(tag, rows, walked);
-          return walked.light();
+          return Alerts.light(walked.heads(), walked.headEnds(), walked.previous());
         };
-    return read(rows, areAsked, false, build).orElseThrow();
+    return read(rows, true, build);
   }
 
   /**
@@ -103,30 +98,27 @@ record Reading(
           public void take(ObjectState state) {}
         };
     LastLimits known = withLimits ? limits : LastLimits.NONE;
-    return read(rows, false, false, curves -> light(rows, curves, known, passing)).orElseThrow();
+    return read(rows, false, curves -> light(rows, curves, known, passing, false));
   }
 
   private Alerts light(
-      AlertKeys rows, OpenCurves curves, LastLimits known, ObjectState.@Nullable Keeper keeper) {
-    return recipe.buildLight(rows.objectIds(), rows.alertIds(), curves, known, withdrawals, keeper);
+      AlertKeys rows,
+      OpenCurves curves,
+      LastLimits known,
+      ObjectState.@Nullable Keeper keeper,
+      boolean givesHistories) {
+    return recipe.buildLight(
+        rows.objectIds(), rows.alertIds(), curves, known, withdrawals, keeper, givesHistories);
   }
 
-  private <T> Optional<T> read(
-      AlertKeys rows, boolean history, boolean onlyIfCached, Function<OpenCurves, T> use) {
-    if (onlyIfCached && !store.isIndexCached(rows.objects())) {
-      return Optional.empty();
-    }
-    try (FoundCurves found = store.find(rows.objects(), 0, rows.lastExposure())) {
-      if (onlyIfCached && !found.isCached()) {
-        return Optional.empty();
+  private Alerts read(AlertKeys rows, boolean history, Function<OpenCurves, Alerts> use) {
+    try (FoundCurves found = store.find(rows.objects(), 0, rows.lastExposure());
+        OpenCurves curves = found.open(new ExtrasWanted(rows.exposureId(0), history))) {
+      long pagedBytes = mayPage ? 0 : curves.longestPagedBytes();
+      if (pagedBytes > 0) {
+        throw new TooLong(pagedBytes);
       }
-      try (OpenCurves curves = found.open(new ExtrasWanted(rows.exposureId(0), history))) {
-        long pagedBytes = mayPage ? 0 : curves.longestPagedBytes();
-        if (pagedBytes > 0) {
-          throw new TooLong(pagedBytes);
-        }
-        return Optional.of(use.apply(curves));
-      }
+      return use.apply(curves);
     }
   }
 }

@@ -146,7 +146,7 @@ class HeadPageTest {
       var reading = new Reading(shard.store, recipe, LastLimits.NONE, new Withdrawals(withdrawn));
       AlertKeys rows = shard.alerts(id, id);
       Alerts light = reading.walk(rows, null);
-      Alerts whole = reading.walk(rows, true, false).orElseThrow();
+      Alerts whole = reading.walkWhole(rows);
       AlertColumns got = HeadPage.of(recipe.schema(), light).columns(EnumSet.of(AlertField.BAND));
 
       for (int row = 0; row < rows.size(); row++) {

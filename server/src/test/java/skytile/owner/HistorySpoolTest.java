@@ -334,7 +334,7 @@ class HistorySpoolTest {
   }
 
   private Alerts whole(Heads heads) {
-    return reading(heads.recipe()).walk(heads.keys(), true, false).orElseThrow();
+    return reading(heads.recipe()).walkWhole(heads.keys());
   }
 
   private Reading reading(Recipe recipe) {

@@ -73,7 +73,7 @@ public final class OwnerBench {
     Recipe recipe = Recipe.of(new Edition(3, columns));
     MeterRegistry meters = new SimpleMeterRegistry();
     HotObjects hot = new HotObjects(1 << 30, () -> 0);
-    WalkedHistories none = new WalkedHistories(0, () -> 0);
+    WalkedAlerts none = new WalkedAlerts(0, () -> 0);
     Owner owner = new Owner(hot, none, meters);
     Owner full = new Owner(new HotObjects(0, () -> 0), none, new SimpleMeterRegistry());
     for (int visit = 0; visit <= history + timed; visit++) {
@@ -88,17 +88,17 @@ public final class OwnerBench {
         Owner fresh = new Owner(new HotObjects(1 << 30, () -> 0), none, new SimpleMeterRegistry());
         time("cold head", () -> fresh.heads(0, reading, rows));
         time("head with no room", () -> full.heads(0, reading, rows));
-        time("walked light", () -> reading.walk(rows, false, false));
-        time("walked whole", () -> reading.walk(rows, true, false));
+        time("walked light", () -> reading.walk(rows, null));
+        time("walked whole", () -> reading.walkWhole(rows));
         AlertBytes.Builder out = new AlertBytes.Builder(stars, rows.allCurveBytes());
         time(
             "join",
             () ->
                 new Heads(rows, recipe, light.heads(), light.headEnds())
-                    .join(shard.store, new ByteBuffer[rows.size()], withdrawals, false, out));
+                    .join(shard.store, withdrawals, false, out));
         out.discard();
         AlertKeys old = shard.alerts(id - history / 2, id - history / 2);
-        time("replayed light", () -> reading.walk(old, false, false));
+        time("replayed light", () -> reading.walk(old, null));
         time("decoded", () -> decode(shard.store, rows, recipe.schema().history()));
       }
       if (id % Math.min(VISITS_A_FLUSH, history / 2) == 0) {

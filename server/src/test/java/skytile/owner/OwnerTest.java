@@ -6,14 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.apache.avro.generic.GenericDatumReader;
 import org.apache.avro.generic.GenericRecord;
 import org.apache.avro.io.DecoderFactory;
@@ -45,6 +44,7 @@ class OwnerTest {
   /** The newest. */
   private Owner owner;
 
+  private WalkedAlerts walked;
   private int fromWalks;
 
   @ParameterizedTest
@@ -125,7 +125,7 @@ class OwnerTest {
             shard.alerts(Math.max(id - random.nextInt(2), recipes.indexOf(recipe) + 1), id);
         assertWalked(owner.heads(0, reading, rows), reading, rows);
         if (random.nextInt(8) == 0) {
-          byte[] whole = reading.walk(rows, true, false).orElseThrow().bytes(rows.size() - 1);
+          byte[] whole = reading.walkWhole(rows).bytes(rows.size() - 1);
           GenericRecord alert =
               new GenericDatumReader<GenericRecord>(recipe.schema().avro())
                   .read(null, DecoderFactory.get().binaryDecoder(whole, null));
@@ -149,7 +149,7 @@ class OwnerTest {
   }
 
   private void assertWalked(Alerts got, Reading reading, AlertKeys rows) {
-    Alerts light = reading.walk(rows, false, false).orElseThrow();
+    Alerts light = reading.walk(rows, null);
     for (int row = 0; row < rows.size(); row++) {
       assertThat(got.bytes(row)).isEqualTo(light.bytes(row));
     }
@@ -160,18 +160,26 @@ class OwnerTest {
       return;
     }
     AlertBytes.Builder out = new AlertBytes.Builder(0, 0);
-    ByteBuffer[] kept = owner.walkedHistories(0, reading.store(), rows);
-    fromWalks += (int) Arrays.stream(kept).filter(it -> it != null && it.hasRemaining()).count();
     AlertKeys measured =
         PagedHeads.of(reading.recipe(), List.of(HeadPage.of(reading.recipe().schema(), got)))
             .keys();
-    assertThat(heads.join(reading.store(), kept, reading.withdrawals(), false, out)).isTrue();
-    AlertBytes joined = out.build();
-    Alerts whole = reading.walk(rows, true, false).orElseThrow();
+    assertThat(heads.join(reading.store(), reading.withdrawals(), false, out)).isTrue();
+    Alerts whole = reading.walkWhole(rows);
+    List<Integer> written = new ArrayList<>(IntStream.range(0, rows.size()).boxed().toList());
+    StoreTag tag = owner.tagOf(0, reading.store());
     for (int row = 0; row < rows.size(); row++) {
-      assertThat(joined.bytes(row)).isEqualTo(whole.bytes(row));
-      assertThat(measured.cost(row, reading.recipe().schema()))
-          .isGreaterThanOrEqualTo(joined.length(row));
+      AlertKeys some = rows.between(row, Math.min(rows.size(), row + 1 + row % 3));
+      if (walked.write(tag, some, reading.recipe(), reading.withdrawals(), out)) {
+        IntStream.range(row, row + some.size()).forEach(written::add);
+        fromWalks += heads.alert(row).historyLength() > 0 ? 1 : 0;
+      }
+    }
+    AlertBytes joined = out.build();
+    assertThat(joined.size()).isEqualTo(written.size());
+    for (int at = 0; at < joined.size(); at++) {
+      assertThat(joined.bytes(at)).isEqualTo(whole.bytes(written.get(at)));
+      assertThat(measured.cost(written.get(at), reading.recipe().schema()))
+          .isGreaterThanOrEqualTo(joined.length(at));
     }
     joined.release();
   }
@@ -266,7 +274,8 @@ class OwnerTest {
   }
 
   private Owner owner(HotObjects hot) {
-    owner = new Owner(hot, new WalkedHistories(100_000, () -> nowNanos), meters);
+    walked = new WalkedAlerts(100_000, () -> nowNanos);
+    owner = new Owner(hot, walked, meters);
     return owner;
   }
 

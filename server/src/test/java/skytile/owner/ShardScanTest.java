@@ -38,7 +38,7 @@ class ShardScanTest {
     Recipe recipe = Recipe.of(new Edition(Recipe.NEWEST, columns.declared()));
     Reading reading = new Reading(shard.store, recipe, LastLimits.NONE, Withdrawals.NONE);
     AlertKeys all = shard.alerts(1, VISITS);
-    byte[] heads = reading.walk(all, false, false).orElseThrow().heads();
+    byte[] heads = reading.walk(all, null).heads();
     AlertColumns fields = HeadReader.decode(recipe.schema(), heads, all.size());
     long[] exposures = {3, 40, 42, 43, 45, VISITS};
     Map<Boolean, String> bySide = new HashMap<>();

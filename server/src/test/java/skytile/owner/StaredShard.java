@@ -43,7 +43,7 @@ public final class StaredShard {
   public static Alerts wholeAlerts(int stars, int visits) {
     StaredShard shard = new StaredShard(new SimulatedDisk(1), stars, 1);
     IntStream.range(0, visits).forEach(visit -> shard.visit(60_000 + visit, 15));
-    return shard.reading().walk(shard.alerts(1, visits), true, false).orElseThrow();
+    return shard.reading().walkWhole(shard.alerts(1, visits));
   }
 
   Reading reading() {

@@ -53,7 +53,7 @@ class WideCurvesTest {
 
     assertThat(one.longestCurveBytes()).isBetween(1, OpenCurves.HELD_CURVE_BYTES / 4);
     assertThatThrownBy(() -> atOnce.walk(one, null)).isInstanceOf(Reading.TooLong.class);
-    assertThatThrownBy(() -> atOnce.walk(one, true, false))
+    assertThatThrownBy(() -> atOnce.walkWhole(one))
         .isInstanceOfSatisfying(
             Reading.TooLong.class,
             it -> assertThat(it.bytes).isGreaterThan(OpenCurves.HELD_CURVE_BYTES));

@@ -13,6 +13,7 @@ import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import skytile.alert.Recipe;
 import skytile.owner.AlertKeys;
@@ -110,13 +111,19 @@ public final class ChunkMaker {
       int crowd) {
     boolean isLive = timeliness.isLive();
     Recipe recipe = sheet.span().recipe();
+    Supplier<CompletableFuture<BuiltAlerts>> fromHeads =
+        () ->
+            heads(sheet, rows, keys, isLive, crowd)
+                .thenCompose(
+                    heads ->
+                        history
+                            ? whole(sheet, rows, heads, timeliness, crowd)
+                            : completedFuture(heads.light()));
+    boolean areNeighbours = rows.length > FEW_ROWS && rows[rows.length - 1] - rows[0] < rows.length;
     CompletableFuture<BuiltAlerts> built =
-        heads(sheet, rows, keys, isLive, crowd)
-            .thenCompose(
-                heads ->
-                    history
-                        ? whole(sheet, rows, heads, timeliness, crowd)
-                        : completedFuture(heads.light()));
+        history && isLive && areNeighbours && !hasFiltersNear.test(true)
+            ? owners.wholeIfWalked(keys, recipe, fromHeads)
+            : fromHeads.get();
     return built.thenApply(
         alerts -> {
           (isLive ? liveBytes : lateBytes)

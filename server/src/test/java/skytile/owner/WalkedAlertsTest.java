@@ -3,22 +3,22 @@ package skytile.owner;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import skytile.buffer.AlertBytes;
+import skytile.exposure.Withdrawals;
 import skytile.world.SimulatedDisk;
 
-class WalkedHistoriesTest {
+class WalkedAlertsTest {
   private final StaredShard shard = new StaredShard(new SimulatedDisk(1), 100, 1);
   private final StoreTag tag = new StoreTag(shard.store);
   private long nowNanos;
 
   /** It has room for two visits. */
-  private final WalkedHistories kept = new WalkedHistories(100_000, () -> nowNanos);
+  private final WalkedAlerts kept = new WalkedAlerts(140_000, () -> nowNanos);
 
   @BeforeEach
   void age() {
@@ -30,7 +30,7 @@ class WalkedHistoriesTest {
     assertThat(isKept(walkNext())).isFalse();
     AlertKeys next = walkNext();
     assertThat(isKept(next)).isTrue();
-    assertThat(kept.find(new StoreTag(shard.store), next)).containsOnlyNulls();
+    assertThat(isKept(new StoreTag(shard.store), next)).isFalse();
 
     nowNanos += Duration.ofMinutes(2).toNanos();
 
@@ -58,6 +58,14 @@ class WalkedHistoriesTest {
   }
 
   private boolean isKept(AlertKeys rows) {
-    return Arrays.stream(kept.find(tag, rows)).allMatch(Objects::nonNull);
+    return isKept(tag, rows);
+  }
+
+  private boolean isKept(StoreTag of, AlertKeys rows) {
+    AlertBytes.Builder out = new AlertBytes.Builder(0, 0);
+    boolean hasAll = kept.write(of, rows, shard.reading().recipe(), Withdrawals.NONE, out);
+    assertThat(out.size()).isEqualTo(hasAll ? rows.size() : 0);
+    out.discard();
+    return hasAll;
   }
 }
