@@ -418,11 +418,6 @@ public final class AlertSource {
     return live ? world.delivery().shareOf(this) : world.queries();
   }
 
-  /** As {@link WalkedAlerts#isAheadOfReaders}. */
-  boolean isAheadOfReaders() {
-    return walked.isAheadOfReaders();
-  }
-
   public LongCurves longCurves() {
     return longCurves;
   }

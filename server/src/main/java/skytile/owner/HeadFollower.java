@@ -105,9 +105,7 @@ final class HeadFollower {
 
   /** Says whether the next group is due at once. */
   private CompletableFuture<Boolean> follow(long after, List<ExposureGroup> groups) {
-    // Readers then ask for what they need, and it is still at hand when they come for its
-    // histories.
-    if (groups.isEmpty() || (live.isAheadOfReaders())) {
+    if (groups.isEmpty()) {
       return CompletableFuture.completedFuture(false);
     }
     ExposureGroup group = groups.getFirst();

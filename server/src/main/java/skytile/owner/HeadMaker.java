@@ -115,10 +115,6 @@ final class HeadMaker {
     coldCrew = source.newCrew(isLive, Math.max(3, Runtime.getRuntime().availableProcessors() / 2));
   }
 
-  boolean isAheadOfReaders() {
-    return source.isAheadOfReaders();
-  }
-
   Executor pool() {
     return pool;
   }

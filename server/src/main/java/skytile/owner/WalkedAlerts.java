@@ -99,18 +99,6 @@ final class WalkedAlerts {
         && makeRoom(curveBytes, nanoTime.getAsLong());
   }
 
-  /** Whether readers are taking them, and have over half of its room still before them. */
-  synchronized boolean isAheadOfReaders() {
-    long bytes = 0;
-    for (Walk walk : contents.get().all.reversed()) {
-      if (walk.wasRead) {
-        return bytes > maxBytes / 2 && nanoTime.getAsLong() - walk.sinceNanos < FRESH.toNanos();
-      }
-      bytes += walk.heapBytes();
-    }
-    return false;
-  }
-
   /** Takes light alerts that have their histories beside them. */
   synchronized void add(StoreTag tag, AlertKeys keys, Recipe recipe, Alerts walked) {
     Heads heads = new Heads(keys, recipe, walked.heads(), walked.headEnds());
