@@ -51,6 +51,8 @@ final class Calibration {
   }
 
   private Fit fit() {
+    // Counting them takes one thread, while the steps below leave some cores idle.
+    var oneOffs = Chunks.meanwhile(paired.detections().size(), this::oneOffs);
     List<FirstPass> first =
         statistics(
             some -> new FirstPass(clippedVariance(plain.sample(some)), plain.medianShift(some)),
@@ -77,13 +79,17 @@ final class Calibration {
         System.arraycopy(first.get(chip).shift(), 0, shifts, 3 * chip, 3);
       }
     }
-    return paired.rule() == Rule.BY_COUNT
-        ? new Fit(shifts, variances, new double[0], Optional.empty())
-        : new Fit(
-            shifts,
-            variances,
-            ofGrades(variances, chip -> helped.get(chip) ? tried : plain),
-            Optional.of(OneOffs.about(paired, chips)));
+    double[] ofGrades =
+        paired.rule() == Rule.BY_COUNT
+            ? new double[0]
+            : ofGrades(variances, chip -> helped.get(chip) ? tried : plain);
+    return new Fit(shifts, variances, ofGrades, oneOffs.get());
+  }
+
+  private Optional<OneOffs> oneOffs() {
+    return Optional.of(paired)
+        .filter(it -> it.rule() != Rule.BY_COUNT)
+        .map(it -> OneOffs.about(it, chips));
   }
 
   /** How the scatter follows the strength, given the misfits that each variance came from. */

@@ -1,7 +1,9 @@
 package skytile.association;
 
 import java.util.List;
+import java.util.concurrent.ForkJoinTask;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Cuts work into chunks, which run in parallel when there are several. */
@@ -26,6 +28,11 @@ final class Chunks {
           .parallel()
           .forEach(chunk -> work.run(chunk, chunk * SIZE, Math.min(items, (chunk + 1) * SIZE)));
     }
+  }
+
+  /** Begins a step on another core if it has several chunks of items, and gives its result. */
+  static <T> Supplier<T> meanwhile(int items, Supplier<T> step) {
+    return count(items) > 1 ? ForkJoinTask.adapt(step::get).fork()::join : step;
   }
 
   /** Each item is a chunk of its own. */
