@@ -166,6 +166,14 @@ def restored_from_release_1(folder, *settings):
     return cluster
 
 
+def add_catalog(cluster, name, table):
+    """From a table of pandas."""
+    file = cluster.folder / f"{name}.csv"
+    table.to_csv(file, index=False)
+    command = [ROOT / "skytile", "catalog", "add", name, file, "--dir", cluster.folder]
+    subprocess.run(command, check=True)
+
+
 def field(seed, size):
     """Stars that are scattered over the sky, and so far apart."""
     chance = random.Random(seed)

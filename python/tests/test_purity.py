@@ -4,11 +4,11 @@ import re
 import subprocess
 import sys
 
-import pandas
 import pytest
 
 import skytile
-from cluster import ROOT, Cluster, conditions
+from cluster import ROOT, Cluster, add_catalog, conditions
+from simulated import catalogs_of, truth_of
 
 RECIPES = (ROOT / "docs/subscribers/recipes.md").read_text(encoding="utf-8")
 PAGE = RECIPES.split("## How well they do")[1]
@@ -44,13 +44,6 @@ def paired(tmp_path_factory):
     yield from observed(PAIRED, tmp_path_factory.mktemp("paired"))
 
 
-def truth_of(simulate):
-    """What each detection was, by its alert's id."""
-    with subprocess.Popen(simulate, stdout=subprocess.PIPE) as simulation:
-        rows = pandas.read_csv(simulation.stdout)
-    return rows.set_index(rows["exposureId"] * 2**28 + rows["chip"] * 2**20 + rows["source"])
-
-
 @pytest.fixture(scope="module")
 def rows(survey, paired, tmp_path_factory):
     """For each row of the table, what works out its figures by a pass over the whole survey."""
@@ -81,11 +74,23 @@ def rows(survey, paired, tmp_path_factory):
         found = set(truth["truthId"][alert_ids])
         return shares(len(found.intersection(wanted.index)), found, wanted)
 
+    def queried():
+        page = (ROOT / "docs/subscribers/queries.md").read_text(encoding="utf-8")
+        client = skytile.Client(survey.urls)
+        objects = client.objects(re.search(r'^where = "(.*)"$', page, re.MULTILINE)[1])
+        last = client.light_curves(objects["objectId"]).groupby("objectId")["detectionId"].last()
+        return last.tolist()
+
+    def with_hosts():
+        for name, table in catalogs_of(truth).items():
+            add_catalog(survey, name, table)
+        return passed(where=hosted)
+
     sources = truth.groupby("truthId").first()
     supernovae = sources[sources["truthKind"] == "supernova"]
     later = supernovae[supernovae["mjd"] >= truth["mjd"].min() + 30]
     outbursts = sources[sources["truthKind"] == "outburst"]
-    _, same_night, risen, slow = conditions("subscribers/recipes.md")
+    _, same_night, hosted, _, risen, slow = conditions("subscribers/recipes.md")
     (limited,) = conditions("reference/coverage.md")
     first = "isPrimary AND nHistory = 0 AND brighteningMag < 22"
     return [
@@ -98,6 +103,8 @@ def rows(survey, paired, tmp_path_factory):
         lambda: figures(passed(watchlist=outbursts[["ra", "dec"]], radius=2), outbursts),
         lambda: figures(passed(where=risen.splitlines()[0]), outbursts),
         lambda: figures(passed(where=risen), outbursts),
+        lambda: figures(queried(), outbursts),
+        lambda: figures(with_hosts(), supernovae),
         lambda: triggers(1),
         lambda: triggers(2),
         lambda: triggers(3),

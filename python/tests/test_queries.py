@@ -29,6 +29,7 @@ def survey(tmp_path_factory):
     own = Cluster(tmp_path_factory.mktemp("queries"), nodes=2, settings=["replicas=1"])
     try:
         declare = ["columns", "add", "ssObjectId:long", "value:float", "isDipole:boolean"]
+        declare.append("templateFlux:float")
         subprocess.run([ROOT / "skytile", *declare, "--dir", own.folder], check=True)
         chance = random.Random(1)
         places = [(chance.uniform(11, 14), chance.uniform(-29, -27)) for _ in range(STARS - 1)]
@@ -46,7 +47,8 @@ def survey(tmp_path_factory):
             ]
             own.save(rows, band, days=1, columns="ra,dec,flux,fluxErr,ssObjectId,value,isDipole")
         for night in range(24):
-            own.save([(12.6, -28, 100 * night, 20)], days=10)
+            rising = (12.6, -28, 150 * night, 20, 2100)
+            own.save([rising], days=10, columns="ra,dec,flux,fluxErr,templateFlux")
         own.await_published()
         yield own
     finally:

@@ -69,7 +69,7 @@ def running(*command):
 
 
 def test_every_recipe_has_a_test():
-    assert [len(blocks) for blocks in RECIPES.values()] == [2, 1, 1, 1, 3, 1, 1, 2, 0]
+    assert [len(blocks) for blocks in RECIPES.values()] == [2, 1, 1, 1, 1, 1, 1, 3, 1, 1, 2, 0]
 
 
 def test_the_trigger_takes_what_rises_and_can_be_seen(cluster, client, recipe):
