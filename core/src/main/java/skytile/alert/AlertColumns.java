@@ -2,6 +2,7 @@ package skytile.alert;
 
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.apache.commons.lang3.ArrayFill;
@@ -14,13 +15,16 @@ public final class AlertColumns {
   private final DeclaredValues declared;
   private final PreviousDetections.Columns previous;
   private final Map<String, double[]> derived = new ConcurrentHashMap<>();
+  private final Optional<Object> identity;
 
   private AlertColumns(
       Map<AlertField, long[]> longs,
       Map<AlertField, double[]> doubles,
       DeclaredValues declared,
       PreviousDetections.Columns previous,
-      int size) {
+      int size,
+      Optional<Object> identity) {
+    this.identity = identity;
     this.previous = previous;
     this.declared = declared;
     this.longs = longs;
@@ -39,12 +43,27 @@ public final class AlertColumns {
       DeclaredValues declared,
       int size) {
     return new AlertColumns(
-        longs, doubles, declared, (_, _) -> ArrayFill.fill(new double[size], Double.NaN), size);
+        longs,
+        doubles,
+        declared,
+        (_, _) -> ArrayFill.fill(new double[size], Double.NaN),
+        size,
+        Optional.empty());
   }
 
   /** The same alerts with their previous detections, which are otherwise all null. */
   public AlertColumns with(PreviousDetections.Columns itsPrevious) {
-    return new AlertColumns(longs, doubles, declared, itsPrevious, size);
+    return new AlertColumns(longs, doubles, declared, itsPrevious, size, identity);
+  }
+
+  /** The same, for alerts that may be decoded again. Each decoding gets the same small object. */
+  public AlertColumns knownAs(Object same) {
+    return new AlertColumns(longs, doubles, declared, previous, size, Optional.of(same));
+  }
+
+  /** If present, what is dear to work out may be cached under it, to outlast these columns. */
+  public Optional<Object> identity() {
+    return identity;
   }
 
   /** A value of the previous detection in a band. */

@@ -1,5 +1,6 @@
 package skytile.catalog;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import skytile.sky.Vector;
@@ -17,7 +18,13 @@ public final class CatalogSearch {
   public static final double OWN_RADII = Double.POSITIVE_INFINITY;
 
   /** Neighbours need the same few pages, and all threads share the lock of the shelf's cache. */
-  private static final int PAGES_AT_HAND = 256;
+  private static final int PAGES_AT_HAND = 64;
+
+  /** Alerts come in the order of their cells, so some hundreds in a row lie within this chord. */
+  private static final double NEIGHBOURHOOD = Vector.chordOf(240);
+
+  /** With more pages than this in a neighbourhood, the whole tree is the quicker way. */
+  private static final int MOST_NEARBY = 16;
 
   private final CatalogShelf shelf;
   private final String hash;
@@ -26,6 +33,8 @@ public final class CatalogSearch {
   private final Sought sought;
   private final @Nullable CatalogPage[] atHand = new CatalogPage[PAGES_AT_HAND];
   private final IntConsumer searchPage;
+  private final IntArrayList nearby = new IntArrayList();
+  private @Nullable Vector anchor;
 
   /** Only rows within the reach count, the rim included. */
   public CatalogSearch(CatalogShelf shelf, String hash, double reachArcsec) {
@@ -45,7 +54,17 @@ public final class CatalogSearch {
     sought.chordSquared = reachSquared;
     sought.row = Integer.MAX_VALUE;
     sought.place = NOWHERE;
-    index.tiles().search(sought, searchPage);
+    if (anchor == null || anchor.chordSquared(direction) > NEIGHBOURHOOD * NEIGHBOURHOOD) {
+      anchor = direction;
+      nearby.clear();
+      // The margin is far above any rounding.
+      index.tiles().gather(sought, 1.001 * NEIGHBOURHOOD, MOST_NEARBY, nearby);
+    }
+    if (nearby.size() <= MOST_NEARBY) {
+      index.tiles().searchAmong(nearby, sought, searchPage);
+    } else {
+      index.tiles().search(sought, searchPage);
+    }
     return sought.place;
   }
 

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -39,7 +40,7 @@ public final class CatalogShelf {
   private record Key(String catalog, int page) {}
 
   private final @Nullable Disk folder;
-  private final BoundedCache<Key, Object> cache;
+  private final BoundedCache<Object, Object> cache;
 
   /** The files that are not known to be lacking, and whether each is held. */
   private final Map<String, Boolean> present = new ConcurrentHashMap<>();
@@ -147,6 +148,18 @@ public final class CatalogShelf {
     if (!present.containsKey(label.hash())
         || !present.keySet().containsAll(filesOf(label.hash()))) {
       throw new Unavailable("this server is still fetching the catalog " + label.name());
+    }
+  }
+
+  /** Keeps the results of some searches among the pages, and so within the same bound. */
+  public double[] results(Object key, Supplier<double[]> blank) {
+    synchronized (cache) {
+      if (cache.get(key) instanceof double[] known) {
+        return known;
+      }
+      double[] fresh = blank.get();
+      cache.put(key, fresh, (long) Double.BYTES * fresh.length + 256);
+      return fresh;
     }
   }
 

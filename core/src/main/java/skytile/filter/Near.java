@@ -3,8 +3,12 @@ package skytile.filter;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.commons.lang3.ArrayFill;
+import skytile.alert.AlertColumns;
+import skytile.alert.AlertField;
 import skytile.catalog.CatalogLabel;
 import skytile.catalog.CatalogSearch;
 import skytile.catalog.CatalogShelf;
@@ -13,6 +17,7 @@ import skytile.filter.Term.Condition;
 import skytile.filter.Term.Real;
 import skytile.filter.Term.Whole;
 import skytile.sky.Cone;
+import skytile.sky.Vector;
 
 /**
  * One call of {@code near}, and the terms that read its row.
@@ -22,8 +27,9 @@ import skytile.sky.Cone;
  * alerts keep, and each call is only a threshold on the separation that it found.
  *
  * @param arcsec or {@link CatalogSearch#OWN_RADII}
+ * @param searchName is the same for the calls that share a search
  */
-record Near(CatalogLabel catalog, CatalogShelf shelf, double arcsec) {
+record Near(CatalogLabel catalog, CatalogShelf shelf, double arcsec, String searchName) {
   /** The search is shared, so a call adds little to an index. */
   static final int STEPS = 6;
 
@@ -35,20 +41,25 @@ record Near(CatalogLabel catalog, CatalogShelf shelf, double arcsec) {
   /** Beyond it, an alert that is far from all rows may need hundreds of tiles. */
   private static final double COSTLY_ARCSEC = LEAST_REACH_ARCSEC * REACH_STEP * REACH_STEP;
 
+  Near(CatalogLabel catalog, CatalogShelf shelf, double arcsec) {
+    this(catalog, shelf, arcsec, catalog.hash() + reachOf(arcsec));
+  }
+
   boolean isCostly() {
     return arcsec > COSTLY_ARCSEC && arcsec != CatalogSearch.OWN_RADII;
   }
 
   CatalogSearch newSearch() {
-    return new CatalogSearch(shelf, catalog.hash(), reachArcsec());
+    return new CatalogSearch(shelf, catalog.hash(), reachOf(arcsec));
   }
 
-  private double reachArcsec() {
+  private static double reachOf(double arcsec) {
     double reach = LEAST_REACH_ARCSEC;
-    // With a margin, so that only the comparison of the separation decides about the rim.
+
     while (reach < arcsec) {
       reach *= REACH_STEP;
     }
+    // With a margin, so that only the comparison of the separation decides about the rim.
     return reach * (1 + 1e-9);
   }
 
@@ -65,7 +76,7 @@ record Near(CatalogLabel catalog, CatalogShelf shelf, double arcsec) {
   Condition condition() {
     Real separation =
         new Real(
-            Form.ofCatalog(STEPS, searchName()),
+            Form.ofCatalog(STEPS, searchName),
             batch -> {
               double[] found = found(batch);
               double[] values = new double[batch.size()];
@@ -129,31 +140,39 @@ record Near(CatalogLabel catalog, CatalogShelf shelf, double arcsec) {
     return bits;
   }
 
-  private String searchName() {
-    return catalog.hash() + reachArcsec();
-  }
-
   /**
    * Each alert's separation and its row's place, side by side, and NaN until some filter needs
    * them. Threads that race here write the same numbers, and each checks both before it uses one.
    */
   private double[] found(TestedRows batch) {
-    double[] xyz = Derived.directions(batch.alerts());
+    AlertColumns alerts = batch.alerts();
+    Supplier<double[]> blank = () -> ArrayFill.fill(new double[2 * alerts.size()], Double.NaN);
     double[] found =
-        batch
-            .alerts()
-            .derived(
-                searchName(),
-                () -> ArrayFill.fill(new double[2 * batch.alerts().size()], Double.NaN));
+        alerts.derived(
+            searchName,
+            () ->
+                alerts
+                    .identity()
+                    .map(same -> shelf.results(List.of(same, searchName), blank))
+                    .orElseGet(blank));
+    // Filters that come to a sheet together would otherwise all search the same rows in step.
+    int first = ThreadLocalRandom.current().nextInt(Math.max(1, batch.size()));
+    search(batch, first, batch.size(), found);
+    search(batch, 0, first, found);
+    return found;
+  }
+
+  private void search(TestedRows batch, int from, int to, double[] found) {
+    double[] ra = batch.alerts().doubles(AlertField.RA);
+    double[] dec = batch.alerts().doubles(AlertField.DEC);
     CatalogSearch search = null;
-    for (int row = 0; row < batch.size(); row++) {
+    for (int row = from; row < to; row++) {
       int alert = batch.alertRow(row);
       if (Double.isNaN(found[2 * alert]) || Double.isNaN(found[2 * alert + 1])) {
         search = search == null ? newSearch() : search;
-        found[2 * alert + 1] = (double) search.nearest(Derived.direction(xyz, alert));
+        found[2 * alert + 1] = (double) search.nearest(Vector.of(ra[alert], dec[alert]));
         found[2 * alert] = search.separationArcsec();
       }
     }
-    return found;
   }
 }

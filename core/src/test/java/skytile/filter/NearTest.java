@@ -118,6 +118,19 @@ class NearTest {
     assertThat(disk.reads()).isEqualTo(reads);
   }
 
+  @Test
+  void alertsThatAreDecodedAgainAreNotSearchedAgain() {
+    CatalogShelf cached = new CatalogShelf(disk, 1 << 20);
+    Filter filter = Where.parse("near(gal, 4)", List.of(), new Catalogs(labels, cached));
+    Object sheet = new Object();
+    assertThat(filter.passing(alerts().knownAs(sheet))).hasToString("{0, 1}");
+
+    // Other places under the same identity show where the answer comes from.
+    AlertColumns others = Batches.at(PLACES.reversed(), new SplittableRandom(1));
+    assertThat(filter.passing(others.knownAs(sheet))).hasToString("{0, 1}");
+    assertThat(filter.passing(others.knownAs(new Object()))).hasToString("{2, 3}");
+  }
+
   @ParameterizedTest
   @CsvSource({"NOT near(gal)", "near(gal) AND gal.id = 7"})
   void aLostCatalogStopsOnlyTheFiltersThatReadIt(String where) {

@@ -27,6 +27,7 @@ public final class Sheet {
   private final AlertKeys keys;
   private final @Nullable PagedHeads heads;
   private final boolean hasPrevious;
+  private final Object identity = new Object();
   private final Set<AlertField> decoded = EnumSet.noneOf(AlertField.class);
 
   /** They are as large as the heads, quick to decode, and seldom needed after the first moment. */
@@ -66,7 +67,7 @@ public final class Sheet {
     if (known == null) {
       // If decoding fails, no columns are left that lack a field.
       columns.clear();
-      known = heads().columns(decoded, 0, keys.size());
+      known = heads().columns(decoded, 0, keys.size()).knownAs(identity);
       columns = new WeakReference<>(known);
     }
     return known;
