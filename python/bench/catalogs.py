@@ -123,14 +123,17 @@ def subscribe(url, exposure_id, where, number):
     own = (f"127.1.{number // 200}.{number % 200 + 1}", 0)
     stream = socket.create_connection((address.hostname, address.port), source_address=own)
     query = urlencode({"from": exposure_id, "until": exposure_id, "where": where})
-    stream.sendall(f"GET /v1/alerts?{query} HTTP/1.1\r\nHost: a\r\nConnection: close\r\n\r\n".encode())
+    stream.sendall(
+        f"GET /v1/alerts?{query} HTTP/1.1\r\nHost: a\r\nConnection: close\r\n\r\n".encode()
+    )
     head = stream.recv(1 << 16)
     assert head.startswith(b"HTTP/1.1 200"), head
     return stream
 
 
 def timed(described, exposure_id, rows, wheres):
-    """From the acknowledgment until each subscriber holds 99% of its bytes; and all bytes."""
+    """From the acknowledgment until each subscriber holds 99% of its bytes; and the bytes, the
+    first alerts' wait and the nodes' processor time."""
     urls = [node["url"] for node in described["nodes"]]
     table = io.BytesIO()
     pyarrow.csv.write_csv(pyarrow.table(rows), table)
@@ -139,7 +142,9 @@ def timed(described, exposure_id, rows, wheres):
         arrivals.append([])
         stream = subscribe(urls[number % len(urls)], exposure_id, where, number)
         open_streams.register(stream, selectors.EVENT_READ, arrivals[-1])
-    time.sleep(1)
+    spent = 0
+    while spent + 0.15 < (spent := processor_seconds(described)):
+        time.sleep(1)  # until the nodes are at rest
     requests.put(
         f"{urls[0]}/v1/exposures/{exposure_id}",
         params={"mjd": 61_000 + exposure_id / 1000, "band": "r"},
@@ -157,7 +162,8 @@ def timed(described, exposure_id, rows, wheres):
     for when, counts in (numpy.array(pieces).T for pieces in arrivals):
         waits.append(when[counts.cumsum().searchsorted(0.99 * counts.sum())])
         total += counts.sum()
-    return numpy.array(waits), total
+    first = min(when for pieces in arrivals for when, count in pieces if count > 10_000)
+    return numpy.array(waits), total, first, processor_seconds(described) - spent
 
 
 def passing(client, exposure_id, where):
@@ -172,38 +178,40 @@ def processor_seconds(described):
     return sum(int(it[11]) + int(it[12]) for it in stats) / 100
 
 
+def report(kind, described, exposure_id, rows, wheres):
+    waits, total, first, spent = timed(described, exposure_id, rows, wheres)
+    half, most, last = numpy.quantile(waits, [0.5, 0.9, 1])
+    times = f"first {first:.2f} s, half {half:.2f} s, 90% {most:.2f} s, last {last:.2f} s"
+    print(f"{kind:5} {times}, {total / 1e6:.0f} MB, {spent:.1f} core-seconds", flush=True)
+    return last
+
+
 def time_rounds(folder, cluster, rounds=7):
-    described, client = json.loads((cluster / "cluster.json").read_text()), skytile.Client.local(cluster)
-    galaxies, variables = (pandas.read_parquet(folder / f"{it}.parquet") for it in ("galaxies", "variables"))
+    described = json.loads((cluster / "cluster.json").read_text())
+    client = skytile.Client.local(cluster)
+    galaxies = pandas.read_parquet(folder / "galaxies.parquet")
+    variables = pandas.read_parquet(folder / "variables.parquet")
     last = client.status()["lastSaved"]
     chance, (wheres, twins) = numpy.random.default_rng(last), zip(*filters(), strict=True)
-    slowest = {"near": [], "plain": []}
+    waits = []
     for number in range(rounds):
-        # The plain exposure is the same one, mirrored to a place that has no objects yet.
         centre, rows = exposure(chance, variables)
-        for kind, last in zip(slowest, (last + 1, last + 2), strict=True):  # noqa: B020
-            spent = processor_seconds(described)
-            sent = rows if kind == "near" else rows.assign(dec=-rows["dec"])
-            waits, total = timed(described, last, sent, wheres if kind == "near" else plain)
-            spent = processor_seconds(described) - spent
-            slowest[kind].append(waits.max())
-            print(
-                f"{kind:5} half {numpy.median(waits):.2f} s, 90% {numpy.quantile(waits, 0.9):.2f} s,"
-                f" last {waits.max():.2f} s, {total / 1e6:.0f} MB, {spent:.1f} core-seconds",
-                flush=True,
-            )
-            if kind == "near":
-                passed = [passing(client, last, where) for where in wheres]
-                starts = chance.integers(1 << 19, size=SUBSCRIBERS)
-                ends = starts + [(len(it) << 20) // DETECTIONS for it in passed]
-                plain = [f"flags BETWEEN {a} AND {b}" for a, b in zip(starts, ends, strict=True)]
+        near = report("near", described, last + 1, rows, wheres)
+        passed = [passing(client, last + 1, where) for where in wheres]
+        starts = chance.integers(1 << 19, size=SUBSCRIBERS)
+        ends = starts + [(len(it) << 20) // DETECTIONS for it in passed]
+        plain = [f"flags BETWEEN {a} AND {b}" for a, b in zip(starts, ends, strict=True)]
+        # The same exposure, mirrored to a place that has no objects yet.
+        mirrored = rows.assign(dec=-rows["dec"])
+        waits.append((near, report("plain", described, last + 2, mirrored, plain)))
+        last += 2
         if number in (0, rounds - 1):
             sample = matched(rows.sample(SAMPLE, random_state=number), centre, galaxies, variables)
             wanted = [set(sample.query(twin).index) for twin in twins]
             assert [it.intersection(sample.index) for it in passed] == wanted
             print(f"{sum(map(len, wanted))} hits among {SAMPLE} alerts are as by Astropy")
-    near, plain = (numpy.median(waits[2:]) for waits in slowest.values())
-    print(f"after two rounds, medians: {near:.2f} s against {plain:.2f} s, or {near / plain:.2f} times")
+    near, plain = numpy.median(waits[2:], axis=0)
+    print(f"after two rounds: {near:.2f} s against {plain:.2f} s, or {near / plain:.2f} times")
 
 
 if __name__ == "__main__":

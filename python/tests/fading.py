@@ -23,7 +23,9 @@ def fading_and_red(alerts):
     """The ids of those that pass, from their detections alone. Times must rise with exposures."""
     rows = alerts.astype({"flux": float, "fluxErr": float}).reset_index()
     # An exposure counts by its strongest detection of the object, and of equals the first.
-    strongest = (rows["flux"].abs() / rows["fluxErr"]).groupby([rows["objectId"], rows["exposureId"]])
+    strongest = (rows["flux"].abs() / rows["fluxErr"]).groupby(
+        [rows["objectId"], rows["exposureId"]]
+    )
     counted = rows.loc[strongest.idxmax()].sort_values("exposureId")
 
     def previous(earlier, *same):

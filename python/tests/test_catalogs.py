@@ -14,12 +14,26 @@ from astropy.coordinates import SkyCoord
 from astropy.table import MaskedColumn, Table
 
 import skytile
-from cluster import ROOT, text
+from cluster import ROOT, Cluster, mirror_of, text
 
 # The poles, RA 0 from both sides, and a corner of three faces of HEALPix.
 AWKWARD = [(0, 90), (123, -90), (0, 12), (359.9999, -33), (45, 41.8103149), (200, 5)]
 BIG_ID = 2**60
 EXPOSURES = 18
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    """Of its own, since other tests count the objects at the poles. No node has all shards."""
+    own = Cluster(tmp_path_factory.mktemp("catalogs"), nodes=2, settings=["replicas=1"])
+    yield own
+    own.run("down")
+
+
+@pytest.fixture(scope="module")
+def mirror(cluster, tmp_path_factory):
+    with mirror_of(cluster, tmp_path_factory.mktemp("mirror")) as url:
+        yield url
 
 
 def catalog(cluster, *words):
@@ -85,7 +99,7 @@ def nearest(places, hosts, arcsec=None):
     return pandas.DataFrame(found, index=places.index).query("arcsec < 1e9")
 
 
-@pytest.mark.parametrize("arcsec", [None, 2, 119, 121, 3000, 700_000])
+@pytest.mark.parametrize("arcsec", [None, 2, 64, 65, 3000, 700_000])
 def test_each_alert_has_the_row_that_astropy_finds(client, hosts, seen, arcsec):
     bounds, places = seen
     call = "near(hosts)" if arcsec is None else f"near(hosts, {arcsec})"

@@ -1,6 +1,5 @@
 package skytile.catalog;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.function.IntConsumer;
 
@@ -67,46 +66,9 @@ final class BoxTree {
     return (long) Float.BYTES * boxes.length;
   }
 
-  /** Visits each group that may hold a row as near as the best so far, the nearest first. */
+  /** Visits each group that may hold a row that counts, the nearest first. */
   void search(Sought sought, IntConsumer groups) {
     search(1, sought, groups);
-  }
-
-  /** The same among some groups, in their order. */
-  void searchAmong(IntArrayList some, Sought sought, IntConsumer groups) {
-    for (int at = 0; at < some.size(); at++) {
-      if (gapSquared(firstLeaf + some.getInt(at), sought) <= sought.chordSquared) {
-        groups.accept(some.getInt(at));
-      }
-    }
-  }
-
-  /**
-   * Adds the groups that could matter to a search that begins within a chord of this one. It stops
-   * soon after it has more than so many.
-   */
-  void gather(Sought sought, double chord, int most, IntArrayList groups) {
-    gather(1, sought, chord, most, groups);
-  }
-
-  private void gather(int node, Sought sought, double chord, int most, IntArrayList groups) {
-    double reachSquared =
-        sought.usesOwnRadii ? boxes[node * BOX_FLOATS + REACH] : sought.chordSquared;
-    double far = Math.sqrt(reachSquared) + chord;
-    if (groups.size() > most || !(plainGapSquared(node, sought) <= far * far)) {
-      return;
-    }
-    if (node >= firstLeaf) {
-      groups.add(node - firstLeaf);
-    } else {
-      int nearer =
-          2 * node
-              + (plainGapSquared(2 * node, sought) <= plainGapSquared(2 * node + 1, sought)
-                  ? 0
-                  : 1);
-      gather(nearer, sought, chord, most, groups);
-      gather(nearer ^ 1, sought, chord, most, groups);
-    }
   }
 
   private void search(int node, Sought sought, IntConsumer groups) {
@@ -126,20 +88,16 @@ final class BoxTree {
     }
   }
 
-  private double gapSquared(int node, Sought sought) {
-    double gap = plainGapSquared(node, sought);
-    return sought.usesOwnRadii && gap > boxes[node * BOX_FLOATS + REACH]
-        ? Double.POSITIVE_INFINITY
-        : gap;
-  }
-
   /** It is rounded just as a row's squared chord is, and so is never above that of one inside. */
-  private double plainGapSquared(int node, Sought sought) {
+  private double gapSquared(int node, Sought sought) {
     int at = node * BOX_FLOATS;
     double dx = outside(sought.x, at);
     double dy = outside(sought.y, at + 1);
     double dz = outside(sought.z, at + 2);
-    return dx * dx + dy * dy + dz * dz;
+    double gap = dx * dx + dy * dy + dz * dz;
+    return sought.usesOwnRadii && !sought.isReached(gap, boxes[at + REACH])
+        ? Double.POSITIVE_INFINITY
+        : gap;
   }
 
   /** A number plus its size is 0 or twice that number, and takes no branch. */

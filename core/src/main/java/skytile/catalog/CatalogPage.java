@@ -15,7 +15,7 @@ final class CatalogPage {
   private static final int GROUP_ROWS = 8;
 
   /** For each row: x, y, z, and the squared chord of its radius, which is -1 if it has none. */
-  private static final int STRIDE = 4;
+  static final int STRIDE = 4;
 
   private final int number;
   private final ByteBuffer bytes;
@@ -84,13 +84,9 @@ final class CatalogPage {
   private void search(int group, Sought sought) {
     int end = Math.min(balls.length / STRIDE, (group + 1) * GROUP_ROWS);
     for (int slot = group * GROUP_ROWS; slot < end; slot++) {
-      double dx = sought.x - balls[STRIDE * slot];
-      double dy = sought.y - balls[STRIDE * slot + 1];
-      double dz = sought.z - balls[STRIDE * slot + 2];
-      double chordSquared = dx * dx + dy * dy + dz * dz;
-      if (chordSquared <= sought.chordSquared
-          && (!sought.usesOwnRadii || chordSquared <= balls[STRIDE * slot + 3])) {
-        sought.offer(chordSquared, row(slot), (long) number << Integer.SIZE | slot);
+      double apart = sought.apart(balls, STRIDE * slot);
+      if (apart < Double.POSITIVE_INFINITY) {
+        sought.take(balls, STRIDE * slot, apart, row(slot), (long) number << Integer.SIZE | slot);
       }
     }
   }

@@ -1,14 +1,12 @@
 package skytile.catalog;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import skytile.sky.Vector;
 
 /**
  * Finds the rows of one catalogue that are nearest to some directions. It never answers from less
  * than all rows: if it needs a page that cannot be read, it throws {@link
- * skytile.world.Unavailable}. One thread uses it, for one batch.
+ * skytile.world.Unavailable}. One thread uses it, for one batch, and not after that has happened.
  */
 public final class CatalogSearch {
   /** As a place: no row is near enough. */
@@ -20,21 +18,13 @@ public final class CatalogSearch {
   /** Neighbours need the same few pages, and all threads share the lock of the shelf's cache. */
   private static final int PAGES_AT_HAND = 64;
 
-  /** Alerts come in the order of their cells, so some hundreds in a row lie within this chord. */
-  private static final double NEIGHBOURHOOD = Vector.chordOf(240);
-
-  /** With more pages than this in a neighbourhood, the whole tree is the quicker way. */
-  private static final int MOST_NEARBY = 16;
-
   private final CatalogShelf shelf;
   private final String hash;
   private final CatalogIndex index;
   private final double reachSquared;
-  private final Sought sought;
+  private final Sought.Nearest sought;
+  private final Sought.Neighbourhood around;
   private final @Nullable CatalogPage[] atHand = new CatalogPage[PAGES_AT_HAND];
-  private final IntConsumer searchPage;
-  private final IntArrayList nearby = new IntArrayList();
-  private @Nullable Vector anchor;
 
   /** Only rows within the reach count, the rim included. */
   public CatalogSearch(CatalogShelf shelf, String hash, double reachArcsec) {
@@ -42,30 +32,27 @@ public final class CatalogSearch {
     this.hash = hash;
     index = shelf.index(hash);
     reachSquared = Vector.chordSquaredOf(reachArcsec);
-    sought = new Sought(reachArcsec == OWN_RADII);
-    searchPage = number -> page(number).search(sought);
+    sought = new Sought.Nearest(reachArcsec == OWN_RADII);
+    around = new Sought.Neighbourhood(reachArcsec == OWN_RADII);
   }
 
   /** The place of the nearest row, which is under 2^53, or {@link #NOWHERE}. */
   public long nearest(Vector direction) {
-    sought.x = direction.x();
-    sought.y = direction.y();
-    sought.z = direction.z();
-    sought.chordSquared = reachSquared;
-    sought.row = Integer.MAX_VALUE;
-    sought.place = NOWHERE;
-    if (anchor == null || anchor.chordSquared(direction) > NEIGHBOURHOOD * NEIGHBOURHOOD) {
-      anchor = direction;
-      nearby.clear();
-      // The margin is far above any rounding.
-      index.tiles().gather(sought, 1.001 * NEIGHBOURHOOD, MOST_NEARBY, nearby);
+    if (!around.holds(direction)) {
+      around.begin(direction, reachSquared);
+      search(around);
     }
-    if (nearby.size() <= MOST_NEARBY) {
-      index.tiles().searchAmong(nearby, sought, searchPage);
+    sought.begin(direction, reachSquared);
+    if (around.hasAll()) {
+      around.offerTo(sought);
     } else {
-      index.tiles().search(sought, searchPage);
+      search(sought);
     }
     return sought.place;
+  }
+
+  private void search(Sought wanted) {
+    index.tiles().search(wanted, number -> page(number).search(wanted));
   }
 
   /** To the row that was last found, and infinite if there was none. */

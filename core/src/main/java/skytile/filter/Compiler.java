@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -24,6 +25,7 @@ import net.sf.jsqlparser.expression.NotExpression;
 import net.sf.jsqlparser.expression.NullValue;
 import net.sf.jsqlparser.expression.SignedExpression;
 import net.sf.jsqlparser.expression.StringValue;
+import net.sf.jsqlparser.expression.operators.conditional.AndExpression;
 import net.sf.jsqlparser.expression.operators.relational.Between;
 import net.sf.jsqlparser.expression.operators.relational.ExpressionList;
 import net.sf.jsqlparser.expression.operators.relational.InExpression;
@@ -66,7 +68,8 @@ final class Compiler {
 
   private final WhereText text;
   private final IdentityHashMap<Expression, Compiled> compiled = new IdentityHashMap<>();
-  private final List<Near> calls = new ArrayList<>();
+  private final IdentityHashMap<Expression, Near> calls = new IdentityHashMap<>();
+  private final List<Near> holding = new ArrayList<>();
   private int steps;
   private boolean hasRealRemainder;
   private int character = 1;
@@ -92,12 +95,17 @@ final class Compiler {
 
   /** Of what was compiled. One remainder of real numbers can cost as much as a thousand sums. */
   boolean isCostly() {
-    return steps > USUAL_STEPS || hasRealRemainder || calls.stream().anyMatch(Near::isCostly);
+    return steps > USUAL_STEPS || hasRealRemainder || calls().stream().anyMatch(Near::isCostly);
   }
 
-  /** The distinct calls of near. */
+  /** The distinct calls of near, by their catalogues' names. */
   List<Near> calls() {
-    return calls.stream().distinct().toList();
+    return calls.values().stream()
+        .distinct()
+        .sorted(
+            Comparator.comparing((Near it) -> it.catalog().name())
+                .thenComparingDouble(Near::arcsec))
+        .toList();
   }
 
   /** A catalogue's column may stand before the call that it belongs to. */
@@ -108,7 +116,7 @@ final class Compiler {
           public <S> Void visit(Function call, S context) {
             if (call.getName().equalsIgnoreCase("near") && call.getParameters() != null) {
               locate(call);
-              calls.add(near(call.getParameters()));
+              calls.put(call, near(call.getParameters()));
             }
             return super.visit(call, context);
           }
@@ -152,7 +160,8 @@ final class Compiler {
         "%s is of the row that near(%s, ...) finds, so it needs exactly one such call, and there are %s"
             .formatted(word, name, own.size()));
     spend(Near.STEPS);
-    return own.getFirst()
+    Near call = own.getFirst();
+    return (holding.contains(call) ? call.widest() : call)
         .value(word.substring(name.length() + 1))
         .orElseThrow(
             () ->
@@ -255,7 +264,7 @@ final class Compiler {
     Expression left = binary.getLeftExpression();
     Expression right = binary.getRightExpression();
     return switch (binary.getStringExpression()) {
-      case "AND" -> condition(left).and(condition(right));
+      case "AND" -> both(binary);
       case "OR" -> condition(left).or(condition(right));
       case "=" ->
           isField(left, "objectId")
@@ -268,6 +277,24 @@ final class Compiler {
       case "<" -> compare(Comparison.AT_LEAST, left, right).not();
       default -> arithmetic(binary);
     };
+  }
+
+  /** Beside a call of near, which is never unknown, a column matters only where that call holds. */
+  private Condition both(BinaryExpression and) {
+    int before = holding.size();
+    assumeCallsIn(and);
+    Condition both = condition(and.getLeftExpression()).and(condition(and.getRightExpression()));
+    holding.subList(before, holding.size()).clear();
+    return both;
+  }
+
+  private void assumeCallsIn(Expression node) {
+    if (node instanceof AndExpression and) {
+      assumeCallsIn(and.getLeftExpression());
+      assumeCallsIn(and.getRightExpression());
+    } else if (calls.containsKey(node)) {
+      holding.add(calls.get(node));
+    }
   }
 
   private Term arithmetic(BinaryExpression binary) {

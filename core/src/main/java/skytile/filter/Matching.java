@@ -3,7 +3,6 @@ package skytile.filter;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import org.apache.avro.Schema;
@@ -30,11 +29,8 @@ public final class Matching {
   /** Throws {@link BadInput} if the filter has nothing to tell, or no one row of a catalogue. */
   public Matching(Optional<Filter> filter) {
     watchlist = filter.flatMap(Filter::toMatch);
-    calls =
-        filter.stream()
-            .flatMap(it -> it.calls().stream())
-            .sorted(Comparator.comparing(it -> it.catalog().name()))
-            .toList();
+    calls = filter.stream().flatMap(it -> it.calls().stream()).toList();
+
     BadInput.require(
         watchlist.isPresent() || !calls.isEmpty(),
         "matches=true tells which cones of a watchlist hold an alert, or which row near() found,"

@@ -8,7 +8,6 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.commons.lang3.ArrayFill;
 import skytile.alert.AlertColumns;
-import skytile.alert.AlertField;
 import skytile.catalog.CatalogLabel;
 import skytile.catalog.CatalogSearch;
 import skytile.catalog.CatalogShelf;
@@ -17,7 +16,6 @@ import skytile.filter.Term.Condition;
 import skytile.filter.Term.Real;
 import skytile.filter.Term.Whole;
 import skytile.sky.Cone;
-import skytile.sky.Vector;
 
 /**
  * One call of {@code near}, and the terms that read its row.
@@ -33,13 +31,13 @@ record Near(CatalogLabel catalog, CatalogShelf shelf, double arcsec, String sear
   /** The search is shared, so a call adds little to an index. */
   static final int STEPS = 6;
 
-  /** Nearly all calls lie within the first, and a search within it seldom needs a second tile. */
-  private static final double LEAST_REACH_ARCSEC = 120;
+  /** Stars are matched within the first reach, and galaxies within the second. */
+  private static final double LEAST_REACH_ARCSEC = 8;
 
   private static final int REACH_STEP = 8;
 
   /** Beyond it, an alert that is far from all rows may need hundreds of tiles. */
-  private static final double COSTLY_ARCSEC = LEAST_REACH_ARCSEC * REACH_STEP * REACH_STEP;
+  private static final double COSTLY_ARCSEC = 4096;
 
   Near(CatalogLabel catalog, CatalogShelf shelf, double arcsec) {
     this(catalog, shelf, arcsec, catalog.hash() + reachOf(arcsec));
@@ -49,8 +47,9 @@ record Near(CatalogLabel catalog, CatalogShelf shelf, double arcsec, String sear
     return arcsec > COSTLY_ARCSEC && arcsec != CatalogSearch.OWN_RADII;
   }
 
+  /** It has a margin, so that only the comparison of the separation decides about the rim. */
   CatalogSearch newSearch() {
-    return new CatalogSearch(shelf, catalog.hash(), reachOf(arcsec));
+    return new CatalogSearch(shelf, catalog.hash(), reachOf(arcsec) * (1 + 1e-9));
   }
 
   private static double reachOf(double arcsec) {
@@ -59,8 +58,7 @@ record Near(CatalogLabel catalog, CatalogShelf shelf, double arcsec, String sear
     while (reach < arcsec) {
       reach *= REACH_STEP;
     }
-    // With a margin, so that only the comparison of the separation decides about the rim.
-    return reach * (1 + 1e-9);
+    return reach;
   }
 
   /** Whether a row that the search found counts for this call. */
@@ -70,6 +68,14 @@ record Near(CatalogLabel catalog, CatalogShelf shelf, double arcsec, String sear
 
   private double rimArcsec() {
     return Math.min(arcsec, 2 * Cone.WHOLE_SKY_ARCSEC);
+  }
+
+  /**
+   * The call at its whole reach. Where this one holds, that has the same row, and its columns are
+   * the same terms for all distances, so an index works them out once.
+   */
+  Near widest() {
+    return new Near(catalog, shelf, reachOf(arcsec), searchName);
   }
 
   /** It is never unknown. */
@@ -121,8 +127,9 @@ record Near(CatalogLabel catalog, CatalogShelf shelf, double arcsec, String sear
         });
   }
 
+  /** It costs a little more than the call, which is therefore tested first. */
   private Form formOf(String column) {
-    return Form.ofCatalog(STEPS, List.of(catalog.hash(), arcsec, column));
+    return Form.ofCatalog(STEPS + 1, List.of(catalog.hash(), arcsec, column));
   }
 
   private long[] cells(TestedRows batch, Cell cell, long none) {
@@ -163,14 +170,14 @@ record Near(CatalogLabel catalog, CatalogShelf shelf, double arcsec, String sear
   }
 
   private void search(TestedRows batch, int from, int to, double[] found) {
-    double[] ra = batch.alerts().doubles(AlertField.RA);
-    double[] dec = batch.alerts().doubles(AlertField.DEC);
+    double[] xyz = null;
     CatalogSearch search = null;
     for (int row = from; row < to; row++) {
       int alert = batch.alertRow(row);
       if (Double.isNaN(found[2 * alert]) || Double.isNaN(found[2 * alert + 1])) {
         search = search == null ? newSearch() : search;
-        found[2 * alert + 1] = (double) search.nearest(Vector.of(ra[alert], dec[alert]));
+        xyz = xyz == null ? Derived.directions(batch.alerts()) : xyz;
+        found[2 * alert + 1] = (double) search.nearest(Derived.direction(xyz, alert));
         found[2 * alert] = search.separationArcsec();
       }
     }

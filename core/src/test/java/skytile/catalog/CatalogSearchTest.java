@@ -34,8 +34,11 @@ class CatalogSearchTest {
     String hash = add(rows).hash();
     for (double reach : new double[] {0, 3, 120, 20_000, 700_000, CatalogSearch.OWN_RADII}) {
       CatalogSearch search = new CatalogSearch(shelf, hash, reach);
-      for (int round = 0; round < 200; round++) {
-        Vector sought = near(rows.get(random.nextInt(size)).at(), random).vector();
+      Position last = rows.getFirst().at();
+      for (int round = 0; round < 600; round++) {
+        // Most directions are close to the last, as those of alerts are.
+        last = near(round % 8 == 0 ? rows.get(random.nextInt(size)).at() : last, random);
+        Vector sought = last.vector();
         long place = search.nearest(sought);
         int row = place == CatalogSearch.NOWHERE ? -1 : search.row(place);
         assertThat(row).as("%s within %s", sought, reach).isEqualTo(nearest(rows, sought, reach));

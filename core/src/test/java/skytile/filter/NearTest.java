@@ -61,6 +61,11 @@ class NearTest {
         "near(gal, 40) AND gal.separationArcsec BETWEEN 3.59 AND 3.61|{1}",
         "near(gal, 40) AND NOT gal.SEPARATIONARCSEC > 1 AND near(gal, 40.0)|{0}",
         "near(gal, 1) OR near(gal, 4)|{0, 1}",
+        "NOT (near(gal, 1) AND gal.z = 0.1)|{1, 2, 3}",
+        "(near(gal, 1) AND TRUE) OR gal.z IS NULL|{0, 1, 2, 3}",
+        "(gal.z = 0.1 AND TRUE) OR near(gal, 1)|{0}",
+        "NOT near(gal, 1) AND gal.z IS NULL|{1, 2, 3}",
+        "near(gal, 8) AND gal.id = 7|{0, 1}",
         "coalesce(gal.radius, 3) = 3 AND (near(gal, 1)) IS NOT TRUE|{1, 2, 3}",
         "near(gal) AND NOT near(select, 1)|{0, 1, 2}",
         "near(select, 1e9) AND select.dec - dec > 0.5|{0, 1, 2}",
@@ -109,9 +114,9 @@ class NearTest {
     var _ = parse("near(gal, 1)").passing(alerts);
     long reads = disk.reads();
     FilterIndex index = new FilterIndex();
-    for (int tenths = 1; tenths <= 300; tenths++) {
-      assertThat(parse("near(gal, " + tenths * 0.1 + ")").passing(alerts).get(0)).isTrue();
-      Filter filter = parse("near(gal, " + tenths * 0.1 + ") AND gal.z < 1 AND gal.id > 0");
+    for (int step = 1; step <= 300; step++) {
+      assertThat(parse("near(gal, " + step * 0.025 + ")").passing(alerts).get(0)).isTrue();
+      Filter filter = parse("near(gal, " + step * 0.025 + ") AND gal.z < 1 AND gal.id > 0");
       assertThat(index.hasRoomFor(filter)).isTrue();
       var _ = index.add(filter);
     }
