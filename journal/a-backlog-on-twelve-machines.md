@@ -79,3 +79,7 @@ We asked twelve machines again whether they still wait, and whether three lose b
 
 The median link fell from 39 to 9 ms. Twelve machines were then 22% idle, and the four slowest 6%, so the slowest machines' cores now set the rate. Neither of the two other changes gained anything, and neither was kept.
 On these calm machines the old code already gave 3.3 times. The first run's 1.5 was the chain and the noise together.
+
+## The third question
+
+What do the first table's loads give now? And where do crowded fields stop scaling: ten in a row, four, or one?

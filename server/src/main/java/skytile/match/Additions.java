@@ -48,8 +48,8 @@ public final class Additions {
     final CompletableFuture<KnownObjects> guess = new CompletableFuture<>();
     final CompletableFuture<Boolean> guessWanted = new CompletableFuture<>();
 
-    /** Whether a later batch needs the additions. */
-    volatile boolean isAwaited;
+    /** It completes once a later batch needs the additions. */
+    final CompletableFuture<Boolean> wanted = new CompletableFuture<>();
 
     private volatile boolean isBegun;
 
@@ -78,11 +78,11 @@ public final class Additions {
     peers.handle(ForgetAdditions.class, call -> completedFuture(forget(call.key())));
   }
 
-  /** The caller must complete it, or fail it. */
-  Entry begin(long key) {
+  /** Once it is wanted, the caller must complete it or fail it. */
+  Entry begin(long key, CompletableFuture<?> matched) {
     Entry entry = entries.computeIfAbsent(key, _ -> new Entry());
     entry.isBegun = true;
-    Futures.whenDone(entry.added, () -> world.loop().schedule(KEPT, () -> forget(key)));
+    Futures.whenDone(matched, () -> world.loop().schedule(KEPT, () -> forget(key)));
     return entry;
   }
 
@@ -96,7 +96,7 @@ public final class Additions {
   }
 
   private CompletableFuture<PackedObjects> addedWithin(Entry entry, GetAdditions call) {
-    entry.isAwaited = true;
+    entry.wanted.complete(true);
     if (call.orGuess()) {
       entry.guessWanted.complete(true);
     }

@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import skytile.association.Association;
 import skytile.association.KnownObjects;
@@ -112,7 +113,7 @@ public final class Matcher {
       this.requester = requester;
       this.isTimed = isTimed;
       this.field = field;
-      entry = additions.begin(batch.key());
+      entry = additions.begin(batch.key(), answer);
     }
 
     CompletableFuture<MatchedBatch> start() {
@@ -200,12 +201,18 @@ public final class Matcher {
     }
 
     private void finish(Ruling ruling) {
-      if (entry.isAwaited) {
+      if (entry.wanted.isDone()) {
         entry.added.complete(ruling.added());
       }
       MatchedBatch made = ruling.packed();
       batch.home().ifPresentOrElse(home -> store(made, home), () -> answer.complete(made));
-      entry.added.complete(ruling.added());
+      if (!entry.added.isDone()) {
+        Supplier<KnownObjects> added = ruling.addedLater();
+        Futures.listen(
+            entry.wanted.thenApplyAsync(_ -> added.get(), this::work),
+            entry.added::complete,
+            entry::fail);
+      }
     }
 
     /** If that fails, the leader gets the bytes, and gives them to the voters. */

@@ -3,6 +3,8 @@ package skytile.match;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import skytile.association.Association;
 import skytile.association.KnownObjects;
 import skytile.association.SearchArea;
@@ -44,6 +46,16 @@ final class Ruling {
       mergeLastTwo();
     }
     return added.getFirst();
+  }
+
+  /** The same, by a slower way that holds only the rows and their decisions. */
+  Supplier<KnownObjects> addedLater() {
+    List<Exposure> rows = exposures;
+    List<Decision> decided = decisions();
+    return () ->
+        IntStream.range(0, rows.size())
+            .mapToObj(at -> KnownObjects.addedBy(rows.get(at), decided.get(at)))
+            .reduce(KnownObjects.NONE, KnownObjects::plus);
   }
 
   /** The same within an area. */
