@@ -50,6 +50,9 @@ An offset up to 2^28 past the end of a known range is that range's own, and resu
 **The cost is that one backup restored twice repeats the whole topic** for consumers that read in between, and so does a restore after a lone node's reboot that no backup has seen. A stopped group pays that at any restore, since its commits are gone.
 A consumer from a timeline that began *later* than the serving one, as when an old cluster reboots beside its successor, is past the end, and waits until the next fork.
 
+The manual's rule for repeats had the same fault, which stock consumers showed through five restores. It kept one highest offset for each partition. A restore forgets commits, so a group starts again at the topic's beginning, and is not led to the newest range.
+A consumer that had been stopped during one timeline, and had read a later one, then dropped 130 of a partition's 477 alerts unread. The rule now keeps an offset for each timeline, and the model holds it to that.
+
 Notices had the same fault. Their topic repeats them just below the next fork's offset. A cursor is text and has room, so it also names the last notice before its fork, and the common cases repeat nothing.
 
 ### The marker lost alerts

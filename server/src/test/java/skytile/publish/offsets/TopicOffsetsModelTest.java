@@ -63,6 +63,7 @@ class TopicOffsetsModelTest {
   private TopicOrigin origin = TopicOrigin.FOUNDING;
   private final Map<List<Long>, Alert> named = new HashMap<>();
   private final List<Stopped> consumers = new ArrayList<>();
+  private final Map<List<Object>, RepeatDropper> droppers = new HashMap<>();
   private final Set<List<Long>> readFromStart = new HashSet<>();
 
   static IntStream seeds() {
@@ -260,6 +261,36 @@ class TopicOffsetsModelTest {
     }
   }
 
+  /** A consumer that follows the manual's rule for repeats, and whose commits may be forgotten. */
+  private final class RepeatDropper {
+    final int part;
+    final Map<Long, Long> highestByTimeline = new HashMap<>();
+    final Set<Alert> kept = new HashSet<>();
+    long offset;
+
+    RepeatDropper(int part, long offset) {
+      this.part = part;
+      this.offset = offset;
+    }
+
+    void readSome(TopicOffsets offsets, List<Alert> all) {
+      offset = random.nextBoolean() ? offset : offsets.start();
+      for (int left = random.nextInt(all.size() + 2); left > 0; left--) {
+        List<Alert> next = new ArrayList<>();
+        offset = read(offsets, part, offset, 1, next);
+        if (next.isEmpty()) {
+          return;
+        }
+        long timeline = ((InExposure) offsets.find(part, offset - 1)).timeline();
+        if (offset - 1 > highestByTimeline.getOrDefault(timeline, -1L)) {
+          highestByTimeline.put(timeline, offset - 1);
+          kept.add(next.getFirst());
+        }
+        assertThat(kept).as("it drops only repeats").contains(next.getFirst());
+      }
+    }
+  }
+
   private void check(TopicOffsets offsets, int part) {
     List<Alert> all = expected(part, offsets.countedThrough());
     List<Alert> read = new ArrayList<>();
@@ -274,6 +305,9 @@ class TopicOffsetsModelTest {
 
     if (offsets.countedThrough() >= history.last()) {
       consumers.replaceAll(it -> it.part == part ? resume(it, offsets, all) : it);
+      droppers
+          .computeIfAbsent(List.of(origin, part), _ -> new RepeatDropper(part, offsets.start()))
+          .readSome(offsets, all);
     }
     consumers.add(new Stopped(part, new Copy(history, origin), end, Set.copyOf(read), false));
   }
