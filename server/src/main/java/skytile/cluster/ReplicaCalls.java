@@ -1,5 +1,6 @@
 package skytile.cluster;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -65,7 +66,7 @@ public final class ReplicaCalls {
       List<Integer> shards,
       Patience patience,
       Function<List<Integer>, ? extends Request<R>> request) {
-    return new Inquiry<R>(ReplicaCalls::holders, true, patience, request).start(shards);
+    return new Inquiry<R>(this::holders, true, patience, request).start(shards);
   }
 
   /** The same, but this node's own replica is asked only in its turn within its site. */
@@ -73,7 +74,7 @@ public final class ReplicaCalls {
       List<Integer> shards,
       Patience patience,
       Function<List<Integer>, ? extends Request<R>> request) {
-    return new Inquiry<R>(ReplicaCalls::holders, false, patience, request).start(shards);
+    return new Inquiry<R>(this::holders, false, patience, request).start(shards);
   }
 
   /**
@@ -117,6 +118,18 @@ public final class ReplicaCalls {
     return known.shardsOf(peers.self()).stream().filter(it -> !isLaterReplica(known, it)).toList();
   }
 
+  /** The same, and those in which it stands in, since all replicas before it are gone. */
+  public List<Integer> shardsAskedNow(ClusterMap known) {
+    PeerHealth health = peers.health();
+    return known.shardsOf(peers.self()).stream()
+        .filter(
+            shard ->
+                ranked(known, shard).stream()
+                    .takeWhile(node -> node != peers.self())
+                    .allMatch(it -> health.isSilent(it) || health.isAbsentFor(it, Timeouts.LATE)))
+        .toList();
+  }
+
   /** Asks any voter, in the same way. */
   public <R> CompletableFuture<R> askVoter(Patience patience, Request<R> request) {
     return new Inquiry<R>((known, _) -> spread(known.voters()), true, patience, _ -> request)
@@ -124,8 +137,19 @@ public final class ReplicaCalls {
         .thenApply(List::getFirst);
   }
 
-  private static List<Integer> holders(ClusterMap known, int shard) {
-    return known.replicas().get(shard);
+  /**
+   * The map may put the same node second in all of another's shards. So within one site the later
+   * replicas take turns at that, and a dead node's work falls evenly on the rest.
+   */
+  private List<Integer> holders(ClusterMap known, int shard) {
+    List<Integer> all = known.replicas().get(shard);
+    int turn = all.size() < 3 ? 0 : Math.floorMod(HashCommon.murmurHash3(shard), all.size() - 1);
+    if (turn == 0 || !all.stream().allMatch(peers.distances()::isNear)) {
+      return all;
+    }
+    List<Integer> turned = new ArrayList<>(all);
+    Collections.swap(turned, 1, 1 + turn);
+    return turned;
   }
 
   private List<Integer> spread(List<Integer> voters) {

@@ -56,12 +56,16 @@ final class HeadFollower {
   /**
    * Prepares to follow, from the exposure that the first leader tells of.
    *
+   * @param ownedForGood the shards whose past heads it keeps
+   * @param owned has those of dead owners too. A reader needs both in the stream's order, so they
+   *     must be in the same pages
    * @param makers gives one for the live pool, and one for that of queries
    */
   HeadFollower(
       World world,
       DecidedExposures decided,
       Shards shards,
+      Supplier<List<Integer>> ownedForGood,
       Supplier<List<Integer>> owned,
       HeadLog log,
       Function<Boolean, HeadMaker> makers) {
@@ -73,7 +77,7 @@ final class HeadFollower {
     pool = world.delivery().shareOf(this);
     live = makers.apply(true);
     behind = makers.apply(false);
-    backfill = new HeadBackfill(world, shards, owned, log, behind, this::caughtUpAt);
+    backfill = new HeadBackfill(world, shards, ownedForGood, log, behind, this::caughtUpAt);
     decided.onAdvance(this::goOn);
   }
 

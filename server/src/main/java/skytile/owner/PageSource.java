@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import skytile.alert.Recipe;
 import skytile.cluster.ByShard;
 import skytile.cluster.Charter;
+import skytile.cluster.ClusterMap;
 import skytile.cluster.FeatureLevel;
 import skytile.cluster.Peers;
 import skytile.cluster.ReplicaCalls;
@@ -77,19 +78,15 @@ public final class PageSource {
     this.source = source;
     this.log = log;
     charter = () -> ledger.map().orElseThrow().charter();
-    Supplier<List<Integer>> owned =
-        () ->
-            ledger
-                .map()
-                .filter(it -> it.has(FeatureLevel.TIMELINES))
-                .map(replicas::shardsAskedFirst)
-                .orElse(List.of());
+    Supplier<Optional<ClusterMap>> map =
+        () -> ledger.map().filter(it -> it.has(FeatureLevel.TIMELINES));
     follower =
         new HeadFollower(
             world,
             ledger.decided(),
             shards,
-            owned,
+            () -> map.get().map(replicas::shardsAskedFirst).orElse(List.of()),
+            () -> map.get().map(replicas::shardsAskedNow).orElse(List.of()),
             log,
             isLive -> new HeadMaker(log, shards, charter, source, recipes, isLive));
     peers.handleWhileWanted(ReadHeadPages.class, this::read);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -178,6 +179,22 @@ class ReplicaCallsTest {
 
     assertThat(replies).isCompletedWithValue(List.of(List.of(0)));
     assertThat(askedNanos).hasSizeBetween(25, 60);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"64", "256", "1000"})
+  void aDeadNodesShardsFallEvenlyOnTheOthers(int shards) {
+    peers(0).handle(Read.class, read -> answer(read, 0));
+    peers(1).handle(Read.class, read -> answer(read, 0));
+    List<List<Integer>> holders = Collections.nCopies(shards, List.of(2, 0, 1));
+    ClusterMap map =
+        new ClusterMap(1, new Charter(10, 2, shards, 3), MEMBERS, List.of(0, 1, 2), holders, 0);
+    var replies =
+        new ReplicaCalls(clock, peers(4), () -> Optional.of(map))
+            .askInOrder(map.allShards(), ReplicaCalls.Patience.USUAL, Read::new);
+    clock.advance(Duration.ofSeconds(5));
+
+    assertThat(replies.getNow(List.of())).hasSize(2).allMatch(it -> it.size() > 0.35 * shards);
   }
 
   /** Each shard has node 0 and one more. Node 1 takes that many seconds. */

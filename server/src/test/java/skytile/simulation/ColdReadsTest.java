@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import skytile.cluster.Peers;
 import skytile.exposure.Band;
 import skytile.exposure.Exposure;
+import skytile.heads.HeadLog;
 import skytile.owner.AlertSource;
 import skytile.owner.AlertSource.BuildAlerts;
 import skytile.owner.StreamPart;
@@ -39,10 +40,7 @@ class ColdReadsTest {
   @BeforeEach
   void saveAndFlush() {
     for (int id = 1; id <= VISITS; id++) {
-      Exposure exposure = Exposure.blank(id, 61_000 + id, Band.R, 100);
-      Arrays.setAll(exposure.keys(), row -> row);
-      Arrays.setAll(exposure.ra(), row -> row * 3.0);
-      site.insist(node -> node.ledger().save(exposure, exposure.id() - 1, false), _ -> {});
+      save(id);
       site.timeline.rest(Duration.ofSeconds(id == 1 ? 30 : 2));
     }
     site.timeline.rest(Duration.ofMinutes(1));
@@ -68,6 +66,13 @@ class ColdReadsTest {
   @AfterEach
   void close() {
     site.close();
+  }
+
+  private void save(int id) {
+    Exposure exposure = Exposure.blank(id, 61_000 + id, Band.R, 100);
+    Arrays.setAll(exposure.keys(), row -> row);
+    Arrays.setAll(exposure.ra(), row -> row * 3.0);
+    site.insist(node -> node.ledger().save(exposure, exposure.id() - 1, false), _ -> {});
   }
 
   private Set<Integer> builders() {
@@ -113,5 +118,21 @@ class ColdReadsTest {
     site.machines.getLast().life.kill();
     site.timeline.rest(Duration.ofSeconds(10));
     assertThat(builders()).containsExactly(0, 1);
+  }
+
+  @Test
+  void standInsMakeADeadOwnersHeadsUnaskedAndInThePagesOfTheirOwn() {
+    site.machines.getLast().life.kill();
+    site.timeline.rest(Duration.ofSeconds(10));
+    save(VISITS + 1);
+    site.timeline.rest(Duration.ofSeconds(20));
+
+    List<HeadLog.Entry> sets =
+        site.machines.subList(0, 2).stream()
+            .flatMap(it -> it.services.heads().find(VISITS + 1, VISITS + 1).stream())
+            .toList();
+    assertThat(sets).hasSize(2);
+    assertThat(site.first.allShards())
+        .allMatch(shard -> sets.get(0).set().has(shard) != sets.get(1).set().has(shard));
   }
 }

@@ -12,8 +12,8 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import skytile.cluster.ClusterMap;
 import skytile.cluster.Peers;
+import skytile.cluster.ReplicaCalls;
 import skytile.cluster.Request;
-import skytile.cluster.Timeouts;
 import skytile.sky.Pointing;
 import skytile.store.Region;
 import skytile.world.Futures;
@@ -57,6 +57,7 @@ public final class Pointings {
   private final World world;
   private final Peers peers;
   private final Supplier<Optional<ClusterMap>> map;
+  private final ReplicaCalls replicas;
   private final Shards shards;
   private final List<Consumer<Pointing>> listeners = new CopyOnWriteArrayList<>();
 
@@ -69,6 +70,7 @@ public final class Pointings {
     this.world = world;
     this.peers = peers;
     this.map = map;
+    replicas = new ReplicaCalls(world.loop(), peers, map);
     this.shards = shards;
     peers.handleOnLoop(
         Announce.class,
@@ -127,24 +129,10 @@ public final class Pointings {
     if (fields.size() > MAX_FIELDS) {
       fields.removeFirst();
     }
-    map.get()
-        .ifPresent(
-            known -> {
-              for (int shard : known.shardsOf(peers.self())) {
-                if (isAskedFirst(known.replicas().get(shard))) {
-                  parts.add(new Part(field, shard, 0));
-                }
-              }
-            });
+    for (int shard : map.get().map(replicas::shardsAskedNow).orElse(List.of())) {
+      parts.add(new Part(field, shard, 0));
+    }
     readNext();
-  }
-
-  private boolean isAskedFirst(List<Integer> replicas) {
-    return peers.distances().nearestFirst(replicas).stream()
-        .takeWhile(node -> node != peers.self())
-        .allMatch(
-            node ->
-                peers.health().isSilent(node) || peers.health().isAbsentFor(node, Timeouts.LATE));
   }
 
   private void readNext() {
