@@ -65,6 +65,10 @@ public final class NodeJvm {
                 "-XX:G1ReservePercent=20", // or full caches leave no room to copy into
                 // Or a crowded exposure's large arrays take that room, and all is then compacted.
                 "-XX:MaxNewSize=" + memoryMib / 6 + "m",
+                // Left to itself, G1 counts the young objects too, and then marks without a pause.
+                "-XX:-G1UseAdaptiveIHOP",
+                "-XX:InitiatingHeapOccupancyPercent=55",
+                "-XX:+ExplicitGCInvokesConcurrent", // Java calls for one to free direct buffers
                 // Or the first detection of a new kind would throw compiled code away, and all
                 // cores would then fight over the counters of the profiled code that replaces it.
                 "-XX:PerMethodTrapLimit=0",

@@ -18,8 +18,12 @@ import skytile.limit.MemoryShare;
  * memory costs more than building the alerts in it. Any thread may use it.
  */
 final class SpareSlabs {
+  /** Alerts that are being built, or that wait for a file, are in no share. */
+  private static final long PASSING_BYTES = 64 << 20;
+
   static final SpareSlabs OF_PROCESS =
-      new SpareSlabs(MemoryShare.LIVE_ALERTS.bytes() + MemoryShare.REPLAY_ALERTS.bytes());
+      new SpareSlabs(
+          MemoryShare.LIVE_ALERTS.bytes() + MemoryShare.REPLAY_ALERTS.bytes() + PASSING_BYTES);
 
   private static final int LEAST_BYTES = 1 << 10;
 

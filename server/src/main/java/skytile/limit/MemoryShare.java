@@ -67,7 +67,7 @@ public enum MemoryShare {
   /** What a node needs before its first exposure. */
   private static final int FIXED_MIB = 128;
 
-  /** Code, stacks and the collector do not shrink with the setting, so cached alerts give way. */
+  /** Code, stacks and the collector do not shrink with the setting, so the caches give way. */
   private static final int RUNTIME_MIB = 384;
 
   private final long defaultBytes;
@@ -82,10 +82,11 @@ public enum MemoryShare {
   }
 
   public long bytesAt(int memoryMib) {
-    boolean isOffHeap = this == LIVE_ALERTS || this == REPLAY_ALERTS || this == SPOOL;
-    return isOffHeap && memoryMib < DEFAULT_MIB
-        ? defaultBytes * Math.max(FIXED_MIB, memoryMib - RUNTIME_MIB) / (DEFAULT_MIB - RUNTIME_MIB)
-        : defaultBytes * memoryMib / DEFAULT_MIB;
+    if (compareTo(FILE_CACHE) < 0 || memoryMib >= DEFAULT_MIB) {
+      return defaultBytes * memoryMib / DEFAULT_MIB;
+    }
+    int leastMib = compareTo(LIVE_ALERTS) < 0 ? memoryMib / 2 : FIXED_MIB;
+    return defaultBytes * Math.max(leastMib, memoryMib - RUNTIME_MIB) / (DEFAULT_MIB - RUNTIME_MIB);
   }
 
   /** The same, for a limit on one input, which more memory than the default does not raise. */

@@ -46,7 +46,8 @@ public final class RealWorld implements AutoCloseable {
     readers = pool(prefix + "reader", Math.max(4, cores));
     files = pool(prefix + "files", 8); // syncs that wait together share the disk's flushes
     background = pool(prefix + "background", Math.clamp(cores / 4, 5, 8));
-    delivery = pool(prefix + "delivery", Math.max(4, cores), Niceness.DELIVERY::applyToThisThread);
+    // On a cold field about half of these wait for the disk.
+    delivery = pool(prefix + "delivery", Math.max(8, cores), Niceness.DELIVERY::applyToThisThread);
     queries =
         pool(prefix + "query", Math.clamp(cores / 2, 5, 16), Niceness.QUERIES::applyToThisThread);
     senders = pool(prefix + "sender", Math.max(4, cores), Niceness.DELIVERY::applyToThisThread);
