@@ -12,7 +12,6 @@ These are [the known issues](../../README.md#known-issues).
 - [regiven-withdrawals-split-a-receipts-bundle](regiven-withdrawals-split-a-receipts-bundle.md)
 - [deep-field-costs-grow-with-visits](deep-field-costs-grow-with-visits.md)
 - [slow-reader-evicted-in-its-first-pause](slow-reader-evicted-in-its-first-pause.md)
-- [stalled-filter-fetches-every-head-again](stalled-filter-fetches-every-head-again.md)
 - [node-vanished-in-backup](node-vanished-in-backup.md)
 - [unexplained-stops](unexplained-stops.md)
 

@@ -202,6 +202,20 @@ public final class AlertBytes implements Enclosure {
       start = out.position();
     }
 
+    /**
+     * Adds rows of some of these lengths, and gives their memory, which the caller fills with each
+     * row after its tag.
+     */
+    public ByteBuffer reserve(int[] rowLengths, int from, int to) {
+      int bytes = Arrays.stream(rowLengths, from, to).sum() + (to - from) * TAG_BYTES;
+      ByteBuffer all = begin(bytes - TAG_BYTES).slice(start, bytes);
+      for (int row = from; row < to; row++) {
+        out.position(start + TAG_BYTES + rowLengths[row]);
+        end();
+      }
+      return all;
+    }
+
     public void add(byte[] alert) {
       begin(alert.length).put(alert);
       end();

@@ -32,7 +32,6 @@ import skytile.save.access.SliceService;
 import skytile.save.access.Supervision;
 import skytile.save.files.Rotation;
 import skytile.save.register.RegisterKeeper;
-import skytile.spool.HistorySpool;
 import skytile.spool.SpoolFiles;
 import skytile.store.objects.ObjectTables;
 import skytile.store.objects.Standpoints;
@@ -87,7 +86,7 @@ public final class SurveyFollower {
   private final TableRoom objectTables;
   private final HeadLog heads;
   private final PageSource pages;
-  private final HistorySpool spool;
+  private final SpoolFiles spool;
   private final CatalogShelf catalogs;
 
   public SurveyFollower(
@@ -125,12 +124,8 @@ public final class SurveyFollower {
     objectTables =
         new TableRoom(disks.shards().scratch(), disks.shards()::spareBytes, TableRoom.Sizes.USUAL);
     spool =
-        new HistorySpool(
-            new SpoolFiles(disks.shards().scratch(), disks.shards()::spareBytes),
-            limits.spoolBytes(),
-            limits.spoolBytes() / 8,
-            world.loop(),
-            world.delivery());
+        new SpoolFiles(
+            disks.shards().scratch(), disks.shards()::spareBytes, world.loop(), world.delivery());
     streams = new Streams(world, ledger, replicas, limits, spool);
     heads =
         new HeadLog(
@@ -170,7 +165,7 @@ public final class SurveyFollower {
     return objectTables;
   }
 
-  public HistorySpool spool() {
+  public SpoolFiles spool() {
     return spool;
   }
 

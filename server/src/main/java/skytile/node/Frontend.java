@@ -79,7 +79,7 @@ final class Frontend {
     metrics.gauge(
         "spool.bytes",
         "What the histories for late readers take of the disk",
-        follower.spool()::diskBytes);
+        follower.spool()::bytes);
     metrics.gauge(
         "objects.table.bytes",
         "What the table of objects takes of the disk",

@@ -3,6 +3,7 @@ package skytile.spool;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import skytile.buffer.Slab;
 import skytile.buffer.SlabRanges;
 import skytile.buffer.SlabRanges.Range;
 import skytile.exposure.DetectionLayout;
@@ -18,7 +19,7 @@ final class Extent {
   private static final int RECORDS_A_MARK = 64;
 
   /** Where the bytes lie. */
-  sealed interface Place permits InMemory, SpoolFiles.InFile {
+  sealed interface Place permits InMemory, InFile {
     /** Appends them, and says so. They may be gone, or damaged. */
     boolean load(int length, SlabRanges into);
   }
@@ -32,6 +33,23 @@ final class Extent {
 
     void release() {
       ranges.forEach(range -> range.slab().release());
+    }
+  }
+
+  record InFile(SpoolFiles.File file, int start, int checksum) implements Place {
+    @Override
+    public boolean load(int length, SlabRanges into) {
+      Slab slab = Slab.of(length);
+      try {
+        ByteBuffer bytes = slab.view(0, length);
+        if (file.read(start, bytes) && file.isIntact(bytes.flip(), checksum)) {
+          into.share(slab, 0, length);
+          return true;
+        }
+        return false;
+      } finally {
+        slab.release();
+      }
     }
   }
 

@@ -1,14 +1,12 @@
 package skytile.spool;
 
 import java.nio.ByteBuffer;
-import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Deque;
 import java.util.List;
-import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongToDoubleFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import skytile.alert.LightAlert;
 import skytile.buffer.AlertBytes;
@@ -18,7 +16,6 @@ import skytile.owner.PagedHeads;
 import skytile.spool.SpoolIndex.Filing;
 import skytile.spool.SpooledHistory.Prefix;
 import skytile.world.Invariants;
-import skytile.world.Scheduler;
 
 /**
  * Histories by object, as they are sent. A history only grows, so an alert is its head and a prefix
@@ -26,11 +23,6 @@ import skytile.world.Scheduler;
  * process serves one history of the survey. Any thread may use it.
  */
 public final class HistorySpool implements AutoCloseable {
-  private static final Duration TRIM_PERIOD = Duration.ofSeconds(1);
-
-  /** The files go once nobody has used any for this long. */
-  private static final Duration IDLE = Duration.ofMinutes(2);
-
   /** An object that has come back within two minutes will most likely do so again. */
   private static final double STARE_DAYS = 2.0 / 1440;
 
@@ -43,39 +35,57 @@ public final class HistorySpool implements AutoCloseable {
 
   private final SpoolFiles files;
   private final long memoryBytes;
-  private final Scheduler loop;
-  private final Executor upkeep;
   private final ExtentWriter writer = new ExtentWriter();
   private final SpoolIndex index;
-
-  /** The oldest first. It is also the lock of the upkeep. */
-  private final Deque<SpoolFiles.File> written = new ArrayDeque<>();
-
+  private final BlockSpool blocks;
   private final AtomicBoolean willWrite = new AtomicBoolean();
-  private final AtomicBoolean willTrim = new AtomicBoolean();
-  private volatile long filesUsedNanos;
 
   /**
    * Makes an empty one.
    *
-   * @param memoryBytes for histories, outside the heap
-   * @param upkeep may wait for the disk
+   * @param memoryBytes for histories and blocks, outside the heap
+   * @param demand gives how many readings of an exposure those want who are in it or about to come
    */
   public HistorySpool(
-      SpoolFiles files, long memoryBytes, long heapBytes, Scheduler loop, Executor upkeep) {
+      SpoolFiles files, long memoryBytes, long heapBytes, LongToDoubleFunction demand) {
     this.files = files;
     this.memoryBytes = memoryBytes;
-    this.loop = loop;
-    this.upkeep = upkeep;
-    index = new SpoolIndex(writer, memoryBytes, heapBytes);
-  }
-
-  public long diskBytes() {
-    return files.bytes();
+    index = new SpoolIndex(writer, memoryBytes, heapBytes, this::blockBytes);
+    blocks = new BlockSpool(files, memoryBytes, heapBytes / 2, index::roomBytes, demand);
   }
 
   public long memoryBytes() {
-    return writer.memoryBytes();
+    return writer.memoryBytes() + blockBytes();
+  }
+
+  private long blockBytes() {
+    return blocks.memoryBytes();
+  }
+
+  /** Keeps a block, for as long as it has room. */
+  public void add(SpooledBlock block) {
+    blocks.add(block);
+    trim();
+  }
+
+  /** Notes that a block is in use. */
+  public void touch(SpooledBlock block) {
+    blocks.touch(block);
+  }
+
+  /** Whether more histories would push nothing out. */
+  public boolean hasRoomToSpare() {
+    return index.hasRoomToSpare();
+  }
+
+  /** Whether most of these objects have just been seen before, and so will soon come again. */
+  public static boolean areStaredAt(Heads heads) {
+    long count = IntStream.range(0, heads.size()).filter(it -> isStaredAt(heads.alert(it))).count();
+    return 2 * count > heads.size();
+  }
+
+  private static boolean isStaredAt(LightAlert head) {
+    return head.historyLength() > 0 && head.daysSincePrevious() < STARE_DAYS;
   }
 
   /** Lets histories grow by these heads, also where nobody takes their alerts. */
@@ -84,22 +94,23 @@ public final class HistorySpool implements AutoCloseable {
     for (int row = 0; row < heads.size(); row++) {
       index.learn(heads.keys().objectIds()[row], heads.alert(row), heads.keys().alertIds()[row]);
     }
+    trim();
+  }
+
+  private void trim() {
+    blocks.trim();
     index.trim();
     writeIfDue();
   }
 
-  /**
-   * Follows some heads, and finds their histories.
-   *
-   * @param isWanted whether they go to a file when they must leave memory
-   */
-  public Lookup find(Heads heads, boolean isWanted) {
+  /** Follows some heads, and finds their histories. */
+  public Lookup find(Heads heads) {
     @Nullable Prefix[] prefixes = new Prefix[heads.size()];
     for (int row = 0; row < prefixes.length; row++) {
       LightAlert head = heads.alert(row);
       if (isSpooled(head)) {
         prefixes[row] =
-            index.find(heads.keys().objectIds()[row], head, heads.keys().alertIds()[row], isWanted);
+            index.find(heads.keys().objectIds()[row], head, heads.keys().alertIds()[row]);
       }
     }
     return new Lookup(heads, prefixes);
@@ -127,16 +138,7 @@ public final class HistorySpool implements AutoCloseable {
     /** Whether {@link #alerts} would block. */
     public boolean readsDisk() {
       return Arrays.stream(prefixes)
-          .anyMatch(it -> it != null && it.extent().place instanceof SpoolFiles.InFile);
-    }
-
-    /** The rows that have a history which the spool could hold, and does not. */
-    public BitSet lacking() {
-      BitSet rows = new BitSet();
-      for (int row = 0; row < prefixes.length; row++) {
-        rows.set(row, prefixes[row] == null && isSpooled(heads.alert(row)));
-      }
-      return rows;
+          .anyMatch(it -> it != null && it.extent().place instanceof Extent.InFile);
     }
 
     /** The whole alerts of the rows whose histories are still there, or that have none. */
@@ -151,7 +153,7 @@ public final class HistorySpool implements AutoCloseable {
       try {
         for (int row = 0; row < prefixes.length; row++) {
           Prefix prefix = prefixes[row];
-          if (prefix != null && load(prefix.extent(), extent)) {
+          if (prefix != null && prefix.extent().place.load(prefix.extent().length, extent)) {
             write(row, prefix, extent, out);
             found.set(row);
           } else if (heads.alert(row).historyLength() == 0) {
@@ -200,14 +202,6 @@ public final class HistorySpool implements AutoCloseable {
         + prefix.laterBytes();
   }
 
-  private boolean load(Extent extent, SlabRanges into) {
-    Extent.Place place = extent.place;
-    if (place instanceof SpoolFiles.InFile) {
-      filesUsedNanos = loop.nanoTime();
-    }
-    return place.load(extent.length, into);
-  }
-
   private int lengthAt(long exposureId, LightAlert head, Prefix prefix, SlabRanges bytes) {
     Extent extent = prefix.extent();
     try {
@@ -233,19 +227,15 @@ public final class HistorySpool implements AutoCloseable {
     return claim;
   }
 
-  /**
-   * Keeps the histories of these heads' whole alerts.
-   *
-   * @param isWanted whether they go to a file when they must leave memory, as long ones of a stare
-   *     do anyway
-   */
-  public void add(Heads heads, AlertBytes whole, boolean isWanted) {
+  /** Keeps the histories of these heads' whole alerts. */
+  public void add(Heads heads, AlertBytes whole) {
+    blocks.trim();
     long[] objectIds = heads.keys().objectIds();
     for (int row = 0; row < heads.size(); row++) {
       LightAlert head = heads.alert(row);
       boolean isLast = row + 1 == heads.size() || objectIds[row + 1] != objectIds[row];
       // Streams may hold so many pages that dropping histories frees none.
-      if (isLast && isSpooled(head) && memoryBytes() + whole.length(row) <= memoryBytes) {
+      if (isLast && isSpooled(head) && writer.memoryBytes() + whole.length(row) <= memoryBytes) {
         ByteBuffer alert = whole.view(row);
         byte[] list = head.listIn(alert);
         ByteBuffer records = head.recordsIn(alert, list);
@@ -255,9 +245,8 @@ public final class HistorySpool implements AutoCloseable {
                 head.historyLength(),
                 records.remaining(),
                 writer.write(records));
-        boolean isStaredAt =
-            ExtentWriter.isLong(extent.length) && head.daysSincePrevious() < STARE_DAYS;
-        index.add(objectIds[row], head.schema().history(), extent, list, isWanted || isStaredAt);
+        boolean isWanted = ExtentWriter.isLong(extent.length) && isStaredAt(head);
+        index.add(objectIds[row], head.schema().history(), extent, list, isWanted);
         writeIfDue();
       }
     }
@@ -271,68 +260,30 @@ public final class HistorySpool implements AutoCloseable {
 
   private void writeIfDue() {
     if (index.hasFileToWrite() && !willWrite.getAndSet(true)) {
-      upkeep.execute(
-          () -> {
-            try {
-              write(index.takeWaiting());
-            } finally {
-              willWrite.set(false);
-            }
-            writeIfDue();
-          });
+      files.inBackground(this::writeWaiting);
     }
   }
 
-  private void write(List<Filing> all) {
-    synchronized (written) {
-      long roomBytes =
-          files.allowedBytes() - all.stream().mapToLong(it -> it.bytes().length()).sum();
-      List<SpoolFiles.InFile> places = List.of();
-      try {
-        if (roomBytes >= 0 && !all.isEmpty()) {
-          long[] objectIds = all.stream().mapToLong(it -> it.history().objectId).toArray();
-          places = files.write(objectIds, all.stream().map(Filing::bytes).toList());
-        }
-      } finally {
-        index.wrote(all, places);
-      }
-      if (!places.isEmpty()) {
-        written.add(places.getFirst().file());
-        filesUsedNanos = loop.nanoTime();
-      }
-      trim();
+  private void writeWaiting() {
+    List<Filing> all = index.takeWaiting();
+    try {
+      files.write(
+          all.stream().map(Filing::bytes).toList(),
+          index::isOverFiled,
+          () -> false,
+          written -> index.noteFiled(all, written));
+    } finally {
+      index.free(all);
+      willWrite.set(false);
     }
-  }
-
-  /** Deletes the files that are lost or in excess, and comes back for as long as any is left. */
-  private void trim() {
-    synchronized (written) {
-      long mostBytes = loop.hasPassed(IDLE, filesUsedNanos) ? 0 : files.allowedBytes();
-      for (SpoolFiles.File file : List.copyOf(written)) {
-        if (file.isLost || files.bytes() > mostBytes || index.isOverFiled()) {
-          written.remove(file);
-          index.forget(file);
-          files.delete(file);
-        }
-      }
-      if (!written.isEmpty() && !willTrim.getAndSet(true)) {
-        loop.schedule(TRIM_PERIOD, () -> upkeep.execute(this::trimAgain));
-      }
-    }
-  }
-
-  private void trimAgain() {
-    willTrim.set(false);
-    trim();
+    writeIfDue();
   }
 
   /** Frees its memory and closes its files, for a process that outlives its stream server. */
   @Override
   public void close() {
     index.clear();
-    synchronized (written) {
-      written.forEach(file -> file.isLost = true);
-      trim();
-    }
+    blocks.clear();
+    files.clear();
   }
 }

@@ -3,37 +3,41 @@ package skytile.spool;
 import java.io.FileNotFoundException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
+import java.time.Duration;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.SequencedSet;
+import java.util.concurrent.Executor;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.zip.CRC32C;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import skytile.buffer.Slab;
 import skytile.buffer.SlabRanges;
 import skytile.wire.Checksum;
 import skytile.world.Disk;
+import skytile.world.Scheduler;
 
 /**
- * The spool's files. Each is extents end to end, and only the process that wrote it knows where
- * they lie. It is written once, never synced, and stays open. Every read is checked. Calls block,
- * and any thread may make them.
+ * The spool's files. Each is pieces end to end, and only the process that wrote it knows where they
+ * lie. It is written once, never synced, and stays open. When the disk or the heap is short the
+ * oldest gives way to a new one, unless readers are on their way to it. All go once nobody has used
+ * any for a while. Any thread may use it.
  */
 public final class SpoolFiles {
   private static final Logger LOG = LoggerFactory.getLogger(SpoolFiles.class);
   private static final String PREFIX = "spool-";
   private static final long MOST_BYTES = 16L << 30;
+  private static final Duration TRIM_PERIOD = Duration.ofSeconds(1);
+  private static final Duration IDLE = Duration.ofMinutes(2);
 
   /** One that has been written. */
-  static final class File {
-    final String name;
-    final Disk.Input input;
-
-    /** Those whose extents it had at first. */
-    final long[] objectIds;
+  final class File {
+    private final String name;
+    private final Disk.Input input;
 
     /** Once a read has failed. It is then read no more, and soon deleted. */
     volatile boolean isLost;
@@ -41,52 +45,74 @@ public final class SpoolFiles {
     /** Readers share it, so that the file is not closed under them. */
     private final ReadWriteLock use = new ReentrantReadWriteLock();
 
-    File(String name, Disk.Input input, long[] objectIds) {
+    File(String name, Disk.Input input) {
       this.name = name;
       this.input = input;
-      this.objectIds = objectIds;
+    }
+
+    /** Fills a buffer, and says so. It blocks, and the caller checks the bytes. */
+    boolean read(int start, ByteBuffer into) {
+      usedNanos = loop.nanoTime();
+      use.readLock().lock();
+      try {
+        if (!isLost) {
+          input.readUnadvised(start, into);
+          return true;
+        }
+      } catch (UncheckedIOException e) {
+        LOG.debug("the spool goes on without {}", name, e);
+      } finally {
+        use.readLock().unlock();
+      }
+      isLost = true;
+      return false;
+    }
+
+    /** Checks what remains in a buffer. */
+    boolean isIntact(ByteBuffer piece, int checksum) {
+      CRC32C found = new CRC32C();
+      found.update(piece);
+      if ((int) found.getValue() != checksum) {
+        isLost = true;
+      }
+      return (int) found.getValue() == checksum;
     }
   }
 
-  record InFile(File file, int start, int checksum) implements Extent.Place {
-    @Override
-    public boolean load(int length, SlabRanges into) {
-      Slab slab = Slab.of(length);
-      file.use.readLock().lock();
-      try {
-        if (!file.isLost) {
-          file.input.readUnadvised(start, slab.view(0, length));
-          CRC32C found = new CRC32C();
-          found.update(slab.view(0, length));
-          if ((int) found.getValue() == checksum) {
-            into.share(slab, 0, length);
-            return true;
-          }
-        }
-      } catch (UncheckedIOException e) {
-        LOG.debug("the spool goes on without {}", file.name, e);
-      } finally {
-        file.use.readLock().unlock();
-        slab.release();
-      }
-      file.isLost = true;
-      return false;
-    }
-  }
+  /**
+   * A new file, and the CRC-32C of each piece.
+   *
+   * @param starts where each lies, and then where the last ends
+   */
+  record Written(File file, int[] starts, int[] checksums) {}
+
+  private record Kept(
+      File file, BooleanSupplier isHeapShort, BooleanSupplier isAwaited, Runnable forget) {}
 
   private final Disk disk;
   private final LongSupplier spareBytes;
-  private final AtomicLong numbers = new AtomicLong();
-  private final AtomicLong bytes = new AtomicLong();
+  private final Scheduler loop;
+  private final Executor upkeep;
+
+  /** The oldest first. */
+  private final SequencedSet<Kept> kept = new LinkedHashSet<>();
+
+  private long number;
+  private volatile long bytes;
+  private volatile long usedNanos;
+  private boolean willTrim;
 
   /**
    * Deletes what an earlier process has left.
    *
    * @param spareBytes gives what is free of the disk, beyond its reserve
+   * @param upkeep may wait for the disk
    */
-  public SpoolFiles(Disk disk, LongSupplier spareBytes) {
+  public SpoolFiles(Disk disk, LongSupplier spareBytes, Scheduler loop, Executor upkeep) {
     this.disk = disk;
     this.spareBytes = spareBytes;
+    this.loop = loop;
+    this.upkeep = upkeep;
     try {
       disk.list().stream().filter(it -> it.startsWith(PREFIX)).forEach(this::delete);
     } catch (UncheckedIOException e) {
@@ -94,63 +120,125 @@ public final class SpoolFiles {
     }
   }
 
-  long bytes() {
-    return bytes.get();
+  public long bytes() {
+    return bytes;
+  }
+
+  void inBackground(Runnable writing) {
+    upkeep.execute(writing);
   }
 
   /** A quarter of what would be spare without them, and so nothing of a full disk. */
-  long allowedBytes() {
+  private long allowedBytes() {
     try {
-      return Math.min(MOST_BYTES, spareBytes.getAsLong() / 4 + bytes() / 4);
+      return Math.min(MOST_BYTES, spareBytes.getAsLong() / 4 + bytes / 4);
     } catch (UncheckedIOException e) {
       return 0;
     }
   }
 
-  /** Writes one file, and gives the place of each extent, or none if the disk has failed. */
-  List<InFile> write(long[] objectIds, List<SlabRanges> extents) {
-    String name = PREFIX + numbers.incrementAndGet();
-    int[] checksums = new int[extents.size()];
-    File file;
+  /**
+   * Writes one file, unless the disk has no room or fails. It blocks.
+   *
+   * @param isHeapShort says whether the oldest file of this kind should go, to spare the heap
+   * @param note is given the file, and gives what is run before that is deleted
+   */
+  synchronized void write(
+      List<SlabRanges> pieces,
+      BooleanSupplier isHeapShort,
+      BooleanSupplier isAwaited,
+      Function<Written, Runnable> note) {
+    int[] starts = new int[pieces.size() + 1];
+    for (int at = 0; at < pieces.size(); at++) {
+      starts[at + 1] = Math.addExact(starts[at], pieces.get(at).length());
+    }
+    String name = PREFIX + ++number;
+    long mostBytes = allowedBytes() - starts[pieces.size()];
+    makeRoom(mostBytes);
     try {
-      try (Disk.Output out = disk.create(name)) {
-        append(extents, checksums, out);
+      if (!pieces.isEmpty()
+          && bytes <= mostBytes
+          && (kept.isEmpty() || !isHeapShort.getAsBoolean())) {
+        int[] checksums;
+        try (Disk.Output out = disk.create(name)) {
+          checksums = append(pieces, out);
+        }
+        Disk.Input input =
+            disk.open(name)
+                .orElseThrow(() -> new UncheckedIOException(new FileNotFoundException(name)));
+        File file = new File(name, input);
+        bytes = Math.addExact(bytes, input.size());
+        usedNanos = loop.nanoTime();
+        kept.add(
+            new Kept(
+                file, isHeapShort, isAwaited, note.apply(new Written(file, starts, checksums))));
       }
-      Disk.Input input =
-          disk.open(name)
-              .orElseThrow(() -> new UncheckedIOException(new FileNotFoundException(name)));
-      file = new File(name, input, objectIds);
     } catch (UncheckedIOException e) {
       LOG.debug("the spool goes on without {}", name, e);
       delete(name);
-      return List.of();
     }
-    bytes.addAndGet(file.input.size());
-    List<InFile> places = new ArrayList<>();
-    for (int at = 0, start = 0; at < checksums.length; start += extents.get(at++).length()) {
-      places.add(new InFile(file, start, checksums[at]));
-    }
-    return places;
+    trim();
   }
 
-  private static void append(List<SlabRanges> extents, int[] checksums, Disk.Output out) {
-    int longest = extents.stream().mapToInt(SlabRanges::length).max().orElse(0);
+  /** Gives their checksums. */
+  private static int[] append(List<SlabRanges> pieces, Disk.Output out) {
+    int[] checksums = new int[pieces.size()];
+    int longest = pieces.stream().mapToInt(SlabRanges::length).max().orElse(0);
     ByteBuffer batch = ByteBuffer.allocate(Math.max(longest, 256 << 10));
     for (int at = 0; at < checksums.length; at++) {
-      int length = extents.get(at).length();
+      int length = pieces.get(at).length();
       if (batch.remaining() < length) {
         out.append(batch.array(), 0, batch.position());
         batch.clear();
       }
-      extents.get(at).copyTo(0, length, batch);
+      pieces.get(at).copyTo(0, length, batch);
       checksums[at] = Checksum.of(batch.array(), batch.position() - length, length);
     }
     out.append(batch.array(), 0, batch.position());
+    return checksums;
   }
 
-  void delete(File file) {
+  /** Deletes the files that are lost or in excess, and comes back for as long as any is left. */
+  private synchronized void trim() {
+    long mostBytes = loop.hasPassed(IDLE, usedNanos) ? 0 : allowedBytes();
+    kept.stream().filter(it -> it.file.isLost).toList().forEach(this::delete);
+    makeRoom(mostBytes);
+    while (bytes > Math.max(0, mostBytes)) {
+      delete(kept.getLast());
+    }
+    if (!kept.isEmpty() && !willTrim) {
+      willTrim = true;
+      loop.schedule(TRIM_PERIOD, () -> upkeep.execute(this::trimAgain));
+    }
+  }
+
+  private void makeRoom(long mostBytes) {
+    for (Kept oldest : List.copyOf(kept)) {
+      if (bytes > mostBytes || oldest.isHeapShort.getAsBoolean()) {
+        if (oldest.isAwaited.getAsBoolean()) {
+          return;
+        }
+        delete(oldest);
+      }
+    }
+  }
+
+  private synchronized void trimAgain() {
+    willTrim = false;
+    trim();
+  }
+
+  synchronized void clear() {
+    kept.forEach(one -> one.file.isLost = true);
+    trim();
+  }
+
+  private void delete(Kept one) {
+    kept.remove(one);
+    one.forget.run();
+    File file = one.file;
     file.isLost = true;
-    bytes.addAndGet(-file.input.size());
+    bytes = Math.subtractExact(bytes, file.input.size());
     file.use.writeLock().lock();
     try (file.input) {
       delete(file.name);

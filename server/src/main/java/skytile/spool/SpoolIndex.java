@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import skytile.alert.LightAlert;
@@ -19,9 +20,9 @@ import skytile.world.Invariants;
  * Which histories the spool has, and which give way. Any thread may use it.
  *
  * <p>A history begins among the <em>recent</em> ones, in memory. When that is full, the one that
- * has been idle the longest is dropped, or is <em>filed</em> if somebody will want it again. It
- * then waits in memory until its file is written. An object may have one of each kind, since a
- * field that returns must not take from late readers what was filed for them.
+ * has been idle the longest is dropped, or is <em>filed</em> if it is long and its object keeps
+ * returning. It then waits in memory until its file is written. An object may have one of each
+ * kind, if it is read from the store again meanwhile.
  */
 @SuppressWarnings("ReferenceEquality")
 final class SpoolIndex {
@@ -39,6 +40,7 @@ final class SpoolIndex {
   private final ExtentWriter writer;
   private final long memoryBytes;
   private final long heapBytes;
+  private final LongSupplier blockBytes;
 
   /** The longest idle first. */
   private final Long2ObjectLinkedOpenHashMap<SpooledHistory> recent =
@@ -54,7 +56,9 @@ final class SpoolIndex {
   private long recentBytes;
   private long filedBytes;
 
-  SpoolIndex(ExtentWriter writer, long memoryBytes, long heapBytes) {
+  /** The supplier gives what blocks take of the memory. */
+  SpoolIndex(ExtentWriter writer, long memoryBytes, long heapBytes, LongSupplier blockBytes) {
+    this.blockBytes = blockBytes;
     this.writer = writer;
     this.memoryBytes = memoryBytes;
     this.heapBytes = heapBytes;
@@ -88,20 +92,14 @@ final class SpoolIndex {
       inMemory.learn(head, alertId);
       recentBytes += recount(inMemory);
     }
-    if (inFile != null && grows(inFile) && filedBytes < heapBytes / 2) {
+    if (inFile != null && filedBytes < heapBytes / 2) {
       inFile.learn(head, alertId);
       filedBytes += recount(inFile);
     }
   }
 
-  /** Short histories are many, so their later records would fill the heap, and they cost little. */
-  private static boolean grows(SpooledHistory filed) {
-    return filed.extent != null && ExtentWriter.isLong(filed.extent.length);
-  }
-
   /** Learns from a head, and gives its history if it has that. */
-  synchronized @Nullable Prefix find(
-      long objectId, LightAlert head, long alertId, boolean isWanted) {
+  synchronized @Nullable Prefix find(long objectId, LightAlert head, long alertId) {
     SpooledHistory inMemory = fitting(recent.getAndMoveToLast(objectId), head);
     SpooledHistory inFile = fitting(filed.get(objectId), head);
     learn(inMemory, inFile, head, alertId);
@@ -110,7 +108,7 @@ final class SpoolIndex {
       return prefix(inFile, head, alertId);
     }
     // A long history that is still here when its object returns will be wanted again.
-    found.of().isWanted |= isWanted || (found.laterBytes() > 0 && grows(found.of()));
+    found.of().isWanted |= found.laterBytes() > 0 && ExtentWriter.isLong(found.extent().length);
     return found;
   }
 
@@ -202,7 +200,7 @@ final class SpoolIndex {
     Extent old = prefix.extent();
     // One that comes back pushes another out, which must find room to wait.
     boolean mustWait =
-        old.place instanceof SpoolFiles.InFile && waitingBytes > memoryBytes / WAITING_PART / 2;
+        old.place instanceof Extent.InFile && waitingBytes > memoryBytes / WAITING_PART / 2;
     if (history.extent != old || mustWait) {
       return;
     }
@@ -226,8 +224,18 @@ final class SpoolIndex {
     trim();
   }
 
+  /** What blocks may take of the memory before any history gives way. It takes no lock. */
+  long roomBytes() {
+    return memoryBytes - memoryBytes / WAITING_PART - writer.memoryBytes();
+  }
+
+  /** Whether more would take nothing from blocks, and push no history out. */
+  synchronized boolean hasRoomToSpare() {
+    return roomBytes() > memoryBytes / 2 && recentBytes < heapBytes / 4;
+  }
+
   synchronized void trim() {
-    long mostBytes = memoryBytes - memoryBytes / WAITING_PART;
+    long mostBytes = (memoryBytes - blockBytes.getAsLong()) / WAITING_PART * (WAITING_PART - 1);
     while (!recent.isEmpty()
         && (writer.memoryBytes() - waitingBytes > mostBytes || recentBytes > heapBytes / 2)) {
       SpooledHistory idlest = recent.removeFirst();
@@ -249,9 +257,6 @@ final class SpoolIndex {
     waiting.add(new Filing(history, extent, bytes));
     waitingBytes += extent.length;
     history.claim = null;
-    if (!grows(history)) {
-      history.forgetLater();
-    }
     history.countedBytes = 0;
     filedBytes += recount(history) - drop(filed.put(history.objectId, history));
   }
@@ -268,37 +273,46 @@ final class SpoolIndex {
     return filedBytes > heapBytes / 2;
   }
 
-  /** The caller hands them back to {@link #wrote}. */
+  /** The caller hands them back to {@link #free}. */
   synchronized List<Filing> takeWaiting() {
     List<Filing> all = waiting;
     waiting = new ArrayList<>();
     return all;
   }
 
-  /** Frees their memory. Without places, they are dropped. */
-  synchronized void wrote(List<Filing> all, List<SpoolFiles.InFile> places) {
+  /** Notes where they lie now, and gives what drops those that still do. */
+  synchronized Runnable noteFiled(List<Filing> all, SpoolFiles.Written written) {
+    SpoolFiles.File file = written.file();
     for (int at = 0; at < all.size(); at++) {
       Filing one = all.get(at);
-      waitingBytes -= one.extent.length;
-      one.bytes.release();
-      if (one.history.extent == one.extent && places.isEmpty()) {
-        filedBytes -= drop(filed.remove(one.history.objectId));
-      } else if (one.history.extent == one.extent) {
+      if (one.history.extent == one.extent) {
         Extent.InMemory memory = (Extent.InMemory) one.extent.place;
-        one.extent.place = places.get(at);
+        one.extent.place = new Extent.InFile(file, written.starts()[at], written.checksums()[at]);
         memory.release();
         filedBytes += recount(one.history);
       }
     }
+    long[] objectIds = all.stream().mapToLong(it -> it.history.objectId).toArray();
+    return () -> forget(file, objectIds);
   }
 
-  /** Drops the histories that still lie in a file. */
-  synchronized void forget(SpoolFiles.File file) {
-    for (long objectId : file.objectIds) {
+  /** Frees their memory. Those that have got no file are dropped. */
+  synchronized void free(List<Filing> all) {
+    for (Filing one : all) {
+      waitingBytes -= one.extent.length;
+      one.bytes.release();
+      if (one.history.extent == one.extent && one.extent.place instanceof Extent.InMemory) {
+        filedBytes -= drop(filed.remove(one.history.objectId));
+      }
+    }
+  }
+
+  private synchronized void forget(SpoolFiles.File file, long[] objectIds) {
+    for (long objectId : objectIds) {
       SpooledHistory history = filed.get(objectId);
       if (history != null
           && history.extent != null
-          && history.extent.place instanceof SpoolFiles.InFile place
+          && history.extent.place instanceof Extent.InFile place
           && place.file() == file) {
         filedBytes -= drop(filed.remove(objectId));
       }
@@ -318,7 +332,7 @@ final class SpoolIndex {
     while (!recent.isEmpty()) {
       recentBytes -= drop(recent.removeFirst());
     }
-    wrote(takeWaiting(), List.of());
+    free(takeWaiting());
     writer.closePage();
   }
 

@@ -143,14 +143,6 @@ final class SpooledHistory {
     lastLaterId = laterBytes == 0 ? 0 : lastLaterId;
   }
 
-  /** Leaves only the extent. */
-  void forgetLater() {
-    later = ByteArrays.EMPTY_ARRAY;
-    laterBytes = 0;
-    lastLaterId = 0;
-    wholeBefore = extent == null ? 0 : extent.exposureId;
-  }
-
   /** Lets go of the extent. Streams keep what they are sending of it. */
   void free() {
     if (extent != null && extent.place instanceof Extent.InMemory memory) {

@@ -44,8 +44,8 @@ class HistorySpoolTest {
   private final ManualClock clock = new ManualClock();
   private final List<Withdrawal> withdrawn = new ArrayList<>();
   private final List<Recipe> recipes = new ArrayList<>();
-  private long spareBytes = 1 << 30;
   private StaredShard shard;
+  private SpoolFiles files;
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4, 5, 6})
@@ -98,7 +98,7 @@ class HistorySpoolTest {
   void aLaterHistoryServesEveryEarlierAlertAndNoLaterOne() {
     steady(3, 600);
     HistorySpool spool = spool(AMPLE, 1 << 20);
-    add(spool, heads(598), false);
+    add(spool, heads(598));
     assertThat(LongStream.rangeClosed(2, 598).map(id -> read(spool, heads(id)))).containsOnly(3L);
     assertThat(read(spool, heads(600))).isZero();
     assertThat(disk.list()).isEmpty();
@@ -108,14 +108,14 @@ class HistorySpoolTest {
   void aLongHistoryIsSentFromWhereItLiesAndOutlastsItsPlaceInTheSpool() {
     steady(3, 600);
     HistorySpool spool = spool(AMPLE, 1 << 20);
-    add(spool, heads(600), false);
+    add(spool, heads(600));
     long heldBytes = spool.memoryBytes();
-    AlertBytes sent = spool.find(heads(600), false).alerts().alerts();
+    AlertBytes sent = spool.find(heads(600)).alerts().alerts();
     assertThat(sent.weight()).isBetween(heldBytes, heldBytes + 2048);
 
     spool.close();
     assertThat(spool.memoryBytes()).isEqualTo(heldBytes);
-    add(spool, heads(500), false);
+    add(spool, heads(500));
     assertThat(sent.bytes(2)).isEqualTo(whole(heads(600)).bytes(2));
     sent.release();
   }
@@ -134,14 +134,14 @@ class HistorySpoolTest {
         spool.follow(paged(id));
       }
     }
-    assertThat(spool.diskBytes() > 0).isEqualTo(memoryBytes < AMPLE);
+    assertThat(files.bytes() > 0).isEqualTo(memoryBytes < AMPLE);
   }
 
   @Test
   void headsMayComeInAnyOrder() {
     steady(3, 30);
     HistorySpool spool = spool(AMPLE, 1 << 20);
-    add(spool, heads(20), false);
+    add(spool, heads(20));
     LongStream.of(23, 20, 22).forEach(id -> spool.follow(paged(id)));
     assertThat(read(spool, heads(24))).isZero();
     spool.follow(paged(21));
@@ -152,7 +152,7 @@ class HistorySpoolTest {
   void aPileThatOnlyPassesByIsNotKept() {
     steady(8, 20);
     HistorySpool spool = spool(AMPLE, 16 << 10);
-    add(spool, heads(20), false);
+    add(spool, heads(20));
     shard.pile = 300;
     for (int visit = 0; visit < 6; visit++) {
       recipes.add(recipes.getLast());
@@ -163,43 +163,12 @@ class HistorySpoolTest {
   }
 
   @Test
-  void onlyWhatLateReadersWantIsWrittenAndAFieldThatReturnsLeavesItThere() {
+  void shortHistoriesAreNeverWritten() {
     steady(800, 21);
     HistorySpool spool = spool(2 * SCANT, 1 << 20);
-    add(spool, heads(19), false);
+    add(spool, heads(19));
     assertThat(disk.list()).isEmpty();
     assertThat(read(spool, heads(19))).isBetween(200, 400);
-
-    take(spool, heads(19), true);
-    add(spool, heads(21), false);
-    int openFiles = disk.openFiles();
-    assertThat(openFiles).isPositive();
-    assertThat(read(spool, heads(10))).isEqualTo(800);
-    assertThat(disk.openFiles()).isEqualTo(openFiles);
-    assertThat(disk.syncs()).isZero();
-  }
-
-  @Test
-  void itGivesWayOnAFullDiskAndEmptiesWhenIdleAndAtAStart() {
-    steady(400, 20);
-    HistorySpool spool = spool(SCANT, 1 << 20);
-    add(spool, heads(20), true);
-    spareBytes = 0;
-    IntStream.range(0, 20).forEach(_ -> clock.advance(Duration.ofSeconds(1)));
-    add(spool, heads(20), true);
-    assertThat(disk.list()).isEmpty();
-
-    spareBytes = 1 << 30;
-    add(spool, heads(20), true);
-    IntStream.range(0, 100).forEach(_ -> clock.advance(Duration.ofSeconds(1)));
-    assertThat(spool.diskBytes()).isPositive().isEqualTo(disk.usedBytes());
-    IntStream.range(0, 30).forEach(_ -> clock.advance(Duration.ofSeconds(1)));
-    assertThat(disk.list()).isEmpty();
-
-    add(spool, heads(20), true);
-    assertThat(disk.list()).isNotEmpty();
-    assertThat(read(spool(SCANT, 1 << 20), heads(20))).isZero();
-    assertThat(disk.list()).isEmpty();
   }
 
   @Test
@@ -215,7 +184,7 @@ class HistorySpoolTest {
 
     spool.settle(late, heads(5));
     assertThat(second.awaitOthers()).isNotDone();
-    add(spool, heads(8), false);
+    add(spool, heads(8));
     spool.settle(first, heads(8));
     assertThat(second.awaitOthers()).isDone();
     assertThat(read(spool, heads(9))).isEqualTo(4);
@@ -240,7 +209,7 @@ class HistorySpoolTest {
     for (int seed = 2; seed < 10; seed++) {
       HistorySpool spool = spool(AMPLE, 1 << 20);
       shard = first;
-      add(spool, heads(25), false);
+      add(spool, heads(25));
       LongStream.range(25, 30).forEach(id -> spool.follow(paged(id)));
       shard = new StaredShard(new SimulatedDisk(2), 8, seed);
       IntStream.range(0, 30).forEach(visit -> shard.visit(60_000 + visit, 3));
@@ -270,38 +239,38 @@ class HistorySpoolTest {
   }
 
   private HistorySpool spool(long memoryBytes, long heapBytes) {
-    return new HistorySpool(
-        new SpoolFiles(disk, () -> spareBytes), memoryBytes, heapBytes, clock, Runnable::run);
+    files = new SpoolFiles(disk, () -> 1 << 30, clock, Runnable::run);
+    return new HistorySpool(files, memoryBytes, heapBytes, _ -> 0);
   }
 
   /** Does as a stream server does, and gives how many histories the spool had. */
   private int take(HistorySpool spool, Heads heads, boolean isLate) {
-    HistorySpool.Lookup known = spool.find(heads, isLate);
-    int found = check(known, heads);
-    if (!known.lacking().isEmpty()) {
-      Heads rest = heads.select(known.lacking().stream().toArray());
+    BitSet lacking = new BitSet();
+    int found = check(spool.find(heads), heads, lacking);
+    if (!lacking.isEmpty()) {
+      Heads rest = heads.select(lacking.stream().toArray());
       Claim claim = spool.claim(rest, isLate);
-      add(spool, rest, isLate);
+      add(spool, rest);
       spool.settle(claim, rest);
     }
     return found;
   }
 
-  private void add(HistorySpool spool, Heads heads, boolean isWanted) {
+  private void add(HistorySpool spool, Heads heads) {
     Alerts whole = whole(heads);
     AlertBytes.Builder built = new AlertBytes.Builder(heads.size(), 0);
     IntStream.range(0, heads.size()).forEach(row -> built.add(whole.bytes(row)));
     AlertBytes bytes = built.build();
-    spool.add(heads, bytes, isWanted);
+    spool.add(heads, bytes);
     bytes.release();
   }
 
   private int read(HistorySpool spool, Heads heads) {
-    return check(spool.find(heads, false), heads);
+    return check(spool.find(heads), heads, new BitSet());
   }
 
   /** Gives how many of the alerts that it makes have a history. */
-  private int check(HistorySpool.Lookup known, Heads heads) {
+  private int check(HistorySpool.Lookup known, Heads heads, BitSet lacking) {
     Alerts whole = whole(heads);
     HistorySpool.Found found = known.alerts();
     int[] rows = found.rows().stream().toArray();
@@ -310,6 +279,8 @@ class HistorySpoolTest {
       assertThat(Arrays.mismatch(found.alerts().bytes(at), whole.bytes(rows[at]))).isEqualTo(-1);
     }
     found.alerts().release();
+    lacking.set(0, heads.size());
+    lacking.andNot(found.rows());
     return (int) IntStream.of(rows).filter(row -> heads.alert(row).historyLength() > 0).count();
   }
 

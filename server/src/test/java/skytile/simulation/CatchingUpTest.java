@@ -56,6 +56,9 @@ class CatchingUpTest {
   private Site site;
   private long last;
 
+  /** Where readers begin. */
+  private long first = 1;
+
   private long headNanos = 600_000;
   private long historyNanos = 300_000;
 
@@ -76,7 +79,7 @@ class CatchingUpTest {
     Site.Machine machine;
     OpenStream stream;
     final boolean history;
-    long completed;
+    long completed = first - 1;
     long pauseNanos;
 
     Reader(int modulus, Site.Machine at) {
@@ -93,7 +96,9 @@ class CatchingUpTest {
     void connect(Site.Machine to) {
       machine = to;
       Bounds bounds =
-          alertIds.isEmpty() ? Bounds.between(1, Long.MAX_VALUE) : Bounds.after(alertIds.getLast());
+          alertIds.isEmpty()
+              ? Bounds.between(first, Long.MAX_VALUE)
+              : Bounds.after(alertIds.getLast());
       Optional<Filter> filter =
           Optional.of("alertId % " + modulus + " = 0").filter(_ -> modulus > 1).map(Where::parse);
       var selection = new Selection(bounds, StreamPart.WHOLE, filter, history);
@@ -201,6 +206,48 @@ class CatchingUpTest {
     // Each by itself would have cost 6.7 readings. Those who trail and those behind take one each.
     assertThat((histories - before) / (double) ROWS / 24).as("readings").isLessThan(3);
     assertThat(madeHeads()).isLessThan(1.01);
+  }
+
+  /**
+   * The node is 85% busy, and no field returns. The readers leave one by one over 60 exposures,
+   * which are several times its memory, and come back together.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aScatteredCrowdCostsWhatACalmOneDoesAndIsOnTimeWithinAMinute(boolean areCut) {
+    fields = 85;
+    scatteredCost = 16;
+    headNanos = 0;
+    start(1);
+    IntStream.range(0, fields).forEach(_ -> save());
+    site.timeline.rest(Duration.ofMinutes(1));
+    first = last + 1;
+    historyNanos = 0;
+    Site.Machine node = site.machines.getFirst();
+    new Reader(1, node);
+    new Reader(97, node);
+    List<Reader> crowd =
+        IntStream.range(0, 60)
+            .mapToObj(it -> new Reader(it % 15 == 0 ? 1 : 40 + it, node))
+            .toList();
+    expose(5);
+    double calm = (double) histories / delivered();
+    historyNanos = 5 * INTERVAL.toNanos() * 85 / 100 / histories;
+
+    for (Reader reader : crowd) {
+      expose(1);
+      if (areCut) {
+        reader.stream.close();
+      } else {
+        reader.freeze();
+      }
+    }
+    crowd.forEach(areCut ? reader -> reader.connect(node) : Reader::wake);
+    expose(20);
+
+    assertThat(readers).as("a minute later").allMatch(it -> it.completed >= last - 1);
+    assertAllHaveEverything();
+    assertThat((double) histories / delivered() / calm).as("times calm").isLessThan(1.25);
   }
 
   @Test
@@ -503,7 +550,7 @@ class CatchingUpTest {
     site.timeline.runUntil(
         () -> readers.stream().allMatch(it -> it.completed == last), Duration.ofMinutes(10));
     LongList all = readers.getFirst().alertIds;
-    assertThat(all.size()).isEqualTo(last * ROWS).isEqualTo(checksums.size());
+    assertThat(all.size()).isEqualTo((last + 1 - first) * ROWS).isEqualTo(checksums.size());
     for (Reader reader : readers) {
       assertThat(reader.alertIds.toLongArray())
           .isEqualTo(all.longStream().filter(id -> id % reader.modulus == 0).toArray());

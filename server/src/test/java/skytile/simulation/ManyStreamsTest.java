@@ -33,7 +33,6 @@ import skytile.publish.range.Selection;
 import skytile.publish.range.Selection.Bounds;
 import skytile.publish.stream.OpenStream;
 import skytile.publish.stream.Subscriber;
-import skytile.world.KnownBug;
 
 /** Many live streams on one node. A row's flux is its key. */
 class ManyStreamsTest {
@@ -110,9 +109,23 @@ class ManyStreamsTest {
   }
 
   @Test
-  @KnownBug(value = "stalled-filter-fetches-every-head-again", fails = "and its own few again")
   void soItIsOnceItsHitsHaveLeftTheCache() {
     stallOneOfForty(1 << 14);
+  }
+
+  @Test
+  void aCrowdWhoseHitsHaveLeftTheCacheHasEachSheetLoadedOnceMore() {
+    var budget = new StreamLimits.Budget(1 << 14, 1 << 14, 1 << 14, 2, 1);
+    restartWith(budget, site.streams.replay(), site.streams.spoolBytes());
+    List<Reader> readers =
+        IntStream.range(0, 40).mapToObj(key -> open(ALL, "flux = " + key)).toList();
+    readers.subList(1, 40).forEach(it -> it.room = new CompletableFuture<>());
+    IntStream.range(0, 12).forEach(_ -> expose(1100, Duration.ofSeconds(3)));
+    readers.forEach(it -> it.room.complete(null));
+    site.timeline.rest(Duration.ofSeconds(5));
+
+    assertThat(readers).allMatch(reader -> reader.alertIds.size() == 12);
+    assertThat(heads.size()).isBetween(13 * 1100, 25 * 1100);
   }
 
   private void stallOneOfForty(int sheetBytes) {

@@ -13,9 +13,6 @@ public final class ChunkBytes {
   /** A longer alert is sent from where it lies, whatever lies beside it. */
   public static final int LONG_BYTES = 16 << 10;
 
-  /** Four times what a row takes on the heap, so that short alerts cannot fill that. */
-  private static final long ROW_BYTES = 256;
-
   private final AlertKeys keys;
   private final AlertSchema schema;
   private final AlertBytes alerts;
@@ -64,7 +61,7 @@ public final class ChunkBytes {
 
   /** What it counts for in a cache. */
   public long weight() {
-    return 4096 + alerts.weight() + keys.size() * ROW_BYTES;
+    return new BuiltAlerts(alerts, leftOut).weight();
   }
 
   public void free() {

@@ -3,26 +3,31 @@ package skytile.publish.chunk;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.micrometer.core.instrument.Counter;
-import java.util.BitSet;
-import java.util.EnumMap;
-import java.util.Map;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
-import java.util.function.Predicate;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
-import skytile.alert.Recipe;
+import org.jspecify.annotations.Nullable;
+import skytile.limit.Limiter;
+import skytile.limit.StreamLimits;
 import skytile.owner.AlertKeys;
 import skytile.owner.BuiltAlerts;
 import skytile.owner.Heads;
 import skytile.owner.TileOwners;
+import skytile.publish.chunk.SheetBlocks.Purchase;
+import skytile.publish.chunk.SheetBlocks.Share;
 import skytile.publish.sheet.Sheet;
 import skytile.publish.sheet.Sheets;
 import skytile.spool.HistorySpool;
+import skytile.spool.SpooledBlock;
+import skytile.world.Futures;
 import skytile.world.World;
 
 /** Turns rows of a sheet into the bytes that are sent. Any thread may use it. */
@@ -33,6 +38,11 @@ public final class ChunkMaker {
   /** Histories of this mean length cost as much to keep as to read again with their neighbours. */
   private static final int SHORT_BYTES = 4 << 10;
 
+  /** A call searches every run of each shard that it touches, so a crowd's blocks share calls. */
+  private static final int MOST_BLOCKS_A_CALL = 6;
+
+  private static final int LEAST_CALLS = 2;
+
   /** Histories of this mean length cost little more for being scattered. */
   private static final int LONG_BYTES = 16 << 10;
 
@@ -40,46 +50,37 @@ public final class ChunkMaker {
 
   private final TileOwners owners;
   private final Sheets sheets;
+  private final HistorySpool spool;
+  private final BooleanSupplier hasLiveFilters;
   private final Executor helpers;
-  private final Function<Sheet.Key, Optional<AlertKeys>> storedKeys;
-  private final Function<Sheet.Key, Optional<int[]>> soleHits;
-  private final Predicate<Boolean> hasFiltersNear;
-  private final BooleanSupplier isWholeStreamLate;
-  private final SheetAccounts onTimeAccounts = new SheetAccounts();
-  private final SheetAccounts lateAccounts = new SheetAccounts();
-  private final Map<Timeliness, SpooledAlerts> spooled = new EnumMap<>(Timeliness.class);
-  private final Counter liveBytes = Sheets.builtBytes(true);
-  private final Counter lateBytes = Sheets.builtBytes(false);
+  private final Function<Sheet.Key, @Nullable KnownSheet> stored;
+  private final SheetBlocks blocks;
+  private final Lane live;
+  private final Lane behind;
 
   /**
    * Makes one.
    *
-   * @param storedKeys gives all of a sheet's keys, which may outlast it
-   * @param soleHits gives the rows that the filters pass, if live streams want no other histories
-   * @param hasFiltersNear is told whether a stream is live, and says whether filters may follow it
-   * @param isWholeStreamLate says whether one will want whatever the filters read now
+   * @param taken gives the rows whose histories live streams will take
    */
   public ChunkMaker(
       World world,
       TileOwners owners,
       Sheets sheets,
-      Function<Sheet.Key, Optional<AlertKeys>> storedKeys,
-      Function<Sheet.Key, Optional<int[]>> soleHits,
-      Predicate<Boolean> hasFiltersNear,
-      BooleanSupplier isWholeStreamLate,
+      Function<Sheet.Key, @Nullable KnownSheet> stored,
+      Function<KnownSheet, IntPredicate> taken,
+      BooleanSupplier hasLiveFilters,
       HistorySpool spool,
-      int chunkBytes) {
+      StreamLimits limits) {
     this.owners = owners;
     this.sheets = sheets;
+    this.spool = spool;
+    this.hasLiveFilters = hasLiveFilters;
     helpers = world.senders().forMany();
-    this.storedKeys = storedKeys;
-    this.soleHits = soleHits;
-    this.hasFiltersNear = hasFiltersNear;
-    this.isWholeStreamLate = isWholeStreamLate;
-    for (Timeliness each : Timeliness.values()) {
-      Executor pool = each.isLive() ? world.delivery() : world.queries();
-      spooled.put(each, new SpooledAlerts(owners, spool, chunkBytes, each, pool));
-    }
+    this.stored = stored;
+    blocks = new SheetBlocks(taken);
+    live = new Lane(true, world.delivery(), limits.live());
+    behind = new Lane(false, world.queries(), limits.replay());
   }
 
   /**
@@ -96,94 +97,161 @@ public final class ChunkMaker {
       AlertKeys keys,
       Timeliness timeliness,
       int crowd) {
+    Lane lane = timeliness.isLive() ? live : behind;
     return completedFuture(rows)
         .thenComposeAsync(
-            _ -> makeNow(sheet, history, rows, keys, timeliness, crowd),
-            rows.length <= FEW_ROWS ? Runnable::run : helpers);
+            _ ->
+                history
+                    ? lane.whole(sheet, rows, keys, timeliness, crowd)
+                    : lane.heads(sheet, rows, keys, crowd >= LEAST_CROWD).thenApply(Heads::light),
+            rows.length <= FEW_ROWS ? Runnable::run : helpers)
+        .thenApply(
+            alerts -> {
+              lane.builtBytes.increment((double) alerts.bytes().length(0, keys.size()));
+              return new ChunkBytes(keys, sheet.span().recipe().schema(), alerts);
+            });
   }
 
-  private CompletableFuture<ChunkBytes> makeNow(
-      Sheet.Key sheet,
-      boolean history,
-      int[] rows,
-      AlertKeys keys,
-      Timeliness timeliness,
-      int crowd) {
-    boolean isLive = timeliness.isLive();
-    Recipe recipe = sheet.span().recipe();
-    Supplier<CompletableFuture<BuiltAlerts>> fromHeads =
-        () ->
-            heads(sheet, rows, keys, isLive, crowd)
-                .thenCompose(
-                    heads ->
-                        history
-                            ? whole(sheet, rows, heads, timeliness, crowd)
-                            : completedFuture(heads.light()));
-    boolean areNeighbours = rows.length > FEW_ROWS && rows[rows.length - 1] - rows[0] < rows.length;
-    CompletableFuture<BuiltAlerts> built =
-        history && isLive && areNeighbours && !hasFiltersNear.test(true)
-            ? owners.wholeIfWalked(keys, recipe, fromHeads)
-            : fromHeads.get();
-    return built.thenApply(
-        alerts -> {
-          (isLive ? liveBytes : lateBytes)
-              .increment((double) alerts.bytes().length(0, keys.size()));
-          return new ChunkBytes(keys, recipe.schema(), alerts);
-        });
+  /** Whether some of a sheet's alerts were written for late readers. */
+  public boolean hasFiled(Sheet.Key sheet) {
+    return blocks.hasFiled(sheet);
   }
 
-  private CompletableFuture<BuiltAlerts> whole(
-      Sheet.Key sheet, int[] rows, Heads heads, Timeliness timeliness, int crowd) {
-    boolean isRun = rows[rows.length - 1] - rows[0] < rows.length;
-    boolean areNeighbours = rows.length > FEW_ROWS && isRun;
-    boolean isWanted = !isRun && timeliness.isLive() && isWholeStreamLate.getAsBoolean();
-    boolean keeps =
-        !areNeighbours
-            || heads.keys().allCurveBytes() > (long) SHORT_BYTES * heads.size()
-            || hasFiltersNear.test(timeliness.isLive());
-    return spooled(timeliness)
-        .whole(
-            heads, keeps, isWanted, lacking -> fillIfDue(sheet, rows, lacking, timeliness, crowd));
-  }
+  /** The work for live streams, or that for the others. */
+  private final class Lane {
+    final boolean isLive;
 
-  /** A few scattered rows cost a reading of all their sheet's pages, which a crowd should share. */
-  private CompletableFuture<Heads> heads(
-      Sheet.Key key, int[] rows, AlertKeys keys, boolean isLive, int crowd) {
-    return sheets
-        .find(key, true)
-        .map(CompletableFuture::completedFuture)
-        .or(
-            () ->
-                storedKeys
-                    .apply(key)
-                    .filter(_ -> crowd >= LEAST_CROWD)
-                    .map(all -> sheets.loadAgain(key, all, isLive)))
-        .map(sheet -> sheet.thenApply(it -> it.heads().select(rows)))
-        .orElseGet(() -> owners.heads(keys, key.span().recipe(), isLive));
-  }
+    /** It may wait for the disk. */
+    final Executor pool;
 
-  private CompletableFuture<?> fillIfDue(
-      Sheet.Key key, int[] rows, BitSet lacking, Timeliness timeliness, int crowd) {
-    AlertKeys all = storedKeys.apply(key).orElse(null);
-    // What was spent on time must not make a lone replay write files.
-    SheetAccounts accounts = timeliness == Timeliness.ON_TIME ? onTimeAccounts : lateAccounts;
-    if (all == null
-        || !accounts.charge(key, all.size(), rows, lacking, crowd)
-        || all.allCurveBytes() > (long) LONG_BYTES * all.size()) {
-      return completedFuture(null);
+    final SpooledAlerts histories;
+    final Counter builtBytes;
+    final Limiter purchases;
+
+    Lane(boolean isLive, Executor pool, StreamLimits.Budget budget) {
+      purchases =
+          new Limiter("chunks for the spool", Math.max(MOST_BLOCKS_A_CALL, budget.fetches()));
+      this.isLive = isLive;
+      this.pool = pool;
+      histories = new SpooledAlerts(owners, spool, isLive, pool);
+      builtBytes = Sheets.builtBytes(isLive);
     }
-    // A whole sheet is several times what the filters want of a crowded exposure.
-    int[] wanted =
-        (timeliness == Timeliness.ON_TIME ? soleHits.apply(key) : Optional.<int[]>empty())
-            .orElseGet(() -> IntStream.range(0, all.size()).toArray());
-    if (wanted.length == 0) {
-      return completedFuture(null);
-    }
-    return heads(key, wanted, all.select(wanted), timeliness.isLive(), 1)
-        .thenAccept(spooled(timeliness)::fill);
-  }
 
-  private SpooledAlerts spooled(Timeliness timeliness) {
-    return Objects.requireNonNull(spooled.get(timeliness));
+    /** Takes what blocks have, and joins the heads of the rest to their histories. */
+    CompletableFuture<BuiltAlerts> whole(
+        Sheet.Key sheet, int[] rows, AlertKeys keys, Timeliness timeliness, int crowd) {
+      Function<int[], CompletableFuture<BuiltAlerts>> join =
+          indexes -> {
+            int[] some = IntStream.of(indexes).map(at -> rows[at]).toArray();
+            return join(sheet, some, keys.select(indexes), crowd >= LEAST_CROWD);
+          };
+      KnownSheet known = stored.apply(sheet);
+      if (known != null && known.meanCurveBytes() > LONG_BYTES) {
+        return join(sheet, rows, keys, crowd >= LEAST_CROWD);
+      }
+      List<Share> shares = blocks.plan(sheet, known, rows, timeliness, crowd);
+      return completedFuture(shares)
+          .thenComposeAsync(
+              _ -> {
+                // A block that is on its way is read as it comes, before it can be pushed out.
+                List<CompletableFuture<ChunkPart>> parts = shares.stream().map(this::read).toList();
+                List<Share> fresh = shares.stream().filter(Share::isNew).toList();
+                int together = Math.clamp(fresh.size() / LEAST_CALLS, 1, MOST_BLOCKS_A_CALL);
+                fresh.stream()
+                    .gather(Gatherers.windowFixed(together))
+                    .forEach(it -> buy(it, sheet, Objects.requireNonNull(known)));
+                return ChunkPart.complete(rows.length, parts, join);
+              },
+              shares.stream().anyMatch(it -> it.of().isInFile()) ? pool : Runnable::run);
+    }
+
+    private CompletableFuture<ChunkPart> read(Share share) {
+      CompletableFuture<ChunkPart> part =
+          share
+              .of()
+              .block()
+              .thenApply(
+                  block -> {
+                    spool.touch(block);
+                    return ChunkPart.of(share.indexes(), block.read(share.places()));
+                  });
+      // A block may fail for a shard that has none of these rows.
+      return isJustTheBlock(share) ? part : part.exceptionally(_ -> ChunkPart.none());
+    }
+
+    /** Such a block is its stream's chunk, whose queue has bounded it already. */
+    private static boolean isJustTheBlock(Share share) {
+      return share.isNew() && share.places().length == share.of().end() - share.of().first();
+    }
+
+    private void buy(List<Share> shares, Sheet.Key sheet, KnownSheet known) {
+      List<Purchase> all = shares.stream().map(Share::of).toList();
+      int[] rows = all.stream().flatMapToInt(Purchase::rows).toArray();
+      Supplier<CompletableFuture<Void>> job =
+          () ->
+              join(sheet, rows, known.keys().select(rows), true)
+                  .thenAccept(built -> keep(all, built, known.keys()));
+      Futures.listen(
+          all.size() == 1 && isJustTheBlock(shares.getFirst())
+              ? Futures.attempt(job)
+              : purchases.run(all.size(), 0, pool, job),
+          _ -> {},
+          why -> all.forEach(it -> it.block().completeExceptionally(why)));
+    }
+
+    /** Each block gets memory of its own, so that it can leave alone. */
+    private void keep(List<Purchase> all, BuiltAlerts built, AlertKeys keys) {
+      int from = 0;
+      for (Purchase one : all) {
+        int[] places = IntStream.range(from, from + (int) one.rows().count()).toArray();
+        from += places.length;
+        BuiltAlerts own = all.size() == 1 ? built : built.copy(places);
+        var block = new SpooledBlock(own, keys.exposureId(one.end() - 1), one.isWanted());
+        one.block().complete(block);
+        spool.add(block);
+      }
+      if (all.size() > 1) {
+        built.bytes().release();
+      }
+    }
+
+    private CompletableFuture<BuiltAlerts> join(
+        Sheet.Key sheet, int[] rows, AlertKeys keys, boolean sharesSheet) {
+      boolean areNeighbours =
+          rows.length > FEW_ROWS && rows[rows.length - 1] - rows[0] < rows.length;
+      Supplier<CompletableFuture<BuiltAlerts>> fromHeads =
+          () ->
+              heads(sheet, rows, keys, sharesSheet)
+                  .thenCompose(it -> histories.whole(it, !areNeighbours || isWorthKeeping(it)));
+      // Filters may have brought some of the histories into the spool already.
+      return isLive && areNeighbours && !hasLiveFilters.getAsBoolean()
+          ? owners.wholeIfWalked(keys, sheet.span().recipe(), fromHeads)
+          : fromHeads.get();
+    }
+
+    /** Of neighbours' histories, whose block serves all who come for the same alerts. */
+    private boolean isWorthKeeping(Heads heads) {
+      long meanBytes = heads.keys().allCurveBytes() / heads.size();
+      return meanBytes > LONG_BYTES
+          || (meanBytes > SHORT_BYTES
+              && (spool.hasRoomToSpare() || HistorySpool.areStaredAt(heads)));
+    }
+
+    /**
+     * A few scattered rows cost a reading of all their sheet's pages.
+     *
+     * @param sharesSheet whether enough of its other rows will be wanted to have it loaded again
+     */
+    CompletableFuture<Heads> heads(Sheet.Key key, int[] rows, AlertKeys keys, boolean sharesSheet) {
+      return sheets
+          .find(key, true)
+          .map(CompletableFuture::completedFuture)
+          .or(
+              () ->
+                  Optional.ofNullable(sharesSheet ? stored.apply(key) : null)
+                      .map(known -> sheets.loadAgain(key, known.keys(), isLive)))
+          .map(sheet -> sheet.thenApply(it -> it.heads().select(rows)))
+          .orElseGet(() -> owners.heads(keys, key.span().recipe(), isLive));
+    }
   }
 }

@@ -2,13 +2,10 @@ package skytile.publish.sheet;
 
 import java.util.HashMap;
 import java.util.HexFormat;
-import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.SequencedSet;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 import skytile.exposure.ContentHash;
 import skytile.filter.Screen;
 import skytile.publish.range.StreamRange;
@@ -33,7 +30,9 @@ public final class Screens {
     }
   }
 
-  private final Map<String, SequencedSet<Use>> uses = new HashMap<>();
+  private record Held(Screen screen, int holds) {}
+
+  private final Map<String, Held> byName = new HashMap<>();
 
   /** How many streams that are on their way to the present are at each exposure. */
   private final NavigableMap<Long, Integer> returning = new TreeMap<>();
@@ -46,13 +45,13 @@ public final class Screens {
     /** Streams within so many ids are near it. Ids may have gaps. */
     private final long nearIds;
 
-    private @Nullable Screen screen;
+    private final Runnable release;
     private long position;
     private volatile boolean isBehind = true;
 
     private Use(Named named, StreamRange range, boolean isReplay) {
       name = named.name;
-      screen = named.screen;
+      release = hold(named);
       isReturning = !isReplay || range.until() > range.lastPublished();
       position = range.ahead().getFirst();
       nearIds = Math.max(StreamRange.REPLAY_EXPOSURES, range.ahead().getLast() - position);
@@ -102,11 +101,8 @@ public final class Screens {
 
     /** Called once. */
     public void end() {
-      synchronized (Screens.this) {
-        caughtUp();
-        screen = null;
-        uses.computeIfPresent(name, (_, all) -> all.remove(this) && all.isEmpty() ? null : all);
-      }
+      caughtUp();
+      release.run();
     }
   }
 
@@ -116,14 +112,26 @@ public final class Screens {
       return Optional.empty();
     }
     Use use = new Use(screen, range, isReplay);
-    uses.computeIfAbsent(use.name, _ -> new LinkedHashSet<>()).add(use);
     use.count(1);
     return Optional.of(use);
   }
 
+  /** Makes a screen known by its name, and gives what undoes that. */
+  public synchronized Runnable hold(Named named) {
+    byName.merge(
+        named.name, new Held(named.screen, 1), (old, _) -> new Held(old.screen, old.holds + 1));
+    String name = named.name;
+    return () -> release(name);
+  }
+
+  private synchronized void release(String name) {
+    byName.computeIfPresent(
+        name, (_, it) -> it.holds > 1 ? new Held(it.screen, it.holds - 1) : null);
+  }
+
   public synchronized Screen named(String name) {
-    return Optional.ofNullable(uses.get(name))
-        .map(all -> all.getFirst().screen)
+    return Optional.ofNullable(byName.get(name))
+        .map(Held::screen)
         .orElseThrow(() -> new Unavailable("its subscribers have left"));
   }
 

@@ -40,6 +40,7 @@ public final class Sheets {
   /** A cache holds at least this many, so that those loaded ahead do not push out the next. */
   private static final int LEAST_SHEETS = 16;
 
+  private static final int PACKED_ROW_BYTES = 256;
   private static final int FULL_ROW_BYTES = 512;
   private static final int LEAST_ROWS = 1024;
   private static final int MOST_ROWS = 16_384;
@@ -84,7 +85,7 @@ public final class Sheets {
     nanoTime = world.loop()::nanoTime;
     long sheetBytes = limits.replay().sheetCacheBytes() / LEAST_SHEETS;
     int leastRows = Math.min(LEAST_ROWS, limits.chunkBytes() / Sheet.KEY_BYTES);
-    sheetRows = Math.clamp(sheetBytes / FULL_ROW_BYTES, leastRows, MOST_ROWS);
+    sheetRows = Math.clamp(sheetBytes / PACKED_ROW_BYTES, leastRows, MOST_ROWS);
     mostScreened =
         Math.clamp(limits.replay().keyBytes() / Sheet.KEY_BYTES / LEAST_SCREENED, 1, MOST_SCREENED);
     live = new Lane(true, limits.live());

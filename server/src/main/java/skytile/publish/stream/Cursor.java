@@ -149,17 +149,9 @@ final class Cursor {
       finder.rest();
       step(); // If it was waiting for an order, it must now wait for room.
     }
-    boolean isPrompt = subscriber.room().isDone() && windowBytes >= streams.chunkBytes();
-    if (isPrompt && takesEveryHistory() && stream.lag().compareTo(Streams.LATE) > 0) {
-      streams.noteWholeStreamIsLate();
-    }
     if (++ticks % TICKS_A_HEARTBEAT == 0) {
       subscriber.heartbeat();
     }
-  }
-
-  private boolean takesEveryHistory() {
-    return !isFiltered && stream.selection().history() && !stream.isReplay() && lastOrder != null;
   }
 
   /** Has it look again whether it can go on. Any thread may call it. */

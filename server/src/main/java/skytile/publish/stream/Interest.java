@@ -23,6 +23,13 @@ interface Interest {
   /** The name of the screen with which the replicas may list the past for it. */
   Optional<String> screen();
 
+  /**
+   * The same for a span whose hits have gone, if too few others want it to have it sifted again.
+   */
+  default Optional<String> screenInPlaceOf(ListedSpan lost) {
+    return Optional.empty();
+  }
+
   Sheets.Asker asker(Requester walk);
 
   /** The one filter whose hits it wants, if that is in the node's index. */

@@ -10,6 +10,9 @@ final class ListedSpan {
   private final Span span;
   private volatile @Nullable Outline outline;
 
+  /** Whether its first sheet has ever been. */
+  volatile boolean wasSifted;
+
   /**
    * Makes one that has no outline yet.
    *

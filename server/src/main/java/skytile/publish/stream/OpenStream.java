@@ -10,6 +10,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import skytile.filter.Screen;
 import skytile.limit.Holder;
 import skytile.limit.Origin;
 import skytile.limit.ReadQueue;
@@ -47,6 +48,7 @@ public final class OpenStream {
   private final long openedNanos;
   private volatile long completeThrough;
   private volatile @Nullable Cursor cursor;
+  private Optional<String> heldScreen = Optional.empty();
 
   /** Whether {@link Scopes} counts it. */
   private volatile boolean countsAsLive;
@@ -73,8 +75,7 @@ public final class OpenStream {
     screen =
         named.filter(_ -> !isLive()).flatMap(it -> streams.screens().use(it, start, isReplay()));
     screen.ifPresent(use -> whenStopped(use::end));
-    streams.scopes().countOpen(selection, 1);
-    whenStopped(() -> streams.scopes().countOpen(selection, -1));
+    streams.positions().add(this);
     whenStopped(() -> countAsLive(false));
     countAsLive(isLive());
   }
@@ -158,6 +159,16 @@ public final class OpenStream {
   /** The name of its screen, if it began behind, and has not yet been live. */
   Optional<String> screen() {
     return screen.flatMap(Screens.Use::name);
+  }
+
+  /** The name of its screen, which is then known until it stops. Only its own steps may ask. */
+  Optional<String> holdScreen() {
+    if (heldScreen.isEmpty()) {
+      var named = selection.filter().flatMap(Screen::of).map(Screens.Named::new);
+      named.map(streams.screens()::hold).ifPresent(this::whenStopped);
+      heldScreen = named.map(Screens.Named::name);
+    }
+    return heldScreen;
   }
 
   /** Stops the stream. Any thread may call it, and more than once. */

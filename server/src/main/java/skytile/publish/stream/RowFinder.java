@@ -189,6 +189,11 @@ final class RowFinder implements Interest {
   }
 
   @Override
+  public Optional<String> screenInPlaceOf(ListedSpan lost) {
+    return streams.positions().hasCrowd(lost.lastId()) ? Optional.empty() : stream.holdScreen();
+  }
+
+  @Override
   public Sheets.Asker asker(Requester requester) {
     return new Sheets.Asker(requester, stream.origin(), stream.isLive(), stream.isReplay());
   }
@@ -243,7 +248,7 @@ final class RowFinder implements Interest {
       return false;
     }
     ListedSpan next = streams.spans().at(position.exposureId());
-    return (next == null || !walk.isStored(next, this::isServedBy))
+    return (next == null || !(walk.isStored(next, this::isServedBy) || walk.hasLostHits(next)))
         && scope().equals(ListScope.ALL);
   }
 
@@ -285,7 +290,7 @@ final class RowFinder implements Interest {
             : Arrays.stream(passing).filter(row -> part.holds(keys.objectIds()[row])).toArray();
     long until = stream.start().until();
     int count = Bisection.first(rows.length, index -> keys.exposureId(rows[index]) > until);
-    int[] cuts = hits.cuts(rows, stream.selection().history(), streams.chunkBytes());
+    int[] cuts = hits.cuts(rows, stream.selection().history());
     return new TakenRows(stop.listed(), hits, rows, count, cuts, position, end);
   }
 

@@ -1,11 +1,14 @@
 package skytile.publish.stream;
 
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
 import skytile.owner.ListScope;
 import skytile.owner.StreamPart;
+import skytile.publish.chunk.KnownSheet;
 import skytile.publish.range.Selection;
 import skytile.save.access.LedgerClient;
 
@@ -17,11 +20,13 @@ final class Scopes {
   /** With more parts than this on a node, one listing for all is cheaper than one for each. */
   private static final int MOST_PARTS = 16;
 
+  /** Of histories. */
+  private record Taker(StreamPart part, boolean isFiltered) {}
+
   private final LedgerClient ledger;
   private final Map<StreamPart, Integer> liveParts = new HashMap<>();
-  private int openFilters;
+  private final Map<Taker, Integer> liveTakers = new HashMap<>();
   private int liveFilters;
-  private int liveWithEveryHistory;
 
   /** That of the survey's first exposure; 0 until it is known. */
   private volatile int firstRecipe;
@@ -35,7 +40,9 @@ final class Scopes {
     liveParts.merge(selection.share(), change, Integer::sum);
     liveParts.remove(selection.share(), 0);
     liveFilters += selection.filter().isPresent() ? change : 0;
-    liveWithEveryHistory += selection.filter().isEmpty() && selection.history() ? change : 0;
+    Taker taker = new Taker(selection.share(), selection.filter().isPresent());
+    liveTakers.merge(taker, selection.history() ? change : 0, Integer::sum);
+    liveTakers.remove(taker, 0);
   }
 
   /** Whether {@link #inSurvey} can tell which objects a part has. */
@@ -57,19 +64,29 @@ final class Scopes {
     return isLive && isAllListed ? ListScope.ALL : new ListScope(part, patch);
   }
 
-  /** Whether a live stream takes all histories, at least of its part. */
-  synchronized boolean hasLiveWithEveryHistory() {
-    return liveWithEveryHistory > 0;
-  }
-
-  /** Notes that a stream has been opened, with 1, or has stopped, with -1. */
-  synchronized void countOpen(Selection selection, int change) {
-    openFilters += selection.filter().isPresent() ? change : 0;
-  }
-
-  /** Whether filters may soon want what is read for a stream that is live, or one that is not. */
-  synchronized boolean hasFiltersNear(boolean isLive) {
-    return openFilters > (isLive ? 0 : liveFilters);
+  /** The rows of a sheet whose histories live streams will take, as far as that is known. */
+  IntPredicate takenOf(KnownSheet sheet) {
+    List<Taker> takers;
+    synchronized (this) {
+      takers =
+          liveTakers.keySet().stream()
+              .map(it -> new Taker(inSurvey(it.part), it.isFiltered))
+              .toList();
+    }
+    boolean isAnyUnfiltered = takers.stream().anyMatch(it -> !it.isFiltered);
+    BitSet passed = sheet.passed();
+    long[] objectIds = sheet.keys().objectIds();
+    return row -> {
+      if (takers.size() > MOST_PARTS) {
+        return passed.get(row) || isAnyUnfiltered;
+      }
+      for (Taker taker : takers) {
+        if ((!taker.isFiltered || passed.get(row)) && taker.part.holds(objectIds[row])) {
+          return true;
+        }
+      }
+      return false;
+    };
   }
 
   synchronized boolean hasLiveFilters() {

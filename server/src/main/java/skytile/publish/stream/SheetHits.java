@@ -4,20 +4,21 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.BitSet;
 import java.util.Map;
-import java.util.Optional;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import skytile.filter.FilterIndex;
 import skytile.filter.Sifted;
 import skytile.owner.AlertKeys;
+import skytile.publish.chunk.KnownSheet;
 import skytile.publish.sheet.Sheet;
 
 /**
  * All that a reader needs of a sheet to order its alerts: the keys, and the rows that each filter
  * passes. It is far smaller than the sheet's heads, and outlasts them. Any thread may use it.
  */
-final class SheetHits {
+final class SheetHits implements KnownSheet {
   private static final int FIXED_BYTES = 1024;
   private static final int SCAN_BYTES = 96;
 
@@ -35,24 +36,42 @@ final class SheetHits {
   private final Sheet.Key key;
   private final AlertKeys keys;
   private final int[] allRows;
+  private final int chunkBytes;
+  private final int[] blocks;
+  private final long meanCurveBytes;
 
   /** What filters have found alone, by their entry in the index or by {@link Stretch}. */
   private final Map<Object, BitSet> scanned = new ConcurrentHashMap<>();
 
   private volatile @Nullable Sifted sifted;
+  private volatile @Nullable BitSet passed;
 
-  SheetHits(Sheet.Key key, AlertKeys keys) {
+  SheetHits(Sheet.Key key, AlertKeys keys, int chunkBytes) {
+    this.chunkBytes = chunkBytes;
     this.key = key;
     this.keys = keys;
     allRows = IntStream.range(0, keys.size()).toArray();
+    blocks = cuts(allRows, true);
+    meanCurveBytes = keys.allCurveBytes() / Math.max(1, keys.size());
   }
 
   Sheet.Key key() {
     return key;
   }
 
-  AlertKeys keys() {
+  @Override
+  public AlertKeys keys() {
     return keys;
+  }
+
+  @Override
+  public int[] blocks() {
+    return blocks;
+  }
+
+  @Override
+  public long meanCurveBytes() {
+    return meanCurveBytes;
   }
 
   /** Nobody may change them. */
@@ -64,7 +83,7 @@ final class SheetHits {
    * Cuts some of its rows into the chunks that all who take just those share. Gives the index at
    * which each begins, and then their number; or nothing, if they are too few to be worth sharing.
    */
-  int[] cuts(int[] rows, boolean history, int chunkBytes) {
+  int[] cuts(int[] rows, boolean history) {
     IntArrayList cuts = IntArrayList.of(0);
     long bytes = 0;
     for (int end = 1; end <= rows.length; end++) {
@@ -117,9 +136,19 @@ final class SheetHits {
     return own == null ? rows : own.stream().toArray();
   }
 
-  /** The rows that the sift found for any filter, rising. */
-  Optional<int[]> passed() {
-    return Optional.ofNullable(sifted).map(it -> it.union().stream().toArray());
+  @Override
+  public BitSet passed() {
+    Sifted known = sifted;
+    if (passed == null && known != null) {
+      passed = known.union();
+    }
+    return Objects.requireNonNullElseGet(passed, BitSet::new);
+  }
+
+  @Override
+  public int passingFilters() {
+    Sifted known = sifted;
+    return known == null ? 0 : known.rows().size();
   }
 
   /** True only if the sift has shown that the filter passes nothing. */
@@ -132,6 +161,7 @@ final class SheetHits {
   long keep(Sifted found) {
     Sifted before = sifted;
     sifted = found;
+    passed = null;
     return found.heapBytes() - (before == null ? 0 : before.heapBytes());
   }
 

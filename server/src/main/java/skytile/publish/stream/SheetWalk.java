@@ -181,9 +181,17 @@ final class SheetWalk implements Requester {
   /** Null if the ledger must be asked first. */
   private @Nullable ListedSpan spanAt(long exposureId, Interest wanted) {
     ListScope scope = wanted.scope();
-    Optional<String> screen = wanted.screen();
     boolean listsAll = scope.equals(ListScope.ALL);
     ListedSpan shared = range.isByIds() ? streams.spans().at(exposureId) : null;
+    Optional<String> screen =
+        wanted
+            .screen()
+            .or(
+                () ->
+                    Optional.ofNullable(shared)
+                        .filter(this::hasLostHits)
+                        .flatMap(wanted::screenInPlaceOf))
+            .filter(_ -> !streams.hasFiled(exposureId));
     // A screen costs a replay far less than sheets whose hits are not yet those of its filter.
     Predicate<SheetHits> isOfUse = wanted.asker(this).isReplay() ? wanted::isServedBy : _ -> true;
     if (shared != null && ((listsAll && screen.isEmpty()) || isStored(shared, isOfUse))) {
@@ -195,7 +203,19 @@ final class SheetWalk implements Requester {
     }
     Recipe recipe = streams.recipes().find(rest.getFirst().exposure()).orElseThrow();
     Span plain = Span.first(rest, recipe, range, wanted::reaches, scope);
-    Span span = strides.widen(plain, rest, screen, range, wanted::reaches, streams.lastPublished());
+    // A screen's rows are no shared sheet's, so their histories would come from the store.
+    List<DecidedExposure> unfiled =
+        screen.isEmpty()
+            ? rest
+            : rest.stream().takeWhile(it -> !streams.hasFiled(it.id())).toList();
+    Span span =
+        strides.widen(
+            plain,
+            unfiled.isEmpty() ? rest : unfiled,
+            screen,
+            range,
+            wanted::reaches,
+            streams.lastPublished());
     // A replay is quick, and would push out the spans of everybody else.
     boolean isShared =
         listsAll
@@ -208,6 +228,10 @@ final class SheetWalk implements Requester {
       return made;
     }
     return new ListedSpan(exposureId, made == null ? span : made.span());
+  }
+
+  boolean hasLostHits(ListedSpan listed) {
+    return listed.wasSifted && !isStored(listed, _ -> true);
   }
 
   /** Whether a span is empty, or begins with a sheet whose hits are stored and pass a test. */
@@ -264,6 +288,9 @@ final class SheetWalk implements Requester {
           SheetHits hits = stored.of(outline.key(index), sheet);
           if (sheet.hasHeads() && outline.span().isCommon() && !asker.isReplay()) {
             stored.sift(hits, sheet, filter);
+            if (index == 0) {
+              listed.wasSifted = true;
+            }
           }
           return new Stop(listed, outline, index, hits, sheet);
         });

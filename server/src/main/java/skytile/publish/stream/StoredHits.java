@@ -3,7 +3,6 @@ package skytile.publish.stream;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -11,7 +10,6 @@ import org.jspecify.annotations.Nullable;
 import skytile.filter.Filter;
 import skytile.filter.FilterIndex;
 import skytile.filter.Sieve;
-import skytile.owner.AlertKeys;
 import skytile.publish.sheet.Sheet;
 import skytile.world.Disposable;
 
@@ -53,13 +51,15 @@ final class StoredHits {
   private final Supplier<Contents> contents = new Disposable<>(Contents::new);
   private final BooleanSupplier mayReadPrevious;
   private final long mostBytes;
+  private final int chunkBytes;
 
   /**
    * Makes an empty one.
    *
    * @param mayReadPrevious whether filters may name the previous detections yet
    */
-  StoredHits(BooleanSupplier mayReadPrevious, long mostBytes) {
+  StoredHits(BooleanSupplier mayReadPrevious, long mostBytes, int chunkBytes) {
+    this.chunkBytes = chunkBytes;
     this.mayReadPrevious = mayReadPrevious;
     this.mostBytes = mostBytes;
   }
@@ -77,19 +77,10 @@ final class StoredHits {
     return kept == null ? null : kept.hits;
   }
 
-  Optional<AlertKeys> keysOf(Sheet.Key key) {
-    return Optional.ofNullable(find(key)).map(SheetHits::keys);
-  }
-
-  /** The rows that any filter is known to pass, rising. Empty if the sheet has not been sifted. */
-  Optional<int[]> passedOf(Sheet.Key key) {
-    return Optional.ofNullable(find(key)).flatMap(SheetHits::passed);
-  }
-
   /** Those of a sheet, which are empty if none were stored. */
   SheetHits of(Sheet.Key key, Sheet sheet) {
     SheetHits known = find(key);
-    return known != null ? known : add(new SheetHits(key, sheet.keys()));
+    return known != null ? known : add(new SheetHits(key, sheet.keys(), chunkBytes));
   }
 
   /** Whether nobody has come to these hits before. */

@@ -25,6 +25,7 @@ import skytile.publish.chunk.KnownWithdrawals;
 import skytile.publish.chunk.LongHistories;
 import skytile.publish.chunk.Timeliness;
 import skytile.publish.range.Selection;
+import skytile.publish.sheet.Outline;
 import skytile.publish.sheet.Recipes;
 import skytile.publish.sheet.Screens;
 import skytile.publish.sheet.Sheet;
@@ -32,6 +33,7 @@ import skytile.publish.sheet.Sheets;
 import skytile.save.access.LedgerClient;
 import skytile.save.ledger.Outlook;
 import skytile.spool.HistorySpool;
+import skytile.spool.SpoolFiles;
 import skytile.world.Futures;
 import skytile.world.Scheduler;
 import skytile.world.SharedPool;
@@ -44,7 +46,7 @@ import skytile.world.World;
  * {@link ChunkQueue}. No stream ever waits for another. Any thread may use it.
  */
 public final class Streams implements AutoCloseable {
-  static final Duration LATE = Duration.ofSeconds(5);
+  private static final Duration LATE = Duration.ofSeconds(5);
 
   private final Counter deliveredBytes =
       Counter.builder("skytile.stream.delivered.bytes")
@@ -56,6 +58,7 @@ public final class Streams implements AutoCloseable {
   private final LedgerClient ledger;
   private final LiveWaits waits;
   private final TileOwners owners;
+  private final ReaderPositions positions = new ReaderPositions();
   private final HistorySpool spool;
   private final StreamSlots slots;
   private final StreamStarts starts;
@@ -74,16 +77,16 @@ public final class Streams implements AutoCloseable {
   private final ChunkQueue behind;
   private final LongHistories liveHistories;
   private final LongHistories lateHistories;
-  private volatile long keepUntilNanos;
 
   public Streams(
       World world,
       LedgerClient ledger,
       ReplicaCalls replicas,
       StreamLimits limits,
-      HistorySpool spool) {
+      SpoolFiles files) {
     this.world = world;
-    this.spool = spool;
+    spool =
+        new HistorySpool(files, limits.spoolBytes(), limits.spoolBytes() / 8, positions::demand);
     this.limits = limits;
     this.ledger = ledger;
     waits = new LiveWaits(world.loop()::nanoTime, world.delivery());
@@ -98,18 +101,19 @@ public final class Streams implements AutoCloseable {
     outlooks = new SharedReads<>(world.loop(), LedgerClient::outlook);
 
     sheets = new Sheets(world, owners, spool, scopes::hasLiveFilters, limits);
-    hits = new StoredHits(owners::knowPrevious, limits.live().sheetCacheBytes() / 2);
+    hits =
+        new StoredHits(
+            owners::knowPrevious, limits.live().sheetCacheBytes() / 2, limits.chunkBytes());
     maker =
         new ChunkMaker(
             world,
             owners,
             sheets,
-            hits::keysOf,
-            sheet -> scopes.hasLiveWithEveryHistory() ? Optional.empty() : hits.passedOf(sheet),
-            scopes::hasFiltersNear,
-            this::isWholeStreamLate,
+            hits::find,
+            scopes::takenOf,
+            scopes::hasLiveFilters,
             spool,
-            limits.chunkBytes());
+            limits);
     starts = new StreamStarts(ledger, owners, sheets, world.loop());
     // Connections hold a quarter of the live lane's memory, and the spool takes what it needs.
     long allBytes = limits.live().alertCacheBytes();
@@ -122,7 +126,6 @@ public final class Streams implements AutoCloseable {
     behind = newQueue(Timeliness.BEHIND, limits.replay()::alertCacheBytes);
     liveHistories = newLongHistories(true, limits.live());
     lateHistories = newLongHistories(false, limits.replay());
-    keepUntilNanos = world.loop().nanoTime();
     quiet = new QuietStreams(this);
   }
 
@@ -131,7 +134,7 @@ public final class Streams implements AutoCloseable {
     boolean isOnTime = timeliness == Timeliness.ON_TIME;
     return new ChunkQueue(
         (sheet, history, rows, keys, crowd) ->
-            maker.make(sheet, history, rows, keys, forTheSpool(timeliness), crowd),
+            maker.make(sheet, history, rows, keys, timeliness, crowd),
         world.senders().forMany(),
         world.loop()::nanoTime,
         isOnTime ? ReadQueue::byClient : ReadQueue::new,
@@ -265,6 +268,17 @@ public final class Streams implements AutoCloseable {
     return isPrompt ? world.senders() : world.slowSenders();
   }
 
+  /** Whether the spool's files have alerts of the shared span that an exposure lies in. */
+  boolean hasFiled(long exposureId) {
+    ListedSpan span = spans.at(exposureId);
+    Outline outline = span == null ? null : span.outline();
+    return outline != null && outline.sheets() > 0 && maker.hasFiled(outline.key(0));
+  }
+
+  ReaderPositions positions() {
+    return positions;
+  }
+
   StreamSlots slots() {
     return slots;
   }
@@ -310,20 +324,5 @@ public final class Streams implements AutoCloseable {
             && ledger.arrivals().ageOfFirstAfter(exposureId).compareTo(LATE) > 0
         ? trailing
         : onTime;
-  }
-
-  /** Notes that a stream which takes every history is late, although its reader is not slow. */
-  void noteWholeStreamIsLate() {
-    keepUntilNanos = loop().nanoTime() + LATE.toNanos();
-  }
-
-  private boolean isWholeStreamLate() {
-    return keepUntilNanos - loop().nanoTime() > 0;
-  }
-
-  /** A whole stream that is late will want every history that those on time have read. */
-  private Timeliness forTheSpool(Timeliness own) {
-    boolean isWanted = own == Timeliness.ON_TIME && isWholeStreamLate();
-    return isWanted ? Timeliness.TRAILING : own;
   }
 }

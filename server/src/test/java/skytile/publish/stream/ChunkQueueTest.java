@@ -223,7 +223,7 @@ class ChunkQueueTest {
   /** One row in so many. */
   private TakenRows taking(int step) {
     int[] rows = IntStream.range(0, ROWS).filter(row -> row % step == 0).toArray();
-    int[] cuts = sheet.cuts(rows, true, CHUNK_BYTES);
+    int[] cuts = sheet.cuts(rows, true);
     return new TakenRows(
         null, sheet, rows, rows.length, cuts, StreamPoint.startOf(1), StreamPoint.startOf(2));
   }
@@ -232,6 +232,7 @@ class ChunkQueueTest {
     int[] curveBytes = new int[ROWS];
     Arrays.fill(curveBytes, ALERT_BYTES - RECIPE.schema().maxHeadBytes());
     long[] ids = IntStream.range(0, ROWS).mapToLong(row -> Ids.alertId(1, row)).toArray();
-    return new SheetHits(new Sheet.Key(SPAN, 0, 0), new AlertKeys(ids, ids, curveBytes));
+    return new SheetHits(
+        new Sheet.Key(SPAN, 0, 0), new AlertKeys(ids, ids, curveBytes), CHUNK_BYTES);
   }
 }
