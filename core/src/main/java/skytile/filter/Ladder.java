@@ -6,7 +6,6 @@ import java.util.BitSet;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 import skytile.filter.Term.Real;
-import skytile.world.Bisection;
 
 /**
  * All thresholds on one side of one expression, in rising order, so that one search tells which of
@@ -93,7 +92,17 @@ record Ladder(Real value, int sign, double[] thresholds, int[] slots) {
     }
   }
 
+  /** Every row comes here, and a node's compiler would allocate a predicate for each. */
   private int passedBy(double height) {
-    return Bisection.first(thresholds.length, rung -> thresholds[rung] > height);
+    int low = 0;
+    for (int high = thresholds.length; low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (thresholds[middle] > height) {
+        high = middle;
+      } else {
+        low = middle + 1;
+      }
+    }
+    return low;
   }
 }

@@ -63,8 +63,11 @@ public final class Sheet {
 
   /** What filters of these fields read, for all its rows. */
   public synchronized AlertColumns columns(Set<AlertField> fields) {
-    AlertColumns known = decoded.addAll(fields) ? null : columns.get();
+    AlertColumns known = columns.get();
     if (known == null) {
+      decoded.clear();
+    }
+    if (decoded.addAll(fields) || known == null) {
       // If decoding fails, no columns are left that lack a field.
       columns.clear();
       known = heads().columns(decoded, 0, keys.size()).knownAs(identity);

@@ -43,7 +43,7 @@ public final class Sheets {
   private static final int PACKED_ROW_BYTES = 256;
   private static final int FULL_ROW_BYTES = 512;
   private static final int LEAST_ROWS = 1024;
-  private static final int MOST_ROWS = 16_384;
+  private static final int MOST_ROWS = 32_768;
 
   /** The cache holds at least this many screened listings. */
   private static final int LEAST_SCREENED = 8;
