@@ -41,6 +41,13 @@ final class ChunkQueue {
   /** A stream's own chunk has at most so many rows, which bounds the keys of those that wait. */
   private static final int MOST_OWN_ROWS = 1024;
 
+  /**
+   * A stream may hold this part of the free memory. On busy cores a chunk takes 25 ms, so one that
+   * gets a gigabyte a second needs 25 MB on its way. More would hold up others' readings of a slow
+   * store.
+   */
+  private static final int AHEAD_PART = 6;
+
   /** Has a chunk built. */
   interface Maker {
     /**
@@ -120,7 +127,8 @@ final class ChunkQueue {
 
     /** How much its stream may order ahead: less as the memory fills, so that all get a share. */
     long aheadBytes() {
-      return Math.min((long) mostOnTheirWay * chunkBytes, (budget.getAsLong() - heldBytes) / 8);
+      long freeBytes = budget.getAsLong() - heldBytes;
+      return Math.min((long) sharedLine.mostOnTheirWay * chunkBytes, freeBytes / AHEAD_PART);
     }
 
     /** Called once, in any state. */
@@ -140,10 +148,12 @@ final class ChunkQueue {
    */
   private static final class Line {
     final ReadQueue<Order> waiting;
+    final int mostOnTheirWay;
     int onTheirWay;
 
-    Line(ReadQueue<Order> waiting) {
+    Line(ReadQueue<Order> waiting, int mostOnTheirWay) {
       this.waiting = waiting;
+      this.mostOnTheirWay = mostOnTheirWay;
     }
   }
 
@@ -153,7 +163,6 @@ final class ChunkQueue {
   private final Line ownLine;
   private final Line sharedLine;
   private final LongSupplier budget;
-  private final int mostOnTheirWay;
   private final int chunkBytes;
   private final Map<SharedKey, Chunk> shared = new HashMap<>();
 
@@ -181,15 +190,15 @@ final class ChunkQueue {
       LongSupplier nanoTime,
       Supplier<ReadQueue<Order>> queues,
       LongSupplier budget,
-      int mostOnTheirWay,
+      int ownAtOnce,
+      int sharedAtOnce,
       int chunkBytes) {
     this.maker = maker;
     this.executor = executor;
     this.nanoTime = nanoTime;
-    ownLine = new Line(queues.get());
-    sharedLine = new Line(queues.get());
+    ownLine = new Line(queues.get(), ownAtOnce);
+    sharedLine = new Line(queues.get(), sharedAtOnce);
     this.budget = budget;
-    this.mostOnTheirWay = mostOnTheirWay;
     this.chunkBytes = chunkBytes;
   }
 
@@ -231,6 +240,10 @@ final class ChunkQueue {
     }
     int[] rows = Arrays.copyOfRange(taken.rows(), from, to);
     return place(newChunk(null, sheet, rows, history), 0, to - from, place, wake);
+  }
+
+  long heldBytes() {
+    return heldBytes;
   }
 
   /** Frees every chunk that no stream holds. */
@@ -287,7 +300,7 @@ final class ChunkQueue {
   }
 
   private boolean hasRoom(Line line) {
-    return line.onTheirWay < mostOnTheirWay && heldBytes < budget.getAsLong();
+    return line.onTheirWay < line.mostOnTheirWay && heldBytes < budget.getAsLong();
   }
 
   /** A line in which somebody can begin, if there is one. They take turns at the memory. */

@@ -48,6 +48,12 @@ import skytile.world.World;
 public final class Streams implements AutoCloseable {
   private static final Duration LATE = Duration.ofSeconds(5);
 
+  /**
+   * A filter's own chunk is a few rows, and spends its milliseconds waiting for threads. So those
+   * on time may have one on its way for each so many bytes of the live lane's memory.
+   */
+  private static final int BYTES_AN_OWN_CHUNK = 9 << 20;
+
   private final Counter deliveredBytes =
       Counter.builder("skytile.stream.delivered.bytes")
           .description("Bytes of alerts that this node's streams have taken, as plain Avro")
@@ -121,8 +127,12 @@ public final class Streams implements AutoCloseable {
     LongSupplier unlent = () -> Math.max(leastBytes, allBytes / 4 * 3 - spool.memoryBytes());
     loan = new Loan(world.loop(), () -> unlent.getAsLong() - leastBytes);
     LongSupplier liveBytes = () -> Math.max(leastBytes, unlent.getAsLong() - loan.bytes());
-    onTime = newQueue(Timeliness.ON_TIME, () -> liveBytes.getAsLong() * 2 / 3);
     trailing = newQueue(Timeliness.TRAILING, () -> liveBytes.getAsLong() / 3);
+    onTime =
+        newQueue(
+            Timeliness.ON_TIME,
+            () ->
+                liveBytes.getAsLong() - Math.min(trailing.heldBytes(), liveBytes.getAsLong() / 3));
     behind = newQueue(Timeliness.BEHIND, limits.replay()::alertCacheBytes);
     liveHistories = newLongHistories(true, limits.live());
     lateHistories = newLongHistories(false, limits.replay());
@@ -132,6 +142,7 @@ public final class Streams implements AutoCloseable {
   /** Late streams have few chunks on their way, so that their queue decides which those are. */
   private ChunkQueue newQueue(Timeliness timeliness, LongSupplier bytes) {
     boolean isOnTime = timeliness == Timeliness.ON_TIME;
+    int fetches = (isOnTime ? limits.live() : limits.replay()).fetches();
     return new ChunkQueue(
         (sheet, history, rows, keys, crowd) ->
             maker.make(sheet, history, rows, keys, timeliness, crowd),
@@ -139,7 +150,10 @@ public final class Streams implements AutoCloseable {
         world.loop()::nanoTime,
         isOnTime ? ReadQueue::byClient : ReadQueue::new,
         bytes,
-        (isOnTime ? limits.live() : limits.replay()).fetches(),
+        isOnTime
+            ? Math.max(fetches, (int) (limits.live().alertCacheBytes() / BYTES_AN_OWN_CHUNK))
+            : fetches,
+        fetches,
         limits.chunkBytes());
   }
 

@@ -193,6 +193,7 @@ class ChunkQueueTest {
         ReadQueue::byClient,
         () -> (long) chunks * CHUNK_BYTES,
         atOnce,
+        atOnce,
         CHUNK_BYTES);
   }
 
