@@ -13,7 +13,6 @@ import org.apache.avro.Schema;
 import org.apache.avro.io.BinaryDecoder;
 import org.apache.avro.io.DecoderFactory;
 import skytile.exposure.DetectionCodec;
-import skytile.wire.NumberArray;
 
 /** Collects Avro values of one field in Arrow's columnar layout, for one record batch. */
 final class ArrowColumn {
@@ -126,36 +125,32 @@ final class ArrowColumn {
   }
 
   private int appendDetections(int count, Source source, int from) {
-    long[] ids = new long[count];
-    double[][] doubles = new double[3][count];
-    float[][] floats = new float[2][count];
-    int[] flags = new int[count];
-    byte[] letters = new byte[count];
-    int[] letterEnds = new int[count];
-    ArrowColumn band = children[2];
-    var next = new DetectionCodec.Reader(source.array(), from, source.limit());
-    for (int at = 0; at < count && next.next(); at++) {
-      ids[at] = next.id();
-      doubles[0][at] = children[1].orNull(rows + at, next.mjd());
-      letters[at] = band.field.symbol(next.bandCode())[0];
-      letterEnds[at] = rows + at + 1;
-      doubles[1][at] = children[3].orNull(rows + at, next.ra());
-      doubles[2][at] = children[4].orNull(rows + at, next.dec());
-      floats[0][at] = (float) children[5].orNull(rows + at, next.flux());
-      floats[1][at] = (float) children[6].orNull(rows + at, next.fluxErr());
-      flags[at] = next.flags();
-    }
-    Object[] arrays = {
-      ids, doubles[0], letterEnds, doubles[1], doubles[2], floats[0], floats[1], flags
-    };
     // Room for all the entries that may follow, so that no column is copied as it grows.
     int most = (source.limit() - from) / DetectionCodec.MIN_BYTES;
-    for (int child = 0; child < arrays.length; child++) {
-      int width = NumberArray.bytes(arrays[child]) / count;
-      NumberArray.write(children[child].room(most * width), arrays[child]);
-      children[child].rows += count;
+    ArrowColumn band = children[2];
+    band.text = band.text.remaining() < most ? grown(band.text, most) : band.text;
+    ByteBuffer ids = children[0].room(most * Long.BYTES);
+    ByteBuffer mjds = children[1].room(most * Double.BYTES);
+    ByteBuffer letterEnds = band.room(most * Integer.BYTES);
+    ByteBuffer ras = children[3].room(most * Double.BYTES);
+    ByteBuffer decs = children[4].room(most * Double.BYTES);
+    ByteBuffer fluxes = children[5].room(most * Float.BYTES);
+    ByteBuffer errors = children[6].room(most * Float.BYTES);
+    ByteBuffer flags = children[7].room(most * Integer.BYTES);
+    var next = new DetectionCodec.Reader(source.array(), from, source.limit());
+    for (int row = rows; row < rows + count && next.next(); row++) {
+      ids.putLong(next.id());
+      mjds.putDouble(children[1].orNull(row, next.mjd()));
+      letterEnds.putInt(band.text.put(band.field.symbol(next.bandCode())[0]).position());
+      ras.putDouble(children[3].orNull(row, next.ra()));
+      decs.putDouble(children[4].orNull(row, next.dec()));
+      fluxes.putFloat((float) children[5].orNull(row, next.flux()));
+      errors.putFloat((float) children[6].orNull(row, next.fluxErr()));
+      flags.putInt(next.flags());
     }
-    band.text = (band.text.remaining() < count ? grown(band.text, count) : band.text).put(letters);
+    for (ArrowColumn child : children) {
+      child.rows += count;
+    }
     rows += count;
     return next.end();
   }

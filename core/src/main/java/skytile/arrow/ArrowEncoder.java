@@ -34,6 +34,7 @@ public final class ArrowEncoder {
 
   private static final int CONTINUATION = -1;
   private static final int ALIGNMENT = 8;
+  private static final byte[] PADDING = new byte[ALIGNMENT];
 
   private final ArrowField root;
   private final boolean isCompressed;
@@ -57,6 +58,14 @@ public final class ArrowEncoder {
 
   /** A record batch of the Avro records that lie end to end in the first bytes of an array. */
   public byte[] batch(byte[] records, int length, Map<String, String> metadata) {
+    List<ByteBuffer> parts = batchInParts(records, length, metadata);
+    ByteBuffer message = ByteBuffer.allocate(parts.stream().mapToInt(ByteBuffer::remaining).sum());
+    parts.forEach(message::put);
+    return message.array();
+  }
+
+  /** The same, for a caller who copies it anyway. */
+  public List<ByteBuffer> batchInParts(byte[] records, int length, Map<String, String> metadata) {
     ArrowColumn table = ArrowColumn.of(root, records, length);
     List<ArrowColumn> columns = new ArrayList<>();
     addDescendants(table, columns);
@@ -64,13 +73,13 @@ public final class ArrowEncoder {
     List<ByteBuffer> body = isCompressed ? compress(plain) : plain;
     long[] lengths = body.stream().mapToLong(ByteBuffer::remaining).toArray();
     List<Node> nodes = columns.stream().map(it -> new Node(it.rows(), it.nullCount())).toList();
-    byte[] head = metadata(table.rows(), nodes, lengths, isCompressed, metadata);
-    ByteBuffer message =
-        ByteBuffer.allocate(Math.toIntExact(head.length + lengthOf(lengths))).put(head);
+    List<ByteBuffer> parts = new ArrayList<>();
+    parts.add(ByteBuffer.wrap(metadata(table.rows(), nodes, lengths, isCompressed, metadata)));
     for (ByteBuffer buffer : body) {
-      message.position((int) aligned(message.position())).put(buffer.duplicate());
+      parts.add(buffer.duplicate());
+      parts.add(ByteBuffer.wrap(PADDING, 0, -buffer.remaining() & (ALIGNMENT - 1)));
     }
-    return message.array();
+    return parts;
   }
 
   public static byte[] end() {

@@ -35,8 +35,14 @@ public final class SlabRanges {
   private int length;
 
   public static SlabRanges copyOf(byte[] bytes) {
+    return copyOf(List.of(ByteBuffer.wrap(bytes)));
+  }
+
+  /** Of what remains in these buffers. */
+  public static SlabRanges copyOf(List<ByteBuffer> parts) {
     SlabRanges copy = new SlabRanges();
-    copy.copy(ByteBuffer.wrap(bytes));
+    int length = parts.stream().mapToInt(ByteBuffer::remaining).sum();
+    parts.forEach(part -> copy.copy(part, length - copy.length));
     return copy;
   }
 

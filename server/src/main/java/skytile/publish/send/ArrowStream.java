@@ -64,6 +64,11 @@ public record ArrowStream(
     return shared().encoder.batch(alerts, alerts.length, Map.of());
   }
 
+  @Override
+  public List<ByteBuffer> render(byte[] alerts, int length) {
+    return shared().encoder.batchInParts(alerts, length, Map.of());
+  }
+
   /** Arrow is columnar, so the history is read once for each of its buffers. */
   @Override
   public List<Section> sections(LongAlert alert, Optional<MatchPages> matches) {

@@ -65,7 +65,7 @@ final class HistoryTexts {
       start = end;
     }
     return HistoryJson.write(
-        layout, records, start, left, out.copier(AlertJson.GROWTH * (records.length - start)));
+        layout, records, start, left, out.copier(AlertJson.GROWTH * left * layout.maxBytes()));
   }
 
   private static SlabRanges render(DetectionLayout layout, byte[] records, int from, int to)

@@ -63,7 +63,7 @@ public record JsonLines(
 
   /** Appends the text of the alerts in a range, which is too large to pass through the heap. */
   void render(byte[] alerts, int from, int to, HistoryTexts histories, SlabRanges out) {
-    int expectedBytes = AlertJson.GROWTH * (alerts.length - from);
+    int expectedBytes = AlertJson.GROWTH * (to - from);
     AlertJson.writeLines(
         schema,
         hasMatches,

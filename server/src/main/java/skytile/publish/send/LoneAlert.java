@@ -19,18 +19,20 @@ final class LoneAlert {
 
   private final StoredCodec codec;
   private final byte[] block;
+  private final int length;
   private final int from;
   private final int to;
   private final HistoryTexts.Stretch start;
 
   /**
-   * Prepares one.
+   * Prepares the one in the first bytes of an array.
    *
    * @param alertBytes its length without the tag before it and the matches after it
    */
-  LoneAlert(AvroContainer format, AlertSchema schema, byte[] block, int alertBytes) {
+  LoneAlert(AvroContainer format, AlertSchema schema, byte[] block, int length, int alertBytes) {
     int tagBytes = format.isTagged() ? 1 : 0;
     this.block = block;
+    this.length = length;
     codec = format.stored();
     from = LightAlert.startOfHistory(schema, block, tagBytes);
     to = from + (tagBytes + alertBytes - 1 - from) / STEP_BYTES * STEP_BYTES;
@@ -47,7 +49,7 @@ final class LoneAlert {
     body.copy(ByteBuffer.wrap(codec.store(block, 0, from)));
     kept.append(
         start, () -> SlabRanges.copyOf(codec.compress(Arrays.copyOfRange(block, from, to))), body);
-    body.copy(ByteBuffer.wrap(codec.store(block, to, block.length)));
+    body.copy(ByteBuffer.wrap(codec.store(block, to, length)));
     body.copy(ByteBuffer.wrap(codec.closing));
     return body;
   }

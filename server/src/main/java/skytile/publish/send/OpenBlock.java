@@ -1,5 +1,6 @@
 package skytile.publish.send;
 
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -26,6 +27,9 @@ final class OpenBlock {
 
   /** Matches that would take a block so far past its usual size are left out of it. */
   private static final int EXCESS_BYTES = 128 << 10;
+
+  /** One that is used again stays in the core's cache. New ones were most of a node's garbage. */
+  private static final ThreadLocal<byte[]> ARRAYS = ThreadLocal.withInitial(() -> new byte[0]);
 
   private final int mostMatchBytes;
   private final int tagBytes;
@@ -132,11 +136,19 @@ final class OpenBlock {
     }
   }
 
-  /** Present if this format compresses it as one, given all its bytes. */
-  Optional<LoneAlert> asLoneAlert(StreamFormat format, byte[] all) {
+  /** Present if this format compresses it as one. */
+  Optional<LoneAlert> asLoneAlert(StreamFormat format) {
     return count == 1 && format instanceof AvroContainer avro && avro.setsApart(lastAlertBytes)
-        ? Optional.of(new LoneAlert(avro, schema, all, lastAlertBytes))
+        ? Optional.of(new LoneAlert(avro, schema, toArray(), bytes.length(), lastAlertBytes))
         : Optional.empty();
+  }
+
+  /** A finished block's bytes begin this array, until the thread next asks for any block's. */
+  byte[] toArray() {
+    byte[] array = ByteArrays.grow(ARRAYS.get(), bytes.length(), 0);
+    ARRAYS.set(array);
+    bytes.copyTo(0, bytes.length(), ByteBuffer.wrap(array));
+    return array;
   }
 
   int count() {

@@ -17,7 +17,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.function.IntFunction;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import skytile.buffer.Slab;
 import skytile.buffer.SlabRanges;
@@ -92,27 +91,24 @@ final class Renderer {
    */
   CompletableFuture<SlabRanges> render(
       StreamFormat format, boolean history, Executor helpers, OpenBlock block) {
-    try {
-      if (format.hasMatches()) {
-        return start(format, history, helpers, block).thenApply(Rendered::bytes);
-      }
-      Cached fresh = new Cached();
-      BlockKey key = new BlockKey(format, history, block.alertIds());
-      Cached cached = await(key, fresh);
-      if (cached.equals(fresh)) {
-        Futures.listen(
-            // An error too must end the future, or all who come for this block would wait for ever.
-            completedFuture(block).thenCompose(it -> start(format, history, helpers, it)),
-            made -> fresh.block.complete(count(made)),
-            failure -> {
-              forget(key);
-              fresh.block.completeExceptionally(failure);
-            });
-      }
-      return cached.block.thenApply(made -> share(cached, made, !cached.equals(fresh)));
-    } finally {
+    if (format.hasMatches()) {
+      return start(format, history, helpers, block).thenApply(Rendered::bytes);
+    }
+    Cached fresh = new Cached();
+    BlockKey key = new BlockKey(format, history, block.alertIds());
+    Cached cached = await(key, fresh);
+    if (cached.equals(fresh)) {
+      Futures.listen(
+          start(format, history, helpers, block),
+          made -> fresh.block.complete(count(made)),
+          failure -> {
+            forget(key);
+            fresh.block.completeExceptionally(failure);
+          });
+    } else {
       block.bytes().release();
     }
+    return cached.block.thenApply(made -> share(cached, made, !cached.equals(fresh)));
   }
 
   private synchronized Cached await(BlockKey key, Cached fresh) {
@@ -151,28 +147,39 @@ final class Renderer {
     return shared;
   }
 
+  /** An error too must end the future, or all who come for this block would wait for ever. */
   private CompletableFuture<Rendered> start(
       StreamFormat format, boolean history, Executor helpers, OpenBlock block) {
-    byte[] avro = block.bytes().toArray();
-    Optional<LoneAlert> lone = block.asLoneAlert(format, avro);
-    Supplier<SlabRanges> body =
-        () ->
-            lone.isPresent()
-                ? lone.get().compress(histories)
-                : SlabRanges.copyOf(format.render(avro));
-    Supplier<Rendered> work =
-        () ->
-            format instanceof JsonLines json
-                ? asJson(json, history, block, avro)
-                : new Rendered(block.count(), body.get(), List.of());
-    boolean isQuick =
-        lone.map(it -> it.isKeptIn(histories)).orElse(avro.length < format.blockBytes());
-    if (isQuick || !places.tryAcquire()) {
-      return Futures.attempt(() -> completedFuture(work.get()));
+    CompletableFuture<Rendered> rendered =
+        completedFuture(block).thenCompose(_ -> hereOrByHelpers(format, history, helpers, block));
+    return rendered.whenComplete((_, _) -> block.bytes().release());
+  }
+
+  private CompletableFuture<Rendered> hereOrByHelpers(
+      StreamFormat format, boolean history, Executor helpers, OpenBlock block) {
+    Optional<LoneAlert> lone = block.asLoneAlert(format);
+    if (lone.isPresent() && lone.get().isKeptIn(histories)) {
+      return completedFuture(new Rendered(1, lone.get().compress(histories), List.of()));
     }
-    var rendered = CompletableFuture.supplyAsync(work, helpers);
+    boolean isSmall = lone.isEmpty() && block.length() < format.blockBytes();
+    if (isSmall || !places.tryAcquire()) {
+      return completedFuture(make(format, history, block));
+    }
+    var rendered = CompletableFuture.supplyAsync(() -> make(format, history, block), helpers);
     Futures.whenDone(rendered, places::release);
     return rendered;
+  }
+
+  private Rendered make(StreamFormat format, boolean history, OpenBlock block) {
+    if (format instanceof JsonLines json) {
+      return asJson(json, history, block, block.toArray());
+    }
+    SlabRanges body =
+        block
+            .asLoneAlert(format)
+            .map(lone -> lone.compress(histories))
+            .orElseGet(() -> SlabRanges.copyOf(format.render(block.toArray(), block.length())));
+    return new Rendered(block.count(), body, List.of());
   }
 
   private Rendered asJson(JsonLines format, boolean history, OpenBlock block, byte[] avro) {
@@ -180,7 +187,7 @@ final class Renderer {
     SlabRanges own = new SlabRanges();
     try {
       if (format.hasMatches()) {
-        format.render(avro, 0, avro.length, histories, made.bytes);
+        format.render(avro, 0, block.length(), histories, made.bytes);
       } else {
         addLines(format, history, block, avro, own, made);
       }

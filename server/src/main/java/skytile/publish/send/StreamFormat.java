@@ -1,6 +1,7 @@
 package skytile.publish.send;
 
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import org.apache.commons.lang3.ArrayUtils;
@@ -36,6 +37,11 @@ public sealed interface StreamFormat permits ArrowStream, AvroContainer, JsonLin
 
   /** Turns Avro alerts, which lie end to end, into the body of a block. */
   byte[] render(byte[] alerts);
+
+  /** The same for the first bytes of an array, in parts. */
+  default List<ByteBuffer> render(byte[] alerts, int length) {
+    return List.of(ByteBuffer.wrap(render(Arrays.copyOf(alerts, length))));
+  }
 
   /** What comes before and after a body of this length. */
   default Frame frame(int count, int length) {

@@ -39,7 +39,8 @@ class LoneAlertTest {
         block.writeBytes(new byte[format.isTagged() ? 1 : 0]);
         block.writeBytes(alert);
         block.writeBytes(runs(row % 50 == 0 ? 200_000 : random.nextInt(3) * 700));
-        LoneAlert lone = new LoneAlert(format, SCHEMA, block.toByteArray(), alert.length);
+        LoneAlert lone =
+            new LoneAlert(format, SCHEMA, block.toByteArray(), block.size(), alert.length);
         alerts++;
         found += lone.isKeptIn(kept) ? 1 : 0;
 
