@@ -113,6 +113,9 @@ public final class HistorySpool implements AutoCloseable {
             index.find(heads.keys().objectIds()[row], head, heads.keys().alertIds()[row]);
       }
     }
+    if (heads.size() > 0 && isSpooled(heads.alert(0))) {
+      index.noteSample(isStaredAt(heads.alert(0)));
+    }
     return new Lookup(heads, prefixes);
   }
 
@@ -245,8 +248,7 @@ public final class HistorySpool implements AutoCloseable {
                 head.historyLength(),
                 records.remaining(),
                 writer.write(records));
-        boolean isWanted = ExtentWriter.isLong(extent.length) && isStaredAt(head);
-        index.add(objectIds[row], head.schema().history(), extent, list, isWanted);
+        index.add(objectIds[row], head.schema().history(), extent, list);
         writeIfDue();
       }
     }

@@ -20,9 +20,9 @@ import skytile.world.Invariants;
  * Which histories the spool has, and which give way. Any thread may use it.
  *
  * <p>A history begins among the <em>recent</em> ones, in memory. When that is full, the one that
- * has been idle the longest is dropped, or is <em>filed</em> if it is long and its object keeps
- * returning. It then waits in memory until its file is written. An object may have one of each
- * kind, if it is read from the store again meanwhile.
+ * has been idle the longest is dropped, or is <em>filed</em> during a stare, when even the rare
+ * objects will return. It then waits in memory until its file is written. An object may have one of
+ * each kind, if it is read from the store again meanwhile.
  */
 @SuppressWarnings("ReferenceEquality")
 final class SpoolIndex {
@@ -33,6 +33,8 @@ final class SpoolIndex {
   private static final int FILE_PART = 32;
 
   private static final int FILE_HISTORIES = 512;
+
+  private static final int MOST_LEAD = 16;
 
   /** A history on its way to a file, with its bytes held. */
   record Filing(SpooledHistory history, Extent extent, SlabRanges bytes) {}
@@ -52,9 +54,12 @@ final class SpoolIndex {
   /** With those that are being written. */
   private long waitingBytes;
 
-  // Of the heap. Each kind may take half.
+  // Of the heap. The recent may take half. Only a stare has filed ones, which may take all.
   private long recentBytes;
   private long filedBytes;
+
+  /** By how many the latest samples of a stare outnumber the others. */
+  private int stareLead;
 
   /** The supplier gives what blocks take of the memory. */
   SpoolIndex(ExtentWriter writer, long memoryBytes, long heapBytes, LongSupplier blockBytes) {
@@ -92,7 +97,7 @@ final class SpoolIndex {
       inMemory.learn(head, alertId);
       recentBytes += recount(inMemory);
     }
-    if (inFile != null && filedBytes < heapBytes / 2) {
+    if (inFile != null && filedBytes < heapBytes) {
       inFile.learn(head, alertId);
       filedBytes += recount(inFile);
     }
@@ -104,12 +109,12 @@ final class SpoolIndex {
     SpooledHistory inFile = fitting(filed.get(objectId), head);
     learn(inMemory, inFile, head, alertId);
     Prefix found = prefix(inMemory, head, alertId);
-    if (found == null) {
-      return prefix(inFile, head, alertId);
-    }
-    // A long history that is still here when its object returns will be wanted again.
-    found.of().isWanted |= found.laterBytes() > 0 && ExtentWriter.isLong(found.extent().length);
-    return found;
+    return found != null ? found : prefix(inFile, head, alertId);
+  }
+
+  /** Notes whether the object of some alert that was asked for had just been seen before. */
+  synchronized void noteSample(boolean isStaredAt) {
+    stareLead = Math.clamp(stareLead + (isStaredAt ? 1L : -1L), -MOST_LEAD, MOST_LEAD);
   }
 
   private @Nullable Prefix prefix(@Nullable SpooledHistory history, LightAlert head, long alertId) {
@@ -176,12 +181,10 @@ final class SpoolIndex {
   }
 
   /** Keeps an extent in memory, unless it has a longer one. */
-  synchronized void add(
-      long objectId, DetectionLayout layout, Extent extent, byte[] withdrawn, boolean isWanted) {
+  synchronized void add(long objectId, DetectionLayout layout, Extent extent, byte[] withdrawn) {
     SpooledHistory history = open(objectId, layout);
     if (history != null && (history.extent == null || history.extent.count <= extent.count)) {
       history.replace(extent, withdrawn);
-      history.isWanted |= isWanted;
       recentBytes += recount(history);
     } else if (extent.place instanceof Extent.InMemory memory) {
       memory.release();
@@ -240,7 +243,7 @@ final class SpoolIndex {
         && (writer.memoryBytes() - waitingBytes > mostBytes || recentBytes > heapBytes / 2)) {
       SpooledHistory idlest = recent.removeFirst();
       Extent extent = idlest.extent;
-      if (idlest.isWanted
+      if (stareLead > 0
           && extent != null
           && waitingBytes + extent.length <= memoryBytes / WAITING_PART) {
         recentBytes -= idlest.countedBytes;
@@ -270,7 +273,7 @@ final class SpoolIndex {
 
   /** Whether the oldest file should go, to spare the heap. */
   synchronized boolean isOverFiled() {
-    return filedBytes > heapBytes / 2;
+    return filedBytes > heapBytes;
   }
 
   /** The caller hands them back to {@link #free}. */

@@ -48,9 +48,6 @@ final class SpooledHistory {
   /** The last reading of it from the store, while that is under way. */
   @Nullable Claim claim;
 
-  /** Whether it goes to a file when it must leave memory. */
-  boolean isWanted;
-
   /** What the index has counted it for. */
   int countedBytes;
 
