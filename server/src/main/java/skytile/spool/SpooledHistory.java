@@ -62,6 +62,10 @@ final class SpooledHistory {
   /** It has every detection before this exposure, which spares looking for those. */
   long wholeBefore;
 
+  // So many later records are known to lie before that, and need not be walked again.
+  private int wholeRecords;
+  private int wholeBytes;
+
   SpooledHistory(long objectId, DetectionLayout layout) {
     this.objectId = objectId;
     this.layout = layout;
@@ -74,7 +78,7 @@ final class SpooledHistory {
     }
     int mostBytes = 2 * usualLaterBytes(extent == null ? Integer.MAX_VALUE : extent.length);
     if (alertId <= lastLaterId) {
-      insert(head, alertId, mostBytes);
+      insert(head, alertId, Math.max(mostBytes, wholeBytes));
     } else if (laterBytes < mostBytes) {
       byte[] entry = head.entry();
       later = ByteArrays.grow(later, laterBytes + entry.length, laterBytes);
@@ -113,9 +117,10 @@ final class SpooledHistory {
     if (exposureId < extent.exposureId) {
       return new Prefix(this, extent, later, 0, list);
     }
-    int count = extent.count;
-    int end = 0;
-    var record = layout.reader(later, 0, laterBytes);
+    boolean goesOn = exposureId >= wholeBefore;
+    int count = extent.count + (goesOn ? wholeRecords : 0);
+    int end = goesOn ? wholeBytes : 0;
+    var record = layout.reader(later, end, laterBytes);
     for (; record.next() && Ids.exposureOf(record.id()) < exposureId; count++) {
       end = record.end();
     }
@@ -124,7 +129,11 @@ final class SpooledHistory {
     if (count < entries) {
       return null;
     }
-    wholeBefore = Math.max(wholeBefore, exposureId);
+    if (goesOn) {
+      wholeBefore = exposureId;
+      wholeRecords = count - extent.count;
+      wholeBytes = end;
+    }
     return new Prefix(this, extent, later, end, list);
   }
 
@@ -137,6 +146,8 @@ final class SpooledHistory {
     int taken = layout.endOf(longer.exposureId - 1, later, 0, laterBytes);
     later = ByteArrays.copy(later, taken, laterBytes - taken);
     laterBytes -= taken;
+    wholeRecords = 0;
+    wholeBytes = 0;
     lastLaterId = laterBytes == 0 ? 0 : lastLaterId;
   }
 
