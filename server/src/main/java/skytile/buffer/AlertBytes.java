@@ -119,6 +119,11 @@ public final class AlertBytes implements Enclosure {
     return held.stream().mapToLong(Slab::capacity).sum();
   }
 
+  /** The part of that which {@link Pages} count. */
+  public long pageBytes() {
+    return held.stream().filter(Slab::isPage).mapToLong(Slab::capacity).sum();
+  }
+
   public AlertBytes retain() {
     Invariants.check(references.getAndIncrement() > 0, "only alerts that are held are retained");
     return this;

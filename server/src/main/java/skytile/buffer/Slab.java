@@ -44,6 +44,11 @@ public final class Slab {
     return memory.capacity();
   }
 
+  /** Whether it is one of some {@link Pages}, which count it for as long as anybody holds it. */
+  boolean isPage() {
+    return !giveBack.equals(SPARE);
+  }
+
   /** A little-endian window on it, valid until it is released. */
   public ByteBuffer view(int from, int length) {
     return memory.slice(from, length).order(ByteOrder.LITTLE_ENDIAN);

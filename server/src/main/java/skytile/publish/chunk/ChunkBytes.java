@@ -59,9 +59,9 @@ public final class ChunkBytes {
     return new LongAlert(schema, objectId(row), alertId(row), bytes(row), history);
   }
 
-  /** What it counts for in a cache. */
+  /** What it counts for in a cache. The spool counts its own pages, whoever holds them. */
   public long weight() {
-    return new BuiltAlerts(alerts, leftOut).weight();
+    return new BuiltAlerts(alerts, leftOut).weight() - alerts.pageBytes();
   }
 
   public void free() {

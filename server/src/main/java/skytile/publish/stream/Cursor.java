@@ -252,6 +252,7 @@ final class Cursor {
                 windowBytes,
                 stream.placeAt(ordered),
                 this::wake);
+    stream.noteBulk(taken.cuts().length > 0);
     lastOrder = order;
     orderedBytes += order.cost();
     return new Parcel(taken.listed(), order, AlertKeys.NONE, taken.pointAt(from + order.count()));

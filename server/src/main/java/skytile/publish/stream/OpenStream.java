@@ -31,8 +31,8 @@ public final class OpenStream {
   /** A subscriber that keeps the node waiting this long at a time is a slow one. */
   public static final long SLOW_NANOS = Duration.ofMillis(100).toNanos();
 
-  /** With equal turns among thousands of filters, a stream that takes everything would be last. */
-  private static final int WHOLE_WEIGHT = 8;
+  /** With equal turns among thousands of narrow filters, a stream that takes much would be last. */
+  private static final int BULK_WEIGHT = 32;
 
   private final Streams streams;
   private final Selection selection;
@@ -48,6 +48,10 @@ public final class OpenStream {
   private final long openedNanos;
   private volatile long completeThrough;
   private volatile @Nullable Cursor cursor;
+
+  /** Whether it took many rows of its last sheet. */
+  private volatile boolean isBulk;
+
   private Optional<String> heldScreen = Optional.empty();
 
   /** Whether {@link Scopes} counts it. */
@@ -114,12 +118,11 @@ public final class OpenStream {
    * @param isCostly says when its tasks may take long, and so give way to others'
    */
   public Executor newExecutor(BooleanSupplier isCostly, Consumer<Throwable> onFailure) {
-    int weight = selection.filter().isEmpty() ? WHOLE_WEIGHT : 1;
     return new SerialExecutor(
         task ->
             streams
                 .senders(isLive() && !isCostly.getAsBoolean())
-                .shareOf(origin(), weight)
+                .shareOf(origin(), isBulk ? BULK_WEIGHT : 1)
                 .execute(task),
         onFailure);
   }
@@ -255,6 +258,10 @@ public final class OpenStream {
             beat(loop, period, held);
           }
         });
+  }
+
+  void noteBulk(boolean takesMany) {
+    isBulk = takesMany;
   }
 
   /** Notes that nothing before this exposure is left to send. */
