@@ -32,13 +32,14 @@ public final class CatalogShelf {
   public static final int MAX_FILE_BYTES = 16 << 20;
 
   /** For a process that has no catalogues. */
-  public static final CatalogShelf EMPTY = new CatalogShelf(null, 0);
+  public static final CatalogShelf EMPTY = new CatalogShelf();
 
   private static final Pattern HASH = Pattern.compile("[0-9a-f]{64}");
   private static final int INDEX = -1;
 
   private record Key(String catalog, int page) {}
 
+  private final Supplier<Disk> folders;
   private final @Nullable Disk folder;
   private final BoundedCache<Object, Object> cache;
 
@@ -47,12 +48,22 @@ public final class CatalogShelf {
 
   private volatile Runnable onLack = () -> {};
 
-  public CatalogShelf(@Nullable Disk folder, long cacheBytes) {
-    this.folder = folder;
+  /** The supplier makes the folder if it is not there, since somebody may have deleted it. */
+  public CatalogShelf(Supplier<Disk> folders, long cacheBytes) {
+    this.folders = folders;
+    folder = folders.get();
     cache = new BoundedCache<>(cacheBytes);
-    if (folder != null) {
-      folder.list().forEach(name -> present.put(name, false));
-    }
+    folder.list().forEach(name -> present.put(name, false));
+  }
+
+  public CatalogShelf(Disk folder, long cacheBytes) {
+    this(() -> folder, cacheBytes);
+  }
+
+  private CatalogShelf() {
+    folders = this::disk;
+    folder = null;
+    cache = new BoundedCache<>(0);
   }
 
   public static String hashOf(byte[] bytes) {
@@ -71,7 +82,7 @@ public final class CatalogShelf {
 
   /** All that the folder has, whatever their state. */
   public List<String> list() {
-    return disk().list();
+    return folders.get().list();
   }
 
   /** The files that are held, sorted, even if they have since vanished. */
@@ -87,7 +98,7 @@ public final class CatalogShelf {
   public synchronized void put(String file, byte[] bytes) {
     BadInput.require(hashOf(bytes).equals(file), "the bytes of " + file + " fail their hash");
     present.remove(file);
-    disk().write(file, bytes);
+    folders.get().write(file, bytes);
     present.put(file, true);
   }
 

@@ -229,7 +229,7 @@ public final class DataFolder implements AutoCloseable {
 
   CatalogShelf catalogs() {
     return new CatalogShelf(
-        new FolderDisk(root.resolve(CatalogShelf.FOLDER)), MemoryShare.CATALOG_PAGES.bytes());
+        () -> new FolderDisk(root.resolve(CatalogShelf.FOLDER)), MemoryShare.CATALOG_PAGES.bytes());
   }
 
   /** Has a folder of counts for each topic. */

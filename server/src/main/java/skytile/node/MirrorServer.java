@@ -119,6 +119,7 @@ public final class MirrorServer {
             mirror.follower().catalogs(),
             () -> heardDeclarations(mirror),
             file -> upstream.file(CatalogRoutes.COPIES + file),
+            folder.root().toFile()::getUsableSpace,
             System::nanoTime);
     catalogs.start();
     KafkaService kafka =

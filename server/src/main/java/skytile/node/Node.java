@@ -103,7 +103,9 @@ final class Node {
             _ -> log,
             Wiring.services(settings, shards));
     services.peers().health().disclose(ReadTimes.OF_PROCESS);
-    var catalogs = new CatalogPeers(services.peers(), services.ledger(), shelf, world.queries());
+    var catalogs =
+        new CatalogPeers(
+            services.peers(), services.ledger(), shelf, store::spareBytes, world.queries());
     services.start(
         LoadCheck.start(world, services.peers(), services.ledger(), settings.founders(), shards),
         catalogs.keeper()::waitingFor);
@@ -132,10 +134,7 @@ final class Node {
             settings.listenAt(self.port()),
             https,
             settings.tokens(),
-            routes(
-                shards,
-                kafka.topics(),
-                new CatalogRoutes(services.ledger(), shelf, catalogs, store::spareBytes)),
+            routes(shards, kafka.topics(), new CatalogRoutes(services.ledger(), shelf, catalogs)),
             () -> TimelineRoutes.headers(services.ledger()),
             HttpLimits.DEFAULT,
             kafka.guests());

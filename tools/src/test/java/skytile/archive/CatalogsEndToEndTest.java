@@ -29,6 +29,7 @@ import skytile.node.TestMirror;
 import skytile.world.Await;
 import skytile.world.FolderDisk;
 import skytile.world.LongRun;
+import skytile.world.Unavailable;
 
 /** One catalogue of several files goes through damage and every kind of copy. */
 @Timeout(600)
@@ -40,6 +41,7 @@ class CatalogsEndToEndTest {
   private static final int ROWS = 200_000;
 
   private static final int STEP = 1000;
+  private static final String OBJECTS = "/v1/objects?count=true&where=near(grid,2)";
 
   @TempDir Path folder;
   private int last;
@@ -77,8 +79,14 @@ class CatalogsEndToEndTest {
           PATIENCE,
           () -> assertThat(client.status().json().toString()).contains("lacks the catalog grid"));
 
+      assertThatThrownBy(
+              () -> third.get(OBJECTS, "application/json", Duration.ofSeconds(2)).succeeded())
+          .isInstanceOf(Unavailable.class);
+
+      FolderDisk.remove(cluster.dataDir(2).resolve("catalogs"));
       add(dir);
       check(third);
+      assertThat(third.json(OBJECTS).path("count").asInt()).isEqualTo(ROWS / STEP);
       awaitReachable(client);
       succeeding(dir, "catalog", "remove", "grid");
       Await.passing(PATIENCE, () -> assertThat(filesOf(cluster.dataDir(1))).isEmpty());
@@ -212,7 +220,7 @@ class CatalogsEndToEndTest {
     return FolderDisk.filesUnder(data.resolve("catalogs")).stream().sorted().toList();
   }
 
-  /** Fills the largest file with zeros. */
+  /** Fills the full files with zeros. */
   private static void spoil(Path data) throws IOException {
     for (Path name : filesOf(data)) {
       Path file = data.resolve("catalogs").resolve(name);

@@ -44,6 +44,7 @@ public final class CatalogKeeper {
   private final CatalogShelf shelf;
   private final Supplier<SurveyDeclarations> declarations;
   private final Function<String, byte[]> source;
+  private final LongSupplier spareBytes;
   private final LongSupplier nanoTime;
   private final Semaphore wakes = new Semaphore(0);
   private final Map<String, Long> sparedSinceNanos = new HashMap<>();
@@ -61,15 +62,18 @@ public final class CatalogKeeper {
    *
    * @param declarations gives all that were made before the call
    * @param source gives a file by its hash, from elsewhere
+   * @param spareBytes what the disk has free beyond its reserve
    */
   public CatalogKeeper(
       CatalogShelf shelf,
       Supplier<SurveyDeclarations> declarations,
       Function<String, byte[]> source,
+      LongSupplier spareBytes,
       LongSupplier nanoTime) {
     this.shelf = shelf;
     this.declarations = declarations;
     this.source = source;
+    this.spareBytes = spareBytes;
     this.nanoTime = nanoTime;
     spare(shelf.list());
     shelf.onLack(
@@ -99,6 +103,7 @@ public final class CatalogKeeper {
 
   /** Syncs a file of a catalogue that is yet to be declared. */
   void take(String file, byte[] bytes) {
+    requireRoom();
     spare(List.of(file));
     shelf.put(file, bytes);
   }
@@ -156,7 +161,19 @@ public final class CatalogKeeper {
 
   private byte[] spareAndFetch(String file) {
     spare(List.of(file));
+    return fetch(file);
+  }
+
+  private byte[] fetch(String file) {
+    requireRoom();
     return source.apply(file);
+  }
+
+  /** The reserve is for the log and the tiles. */
+  private void requireRoom() {
+    if (spareBytes.getAsLong() < CatalogShelf.MAX_FILE_BYTES) {
+      throw new Unavailable("the disk is full, but for its reserve");
+    }
   }
 
   private boolean keep(SurveyDeclarations all) {
@@ -169,7 +186,7 @@ public final class CatalogKeeper {
               catalog.hash(),
               file -> {
                 waitingFor = waitingFor.startsWith("it lacks") ? waitingFor : words;
-                return source.apply(file);
+                return fetch(file);
               });
       if (failure.isPresent()) {
         lack = words + ": " + failure.get();

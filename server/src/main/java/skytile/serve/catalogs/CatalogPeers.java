@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
 import skytile.catalog.CatalogShelf;
 import skytile.cluster.ClusterMap;
 import skytile.cluster.FeatureLevel;
@@ -34,11 +35,17 @@ public final class CatalogPeers {
   private int lastGiver;
 
   /** Files are read on the executor. */
-  public CatalogPeers(Peers peers, LedgerClient ledger, CatalogShelf shelf, Executor threads) {
+  public CatalogPeers(
+      Peers peers,
+      LedgerClient ledger,
+      CatalogShelf shelf,
+      LongSupplier spareBytes,
+      Executor threads) {
     this.peers = peers;
     this.ledger = ledger;
     lastGiver = peers.self();
-    keeper = new CatalogKeeper(shelf, this::declarations, this::fetch, System::nanoTime);
+    keeper =
+        new CatalogKeeper(shelf, this::declarations, this::fetch, spareBytes, System::nanoTime);
     peers.handle(
         GetCatalogFile.class,
         ask -> CompletableFuture.supplyAsync(() -> shelf.read(ask.hash()), threads));

@@ -5,7 +5,6 @@ import static skytile.serve.api.Vocabulary.CATALOGS;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.LongSupplier;
 import skytile.catalog.CatalogLabel;
 import skytile.catalog.CatalogShelf;
 import skytile.filter.Where;
@@ -22,7 +21,6 @@ import skytile.serve.http.Response;
 import skytile.serve.http.Route;
 import skytile.serve.topics.SurveyTopics;
 import skytile.world.BadInput;
-import skytile.world.Unavailable;
 
 /**
  * Lists, adds and removes catalogues. One is added in two steps: its files are put on any nodes,
@@ -55,17 +53,14 @@ public final class CatalogRoutes {
   private final ClusterLedger ledger;
   private final CatalogShelf shelf;
   private final CatalogPeers nodes;
-  private final LongSupplier spareBytes;
+
   private final BodyReader bodies =
       new BodyReader(CatalogShelf.MAX_FILE_BYTES, 2L * CatalogShelf.MAX_FILE_BYTES);
 
-  /** The supplier tells what the disk has free beyond its reserve. */
-  public CatalogRoutes(
-      ClusterLedger ledger, CatalogShelf shelf, CatalogPeers nodes, LongSupplier spareBytes) {
+  public CatalogRoutes(ClusterLedger ledger, CatalogShelf shelf, CatalogPeers nodes) {
     this.ledger = ledger;
     this.shelf = shelf;
     this.nodes = nodes;
-    this.spareBytes = spareBytes;
   }
 
   public static Route listing(LedgerClient ledger) {
@@ -109,11 +104,7 @@ public final class CatalogRoutes {
   private Response put(Call call) {
     String file = CatalogShelf.requireHash(call.pathText());
     try (BodyReader.Body body = bodies.open(call, 0)) {
-      byte[] bytes = body.bytes();
-      if (spareBytes.getAsLong() < bytes.length) {
-        throw new Unavailable("this node's disk is full, but for reserve-mib");
-      }
-      nodes.keeper().take(file, bytes);
+      nodes.keeper().take(file, body.bytes());
     }
     return Response.json(200, Map.of("file", file));
   }

@@ -1,6 +1,7 @@
 package skytile.serve.catalogs;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -23,6 +24,7 @@ class CatalogKeeperTest {
   private final SimulatedDisk disk = new SimulatedDisk(2);
   private final List<LoggedDeclaration> changes = new ArrayList<>();
   private long nowNanos;
+  private long spareBytes = Long.MAX_VALUE;
   private boolean isCutOff;
   private CatalogKeeper keeper = restart();
 
@@ -68,6 +70,17 @@ class CatalogKeeperTest {
   }
 
   @Test
+  void nothingIsWrittenIntoTheReserve() {
+    declare(first, true);
+    spareBytes = 0;
+    assertThat(keeper.tend(true)).isFalse();
+    assertThat(keeper.waitingFor()).contains("the disk is full");
+    assertThatThrownBy(() -> keeper.take(first.hash(), peer.read(first.hash())))
+        .isInstanceOf(Unavailable.class);
+    assertThat(disk.list()).isEmpty();
+  }
+
+  @Test
   void afterAnyDamageItIsReachableOnlyWithEveryFileSynced() {
     SplittableRandom random = new SplittableRandom(1);
     declare(first, true);
@@ -105,7 +118,11 @@ class CatalogKeeperTest {
 
   private CatalogKeeper restart() {
     return new CatalogKeeper(
-        new CatalogShelf(disk, 1 << 20), this::declarations, peer::read, () -> nowNanos);
+        new CatalogShelf(disk, 1 << 20),
+        this::declarations,
+        peer::read,
+        () -> spareBytes,
+        () -> nowNanos);
   }
 
   private SurveyDeclarations declarations() {
