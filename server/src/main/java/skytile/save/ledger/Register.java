@@ -10,7 +10,6 @@ import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import skytile.exposure.DecidedExposure;
 import skytile.exposure.ExposureRecord;
 import skytile.exposure.HistoryDigest;
@@ -174,12 +173,16 @@ public final class Register {
 
   /** The first exposures that it has past {@code after}, up to {@code through}. */
   public List<ExposureRecord> between(long after, long through, int limit) {
-    return Stream.concat(
-            decided(RowQuery.between(after, through, limit)).stream()
-                .map(DecidedExposure::exposure),
-            undecided.subMap(after, false, Math.max(after, through), true).values().stream())
-        .limit(limit)
-        .toList();
+    List<ExposureRecord> found = new ArrayList<>();
+    decided(RowQuery.between(after, through, limit)).forEach(row -> found.add(row.exposure()));
+    // A stream would first count the whole backlog.
+    for (ExposureRecord next : undecided.tailMap(after, false).values()) {
+      if (next.id() > through || found.size() >= limit) {
+        break;
+      }
+      found.add(next);
+    }
+    return found;
   }
 
   /** The position of a decided exposure that it has, or of none. */

@@ -147,22 +147,11 @@ public final class SaveRequests {
     return stateMachine.term() == 0 ? bound.exposures() : maxBacklog;
   }
 
-  private int reckonBound() {
-    maxBacklog = bound.inExposures(stateMachine.ledger());
-    return maxBacklog;
-  }
-
   private Command.Save commandOf(CheckSave request) {
+    maxBacklog = bound.inExposures(stateMachine.ledger());
+    long previous = Skips.previousFor(stateMachine.ledger(), request.previous());
     return new Command.Save(
-        request.exposure(),
-        followed(request.previous()),
-        request.jump(),
-        reckonBound(),
-        request.terms());
-  }
-
-  private long followed(long previous) {
-    return Skips.previousFor(stateMachine.ledger(), previous);
+        request.exposure(), previous, request.jump(), maxBacklog, request.terms());
   }
 
   /** Why an exposure would not be saved now. It neither waits nor confirms the lead. */
@@ -302,12 +291,8 @@ public final class SaveRequests {
 
   private CompletableFuture<Optional<Admission>> save(SaveExposure request) {
     Command.Save save =
-        new Command.Save(
-            request.exposure(),
-            followed(request.previous()),
-            request.jump(),
-            reckonBound(),
-            request.terms());
+        commandOf(
+            new CheckSave(request.exposure(), request.previous(), request.jump(), request.terms()));
     if (request.rows().payload() instanceof Payload.Inline(byte[] content)
         && stateMachine.leads()
         && (!takes(save, content) || isResendOfFile(save))
@@ -341,13 +326,14 @@ public final class SaveRequests {
             && stateMachine.ledger().isReadAsForeseen(save);
   }
 
+  /** Every open upload asks this at each change, so the test that most fail comes first. */
   private boolean isItsTurn(Command.Save save) {
     long id = save.exposure().id();
     return id <= stateMachine.ledger().lastSaved()
-        || (!inFlight.containsKey(id)
+        || (save.previous() <= newestId()
+            && !inFlight.containsKey(id)
             && !lacksPremises()
-            && !stateMachine.oneZoneCommitsAlone()
-            && save.previous() <= newestId());
+            && !stateMachine.oneZoneCommitsAlone());
   }
 
   private long newestId() {
