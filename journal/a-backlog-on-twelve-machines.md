@@ -80,6 +80,60 @@ We asked twelve machines again whether they still wait, and whether three lose b
 The median link fell from 39 to 9 ms. Twelve machines were then 22% idle, and the four slowest 6%, so the slowest machines' cores now set the rate. Neither of the two other changes gained anything, and neither was kept.
 On these calm machines the old code already gave 3.3 times. The first run's 1.5 was the chain and the noise together.
 
-## The third question
+## Where the time goes now
 
-What do the first table's loads give now? And where do crowded fields stop scaling: ten in a row, four, or one?
+We asked a third set of machines what the first table's loads give now, and where crowded fields stop scaling. The build also had that hour's other changes. The checksums were those of the first table, and the same on three and on twelve.
+
+| | ordinary, 3 machines | ordinary, 12 | crowded, 3 | crowded, 12 |
+| --- | --- | --- | --- | --- |
+| time, and the limit, in s | 36.2; 28 | 11.2; 7 | 40.8; 28 | 15.8; 7 |
+| million alerts a second | 0.44 | **1.42 (3.2 times)** | 0.39 | **1.01 (2.6 times)** |
+| the same only published | 0.61 | 1.93 | 0.70 | 1.28 |
+| all saved; all decided | 10.8; 26.3 | 7.9; 8.9 | 5.3; 28.5 | 2.5; 15.0 |
+| appended: half of the machines, 90%, the last | 26.3; 26.3; 26.3 | 9.0; 9.0; 9.1 | 28.6; 28.7; 28.8 | 15.3; 15.3; 15.4 |
+| delivered: half of the parts, 90%, the last | 34.7; 36.2; 36.2 | 10.2; 11.1; 11.2 | 36.5; 40.8; 40.8 | 15.6; 15.7; 15.8 |
+| share of the cores: the node computing | 70% | 57% | 65% | 37% |
+| the node in the kernel | 12% | 11% | 10% | 6% |
+| tunnels and readers | 7% | 10% | 8% | 7% |
+| taken by other guests | 2% | 3% | 2% | 7% |
+| waiting for the disk | 0.1% | 0.1% | 0.2% | 0.1% |
+| idle | 10% | 20% | 13% | 43% |
+| core-µs a row; the busiest node over the mean | 22; 1.03 | 23; 1.18 | 23; 1.09 | 20; 1.39 |
+| the link: the median; the mean, in ms | 33; 64 | 9; 22 | 665; 575 | 408; 308 |
+
+Three machines gave 0.47 in the first table and 0.44 here, on other machines. Against the better of those, twelve give 3.0 times. The second attempts cost about half of the rule, or by estimate 2% of a delivered row.
+
+**Ordinary exposures are within twice the limit, and now wait for the slowest machines' cores.** The four parts that ended last were on machines that were 4 to 10% idle, while the fastest was 48% idle. Every node has the same share of the shards, whatever its speed.
+That is also most of the 1.18. Measured against each node's own time for delivery, the busiest is the leader, at 1.08. In the earlier run with lighter alerts it was at 1.18, and with crowded fields at 1.2 to 1.25.
+
+**Crowded fields still wait for the chain.** The last two loads have no run that is only published, so their alerts are lighter.
+
+| crowded fields in a row | 3 machines | 12 machines | ratio | idle, on 12 | links in series |
+| --- | --- | --- | --- | --- | --- |
+| ten | 0.54 | 1.52 | 2.8 | 34% | two in ten |
+| four | 0.39 | 1.01 | 2.6 | 43% | two in four |
+| one | 0.50 | 0.79 | 1.6 | 56% | every one |
+
+A field's next visit needs its neighbour's true additions at their edge, and the neighbour needed those of its last visit. No guess can cut that, since both are about the same stars.
+With ten fields the run is short for its exposures: each takes over 2 s from its upload to its alerts, and all take 10.
+
+**One crowded field stops scaling at 0.9 million rows a second on machines of four cores,** or at about five of them. A link takes 450 ms, of which the rule is 250. The rest is the additions: working them out, packing, sending and adding them.
+We had estimated 2.5 million on two cores. Only faster or more cores in one machine raise this.
+
+## What we did not build
+
+- **A guess from only the chips at the edge.** It would cost a fourteenth of the rule, and could cut the links between neighbours too. But its medians would be off by about 1.5%, and by our estimate that changes some row's object in two guesses of five at a crowded edge.
+- **Additions worked out for just the area that is asked for.** It would take about 50 ms off a crowded link between neighbours.
+- **Packed requests for objects, and packed slices.** They are 2.6 and 4.6 of the 10 MB that an ordinary exposure sends between nodes. Calls and tunnels together take a sixth of the processor time on twelve.
+- **Shares of the shards by each machine's speed.** The slow machines changed from one minute to the next.
+
+## Small exposures
+
+Three nodes on two quiet cores each took 4,000 exposures of 1,000 rows, of 400 fields in a row. They saved 179 a second, published 161 and delivered 113, in one run under the profiler. **The aim of 300 is missed.**
+The nodes were busy for 92% of the time, so nothing waits. The aim allows 20 core-ms for an exposure, and one took 49:
+
+| heads and sending | compilers | matching, appending and flushing | collection | uploads, calls, the log and the control thread |
+| --- | --- | --- | --- | --- |
+| 16 | 7 | 12 | 5 | 7 |
+
+A quarter of the leader's control thread went on two passes that grew with the queue. Every open upload worked out the zones and a digest at every change, and a stream over the undecided exposures counted them all first. Both are gone, which is about 0.3 ms.

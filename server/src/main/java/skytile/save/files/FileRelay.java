@@ -8,10 +8,8 @@ import java.util.concurrent.CompletableFuture;
 import skytile.cluster.Peers;
 import skytile.cluster.Request;
 import skytile.cluster.Requester;
-import skytile.cluster.Timeouts;
 import skytile.save.files.LocalFiles.PutFile;
 import skytile.world.Futures;
-import skytile.world.Unavailable;
 import skytile.world.World;
 
 /**
@@ -49,12 +47,12 @@ public final class FileRelay {
         .readIfArrived(pass.name())
         .orElseGet(() -> arrival(pass.name(), limit))
         .thenComposeAsync(
-            bytes -> {
-              var call =
-                  peers.call(pass.voter(), new PutFile(pass.name(), bytes, pass.isLogged()), limit);
-              dropOnceLeft(call, asker);
-              return call;
-            },
+            // A slow voter must not gather a queue of files that nobody waits for.
+            bytes ->
+                asker.awaits(
+                    world.loop(),
+                    peers.call(
+                        pass.voter(), new PutFile(pass.name(), bytes, pass.isLogged()), limit)),
             world.workers());
   }
 
@@ -62,14 +60,5 @@ public final class FileRelay {
     CompletableFuture<byte[]> bytes = awaited.computeIfAbsent(name, _ -> new CompletableFuture<>());
     Futures.whenDone(bytes, () -> awaited.remove(name, bytes));
     return Futures.within(world.loop(), limit, bytes, () -> name + " has not come");
-  }
-
-  /** A slow voter must not gather a queue of files that nobody waits for. */
-  private void dropOnceLeft(CompletableFuture<?> call, Requester asker) {
-    if (asker.hasLeft()) {
-      call.completeExceptionally(new Unavailable("its sender has left"));
-    } else {
-      Futures.unlessDone(world.loop(), Timeouts.HEARTBEAT, call, () -> dropOnceLeft(call, asker));
-    }
   }
 }
