@@ -70,7 +70,7 @@ final class BlockSpool {
   }
 
   synchronized void add(SpooledBlock block) {
-    block.wasAwaited = isAwaitedFromBehind(block);
+    block.wasAwaited = isAwaitedFromBehind(block.exposureId);
     recent.add(block);
     recentBytes += block.weight;
   }
@@ -105,7 +105,7 @@ final class BlockSpool {
   private synchronized void evict(SpooledBlock block) {
     recentBytes -= block.weight;
     if (waitingBytes + block.weight <= memoryBytes / WAITING_PART
-        && (block.isWanted || (block.wasAwaited && isAwaitedFromBehind(block)))) {
+        && (block.isWanted || (block.wasAwaited && isAwaitedFromBehind(block.exposureId)))) {
       waiting.add(block);
       waitingBytes += block.weight;
     } else {
@@ -113,8 +113,8 @@ final class BlockSpool {
     }
   }
 
-  private boolean isAwaitedFromBehind(SpooledBlock block) {
-    return demand.applyAsDouble(block.exposureId - 1) >= 1;
+  boolean isAwaitedFromBehind(long exposureId) {
+    return demand.applyAsDouble(exposureId - 1) >= 1;
   }
 
   private synchronized List<SpooledBlock> takeWaiting() {

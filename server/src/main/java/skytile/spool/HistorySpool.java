@@ -26,6 +26,8 @@ public final class HistorySpool implements AutoCloseable {
   /** An object that has come back within two minutes will most likely do so again. */
   private static final double STARE_DAYS = 2.0 / 1440;
 
+  private static final int STARE_SAMPLE = 32;
+
   /**
    * The whole alerts of some rows.
    *
@@ -78,10 +80,17 @@ public final class HistorySpool implements AutoCloseable {
     return index.hasRoomToSpare();
   }
 
-  /** Whether most of these objects have just been seen before, and so will soon come again. */
-  public static boolean areStaredAt(Heads heads) {
-    long count = IntStream.range(0, heads.size()).filter(it -> isStaredAt(heads.alert(it))).count();
-    return 2 * count > heads.size();
+  /** Whether many of these objects have just been seen before, and so will soon come again. */
+  public static boolean areStaredAt(PagedHeads all) {
+    int step = Math.max(1, all.size() / STARE_SAMPLE);
+    Heads some = all.select(IntStream.iterate(0, it -> it < all.size(), it -> it + step).toArray());
+    long count = IntStream.range(0, some.size()).filter(it -> isStaredAt(some.alert(it))).count();
+    return 4 * count > some.size();
+  }
+
+  /** Whether readers who are still in earlier exposures will want as much as all of this one. */
+  public boolean isAwaitedFromBehind(long exposureId) {
+    return blocks.isAwaitedFromBehind(exposureId);
   }
 
   private static boolean isStaredAt(LightAlert head) {

@@ -27,10 +27,12 @@ import skytile.filter.Where;
 import skytile.limit.Holder;
 import skytile.limit.Origin;
 import skytile.limit.StreamLimits;
+import skytile.owner.AlertKeys;
 import skytile.owner.StreamPart;
 import skytile.publish.chunk.ChunkBytes;
 import skytile.publish.range.Selection;
 import skytile.publish.range.Selection.Bounds;
+import skytile.publish.stream.KeySubscriber;
 import skytile.publish.stream.OpenStream;
 import skytile.publish.stream.Subscriber;
 
@@ -48,9 +50,11 @@ class ManyStreamsTest {
   private long last;
 
   /** Takes one alert at a time, and then pauses. */
-  private final class Reader implements Subscriber {
+  private class Reader implements Subscriber {
     final List<Long> alertIds = new ArrayList<>();
     final List<Long> completions = new ArrayList<>();
+    long largestChunk;
+    long takenBytes;
     LongSupplier pauseNanos = () -> 0;
     CompletableFuture<?> room = CompletableFuture.completedFuture(true);
 
@@ -63,6 +67,8 @@ class ManyStreamsTest {
     public int take(ChunkBytes alerts, int from, int to) {
       assertThat(completions).allMatch(id -> id < Ids.exposureOf(alerts.alertId(from)));
       alertIds.add(alerts.alertId(from));
+      largestChunk = Math.max(largestChunk, alerts.alerts().length(0, alerts.alerts().size()));
+      takenBytes += alerts.alerts().length(from);
       long pause = pauseNanos.getAsLong();
       if (pause > 0) {
         room = new CompletableFuture<>();
@@ -149,6 +155,47 @@ class ManyStreamsTest {
         .doesNotHaveDuplicates()
         .hasSize(39)
         .allMatch(id -> Ids.exposureOf(id) == 2);
+  }
+
+  @Test
+  void chunksKeepTheirSizeWhereACounterHasListedTheSheetFirst() {
+    IntStream.range(0, 60).forEach(_ -> expose(200, Duration.ofSeconds(1)));
+    site.timeline.rest(Duration.ofMinutes(2));
+    class Counter extends Reader implements KeySubscriber {
+      @Override
+      public void take(AlertKeys keys, int from, int to) {}
+    }
+    var all = new Selection(Bounds.between(50, last), StreamPart.WHOLE, Optional.empty(), true);
+    site.insist(node -> node.streams().open(all), it -> it.deliverTo(new Counter(), machine.life));
+    site.timeline.rest(Duration.ofSeconds(5));
+
+    Reader whole = open(all.bounds(), "");
+    site.timeline.rest(Duration.ofSeconds(30));
+    assertThat(whole.alertIds).hasSize(11 * 200);
+    assertThat(whole.largestChunk).isLessThan(2L * site.streams.chunkBytes());
+  }
+
+  /** Their histories are over 16 KiB, no field returns, and the memory holds about two. */
+  @Test
+  void lateReadersOfDeepFieldsShareThemToo() {
+    restartWith(site.streams.live(), site.streams.replay(), 1 << 20);
+    IntStream.range(0, 360).forEach(_ -> expose(8 * 20, Duration.ofSeconds(1)));
+    site.timeline.rest(Duration.ofMinutes(2));
+    Bounds next = Bounds.between(last + 1, Long.MAX_VALUE);
+    List<Reader> readers = IntStream.range(0, 4).mapToObj(_ -> open(next, "")).toList();
+    readers.subList(1, 4).forEach(it -> it.room = new CompletableFuture<>());
+    for (int field = 0; field < 8; field++) {
+      save(20, 20 * field);
+      site.timeline.rest(Duration.ofSeconds(3));
+    }
+    for (Reader reader : readers) {
+      reader.room.complete(null);
+      site.timeline.runUntil(() -> reader.completions.contains(last), Duration.ofMinutes(5));
+    }
+
+    assertThat(readers).map(it -> it.alertIds.size()).containsOnly(8 * 20);
+    assertThat(readers.getFirst().takenBytes).isGreaterThan(8 * 20 * 14_000);
+    assertThat(histories.size()).isLessThan(8 * 20 * 3 / 2); // apart, it is four times
   }
 
   @Test
@@ -400,16 +447,20 @@ class ManyStreamsTest {
   }
 
   private void expose(int rows, Duration rest) {
+    save(rows, 0);
+    site.timeline.rest(rest);
+  }
+
+  private void save(int rows, int firstStar) {
     Exposure exposure = Exposure.blank(++last, 61_000.0 + last, Band.R, rows);
     for (int row = 0; row < rows; row++) {
       exposure.keys()[row] = row;
-      exposure.ra()[row] = 10 + row * 0.02;
+      exposure.ra()[row] = 10 + (firstStar + row) * 0.02;
       exposure.flux()[row] = row;
     }
     CompletableFuture<Object> saved = new CompletableFuture<>();
     site.insist(node -> node.ledger().save(exposure, exposure.id() - 1, false), saved::complete);
     site.timeline.runUntil(saved::isDone, Duration.ofMinutes(1));
-    site.timeline.rest(rest);
   }
 
   private void restartWith(StreamLimits.Budget live, StreamLimits.Budget replay, long spoolBytes) {

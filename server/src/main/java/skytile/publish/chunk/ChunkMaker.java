@@ -146,7 +146,7 @@ public final class ChunkMaker {
             return join(sheet, some, keys.select(indexes), crowd >= LEAST_CROWD);
           };
       KnownSheet known = stored.apply(sheet);
-      if (known != null && known.meanCurveBytes() > LONG_BYTES) {
+      if (known != null && needsNoBlocks(known, keys.exposureId(0), timeliness)) {
         return join(sheet, rows, keys, crowd >= LEAST_CROWD);
       }
       List<Share> shares = blocks.plan(sheet, known, rows, timeliness, crowd);
@@ -163,6 +163,13 @@ public final class ChunkMaker {
                 return ChunkPart.complete(rows.length, parts, join);
               },
               shares.stream().anyMatch(it -> it.of().isInFile()) ? pool : Runnable::run);
+    }
+
+    /** Long histories are shared where they lie, for as long as the spool has them by object. */
+    private boolean needsNoBlocks(KnownSheet known, long exposureId, Timeliness timeliness) {
+      return known.meanCurveBytes() > LONG_BYTES
+          && (known.isStare()
+              || (timeliness == Timeliness.ON_TIME && !spool.isAwaitedFromBehind(exposureId)));
     }
 
     private CompletableFuture<ChunkPart> read(Share share) {
@@ -222,7 +229,8 @@ public final class ChunkMaker {
       Supplier<CompletableFuture<BuiltAlerts>> fromHeads =
           () ->
               heads(sheet, rows, keys, sharesSheet)
-                  .thenCompose(it -> histories.whole(it, !areNeighbours || isWorthKeeping(it)));
+                  .thenCompose(
+                      it -> histories.whole(it, !areNeighbours || isWorthKeeping(sheet, keys)));
       // Filters may have brought some of the histories into the spool already.
       return isLive && areNeighbours && !hasLiveFilters.getAsBoolean()
           ? owners.wholeIfWalked(keys, sheet.span().recipe(), fromHeads)
@@ -230,11 +238,12 @@ public final class ChunkMaker {
     }
 
     /** Of neighbours' histories, whose block serves all who come for the same alerts. */
-    private boolean isWorthKeeping(Heads heads) {
-      long meanBytes = heads.keys().allCurveBytes() / heads.size();
+    private boolean isWorthKeeping(Sheet.Key sheet, AlertKeys keys) {
+      long meanBytes = keys.allCurveBytes() / keys.size();
+      KnownSheet known = stored.apply(sheet);
       return meanBytes > LONG_BYTES
           || (meanBytes > SHORT_BYTES
-              && (spool.hasRoomToSpare() || HistorySpool.areStaredAt(heads)));
+              && (spool.hasRoomToSpare() || (known != null && known.isStare())));
     }
 
     /**

@@ -21,4 +21,7 @@ public interface KnownSheet {
 
   /** The mean length of its histories, or somewhat more. */
   long meanCurveBytes();
+
+  /** Whether its objects have just been seen before, and so will soon come again. */
+  boolean isStare();
 }

@@ -24,6 +24,9 @@ final class SheetBlocks {
   /** A history whose neighbours are not wanted costs 7 times as much, and 70 from the disk. */
   private static final int SCATTERED_COST = 16;
 
+  /** That is less for long ones, since finding one costs about as much as so many of its bytes. */
+  private static final int SEARCH_BYTES = 128 << 10;
+
   /** A reading counts for so many of those that will soon do the same. */
   private static final int MOST_FORESEEN = 16;
 
@@ -189,8 +192,9 @@ final class SheetBlocks {
         return null;
       }
       int size = end - first;
-      int stretch = lacking[lacking.length - 1] - lacking[0] + SCATTERED_COST;
-      long cost = Math.min(size, Math.min(stretch, SCATTERED_COST * lacking.length));
+      int each = Math.clamp(1 + SEARCH_BYTES / (1 + known.meanCurveBytes()), 1, SCATTERED_COST);
+      int stretch = lacking[lacking.length - 1] - lacking[0] + each;
+      long cost = Math.min(size, Math.min(stretch, each * lacking.length));
       // Before the block is first built, all the filters that the sift has found are still to come.
       int coming = timeliness.isLive() && last == null ? known.passingFilters() : 1;
       spent += cost * Math.min(Math.max(crowd, coming), MOST_FORESEEN);

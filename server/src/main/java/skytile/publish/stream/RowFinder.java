@@ -210,7 +210,9 @@ final class RowFinder implements Interest {
 
   @Override
   public boolean isServedBy(SheetHits hits) {
-    return indexed != null ? hits.knows(indexed) : costly == null || hits.knows(costly);
+    return filter == null
+        ? hits.isMeasured() || !takesBytes
+        : indexed != null ? hits.knows(indexed) : hits.knows(Objects.requireNonNull(costly));
   }
 
   @Override

@@ -13,6 +13,7 @@ import skytile.filter.Sifted;
 import skytile.owner.AlertKeys;
 import skytile.publish.chunk.KnownSheet;
 import skytile.publish.sheet.Sheet;
+import skytile.spool.HistorySpool;
 
 /**
  * All that a reader needs of a sheet to order its alerts: the keys, and the rows that each filter
@@ -39,6 +40,8 @@ final class SheetHits implements KnownSheet {
   private final int chunkBytes;
   private final int[] blocks;
   private final long meanCurveBytes;
+  private final boolean isMeasured;
+  private final boolean isStare;
 
   /** What filters have found alone, by their entry in the index or by {@link Stretch}. */
   private final Map<Object, BitSet> scanned = new ConcurrentHashMap<>();
@@ -46,13 +49,15 @@ final class SheetHits implements KnownSheet {
   private volatile @Nullable Sifted sifted;
   private volatile @Nullable BitSet passed;
 
-  SheetHits(Sheet.Key key, AlertKeys keys, int chunkBytes) {
+  SheetHits(Sheet.Key key, Sheet sheet, int chunkBytes) {
     this.chunkBytes = chunkBytes;
     this.key = key;
-    this.keys = keys;
+    keys = sheet.keys();
+    isMeasured = sheet.hasHeads();
     allRows = IntStream.range(0, keys.size()).toArray();
     blocks = cuts(allRows, true);
     meanCurveBytes = keys.allCurveBytes() / Math.max(1, keys.size());
+    isStare = isMeasured && HistorySpool.areStaredAt(sheet.heads());
   }
 
   Sheet.Key key() {
@@ -102,6 +107,16 @@ final class SheetHits implements KnownSheet {
   long cost(int row, boolean history) {
     var schema = key.span().recipe().schema();
     return history ? keys.cost(row, schema) : schema.maxHeadBytes();
+  }
+
+  @Override
+  public boolean isStare() {
+    return isStare;
+  }
+
+  /** Whether its keys tell how long the alerts are. Those that were listed for a counter do not. */
+  boolean isMeasured() {
+    return isMeasured;
   }
 
   boolean isSifted() {

@@ -77,10 +77,17 @@ final class StoredHits {
     return kept == null ? null : kept.hits;
   }
 
+  @Nullable SheetHits findMeasured(Sheet.Key key) {
+    SheetHits known = find(key);
+    return known != null && known.isMeasured() ? known : null;
+  }
+
   /** Those of a sheet, which are empty if none were stored. */
   SheetHits of(Sheet.Key key, Sheet sheet) {
     SheetHits known = find(key);
-    return known != null ? known : add(new SheetHits(key, sheet.keys(), chunkBytes));
+    return known != null && (known.isMeasured() || !sheet.hasHeads())
+        ? known
+        : add(new SheetHits(key, sheet, chunkBytes));
   }
 
   /** Whether nobody has come to these hits before. */
@@ -143,10 +150,13 @@ final class StoredHits {
   }
 
   private synchronized SheetHits add(SheetHits fresh) {
-    Kept rival = contents.get().bySheet.putIfAbsent(fresh.key(), new Kept(fresh));
-    if (rival != null) {
+    Contents held = contents.get();
+    Kept rival = held.bySheet.get(fresh.key());
+    if (rival != null && (rival.hits.isMeasured() || !fresh.isMeasured())) {
       return rival.hits;
     }
+    held.bytes -= rival == null ? 0 : rival.bytes;
+    held.bySheet.put(fresh.key(), new Kept(fresh));
     grow(fresh, fresh.emptyBytes());
     return fresh;
   }

@@ -115,7 +115,7 @@ public final class Streams implements AutoCloseable {
             world,
             owners,
             sheets,
-            hits::find,
+            hits::findMeasured,
             scopes::takenOf,
             scopes::hasLiveFilters,
             spool,

@@ -234,6 +234,8 @@ class ChunkQueueTest {
     Arrays.fill(curveBytes, ALERT_BYTES - RECIPE.schema().maxHeadBytes());
     long[] ids = IntStream.range(0, ROWS).mapToLong(row -> Ids.alertId(1, row)).toArray();
     return new SheetHits(
-        new Sheet.Key(SPAN, 0, 0), new AlertKeys(ids, ids, curveBytes), CHUNK_BYTES);
+        new Sheet.Key(SPAN, 0, 0),
+        new Sheet(new AlertKeys(ids, ids, curveBytes), null, false),
+        CHUNK_BYTES);
   }
 }
