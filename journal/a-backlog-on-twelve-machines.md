@@ -120,10 +120,22 @@ With ten fields the run is short for its exposures: each takes over 2 s from its
 **One crowded field stops scaling at 0.9 million rows a second on machines of four cores,** or at about five of them. A link takes 450 ms, of which the rule is 250. The rest is the additions: working them out, packing, sending and adding them.
 We had estimated 2.5 million on two cores. Only faster or more cores in one machine raise this.
 
+## A shorter link for crowded fields
+
+Those 200 ms were all on one thread at a time. Sorting, packing, unpacking and adding now go in stripes. And a future calls its newest waiter first, so a matcher packed three answers before the one that the chain waited for. It now answers in order.
+
+These are ms for 400,000 rows on four quiet cores of one machine, as the range of three runs each, taken in turn. The sums were the same, and so was the processor time.
+
+| | the rule | working out the additions | packing | unpacking | selecting | adding | all but the rule |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| before | 111 to 121 | 39 | 14 | 7 | 8 | 15 | 83 to 84 |
+| in stripes | 111 to 122 | 15 to 16 | 9 to 10 | 4 | 8 | 6 | 44 to 45 |
+
+So the link is a fifth shorter, without the order of the answers, which this does not time. **It came after the last run on separate machines, and the tables above are without it.**
+
 ## What we did not build
 
 - **A guess from only the chips at the edge.** It would cost a fourteenth of the rule, and could cut the links between neighbours too. But its medians would be off by about 1.5%, and by our estimate that changes some row's object in two guesses of five at a crowded edge.
-- **Additions worked out for just the area that is asked for.** It would take about 50 ms off a crowded link between neighbours.
 - **Packed requests for objects, and packed slices.** They are 2.6 and 4.6 of the 10 MB that an ordinary exposure sends between nodes. Calls and tunnels together take a sixth of the processor time on twelve.
 - **Shares of the shards by each machine's speed.** The slow machines changed from one minute to the next.
 
@@ -136,4 +148,4 @@ The nodes were busy for 92% of the time, so nothing waits. The aim allows 20 cor
 | --- | --- | --- | --- | --- |
 | 16 | 7 | 12 | 5 | 7 |
 
-A quarter of the leader's control thread went on two passes that grew with the queue. Every open upload worked out the zones and a digest at every change, and a stream over the undecided exposures counted them all first. Both are gone, which is about 0.3 ms.
+A quarter of the leader's control thread went on two passes that grew with the queue. Every open upload worked out the zones and a digest at every change, and a stream over the undecided exposures counted them all first. Both are gone. By the profile that is 0.3 ms, and we did not time it.

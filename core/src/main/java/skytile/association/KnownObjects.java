@@ -13,9 +13,11 @@ import java.util.function.Supplier;
 import skytile.exposure.Decision;
 import skytile.exposure.Exposure;
 import skytile.exposure.Ids;
+import skytile.exposure.Stripe;
 import skytile.sky.Healpix;
 import skytile.sky.RadixSort;
 import skytile.sky.Vector;
+import skytile.world.Bisection;
 
 /**
  * What the rule needs to know of some objects, as columns by strictly rising id. The counts and the
@@ -135,16 +137,52 @@ public record KnownObjects(
     return all;
   }
 
-  /** The same for two parts whose objects take turns at random, and so without branches. */
+  /** The same for two parts whose objects take turns at random. */
   public KnownObjects plus(KnownObjects other) {
-    if (size() == 0 || other.size() == 0) {
-      return size() == 0 ? other : this;
+    if (size() < other.size()) {
+      return other.plus(this);
     }
-    KnownObjects all = blank(size() + other.size());
-    int filled = 0;
-    int left = 0;
-    int right = 0;
-    for (; left < ids.length && right < other.ids.length; filled++) {
+    if (other.size() == 0) {
+      return this;
+    }
+    List<Pairing> pairings = Stripe.of(size()).map(own -> pairing(own, other)).toList();
+    int[] starts = new int[pairings.size() + 1];
+    for (int at = 0; at < pairings.size(); at++) {
+      starts[at + 1] = starts[at] + pairings.get(at).objects();
+    }
+    KnownObjects all = blank(starts[pairings.size()]);
+    Stripe.each(pairings.size(), size())
+        .forEach(at -> merge(other, pairings.get(at), all, starts[at]));
+    return all;
+  }
+
+  /** Some of these rows, another part's in the same range of ids, and how many objects all are. */
+  private record Pairing(Stripe own, Stripe others, int objects) {}
+
+  private Pairing pairing(Stripe own, KnownObjects other) {
+    int from = own.from() == 0 ? 0 : other.countBelow(ids[own.from()]);
+    int to = own.to() == size() ? other.size() : other.countBelow(ids[own.to()]);
+    int left = own.from();
+    int right = from;
+    int objects = 0;
+    for (; left < own.to() && right < to; objects++) {
+      long difference = ids[left] - other.ids[right];
+      left -= (int) ((difference - 1) >> 63);
+      right -= (int) (~difference >> 63);
+    }
+    return new Pairing(own, new Stripe(from, to), objects + own.to() - left + to - right);
+  }
+
+  private int countBelow(long id) {
+    return Bisection.first(size(), row -> ids[row] >= id);
+  }
+
+  /** Without branches, which would be mispredicted. */
+  private void merge(KnownObjects other, Pairing rows, KnownObjects all, int start) {
+    int filled = start;
+    int left = rows.own().from();
+    int right = rows.others().from();
+    for (; left < rows.own().to() && right < rows.others().to(); filled++) {
       long difference = ids[left] - other.ids[right];
       long takesLeft = (difference - 1) >> 63;
       long takesRight = ~difference >> 63;
@@ -157,8 +195,8 @@ public record KnownObjects(
       left -= (int) takesLeft;
       right -= (int) takesRight;
     }
-    filled = all.copy(filled, this, left, size());
-    return all.resized(all.copy(filled, other, right, other.size()));
+    filled = all.copy(filled, this, left, rows.own().to());
+    var _ = all.copy(filled, other, right, rows.others().to());
   }
 
   /** The same objects, as one exposure's detections add to them. */

@@ -3,44 +3,57 @@ package skytile.association;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import java.util.Arrays;
 import java.util.List;
+import skytile.exposure.Stripe;
 import skytile.wire.BitPacking;
 
 /**
  * {@link KnownObjects} for the wire, in about a quarter of their bytes. Each block of rows has its
  * five columns in turn, by {@link BitPacking}.
  */
-public record PackedObjects(int size, byte[] blocks) {
+public record PackedObjects(int size, List<byte[]> stripes) {
   private static final int BLOCK_ROWS = 128;
 
   public static PackedObjects of(KnownObjects objects) {
-    List<long[]> columns = columnsOf(objects);
+    return new PackedObjects(
+        objects.size(),
+        Stripe.of(objects.size()).map(rows -> pack(columnsOf(objects), rows)).toList());
+  }
+
+  private static byte[] pack(List<long[]> columns, Stripe rows) {
     long[] block = new long[BLOCK_ROWS];
     int most = columns.size() * BitPacking.maxBytes(BLOCK_ROWS);
-    byte[] out = new byte[most + Long.BYTES * objects.size() * 3 / 2];
+    byte[] out = new byte[most + Long.BYTES * (rows.to() - rows.from()) * 3 / 2];
     int end = 0;
-    for (int from = 0; from < objects.size(); from += BLOCK_ROWS) {
-      int count = Math.min(BLOCK_ROWS, objects.size() - from);
+    for (int from = rows.from(); from < rows.to(); from += BLOCK_ROWS) {
+      int count = Math.min(BLOCK_ROWS, rows.to() - from);
       out = ByteArrays.grow(out, end + most);
       for (long[] column : columns) {
         System.arraycopy(column, from, block, 0, count);
         end = BitPacking.pack(block, count, out, end);
       }
     }
-    return new PackedObjects(objects.size(), Arrays.copyOf(out, end));
+    return Arrays.copyOf(out, end);
   }
 
   public KnownObjects unpacked() {
     KnownObjects objects = KnownObjects.blank(size);
-    List<long[]> columns = columnsOf(objects);
+    Stripe.of(size).forEach(rows -> unpack(stripes.get(rows.number()), rows, columnsOf(objects)));
+    return objects;
+  }
+
+  private static void unpack(byte[] bytes, Stripe rows, List<long[]> columns) {
     long[] block = new long[BLOCK_ROWS];
-    for (int from = 0, at = 0; from < size; from += BLOCK_ROWS) {
-      int count = Math.min(BLOCK_ROWS, size - from);
+    for (int from = rows.from(), at = 0; from < rows.to(); from += BLOCK_ROWS) {
+      int count = Math.min(BLOCK_ROWS, rows.to() - from);
       for (long[] column : columns) {
-        at = BitPacking.unpack(blocks, at, block, count);
+        at = BitPacking.unpack(bytes, at, block, count);
         System.arraycopy(block, 0, column, from, count);
       }
     }
-    return objects;
+  }
+
+  public boolean isSameAs(PackedObjects other) {
+    return size == other.size && Arrays.deepEquals(stripes.toArray(), other.stripes.toArray());
   }
 
   private static List<long[]> columnsOf(KnownObjects all) {

@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.OptionalInt;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import skytile.exposure.Decision;
+import skytile.exposure.Stripe;
 import skytile.sky.Healpix;
 import skytile.sky.Vector;
 
@@ -47,17 +48,23 @@ public final class Verdicts {
 
   /** What the exposure adds to its objects, as {@link KnownObjects#addedBy} but sooner. */
   public KnownObjects added() {
+    // Detections are in the order of the sky, so their stripes share few objects.
+    return KnownObjects.sum(Stripe.of(joined.length).map(this::addedBy).toList());
+  }
+
+  private KnownObjects addedBy(Stripe stripe) {
     return KnownObjects.ofSightings(
         exposureId,
-        joined.length,
-        (rows, detection) -> {
+        stripe.to() - stripe.from(),
+        (rows, row) -> {
+          int detection = stripe.from() + row;
           long id = objectIds[detection];
           Vector anchor =
               joined[detection] == Joining.NONE
                   ? Healpix.centreVector(id)
                   : known.visit(joined[detection]);
           Vector shift = fit.shift(detections.chip(detection));
-          rows.sight(detection, id, anchor, detections.vector(detection), shift);
+          rows.sight(row, id, anchor, detections.vector(detection), shift);
         });
   }
 

@@ -21,7 +21,7 @@ public record Stripe(int from, int to) {
     return ScopedValue.where(SERIAL, true).call(work::get);
   }
 
-  int number() {
+  public int number() {
     return from / ROWS;
   }
 

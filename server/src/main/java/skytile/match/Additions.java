@@ -5,8 +5,10 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Future;
 import java.util.function.Function;
 import skytile.association.KnownObjects;
@@ -51,10 +53,22 @@ public final class Additions {
     /** It completes once a later batch needs the additions. */
     final CompletableFuture<Boolean> wanted = new CompletableFuture<>();
 
+    private final Queue<CompletableFuture<KnownObjects>> askers = new ConcurrentLinkedQueue<>();
     private volatile boolean isBegun;
 
     Entry() {
       Futures.listen(added, guess::complete, guess::completeExceptionally);
+    }
+
+    /** A future calls its newest waiter first, but all later batches wait for the oldest. */
+    CompletableFuture<KnownObjects> addedInTurn() {
+      CompletableFuture<KnownObjects> turn = new CompletableFuture<>();
+      askers.add(turn);
+      Futures.listen(
+          added,
+          all -> askers.remove().complete(all),
+          why -> askers.remove().completeExceptionally(why));
+      return turn;
     }
 
     void fail(Throwable why) {
@@ -104,7 +118,7 @@ public final class Additions {
     Function<KnownObjects, PackedObjects> part = all -> PackedObjects.of(call.within().select(all));
     if (added.state() != Future.State.SUCCESS) {
       // The matcher's own thread sends what it has just worked out, so that no queue delays it.
-      return added.thenApply(part);
+      return (call.orGuess() ? added : entry.addedInTurn()).thenApply(part);
     }
     return Futures.within(
         world.loop(),

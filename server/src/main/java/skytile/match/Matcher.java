@@ -3,7 +3,6 @@ package skytile.match;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -190,7 +189,7 @@ public final class Matcher {
           PackedObjects.of(KnownObjects.NONE),
           last.canGuess() ? additionsOf(last, reach, true) : truth,
           truth,
-          (a, b) -> a.size() == b.size() && Arrays.equals(a.blocks(), b.blocks()));
+          PackedObjects::isSameAs);
     }
 
     private CompletableFuture<PackedObjects> additionsOf(
