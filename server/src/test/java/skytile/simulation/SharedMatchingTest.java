@@ -1,5 +1,6 @@
 package skytile.simulation;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static skytile.simulation.Timeline.MILLI;
 import static skytile.simulation.Timeline.SECOND;
@@ -13,6 +14,7 @@ import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.LongToIntFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -51,6 +53,7 @@ class SharedMatchingTest {
       List.of("MatchBatch", "Propose", "GetAdditions", "ForgetAdditions");
   private static final int EXPOSURES = 30;
   private static final int ROWS = 80;
+  private static final char CBOR_TRUE = 0xF5;
 
   @Test
   void decisionsStayExactThroughAFaultBetweenAnyTwoCalls() {
@@ -60,6 +63,23 @@ class SharedMatchingTest {
             .toList();
 
     assertThat(hadSeveral).filteredOn(it -> it).hasSizeGreaterThan(70);
+  }
+
+  /** A thin chip takes the whole exposure's shift, so some guesses are wrong. */
+  @Test
+  void inARowOfFieldsBatchesGuessAndStayExactThroughAFault() {
+    List<Integer> guesses =
+        sites().limit(40).toList().parallelStream()
+            .map(site -> Backlog.of(site, SharedMatchingTest::guessesInARow))
+            .toList();
+
+    assertThat(guesses).allMatch(count -> count >= 5);
+  }
+
+  private static int guessesInARow(Backlog backlog) {
+    backlog.fieldOf = id -> (int) (id % 10);
+    var _ = strike(backlog);
+    return backlog.guesses;
   }
 
   private static boolean strike(Backlog backlog) {
@@ -289,9 +309,12 @@ class SharedMatchingTest {
         .filter(site -> site.first.voters().size() >= 3 && site.maxBacklog > EXPOSURES);
   }
 
-  /** Three fields in a row, of which neighbours overlap, with a thin chip that may be off. */
   private static Exposure exposure(long id, SplittableRandom random) {
-    int field = random.nextInt(3);
+    return exposure(id, random.nextInt(3), random);
+  }
+
+  /** Fields lie in a row, of which neighbours overlap. Each has a thin chip that may be off. */
+  private static Exposure exposure(long id, int field, SplittableRandom random) {
     int off = random.nextInt(2);
     Exposure exposure = Exposure.blank(id, 61_000 + id / 100.0, Band.R, ROWS);
     for (int row = 0; row < exposure.size(); row++) {
@@ -309,10 +332,13 @@ class SharedMatchingTest {
     final Site site;
     final List<Call> calls = new ArrayList<>();
     long savedThrough;
+    int guesses;
+    LongToIntFunction fieldOf;
     private final List<Optional<DecisionHash>> expected = new ArrayList<>();
 
     private Backlog(Site site, MatchSizes sizes) {
       this.site = site;
+      fieldOf = _ -> site.timeline.random.nextInt(3);
       site.matching = sizes;
       for (Machine machine : site.machines) {
         if (machine.life.isRunning()) {
@@ -322,10 +348,12 @@ class SharedMatchingTest {
       }
       site.timeline.rest(Duration.ofSeconds(20));
       site.links.onCall =
-          (from, request) ->
-              CALLS.stream()
-                  .filter(name -> Links.isNamed(request, name))
-                  .forEach(name -> calls.add(new Call(from, name)));
+          (from, request) -> {
+            CALLS.stream()
+                .filter(name -> Links.isNamed(request, name))
+                .forEach(name -> calls.add(new Call(from, name)));
+            guesses += new String(request, ISO_8859_1).contains("orGuess" + CBOR_TRUE) ? 1 : 0;
+          };
     }
 
     static <T> T of(Site site, Function<Backlog, T> story) {
@@ -361,7 +389,7 @@ class SharedMatchingTest {
     void send() {
       KnownObjects known = KnownObjects.NONE;
       for (long id = 1; id <= EXPOSURES; id++) {
-        Exposure exposure = exposure(id, site.timeline.random);
+        Exposure exposure = exposure(id, fieldOf.applyAsInt(id), site.timeline.random);
         Decision decision = Association.prepare(exposure, 2, Recipe.NEWEST).decide(known);
         known = known.plus(KnownObjects.addedBy(exposure, decision));
         expected.add(Optional.of(DecisionHash.of(exposure, decision)));
