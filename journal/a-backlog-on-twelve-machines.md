@@ -133,6 +133,11 @@ These are ms for 400,000 rows on four quiet cores of one machine, as the range o
 
 So the link is a fifth shorter, without the order of the answers, which this does not time. **It came after the last run on separate machines, and the tables above are without it.**
 
+## A fault on the way
+
+The simulation's slow disk held a backlog for 1.59 s, where its test allows 1.5. A slow node could not hand over the additions of a batch that it had finished, and the leader rested the node that had asked for them.
+That was possible before this work, and a shift in the random draws showed it. A matcher now says which node held it up. Over 30 sites, of which the test takes five, the worst wait is 1.55 s and the next 1.31: each node still finds a slow one by its own timeout of 0.6 s.
+
 ## What we did not build
 
 - **A guess from only the chips at the edge.** It would cost a fourteenth of the rule, and could cut the links between neighbours too. But its medians would be off by about 1.5%, and by our estimate that changes some row's object in two guesses of five at a crowded edge.
@@ -149,3 +154,11 @@ The nodes were busy for 92% of the time, so nothing waits. The aim allows 20 cor
 | 16 | 7 | 12 | 5 | 7 |
 
 A quarter of the leader's control thread went on two passes that grew with the queue. Every open upload worked out the zones and a digest at every change, and a stream over the undecided exposures counted them all first. Both are gone. By the profile that is 0.3 ms, and we did not time it.
+
+## Losing the leader's site
+
+Three nodes in three sites 150 ms apart took twenty exposures of 5,000 rows a second, on eight quiet cores. Our copy of the rig waits for the nodes' warm-up, and counts no files and replays nothing.
+The leader's site was cut off in silence, with the telescope and the subscriber at another. The worst exposure was acknowledged after 2.2 s, and its alerts came 2.6 s after it was due, in one run.
+
+Two other runs measured the rig. One began while the nodes were warming up, with 1,500 MiB each, and the first decision came 3.9 s after the loss.
+In the other, the rig had moved the lead by freezing leaders. The voters took those for false alarms, and so bore with the lost one for over 4 s, as they are meant to.

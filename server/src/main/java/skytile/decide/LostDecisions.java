@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import skytile.cluster.Timeouts;
 import skytile.match.MatchBatch;
+import skytile.match.MatchedBatch;
 import skytile.match.Matcher;
 import skytile.save.files.FileName;
 import skytile.save.ledger.HeldExposure;
@@ -60,6 +61,7 @@ public final class LostDecisions {
     CompletableFuture<byte[]> redone =
         matcher
             .match(again, Optional.empty())
+            .thenApply(MatchedBatch.class::cast) // it follows no batch that could hold it up
             .thenApplyAsync(
                 made -> {
                   if (!name.matches(made.file())) {

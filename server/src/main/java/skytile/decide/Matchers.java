@@ -19,6 +19,7 @@ import skytile.limit.MemoryShare;
 import skytile.match.Additions.ForgetAdditions;
 import skytile.match.FieldIndex;
 import skytile.match.MatchBatch;
+import skytile.match.MatchOutcome;
 import skytile.match.MatchedBatch;
 import skytile.match.Matcher;
 import skytile.save.ledger.Homes;
@@ -162,9 +163,8 @@ public final class Matchers {
             near.stream().map(one -> asEarlier(one, near)).toList(),
             rows,
             homes.ofDecisions(batch.through));
-    boolean isOwn = batch.node == peers.self();
-    CompletableFuture<MatchedBatch> call =
-        isOwn
+    CompletableFuture<MatchOutcome> call =
+        batch.node == peers.self()
             ? own.match(request, index.after(ledger.lastDecided()))
             : peers.call(batch.node, request);
     Futures.whenDone(batch.matched, () -> call.cancel(false));
@@ -179,11 +179,7 @@ public final class Matchers {
             return;
           }
           foremost = Optional.of(new Awaited(batch.matched, needed));
-          if (isOwn) {
-            Futures.listen(call, batch.matched::complete, batch.matched::completeExceptionally);
-          } else {
-            awaitOther(batch, call, request.detections());
-          }
+          await(batch, call, request.detections());
           pingWhileOpen(batch, needed, map, MatcherPings.LAG);
         },
         batch.matched::completeExceptionally);
@@ -196,17 +192,28 @@ public final class Matchers {
     return new MatchBatch.Earlier(one.key, one.node, canGuess && !one.matched.isDone());
   }
 
-  private void awaitOther(Batch batch, CompletableFuture<MatchedBatch> call, long rows) {
+  private void await(Batch batch, CompletableFuture<MatchOutcome> call, long rows) {
+    boolean isOwn = batch.node == peers.self();
     Duration patience = Timeouts.SLOW.plus(Matcher.stepLimit(rows));
     Futures.listen(
         loop,
-        Futures.within(loop, patience, call, () -> "its decisions have not come"),
-        batch.matched::complete,
-        failure -> {
-          if (!batch.matched.isDone()) {
-            giveUp(batch.node, String.valueOf(failure.getMessage()));
+        isOwn ? call : Futures.within(loop, patience, call, () -> "its decisions have not come"),
+        outcome -> {
+          switch (outcome) {
+            case MatchedBatch made -> batch.matched.complete(made);
+            case MatchOutcome.HeldUp(int node, String why) ->
+                fail(batch, node == peers.self() ? batch.node : node, new Unavailable(why));
           }
-        });
+        },
+        failure -> fail(batch, batch.node, failure));
+  }
+
+  private void fail(Batch batch, int culprit, Throwable failure) {
+    if (culprit == peers.self()) {
+      batch.matched.completeExceptionally(failure);
+    } else if (!batch.matched.isDone()) {
+      giveUp(culprit, String.valueOf(failure.getMessage()));
+    }
   }
 
   /**

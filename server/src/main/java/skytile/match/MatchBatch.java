@@ -23,7 +23,7 @@ public record MatchBatch(
     List<Earlier> earlier,
     List<Rows> exposures,
     Optional<Home> home)
-    implements Request.Saving<MatchedBatch> {
+    implements Request.Saving<MatchOutcome> {
   /**
    * A batch that the tiles may not have yet, and the node that matches it.
    *

@@ -16,11 +16,8 @@ import skytile.save.ledger.Stored;
  * @param file has them one after another, with these sizes. It is empty once it is stored
  */
 public record MatchedBatch(
-    byte[] file,
-    Optional<Stored> stored,
-    int[] sizes,
-    List<DecisionHash> hashes,
-    int[] newObjects) {
+    byte[] file, Optional<Stored> stored, int[] sizes, List<DecisionHash> hashes, int[] newObjects)
+    implements MatchOutcome {
   static MatchedBatch of(List<Exposure> exposures, List<Decision> decisions) {
     List<byte[]> parts = decisions.stream().map(ExposureFile::encode).toList();
     int[] sizes = parts.stream().mapToInt(part -> part.length).toArray();

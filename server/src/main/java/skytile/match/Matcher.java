@@ -89,8 +89,8 @@ public final class Matcher {
    *
    * @param field objects as of the batch's committed exposure, which may spare it the tiles
    */
-  public CompletableFuture<MatchedBatch> match(MatchBatch batch, Optional<ReadyField> field) {
-    CompletableFuture<MatchedBatch> result = new CompletableFuture<>();
+  public CompletableFuture<MatchOutcome> match(MatchBatch batch, Optional<ReadyField> field) {
+    CompletableFuture<MatchOutcome> result = new CompletableFuture<>();
     Futures.listen(
         new Run(batch, result::isDone, false, field).start(),
         result::complete,
@@ -105,7 +105,7 @@ public final class Matcher {
     private final boolean isTimed;
     private final Optional<ReadyField> field;
     private final Additions.Entry entry;
-    private final CompletableFuture<MatchedBatch> answer = new CompletableFuture<>();
+    private final CompletableFuture<MatchOutcome> answer = new CompletableFuture<>();
 
     Run(MatchBatch batch, Requester requester, boolean isTimed, Optional<ReadyField> field) {
       this.batch = batch;
@@ -115,7 +115,7 @@ public final class Matcher {
       entry = additions.begin(batch.key(), answer);
     }
 
-    CompletableFuture<MatchedBatch> start() {
+    CompletableFuture<MatchOutcome> start() {
       var rows =
           batch.exposures().stream()
               .map(one -> payloads.exposure(one.id(), one.detections(), one.payload()))
@@ -196,7 +196,14 @@ public final class Matcher {
         MatchBatch.Earlier one, SearchArea reach, boolean orGuess) {
       var call = peers.call(one.node(), new GetAdditions(one.key(), reach, orGuess));
       Futures.whenDone(answer, () -> call.cancel(false));
-      return call;
+      return call.whenComplete(
+          (_, failure) -> {
+            if (failure != null) {
+              String why = String.valueOf(Futures.cause(failure).getMessage());
+              entry.fail(new Unavailable(why));
+              answer.complete(new MatchOutcome.HeldUp(one.node(), why));
+            }
+          });
     }
 
     private void finish(Ruling ruling) {
