@@ -140,9 +140,7 @@ public final class SurveyFollower {
             world, peers, ledger, replicas, tiles.shards(), alerts, heads, streams::recipeOf);
     new Screener(world, peers, ledger, tiles.shards(), heads, alerts.longCurves(), catalogs);
     serveObjects(world);
-    sender =
-        new StreamSender(
-            world, limits, streams.loan(), new OwnLink(world.loop(), peers, ledger::map));
+    sender = new StreamSender(world, limits, new OwnLink(world.loop(), peers, ledger::map));
     feed = new Feed(world, ledger, source.files(), source.lastSaved());
     var _ = pointings.listen(feed::announce);
   }

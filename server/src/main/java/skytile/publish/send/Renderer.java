@@ -21,7 +21,6 @@ import org.jspecify.annotations.Nullable;
 import skytile.buffer.Slab;
 import skytile.buffer.SlabRanges;
 import skytile.buffer.SlabRanges.Range;
-import skytile.publish.stream.Loan;
 import skytile.world.Futures;
 import skytile.world.Invariants;
 
@@ -63,7 +62,6 @@ final class Renderer {
 
   private final Semaphore places;
   private final long cacheBytes;
-  private final Loan loan;
   private final HistoryTexts histories;
 
   /** Oldest first, since streams pass through them in order. */
@@ -77,9 +75,8 @@ final class Renderer {
           .description("Bytes of JSON lines that were rendered for this node's streams")
           .register(Metrics.globalRegistry);
 
-  Renderer(int atOnce, long cacheBytes, Loan loan, HistoryTexts histories) {
+  Renderer(int atOnce, long cacheBytes, HistoryTexts histories) {
     this.histories = histories;
-    this.loan = loan;
     places = new Semaphore(2 * atOnce);
     this.cacheBytes = cacheBytes;
   }
@@ -108,7 +105,7 @@ final class Renderer {
     } else {
       block.bytes().release();
     }
-    return cached.block.thenApply(made -> share(cached, made, !cached.equals(fresh)));
+    return cached.block.thenApply(made -> share(cached, made));
   }
 
   private synchronized Cached await(BlockKey key, Cached fresh) {
@@ -128,8 +125,7 @@ final class Renderer {
   }
 
   private synchronized void trim() {
-    long mostBytes = cacheBytes + loan.bytes();
-    for (var oldest = blocks.values().iterator(); cachedBytes > mostBytes && oldest.hasNext(); ) {
+    for (var oldest = blocks.values().iterator(); cachedBytes > cacheBytes && oldest.hasNext(); ) {
       Cached cached = oldest.next();
       if (cached.waiters == 0) {
         oldest.remove();
@@ -139,8 +135,7 @@ final class Renderer {
     }
   }
 
-  private synchronized SlabRanges share(Cached cached, Rendered made, boolean isAgain) {
-    loan.raise(isAgain ? made.bytes.length() : 0, this::trim);
+  private synchronized SlabRanges share(Cached cached, Rendered made) {
     SlabRanges shared = new SlabRanges();
     shared.share(made.bytes);
     cached.waiters--;
@@ -232,7 +227,6 @@ final class Renderer {
       Invariants.check(isShared, "a block's own lines are alive");
     }
     jsonBytes.increment(own.length());
-    loan.raise(made.bytes.length() - own.length(), this::trim);
   }
 
   /** Counts a block in, or with -1 out. A slab that holds lines of several counts once. */

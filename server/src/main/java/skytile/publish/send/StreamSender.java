@@ -8,7 +8,6 @@ import java.util.function.LongSupplier;
 import skytile.alert.AlertSchema;
 import skytile.limit.Origin;
 import skytile.limit.StreamLimits;
-import skytile.publish.stream.Loan;
 import skytile.publish.stream.OpenStream;
 import skytile.world.World;
 
@@ -32,39 +31,27 @@ public final class StreamSender {
   private final Turns endTurns;
   private final Optional<OwnLink> link;
 
-  public StreamSender(World world, StreamLimits limits, Loan loan, OwnLink link) {
+  public StreamSender(World world, StreamLimits limits, OwnLink link) {
     this(
         world,
         Math.max(LEAST_BUDGET_BYTES, limits.live().alertCacheBytes() / 16 * 5),
         limits.live().renders(),
         SMALL_WRITES_A_SECOND,
-        loan,
         Optional.of(link));
   }
 
   /**
-   * Makes one that borrows no memory.
+   * Makes one that does not judge its own link.
    *
    * @param budgetBytes for unfinished and unsent blocks. Cached ones may take a third as much, and
    *     rendered histories half
    */
   public StreamSender(World world, long budgetBytes, int renders, int writesPerSecond) {
-    this(
-        world,
-        budgetBytes,
-        renders,
-        writesPerSecond,
-        new Loan(world.loop(), () -> 0),
-        Optional.empty());
+    this(world, budgetBytes, renders, writesPerSecond, Optional.empty());
   }
 
   private StreamSender(
-      World world,
-      long budgetBytes,
-      int renders,
-      int writesPerSecond,
-      Loan loan,
-      Optional<OwnLink> link) {
+      World world, long budgetBytes, int renders, int writesPerSecond, Optional<OwnLink> link) {
     this.link = link;
     clock = world.loop()::nanoTime;
     memory = new SendMemory(budgetBytes);
@@ -72,7 +59,7 @@ public final class StreamSender {
     markTurns = new Turns(clock, writesPerSecond / 7, Duration.ofMillis(4800));
     endTurns = new Turns(clock, writesPerSecond / 4, Duration.ofMillis(2400));
     HistoryTexts histories = new HistoryTexts(Math.max(0, budgetBytes - LEAST_BUDGET_BYTES) / 2);
-    renderer = new Renderer(renders, budgetBytes / 3, loan, histories);
+    renderer = new Renderer(renders, budgetBytes / 3, histories);
     lateness = new Lateness(world.loop(), world.senders(), link);
   }
 

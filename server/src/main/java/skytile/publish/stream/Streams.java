@@ -76,7 +76,6 @@ public final class Streams implements AutoCloseable {
   private final SharedSpans spans = new SharedSpans();
   private final StoredHits hits;
   private final QuietStreams quiet;
-  private final Loan loan;
   private final ChunkMaker maker;
   private final ChunkQueue onTime;
   private final ChunkQueue trailing;
@@ -123,10 +122,7 @@ public final class Streams implements AutoCloseable {
     starts = new StreamStarts(ledger, owners, sheets, world.loop());
     // Connections hold a quarter of the live lane's memory, and the spool takes what it needs.
     long allBytes = limits.live().alertCacheBytes();
-    long leastBytes = allBytes / 6;
-    LongSupplier unlent = () -> Math.max(leastBytes, allBytes / 4 * 3 - spool.memoryBytes());
-    loan = new Loan(world.loop(), () -> unlent.getAsLong() - leastBytes);
-    LongSupplier liveBytes = () -> Math.max(leastBytes, unlent.getAsLong() - loan.bytes());
+    LongSupplier liveBytes = () -> Math.max(allBytes / 6, allBytes / 4 * 3 - spool.memoryBytes());
     trailing = newQueue(Timeliness.TRAILING, () -> liveBytes.getAsLong() / 3);
     onTime =
         newQueue(
@@ -239,10 +235,6 @@ public final class Streams implements AutoCloseable {
 
   public KnownWithdrawals withdrawals() {
     return withdrawals;
-  }
-
-  public Loan loan() {
-    return loan;
   }
 
   public int openStreams() {

@@ -18,8 +18,6 @@ import skytile.alert.Recipe;
 import skytile.buffer.AlertBytes;
 import skytile.buffer.SlabRanges;
 import skytile.owner.StaredShard;
-import skytile.publish.stream.Loan;
-import skytile.world.ManualClock;
 
 class RendererTest {
   private static final JsonLines JSON =
@@ -101,7 +99,7 @@ class RendererTest {
   }
 
   private static Renderer renderer(long cacheBytes) {
-    return new Renderer(2, cacheBytes, new Loan(new ManualClock(), () -> 0), new HistoryTexts(0));
+    return new Renderer(2, cacheBytes, new HistoryTexts(0));
   }
 
   private static AlertBytes alerts() {
