@@ -69,10 +69,6 @@ public final class NodeJvm {
                 "-XX:-G1UseAdaptiveIHOP",
                 "-XX:InitiatingHeapOccupancyPercent=55",
                 "-XX:+ExplicitGCInvokesConcurrent", // Java calls for one to free direct buffers
-                // Or the first detection of a new kind would throw compiled code away, and all
-                // cores would then fight over the counters of the profiled code that replaces it.
-                "-XX:PerMethodTrapLimit=0",
-                "-XX:PerBytecodeTrapLimit=0",
                 // Compiles batch loops fully, though they are called too seldom for the usual
                 // thresholds.
                 "-XX:Tier3MinInvocationThreshold=10",
