@@ -65,15 +65,15 @@ final class Following implements AutoCloseable {
         .allMatch(each -> each.holdings.completeThrough() >= exposureId);
   }
 
-  /** What all have got so far, and the last exposure that each of them holds. */
-  record Totals(long alerts, long bytes, long leastThrough) {}
+  /** What all have got so far, and the last exposure that each of them holds, rising. */
+  record Totals(long alerts, long bytes, List<Long> through) {}
 
   Totals totals() {
     List<Holdings> all = followers.stream().map(it -> it.holdings).toList();
     return new Totals(
         all.stream().mapToLong(Holdings::alerts).sum(),
         all.stream().mapToLong(Holdings::bytes).sum(),
-        all.stream().mapToLong(Holdings::completeThrough).min().orElse(0));
+        all.stream().map(Holdings::completeThrough).sorted().toList());
   }
 
   /** Lets the slow and the reconnecting finish at full speed, so that all they get is checked. */

@@ -15,9 +15,13 @@ final class ScatteredFigures {
   /**
    * The state at one moment.
    *
-   * @param lagSeconds since the oldest exposure set out that some reader lacks
+   * @param lags for each reader, the seconds since the oldest exposure set out that it lacks, falling
    */
-  record Sample(double seconds, Following.Totals got, double lagSeconds, Processes.Usage usage) {
+  record Sample(double seconds, Following.Totals got, List<Double> lags, Processes.Usage usage) {
+    double lagSeconds() {
+ return lags.getFirst();
+}
+
     double bytesPerSecondSince(Sample before) {
       return (got.bytes() - before.got.bytes()) / (seconds - before.seconds);
     }
@@ -57,7 +61,7 @@ final class ScatteredFigures {
           Locale.ROOT,
           "%4.0f s: the rear is %3.0f s behind; %s%n",
           sample.seconds,
-          sample.lagSeconds,
+          sample.lagSeconds(),
           sample.costSince(samples.get(samples.size() - 1 - SAMPLES_A_LINE)));
       out.flush();
     }
@@ -69,11 +73,7 @@ final class ScatteredFigures {
     Sample calm = firstFrom(calmSeconds);
     Sample back = firstFrom(backSeconds);
     Sample last = samples.getLast();
-    Sample lastLate =
-        samples.reversed().stream()
-            .filter(it -> it.seconds > back.seconds && it.lagSeconds > ON_TIME_SECONDS)
-            .findFirst()
-            .orElse(samples.get(samples.indexOf(back) + 1));
+    Sample lastLate = lastLate(back, 0);
     return List.of(
         "calm: " + calm.costSince(warm),
         "behind: " + lastLate.costSince(back),
@@ -81,18 +81,32 @@ final class ScatteredFigures {
             Locale.ROOT,
             "rate while behind: %.2f of the calm rate",
             lastLate.bytesPerSecondSince(back) / calm.bytesPerSecondSince(warm)),
-        last.lagSeconds > ON_TIME_SECONDS
+        String.format(
+            Locale.ROOT,
+            "half of the readers were late for %.0f s, and a tenth for %.0f s",
+            lastLate(back, 0.5).seconds - back.seconds,
+            lastLate(back, 0.1).seconds - back.seconds),
+        last.lagSeconds() > ON_TIME_SECONDS
             ? String.format(
                 Locale.ROOT,
                 "on time again: not in %.0f s; the rear went from %.0f s behind to %.0f",
                 last.seconds - back.seconds,
-                back.lagSeconds,
-                last.lagSeconds)
+                back.lagSeconds(),
+                last.lagSeconds())
             : String.format(
                 Locale.ROOT,
                 "on time again: after %.0f s, from %.0f s behind",
                 lastLate.seconds - back.seconds,
-                back.lagSeconds));
+                back.lagSeconds()));
+  }
+
+  /** The last at which more than a share of the readers were late. */
+  private Sample lastLate(Sample back, double share) {
+    return samples.reversed().stream()
+        .filter(it -> it.seconds > back.seconds)
+        .filter(it -> it.lags.get((int) (share * it.lags.size())) > ON_TIME_SECONDS)
+        .findFirst()
+        .orElse(samples.get(samples.indexOf(back) + 1));
   }
 
   private Sample firstFrom(double seconds) {
