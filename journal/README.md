@@ -37,6 +37,7 @@ These are the newest, and overtake what other entries say of the resolver, of ch
 | [Delivery at any lateness](delivery-at-any-lateness.md) | Owners log every head once, and servers spool the histories that late readers want. It is the design of the three entries that replaced the convoys |
 | [A reader is a position](a-reader-is-a-position.md) | Hits are stored, and no stream waits for another. A fair queue for live streams collapsed, and oldest first is what keeps a crowd cheap |
 | [One spool for every history](one-spool.md) | The hot histories and the files become one, which sends from where it lies; why turns stay; the account of the headline load |
+| [Blocks for late readers](blocks-for-late-readers.md) | Whole alerts are kept by sheet and row, and written while readers are behind. Why scattered readers still collapsed, and what the collector cost |
 | [Pages from end to end](pages-from-end-to-end.md) | Heads stay packed from the owner to the filter, past nights are scanned by column, and one walk serves heads and short histories |
 | [What an entry costs](cost-of-an-entry.md) | Only two passes touch its bytes; hot histories move from the store to the stream server |
 | [Marks for last limits](last-limit-marks.md) | A last limit follows from the previous alert's, and a deep field's gaps are stored |

@@ -64,6 +64,8 @@ The next suspect is the spool's one lock, which each row passes three times.
 
 ## What remains
 
+[Blocks](blocks-for-late-readers.md) have since taken up this list.
+
 - Run `bench scattered` on cores of its own, and with a disk that lets the spool hold its fields. Three nodes, fields that never return, and uploads at twice the capacity have not been run at all.
 - A filed history takes 160 bytes of heap, where an index by sheet and row would take 4. That is why the spool holds seven sheets at 1 GiB.
 - Streams that are behind give way to the making of heads that nobody wants yet. When no stream is live, they should not.

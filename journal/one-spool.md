@@ -1,6 +1,6 @@
 # One spool for every history
 
-This is part C of [delivery at any lateness](delivery-at-any-lateness.md).
+This is part C of [delivery at any lateness](delivery-at-any-lateness.md). What it says of late readers was overtaken by [blocks](blocks-for-late-readers.md).
 
 ## The problem
 

@@ -9,3 +9,5 @@
 **Not built.** Racing a second replica now and then would cover any cause. But a sound owner that is merely busy would lose too, and its rival would then read all its histories again.
 
 **Test.** `ReplicaCallsTest.aReplicaThatAnswersEachCallJustInTimeIsPassedOver` is expected to fail.
+
+The new delivery does not change this. A block is read from one replica as a chunk was, and a rival would still have to read all its histories again.

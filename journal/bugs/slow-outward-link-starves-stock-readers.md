@@ -47,3 +47,5 @@ Both signs work on a quiet link with a long queue. With a short one, the round t
 As grounds for a cut they would catch only the quiet case, and need a public route that swallows a mirror's trial. As grounds to spare [a reader at a far site](slow-reader-at-a-far-site-shuts-out-subscribers.md), they would keep the starved reader of the fifth row. Neither was built.
 
 A lone node has no other node to send a reader to, so no cut could bring its alerts sooner. A mirror does not know whether its readers can reach another.
+
+The new delivery does not change this: a reader's position says how late it is, and not whose link is slow.

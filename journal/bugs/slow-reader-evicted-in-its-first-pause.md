@@ -41,3 +41,5 @@ We looked for anything in the sender's kernel that tells a reader of 10 kB/s fro
 
 So asking more often does not help: the reader's own kernel keeps the news back. Until then any rule must treat the two alike, and a full node that holds only such streams must either cut one or refuse the newcomer.
 The reader that is cut resumes and loses nothing, and the longest stalled already goes first. Refusing would let clients that never read, and reconnect every 13 s, keep out every prompt reader. So we left it as a limit.
+
+The new delivery does not change this. A stopped reader now holds little memory, but still one of a limited number of streams.

@@ -15,12 +15,13 @@ final class ScatteredFigures {
   /**
    * The state at one moment.
    *
-   * @param lags for each reader, the seconds since the oldest exposure set out that it lacks, falling
+   * @param lags for each reader, the seconds since the oldest exposure set out that it lacks,
+   *     falling
    */
   record Sample(double seconds, Following.Totals got, List<Double> lags, Processes.Usage usage) {
     double lagSeconds() {
- return lags.getFirst();
-}
+      return lags.getFirst();
+    }
 
     double bytesPerSecondSince(Sample before) {
       return (got.bytes() - before.got.bytes()) / (seconds - before.seconds);

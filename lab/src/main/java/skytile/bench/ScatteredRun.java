@@ -132,7 +132,10 @@ record ScatteredRun(
       TimeUnit.NANOSECONDS.sleep(startNanos + (long) (due * 1e9) - System.nanoTime());
       Following.Totals totals = following.totals();
       double now = (System.nanoTime() - startNanos) / 1e9;
-      List<Double> lags = totals.through().stream().map(id -> Math.max(0, now - (id + 1 - from) * interval)).toList();
+      List<Double> lags =
+          totals.through().stream()
+              .map(id -> Math.max(0, now - (id + 1 - from) * interval))
+              .toList();
       figures.add(new ScatteredFigures.Sample(now, totals, lags, processes.usage()), out);
       if (due >= seconds * BACK) {
         following.hurry();
