@@ -82,6 +82,7 @@ These are the newest, and overtake what other entries say of the resolver, of ch
 | [A schema for readers](readers-schema.md) | No one schema can serve fastavro in both directions, so `latest` is a form of its own |
 | [The coverage of a place](coverage-of-a-place.md) | Paging the sky index by id |
 | [Replicas screen the past](screening-the-past.md) | Long spans, one evaluator for supersets, and why every replica must list the same rows |
+| [Catalogues on the server](catalogs.md) | Small files named by hash on every node, one search for all filters, and what took the added wait from double to an eighth |
 | [Fast exports](fast-exports.md) | Columns in place of the row writer, and what each step gained |
 | [HATS](hats-export.md) | Sorting through spilled runs, and what LSDB needs at the edges |
 

@@ -156,6 +156,10 @@ def test_objects_are_matched_by_their_anchors_on_a_mirror_too(client, mirror, ho
     assert len(wanted) > 10
     for source in (client, skytile.Client(mirror)):
         assert list(source.objects(where)["objectId"]) == list(wanted.index)
+        inside_first = source.objects(order_by="near(hosts) DESC", limit=len(wanted))
+        assert set(inside_first["objectId"]) <= set(
+            nearest(source.objects().set_index("objectId"), hosts).index
+        )
         (listed,) = (it for it in source.catalogs() if it["name"] == "Hosts")
         assert (listed["rows"], listed["columns"][-1]) == (3000, {"name": "id", "type": "long"})
 

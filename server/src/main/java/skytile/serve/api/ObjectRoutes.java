@@ -96,9 +96,11 @@ final class ObjectRoutes {
         : answer(call, question, Sent.NOTHING);
   }
 
-  /** Those that the condition names. If one is missing, all, so that the refusal can list them. */
+  /** Those that the question names. If one is missing, all, so that the refusal can list them. */
   private List<CatalogLabel> catalogsFor(Query query) {
-    List<String> names = query.text("where").map(Where::catalogNamesIn).orElse(List.of());
+    List<String> names =
+        Where.catalogNamesIn(
+            query.text("where").orElse("") + " " + query.text("orderBy").orElse(""));
     if (names.isEmpty()) {
       return List.of();
     }
