@@ -16,7 +16,8 @@ def test_an_alert_and_its_light_curve_keep_every_digit(cluster, client):
     (streamed,) = cluster.streamed(cluster.last)
     alert = client.alert(ids[-1])
     assert text([alert]) == text([streamed])
-    assert list(alert) == [key for key in skytile.Alert.__annotations__ if key != "matches"]
+    beside = ("matches", "catalogs")
+    assert list(alert) == [key for key in skytile.Alert.__annotations__ if key not in beside]
     assert list(alert["detection"]) == list(skytile.Detection.__annotations__)
 
     curve = client.light_curve(str(alert["objectId"]))
