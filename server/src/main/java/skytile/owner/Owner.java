@@ -54,6 +54,7 @@ final class Owner {
     AlertKeys lacking = draft.lacking();
     long[] objects = lacking.objects();
     @Nullable ObjectState[] states = hot.take(tag, objects);
+    StoredStates.OF_PROCESS.ifPresent(it -> it.read(shard, reading.recipe(), objects, states));
     AlertKeys rest = lacking.size() == 0 ? lacking : advance(reading, lacking, states, draft);
     try {
       if (rest.size() > 0) {
@@ -64,7 +65,8 @@ final class Owner {
         draft.add(rest, walked);
       }
     } finally {
-      hot.offer(tag, states);
+      StoredStates.OF_PROCESS.ifPresentOrElse(
+          it -> it.offer(shard, states), () -> hot.offer(tag, states));
     }
     return draft.found().finish();
   }
