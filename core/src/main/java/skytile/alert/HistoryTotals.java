@@ -1,6 +1,5 @@
 package skytile.alert;
 
-import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,25 +51,6 @@ final class HistoryTotals {
         bands[at + HIGHEST] = flux;
       }
     }
-  }
-
-  void write(ByteBuffer out) {
-    for (double value : bands) {
-      out.putDouble(value);
-    }
-    out.putInt(rows).putInt(flagged).putInt(nights).putDouble(firstMjd).putDouble(lastMjd);
-  }
-
-  void read(ByteBuffer in) {
-    for (int at = 0; at < bands.length; at++) {
-      bands[at] = in.getDouble();
-    }
-    rows = in.getInt();
-    flagged = in.getInt();
-    nights = in.getInt();
-    firstMjd = in.getDouble();
-    lastMjd = in.getDouble();
-    lastNight = Summary.nightOf(lastMjd);
   }
 
   void addFlagged(int count) {

@@ -2,14 +2,11 @@ package skytile.alert;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongArrays;
-import java.nio.ByteBuffer;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import skytile.alert.Assessor.Assessment;
 import skytile.coverage.LastLimits;
 import skytile.coverage.LimitMark;
-import skytile.coverage.UpperLimit;
-import skytile.exposure.Band;
 import skytile.exposure.Curve;
 import skytile.exposure.Withdrawals;
 import skytile.sky.Healpix;
@@ -76,43 +73,6 @@ public final class ObjectState {
     }
     totals.addFlagged(history.flagged);
     trail.thin(last.mjd());
-  }
-
-  /** Reads what {@link #write} wrote. */
-  public ObjectState(Recipe recipe, long objectId, ByteBuffer in) {
-    this.recipe = recipe;
-    this.objectId = objectId;
-    anchor = Healpix.centreVector(objectId);
-    nWithdrawn = in.getInt();
-    detections = in.getInt();
-    last =
-        new LimitMark(
-            in.getLong(),
-            in.getDouble(),
-            in.get() == 0
-                ? null
-                : new UpperLimit(
-                    in.getLong(), in.getDouble(), Band.values()[in.get()], in.getFloat()));
-    previous = new byte[PreviousDetections.ROW_BYTES];
-    in.get(previous);
-    totals.read(in);
-    trail = new Trail(in);
-    outburst = new OutburstBound(in);
-  }
-
-  /** It leaves out what only a stare needs. */
-  public void write(ByteBuffer out) {
-    out.putInt(nWithdrawn).putInt(detections).putLong(last.exposureId()).putDouble(last.mjd());
-    UpperLimit limit = last.limit();
-    out.put((byte) (limit == null ? 0 : 1));
-    if (limit != null) {
-      out.putLong(limit.exposureId()).putDouble(limit.mjd());
-      out.put((byte) limit.band().ordinal()).putFloat(limit.limitFlux());
-    }
-    out.put(previous);
-    totals.write(out);
-    trail.write(out);
-    outburst.write(out);
   }
 
   /**

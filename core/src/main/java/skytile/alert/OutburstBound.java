@@ -2,7 +2,6 @@ package skytile.alert;
 
 import static skytile.alert.Outburst.RECENT_DAYS;
 
-import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,51 +59,6 @@ final class OutburstBound {
     for (int band = 0; band < Past.BANDS; band++) {
       reached[band] = largest[band] < largestOfAll ? largest[band] : reached[band];
     }
-  }
-
-  OutburstBound(ByteBuffer in) {
-    for (int band = 0; band < reached.length; band++) {
-      reached[band] = in.getFloat();
-    }
-    reachedMjd = in.getDouble();
-    firstMjd = in.getDouble();
-    lastMjd = in.getDouble();
-    endOfNightBefore = in.getDouble();
-    secondLastMjd = in.getDouble();
-    largestRecent = in.getFloat();
-    pivotOfNight = in.getFloat();
-    pivotOfNightBefore = in.getFloat();
-    lastSize = in.getFloat();
-    startOfNight = readSight(in);
-    startOfNightBefore = readSight(in);
-  }
-
-  void write(ByteBuffer out) {
-    for (float flux : reached) {
-      out.putFloat(flux);
-    }
-    out.putDouble(reachedMjd);
-    out.putDouble(firstMjd);
-    out.putDouble(lastMjd);
-    out.putDouble(endOfNightBefore);
-    out.putDouble(secondLastMjd);
-    out.putFloat(largestRecent);
-    out.putFloat(pivotOfNight);
-    out.putFloat(pivotOfNightBefore);
-    out.putFloat(lastSize);
-    write(startOfNight, out);
-    write(startOfNightBefore, out);
-  }
-
-  private static void write(@Nullable Sight sight, ByteBuffer out) {
-    out.put((byte) (sight == null ? 0 : 1));
-    if (sight != null) {
-      out.putDouble(sight.mjd).put((byte) sight.band).putFloat(sight.flux).putFloat(sight.fluxErr);
-    }
-  }
-
-  private static @Nullable Sight readSight(ByteBuffer in) {
-    return in.get() == 0 ? null : new Sight(in.getDouble(), in.get(), in.getFloat(), in.getFloat());
   }
 
   /** Takes the next detection, and says whether the score counts it. */

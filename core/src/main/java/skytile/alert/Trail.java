@@ -1,6 +1,5 @@
 package skytile.alert;
 
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import skytile.world.Bisection;
 
@@ -44,25 +43,6 @@ final class Trail {
     band = new byte[room];
     flux = new float[room];
     isInside = new boolean[room];
-  }
-
-  Trail(ByteBuffer in) {
-    this(in.getInt(), in.getInt() + 1);
-    for (; size < mjd.length - 1; size++) {
-      mjd[size] = in.getDouble();
-      flux[size] = in.getFloat();
-      byte both = in.get();
-      band[size] = (byte) (both >> 1);
-      isInside[size] = (both & 1) != 0;
-    }
-  }
-
-  void write(ByteBuffer out) {
-    out.putInt(rowsAhead).putInt(size);
-    for (int row = 0; row < size; row++) {
-      out.putDouble(mjd[row]).putFloat(flux[row]);
-      out.put((byte) (band[row] << 1 | (isInside[row] ? 1 : 0)));
-    }
   }
 
   /** Adds a detection. From then on it is asked about no time before {@code nowMjd}. */

@@ -54,7 +54,6 @@ final class Owner {
     AlertKeys lacking = draft.lacking();
     long[] objects = lacking.objects();
     @Nullable ObjectState[] states = hot.take(tag, objects);
-    StoredStates.OF_PROCESS.ifPresent(it -> it.read(shard, reading.recipe(), objects, states));
     AlertKeys rest = lacking.size() == 0 ? lacking : advance(reading, lacking, states, draft);
     try {
       if (rest.size() > 0) {
@@ -65,8 +64,7 @@ final class Owner {
         draft.add(rest, walked);
       }
     } finally {
-      StoredStates.OF_PROCESS.ifPresentOrElse(
-          it -> it.offer(shard, states), () -> hot.offer(tag, states));
+      hot.offer(tag, states);
     }
     return draft.found().finish();
   }
