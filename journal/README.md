@@ -150,6 +150,7 @@ These are the newest, and overtake what other entries say of the resolver, of ch
 | [Long histories](long-histories.md) | A long history is left out of its window, and read in pages as it is sent |
 | [Cold fields](cold-fields.md) | A node reads what it has cached, and leaves the rest to each shard's first replica |
 | [Cold fields of year ten](aged-fields.md) | Junk lies apart under a thin index, a streaming disk is not hedged, and merges are fewer and spread over the days |
+| [Keeping the disks busy on a cold field](cold-pipeline.md) | Small pages, thinning at the replicas and evenly shared stand-ins bring a crowded field near the disks' limit. Stored running states lost |
 | [Deleting from the store](deleting-from-the-store.md) | A shard is copied anew only after 30 s of failed reads, and its files stay until the copy is synced |
 | [Proving a shard's history](proving-a-shards-history.md) | Each manifest holds a digest of its history, and only a replica that matches the log is read. Its checks of release 1 are **overtaken** by [the migration](release-1-migration.md) |
 | [Release 1's migration](release-1-migration.md) | Its shards are proved by deciding their survey again, in place of counts, comparisons and sampled hashes |

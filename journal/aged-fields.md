@@ -5,7 +5,7 @@
 A real night never has its field in memory. Release 4.1 took 3.4 s for an ordinary field of 1,000 visits, on three disks of 250 MB/s, and a tenth of a crowded field was read two and a half times over.
 `bench year-ten` hid much of that, since its past has no junk. `bench aged` has 1,000 visits, a fifth of each junk, and merges after every 50. Its mean history is 403, and its alerts are 530 MB.
 
-Times are of three nodes and a subscriber on eight cores of a machine whose other cores were overloaded, two or three exposures each. Bytes and reads are the kernel's counts.
+Times are of three nodes and a subscriber on eight cores of a machine whose other cores were overloaded, two or three exposures each. Bytes and reads are the kernel's counts. [Later figures](cold-pipeline.md) are from quiet cores.
 
 | `bench aged --cold --cgroup DIR`, each on top of those above | wait, s | MB read | reads | KB an alert |
 | --- | --- | --- | --- | --- |
