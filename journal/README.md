@@ -15,6 +15,7 @@ the names and the figures of its own time. [The manual](../docs/README.md) descr
 | --- | --- |
 | [The main job](main-job.md) | The wait is timed from acknowledgment until the slowest subscriber holds 99% of the alerts |
 | [Where the time goes](where-the-time-goes.md) | The main job at full size, beside its limit, before and after each large change |
+| [Keeping pace](keeping-pace.md) | What held the main job back while cores were idle, compressing a history once, and what gained nothing |
 | [Architecture](architecture.md) | One log orders everything, one resolver decides objects, and alerts are rebuilt on demand and never stored. **Partly overtaken** by [exposure files](exposure-files.md), which took the rows out of the log. [The nodes now match in turn](one-matcher-for-a-batch.md), in place of the one resolver |
 | [Tiling](tiling.md) | Tiles and object ids are nested HEALPix cells |
 | [The size of a tile](tile-size.md) | Tiles are of order 10 by default, since no other order was measurably faster |

@@ -1,5 +1,7 @@
 # The first exposures after a start
 
+The traps have since [come back](keeping-pace.md#the-compilers-traps-are-back).
+
 ## The problem
 
 The number that we aim at includes the worst exposure, and the worst was always the first. Although a node rehearsed before
