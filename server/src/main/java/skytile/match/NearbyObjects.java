@@ -149,11 +149,11 @@ public final class NearbyObjects {
       seekersByShard = seekers.stream().map(one -> one.byPart(charter::shardOf)).toList();
     }
     rest.replaceAll((shard, patches) -> new Patches(shard, patches.area(), seekersOf(shard)));
-    KnownObjects piece = KnownObjects.sum(answers);
     // A few dense tiles also need a second read, and thinning costs a third as much as the rule.
-    boolean fits = keptObjects() + piece.size() <= room.piece();
-    kept.add(isThin || fits ? piece : Seekers.thinned(piece, seekers));
-    if (keptObjects() > room.whole()) {
+    boolean fits = objectsOf(kept) + objectsOf(answers) <= room.piece();
+    kept.addAll(
+        isThin || fits ? answers : List.of(Seekers.thinned(KnownObjects.sum(answers), seekers)));
+    if (objectsOf(kept) > room.whole()) {
       throw new TooDense(
           "%s detections lie near over %s objects, which is more than memory-mib=%s can decide. Start the voters with more"
               .formatted(room.detections(), room.whole(), MemoryShare.PROCESS_MIB));
@@ -165,8 +165,8 @@ public final class NearbyObjects {
     return seekersByShard.stream().map(one -> one.get(shard)).filter(Objects::nonNull).toList();
   }
 
-  private long keptObjects() {
-    return kept.stream().mapToLong(KnownObjects::size).sum();
+  private static long objectsOf(List<KnownObjects> parts) {
+    return parts.stream().mapToLong(KnownObjects::size).sum();
   }
 
   private KnownObjects sum() {
