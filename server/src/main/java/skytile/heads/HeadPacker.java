@@ -1,7 +1,6 @@
 package skytile.heads;
 
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
-import static java.util.Objects.requireNonNull;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -48,7 +47,7 @@ final class HeadPacker {
         Arrays.equals(next, light.headEnds()), "a light alert has the values of its schema");
     for (int band = 0; band < Band.values().length; band++) {
       for (Value value : Value.values()) {
-        readPrevious(light.previous(), value.offset(band), value == Value.MJD, values);
+        readPrevious(value.offset(band), value == Value.MJD);
         columns.add(packer.pack(values));
       }
     }
@@ -67,40 +66,37 @@ final class HeadPacker {
     }
   }
 
-  /** A node's compiler moves no check for null out of a loop, so they are made before it. */
   private void read(HeadLayout.Slot slot, int firstRow) {
-    byte[] heads = requireNonNull(light.heads());
-    int[] starts = requireNonNull(next);
-    long[] column = requireNonNull(values);
+    byte[] heads = light.heads();
     boolean isOptional = slot.isOptional();
     boolean isFloat = slot.encoding() == HeadLayout.Encoding.FLOAT;
     boolean isDouble = slot.encoding() == HeadLayout.Encoding.DOUBLE;
     long value = 0;
-    for (int row = firstRow; row < column.length; column[row++] = value) {
-      int at = starts[row];
-      if (isOptional && column[row] == 0) {
+    for (int row = firstRow; row < values.length; values[row++] = value) {
+      int at = next[row];
+      if (isOptional && values[row] == 0) {
         continue; // A null repeats a neighbour's value, which makes the column no wider.
       }
       if (isFloat) {
         value = (int) INT.get(heads, at);
-        starts[row] = at + Float.BYTES;
+        next[row] = at + Float.BYTES;
       } else if (isDouble) {
         value = (long) LONG.get(heads, at);
-        starts[row] = at + Double.BYTES;
+        next[row] = at + Double.BYTES;
       } else if (heads[at] >= 0) {
         value = heads[at] >> 1 ^ -(heads[at] & 1);
-        starts[row] = at + 1;
+        next[row] = at + 1;
       } else {
         value = DetectionCodec.Reader.varint(heads, at);
-        starts[row] = DetectionCodec.Reader.endOfVarint(heads, at);
+        next[row] = DetectionCodec.Reader.endOfVarint(heads, at);
       }
     }
   }
 
-  private static void readPrevious(byte[] previous, int offset, boolean isDouble, long[] column) {
-    requireNonNull(previous);
-    for (int row = 0, at = offset; row < column.length; row++, at += PreviousDetections.ROW_BYTES) {
-      column[row] = isDouble ? (long) LONG.get(previous, at) : (int) INT.get(previous, at);
+  private void readPrevious(int offset, boolean isDouble) {
+    byte[] previous = light.previous();
+    for (int row = 0, at = offset; row < values.length; row++, at += PreviousDetections.ROW_BYTES) {
+      values[row] = isDouble ? (long) LONG.get(previous, at) : (int) INT.get(previous, at);
     }
   }
 }

@@ -84,6 +84,18 @@ class HeadLogSimulationTest {
   }
 
   @Test
+  void pagesThatAreWalkedTogetherHaveEachAlertOnce() {
+    start(1);
+    Site.Machine node = site.machines.getFirst();
+    List<Long> got = read(node, ANY, Long.MAX_VALUE);
+    expose(40_000, 0, 1);
+
+    assertThat(node.services.heads().find(1, 1).getFirst().set().pages()).hasSizeGreaterThan(4);
+    assertThat(got).hasSize(40_000).doesNotHaveDuplicates();
+    assertThat(workedOut()).isEqualTo(40_000);
+  }
+
+  @Test
   void liveReadersOnEveryNodeShareOneMakingOfEachHead() {
     start(3);
     List<List<Long>> got = site.machines.stream().map(it -> read(it, ANY, Long.MAX_VALUE)).toList();
