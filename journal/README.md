@@ -40,6 +40,7 @@ These are the newest, and overtake what other entries say of the resolver, of ch
 | [One spool for every history](one-spool.md) | The hot histories and the files become one, which sends from where it lies; why turns stay; the account of the headline load |
 | [Blocks for late readers](blocks-for-late-readers.md) | Whole alerts are kept by sheet and row, and written while readers are behind. Why scattered readers still collapsed, and what the collector cost |
 | [Pages from end to end](pages-from-end-to-end.md) | Heads stay packed from the owner to the filter, past nights are scanned by column, and one walk serves heads and short histories |
+| [A row from upload to reader](a-row-from-upload-to-reader.md) | Each stage's share of a delivered row's cost, walks of several pages, and what a lone crowded exposure waits for |
 | [What an entry costs](cost-of-an-entry.md) | Only two passes touch its bytes; hot histories move from the store to the stream server |
 | [Marks for last limits](last-limit-marks.md) | A last limit follows from the previous alert's, and a deep field's gaps are stored |
 | [The index of filters](filter-index.md) | Thousands of filters share terms, sorted thresholds and one search by place |

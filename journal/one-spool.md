@@ -91,4 +91,4 @@ So the shorter turns tip such readers over, and the longer ones meet the target 
 `bench paced` for 30 s on 3x8, with heads as pages, was cut by our own time limit during its check. The nodes had used about 20 cores for about 50 s, so delivery fell roughly 20 s behind.
 
 `bench crowded --announce 2 --history hit` printed no wait within 115 s, where 4.1.0 printed 0.79 to 0.87 s. On a machine that was busy with other work it later got through its five exposures, so it does not hang.
-Nearly two minutes lay between the end of its load and its first exposure. We suspect that the nodes were making the heads of the loaded nights. That run's check was cut too, so the crowded wait to one reader is still unknown.
+Nearly two minutes lay between the end of its load and its first exposure. We suspected that the nodes were making the heads of the loaded nights, which [was wrong](a-row-from-upload-to-reader.md#a-crowded-exposure-to-one-reader).
