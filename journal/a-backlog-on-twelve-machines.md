@@ -162,3 +162,11 @@ The leader's site was cut off in silence, with the telescope and the subscriber 
 
 Two other runs measured the rig. One began while the nodes were warming up, with 1,500 MiB each, and the first decision came 3.9 s after the loss.
 In the other, the rig had moved the lead by freezing leaders. The voters took those for false alarms, and so bore with the lost one for over 4 s, as they are meant to.
+
+With the telescope's own node lost too, the next leader had committed 1.3 s after the loss. But the rig's sender, which takes 2 s to leave a node, sent the first open upload again only after 3.1 s.
+That was decided 1.1 s later, of which 0.5 went on a new connection's slow start. So **this case took over 4 s with that sender.** We did not time it with `ingest`, which leaves sooner.
+
+## The delay that `--round-trip` adds
+
+We had suspected it of the low rates on one machine. Those were the first runs with overlapping fields, and 14 exposures a second is a link of 70 ms on two cores, so the chain would explain them.
+Our two runs with and without the delay both ran into our own time limit, so that is not shown.

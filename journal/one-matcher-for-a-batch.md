@@ -118,13 +118,4 @@ Exposures of one field stop scaling at one node's cores. The verdicts and additi
 
 ## A question for separate machines
 
-Do twelve machines now deliver three times what three do? One machine has two cores for each of twelve nodes, shares their caches, and has no tunnels. On each cluster, run:
-
-```sh
-./skytile bench rate --dir PLAN --overlap --detections 40000 --fields 10 --exposures 400
-./skytile bench rate --dir PLAN --overlap --exposures 40 --after-exposure LAST
-```
-
-All readers are then on one machine, whose link must carry about 0.5 GB for each million alerts.
-
-What does a backlog wait for there, with ordinary and with crowded exposures? [The answer](a-backlog-on-twelve-machines.md) has its own entry.
+Do twelve machines now deliver three times what three do? One machine has two cores for each of twelve nodes, shares their caches, and has no tunnels. [The answer](a-backlog-on-twelve-machines.md) has its own entry.
