@@ -31,6 +31,7 @@ An alert of 16 KiB or more is therefore a block by itself: its head stored, its 
 
 **The stare.** By the time that their decoding took, about a fifth of its bytes came from the store again and again. Short histories were dropped, though a row costs about 25 µs there before its first byte. We also suspected the filed ones' bound on the heap, and our own small disk capped the files, so the three were lifted together.
 The flag on each history became one vote of the latest look-ups.
+The verifier found 9,000 histories right in a small stare on a node of 512 MiB, which wrote 0.6 GB. That run's one mistake was the refusal of a watchlist that is too long for such a node.
 
 ## The compiler's traps are back
 

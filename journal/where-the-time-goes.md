@@ -101,3 +101,5 @@ We did not run cold fields that never return, one field with most of the entries
 - [A backlog on three and twelve machines](a-backlog-on-twelve-machines.md)
 - [Kafka's consumers](kafka-front.md)
 - [Filters on catalogues](catalogs.md)
+- [A cold field](cold-pipeline.md)
+- [A row from upload to reader](a-row-from-upload-to-reader.md)
