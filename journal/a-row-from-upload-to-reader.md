@@ -112,7 +112,9 @@ So two thirds of the wait use a fifth of the cores. Three things were found in i
 **The two minutes before its first exposure were the benchmark's own.** It waits there for its reference to match the whole past, and for nothing of the nodes'. We had guessed that they were making heads.
 
 In samples of all threads, the three owners made heads on 7.4 of the 32 cores, steadily for 0.3 s. The serving node then joined histories on three, with the socket's thread half idle. Both look like locks.
-On crowded cores, over half of all waiting for locks was for `HotObjects`, which every history of 56 or more meets. What holds the joins to three cores was not found.
+
+One node of nine cores, with 130,000 such rows an exposure, spent 18.3 thread-seconds in eleven exposures waiting for `HotObjects`, which every history of 56 or more meets. With 64 locks that was 0.3. But the median wait was 0.50 s for 0.43, in the one pair that we ran, and the worst 0.54 for 0.60.
+So "Give the running states many locks" is removed by the next commit, and deserves more runs. The joins then waited for the cache of runs' directories, 1.9 s, and for the locks of the flush files that all shards share, 3.2 s.
 
 ## Scans
 
