@@ -151,7 +151,8 @@ final class Repairs {
               "copying shard {} failed, and will be tried again: {}",
               replica.shard,
               failure.toString());
-          if (failure instanceof Unavailable) {
+          // A wait for this node's own register says nothing about the link.
+          if (failure instanceof Unavailable && shards.keeper().through() >= now.exposureId()) {
             failures = Math.min(failures + 1, FAILURES_BEFORE_PAGES + 2);
           }
           keepOnly(batch, List.of(replica.shard));
