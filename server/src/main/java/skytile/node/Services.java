@@ -149,9 +149,9 @@ public final class Services {
     Rotation rotation =
         new Rotation(world.loop(), peers, heartbeat::map, config.files().rotation());
     Homes homes = new Homes(stateMachine, rotation);
-    new RegisterService(world, stateMachine, peers, registers, rotation);
     RegisterSource rows = RegisterSource.from(replicas);
     RegisterKeeper registerKeeper = new RegisterKeeper(world, register, rows);
+    new RegisterService(world, stateMachine, peers, registers, registerKeeper::through, rotation);
     registerFollower = new RegisterFollower(peers.self(), world, ledger, registerKeeper, rows);
     HistoryCheck historyCheck =
         new HistoryCheck(

@@ -5,13 +5,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import skytile.exposure.Exposure;
 import skytile.exposure.LightCurves;
 import skytile.save.ledger.Admission;
+import skytile.save.register.RegisterStore;
 import skytile.simulation.Site.Machine;
 import skytile.store.shard.SegmentStore;
 import skytile.store.shard.ShardStore;
@@ -33,13 +39,7 @@ class RefillTest {
   void anEmptiedNodeGetsTheSameHistoriesThroughAFaultInMidCopy(String fault) {
     try (Drill drill =
         new Drill(3, it -> it.machines.size() == 3 && it.first.charter().shards() == 2)) {
-      for (long id = 1; id <= 2; id++) {
-        Exposure next = Telescope.oneMebibyte(id);
-        assertThat(drill.ask(node -> node.ledger().save(next, next.id() - 1, false)))
-            .isInstanceOf(Admission.Saved.class);
-      }
-      drill.leader.exposures.fillUp(3 * drill.site.files.reserveBytes() + 150); // no slack
-      drill.rest(90);
+      fillBeyondTheLog(drill);
       List<ByteBuffer> expected = histories(drill, drill.leader);
       Machine taker = drill.followers.getLast();
       List<Machine> givers = List.of(drill.leader, drill.client);
@@ -67,6 +67,71 @@ class RefillTest {
 
       assertThat(histories(drill, taker)).isEqualTo(expected);
     }
+  }
+
+  @Test
+  void aNodeThatWaitedLongForItsRegisterStillCopiesRunsAndNotPages() {
+    try (Drill drill =
+        new Drill(3, it -> it.machines.size() == 3 && it.first.charter().shards() == 2)) {
+      fillBeyondTheLog(drill);
+      Machine taker = drill.followers.getLast();
+      AtomicBoolean readsRuns = new AtomicBoolean();
+      drill.site.links.onCall =
+          (_, request) -> readsRuns.compareAndSet(false, Links.isNamed(request, "ReadRuns"));
+      drill.restart(
+          taker,
+          () -> {
+            taker.eachFolder(SimulatedDisk::wipe);
+            taker.register.failSome(EnumSet.allOf(SimulatedDisk.Call.class), 1);
+          });
+      drill.rest(60);
+      assertThat(readsRuns).isFalse();
+
+      taker.register.heal();
+      drill.rest(60);
+
+      assertThat(readsRuns).isTrue();
+      assertThat(histories(drill, taker)).isEqualTo(histories(drill, drill.leader));
+    }
+  }
+
+  @Test
+  void aNodeThatIsFarBehindGetsItsRegisterWithoutTheExposureFiles() {
+    assertRegisterIsCopiedWithout(RegisterStore.PAGE_ROWS, giver -> giver.exposures);
+  }
+
+  @Test
+  void theExposureFilesStandInForRegistersThatCannotBeRead() {
+    assertRegisterIsCopiedWithout(5, giver -> giver.register);
+  }
+
+  private static void assertRegisterIsCopiedWithout(
+      int pageRows, Function<Machine, SimulatedDisk> unreadable) {
+    int exposures = 300;
+    try (Drill drill = new Drill(3, it -> it.machines.size() == 3 && it.pageRows == pageRows)) {
+      Machine taker = drill.followers.getLast();
+      List<Machine> givers = List.of(drill.leader, drill.client);
+      taker.life.kill();
+      LongStream.rangeClosed(1, exposures).forEach(drill::save);
+      givers.forEach(it -> drill.restart(it, () -> {})); // to empty their caches
+      drill.rest(60);
+      givers.forEach(it -> unreadable.apply(it).failSome(Set.of(SimulatedDisk.Call.READ), 1));
+
+      drill.site.start(taker);
+      drill.rest(90);
+
+      assertThat(drill.site.durableRows(taker)).hasSize(exposures);
+    }
+  }
+
+  private static void fillBeyondTheLog(Drill drill) {
+    for (long id = 1; id <= 2; id++) {
+      Exposure next = Telescope.oneMebibyte(id);
+      assertThat(drill.ask(node -> node.ledger().save(next, next.id() - 1, false)))
+          .isInstanceOf(Admission.Saved.class);
+    }
+    drill.leader.exposures.fillUp(3 * drill.site.files.reserveBytes() + 150); // no slack
+    drill.rest(90);
   }
 
   private static List<String> runsOf(Machine machine) {

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import skytile.cluster.Peers;
 import skytile.cluster.Request;
@@ -46,6 +47,7 @@ public final class RegisterService {
   private final World world;
   private final LedgerStateMachine stateMachine;
   private final RegisterSource disks;
+  private final LongSupplier onOwnDisk;
   private final Rotation rotation;
   private final BoundedCache<Lineage, CompletableFuture<Details>> details =
       new BoundedCache<>(CACHED_EXPOSURES);
@@ -55,11 +57,13 @@ public final class RegisterService {
       LedgerStateMachine stateMachine,
       Peers peers,
       RegisterSource disks,
+      LongSupplier onOwnDisk,
       Rotation rotation) {
     this.rotation = rotation;
     this.world = world;
     this.stateMachine = stateMachine;
     this.disks = disks;
+    this.onOwnDisk = onOwnDisk;
     peers.handleOnLoop(
         LeaderRequests.GetDecided.class,
         _ -> stateMachine.whenCurrent(() -> completedFuture(ledger().lastDecided())));
@@ -139,7 +143,23 @@ public final class RegisterService {
     return stateMachine
         .watch()
         .until(() -> ledger().lastDecided() >= ask.within().exposureId(), Timeouts.HEARTBEAT)
-        .thenCompose(_ -> rows(ask.after(), ask.within()));
+        .thenCompose(_ -> cheapestRows(ask.after(), ask.within()));
+  }
+
+  /**
+   * The log holds gigabytes of files that a new node would have read whole for a few bytes each.
+   * Nodes that keep up stay with the files, since registers are read among the public's queries.
+   */
+  private CompletableFuture<List<RegisterRow>> cheapestRows(long after, Lineage within) {
+    long stored = Math.min(within.exposureId(), onOwnDisk.getAsLong());
+    if (stored - after <= MAX_EXPOSURES
+        || stored <= ledger().register().start().exposureId()
+        || !ledger().register().continues(within)) {
+      return rows(after, within);
+    }
+    return disks
+        .rows(after, ledger().register().lineage(stored))
+        .exceptionallyComposeAsync(_ -> rows(after, within), world.loop());
   }
 
   private CompletableFuture<List<RegisterRow>> rows(long after, Lineage within) {
