@@ -108,7 +108,7 @@ class SubscribersEndToEndTest {
   @Test
   void largeWatchlistsGiveWayToASmallerOne() throws Exception {
     int admitted = 0;
-    while (watch(CARELESS, 200_000) == 200) {
+    while (admitted <= 20 && watch(CARELESS, 200_000) == 200) {
       admitted++;
     }
     assertThat(admitted).isBetween(4, 20);
@@ -271,10 +271,12 @@ class SubscribersEndToEndTest {
     return open.getLast().head("GET " + target);
   }
 
+  /** Each list lies at a declination of its own, since equal lists are held once. */
   private int watch(String from, int rows) throws IOException {
+    double dec = open.size() / 10.0;
     String body =
         IntStream.range(0, rows)
-            .mapToObj(row -> row / 1000.0 + ",1,2\n")
+            .mapToObj(row -> row / 1000.0 + "," + dec + ",2\n")
             .collect(
                 Collectors.joining(
                     "",
