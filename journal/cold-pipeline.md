@@ -10,26 +10,27 @@
 Three nodes and one whole stream shared 8 quiet cores for the ordinary field, and 12 for the crowded. The kernel held each node to 250 MB/s, with no limit on the number of reads. It lets a disk that has rested run ahead for a tenth of a second.
 
 `bench` restarts the nodes before each exposure, and the compiler then took 5 of 16 core-seconds. So a throw-away driver kept them running, and emptied the page cache and all their own caches before each visit. It also made no running states, as in a night whose first fields have filled that share.
-The figures leave out the visits before the compiler was done: one crowded, or about five ordinary. **Without the nodes' own warm-up, a first visit took 12.2 s and 3.4 s.** Every build gave the same checksum for the same crowded exposure.
+The figures leave out the visits before the compiler was done: one crowded, or about five ordinary. **Without the nodes' own warm-up, a first visit took 12.2 to 12.9 s and 2.9 to 3.4 s.** Every build gave the same checksum for the same exposure.
 
 ## Where the time goes
 
 The limit is the bytes that were read, at 750 MB/s. Times are from the acknowledgment, and shares are of the time until 90% of the alerts had come.
 
-| | ordinary, five times | crowded, three times | crowded and announced, three times |
+| | ordinary, nine times | crowded, three times | crowded and announced 20 s ahead, twice |
 | --- | --- | --- | --- |
-| wait before | 1.49 to 1.85 s | 13.6, 14.1 s | not timed on quiet cores |
-| **wait**; aim | **1.31 to 1.58 s**; 1.2 | **10.9 to 11.1 s**; 12 | **8.3 to 9.2 s**; 3 |
-| limit | 1.04 s for 780 MB | 9.5 s for 7.1 GB | 5.8 s for 70 core-seconds on 12 cores |
-| decided; first alert | 0.2; 0.6 s | 2.3; 2.8 s | 2.1; 2.5 s |
-| 50%; 90% of the alerts | 1.1; 1.3 s | 7.8; 10.8 s | 6.1; 8.0 s |
-| the disks are done | 1.05 s | 10.2 to 10.9 s | before the upload, but for 230 MB |
-| disks busy; cores busy | 80%; 70% | 88%; 60% | 4%; 70% |
-| the disks wait for | the rule and the log, 0.1 s | matching, which keeps the cores busy, 1.0 s | |
-| why the last were last | A sheet is sent once all its pages are made, and sending is no quicker than the disks | The same. One disk has 4% less to read | One stream gets 1.2 GB/s |
+| wait before | 1.41 to 1.51 s, median 1.46 | 13.6, 14.1 s | not timed on quiet cores |
+| **wait**; aim | **1.27 to 1.52 s, median 1.34**; 1.2 | **10.9 to 11.1 s**; 12 | **6.4, 6.5 s**; 3 |
+| limit | 1.03 s for 775 MB | 9.5 s for 7.1 GB | 5.0 s for 60 core-seconds on 12 cores |
+| decided; first alert | 0.17; 0.8 s | 2.3; 3.5 s | 1.8; 2.4 s |
+| 50%; 90% of the alerts | 1.1; 1.3 s | 7.8; 10.7 s | 4.9; 6.2 s |
+| the disks are done | 1.0 s | 10.2 to 10.9 s | before the upload, but for 190 MB |
+| disks busy; cores busy | 78%; 66% | 88%; 55% | 4%; 78% |
+| the disks wait for | the rule and the log, under 0.1 s | matching, which keeps the cores busy, 1.0 s | |
+| why the last were last | A sheet is sent once all its pages are made, and there are two. The second takes 0.3 s | The same. One disk has 4% less to read | One stream gets 1.7 GB/s |
 
-The ordinary field's "before" is the same build with its small pages and early advice turned off, in turn with it. Before the changes, the crowded field's disks were just as busy, but under half of its alerts had been sent when they were done.
-So most of the earlier 21 s was the overloaded machine. All these runs came before the larger sheets and the new spool.
+Before the changes, the crowded field's disks were just as busy, but under half of its alerts had been sent when they were done. So most of the earlier 21 s was the overloaded machine.
+The "before" is the build of the day's start, in seven and two visits, run after the other and not in turn with it. The later build also has the larger sheets, the wider window of a stream and the new spool, without which the announced field took 8.3 to 9.2 s.
+Both ran with the compiler's trap limits at 0. The figures below are of the builds between, and the disk was busier then.
 
 The ordinary field's alerts passed `bench`'s verifier. For the crowded field, we gave the verifier the past's object ids from the store's visits, and it added up all else from the detections that were sent.
 It then decided one exposure itself, and **all 400,000 alerts passed**, with their histories, summaries and limits. The association of the past 1,000 visits was not verified.
@@ -89,9 +90,9 @@ The trial also lacked checksums, a tie to the history, and any way to a stand-in
 ## What stands in the way
 
 - **Ordinary: the bytes.** The curves that are hit and the index are under 500 MB. Each tile's curves lie in six levels, so reading through gaps adds the rest, and the 20 KB an alert miss the aim of 18. Smaller gaps would look better here, but the field already takes 31,000 reads, which is a second on disks of 10,000.
-- **Announced: the cores.** Of the 70 core-seconds, matching takes about 17, heads 17, histories 11 and sending 16. No function has over a twelfth. Three seconds would need 24 cores that never wait, and a stream three times as fast.
+- **Announced: the cores.** Of an earlier run's 70 core-seconds, matching took about 17, heads 17, histories 11 and sending 16. No function has over a twelfth. Three seconds would need 20 cores that never wait, and a stream over twice as fast.
   Each curve is still found and read twice, and matching still adds up 20 million objects to keep 3.
-- **Once in seven announcements, one node read nothing ahead,** and that exposure waited 15.8 s. It was the first after a start. No log says why, and it is not among the three above.
+- **Once in ten announcements, one node read nothing ahead,** and that exposure waited 15.8 s. It was the first after a start. No log says why.
 - A scrub takes its 16 MiB a second also while a crowded field is read, which is 6% of a disk.
 
 ## Ageing a store
