@@ -70,8 +70,11 @@ public final class HistorySpool implements AutoCloseable {
     trim();
   }
 
-  /** Notes that a block is in use. */
-  public void touch(SpooledBlock block) {
+  /** Notes that so many rows of a block are about to be read. */
+  public void touch(SpooledBlock block, int rows) {
+    if (block.returnsFor(rows)) {
+      add(block);
+    }
     blocks.touch(block);
   }
 

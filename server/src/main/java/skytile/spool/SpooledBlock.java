@@ -21,6 +21,9 @@ public final class SpooledBlock {
   /** What a row takes of the heap while it lies in a file. */
   static final int FILED_ROW_BYTES = 2 * Integer.BYTES;
 
+  /** Once this part of its rows has been read from the file, more readers are likely to follow. */
+  private static final int RETURNING_PART = 4;
+
   /** Neighbouring rows come from a file in reads of up to about so many bytes. */
   private static final int READ_BYTES = 256 << 10;
 
@@ -41,6 +44,7 @@ public final class SpooledBlock {
 
   private final NavigableMap<Integer, LongHistory> leftOut;
   private @Nullable AlertBytes inMemory;
+  private int rowsRead;
   private volatile @Nullable InFile inFile;
 
   /**
@@ -59,8 +63,37 @@ public final class SpooledBlock {
   }
 
   /** Whether {@link #read} would block. */
+  public synchronized boolean isOnlyInFile() {
+    return inMemory == null && isInFile();
+  }
+
   public boolean isInFile() {
     return inFile != null;
+  }
+
+  /**
+   * Notes that so many rows are wanted. Once a part of them has been read from the file, it brings
+   * all back into memory, and says so. It blocks.
+   */
+  boolean returnsFor(int rows) {
+    InFile filed = inFile;
+    synchronized (this) {
+      if (inMemory != null || filed == null || (rowsRead += rows) < size / RETURNING_PART) {
+        return false;
+      }
+      rowsRead = 0;
+    }
+    AlertBytes all = load(filed, IntStream.range(0, size).toArray()).orElse(null);
+    synchronized (this) {
+      if (all != null && inMemory == null) {
+        inMemory = all;
+        return true;
+      }
+    }
+    if (all != null) {
+      all.release();
+    }
+    return false;
   }
 
   public synchronized boolean isGone() {

@@ -162,7 +162,7 @@ public final class ChunkMaker {
                     .forEach(it -> buy(it, sheet, Objects.requireNonNull(known)));
                 return ChunkPart.complete(rows.length, parts, join);
               },
-              shares.stream().anyMatch(it -> it.of().isInFile()) ? pool : Runnable::run);
+              shares.stream().anyMatch(it -> it.of().readsDisk()) ? pool : Runnable::run);
     }
 
     /** Long histories are shared where they lie, for as long as the spool has them by object. */
@@ -179,7 +179,7 @@ public final class ChunkMaker {
               .block()
               .thenApply(
                   block -> {
-                    spool.touch(block);
+                    spool.touch(block, share.places().length);
                     return ChunkPart.of(share.indexes(), block.read(share.places()));
                   });
       // A block may fail for a shard that has none of these rows.

@@ -56,6 +56,10 @@ final class SheetBlocks {
       return block.state() == CompletableFuture.State.SUCCESS && block.resultNow().isInFile();
     }
 
+    boolean readsDisk() {
+      return isInFile() && block.resultNow().isOnlyInFile();
+    }
+
     private boolean has(int row) {
       return held == null || held.get(row - first);
     }
