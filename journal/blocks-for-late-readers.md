@@ -57,9 +57,29 @@ These are single runs at 0.7 s, and the host's other load moved them by a fifth.
   Dropped slabs then outlived the limit on direct memory, and forced a full collection every 10 s. The spare slabs now have room for what is being built, and the next run had none.
 - **Threads.** With four for delivery, 0.3 cores were idle while readers were behind. With eight it was 0.1 when the disk was quick.
 
+## On an idle machine
+
+Each node had two cores of an AMD EPYC, and two or three cases ran side by side on one disk. Every reader was checked against the plain stream, except in the runs that were cut. The verifier did not run.
+
+| case | calm; behind, core-µs an alert | rate against calm | half of the readers; nine tenths; all on time |
+| --- | --- | --- | --- |
+| 0.7 s | 15.2; 15.9 | 1.68 | 30; 31; 31 s |
+| the same, cut | | | all within 30 s |
+| 0.53 s | 14.3; 24.0 | **0.88** | **none in 100 s.** The rear went from 50 s to 81 |
+| the same, cut after 70 s | | 0.89 | the rear was at 48 s |
+| beside that, with blocks that return to memory | | 1.07 | the rear was at 29 s |
+| three nodes, 0.4 s, which were 82% busy and never calm | 41.9; 62.7 | **0.68** | **none in 84 s** |
+| 280 fields that never return, alerts of 720 bytes, 1,028 readers, 0.4 s | 2.1; 2.5 | 1.64 | 20; 21; 21 s, from 28 s behind |
+| 0.22 s, about twice the capacity, for 51 s | 17.2 while behind | | not during the uploads |
+
+There is no tail: oldest first brings all readers in together. At twice the capacity the node sent 480 to 850 MB/s, and the whole run cost 13.5 core-µs an alert, with its uploads.
+Only the fifth row has the last change, by which a block returns to memory once a quarter of its rows have been read from its file. That one pair is all its evidence.
+Three nodes were not profiled. Each builds every block for its own readers, so the store is read three times.
+
 ## A crowded exposure to 300 filters
 
 `GroupsBench http` with 400,000 rows had gone from 10 to 13 core-seconds with the convoys to 33 to 41. Buying only the rows that have hits had already mended that: before the blocks, four exposures took 11.0 to 12.8 on shared cores, so the spool's lock was no cause.
+With blocks, on 12 quiet cores, four took 9.8 to 13.7 core-seconds, and the longest waits were 0.75 to 1.0 s.
 The benchmark does not run against the convoys' build, whose client lacks a call that it makes.
 
 ## Wrong guesses

@@ -1,6 +1,6 @@
 # Overload lowers the rate of delivery
 
-**Fixed** by [blocks for late readers](../blocks-for-late-readers.md), which also says what a node with nothing to spare still cannot do. **Found by** [the benchmark of uneven subscribers](../uneven-subscribers.md).
+**Open near full load.** [Blocks for late readers](../blocks-for-late-readers.md) cured it at an exposure every 0.7 s of `bench scattered`. At 0.53 s, and on three nodes that were 82% busy, the readers were not on time again within the run. **Found by** [the benchmark of uneven subscribers](../uneven-subscribers.md).
 
 **How it showed.** When exposures came faster than a node could deliver them, its bytes a second fell, in the end to a tenth. After a shortage of cores, whole streams stayed two or three minutes behind for as long as exposures came.
 The aim was eight tenths of the best rate, through two minutes at twice the load. [Lost heads, the collector and spare slabs](../catching-up.md#why-being-behind-was-still-dear) had been fixed before.

@@ -104,7 +104,8 @@ final class BlockSpool {
 
   private synchronized void evict(SpooledBlock block) {
     recentBytes -= block.weight;
-    if (!block.isInFile() && waitingBytes + block.weight <= memoryBytes / WAITING_PART
+    if (!block.isInFile()
+        && waitingBytes + block.weight <= memoryBytes / WAITING_PART
         && (block.isWanted || (block.wasAwaited && isAwaitedFromBehind(block.exposureId)))) {
       waiting.add(block);
       waitingBytes += block.weight;
