@@ -14,7 +14,9 @@ The plain twins take the same shares by one comparison. The alerts have almost n
 | plain | 0.35 s | 1.18 s | 1.28 s | 1.28 s | 7.8 |
 
 That is 1.13 times. Round by round it was 0.82, 1.07, **1.40**, 1.14, 0.96, 1.18, 0.98, 1.11, 1.18 and 0.87. The two rounds before those gave **1.61** and 1.04: the warm-up has no catalogue, so the first meets cold code and reads both indexes.
-In two rounds of each run, all 300 filters passed just what Astropy's separations say of 3,000 sampled alerts.
+Three nodes on nine cores gave 1.15 s against 0.99 s, or 1.17 times, in four rounds of 1.05, **1.28**, **1.26** and 1.11, after first rounds of **1.57** and **1.50**. Each node matches every alert for its own subscribers.
+That run was cut short. So was an earlier one, which took idle nodes for busy, and had only its first rounds of **1.71** and **1.33**.
+In the first round of each run, and the last of those that ended, all 300 filters passed just what Astropy's separations say of 3,000 sampled alerts.
 
 The limit for the added work is about 0.3 µs an alert, or 0.02 s on six cores: 0.2 µs for its direction, and four searches that each test a dozen rows. The added wait is 0.16 s.
 The node computes throughout, with 8 core-seconds for an upload and a wait on six cores. The files were in the page cache, so no time on disk was measured. There is no tail, since all subscribers end on the same last sheet.

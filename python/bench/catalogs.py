@@ -143,7 +143,7 @@ def timed(described, exposure_id, rows, wheres):
         stream = subscribe(urls[number % len(urls)], exposure_id, where, number)
         open_streams.register(stream, selectors.EVENT_READ, arrivals[-1])
     spent = 0
-    while spent + 0.15 < (spent := processor_seconds(described)):
+    while spent + 0.15 * len(urls) < (spent := processor_seconds(described)):
         time.sleep(1)  # until the nodes are at rest
     requests.put(
         f"{urls[0]}/v1/exposures/{exposure_id}",
