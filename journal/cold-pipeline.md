@@ -70,6 +70,7 @@ Five crowded exposures came 25 s apart, to three nodes. None of 479 queries was 
 
 **A query of the whole sky misses the aim of 2 s if it comes while a crowded field is read,** as one in six did. It must answer as of that exposure, and a row has four fields that need the history. So it waits for the same disks.
 Leaving those fields out unless the query names them would spare that. It was not built.
+Beside nine ordinary exposures, 5 s apart, all 226 queries were answered, the slowest in 1.98 s.
 
 ## Stored running states
 
