@@ -63,6 +63,7 @@ These are the newest, and overtake what other entries say of the resolver, of ch
 | [Matching at the owners](matching-at-owners.md) | Owners settle what is closed, and a rotating coordinator the seam; what saturates next. **Overtaken** by the next |
 | [One matcher for a batch](one-matcher-for-a-batch.md) | A trace of what a backlog waits for; the nodes take turns at whole batches, and pass on only what those add |
 | [A backlog on twelve machines](a-backlog-on-twelve-machines.md) | Where the time goes on three and twelve machines; a batch goes ahead on a guess at its neighbour's additions |
+| [Two billion objects](two-billion-objects.md) | A night on ten machines, with a loss and growth; a new node copies its register from registers |
 | [From the upload to the append](upload-to-append.md) | The work for each row, why every voter still cuts its own slices, and the backlog's bound |
 | [Three sites](three-sites.md) | The round trip says what a site is; each change's gain, and the cost of losing a site |
 | [Catching up a site](catching-up-a-site.md) | A window of requests replaces one file at a time |
