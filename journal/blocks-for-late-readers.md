@@ -65,6 +65,7 @@ Each node had two cores of an AMD EPYC, and two or three cases ran side by side 
 | --- | --- | --- | --- |
 | 0.7 s | 15.2; 15.9 | 1.68 | 30; 31; 31 s |
 | the same, cut | | | all within 30 s |
+| the same on the shared Xeon, checked | 14.7; 20.1 | 1.43 | 47; 48; 50 s |
 | 0.53 s | 14.3; 24.0 | **0.88** | **none in 100 s.** The rear went from 50 s to 81 |
 | the same, cut after 70 s | | 0.89 | the rear was at 48 s |
 | beside that, with blocks that return to memory | | 1.07 | the rear was at 29 s |
@@ -73,7 +74,7 @@ Each node had two cores of an AMD EPYC, and two or three cases ran side by side 
 | 0.22 s, about twice the capacity, for 51 s | 17.2 while behind | | not during the uploads |
 
 There is no tail: oldest first brings all readers in together. At twice the capacity the node sent 480 to 850 MB/s, and the whole run cost 13.5 core-µs an alert, with its uploads.
-Only the fifth row has the last change, by which a block returns to memory once a quarter of its rows have been read from its file. That one pair is all its evidence.
+Only the sixth row has the last change, by which a block returns to memory once a quarter of its rows have been read from its file. That one pair is all its evidence.
 Three nodes were not profiled. Each builds every block for its own readers, so the store is read three times.
 
 ## A crowded exposure to 300 filters
