@@ -56,7 +56,9 @@ These ran on a separate EPYC machine of 32 cores. The runs of 3x2 were side by s
 | crowded ones on 3x8, with 30 exposures | 18.9; 942,000 | **22.6; 785,000** |
 | the same with no reader, where 4.1.0 makes no heads | 8.1; 1,932,000 | 13.8; 1,325,000 |
 
-So three small nodes now match 4.1.0, while they make every head. The last two rows are single runs on a day when the host withheld a twentieth of the time, and still had the follower held back, which lost. They were not repeated.
+A last pair ran side by side on the Xeon, by then quieter, with traps allowed and every subscriber checked. An ordinary row cost 20.5 core-µs for 4.1.0's 19.5, at 254,000 a second for 271,000.
+
+So three small nodes are now within a twentieth of 4.1.0's cost, while they make every head. The table's last two rows are single runs on a day when the host withheld a twentieth of the time, and still had the follower held back, which lost. They were not repeated.
 
 ## What each change gained
 
@@ -113,8 +115,8 @@ So two thirds of the wait use a fifth of the cores. Three things were found in i
 
 In samples of all threads, the three owners made heads on 7.4 of the 32 cores, steadily for 0.3 s. The serving node then joined histories on three, with the socket's thread half idle. Both look like locks.
 
-One node of nine cores, with 130,000 such rows an exposure, spent 18.3 thread-seconds in eleven exposures waiting for `HotObjects`, which every history of 56 or more meets. With 64 locks that was 0.3. But the median wait was 0.50 s for 0.43, in the one pair that we ran, and the worst 0.54 for 0.60.
-So "Give the running states many locks" is removed by the next commit, and deserves more runs. The joins then waited for the cache of runs' directories, 1.9 s, and for the locks of the flush files that all shards share, 3.2 s.
+One node of nine cores, with 130,000 such rows an exposure, spent 18.3 thread-seconds in eleven exposures waiting for `HotObjects`, which every history of 56 or more meets. With 64 locks that was 0.3. But in three pairs the median wait was 0.50, 0.45 and 0.46 s, for 0.43, 0.47 and 0.45 with one lock.
+So "Give the running states many locks" is removed by the next commit. It was not tried on 32 cores. The joins then waited for the cache of runs' directories, 1.9 s, and for the locks of the flush files that all shards share, 3.2 s.
 
 ## Scans
 
