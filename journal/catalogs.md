@@ -64,3 +64,11 @@ Each is still parsed for its stream, and names for `matches=true` are not shared
 The first query of the manual, by `rise180`, gave 8 outbursts in its 100 rows. Five conditions by `templateFlux` were 62% to 97% pure on the same simulated survey, and the manual has the best. On another seed it was 100% pure and 80% complete.
 The simulator has no galaxies or kilonovae, and adding them would change what every seed gives. So the tests make them up, which flatters those two recipes: hosts are as far as makes their supernovae ordinary, and no active galaxy varies.
 On 20,267 real detections of ZTF, the condition for fading and red passed the same 21 alerts as NumPy (`python/tests/check_fading.py`).
+
+## An independent trial
+
+A tester who had written none of it compared 336 filters with a brute force, and tried 92 untidy or bad files, a wipe during an add, damage to all copies, a backup, a mirror and a promotion.
+Seven filters of radius 0 differed, probably by the tester's own tolerance at the poles, which nobody has confirmed. Two small faults remain:
+
+- A mirror's topic whose catalogue was replaced stays stopped after a restart, as it should. But the log then says "The survey has no catalogs", which is false.
+- Repeated backups into one folder keep the files of catalogues that were removed.

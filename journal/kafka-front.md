@@ -57,7 +57,7 @@ Notices had the same fault. Their topic repeats them just below the next fork's 
 
 ### The marker lost alerts
 
-A control record just below the next range leads a consumer over a gap, so that it finds the end before any new alert. The prototype used an ordinary commit marker, and so did we at first.
+A control record just below the offset at which a consumer goes on leads it over a gap, so that it finds the end before any new alert. The prototype used an ordinary commit marker, and so did we at first.
 But [librdkafka commits a marker that it has only prefetched](kafka-without-transactions.md). kcat read 5 of 360 alerts before a fork and closed, and its group then skipped alerts.
 
 The marker's key now has version 1. librdkafka steps past such a one without queueing it, and the other clients treat it as any marker. librdkafka then never commits the far side of a gap,
@@ -203,6 +203,6 @@ A mirror is upgraded before its cluster, so it serves a survey that has no timel
 - **A flood costs the others three to six times their wait, and the aim is a tenth.** The streams must charge the building of a chunk to the client that ordered it, and read only the parts that the node serves.
 - **The median group waits 1.53 times as long as over HTTP,** and the aim is 1.5. The second of those changes should close that.
 - Requests run at the priority of queries. Batches are not compressed.
-- A watchlist or region must fit in 250 KiB once deflated, which is about 15,000 positions. Topics have no `matches=true` and no catalogues.
+- A watchlist or region must fit in 250 KiB once deflated, which is about 15,000 positions. Topics have no `matches=true`.
 - A mirror does not serve groups' topics, since the contract asks it only for `alerts`, and a promoted mirror's own topics must be set again.
 - Untested: an alert so long that it is read in parts, and MirrorMaker over TLS. The suite holds pauses only to the minute, unless `-Dskytile.quiet=true` is given.

@@ -103,3 +103,4 @@ We did not run cold fields that never return, one field with most of the entries
 - [Filters on catalogues](catalogs.md)
 - [A cold field](cold-pipeline.md)
 - [A row from upload to reader](a-row-from-upload-to-reader.md)
+- [A night among two billion objects](two-billion-objects.md)

@@ -7,6 +7,9 @@ Each file says how a bug was found, its cause, its fix and its test. [Some cause
 These are [the known issues](../../README.md#known-issues).
 
 - [overload-lowers-the-rate](overload-lowers-the-rate.md)
+- [late-streams-leave-cores-idle](late-streams-leave-cores-idle.md)
+- [flooding-group-delays-the-others](flooding-group-delays-the-others.md)
+- [every-node-counts-the-past](every-node-counts-the-past.md)
 - [slow-outward-link-starves-stock-readers](slow-outward-link-starves-stock-readers.md)
 - [replica-slow-for-another-cause](replica-slow-for-another-cause.md)
 - [regiven-withdrawals-split-a-receipts-bundle](regiven-withdrawals-split-a-receipts-bundle.md)
