@@ -46,6 +46,7 @@ class HistorySpoolTest {
   private final List<Recipe> recipes = new ArrayList<>();
   private StaredShard shard;
   private SpoolFiles files;
+  private long spareBytes = 1 << 30;
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4, 5, 6})
@@ -135,6 +136,35 @@ class HistorySpoolTest {
       }
     }
     assertThat(files.bytes() > 0).isEqualTo(memoryBytes < AMPLE);
+  }
+
+  @Test
+  void aStaresFilesGiveWayOnAFullDiskAndGoWhenIdleAndAtAStart() {
+    steady(40, 423);
+    HistorySpool spool = spool(8 * SCANT, 1 << 20);
+    stare(spool);
+    int openFiles = disk.openFiles();
+    assertThat(openFiles).isPositive();
+    assertThat(read(spool, heads(422))).isEqualTo(40);
+    assertThat(disk.openFiles()).isEqualTo(openFiles);
+    assertThat(disk.syncs()).isZero();
+
+    spareBytes = 0;
+    pass(20);
+    stare(spool);
+    assertThat(disk.list()).isEmpty();
+
+    spareBytes = 1 << 30;
+    stare(spool);
+    pass(100);
+    assertThat(files.bytes()).isPositive().isEqualTo(disk.usedBytes());
+    pass(30);
+    assertThat(disk.list()).isEmpty();
+
+    stare(spool);
+    assertThat(disk.list()).isNotEmpty();
+    assertThat(read(spool(8 * SCANT, 1 << 20), heads(422))).isZero();
+    assertThat(disk.list()).isEmpty();
   }
 
   @Test
@@ -238,8 +268,16 @@ class HistorySpoolTest {
     }
   }
 
+  private void stare(HistorySpool spool) {
+    LongStream.range(420, 423).forEach(id -> take(spool, heads(id), false));
+  }
+
+  private void pass(int seconds) {
+    IntStream.range(0, seconds).forEach(_ -> clock.advance(Duration.ofSeconds(1)));
+  }
+
   private HistorySpool spool(long memoryBytes, long heapBytes) {
-    files = new SpoolFiles(disk, () -> 1 << 30, clock, Runnable::run);
+    files = new SpoolFiles(disk, () -> spareBytes, clock, Runnable::run);
     return new HistorySpool(files, memoryBytes, heapBytes, _ -> 0);
   }
 
