@@ -140,3 +140,17 @@ The aim of 10 core-µs is missed by far, and no stage is over an eighth of the c
 - One replica packing a flush for all three, which would save about 0.7.
 - Less garbage. A row allocates 10 KB, of which about 1.5 KB are readers and vectors that the compiler could not keep in registers without traps.
 - Fewer levels in a backlog. Each of an object's pieces costs about 0.5, whatever its length.
+
+## Beside 4.1.0, in turn
+
+These are 3x8 on a machine that ran nothing else, with the build "Record the last pairs of the backlog and of the states' locks". That build's `bench` drove both releases, with `--verify 0`, so each subscriber was held only against the plain stream.
+The lone exposures are `paced --detections 400000 --per-second 0.5 --seconds 12 --filtered 0 --mean-history 4`, and the backlog is `rate --exposures 30`. Each cell has 4.1.0 first.
+
+| pair | a lone crowded exposure's median wait, s | its worst | the backlog, thousand rows a second | core-µs a row | the backlog's collectors, core-s |
+| --- | --- | --- | --- | --- | --- |
+| 1, while the host took much time | 0.95; 0.68 | 1.68; 0.79 | about 920, by timestamps and unchecked; 776 | lost; 22.8 | 36; 55 |
+| 2 | 0.48; 0.59 | 0.50; 0.64 | 1,140; 921 | 16.5; 20.7 | 32; 53 |
+| 3 | 0.49; 0.65 | 0.62; 0.79 | 1,131; 737 | 16.2; 24.1 | 33; 58 |
+
+**So on eight cores a node, release 5 is still slower than 4.1.0:** it waits 22 to 34% longer, and delivers 19 to 35% less, in the two calm pairs.
+Its collectors take 1.7 to 2 times as long, under both loads. Try the bounded young generation and the fixed threshold for marking first, each alone: both are new, and neither was timed on this shape.
