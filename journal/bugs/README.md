@@ -149,6 +149,7 @@ Each file says why no fix can go further.
 
 ### Kafka
 
+- [new-topic-called-unknown](new-topic-called-unknown.md)
 - [kafka-far-take-over-outlasts-leaders](kafka-far-take-over-outlasts-leaders.md)
 - [kafka-halts-for-an-operator](kafka-halts-for-an-operator.md)
 - [kafka-loss-before-the-upgrade-unseen](kafka-loss-before-the-upgrade-unseen.md)

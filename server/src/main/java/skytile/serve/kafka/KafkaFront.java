@@ -6,6 +6,7 @@ import io.netty.channel.socket.SocketChannel;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.protocol.Errors;
 import skytile.cluster.Timeouts;
@@ -55,6 +56,16 @@ public record KafkaFront(
       throw new Unavailable("this node has yet to read the survey's topics");
     }
     var _ = view.get();
+  }
+
+  /**
+   * Blocks until this node has any of these that exist. A client may have heard of a new topic from
+   * another node, and some give up, or skip to the end, if it is called unknown once.
+   */
+  void catchUpUnlessKnown(Stream<Optional<ServedTopic>> lookedUp) {
+    if (lookedUp.anyMatch(Optional::isEmpty)) {
+      refreshTopics.run();
+    }
   }
 
   /**

@@ -3,6 +3,8 @@ package skytile.serve.kafka;
 import java.nio.ByteBuffer;
 import java.util.EnumMap;
 import java.util.Map;
+import java.util.stream.Stream;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -11,6 +13,10 @@ import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.ApiVersionsRequest;
+import org.apache.kafka.common.requests.DescribeConfigsRequest;
+import org.apache.kafka.common.requests.FetchRequest;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
+import org.apache.kafka.common.requests.OffsetCommitRequest;
 import org.apache.kafka.common.requests.RequestHeader;
 import skytile.world.BadInput;
 
@@ -99,6 +105,20 @@ record KafkaRequest(RequestHeader header, AbstractRequest body) {
 
   short version() {
     return body.version();
+  }
+
+  /** The names of the topics whose records, offsets or settings it is about. */
+  Stream<String> topics() {
+    return switch (body) {
+      case FetchRequest it -> it.data().topics().stream().map(topic -> topic.topic());
+      case ListOffsetsRequest it -> it.topics().stream().map(topic -> topic.name());
+      case OffsetCommitRequest it -> it.data().topics().stream().map(topic -> topic.name());
+      case DescribeConfigsRequest it ->
+          it.data().resources().stream()
+              .filter(asked -> asked.resourceType() == ConfigResource.Type.TOPIC.id())
+              .map(asked -> asked.resourceName());
+      default -> Stream.empty();
+    };
   }
 
   /** The answer if this is a request for the versions. */

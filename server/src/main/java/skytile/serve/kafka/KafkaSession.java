@@ -139,6 +139,7 @@ final class KafkaSession implements AutoCloseable {
   }
 
   private ApiMessage serve(KafkaRequest request, String name, KafkaAnswer answer) {
+    front.catchUpUnlessKnown(request.topics().map(front.topics()::find));
     return switch (request.body()) {
       case MetadataRequest it -> new MetadataAnswers(front, view()).metadata(it);
       case FindCoordinatorRequest it -> new MetadataAnswers(front, view()).coordinator(it);

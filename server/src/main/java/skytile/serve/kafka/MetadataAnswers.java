@@ -69,9 +69,7 @@ final class MetadataAnswers {
     } else {
       // Each topic is described once, or a small request could ask for a huge answer.
       List<MetadataRequestTopic> asked = request.data().topics();
-      if (asked.stream().anyMatch(it -> find(it).isEmpty())) {
-        front.refreshTopics().run(); // Some clients give up on a topic that is called unknown once.
-      }
+      front.catchUpUnlessKnown(asked.stream().map(this::find));
       asked.stream()
           .flatMap(it -> find(it).stream())
           .distinct()

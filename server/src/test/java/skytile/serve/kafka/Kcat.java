@@ -8,6 +8,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -28,12 +30,18 @@ public final class Kcat {
         new ArrayList<>(List.of("timeout", "120", "kcat", "-b", addresses, "-e", "-q"));
     command.addAll(List.of("-X", "check.crcs=true", "-f", FORMAT));
     command.addAll(List.of(arguments));
-    Process kcat =
-        new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT).start();
-    List<Read> records = new ArrayList<>();
-    read(kcat.getInputStream(), records::add);
-    assertThat(kcat.waitFor()).as("the exit status of %s", command).isZero();
-    return records;
+    Path errors = Files.createTempFile("kcat", ".log");
+    try {
+      Process kcat = new ProcessBuilder(command).redirectError(errors.toFile()).start();
+      List<Read> records = new ArrayList<>();
+      read(kcat.getInputStream(), records::add);
+      assertThat(kcat.waitFor())
+          .as("the exit status of %s, which said: %s", command, Files.readString(errors))
+          .isZero();
+      return records;
+    } finally {
+      Files.delete(errors);
+    }
   }
 
   /** Takes records in the {@link #FORMAT} as they come, until the end. */

@@ -64,6 +64,7 @@ public final class TestFronts implements AutoCloseable {
   private final List<KafkaFront> fronts = new ArrayList<>();
   private final List<HttpServer> servers = new ArrayList<>();
   private volatile BrokerView view;
+  private volatile Optional<List<TopicDefinition>> unheard = Optional.empty();
 
   public TestFronts(
       int count, SurveyHistory survey, Subscriptions alerts, Supplier<KafkaLimits> limits) {
@@ -84,7 +85,9 @@ public final class TestFronts implements AutoCloseable {
       int self = id;
       var groups =
           new ConsumerGroups(store, MAX_GROUP_BYTES, topics, () -> view.coordinator() == self);
-      KafkaFront front = new KafkaFront(id, () -> view, topics, () -> {}, groups, logins);
+      KafkaFront front =
+          new KafkaFront(
+              id, () -> view, topics, () -> unheard.ifPresent(topics::serve), groups, logins);
       fronts.add(front);
       KafkaLimits own = limits.get();
       OtherProtocol kafka =
@@ -123,6 +126,11 @@ public final class TestFronts implements AutoCloseable {
 
   public void serve(TopicDefinition... topics) {
     fronts.forEach(front -> front.topics().serve(List.of(topics)));
+  }
+
+  /** Each front has these only once it asks what is declared. */
+  void declareUnheard(TopicDefinition... topics) {
+    unheard = Optional.of(List.of(topics));
   }
 
   public String addresses() {
