@@ -28,6 +28,7 @@ import skytile.node.TestCluster;
 import skytile.node.TestMirror;
 import skytile.world.Await;
 import skytile.world.FolderDisk;
+import skytile.world.Folders;
 import skytile.world.LongRun;
 import skytile.world.Unavailable;
 
@@ -217,7 +218,7 @@ class CatalogsEndToEndTest {
   }
 
   private static List<Path> filesOf(Path data) throws IOException {
-    return FolderDisk.filesUnder(data.resolve("catalogs")).stream().sorted().toList();
+    return Folders.liveFilesUnder(data.resolve("catalogs"));
   }
 
   /** Fills the full files with zeros. */
