@@ -35,7 +35,7 @@ class StreamPartTest {
     }
   }
 
-  /** The README's limits state these, for a usual field. */
+  /** docs/reference/streams.md states these, for a usual field. */
   @ParameterizedTest
   @CsvSource({"60, 1.3", "180, 1.1"})
   void theLargestOfTwelvePartsIsAsStated(double sideArcmin, double timesTheMean) {
