@@ -2,6 +2,7 @@
 
 Each entry records one design decision: the problem, the options with their numbers, what failed, and the choice. An entry has
 the names and the figures of its own time. [The manual](../docs/README.md) describes the product as it is.
+"The contract" is the public interface that the survey asked for, which the manual's reference restates.
 
 - [Today's design](#todays-design) has the decisions that still stand. Where a later one has replaced a part, the entry's line says so.
 - [History](#history) has the designs that were replaced, and the measurements and checks of earlier code. They stay for their reasons and numbers.

@@ -7,7 +7,7 @@ This check was made from outside, by a reader who wrote none of the product, wit
 
 ## The promises
 
-The brief, the contract and the manual give 269 statements that could be shown false from outside. Of those, 40 are new and 22 are restated; the others are release 3's, read against today's manual.
+The survey's requirements, the contract and the manual give 269 statements that could be shown false from outside. Of those, 40 are new and 22 are restated; the others are release 3's, read against today's manual.
 The record judges 87 in full and 41 in part. Another 14 are only sampled without faults, by a script of 82 checks. The other 127 are [not judged](#what-is-not-judged).
 
 | promise | judged by |

@@ -22,7 +22,7 @@ remote. The nodes skipped their warm-up, which inflates the core-seconds of both
 | the same: core-seconds | 5.75, 3.24, 2.98 | 4.39, 4.42, 3.55 |
 | half an ordinary, a node paused: wait | 0.372, 0.423, 0.425 | 0.116, 0.137, 0.154 |
 
-The first run of the first column was slow in everything, and its sandbox waited 15 s for the host's processors. We
+The first run of the first column was slow in everything, and its virtual machine waited 15 s for the host's processors. We
 show it, but weigh the other two.
 
 ## The choice

@@ -3,7 +3,7 @@
 ## The problem
 
 Main Java had 173,441 lines, catalogues were to add about 2,500, and release 5 may have 163,832. No documented feature may go, the rolling upgrade from 4.1 stays, and whatever a release stored must still open.
-The manual had 67,500 words, against an aim of 55,000. **Both aims are missed by far.**
+The manual had 67,500 words, against an aim of 55,000. **The aim for Java is missed by far.** The manual met its aim at the second try.
 
 ## How we looked
 
@@ -52,11 +52,25 @@ The review had listed mechanisms that seem to repeat. On reading, each pair has 
 
 We did not use `import module`, turn services into records, or move helpers that only tests call into the tests. Those would lower the count by thousands of lines between them, and remove nothing.
 
-So the bound can be met only by giving something up. The largest candidates are the documented overlaps in `bench`, folders of release 1, and table formats that few surveys write. Each is the user's decision.
+So the bound can be met only by giving something up. The largest candidates are the documented overlaps in `bench`, folders of release 1, and table formats that few surveys write. Each is for the survey to decide.
 
 ## The manual
 
 We read all pages but those on Kafka, streaming, storage, filters, recipes, queries, look-ups, notices, owners, matching and objects. The reference states each rule once, and tersely, so plain sentences and examples make it longer.
 Of the 75 most alike pairs among its 3,300 sentences, nearly all are a guide and its reference sharing one short fact, or are alike only in words.
 What was said twice was mostly in the internals, which repeated constants and rules that their classes document. Those pages now give the idea and an example, and name the class. That saved 1,200 words.
-Reaching 55,000 words would take dropping rules that users rely on, or moving whole pages out of the manual, which would help no reader.
+We concluded that 55,000 words would take dropping rules that users rely on. **That was wrong.** We had looked for sentences that were alike, and most of the repetition was between the manual and the code.
+
+### The second try
+
+By then the manual had 68,900 words. We printed the comments of the 166 classes that the internals name, and of all 85 packages, and read each page beside them and beside `--help`.
+
+| part | words before | after | what went |
+| --- | --- | --- | --- |
+| internals | 19,480 | 11,500 | Thresholds, queues and special cases that a class's comment or constants state, and the benchmarks' arguments. Each page keeps its idea, its formats and its argument for safety |
+| reference | 33,800 | 27,600 | Options that `--help` prints, admin routes that the OpenAPI description has, bounds that only a flood meets, the sizes of blocks and caches, and the legends of `bench`'s output |
+| guides | 12,450 | 12,200 | Little: they were mostly steps already |
+
+No page moved to the journal, and no example that a test runs changed. The README's limits became a page of the manual, which added 330 words.
+The price is that a few exact rules, such as the margins of eviction and the times after which a matcher is given up, are now only in the code. The pages name the class.
+We did not shorten the association rule or the scores' formulas, since the verifier is written from them.

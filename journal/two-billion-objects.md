@@ -10,7 +10,7 @@ at the peak cost them, how long do its shards take to heal, and what does adding
 
 ## The answer
 
-The brief's night, at up to 40 times its pace, kept every promise through the loss of the leader's machine. Its worst wait was 20.7 s, and the shards healed in 18 s.
+The survey's night, at up to 40 times its pace, kept every promise through the loss of the leader's machine. Its worst wait was 20.7 s, and the shards healed in 18 s.
 **A second night at that pace broke the minute**, for 31 of the 300 subscribers, by up to 415 s. Every answer of both nights was right. Each figure is from one run.
 
 ## The method

@@ -516,6 +516,7 @@ Each file says why no fix can go further.
 - [snappy-watchlist-with-noexec-tmp](snappy-watchlist-with-noexec-tmp.md)
 - [sound-counter-is-called-none](sound-counter-is-called-none.md)
 - [spare-slabs-stop-the-node](spare-slabs-stop-the-node.md)
+- [stalled-filter-fetches-every-head-again](stalled-filter-fetches-every-head-again.md)
 - [stalled-finished-streams-shut-out-all-readers](stalled-finished-streams-shut-out-all-readers.md)
 - [stalled-metric-runs-ahead-of-eviction](stalled-metric-runs-ahead-of-eviction.md)
 - [stalled-reader-of-a-range-is-reset](stalled-reader-of-a-range-is-reset.md)
