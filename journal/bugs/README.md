@@ -461,6 +461,7 @@ Each file says why no fix can go further.
 - [hot-history-reads-a-later-pile-up](hot-history-reads-a-later-pile-up.md)
 - [index-keeps-closed-streams-lists](index-keeps-closed-streams-lists.md)
 - [interleaved-times-stall-long-histories](interleaved-times-stall-long-histories.md)
+- [json-keys-in-another-order](json-keys-in-another-order.md)
 - [lag-past-heads-is-a-trap](lag-past-heads-is-a-trap.md)
 - [large-avro-block-stops-node](large-avro-block-stops-node.md)
 - [large-matches-in-json-stop-node](large-matches-in-json-stop-node.md)

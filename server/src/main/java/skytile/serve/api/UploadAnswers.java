@@ -1,7 +1,7 @@
 package skytile.serve.api;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Duration;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -12,6 +12,7 @@ import skytile.exposure.UploadReceipt;
 import skytile.save.chips.ChipService;
 import skytile.save.ledger.Admission;
 import skytile.serve.http.HttpError;
+import skytile.serve.http.Json;
 import skytile.serve.http.Response;
 import skytile.world.Unavailable;
 
@@ -78,14 +79,14 @@ final class UploadAnswers {
       Optional<UploadReceipt> receipt,
       Counts counts,
       List<Integer> missingChips) {
-    Map<String, Object> answer = new LinkedHashMap<>();
+    ObjectNode answer = Json.MAPPER.createObjectNode();
     answer.put("exposureId", id);
     receipt.ifPresent(it -> answer.put("receipt", it.toString()));
     answer.put("detections", counts.detections());
     answer.put("coveredChips", counts.coveredChips());
-    answer.put("missingChips", missingChips);
+    answer.putPOJO("missingChips", missingChips);
     answer.put("badRowCount", counts.badRowCount());
-    answer.put("badRows", counts.badRows());
+    answer.putPOJO("badRows", counts.badRows());
     return Response.json(status, answer);
   }
 }

@@ -3,6 +3,7 @@ package skytile.serve.http;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonSerializer;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.SerializationFeature;
 import com.fasterxml.jackson.databind.SerializerProvider;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.datatype.jdk8.Jdk8Module;
@@ -10,10 +11,14 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 
-/** Strict JSON: a number that is not finite is written as null, and so is an empty Optional. */
+/**
+ * Strict JSON: a number that is not finite is written as null, and so is an empty Optional. A map's
+ * keys are sorted, since {@code Map.of} orders them differently in each process.
+ */
 public final class Json {
   public static final ObjectMapper MAPPER =
       new ObjectMapper()
+          .enable(SerializationFeature.ORDER_MAP_ENTRIES_BY_KEYS)
           .registerModule(new Jdk8Module())
           .registerModule(
               new SimpleModule()
