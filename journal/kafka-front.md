@@ -74,7 +74,7 @@ A page that fails its checksum is deleted, and counting starts again from there.
 Logging the counts lost: 300 topics would add about 10 KB to every exposure's entries, and mirrors would need them in the feed.
 Past the head log, counting again is a replay. So a node that is behind first copies pages from two peers, and a backup copies them by the same code. They need no agreement, since pages end at the same rows everywhere, and any whole page of a known timeline is right.
 
-Counting `alerts` lists every row, and on every node that would cost each survey its rows times its nodes, Kafka or not. So a counter without a filter rests while nobody reads it on that node, and wakes about every five minutes. It then takes what a peer has counted, so the cluster lists each row about once.
+Counting `alerts` lists every row, and on every node that would cost each survey its rows times its nodes, Kafka or not. So a counter without a filter rests while nobody reads it on that node, and wakes about every five minutes. [One node then counts](bugs/every-node-counts-the-past.md), and the others copy its pages, so the cluster lists each row once.
 A benchmark of under two and a half minutes therefore never pays for it. Its cost at a saturating load is not measured.
 
 kcat's `-e` stops at the high watermark, and at first it ended with nothing while a counter caught up. A node that knows of an uncounted exposure now reports a watermark one past its counts.

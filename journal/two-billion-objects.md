@@ -84,7 +84,7 @@ For each shard the whole move was hardly quicker, but the second cluster was ove
 **Every node reads the whole catalogue once, for Kafka, with no consumer (open).** Between 3 and 8 minutes after the first start, each node took in 130 MB/s for up to 270 s, which is 36 GB, or 18 bytes an object.
 We first suspected the table of objects, and then a cone's stream. It fits the count of the unfiltered topic, which each node makes by a stream without histories:
 the times of its files agree, and it did not recur after a restart. We took no profile of it. It ran through the backlog and the ten crowded exposures, so their rows above include it, and it cost a node that counted over a core.
-A node can copy counts from a peer, but all began before any had finished. One node should count, or each owner its own shards.
+A node can copy counts from a peer, but all began before any had finished. [One node now counts for all](bugs/every-node-counts-the-past.md).
 
 **A slow machine loses its whole streams for good (open).** The second night went on from the first, on twelve machines with both fixes: 520 exposures at the same pace, three more machines, and the leader destroyed with no pause.
 Histories had grown to 23, so a whole stream needed 52 to 60 MB/s of its connection's 79. Now the three nodes that had joined served subscribers too, and the host of one took half its cores.

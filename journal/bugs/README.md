@@ -9,7 +9,6 @@ These are [the known issues](../../README.md#known-issues).
 - [overload-lowers-the-rate](overload-lowers-the-rate.md)
 - [late-streams-leave-cores-idle](late-streams-leave-cores-idle.md)
 - [flooding-group-delays-the-others](flooding-group-delays-the-others.md)
-- [every-node-counts-the-past](every-node-counts-the-past.md)
 - [slow-outward-link-starves-stock-readers](slow-outward-link-starves-stock-readers.md)
 - [replica-slow-for-another-cause](replica-slow-for-another-cause.md)
 - [regiven-withdrawals-split-a-receipts-bundle](regiven-withdrawals-split-a-receipts-bundle.md)
@@ -150,6 +149,7 @@ Each file says why no fix can go further.
 ### Kafka
 
 - [new-topic-called-unknown](new-topic-called-unknown.md)
+- [every-node-counts-the-past](every-node-counts-the-past.md)
 - [kafka-far-take-over-outlasts-leaders](kafka-far-take-over-outlasts-leaders.md)
 - [kafka-halts-for-an-operator](kafka-halts-for-an-operator.md)
 - [kafka-loss-before-the-upgrade-unseen](kafka-loss-before-the-upgrade-unseen.md)

@@ -1,12 +1,17 @@
-# Every node counts the whole past for Kafka
+# Every node counted the whole past for Kafka
 
-**Open. Found by** [the first night among two billion objects](../two-billion-objects.md#the-hard-cases), which had no Kafka consumer.
+**Found by** [the first night among two billion objects](../two-billion-objects.md#the-hard-cases), which had no Kafka consumer.
 
 **How it showed.** Three to eight minutes after its first start, each node took in 36 GB over up to 270 s, and spent over a core on that. The night still kept the minute.
 
-**Likely cause.** We took no profile, but the times of the counts' files agree, and it did not recur after a restart. `CountedTopic` numbers the topic `alerts` by listing every row that it has not counted.
-Nodes wake at random moments so that the later ones can copy an earlier one's pages. A loaded past takes as long to count as those moments lie apart, so all began before any had finished. An upgraded survey's past would do the same.
+**Cause.** `CountedTopic` numbers the topic `alerts` by listing every row that it has not counted. Nodes woke at random moments so that the later ones could copy an earlier one's pages.
+A loaded past takes as long to count as those moments lie apart, so all began before any had finished. That night took no profile, but the times of the counts' files agree, and in the test below all four nodes counted.
 
-**The fix to try.** Each owner counts its own shards, so that only sums cross a link. Then the cost does not grow with the number of nodes.
+**Fix.** While nobody reads a topic without a filter, one live node counts it, and the others only copy its pages. The topic's id picks that node from the view that consumers are given.
+Nodes that disagree about the view count twice or later, and get the same offsets. The night was not run again.
 
-**Test.** None yet.
+**Not built.** Each owner could count its own shards, so that only sums cross a link. That would also make the count quicker with each node, but needs a new message.
+
+**What stays.** One node still lists the whole past once. A node that a consumer asks before then counts the rest itself, since its reader must not depend on another node.
+
+**Test.** `CountedTopicTest`.

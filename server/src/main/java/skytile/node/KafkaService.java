@@ -72,17 +72,16 @@ final class KafkaService {
     LedgerStateMachine log = services.stateMachine();
     String clusterId = settings.get(Setting.CLUSTER_ID).toString();
     new BrokerRoster(world.loop(), services.peers(), log, clusterId, view::last);
-    Supplier<List<Integer>> others =
+    Supplier<List<Integer>> live =
         () ->
             view.last().stream()
                 .flatMap(it -> it.live().stream())
                 .map(BrokerView.Broker::id)
-                .filter(id -> id != self)
                 .toList();
     var kafka =
         new KafkaService(
             services.follower(),
-            new NodeCountFolders(data.counts(), services.peers(), others),
+            new NodeCountFolders(data.counts(), services.peers(), live),
             view::current,
             new LoggedCoordinatorStore(world, log),
             () -> log.term() != 0,

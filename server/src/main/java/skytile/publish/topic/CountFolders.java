@@ -13,6 +13,9 @@ public interface CountFolders {
   /** Deletes the folders of all other topics. */
   void keepOnly(Set<UUID> topics);
 
+  /** Whether this is the one node that counts the topic while nobody reads it. */
+  boolean countsForAll(UUID topic);
+
   /**
    * Some pages that another node has stored, from this number on.
    *

@@ -25,7 +25,7 @@ import skytile.world.Unavailable;
  *
  * <p>A filter is counted as its exposures come, since it then shares the streams' sift. A topic
  * without one costs a listing of every row, which not all nodes should pay. So while nobody reads
- * it here, its counter rests, and catches up now and then, from other nodes' pages if they have it.
+ * it here, its counter rests. Now and then one node counts what has come, and the others copy that.
  */
 final class CountedTopic implements ServedTopic, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(CountedTopic.class);
@@ -34,7 +34,7 @@ final class CountedTopic implements ServedTopic, AutoCloseable {
   private static final Duration RECHECK = Duration.ofMillis(500);
 
   /** After a crash or a rest, the exposures of about this much time are left to count. */
-  private static final Duration SAVE_EVERY = Duration.ofMinutes(5);
+  static final Duration SAVE_EVERY = Duration.ofMinutes(5);
 
   private static final int PEERS_ASKED = 2;
   private static final double MJD_OF_1970 = 40_587;
@@ -44,6 +44,7 @@ final class CountedTopic implements ServedTopic, AutoCloseable {
   private final SurveyHistory survey;
   private final Subscriptions subscriptions;
   private final CountFolders folders;
+  private final Duration meanRest;
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
   private final Thread counter;
   private volatile Optional<TopicOffsets> offsets = Optional.empty();
@@ -59,7 +60,9 @@ final class CountedTopic implements ServedTopic, AutoCloseable {
       TopicDefinition definition,
       SurveyHistory survey,
       Subscriptions subscriptions,
-      CountFolders folders) {
+      CountFolders folders,
+      Duration meanRest) {
+    this.meanRest = meanRest;
     this.definition = definition;
     id = definition.id();
     this.survey = survey;
@@ -174,7 +177,7 @@ final class CountedTopic implements ServedTopic, AutoCloseable {
   private void rest() {
     asked = new CompletableFuture<>();
     if (!isWanted()) {
-      long nanos = (long) (SAVE_EVERY.toNanos() * ThreadLocalRandom.current().nextDouble(0.5, 1.5));
+      long nanos = (long) (meanRest.toNanos() * ThreadLocalRandom.current().nextDouble(0.5, 1.5));
       FutureWaits.forAny(List.of(closed, asked), nanos);
     }
   }
@@ -188,6 +191,10 @@ final class CountedTopic implements ServedTopic, AutoCloseable {
     long savedThrough = known.countedThrough();
     long savedNanos = System.nanoTime();
     known = withPeersPages(known, ancestry, dueThrough);
+    if (!isWanted() && !folders.countsForAll(id)) {
+      saveIfPast(savedThrough, known);
+      return;
+    }
     long from = known.countedThrough() + 1;
     try (Pull<PartCounts> pull =
         subscriptions.counts(definition.filter(), partitions(), from, Holder.NODE).join()) {
@@ -205,9 +212,13 @@ final class CountedTopic implements ServedTopic, AutoCloseable {
         }
       }
     } finally {
-      if (known.countedThrough() > savedThrough) {
-        known.save();
-      }
+      saveIfPast(savedThrough, known);
+    }
+  }
+
+  private static void saveIfPast(long savedThrough, TopicOffsets known) {
+    if (known.countedThrough() > savedThrough) {
+      known.save();
     }
   }
 

@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
@@ -23,13 +25,13 @@ public final class NodeCountFolders implements CountFolders {
 
   private final Path root;
   private final Peers peers;
-  private final Supplier<List<Integer>> others;
+  private final Supplier<List<Integer>> live;
 
-  /** The supplier gives the other nodes that are likely to answer. */
-  public NodeCountFolders(Path root, Peers peers, Supplier<List<Integer>> others) {
+  /** The supplier gives the nodes that are likely to answer, in the same order on all. */
+  public NodeCountFolders(Path root, Peers peers, Supplier<List<Integer>> live) {
     this.root = root;
     this.peers = peers;
-    this.others = others;
+    this.live = live;
   }
 
   @Override
@@ -58,16 +60,27 @@ public final class NodeCountFolders implements CountFolders {
   }
 
   @Override
+  public boolean countsForAll(UUID topic) {
+    List<Integer> nodes = inOrderFor(topic);
+    return nodes.isEmpty() || nodes.getFirst() == peers.self();
+  }
+
+  @Override
   public List<byte[]> ofPeer(int attempt, UUID topic, int firstPage) {
-    List<Integer> nodes = others.get();
-    if (attempt >= nodes.size()) {
+    List<Integer> others = inOrderFor(topic).stream().filter(it -> it != peers.self()).toList();
+    if (attempt >= others.size()) {
       return List.of();
     }
-    // All nodes ask in the same order, so that those who are asked have counted the furthest.
-    int node = nodes.get(Math.floorMod(topic.hashCode() + attempt, nodes.size()));
     return peers
-        .call(node, new GetCountPages(topic.toString(), firstPage), Timeouts.ANSWER)
+        .call(others.get(attempt), new GetCountPages(topic.toString(), firstPage), Timeouts.ANSWER)
         .exceptionally(_ -> List.of())
         .join();
+  }
+
+  /** The first counts for all, and so is the first that the others ask. */
+  private List<Integer> inOrderFor(UUID topic) {
+    List<Integer> nodes = new ArrayList<>(live.get());
+    Collections.rotate(nodes, topic.hashCode());
+    return nodes;
   }
 }

@@ -45,7 +45,9 @@ public final class ServedTopics implements AutoCloseable {
       CountedTopic kept = gone.remove(wanted.id());
       counted.put(
           wanted.id(),
-          kept == null ? new CountedTopic(wanted, survey, subscriptions, folders) : kept);
+          kept == null
+              ? new CountedTopic(wanted, survey, subscriptions, folders, CountedTopic.SAVE_EVERY)
+              : kept);
     }
     Map<String, ServedTopic> next = new TreeMap<>();
     counted.values().forEach(it -> next.put(it.name(), it));

@@ -27,7 +27,7 @@ import skytile.publish.pull.WantedAlerts;
 import skytile.publish.topic.SurveyHistory;
 
 /** A survey in memory that a test can fork. Its alerts are random bytes, and no filter applies. */
-final class MadeUpSurvey implements SurveyHistory, Subscriptions {
+public final class MadeUpSurvey implements SurveyHistory, Subscriptions {
   static final AlertSchema SCHEMA = AlertSchema.all(List.of()).getLast();
   private static final long FIRST_MILLIS = 1_800_000_000_000L;
 
@@ -46,7 +46,7 @@ final class MadeUpSurvey implements SurveyHistory, Subscriptions {
     return (61_000 + exposureId - 40_587) * 86_400_000;
   }
 
-  void expose(int alerts, int bytesEach) {
+  public void expose(int alerts, int bytesEach) {
     CompletableFuture<Void> awaited;
     synchronized (this) {
       List<PulledAlert.InMemory> made = new ArrayList<>();

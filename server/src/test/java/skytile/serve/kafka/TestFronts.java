@@ -55,6 +55,11 @@ public final class TestFronts implements AutoCloseable {
     }
 
     @Override
+    public boolean countsForAll(UUID topic) {
+      return true;
+    }
+
+    @Override
     public List<byte[]> ofPeer(int attempt, UUID topic, int firstPage) {
       return List.of();
     }
