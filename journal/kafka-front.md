@@ -200,8 +200,8 @@ A mirror is upgraded before its cluster, so it serves a survey that has no timel
 
 ## What remains
 
-- **A flood costs the others three to six times their wait, and the aim is a tenth.** The streams must charge the building of a chunk to the client that ordered it, and read only the parts that the node serves.
-- **The median group waits 1.53 times as long as over HTTP,** and the aim is 1.5. The second of those changes should close that.
+- **A flood costs the others three to six times their wait, and the aim is a tenth.** [Its file](bugs/flooding-group-delays-the-others.md) has the cause and the options.
+- **The median group waits 1.53 times as long as over HTTP,** and the aim is 1.5. Reading only the parts that the node serves should close that.
 - Requests run at the priority of queries. Batches are not compressed.
 - A watchlist or region must fit in 250 KiB once deflated, which is about 15,000 positions. Topics have no `matches=true`.
 - A mirror does not serve groups' topics, since the contract asks it only for `alerts`, and a promoted mirror's own topics must be set again.

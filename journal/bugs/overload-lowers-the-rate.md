@@ -8,6 +8,21 @@ The aim was eight tenths of the best rate, through two minutes at twice the load
 The rules below did not cure it, and [have gone](../a-reader-is-a-position.md). Its expected failure, `CatchingUpTest.norDoFiltersThatAreOverAMinuteAhead`, now passes unchanged.
 Scattered readers then still had the store read for each of them. `CatchingUpTest.aScatteredCrowdCostsWhatACalmOneDoesAndIsOnTimeWithinAMinute` now guards that, in simulated time and by counted work. No whole night has been run since.
 
+## What can be counted
+
+In the run that failed at 0.53 s, the spool's files had room for 80 of the 94 exposures. So we gave a near copy of that simulated scene less disk. The cost is the store's work for each delivered alert, and the aim is 1.25 times calm.
+
+| the files hold, MB | times calm | exposures behind, a minute after all came back |
+| --- | --- | --- |
+| all that is wanted, 7.6 | 1.01 | 0 |
+| 5.4 | 1.50 | 78 |
+| 3.4 | 1.68 | 59 |
+| 1.4 | 1.92 | 66 |
+
+The rear began 60 behind. With room for all, the simulated node also recovers at 95% load. Reading the missing three tenths once more would cost about 1.2 times calm, so they are read over twice.
+`CatchingUpTest.soDoesOneThatWantsMoreThanTheDiskHasRoomFor` is like the second row, and is expected to fail.
+It pins only this cause. The model charges nothing for the files' own reads and writes, and has one node, so it does not explain the three nodes that stayed behind.
+
 ## Causes
 
 We profiled the nodes, and later counted the rows that each lane built.
@@ -74,7 +89,7 @@ All streams were right in each run but the first, which was not checked.
 
 **In no run had both survivors caught up by the last exposure.** In the last, the filters were 10 to 20 exposures ahead when the cores came back, so they had stopped waiting during the shortage.
 We did not find out which bound let them go. They then went on alone, and the whole streams made about 0.4 exposures a second for 80 s, and 1.1 after that.
-Even with no row built twice, the pace was 1.1 to 1.9. `CatchingUpTest.norDoFiltersThatAreOverAMinuteAhead` shows the rows that are built twice, and is expected to fail.
+Even with no row built twice, the pace was 1.1 to 1.9. `CatchingUpTest.norDoFiltersThatAreOverAMinuteAhead` shows the rows that are built twice, and was expected to fail.
 
 Making filters that have missed the minute [wait for them again](../filters-in-tow.md) helped little, and did not reach this case.
 

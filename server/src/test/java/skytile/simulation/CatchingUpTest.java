@@ -14,6 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -38,6 +39,7 @@ import skytile.publish.range.Selection.Bounds;
 import skytile.publish.stream.OpenStream;
 import skytile.publish.stream.Subscriber;
 import skytile.world.Futures;
+import skytile.world.KnownBug;
 
 /**
  * Streams fall behind while exposures keep coming. They must get the same bytes as one that stayed,
@@ -208,13 +210,33 @@ class CatchingUpTest {
     assertThat(madeHeads()).isLessThan(1.01);
   }
 
-  /**
-   * The node is 85% busy, and no field returns. The readers leave one by one over 60 exposures,
-   * which are several times its memory, and come back together.
-   */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aScatteredCrowdCostsWhatACalmOneDoesAndIsOnTimeWithinAMinute(boolean areCut) {
+    double calm = scatterOnABusyNode(areCut, OptionalLong.empty());
+
+    assertThat(readers).as("a minute later").allMatch(it -> it.completed >= last - 1);
+    assertAllHaveEverything();
+    assertThat((double) histories / delivered() / calm).as("times calm").isLessThan(1.25);
+  }
+
+  /** The spool's files hold seven tenths. Reading the rest once more would cost about 1.2. */
+  @Test
+  @KnownBug(value = "overload-lowers-the-rate", fails = "times calm")
+  void soDoesOneThatWantsMoreThanTheDiskHasRoomFor() {
+    double calm = scatterOnABusyNode(false, OptionalLong.of(24_000_000));
+
+    assertAllHaveEverything();
+    assertThat((double) histories / delivered() / calm).as("times calm").isLessThan(1.25);
+  }
+
+  /**
+   * The node is 85% busy, and no field returns. The readers leave one by one over 60 exposures,
+   * which are several times its memory, and come back together. It ends a minute later.
+   *
+   * @return the cost of a delivered alert while all were on time
+   */
+  private double scatterOnABusyNode(boolean areCut, OptionalLong freeDiskBytes) {
     fields = 85;
     scatteredCost = 16;
     headNanos = 0;
@@ -233,6 +255,7 @@ class CatchingUpTest {
     expose(5);
     double calm = (double) histories / delivered();
     historyNanos = 5 * INTERVAL.toNanos() * 85 / 100 / histories;
+    freeDiskBytes.ifPresent(node.disk::fillUp);
 
     for (Reader reader : crowd) {
       expose(1);
@@ -244,10 +267,7 @@ class CatchingUpTest {
     }
     crowd.forEach(areCut ? reader -> reader.connect(node) : Reader::wake);
     expose(20);
-
-    assertThat(readers).as("a minute later").allMatch(it -> it.completed >= last - 1);
-    assertAllHaveEverything();
-    assertThat((double) histories / delivered() / calm).as("times calm").isLessThan(1.25);
+    return calm;
   }
 
   @Test
