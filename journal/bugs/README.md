@@ -15,7 +15,6 @@ These are [the known issues](../../README.md#known-issues).
 - [deep-field-costs-grow-with-visits](deep-field-costs-grow-with-visits.md)
 - [slow-reader-evicted-in-its-first-pause](slow-reader-evicted-in-its-first-pause.md)
 - [node-vanished-in-backup](node-vanished-in-backup.md)
-- [unexplained-stops](unexplained-stops.md)
 
 ## Closed, with a limit that stays
 
@@ -324,6 +323,7 @@ Each file says why no fix can go further.
 
 ### Nodes, disks and replicas
 
+- [unexplained-stops](unexplained-stops.md)
 - [absent-member-keeps-one-replica](absent-member-keeps-one-replica.md)
 - [add-node-names-an-existing-node](add-node-names-an-existing-node.md)
 - [both-replicas-in-one-zone](both-replicas-in-one-zone.md)

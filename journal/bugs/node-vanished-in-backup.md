@@ -26,3 +26,4 @@ It takes four backups, each beside a replay and the largest upload that such a n
 So it is an ordinary test, and **this bug has no expected failure**. We did not try the upgrade or the full size again.
 
 **For 5.0.0** we did not run the scene again. With no trace to go by, one more passing run would show nothing, and `ExitWatch` will give the status if it recurs.
+The one event, on a shared host, is still all that supports this bug: no later entry of the journal reports another. But nothing shows its cause either, so it stays open.

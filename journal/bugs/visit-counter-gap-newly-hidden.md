@@ -34,4 +34,4 @@ Preferring `v` only among marked numbers lost: it still missed 243 gaps that 4.0
 
 Only 22 of those steps got worse, but the forms had no visit with a second frame. There [the true counter was dropped](visit-outranks-the-true-counter.md), so the change was undone, and the column "before" holds.
 
-**Open.** [The hidden gap](late-entry-overtaken-at-a-hidden-gap.md) and [the field's leap](fields-leap-holds-a-count-of-visits.md) each have an expected failure.
+**Left open in release 4.** [The hidden gap](late-entry-overtaken-at-a-hidden-gap.md) and [the field's leap](fields-leap-holds-a-count-of-visits.md) are fixed in release 5, by [manifests](../manifests.md).
