@@ -147,6 +147,7 @@ Each file says why no fix can go further.
 
 ### Kafka
 
+- [mirror-topic-keeps-lost-columns](mirror-topic-keeps-lost-columns.md)
 - [new-topic-called-unknown](new-topic-called-unknown.md)
 - [every-node-counts-the-past](every-node-counts-the-past.md)
 - [kafka-far-take-over-outlasts-leaders](kafka-far-take-over-outlasts-leaders.md)

@@ -184,7 +184,12 @@ final class CountedTopic implements ServedTopic, AutoCloseable {
 
   private void countOneTimeline() {
     outdated = new CompletableFuture<>();
-    Ancestry ancestry = survey.ancestry().join();
+    CompletableFuture<Ancestry> read = survey.ancestry();
+    FutureWaits.forAny(List.of(read, closed), Long.MAX_VALUE);
+    if (closed.isDone()) {
+      return;
+    }
+    Ancestry ancestry = read.join();
     long dueThrough = survey.lastHeard();
     CountFiles files = new CountFiles(folders.of(id), CountFiles.PAGE_CELLS);
     TopicOffsets known = TopicOffsets.open(files, partitions(), definition.origin(), ancestry);

@@ -2,17 +2,26 @@ package skytile.publish.topic;
 
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import skytile.publish.offsets.Ancestry;
 import skytile.save.access.LedgerClient;
 import skytile.save.ledger.SurveyTimeline;
 import skytile.save.ledger.Timelines;
 import skytile.world.Unavailable;
 
-/** The history as a node's or a mirror's ledger has it. */
-public record LedgerHistory(LedgerClient ledger) implements SurveyHistory {
+/**
+ * The history as a node's or a mirror's ledger has it.
+ *
+ * @param topicsRenewed ends once the served topics fit all that was declared before the call
+ */
+public record LedgerHistory(LedgerClient ledger, Supplier<CompletableFuture<?>> topicsRenewed)
+    implements SurveyHistory {
   @Override
   public CompletableFuture<Ancestry> ancestry() {
-    return ledger.timelines().thenApply(LedgerHistory::ancestryOf);
+    return ledger
+        .timelines()
+        .thenApply(LedgerHistory::ancestryOf)
+        .thenCompose(known -> topicsRenewed.get().thenApply(_ -> known));
   }
 
   @Override

@@ -5,7 +5,10 @@ import skytile.publish.offsets.Ancestry;
 
 /** What topics must know of the ledger. Any thread may call, and the futures are quorum reads. */
 public interface SurveyHistory {
-  /** Fails as {@code Unavailable} while the place or the time of some fork is unknown here. */
+  /**
+   * Ends only after any topic is closed whose filter reads columns that these forks have lost. It
+   * fails as {@code Unavailable} while the place or the time of some fork is unknown here.
+   */
   CompletableFuture<Ancestry> ancestry();
 
   /** Turns false before any exposure of another timeline can be read on this node. */

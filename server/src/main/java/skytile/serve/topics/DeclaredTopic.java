@@ -19,6 +19,7 @@ import skytile.save.ledger.SurveyTimeline;
 import skytile.serve.api.DeclarationKind;
 import skytile.serve.api.StoredFilter;
 import skytile.serve.api.Vocabulary;
+import skytile.world.BadInput;
 
 /**
  * A topic, as the ledger keeps it under its name. It never changes, and all of it is public.
@@ -98,6 +99,9 @@ record DeclaredTopic(
    * not.
    */
   TopicDefinition definition(String name, Vocabulary known) {
+    BadInput.require(
+        known.catalogs().labels().stream().filter(this::pins).count() == catalogs.size(),
+        "a catalog that it pins is no longer declared");
     return new TopicDefinition(
         name,
         content.partitions,

@@ -59,7 +59,8 @@ final class HeardOutlook {
     return Call.await(refresh());
   }
 
-  private synchronized CompletableFuture<Outlook> refresh() {
+  /** The same, without blocking. */
+  synchronized CompletableFuture<Outlook> refresh() {
     wanted.complete(null);
     return nextRead;
   }

@@ -41,7 +41,9 @@ public final class SurveyTopics {
     outlook = new HeardOutlook(ledger);
     groups = new KnownGroups(outlook);
     notices = new NoticeTopic(outlook);
-    served = new ServedTopics(new LedgerHistory(ledger), alerts, folders, List.of(notices));
+    served =
+        new ServedTopics(
+            new LedgerHistory(ledger, outlook::refresh), alerts, folders, List.of(notices));
     list = new TopicList(outlook, served, folders);
   }
 

@@ -12,6 +12,7 @@ import java.util.UUID;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import skytile.exposure.Column;
 import skytile.publish.topic.CountFolders;
 import skytile.publish.topic.ServedTopics;
 import skytile.publish.topic.TopicDefinition;
@@ -61,10 +62,21 @@ final class TopicList {
     }
   }
 
+  /** A topic, with the columns whose types its filter was built on. */
+  private record Built(TopicDefinition definition, List<Column> columns) {
+    boolean fits(Vocabulary known) {
+      return definition.filter().stream()
+          .allMatch(
+              filter ->
+                  columns.stream().filter(filter::reads).allMatch(known.columns()::contains)
+                      && known.catalogs().labels().containsAll(filter.catalogs()));
+    }
+  }
+
   private final HeardOutlook outlook;
   private final ServedTopics served;
   private final CountFolders folders;
-  private Map<UUID, TopicDefinition> built = Map.of();
+  private Map<UUID, Built> built = new HashMap<>();
   private volatile Map<String, DeclaredTopic> declared = Map.of(ALERTS, DeclaredTopic.ALERTS);
 
   TopicList(HeardOutlook outlook, ServedTopics served, CountFolders folders) {
@@ -98,10 +110,14 @@ final class TopicList {
         .toList();
   }
 
-  /** Serves just these. One whose column is not declared waits until it is. */
+  /** Serves just these. One whose column or catalogue is not declared waits until it is. */
   void serve(Map<String, DeclaredTopic> all, Vocabulary known) {
-
-    Map<UUID, TopicDefinition> next = new HashMap<>();
+    // A mirror's own topic outlives a fork or a removal. Its counter must stop before another
+    // starts.
+    if (built.values().removeIf(it -> !it.fits(known))) {
+      serveBuilt();
+    }
+    Map<UUID, Built> next = new HashMap<>();
     Set<UUID> ids = new HashSet<>();
     all.forEach(
         (name, topic) -> {
@@ -110,15 +126,21 @@ final class TopicList {
           try {
             next.put(
                 id,
-                Objects.requireNonNullElseGet(built.get(id), () -> topic.definition(name, known)));
+                Objects.requireNonNullElseGet(
+                    built.get(id),
+                    () -> new Built(topic.definition(name, known), known.columns())));
           } catch (BadInput unreadable) {
             LOG.warn("topic {} is not served for now: {}", name, unreadable.getMessage());
           }
         });
     built = next;
     declared = all;
-    served.serve(List.copyOf(next.values()));
+    serveBuilt();
     folders.keepOnly(ids);
+  }
+
+  private void serveBuilt() {
+    served.serve(built.values().stream().map(Built::definition).toList());
   }
 
   private Stream<View> freshViews() {

@@ -63,7 +63,10 @@ final class StarField {
 
   /** By part, in the framing of Confluent, with the id that the registry gives. */
   List<List<Keyed>> streamed(Subscription wanted, int parts) throws InterruptedException {
-    int schemaId = client.json("/subjects/alerts-value/versions/latest").get("id").asInt();
+    String versions = "/subjects/alerts-value/versions/";
+    // The latest is in its form for readers, which may have another id than the written one.
+    int schemaId =
+        client.json(versions + client.json(versions + "latest").get("version")).get("id").asInt();
     List<List<Keyed>> all = new ArrayList<>();
     for (int part = 0; part < parts; part++) {
       all.add(new ArrayList<>());
