@@ -174,6 +174,14 @@ def add_catalog(cluster, name, table):
     subprocess.run(command, check=True)
 
 
+def consumed(consumer, count):
+    """The values of so many records. One call of `consume` may return early, with fewer."""
+    deadline, got = time.monotonic() + 60, []
+    while len(got) < count and (left := deadline - time.monotonic()) > 0:
+        got += consumer.consume(count - len(got), left)
+    return [it.value() for it in got]
+
+
 def field(seed, size):
     """Stars that are scattered over the sky, and so far apart."""
     chance = random.Random(seed)

@@ -14,7 +14,7 @@ from astropy.coordinates import SkyCoord
 from astropy.table import MaskedColumn, Table
 
 import skytile
-from cluster import ROOT, Cluster, mirror_of, text
+from cluster import ROOT, Cluster, consumed, mirror_of, text
 
 # The poles, RA 0 from both sides, and a corner of three faces of HEALPix.
 AWKWARD = [(0, 90), (123, -90), (0, 12), (359.9999, -33), (45, 41.8103149), (200, 5)]
@@ -183,7 +183,7 @@ def test_a_topic_pins_its_catalog(cluster, hosts, seen, tmp_path):
     stock = {"bootstrap.servers": cluster.described["kafka"], "auto.offset.reset": "earliest"}
     with closing(confluent_kafka.Consumer(stock | {"group.id": "hosted"})) as consumer:
         consumer.subscribe(["hosted"])
-        got = [json.loads(it.value())["alertId"] for it in consumer.consume(len(wanted), 60)]
+        got = [json.loads(it)["alertId"] for it in consumed(consumer, len(wanted))]
     assert sorted(map(int, got)) == list(wanted.index)
 
     assert "never changes" in catalog(cluster, "add", "PINNED", tmp_path / "fewer.ecsv").stderr

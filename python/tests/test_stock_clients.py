@@ -15,7 +15,7 @@ from confluent_kafka.schema_registry import Schema, SchemaRegistryClient, Schema
 from confluent_kafka.schema_registry.avro import AvroDeserializer
 
 import skytile
-from cluster import ROOT, field, text
+from cluster import ROOT, consumed, field, text
 
 
 def test_fastavro_gets_a_lone_alert_at_once_and_raises_at_a_cut(cluster):
@@ -182,7 +182,7 @@ def test_a_group_makes_a_topic_for_its_consumer_and_hears_of_a_withdrawal(cluste
     }
     with closing(confluent_kafka.Consumer(settings)) as consumer:
         consumer.subscribe(["near"])
-        got = [int(json.loads(it.value())["alertId"]) for it in consumer.consume(7, 60)]
+        got = [int(json.loads(it)["alertId"]) for it in consumed(consumer, 7)]
     assert len(due) == 7
     assert sorted(got) == sorted(due)
 
