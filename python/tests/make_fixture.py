@@ -1,6 +1,6 @@
 """Writes a small survey in every format that this release stores: make_fixture.py FILE.zip
 
-Run it once for each new format, and pin what it prints in a test like FormatThreeTest. It needs
+Run it once for each new format, and pin what it prints in a test like FormatSevenTest. It needs
 PYTHONPATH=python/src and the tools of scripts/test-python.
 """
 
@@ -12,11 +12,13 @@ import sys
 import tempfile
 import time
 import zipfile
-from contextlib import ExitStack
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, closing
 from pathlib import Path
 
 import fastavro
 import requests
+from confluent_kafka import OFFSET_BEGINNING, Consumer, KafkaError, TopicPartition
 
 import skytile
 from cluster import ROOT, free_ports, restored_from_release_1
@@ -39,21 +41,15 @@ KEPT = [f"{kind}Kept:{kind}:history" for kind in EDGES]
 PLAIN = [f"{kind}Plain:{kind}" for kind in EDGES]
 
 
-def has_format_5(cluster):
-    """It brought columns, withdrawals and missing chips, and dropped the watcher's .seen file."""
-    marker = next((cluster.folder / "node-0/data").glob("skytile-format-*"))
-    return int(marker.name.split("-")[2]) >= 5
-
-
 def order(cluster, *words):
-    """Declares or withdraws, if the release can."""
-    if has_format_5(cluster):
-        subprocess.run([ROOT / "skytile", *map(str, words), "--dir", cluster.folder], check=True)
+    """Gives what the command printed."""
+    command = [ROOT / "skytile", *map(str, words), "--dir", cluster.folder]
+    return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout
 
 
 def widened(cluster, exposure, header, rows):
     """Adds the survey's own columns, with nulls. Those that are not declared yet are ignored."""
-    own = [column.split(":") for column in KEPT + PLAIN] if has_format_5(cluster) else []
+    own = [column.split(":") for column in KEPT + PLAIN]
     chance = random.Random(f"own {exposure}")
     return (
         ",".join([header, *(name for name, *_ in own)]),
@@ -115,7 +111,7 @@ def published(url):
 def sha_256_of_alerts(cluster, last):
     """A stream is cut wherever the schema changes."""
     url, digest = cluster.urls[0], hashlib.sha256()
-    own = requests.get(f"{url}/v1/columns").json()["columns"] if has_format_5(cluster) else []
+    own = requests.get(f"{url}/v1/columns").json()["columns"]
     cuts = {1, 4, last + 1, *(column.get("firstExposureId") for column in own)} - {None}
     for first, end in itertools.pairwise(sorted(cuts)):
         with requests.get(f"{url}/v1/alerts?from={first}&until={end - 1}", stream=True) as answer:
@@ -124,9 +120,69 @@ def sha_256_of_alerts(cluster, last):
     return digest.hexdigest()
 
 
+def sha_256_of_topic(address, topic):
+    """Of each record's partition, offset, timeline and value, in the order of the first two."""
+    records = []
+    settings = {"bootstrap.servers": address, "group.id": "none", "enable.partition.eof": True}
+    with closing(Consumer(settings | {"enable.auto.commit": False})) as consumer:
+        unread = set(consumer.list_topics(topic).topics[topic].partitions)
+        consumer.assign([TopicPartition(topic, each, OFFSET_BEGINNING) for each in unread])
+        while unread:
+            record = consumer.poll()
+            if record.error() is None:
+                timeline = dict(record.headers())["skytile-timeline"]
+                records.append((record.partition(), record.offset(), timeline + record.value()))
+            elif record.error().code() == KafkaError._PARTITION_EOF:
+                unread.discard(record.partition())
+    return hashlib.sha256(b"".join(b"%d %d %b" % it for it in sorted(records))).hexdigest()
+
+
+def commit(url, offset, **login):
+    settings = {"bootstrap.servers": url.removeprefix("http://"), "group.id": "kept"}
+    with closing(Consumer(settings | login)) as consumer:
+        consumer.commit(offsets=[TopicPartition("alerts", 0, offset)], asynchronous=False)
+
+
+def declare(cluster):
+    """Makes all kinds of declarations but the camera, and gives a login of the group."""
+    order(cluster, "units", "flux=nJy", "mjd=TAI")
+    table = cluster.folder / "hosts.csv"
+    rows = (f"{ra},{dec},{n % 3 or ''},{n / 8},{n}\n" for n, (ra, dec) in enumerate(STARS[::5]))
+    table.write_text("ra,dec,radius,z,number\n" + "".join(rows))
+    for name in ("hosts", "gone"):
+        order(cluster, "catalog", "add", name, table)
+    order(cluster, "catalog", "remove", "gone")
+    token = order(cluster, "group", "add", "fink").strip()
+    order(cluster, "group", "limit", "fink", "--streams=64", "--topics=4")
+    fink = skytile.Client(cluster.urls, token=token)
+    fink.make_topic("hosted", where="near(hosts) AND hosts.z > 1", partitions=3, from_exposure=1)
+    fink.make_topic("risen", where="flux > prevFlux", format="json", watchlist=table, radius=2)
+    return {
+        "security.protocol": "SASL_PLAINTEXT",
+        "sasl.mechanism": "SCRAM-SHA-256",
+        "sasl.username": "fink",
+        "sasl.password": token,
+    }
+
+
+def save_by_chips(cluster, work):
+    """The exposure before this one is skipped."""
+    order(cluster, "camera", "--chips=0-1", "--deadline=600")
+    order(cluster, "skip", cluster.last + 1)
+    cluster.last += 2
+    cluster.mjd += 1
+
+    def send(chip):
+        rows = (",".join(map(str, row)) for row in visit(cluster.last) if row[0] == chip)
+        sender = skytile.ChipSender.local(cluster.folder, receipts=work / f"receipts-{chip}")
+        sender.send(cluster.last, chip, "\n".join([COLUMNS, *rows]), mjd=cluster.mjd, band="g")
+
+    with ThreadPoolExecutor(2) as workers:
+        list(workers.map(send, (0, 1)))
+
+
 def age(cluster):
-    """Fills a page of the register and several blocks of a light curve, and compacts the log."""
-    snapshot = cluster.folder / "node-0/data/log/snapshot"
+    """Fills a page of the register and several blocks of a light curve."""
     in_the_page = {
         900: ["columns", "add", *KEPT[:3]],
         930: ["withdraw", 902, "--reason=clouds"],
@@ -141,9 +197,12 @@ def age(cluster):
     order(cluster, "columns", "add", *KEPT[3:], PLAIN[0])
     order(cluster, "withdraw", cluster.last - 4, "--reason=dew on the café's side")
     order(cluster, "withdraw", cluster.last, "--chips=1", "--reason=frost")
-    if has_format_5(cluster):
-        one_chip = [row for row in visit(cluster.last + 1) if row[0] == 0]
-        cluster.save(one_chip, "r", 1, COLUMNS, coverage=COVERAGE, missingChips="1")
+    one_chip = [row for row in visit(cluster.last + 1) if row[0] == 0]
+    cluster.save(one_chip, "r", 1, COLUMNS, coverage=COVERAGE, missingChips="1")
+
+
+def compact_the_log(cluster):
+    snapshot = cluster.folder / "node-0/data/log/snapshot"
     before = snapshot.read_bytes()
     while snapshot.read_bytes() == before:
         cluster.save([(10, 0, 100, 10)])
@@ -160,10 +219,9 @@ def flush_twice(cluster):
 
 def leave_waiting(cluster, mirror, last):
     """No exposure follows these, and the mirror has heard of them."""
-    if has_format_5(cluster):
-        order(cluster, "columns", "add", "waiting:float:history")
-        order(cluster, "withdraw", last, "--chips=1", "--reason=wind")
-        wait_for(lambda: "wind" in requests.get(f"{mirror}/v1/exposures/{last}").text)
+    order(cluster, "columns", "add", "waiting:float:history")
+    order(cluster, "withdraw", last, "--chips=1", "--reason=wind")
+    wait_for(lambda: "wind" in requests.get(f"{mirror}/v1/exposures/{last}").text)
 
 
 def make(work, out):
@@ -174,29 +232,37 @@ def make(work, out):
     with ExitStack() as running:
         running.callback(cluster.run, "down")
         age(cluster)
+        login = declare(cluster)
+        commit(url, 1)
+        compact_the_log(cluster)
         cluster.run("down")
         cluster.run("up", "--set=flush-seconds=4")
+        save_by_chips(cluster, work)
         flush_twice(cluster)
         cluster.run("down")
         cluster.run("up", "--set=flush-seconds=86400")
         follow = [f"--url={url}", f"--port={port}", "--no-warm-up"]
         start(running, "mirror", "--dir", out / "mirror", *follow)
-        start(running, "ingest", "--watch", inbox, "--dir", cluster.folder)
         wait_for(lambda: published(mirror) == cluster.last)
-        wait_for((inbox / ".skytile-sent").exists)
 
+        order(cluster, "backup", out / "backup")
         order(cluster, "columns", "add", PLAIN[1])
         order(cluster, "withdraw", cluster.last, "--chips=0", "--reason=glint")
         last = cluster.last + 3
         for exposure in range(last - 2, last + 1):
             drop(cluster, inbox, exposure, exposure + 60_000)
+        start(running, "ingest", "--watch", inbox, "--dir", cluster.folder)
         wait_for(lambda: holds(inbox / ".skytile-sent", f"e{last}.csv"))
         wait_for(lambda: published(mirror) == last)
         leave_waiting(cluster, mirror, last)
         with skytile.Client([url]).alerts(from_exposure=last, position_file=out / "position") as s:
             in_hand = list(itertools.islice(s, 5))[-1]["alertId"]
-        backup = [ROOT / "skytile", "backup", out / "backup", "--dir", cluster.folder]
-        subprocess.run(backup, check=True)
+        for topic in ("alerts", "hosted", "risen"):
+            print(f"SHA-256 of {topic}", sha_256_of_topic(url.removeprefix("http://"), topic))
+        commit(url, 2, **login)
+        commit(mirror, 2)
+        (out / "token-of-fink").write_text(login["sasl.password"])
+        order(cluster, "backup", out / "backup")
         digest = sha_256_of_alerts(cluster, last)
 
         cluster.kill(0)

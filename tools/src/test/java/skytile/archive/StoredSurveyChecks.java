@@ -66,6 +66,12 @@ abstract class StoredSurveyChecks {
   /** What the upgraded node and mirror say to resumes that have neither timeline nor digest. */
   void checkResumes(Client client) throws Exception {}
 
+  /** The records of a cluster that holds just the fixture. Formats before 7 have no topics. */
+  void checkTopics(Client client) throws Exception {}
+
+  /** The offsets that Kafka's consumers had committed. */
+  void checkCommits(Client node, Client mirror) throws Exception {}
+
   @BeforeEach
   void unpack() throws IOException {
     Folders.unzip(getClass().getResourceAsStream("../node/" + fixture.file()), dir);
@@ -86,6 +92,7 @@ abstract class StoredSurveyChecks {
       mirror.start(cluster.urls());
       assertThat(stream(client, last)).isEqualTo(fixture.sha256OfAlerts());
       checkRiders(client);
+      checkTopics(client);
       assertThat(firstSentByTheWatcher(home)).startsWith("e%s.csv: saved 1".formatted(last + 1));
       checkNextExposure(client);
       JsonNode newest = client.get("/v1/exposures/" + last, "*/*", PATIENCE).json();
@@ -98,6 +105,7 @@ abstract class StoredSurveyChecks {
       assertThat(mirror.log()).doesNotContain("copied");
       checkResumes(client);
       checkResumes(mirror.client());
+      checkCommits(client, mirror.client());
     }
     try (Stream<Path> all = Files.walk(dir)) {
       assertThat(all.map(Path::toString)).noneMatch(name -> name.contains("aside"));
@@ -137,6 +145,7 @@ abstract class StoredSurveyChecks {
     try (LocalCluster _ = start(home);
         Client client = clientOf(home)) {
       checkRiders(client);
+      checkTopics(client);
       return stream(client, through);
     }
   }
@@ -156,11 +165,12 @@ abstract class StoredSurveyChecks {
     try (LocalCluster _ = start(home);
         Client client = clientOf(home)) {
       checkRiders(client);
+      checkTopics(client);
       return stream(client, last);
     }
   }
 
-  /** The folder was filled by renames, so its last exposure lacks a manifest. */
+  /** Before format 7, the folder's last exposure lacks a manifest. */
   private String firstSentByTheWatcher(Path home) throws Exception {
     Path inbox = dir.resolve("inbox");
     succeeds("seal", inbox.resolve("e%s.csv".formatted(last + 1)));
