@@ -13,6 +13,7 @@ These are [the known issues](../../README.md#known-issues).
 - [replica-slow-for-another-cause](replica-slow-for-another-cause.md)
 - [regiven-withdrawals-split-a-receipts-bundle](regiven-withdrawals-split-a-receipts-bundle.md)
 - [deep-field-costs-grow-with-visits](deep-field-costs-grow-with-visits.md)
+- [densest-field-waits-for-more-memory](densest-field-waits-for-more-memory.md)
 - [slow-reader-evicted-in-its-first-pause](slow-reader-evicted-in-its-first-pause.md)
 - [node-vanished-in-backup](node-vanished-in-backup.md)
 

@@ -21,9 +21,11 @@ import skytile.cluster.Charter;
 import skytile.exposure.Decision;
 import skytile.exposure.Exposure;
 import skytile.exposure.ExposureFile;
+import skytile.limit.MemoryShare;
 import skytile.sky.Healpix;
 import skytile.sky.Position;
 import skytile.store.replica.AnchorService.Patches;
+import skytile.world.KnownBug;
 import skytile.world.Unavailable;
 
 class NearbyObjectsTest {
@@ -98,6 +100,17 @@ class NearbyObjectsTest {
         .cause()
         .isInstanceOf(Unavailable.class)
         .hasMessageContaining("memory-mib");
+  }
+
+  /** The rule reads at most eight objects for a detection, so this would hold for any field. */
+  @Test
+  @KnownBug(value = "densest-field-waits-for-more-memory", fails = "objects that fit")
+  void theLeastMemoryDecidesItsLargestExposureOverAnyField() {
+    int detections = MemoryShare.maxDetections(512);
+
+    assertThat(NearbyObjects.Room.at(512, detections).whole())
+        .as("objects that fit")
+        .isGreaterThanOrEqualTo(8L * detections);
   }
 
   private KnownObjects read(ExposureBatch batch, KnownObjects field, NearbyObjects.Room room) {
