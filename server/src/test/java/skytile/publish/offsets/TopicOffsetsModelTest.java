@@ -277,7 +277,7 @@ class TopicOffsetsModelTest {
       offset = random.nextBoolean() ? offset : offsets.start();
       for (int left = random.nextInt(all.size() + 2); left > 0; left--) {
         List<Alert> next = new ArrayList<>();
-        offset = read(offsets, part, offset, 1, next);
+        offset = read(offsets, part, offset, 1, kept, next);
         if (next.isEmpty()) {
           return;
         }
@@ -294,7 +294,7 @@ class TopicOffsetsModelTest {
   private void check(TopicOffsets offsets, int part) {
     List<Alert> all = expected(part, offsets.countedThrough());
     List<Alert> read = new ArrayList<>();
-    long end = read(offsets, part, offsets.start(), Integer.MAX_VALUE, read);
+    long end = read(offsets, part, offsets.start(), Integer.MAX_VALUE, Set.of(), read);
     assertThat(read).isEqualTo(all);
     assertThat(end).as("a reader's lag ends at 0").isEqualTo(offsets.end(part));
 
@@ -315,7 +315,8 @@ class TopicOffsetsModelTest {
   /** It would get all that it lacks, and no more if its past is known. It may stop again midway. */
   private Stopped resume(Stopped consumer, TopicOffsets offsets, List<Alert> all) {
     List<Alert> rest = new ArrayList<>();
-    assertThat(read(offsets, consumer.part, consumer.offset, Integer.MAX_VALUE, rest))
+    assertThat(
+            read(offsets, consumer.part, consumer.offset, Integer.MAX_VALUE, consumer.read, rest))
         .isEqualTo(offsets.end(consumer.part));
     List<Alert> lacking = all.stream().filter(it -> !consumer.read.contains(it)).toList();
     boolean isForgotten =
@@ -333,14 +334,21 @@ class TopicOffsetsModelTest {
     }
     List<Alert> more = new ArrayList<>();
     long offset =
-        read(offsets, consumer.part, consumer.offset, random.nextInt(rest.size() + 2), more);
+        read(
+            offsets,
+            consumer.part,
+            consumer.offset,
+            random.nextInt(rest.size() + 2),
+            consumer.read,
+            more);
     more.addAll(consumer.read);
     return new Stopped(
         consumer.part, new Copy(history, origin), offset, Set.copyOf(more), isForgotten);
   }
 
-  /** Reads as a consumer does, and returns where it ends. */
-  private long read(TopicOffsets offsets, int part, long from, int most, List<Alert> into) {
+  /** Reads as a consumer that has had some alerts does, and returns where it ends. */
+  private long read(
+      TopicOffsets offsets, int part, long from, int most, Set<Alert> had, List<Alert> into) {
     Optional<InExposure> last = Optional.empty();
     long offset = from;
     while (into.size() < most) {
@@ -351,29 +359,41 @@ class TopicOffsetsModelTest {
         case OffsetPlace.InGap(long next) -> {
           assertThat(next).isGreaterThan(offset);
           assertThat(readFromStart.contains(key(part, next - 1))).as("a marker's offset").isFalse();
+          Optional<Alert> hidden =
+              offsets.find(part, next - 1) instanceof InExposure place
+                  ? Optional.of(alertAt(part, next - 1, place))
+                  : Optional.ofNullable(named.get(key(part, next - 1)));
+          assertThat(hidden.filter(it -> !had.contains(it) && !into.contains(it)))
+              .as("an alert that the consumer lacks, at a marker's offset")
+              .isEmpty();
           offset = next;
         }
         case InExposure place -> {
           if (last.isPresent() && last.get().timeline() == place.timeline()) {
             assertThat(last.get().endOffset()).as("dense").isGreaterThanOrEqualTo(offset);
           }
-          Saved exposure =
-              history.exposures.stream()
-                  .filter(it -> it.count.exposureId() == place.exposureId())
-                  .findAny()
-                  .orElseThrow();
-          Alert alert = new Alert(origin, exposure, (int) (offset - place.firstOffset()));
-          assertThat(named.computeIfAbsent(key(part, offset), _ -> alert)).isEqualTo(alert);
           if (from == offsets.start()) {
             readFromStart.add(key(part, offset));
           }
-          into.add(alert);
+          into.add(alertAt(part, offset, place));
           last = Optional.of(place);
           offset++;
         }
       }
     }
     return offset;
+  }
+
+  /** No offset may ever name another. */
+  private Alert alertAt(int part, long offset, InExposure place) {
+    Saved exposure =
+        history.exposures.stream()
+            .filter(it -> it.count.exposureId() == place.exposureId())
+            .findAny()
+            .orElseThrow();
+    Alert alert = new Alert(origin, exposure, (int) (offset - place.firstOffset()));
+    assertThat(named.computeIfAbsent(key(part, offset), _ -> alert)).isEqualTo(alert);
+    return alert;
   }
 
   private static List<Long> key(long part, long offset) {
