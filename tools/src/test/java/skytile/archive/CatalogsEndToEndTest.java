@@ -62,24 +62,24 @@ class CatalogsEndToEndTest {
       cluster.restart(2);
       cluster.restart(0);
       check(third);
-      awaitReachable(client);
+      awaitReachable(cluster, client);
       assertThat(filesOf(cluster.dataDir(0))).isEqualTo(files);
 
       // Node 2 runs on, and has nothing of the catalogue in memory. No node has a good copy.
       cluster.restart(2);
-      awaitReachable(client);
-      for (int node = 0; node < 3; node++) {
-        spoil(cluster.dataDir(node));
-      }
+      awaitReachable(cluster, client);
+      spoilAtOnce(cluster);
       observe(client);
       assertThatThrownBy(() -> rowsFound(third, Duration.ofSeconds(2)))
-          .hasMessageContaining("catalog");
+          .isInstanceOf(Unavailable.class);
       assertThat(count(third, Subscription.range(last, last).with("where", "flux >= 0")))
           .isEqualTo(ROWS / STEP);
       Await.passing(
           PATIENCE,
           () -> assertThat(client.status().json().toString()).contains("lacks the catalog grid"));
 
+      assertThatThrownBy(() -> rowsFound(third, Duration.ofSeconds(2)))
+          .hasMessageContaining("catalog");
       assertThatThrownBy(
               () -> third.get(OBJECTS, "application/json", Duration.ofSeconds(2)).succeeded())
           .isInstanceOf(Unavailable.class);
@@ -88,7 +88,7 @@ class CatalogsEndToEndTest {
       add(dir);
       check(third);
       assertThat(third.json(OBJECTS).path("count").asInt()).isEqualTo(ROWS / STEP);
-      awaitReachable(client);
+      awaitReachable(cluster, client);
       succeeding(dir, "catalog", "remove", "grid");
       Await.passing(PATIENCE, () -> assertThat(filesOf(cluster.dataDir(1))).isEmpty());
     }
@@ -209,7 +209,11 @@ class CatalogsEndToEndTest {
     return alerts;
   }
 
-  private static void awaitReachable(Client client) throws InterruptedException {
+  /** The status alone could still be of a node's last life. */
+  private static void awaitReachable(TestCluster cluster, Client client) throws Exception {
+    for (int node = 0; node < 3; node++) {
+      cluster.local().awaitReady(node);
+    }
     Await.passing(
         PATIENCE,
         () ->
@@ -219,6 +223,17 @@ class CatalogsEndToEndTest {
 
   private static List<Path> filesOf(Path data) throws IOException {
     return Folders.liveFilesUnder(data.resolve("catalogs"));
+  }
+
+  /** They are frozen, or one's scrub could mend its copy from another that is yet to be spoilt. */
+  private static void spoilAtOnce(TestCluster cluster) throws Exception {
+    for (int node = 0; node < 3; node++) {
+      cluster.pause(node);
+      spoil(cluster.dataDir(node));
+    }
+    for (int node = 0; node < 3; node++) {
+      cluster.resume(node);
+    }
   }
 
   /** Fills the full files with zeros. */
