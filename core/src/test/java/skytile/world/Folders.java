@@ -1,5 +1,7 @@
 package skytile.world;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.FileVisitResult;
@@ -10,7 +12,6 @@ import java.nio.file.SimpleFileVisitor;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 
@@ -20,8 +21,10 @@ public final class Folders {
 
   /**
    * Makes one folder like another. Files that both have are written over, and keep their identity.
+   * The source may be a running node's, so what vanishes from it meanwhile is left out.
    */
   public static void copy(Path from, Path to) throws IOException {
+    assertThat(from).isDirectory();
     for (Path old : below(Files.createDirectories(to)).reversed()) {
       if (!Files.exists(from.resolve(to.relativize(old)))) {
         Files.delete(old);
@@ -32,7 +35,11 @@ public final class Folders {
       if (Files.isDirectory(each)) {
         Files.createDirectories(target);
       } else {
-        Files.write(target, Files.readAllBytes(each));
+        try {
+          Files.write(target, Files.readAllBytes(each));
+        } catch (NoSuchFileException _) {
+          Files.deleteIfExists(target);
+        }
       }
     }
   }
@@ -53,13 +60,27 @@ public final class Folders {
    * from it. One that vanishes meanwhile is left out.
    */
   public static List<Path> liveFilesUnder(Path folder) throws IOException {
-    List<Path> files = new ArrayList<>();
+    return below(folder).stream()
+        .filter(Files::isRegularFile)
+        .map(folder::relativize)
+        .sorted()
+        .toList();
+  }
+
+  /** A folder comes before what it holds. Unlike {@link Files#walk}, it bears with deletions. */
+  private static List<Path> below(Path folder) throws IOException {
+    List<Path> all = new ArrayList<>();
     Files.walkFileTree(
         folder,
         new SimpleFileVisitor<>() {
           @Override
+          public FileVisitResult preVisitDirectory(Path inner, BasicFileAttributes found) {
+            return visitFile(inner, found);
+          }
+
+          @Override
           public FileVisitResult visitFile(Path file, BasicFileAttributes found) {
-            files.add(folder.relativize(file));
+            all.add(file);
             return FileVisitResult.CONTINUE;
           }
 
@@ -71,13 +92,6 @@ public final class Folders {
             throw why;
           }
         });
-    return files.stream().sorted().toList();
-  }
-
-  /** A folder comes before what it holds. */
-  private static List<Path> below(Path folder) throws IOException {
-    try (Stream<Path> all = Files.walk(folder)) {
-      return all.skip(1).toList();
-    }
+    return all.stream().skip(1).toList();
   }
 }

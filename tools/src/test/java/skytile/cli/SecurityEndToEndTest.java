@@ -39,6 +39,7 @@ import skytile.node.SteadyLoad;
 import skytile.node.TestCluster;
 import skytile.node.settings.Settings;
 import skytile.world.BadInput;
+import skytile.world.Folders;
 import skytile.world.Network.Lane;
 import skytile.world.Unavailable;
 
@@ -104,14 +105,15 @@ class SecurityEndToEndTest {
 
   @Test
   void everySecretIsItsOwnersAlone() throws IOException {
-    try (Stream<Path> files = Files.walk(dir)) {
-      assertThat(files.filter(file -> file.toString().matches(".*\\.(key|token|json)")))
-          .hasSize(7)
-          .allSatisfy(
-              file ->
-                  assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
-                      .isEqualTo("rw-------"));
-    }
+    assertThat(Folders.liveFilesUnder(dir))
+        .filteredOn(file -> file.toString().matches(".*\\.(key|token|json)"))
+        .hasSize(7)
+        .allSatisfy(
+            file ->
+                assertThat(
+                        PosixFilePermissions.toString(
+                            Files.getPosixFilePermissions(dir.resolve(file))))
+                    .isEqualTo("rw-------"));
   }
 
   @ParameterizedTest(name = "port + {0}")

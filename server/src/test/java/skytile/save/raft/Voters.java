@@ -35,6 +35,7 @@ import skytile.cluster.Member;
 import skytile.node.RealWorld;
 import skytile.wire.Envelope;
 import skytile.wire.Wire;
+import skytile.world.Folders;
 import skytile.world.Futures;
 import skytile.world.Network;
 import skytile.world.Network.Reply;
@@ -153,10 +154,7 @@ final class Voters implements AutoCloseable {
   }
 
   static List<Path> files(Path folder) throws IOException {
-    Files.createDirectories(folder);
-    try (Stream<Path> all = Files.walk(folder)) {
-      return all.filter(Files::isRegularFile).sorted().toList();
-    }
+    return Folders.liveFilesUnder(folder).stream().map(folder::resolve).toList();
   }
 
   List<Path> segments(int id) throws IOException {
