@@ -34,6 +34,7 @@ Each file says why no fix can go further.
 
 ### Alerts, matching and limits
 
+- [older-column-loses-its-name](older-column-loses-its-name.md)
 - [a-lost-exposures-withdrawal-hit-its-successor](a-lost-exposures-withdrawal-hit-its-successor.md)
 - [chain-outlives-the-overlay](chain-outlives-the-overlay.md)
 - [cut-at-a-new-recipe-drops-the-last-block](cut-at-a-new-recipe-drops-the-last-block.md)

@@ -1,6 +1,7 @@
 package skytile.filter;
 
 import java.util.List;
+import java.util.regex.Pattern;
 import skytile.catalog.Catalogs;
 import skytile.exposure.Column;
 import skytile.world.BadInput;
@@ -21,6 +22,8 @@ public final class Where extends Filter {
       super(message);
     }
   }
+
+  private static final Pattern LATER_NAMES = Pattern.compile("(?i)prev|near");
 
   private final String text;
   private final List<Column> named;
@@ -54,6 +57,14 @@ public final class Where extends Filter {
   /** The same with only the names that every survey has. */
   public static Where parse(String text) {
     return parse(text, List.of());
+  }
+
+  /**
+   * Whether a condition may have a name that an earlier release let a survey give to a column. It
+   * then cannot be read without the survey's columns.
+   */
+  public static boolean mayNameAnOlderColumn(String text) {
+    return LATER_NAMES.matcher(text).find();
   }
 
   /** The fields, functions and words that it has in every survey. */

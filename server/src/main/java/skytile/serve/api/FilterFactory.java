@@ -73,17 +73,24 @@ final class FilterFactory {
     if (where.isEmpty() && parts.isEmpty()) {
       return taker.apply(Optional.empty());
     }
-    Charged made;
-    try {
-      made = inTurn(parts, () -> make(where, Vocabulary.NONE, parts, options, withMatches));
-    } catch (Where.UnknownName _) {
-      // A quorum read can be slow, and so takes no turn.
-      Vocabulary known = declared.get();
-      made = inTurn(parts, () -> make(where, known, parts, options, withMatches));
-    }
+    Charged made =
+        withNames(
+            where, known -> inTurn(parts, () -> make(where, known, parts, options, withMatches)));
     try (var _ = made.memory()) {
       return taker.apply(Optional.of(made.filter()));
     }
+  }
+
+  /** A quorum read can be slow. So it takes no turn, and most filters do without it. */
+  private Charged withNames(Optional<String> where, Function<Vocabulary, Charged> making) {
+    if (where.filter(Where::mayNameAnOlderColumn).isEmpty()) {
+      try {
+        return making.apply(Vocabulary.NONE);
+      } catch (Where.UnknownName _) {
+        // It may be the survey's own.
+      }
+    }
+    return making.apply(declared.get());
   }
 
   private Charged inTurn(List<Part> parts, Supplier<Filter> filter) {
