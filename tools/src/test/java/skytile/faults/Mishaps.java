@@ -13,11 +13,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
-import java.util.stream.Stream;
 import skytile.client.Client;
 import skytile.node.TestCluster;
 import skytile.world.Await;
@@ -115,23 +116,25 @@ final class Mishaps {
   private void rotWhileRunning(int node) throws Exception {
     flipBits(node);
     Path log = cluster.dataDir(node).resolve("log", "ratis");
-    Path open;
-    try (Stream<Path> files = Files.walk(log)) {
-      open =
-          files
-              .filter(f -> f.getFileName().toString().startsWith("log_inprogress"))
-              .findAny()
-              .orElseThrow();
-    }
-    flipBit(open, IN_FIRST_ENTRY, 0);
-    Optional<ByteBuffer> rotten = head(open);
+    Set<ByteBuffer> rotten = new HashSet<>();
+    // There is none for a moment whenever the log begins a new segment, or starts again.
+    await(
+        "an open segment on node " + node,
+        () -> {
+          for (Path file : Folders.liveFilesUnder(log)) {
+            if (rotten.isEmpty() && file.getFileName().toString().startsWith("log_inprogress")) {
+              flipBit(log.resolve(file), IN_FIRST_ENTRY, 0);
+              head(log.resolve(file)).ifPresent(rotten::add);
+            }
+          }
+          return !rotten.isEmpty();
+        });
     await(
         "node " + node + " to mend its log",
-        () -> {
-          try (Stream<Path> files = Files.list(open.getParent())) {
-            return files.map(Mishaps::head).noneMatch(rotten::equals);
-          }
-        });
+        () ->
+            Folders.liveFilesUnder(log).stream()
+                .flatMap(it -> head(log.resolve(it)).stream())
+                .noneMatch(rotten::contains));
   }
 
   /** A segment keeps its first bytes when it is renamed. Empty if the file has gone. */
@@ -152,13 +155,9 @@ final class Mishaps {
   }
 
   private void flipBits(Path folder, int oneIn) throws IOException {
-    try (Stream<Path> all = Files.list(folder)) {
-      for (Path file : all.sorted().toList()) {
-        if (Files.isDirectory(file)) {
-          flipBits(file, oneIn);
-        } else if (random.nextInt(oneIn) == 0) {
-          flipBit(file, random.nextLong(Long.MAX_VALUE), random.nextInt(8));
-        }
+    for (Path file : Folders.liveFilesUnder(folder)) {
+      if (random.nextInt(oneIn) == 0) {
+        flipBit(folder.resolve(file), random.nextLong(Long.MAX_VALUE), random.nextInt(8));
       }
     }
   }

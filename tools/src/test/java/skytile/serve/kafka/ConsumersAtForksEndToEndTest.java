@@ -18,6 +18,7 @@ import skytile.client.Client;
 import skytile.node.TestCluster;
 import skytile.node.TestMirror;
 import skytile.world.FolderDisk;
+import skytile.world.Folders;
 import skytile.world.LongRun;
 
 /**
@@ -69,7 +70,7 @@ class ConsumersAtForksEndToEndTest {
       String cursor = client.json("/v1/notices").required("next").asText();
 
       restore("early", 2);
-      assertThat(FolderDisk.filesUnder(cluster.dataDir(0).resolve("counts"))).hasSize(1);
+      assertThat(Folders.liveFilesUnder(cluster.dataDir(0).resolve("counts"))).hasSize(1);
       for (StockConsumer consumer : live) {
         consumer.start();
       }
