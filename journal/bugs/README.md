@@ -213,6 +213,7 @@ Each file says why no fix can go further.
 - [remove-node-of-the-leader-repeats-kafka-alerts](remove-node-of-the-leader-repeats-kafka-alerts.md)
 - [restore-before-kafka-from-halts-kafka](restore-before-kafka-from-halts-kafka.md)
 - [restore-moves-kafka-port](restore-moves-kafka-port.md)
+- [restore-passes-the-kafka-handover](restore-passes-the-kafka-handover.md)
 - [stuck-kafka-id-multiplies-the-next-outage](stuck-kafka-id-multiplies-the-next-outage.md)
 - [two-surveys-share-a-topic](two-surveys-share-a-topic.md)
 - [typing-error-in-kafka-topics-passes](typing-error-in-kafka-topics-passes.md)

@@ -17,7 +17,8 @@ public final class KafkaHandover {
       """
       %1$s has an earlier release publish to Kafka's brokers, and this release does not: it answers \
       consumers itself. Take the lowest 'complete through' among the topics in that release's \
-      'skytile status', add 1, and give it as %2$s. The new topics begin at that exposure. \
+      'skytile status', add 1, and give it as %2$s. If that release no longer runs, give 1. \
+      The new topics begin at that exposure. \
       docs/operators/upgrading.md has the steps for consumers. A new survey leaves %1$s out, and \
       fills brokers with MirrorMaker, as docs/subscribers/kafka.md shows.\
       """;
@@ -25,8 +26,12 @@ public final class KafkaHandover {
   private KafkaHandover() {}
 
   public static void require(Settings node) throws IOException {
-    boolean isEarlier = DataFolder.isOfEarlierRelease(node.path(Setting.DATA_DIR));
-    if (published(node.get(Setting.KAFKA), isEarlier)
+    require(node, DataFolder.isOfEarlierRelease(node.path(Setting.DATA_DIR)));
+  }
+
+  /** For a restore, whose empty folder cannot show which release the survey ran. */
+  public static void require(Settings node, boolean isOfEarlierRelease) {
+    if (published(node.get(Setting.KAFKA), isOfEarlierRelease)
         && node.find(Setting.KAFKA_HANDOVER).isEmpty()) {
       throw new BadInput(
           REFUSAL.formatted("the setting kafka", "the setting kafka-handover, on every node"));

@@ -23,6 +23,7 @@ import skytile.archive.SpreadPost;
 import skytile.client.Client;
 import skytile.cluster.Charter;
 import skytile.export.ParquetExport;
+import skytile.node.KafkaHandover;
 import skytile.node.settings.Setting;
 import skytile.node.settings.Settings;
 import skytile.save.ledger.EarlierRelease;
@@ -97,6 +98,8 @@ abstract class BackupCommands extends Subcommand implements Callable<Integer> {
               "this backup needs a new cluster with %s=%s, since its objects were decided so"
                   .formatted(Setting.MATCH_RADIUS_ARCSEC.key(), radiusArcsec));
         }
+        boolean isOfEarlierRelease = contents.outlook().flatMap(Outlook::begun).isEmpty();
+        nodes.forEach(node -> KafkaHandover.require(node, isOfEarlierRelease));
         if (contents.endsInEarlierRelease()) {
           err().println(EarlierRelease.WARNING);
         }

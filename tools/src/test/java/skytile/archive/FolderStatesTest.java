@@ -227,10 +227,21 @@ class FolderStatesTest {
     add(folder, Optional.empty(), false);
     PathUtils.deleteDirectory(dir.resolve("node-0/data"));
 
-    succeeds("restore", backup, "--dir", dir);
+    succeeds("restore", backup, "--dir", dir, "--set", "kafka-handover=1");
 
     assertThat(folder.node(1).get(Setting.FOUNDERS)).isEqualTo(2);
     assertThat(folder.nodes()).allMatch(node -> node.brokerAddress().equals(embedded));
+  }
+
+  /** Without one, the topic would give out the old broker's offsets again, for other alerts. */
+  @Test
+  void anEarlierReleasesBackupIsRestoredBehindEmbeddedKafkaOnlyWithAHandover() throws IOException {
+    LocalSetup.create(dir, 1, Ports.freeBase(1), Map.of("kafka", "embedded", "shards", "2"));
+
+    assertThat(fails("restore", backup, "--dir", dir)).contains("kafka-handover");
+    succeeds("restore", backup, "--dir", dir, "--set", "kafka-handover=1");
+
+    assertThat(new ClusterFolder(dir).node(0).topics().handover()).contains(1L);
   }
 
   /** Another process would wait for the lock, which its own holder cannot. */
