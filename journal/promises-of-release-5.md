@@ -1,0 +1,117 @@
+# Checking the promises of release 5
+
+[No record of release 4.1 passed](promises-of-release-4.1.md), since each missed the minute on Kafka. In release 5 the nodes serve Kafka themselves. It also has manifests, chips over HTTP, timelines and recipe 4.
+A tester who wrote none of it listed the promises, recorded clients under faults, and judged the records with programs that share no code with skytile. Those programs are not in the repository.
+
+**No record showed a loss or a wrong answer, and streams over HTTP kept the minute. Kafka's consumer groups did not keep it**, for [three causes](#what-was-found).
+
+## The promises
+
+They come from the brief, the public contract and the manual. The first record is of 7930d3a8.
+
+| | promise | how it was judged | first record |
+| --- | --- | --- | --- |
+| 1 | An acknowledged exposure is saved whole, and is never lost | The survey's list against every acknowledgment, before and after a promotion | kept |
+| 2 | A refused request saves nothing. A repeat is a 200, other content a 409, an upload out of turn a 425 and a bad row a 400 | Such uploads each second, beside the telescope's | kept |
+| 3 | An exposure has one receipt, and a resend with it gives the same alerts | All receipts, and the exposures that the promotion lost | kept |
+| 4 | Chips give the alerts of a whole upload. An acknowledged chip is in its exposure, a deadline is never cut short, and a late chip is a 409 | Eight workers that chose nodes at random, of which one was sometimes dead | kept |
+| 5 | The watcher sends only what a manifest shows to be whole, in the order of `previous`, through any outage or restart | Files and manifests written in pieces and in any order, for exposures and for chips, with gaps in the ids | kept |
+| 6 | Each detection gives exactly one alert, with its id and its values | Every alert against the uploads | kept |
+| 7 | Each detection has the one object that recipe 4 gives, at tile edges too | Every `objectId`, `isPrimary` and `matchConfidence` against a reference | kept |
+| 8 | A history has all earlier detections and nothing later | Every history's bytes against the reference | kept |
+| 9 | The summary, `score` and last limit follow their formulas | Every alert, to two parts in a million | kept |
+| 10 | Every delivery has the same bytes, on any node or mirror, in any codec, over Kafka and after a promotion | A checksum of each delivery. For JSON and Arrow it covers the ids, the flux and the history's ids | kept |
+| 11 | A stream has the fixed order, and resumes anywhere with no gap or repeat. A reader that stalls or lags loses nothing | Each connection against the exact slice that it asked for | kept |
+| 12 | A filter, a watchlist or a catalogue passes just the alerts that it should | Nine filters, worked out from the reference | kept |
+| 13 | Parts are disjoint, and an object stays in one | Whole replays in 3 and in 8 parts | kept |
+| 14 | `Progress` never comes early, and a cut never looks like an end | Every such record, and every end | kept |
+| 15 | A node is never stale, and never denies what was published | Look-ups of alerts, objects, exposures and status, against what a reader already had | kept |
+| 16 | A mirror gives no wrong answer, and is ready only if it has what the cluster had 15 s ago | The same look-ups, and its streams | kept |
+| 17 | A withdrawal is durable and shows at once. It counts from the next exposure, and changes no earlier alert | Withdrawals under faults, and one that the promotion lost | kept |
+| 18 | The camera, catalogues, groups, topics and columns are as durable as exposures | Topics and a column were declared under faults, and all were used after the promotion | kept |
+| 19 | Notices come in order and none is skipped, over HTTP and Kafka | Two followers against the final list | kept |
+| 20 | A promotion forks the survey. Uploads then need receipts until `reopen`, and a lost position needs its digest | Seven requests after each promotion, and the live readers | kept |
+| 21 | A Kafka record has the alert's key, time, schema and partition | Every record | kept |
+| 22 | Offsets are dense and the same on every server, never name another alert, and jump at a fork. A lost one resumes at the fork | Offset less rank is one number for each partition and timeline. Seeks by time | kept |
+| 23 | Committed offsets survive what exposures survive | Commits that were read back, and where a group began after each rebalance | kept |
+| 24 | A stock consumer gets every alert, and first gets each object's in order | Nine consumers or groups, to the last exposure | **missed** by a far Java consumer |
+| 25 | The cluster heals by itself | Well again within 120 s of each round of faults | kept |
+| 26 | Alerts come within a minute while a majority is there | Every exposure, for ten live streams | kept |
+| 27 | The same over Kafka | Every exposure, for eight consumers or groups of the nodes | **missed** |
+
+## The method
+
+Several clusters ran side by side on one machine. Each had two mirrors, and each process had its own network and its own small ext4 disk, which was kept in memory.
+One kind of cluster had three or five nodes, and was fed over HTTP. The other had six nodes in three sites, 30 and 150 ms apart, and was fed by the watcher.
+Nodes had 1 GiB, no warm-up and 32 shards. They flushed at 2 MiB or 20 s and kept 8 MiB of files, so that merges, deletions and copies of shards happened often.
+
+**The load.** An exposure came each second over HTTP, which is about 1,200 detections a second, near the survey's mean. The watcher got one each 1.5 or 2 s. Most had about 600 rows, one in 25 had 11,000 and one in 200 had 40,000.
+The fields lay on tile edges, on a corner of three faces, at RA 0 and at the pole. They had close pairs, twins, moving stars and shifted chips. The sky kept its pace through every fault.
+
+**The readers.** Twelve live streams used all three formats, and two of them read from mirrors. Four more stalled or stayed away for up to 150 s, and four asked for ranges anywhere in the past.
+Kafka's consumers had the manual's settings. They were librdkafka 2.3 and 2.13 with both group protocols, Java 4.4, kafka-python, aiokafka and kcat. One group had two members and a login, and its members were killed.
+
+**The faults** came in rounds of one to four, about every 25 s, and most rounds hit the leader. They were held for 1 to 20 s, and a few for 75 s.
+
+| kind | faults |
+| --- | --- |
+| processes | kills, stops, freezes and stutters; a kill of all nodes |
+| links | cuts from all or some peers, or from clients too; calls that pass only one way; a cut of the log's port; slow links |
+| power | of one node, a site or all nodes, also just before or after a sync or a rename. The file system was shut down without a flush, so unsynced writes were really lost |
+| disks | empty, old, flipped, full, slow and failing |
+| sites | one was cut off, killed or lost power |
+
+At the end a mirror was cut off, and an exposure was withdrawn. Then all nodes were lost, and the mirror lost power and was promoted. It took the lost exposures and the order again, grew to three nodes, and had more faults.
+
+**The reference** is recipe 4 and the alert's formulas, written from the manual alone. It agreed with the product on its first run, so the manual does state the rule in full.
+
+**The minute** was judged more strictly than it is promised. One exposure that waits 60 s fails it. The clock runs whenever at most one node or one site is under a fault, and a node counts as back once its process is launched.
+
+## The first record
+
+It has five clusters, all on 7930d3a8. Other work kept the machine's 32 cores 97 to 99% busy, at a load of up to 524, and a node could take 45 s to start.
+
+| nodes | faults | alerts | worst wait over HTTP | over Kafka, before the promotion | over Kafka, in all | median load |
+| --- | --- | --- | --- | --- | --- | --- |
+| 5 | 70 | 1,452,010 | 20 s | 68 s | 318 s | 266 |
+| 6, three sites | 73 | 674,545 | 11 s | 131 s | 211 s, and one never finished | 264 |
+| 3 | 51 | 1,402,602 | 21 s | 46 s | 299 s | 269 |
+| 5, shards moved after 15 s away | 76 | 1,118,254 | 48 s | 319 s | 319 s, and one had not finished | 179 |
+| 6, three sites | 64 | 583,652 | 15 s | 39 s | 39 s, and one never finished | 176 |
+
+That is 334 faults, 4,525 exposures, 55 million deliveries over HTTP, 35 million Kafka records, 24,000 look-ups and 185 withdrawals. Of 107 disks that lost power, 95 came back with a file shorter or gone.
+
+## What was found
+
+**A far Java consumer that is behind stuck for good.** The manual advised `request.timeout.ms=5000`. Java's default receive buffer carries about 0.4 MB/s at 150 ms, so a full fetch timed out and was asked for again, for ever.
+Three such consumers then read one far mirror for 40 s. With the manual's settings one got 3,806 records and stuck. With the default timeout one got 51,370. With `receive.buffer.bytes=-1` one caught up in 10 s, and got 180,892. The manual now gives that setting.
+
+**A group on the classic protocol waits as long as leaders keep changing.** After an outage of over 45 s, librdkafka gives up its membership and joins anew. The coordinator first waits 45 s for the old member, and each new leader starts that wait again.
+With a new leader about every 30 s, two groups got nothing for 319 s. This is Kafka's own coordinator at work, and it was not changed. The manual now names the wait, and advises `group.protocol=consumer`.
+One of those groups was in that wait again when its record ended, 34 s after the last fault.
+
+**After a promotion, a group reads its whole topic again.** Commits are not in a mirror, and a consumer must restart to learn the new address. So new alerts waited for up to 318 s behind a million old ones, and that grows with the survey.
+The manual had said that consumers get only the exposures past the fork again. That holds for one that keeps its own offsets, and the manual now says so.
+The promoted node also counts each topic's past before it serves it. In a trial at three times the pace, with a load of over 400, that held up every consumer for six minutes, while streams over HTTP waited at most 24 s.
+
+## Planted errors
+
+Errors were planted in a record one at a time, and each had to raise a new complaint under its own rule. They include a lost exposure, a changed field, a skipped, swapped or repeated alert, a stale look-up, a shifted offset, a lost commit and a stall.
+Four clusters of the first record got 95, 88, 96 and 89 of them, which cover all 38 rules of the checker. All were caught.
+
+## Changes to the test
+
+- The first three clusters ran with only the JVM's first compiler, to save cores. That seems to have made replays several times slower, and later clusters had the default.
+- The watcher's pace went from 1.5 to 2 s after its first cluster. It sends one exposure at a time, which takes up to 1.3 s across sites, and it was 230 exposures behind at the end. That record was judged up to the last one that was saved by then. This is a lighter load, though no promise covers the wait before an acknowledgment.
+- The wait for readers at the end was raised, from at least 30 s to at least 60 s.
+- Three alarms in trials were the checker's own. A topic that is made after a fork rightly has the new timeline throughout. `reopen` counts from when the command ends. A repeat of a lost exposure may get a 425 until it is back.
+- One trial emptied one of three voters and rebooted another. The cluster waited for an operator, as the manual says, so the records leave out that pair.
+
+## What was not tried
+
+- The survey's real size: billions of objects, exposures of 400,000 rows and 300 subscribers. No cluster had over six nodes.
+- Restores, `go-on`, `skip`, removing a node, upgrades, and a fork whose lost exposures are given up.
+- Wrong clocks, lost packets, TLS, and times that are out of order.
+- A missing sync of a folder, which ext4's journal can hide, and disks that tear a sector.
+- `outburst` was only compared between deliveries. Queries, TAP, exports, regions, stripes, MirrorMaker and skytile's own subscriber clients were not used.
+- A mirror's delay was measured and not judged. It reached 60 s over HTTP, and 157 s over Kafka.
