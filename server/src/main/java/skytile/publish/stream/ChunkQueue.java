@@ -206,7 +206,8 @@ final class ChunkQueue {
    * Orders the alerts of some rows, from an index on: at least one, and up to about so many bytes.
    * If nobody is waiting, the caller's thread begins the chunk, which may then be ready at once.
    *
-   * @param wake is run, on any thread, when a chunk that was not ready has come or has failed
+   * @param wake is run, on any thread, when a chunk that had to wait is begun, and when one that
+   *     was not ready has come or has failed
    */
   Order order(
       TakenRows taken,
@@ -404,6 +405,8 @@ final class ChunkQueue {
         Runnable build =
             begin(next, line.waiting.followersOfLastTurn(), line.waiting.chargerOfLastTurn());
         due.add(() -> executor.execute(build));
+        // Only now may they order their next, without which the rear would miss its turns.
+        next.orders.forEach(order -> due.add(order.wake));
       }
       trim(budget.getAsLong());
       tasks = due;

@@ -3,6 +3,7 @@ package skytile.publish.stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -11,6 +12,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -41,9 +43,10 @@ class ChunkQueueTest {
 
   private record Build(AlertKeys keys, CompletableFuture<ChunkBytes> chunk) {}
 
-  private final SheetHits sheet = sheet();
+  private final SheetHits sheet = sheet(new Sheet.Key(SPAN, 0, 0));
   private final List<Build> pending = new ArrayList<>();
   private int builds;
+  private long nowNanos;
   private final List<AlertBytes> made = new ArrayList<>();
 
   static IntStream seeds() {
@@ -86,6 +89,23 @@ class ChunkQueueTest {
     }
 
     assertThat(broad.bytes()).isNotNull();
+  }
+
+  /** Three quarters are its due. With one chunk on its way at a time, it would get an eighth. */
+  @Test
+  void theRearGetsMostTurnsThoughThoseAheadAlwaysHaveOrdersWaiting() {
+    ChunkQueue queue = queue(100, 8, ReadQueue::new);
+    var ahead = IntStream.range(2, 18).mapToObj(it -> new Eager(queue, it)).toList();
+    ahead.forEach(Eager::run);
+    Eager rear = new Eager(queue, 1);
+    rear.run();
+    for (int turn = 0; turn < 400; turn++) {
+      nowNanos += Duration.ofMillis(10).toNanos();
+      deliver(0);
+    }
+
+    assertThat(rear.sent).isBetween(250, 320);
+    assertThat(ahead).allMatch(it -> it.sent > 0);
   }
 
   @Test
@@ -179,7 +199,37 @@ class ChunkQueueTest {
     }
   }
 
+  /** It takes whole sheets of one exposure without end, and acts only when it is woken. */
+  private static final class Eager implements Runnable {
+    final ChunkQueue queue;
+    final int exposureId;
+    final Deque<ChunkQueue.Order> orders = new ArrayDeque<>();
+    int sent;
+
+    Eager(ChunkQueue queue, int exposureId) {
+      this.queue = queue;
+      this.exposureId = exposureId;
+    }
+
+    @Override
+    public void run() {
+      while (!orders.isEmpty() && orders.element().bytes() != null) {
+        sent++;
+        orders.remove().release();
+      }
+      while (orders.size() < 8 && (orders.isEmpty() || orders.getLast().isBegun())) {
+        SheetHits next = sheet(new Sheet.Key(SPAN, exposureId, sent + orders.size()));
+        var place = new ReadQueue.Position(new Origin("c" + exposureId, ""), false, exposureId, 0);
+        orders.add(queue.order(taking(next, 1), 0, true, CHUNK_BYTES, place, this));
+      }
+    }
+  }
+
   private ChunkQueue queue(int chunks, int atOnce) {
+    return queue(chunks, atOnce, ReadQueue::byClient);
+  }
+
+  private ChunkQueue queue(int chunks, int atOnce, Supplier<ReadQueue<ChunkQueue.Order>> order) {
     ChunkQueue.Maker maker =
         (_, _, _, keys, _) -> {
           builds++;
@@ -189,8 +239,8 @@ class ChunkQueueTest {
     return new ChunkQueue(
         maker,
         Runnable::run,
-        () -> 0,
-        ReadQueue::byClient,
+        () -> nowNanos,
+        order,
         () -> (long) chunks * CHUNK_BYTES,
         atOnce,
         atOnce,
@@ -223,19 +273,21 @@ class ChunkQueueTest {
 
   /** One row in so many. */
   private TakenRows taking(int step) {
+    return taking(sheet, step);
+  }
+
+  private static TakenRows taking(SheetHits sheet, int step) {
     int[] rows = IntStream.range(0, ROWS).filter(row -> row % step == 0).toArray();
     int[] cuts = sheet.cuts(rows, true);
     return new TakenRows(
         null, sheet, rows, rows.length, cuts, StreamPoint.startOf(1), StreamPoint.startOf(2));
   }
 
-  private static SheetHits sheet() {
+  private static SheetHits sheet(Sheet.Key key) {
     int[] curveBytes = new int[ROWS];
     Arrays.fill(curveBytes, ALERT_BYTES - RECIPE.schema().maxHeadBytes());
     long[] ids = IntStream.range(0, ROWS).mapToLong(row -> Ids.alertId(1, row)).toArray();
     return new SheetHits(
-        new Sheet.Key(SPAN, 0, 0),
-        new Sheet(new AlertKeys(ids, ids, curveBytes), null, false),
-        CHUNK_BYTES);
+        key, new Sheet(new AlertKeys(ids, ids, curveBytes), null, false), CHUNK_BYTES);
   }
 }
