@@ -8,6 +8,6 @@
 
 **Fix.** `restore` asks the same question of the backup, which is an earlier release's if it has no timeline. Looking for the old broker's folder lost, because a disaster takes that too.
 
-**Limit.** `promote` does not ask. By the code, the same can happen if a 4.1 mirror with an embedded broker is promoted with `--set kafka=embedded`, on the same ports. Set `kafka-handover=1` there too.
+By the code, `promote` had the same gap, though no consumer was run through it. It now asks the mirror's folder.
 
-**Test.** `FolderStatesTest.anEarlierReleasesBackupIsRestoredBehindEmbeddedKafkaOnlyWithAHandover`. `KafkaUpgradeEndToEndTest` shows where an old offset then resumes.
+**Test.** `FolderStatesTest.anEarlierReleasesBackupIsRestoredBehindEmbeddedKafkaOnlyWithAHandover` and `PromotionStepsTest.itTakesTheOldBrokersPortOnlyWithAHandover`. `KafkaUpgradeEndToEndTest` shows where an old offset then resumes.

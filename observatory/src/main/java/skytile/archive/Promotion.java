@@ -15,6 +15,7 @@ import skytile.deployment.ClusterFolder;
 import skytile.deployment.FolderLock;
 import skytile.deployment.LocalSetup;
 import skytile.node.DataFolder;
+import skytile.node.KafkaHandover;
 import skytile.node.Ports;
 import skytile.node.StoppedMirror;
 import skytile.node.settings.Address;
@@ -112,6 +113,7 @@ public record Promotion(
     BadInput.require(
         !settings.containsKey(Setting.DATA_DIR.key()),
         "a promotion puts the data under --dir, so leave out data-dir");
+    KafkaHandover.require(draft.getFirst(), mirrorDir);
     mirror.requireMovableTo(cluster.dir());
     if (cluster.exists()) {
       requireSameOptions(mirror);

@@ -26,7 +26,12 @@ public final class KafkaHandover {
   private KafkaHandover() {}
 
   public static void require(Settings node) throws IOException {
-    require(node, DataFolder.isOfEarlierRelease(node.path(Setting.DATA_DIR)));
+    require(node, node.path(Setting.DATA_DIR));
+  }
+
+  /** The folder is the node's own, or that of a mirror which becomes this node. */
+  public static void require(Settings node, Path data) throws IOException {
+    require(node, DataFolder.isOfEarlierRelease(data));
   }
 
   /** For a restore, whose empty folder cannot show which release the survey ran. */

@@ -130,6 +130,13 @@ class PromotionStepsTest {
   }
 
   @Test
+  void itTakesTheOldBrokersPortOnlyWithAHandover() {
+    String embedded = "--set=kafka=embedded";
+    assertThat(fails(promote(mirror, cluster, port, embedded))).contains("kafka-handover");
+    succeeds(promote(mirror, cluster, port, embedded, "--set=kafka-handover=1"));
+  }
+
+  @Test
   void aSecondRunChangesNothingAndGoesNowhereElse() throws Exception {
     Path twin = folder.resolve("twin");
     PathUtils.copyDirectory(mirror, twin);
