@@ -87,7 +87,7 @@ That is 334 faults, 4,525 exposures, 55 million deliveries over HTTP, 35 million
 Three such consumers then read one far mirror for 40 s. With the manual's settings one got 3,806 records and stuck. With the default timeout one got 51,370. With `receive.buffer.bytes=-1` one caught up in 10 s, and got 180,892. The manual now gives that setting.
 
 **A group on the classic protocol waits as long as leaders keep changing.** After an outage of over 45 s, librdkafka gives up its membership and joins anew. The coordinator first waits 45 s for the old member, and each new leader starts that wait again.
-With a new leader about every 30 s, two groups got nothing for 319 s. This is Kafka's own coordinator at work, and it was not changed. The manual now names the wait, and advises `group.protocol=consumer`.
+With a new leader about every 30 s, two groups got nothing for 319 s. That wait is [now 10 s](bugs/classic-group-waits-under-each-leader.md).
 One of those groups was in that wait again when its record ended, 34 s after the last fault.
 
 **After a promotion, a group reads its whole topic again.** Commits are not in a mirror, and a consumer must restart to learn the new address. So new alerts waited for up to 318 s behind a million old ones, and that grows with the survey.

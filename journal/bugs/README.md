@@ -149,6 +149,7 @@ Each file says why no fix can go further.
 
 ### Kafka
 
+- [classic-group-waits-under-each-leader](classic-group-waits-under-each-leader.md)
 - [mirror-topic-keeps-lost-columns](mirror-topic-keeps-lost-columns.md)
 - [new-topic-called-unknown](new-topic-called-unknown.md)
 - [every-node-counts-the-past](every-node-counts-the-past.md)

@@ -20,6 +20,7 @@ import org.apache.kafka.coordinator.common.runtime.CoordinatorPlayback;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.common.runtime.PartitionWriter;
 import org.apache.kafka.coordinator.group.GroupCoordinatorRecordSerde;
+import org.apache.kafka.coordinator.group.generated.GroupMetadataValue;
 import org.apache.kafka.storage.internals.log.LogConfig;
 import org.apache.kafka.storage.internals.log.VerificationGuard;
 import skytile.save.consumers.CoordinatorState;
@@ -35,6 +36,12 @@ final class CoordinatorLog implements PartitionWriter, CoordinatorLoader<Coordin
   static final int MAX_WRITE_BYTES = 256 << 10;
 
   private static final int MAX_QUEUED_BYTES = 4 << 20;
+
+  /**
+   * The longest session of a classic member that is loaded, until it joins again. One that has gone
+   * holds up its group for that long under each new coordinator. Stock clients call every 3 s.
+   */
+  private static final int LOADED_SESSION_MILLIS = 10_000;
 
   private final Write claim;
   private final long maxStateBytes;
@@ -159,12 +166,18 @@ final class CoordinatorLog implements PartitionWriter, CoordinatorLoader<Coordin
     var serde = new GroupCoordinatorRecordSerde();
     long offset = 0;
     for (Entry entry : claim.entries()) {
-      coordinator.replay(
-          offset++,
-          RecordBatch.NO_PRODUCER_ID,
-          RecordBatch.NO_PRODUCER_EPOCH,
+      CoordinatorRecord record =
           serde.deserialize(
-              ByteBuffer.wrap(entry.key()), ByteBuffer.wrap(entry.value().orElseThrow())));
+              ByteBuffer.wrap(entry.key()), ByteBuffer.wrap(entry.value().orElseThrow()));
+      if (record.value().message() instanceof GroupMetadataValue group) {
+        // A static member that comes back takes its own place, so nobody waits for it.
+        group.members().stream()
+            .filter(it -> it.groupInstanceId() == null)
+            .forEach(
+                it -> it.setSessionTimeout(Math.min(it.sessionTimeout(), LOADED_SESSION_MILLIS)));
+      }
+      coordinator.replay(
+          offset++, RecordBatch.NO_PRODUCER_ID, RecordBatch.NO_PRODUCER_EPOCH, record);
     }
     if (offset > 0) {
       coordinator.updateLastWrittenOffset(offset);

@@ -14,6 +14,8 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.GroupListing;
+import org.apache.kafka.clients.consumer.CloseOptions;
+import org.apache.kafka.clients.consumer.CloseOptions.GroupMembershipOperation;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
@@ -77,6 +79,34 @@ class KafkaGroupsTest {
       assertThat(admin.describeConsumerGroups(List.of("g")).all().get().get("g").members())
           .singleElement()
           .satisfies(it -> assertThat(it.assignment().topicPartitions()).hasSameElementsAs(ALL));
+    }
+  }
+
+  /** A client that has been cut off for its whole session comes back as another member. */
+  @Test
+  void aNewCoordinatorDoesNotWaitOutTheSessionOfAMemberThatNeverCallsIt() throws Exception {
+    int halfAnHour = (int) Duration.ofMinutes(30).toMillis();
+    Map<String, Object> settings =
+        Map.of(
+            "group.id", "g", "session.timeout.ms", halfAnHour, "max.poll.interval.ms", halfAnHour);
+    ConsumedRecords got = new ConsumedRecords();
+    expose(3);
+    var gone = fronts.consumer(settings);
+    gone.subscribe(List.of("alerts"));
+    got.readToEnd(gone);
+    gone.commitSync();
+    gone.close(CloseOptions.groupMembershipOperation(GroupMembershipOperation.REMAIN_IN_GROUP));
+
+    fronts.kill(0);
+    expose(3);
+    try (var next = fronts.consumer(settings)) {
+      next.subscribe(List.of("alerts"));
+      Await.until("its partitions", () -> got.poll(next) > 0);
+      got.readToEnd(next);
+    }
+
+    for (int part = 0; part < ALL.size(); part++) {
+      assertThat(got.values(part)).isEqualTo(survey.values(part, ALL.size(), 1));
     }
   }
 
