@@ -19,7 +19,7 @@ So the lane that gives way would be enough there. What is missing is a rule that
 | fix | why it is not in |
 | --- | --- |
 | A connection that seeks back is behind | On paper. The flood would still be live in the newest exposure, and after each reconnection |
-| Charge a chunk's building to the client that ordered it | Written, but its one run did not finish, at a load average of over 300. It would also put a chunk that hundreds of whole streams share into one client's share, which we could not time. The owners' reading would stay unpaid |
+| Charge a chunk's building to the client that ordered it | Written, but not measured: on a machine with a load average of 100 to 500, no run with a flood finished, with it or without. It would also put a chunk that hundreds of whole streams share into one client's share, which we could not time. The owners' reading would stay unpaid |
 | Read only the parts that the node serves | Not tried |
 
 **Test.** `FloodingGroupTest` is that model, and is expected to fail. It leaves out the senders' own time, which had most of the profile, so a fix must also pass `GroupsBench`.
