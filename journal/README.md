@@ -287,5 +287,6 @@ These are the newest, and overtake what other entries say of the resolver, of ch
 | [Ways to wrong bytes](ways-to-wrong-bytes.md) | Five suspects in the caches of streams, of which one gave wrong alerts |
 | [Settling the promises](settling-the-promises.md) | What release 4 had weakened or contradicted, and how each was settled |
 | [The audit of the tests](test-audit.md) | Which loosened tests still catch their bugs |
-| [Tests for outdated scripts](tests-for-outdated-scripts.md) | The tests that guard twenty old bugs |
+| [Tests for outdated scripts](tests-for-outdated-scripts.md) | The tests that guard twenty old bugs, and the scripts' copies for release 5 |
+| [The bugs' scripts on release 5](shared-bugs-on-release-5.md) | All 209 were run: each that was not kept, and why |
 | [The manual's caveats, read again](caveats-reread.md) | Which of 21 caveats excused a bug, and which stand |

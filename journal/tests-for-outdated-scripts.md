@@ -1,4 +1,4 @@
-# The tests that guard twenty bugs whose scripts no longer reach them
+# Tests and copies for the scripts that no longer reach their bugs
 
 ## The problem
 
@@ -35,3 +35,53 @@ Reading a test does not show that it still reaches its bug. So each fault was pu
 
 `WatcherTest.aChecksumFileHoldsNothingUp` read as sound, and passed with its fault put back: it has no later entry for the file to hold up. And nothing tested a folder of finished parts. `WatcherRegressionTest` has both.
 The wait for coverage came back only once four separate guards were taken out.
+
+## The copies for release 5
+
+Release 5 outdated more scripts, and 55 in all no longer ask their question. Here is what we changed in a copy of each, so that it does. [The run](shared-bugs-on-release-5.md) has the verdicts. No fault was put back to check these copies.
+Kafka's consumer is librdkafka, with the manual's two timeouts. Where there is no publisher to break, a copy breaks the node that now serves the consumer, and most also count repeats.
+
+| script | the change |
+| --- | --- |
+| `clients/rsync-interrupted-saves-a-partial-subfolder`, `clients/rsync-marker-vouches-for-a-stale-chip`, `clients/watcher-blind-to-renames-after-folder-is-replaced`, `clients/watcher-forgets-folder-whose-coverage-came-first`, `clients/watcher-ignores-counter-after-a-time-in-the-name`, `clients/watcher-overtakes-part-file-when-names-start-again`, `clients/watcher-waits-for-coverage-after-a-restore`, `files/watcher-appended-parquet`, `files/watcher-checksum-files`, `files/watcher-folder-of-parquet`, `peers/rsync-skipped-file-saves-short` | Each entry gets a manifest, in place of a marker or a rename |
+| `clients/ingest-saves-one-chip-of-many-despite-chips` | A folder of many chips is sent with `--whole`. The lone chip is tried with `--whole --chips`, and with no option |
+| `clients/watcher-drops-an-exchanged-file` | Each entry gets a manifest, in place of a marker or a rename. The mended file's comes before the exchange |
+| `clients/watcher-hangs-on-a-deleted-file` | Each entry gets a manifest, in place of a marker or a rename. `previous 1` replaces the `.skip` file |
+| `clients/watcher-misses-change-inside-a-sent-subfolder` | Each entry gets a manifest, in place of a marker or a rename, which is written again after the change. A change under an unchanged manifest was not tried |
+| `clients/watcher-resends-other-content-after-a-restore` | Each entry gets a manifest, in place of a marker or a rename. The late coverage has its own |
+| `feeding/chip-deadline-drops-a-sealed-chip` | Chips' manifests, and a camera with the same deadline |
+| `feeding/late-chip-saves-a-visit-twice` | `seal` numbers the chips, and a camera's deadline replaces the `.missing` file |
+| `peers/rsync-same-second-keeps-a-stale-chip` | Each entry gets a manifest, in place of a marker or a rename. If the watcher waits, `rsync -c` must release it |
+| `suspects/missing-chips-saved-by-default` | The whole folders are sent with `--whole`, and the short one still with no option |
+| `uploads/damaged-gzip-saved-short` | `--same-time` |
+| `caches/rewind-cuts-a-mirror-whose-upstream-is-only-behind` | `restore --reopen` |
+| `keeping/last-lost-ends-incremental-backups` | `reopen` |
+| `keeping/resend-jumps-past-the-earlier-release-check` | That is left out, and the resend is refused until `reopen` |
+| `recovery/two-go-ons-share-a-term` | `--without` and `--reopen` |
+| `suspects/lost-exposures-still-streamed` | `without=2`, and `reopen` |
+| `caches/damaged-mirror-cannot-be-rewound` | It flips the bit in one of those |
+| `mirrors/copy-stays-with-trickling-upstream` | It counts those too |
+| `operating/interrupted-restore-starts-empty` | It stops the restore at any open file of the backup |
+| `voters/votes-stay-in-one-zone` | It waits only for the shards to move |
+| `clients/mirror-planned-stop-repeats-kafka-alerts` | A consumer reads the mirror through ten planned stops, and another reads it afterwards |
+| `faults/kafka-cure-kills-every-leader` | A consumer with raised limits asks for the alert of 155 MB. It gets `MESSAGE_TOO_LARGE`, and no node ends |
+| `faults/one-large-alert-halts-all-topics` | A consumer's progress replaces `completeThrough` |
+| `feeding/kafka-held-topic-never-retried-beside-an-undeclared-column` | `alerts` must flow beside a topic whose column is undeclared, and that topic once it is declared |
+| `feeding/kafka-standby-stays-halted-after-the-column-is-declared` | The same on a mirror, which must be ready |
+| `kafka/broker-cut-from-controller-stops-and-repeats` | A follower is cut off from the other nodes, and not from the consumer |
+| `kafka/broker-power-cut-skips-alerts` | The node loses power, and an old and a new consumer must have every alert |
+| `kafka/cut-off-leader-keeps-fencing-its-successor` | Six leaders in turn are cut off from the other nodes, and not from the consumer |
+| `kafka/deleted-topic-is-remade-and-written-to` | A topic is removed under a consumer that may create topics, and is then made again |
+| `kafka/leader-cut-from-brokers-stops-kafka` | One healthy node loses only its route to the consumer |
+| `kafka/remove-node-of-the-leader-repeats-kafka-alerts` | Two consumers read the nodes through both removals, and count repeats |
+| `kafka/restore-before-kafka-from-halts-kafka` | A consumer reads the restored node, after `--reopen` |
+| `operating/restore-moves-kafka-port` | It tries the embedded port itself |
+| `peers/kafka-restored-brokers-loss-unseen` | A node returns on an old copy of its folder, and a consumer starts there |
+| `publishing/leader-that-is-behind-stops-kafka` | The consumer reads the nodes |
+| `readers/kafka-consumer-skips-alerts-while-registry-node-is-down` | It waits for `lastPublished`, and replaces the page's three addresses |
+| `recovery/release-1-topic-refused-after-restore` | A consumer reads the restored node, after `--reopen`, and with `kafka-handover` if that is asked for |
+| `reports/kafka-guide-consumer-skips-an-alert` | It waits for `lastPublished` |
+| `suspects/kafka-lagging-broker-taken-for-a-deletion` | A node that was cut off before a topic was made must not deny it |
+| `suspects/kafka-settings-checked-only-at-take-over` | A stock client tries to make `alerts` compacted, allow unclean elections, delete it, and produce a record and a tombstone. All are refused, and the topic is whole |
+
+Five have no copy, since they break `skytile-positions`, a second publisher or a broker's elections: `kafka/deleted-positions-topic-comes-back-unreplicated`, `kafka/two-surveys-share-a-topic`, `peers/kafka-tombstone-stops-the-publisher`, `publishing/kafka-spare-id-escapes-the-fence`, `suspects/kafka-unclean-election-under-a-running-publisher`. The table's last row shows that no client can write to a topic or change it.
