@@ -31,6 +31,9 @@ final class HistoryFetch {
   /** Shorter runs of one shard's alerts cost less to copy together than to send apart. */
   private static final int LEAST_SHARED_BYTES = 8 << 10;
 
+  /** Longer histories keep a disk busy, so that even late streams do better to share them all. */
+  private static final int LIGHT_MEAN_BYTES = 16 << 10;
+
   private static final int NO_SHARD = -1;
 
   private final ReplicaCalls replicas;
@@ -71,10 +74,10 @@ final class HistoryFetch {
   }
 
   /** The answers may come on a thread of the network, and are put together on another. */
-  CompletableFuture<BuiltAlerts> run(Executor finisher) {
+  CompletableFuture<BuiltAlerts> run(boolean isLate, Executor finisher) {
     return rowsOfShard.isEmpty()
         ? CompletableFuture.completedFuture(List.<Built>of()).thenApply(this::alerts)
-        : Futures.attempt(this::fromNearest).thenApplyAsync(this::alerts, finisher);
+        : Futures.attempt(() -> fromNearest(isLate)).thenApplyAsync(this::alerts, finisher);
   }
 
   /** The same without heads. It is empty unless the owners have just walked all the alerts. */
@@ -106,9 +109,16 @@ final class HistoryFetch {
   /**
    * A shard is read on this node if its curves are in the page cache here. Otherwise its owner
    * reads it, so that a cold field is read once, by all disks together. Short histories always come
-   * from the owner, which may still have them from its walk.
+   * from the owner, which may still have them from its walk. Late streams want more than the live
+   * rate, which a link between nodes may not carry, so their light histories are read here, cold or
+   * not.
    */
-  private CompletableFuture<List<Built>> fromNearest() {
+  private CompletableFuture<List<Built>> fromNearest(boolean isLate) {
+    if (isLate && keys.allCurveBytes() <= (long) LIGHT_MEAN_BYTES * keys.size()) {
+      return replicas
+          .ask(shards(), patience, some -> request(some, List.of()))
+          .thenApply(ByShard::join);
+    }
     if (areShort(keys)) {
       return fromOwners(shards());
     }

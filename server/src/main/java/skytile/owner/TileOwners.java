@@ -216,13 +216,13 @@ public final class TileOwners {
   }
 
   /** The alerts of these heads, with their histories. */
-  public CompletableFuture<BuiltAlerts> whole(Heads heads, boolean live) {
+  public CompletableFuture<BuiltAlerts> whole(Heads heads, boolean live, boolean isLate) {
     return withMap(
         live,
         known ->
             new HistoryFetch(
                     replicas, known, heads.keys(), heads.recipe(), heads, live, patience(live))
-                .run(finisher));
+                .run(isLate, finisher));
   }
 
   /**

@@ -12,6 +12,8 @@ import java.util.TreeSet;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import skytile.cluster.Peers;
 import skytile.exposure.Band;
 import skytile.exposure.Exposure;
@@ -69,9 +71,14 @@ class ColdReadsTest {
   }
 
   private void save(int id) {
+    save(id, 0);
+  }
+
+  private void save(int id, double dec) {
     Exposure exposure = Exposure.blank(id, 61_000 + id, Band.R, 100);
     Arrays.setAll(exposure.keys(), row -> row);
     Arrays.setAll(exposure.ra(), row -> row * 3.0);
+    Arrays.fill(exposure.dec(), dec);
     site.insist(node -> node.ledger().save(exposure, exposure.id() - 1, false), _ -> {});
   }
 
@@ -101,7 +108,11 @@ class ColdReadsTest {
 
   @Test
   void shortHistoriesComeFromTheOwnerThatHasWalkedThem() {
-    assertThat(builders(3)).containsExactly(0, 1, 2);
+    for (int visit = 1; visit <= 3; visit++) {
+      save(VISITS + visit, 10);
+      site.timeline.rest(Duration.ofSeconds(30));
+    }
+    assertThat(builders(VISITS + 3)).containsExactly(0, 1, 2);
     assertThat(builds).allMatch(it -> site.first.firstReplica(it.shard()) == it.node());
   }
 
@@ -110,6 +121,13 @@ class ColdReadsTest {
     site.machines.forEach(it -> it.disk.keepCold());
     assertThat(builders()).containsExactly(0, 1, 2);
     assertThat(builds).allMatch(it -> site.first.firstReplica(it.shard()) == it.node());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, VISITS - 5})
+  void aLateStreamsLightHistoriesCrossNoLinkThoughTheyAreCold(int id) {
+    site.machines.forEach(it -> it.disk.keepCold());
+    assertThat(builders(id)).containsExactly(0);
   }
 
   @Test

@@ -152,13 +152,13 @@ class OwnersSimulationTest {
             world, server.services.replicas(), server.services.ledger()::map, () -> 0, waits);
     CompletableFuture<Heads> heads =
         owners.pages(id, id, RECIPE, ListScope.ALL, true).thenApply(PagedHeads::all);
-    CompletableFuture<BuiltAlerts> whole = heads.thenCompose(it -> owners.whole(it, true));
+    CompletableFuture<BuiltAlerts> whole = heads.thenCompose(it -> owners.whole(it, true, false));
     site.timeline.rest(LONGEST_WAIT);
     assertThat(whole).as("exposure %s", id).isCompleted();
 
     AlertKeys keys = heads.join().keys();
     CompletableFuture<BuiltAlerts> behind =
-        owners.heads(keys, RECIPE, false).thenCompose(it -> owners.whole(it, false));
+        owners.heads(keys, RECIPE, false).thenCompose(it -> owners.whole(it, false, true));
     var walked =
         IntStream.range(0, keys.size())
             .mapToObj(row -> owners.build(keys.objectIds()[row], keys.alertIds()[row], RECIPE))

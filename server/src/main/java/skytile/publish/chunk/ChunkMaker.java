@@ -3,7 +3,9 @@ package skytile.publish.chunk;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.micrometer.core.instrument.Counter;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -55,8 +57,7 @@ public final class ChunkMaker {
   private final Executor helpers;
   private final Function<Sheet.Key, @Nullable KnownSheet> stored;
   private final SheetBlocks blocks;
-  private final Lane live;
-  private final Lane behind;
+  private final Map<Timeliness, Lane> lanes = new EnumMap<>(Timeliness.class);
 
   /**
    * Makes one.
@@ -79,8 +80,10 @@ public final class ChunkMaker {
     helpers = world.senders().forMany();
     this.stored = stored;
     blocks = new SheetBlocks(taken);
-    live = new Lane(true, world.delivery(), limits.live());
-    behind = new Lane(false, world.queries(), limits.replay());
+    for (Timeliness each : Timeliness.values()) {
+      Executor pool = each.isLive() ? world.delivery() : world.queries();
+      lanes.put(each, new Lane(each, pool, limits.live().fetches()));
+    }
   }
 
   /**
@@ -97,7 +100,7 @@ public final class ChunkMaker {
       AlertKeys keys,
       Timeliness timeliness,
       int crowd) {
-    Lane lane = timeliness.isLive() ? live : behind;
+    Lane lane = Objects.requireNonNull(lanes.get(timeliness));
     return completedFuture(rows)
         .thenComposeAsync(
             _ ->
@@ -117,7 +120,7 @@ public final class ChunkMaker {
     return blocks.hasFiled(sheet);
   }
 
-  /** The work for live streams, or that for the others. */
+  /** The work for streams of one timeliness. */
   private final class Lane {
     final boolean isLive;
 
@@ -128,12 +131,11 @@ public final class ChunkMaker {
     final Counter builtBytes;
     final Limiter purchases;
 
-    Lane(boolean isLive, Executor pool, StreamLimits.Budget budget) {
-      purchases =
-          new Limiter("chunks for the spool", Math.max(MOST_BLOCKS_A_CALL, budget.fetches()));
-      this.isLive = isLive;
+    Lane(Timeliness timeliness, Executor pool, int blocksAtOnce) {
+      purchases = new Limiter("chunks for the spool", Math.max(MOST_BLOCKS_A_CALL, blocksAtOnce));
+      isLive = timeliness.isLive();
       this.pool = pool;
-      histories = new SpooledAlerts(owners, spool, isLive, pool);
+      histories = new SpooledAlerts(owners, spool, timeliness, pool);
       builtBytes = Sheets.builtBytes(isLive);
     }
 

@@ -13,20 +13,19 @@ import skytile.spool.HistorySpool;
 import skytile.world.Futures;
 
 /**
- * Joins heads to the histories in the {@link HistorySpool}, for live streams or for the others.
- * What it lacks is read from the store, once for all who lack that meanwhile. Any thread may use
- * it.
+ * Joins heads to the histories in the {@link HistorySpool}, for streams of one timeliness. What it
+ * lacks is read from the store, once for all who lack that meanwhile. Any thread may use it.
  *
  * @param pool may wait for the disk
  */
-record SpooledAlerts(TileOwners owners, HistorySpool spool, boolean isLive, Executor pool) {
+record SpooledAlerts(TileOwners owners, HistorySpool spool, Timeliness timeliness, Executor pool) {
   /**
    * The whole alerts of some heads. They are ready at once if the spool has them in memory.
    *
    * @param keeps whether what the store gives for them goes into the spool
    */
   CompletableFuture<BuiltAlerts> whole(Heads heads, boolean keeps) {
-    return fromSpool(heads, keeps ? this::fromStoreOrOthers : rest -> owners.whole(rest, isLive));
+    return fromSpool(heads, keeps ? this::fromStoreOrOthers : this::fromReplicas);
   }
 
   private CompletableFuture<BuiltAlerts> fromSpool(
@@ -46,7 +45,7 @@ record SpooledAlerts(TileOwners owners, HistorySpool spool, boolean isLive, Exec
   }
 
   private CompletableFuture<BuiltAlerts> fromStoreOrOthers(Heads heads) {
-    Claim claim = spool.claim(heads, !isLive);
+    Claim claim = spool.claim(heads, !timeliness.isLive());
     int[] own = claim.rows().stream().toArray();
     CompletableFuture<BuiltAlerts> built = Futures.attempt(() -> fromStore(heads.select(own)));
     Futures.whenDone(built, () -> spool.settle(claim, heads));
@@ -59,9 +58,12 @@ record SpooledAlerts(TileOwners owners, HistorySpool spool, boolean isLive, Exec
                 .thenComposeAsync(_ -> fromSpool(heads.select(rest), this::fromStore), pool));
   }
 
+  private CompletableFuture<BuiltAlerts> fromReplicas(Heads heads) {
+    return owners.whole(heads, timeliness.isLive(), timeliness != Timeliness.ON_TIME);
+  }
+
   private CompletableFuture<BuiltAlerts> fromStore(Heads heads) {
-    return owners
-        .whole(heads, isLive)
+    return fromReplicas(heads)
         .thenApply(
             built -> {
               spool.add(heads, built.bytes());

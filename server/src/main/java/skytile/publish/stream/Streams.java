@@ -149,7 +149,7 @@ public final class Streams implements AutoCloseable {
         isOnTime
             ? Math.max(fetches, (int) (limits.live().alertCacheBytes() / BYTES_AN_OWN_CHUNK))
             : fetches,
-        fetches,
+        isOnTime ? fetches : 2 * fetches,
         limits.chunkBytes());
   }
 
