@@ -2,8 +2,6 @@ package skytile.store.replica;
 
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -23,10 +21,9 @@ import skytile.world.World;
 
 /**
  * Tells every node where the telescope looks next, and reads that field into the page cache. A node
- * starts with the shards whose first replica it is, among those that it hears, since cold reads are
- * sent there. So a heavy field is read once, over all disks. Of a light one it reads its other
- * shards too, or their histories would cross the links between the nodes, which may be the slower.
- * It makes one read at a time, and changes no data.
+ * reads only the shards whose first replica it is, among those that it hears, since cold reads are
+ * sent there. So the field is read once, over all disks. It makes one read at a time, and changes
+ * no data.
  */
 public final class Pointings {
   /** Passes a pointing on to one node. */
@@ -41,30 +38,21 @@ public final class Pointings {
   /** By then the exposure has come, or was cancelled. */
   private static final Duration LIFETIME = Duration.ofSeconds(90);
 
-  /** A field is light if a node has its own share so soon. See journal/nights-of-release-5.md. */
-  private static final Duration LIGHT = Duration.ofSeconds(1);
-
   /** In a backlog, a field is taken to be cached once so many shards have had no cold stretch. */
   private static final int SAMPLED_SHARDS = 4;
 
   /** A field with a smaller radius may miss those shards. */
   private static final double LEAST_SAMPLED_DEG = 1;
 
-  /**
-   * One that is being read, or has been.
-   *
-   * @param otherShards those that are still to be begun, if it turns out to be light
-   */
   private record Field(
       Pointing pointing,
       long[] ranges,
       long heardNanos,
       AtomicBoolean isReadWhole,
-      AtomicInteger shardsRead,
-      List<Integer> otherShards) {}
+      AtomicInteger shardsRead) {}
 
   /** What is left to read of one shard's share of a field. */
-  private record Part(Field field, int shard, boolean isOthers, long fromObjectId) {}
+  private record Part(Field field, int shard, long fromObjectId) {}
 
   private final World world;
   private final Peers peers;
@@ -136,19 +124,13 @@ public final class Pointings {
             pointing.cone().cover(),
             world.loop().nanoTime(),
             new AtomicBoolean(hasTimeToSpare || pointing.radiusDeg() < LEAST_SAMPLED_DEG),
-            new AtomicInteger(),
-            new ArrayList<>());
+            new AtomicInteger());
     fields.add(field);
     if (fields.size() > MAX_FIELDS) {
       fields.removeFirst();
     }
-    List<Integer> own = map.get().map(replicas::shardsAskedNow).orElse(List.of());
-    for (int shard : map.get().map(known -> known.shardsOf(peers.self())).orElse(List.of())) {
-      if (own.contains(shard)) {
-        parts.add(new Part(field, shard, false, 0));
-      } else if (hasTimeToSpare) {
-        field.otherShards().add(shard);
-      }
+    for (int shard : map.get().map(replicas::shardsAskedNow).orElse(List.of())) {
+      parts.add(new Part(field, shard, 0));
     }
     readNext();
   }
@@ -159,7 +141,7 @@ public final class Pointings {
     if (isReading || parts.isEmpty()) {
       return;
     }
-    Part part = Collections.min(parts, Comparator.comparing(Part::isOthers));
+    Part part = parts.getFirst();
     isReading = true;
     Futures.listen(
         world.loop(),
@@ -179,18 +161,13 @@ public final class Pointings {
 
   private void goOn(Part part, long next) {
     isReading = false;
-    parts.replaceAll(it -> it.equals(part) ? new Part(it.field(), it.shard(), it.isOthers(), next) : it);
+    parts.replaceAll(it -> it.equals(part) ? new Part(it.field(), it.shard(), next) : it);
     parts.removeIf(it -> it.fromObjectId() == Region.END);
     Field field = part.field();
     if (next == Region.END
         && field.shardsRead().incrementAndGet() == SAMPLED_SHARDS
         && !field.isReadWhole().get()) {
       parts.removeIf(it -> it.field().equals(field));
-    }
-    if (parts.stream().noneMatch(it -> it.field().equals(field))
-        && !world.loop().hasPassed(LIGHT, field.heardNanos())) {
-      field.otherShards().forEach(shard -> parts.add(new Part(field, shard, true, 0)));
-      field.otherShards().clear();
     }
     readNext();
   }
