@@ -101,7 +101,8 @@ class RivalHistoriesTest {
     try (Voters voters = new Voters(root, 1)) {
       growAndRollBack(voters, 0, 1, 2);
       Node first = voters.start(0);
-      voters.leader();
+      // Or that write could fail first, and end the session before it had heard of anybody.
+      voters.awaitRecordOf(voters.leader());
       Path file = voters.folder(0).resolve(failing);
 
       voters.lose(call -> call.from() == 0 && !first.log().waitingFor().isEmpty());
