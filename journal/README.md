@@ -263,6 +263,8 @@ These are the newest, and overtake what other entries say of the resolver, of ch
 | entry | what it found |
 | --- | --- |
 | [The figures of release 1.1](figures-of-release-1.1.md) | Every case as it was timed before the store, the rule and the streams changed: the baseline for timing them again |
+| [The figures of release 5](figures-of-release-5.md) | Every run beside 4.1.0, and what the collector's settings do to a backlog |
+| [The figures of release 4](figures-of-release-4.md) | Its manual's page, with copies, queries and other cases that have not been timed since |
 | [The figures of release 3](figures-of-release-3.md) | Single exposures and far mirrors, before the owners kept any state |
 | [The figures of release 2.0](figures-of-release-2.0.md) | The night, 100 machines, the peer and the other cases that have not been timed since |
 | [What format 2 and recipe 2 cost](cost-of-format-2-and-recipe-2.md) | The crowded case takes 80% more CPU than before, and its profile is flat, so small changes do not win that back. **Overtaken** by [the read path](read-path.md) |

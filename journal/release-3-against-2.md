@@ -4,7 +4,7 @@ The aim was the hardware's limit for the main job. The job became 7% to 25% fast
 
 ## Both releases in turn
 
-3709484 and cc84d1c8 took turns on an idle machine of 32 cores, with release 3's `bench` as the client of both. [The manual](../docs/performance.md#method) has the method.
+3709484 and cc84d1c8 took turns on an idle machine of 32 cores, with release 3's `bench` as the client of both. [The manual](figures-of-release-4.md#method) has the method.
 Each cell has three runs' medians, in seconds; of four exposures it is the higher middle one. The field grew from run to run, so compare by position. The floors are from release 3's runs.
 
 | case | target | floor | release 2 | release 3 | |

@@ -86,11 +86,35 @@ The next table is from a profile of one node with its own subscribers, on the Xe
 
 **Why the last were last.** They are the one or two broad filters that take 500 MB/s, on the two nodes with more work. In the first seconds a node compiles about 1,200 methods and reads the field, and the large streams bear that debt. They repay it with what is left, which is little.
 
+## Release 5 beside 4.1.0
+
+These are three runs of 16 s for each release, in turn, on 3x8 of the EPYC machine. [The figures of release 5](figures-of-release-5.md) has the builds and the commands.
+
+| | release 5 | 4.1.0 | limit |
+| --- | --- | --- | --- |
+| **time** for 16 s of exposures | 17.4, 17.7, 17.3 s | 48, 50, 49 s | 16 s |
+| core-seconds an exposure | 3.8 in each | 13.4, 14.0, 13.5 | 1.1 |
+| **the last subscriber of each kind:** the median exposure; the worst, in the first run | | | |
+| the whole stream's parts | 0.46; 1.46 s | 10.1; 10.9 s | 0.1 s |
+| broad filters | 0.73; 1.43 s | 21.4; 25.6 s | 0.1 s |
+| narrow filters | 0.76; 1.69 s | 36.3; 41.7 s | 0.1 s, or 0.5 with their turns |
+| **the nodes' 24 cores** were busy, in that run | 73% | 93% | |
+| their core-seconds: the sockets' threads | 91 | 93 | 37 |
+| the senders' threads | 64 | 118 | |
+| those for dear formats | 40 | 559 | |
+| delivery's other threads | 39 | 64 | |
+| compiling | 18 | under 64 | |
+| the readers' busy cores, of eight | 5.2 | 2.3 | |
+
+**The nodes are busy, and the worst exposures are the first.** In that run the broad filters waited up to 1.4 s in the first five seconds, and at most 0.83 s afterwards. In the second run the host took 36 core-seconds, and the broad filters stayed 5 s behind for most of it.
+We did not time the nodes' ends apart, or sample what the idle cores waited for.
+
 ## What stands in the way
 
-- **One second.** Two runs were within it after 11 and 13 s, and not before. A node is at most nine tenths busy even with a backlog, since a large stream's steps follow one another: counters gave it 25% of its time running, 40% waiting for a thread, 20% for its socket, and the rest for chunks. With so little slack, a host that takes a few percent triples the wait.
-- **Fourteen cores.** It takes 17.5 once settled. No step but the sockets has over a seventh. The stare is 1.4 GB and the spool 0.56, so a third of the bytes come from files.
+- **One second.** The best run was within it after 5 s, and not before. A node is at most nine tenths busy even with a backlog, since a large stream's steps follow one another: counters gave it 25% of its time running, 40% waiting for a thread, 20% for its socket, and the rest for chunks. With so little slack, a host that takes a few percent triples the wait.
+- **Fourteen cores.** It takes 19 over a run of 16 s, and 17.5 once settled. No step but the sockets has over a seventh. The stare is 1.4 GB and the spool 0.56, so a third of the bytes come from files.
 - **A dead node.** Two nodes have 16 cores for those 17.5. Our clients and the benchmark also all move to the *next* node, which then has two thirds of the readers, and it refused 1,483 attempts while it read their filters.
+- **A backlog** of crowded exposures [overfills the heap](figures-of-release-5.md#why-a-backlog-is-slower-than-in-410), and is slower than in 4.1.0.
 - **Overload** no longer tips the narrow filters: nine in ten stayed within 1.7 s in every later run without a dead node. An exposure then costs up to a fifth more than usual, where it had cost half as much again.
 
 We did not run cold fields that never return, one field with most of the entries, only watchlists, or a whole night. The usual population has 1,250 watchlists.

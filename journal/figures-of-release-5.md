@@ -1,0 +1,73 @@
+# The figures of release 5
+
+These are the runs behind [Performance](../docs/performance.md), with those that failed. 4.1.0 is b7bab1fc.
+
+## The method
+
+Unless a section says otherwise, each series had a new virtual machine of 32 AMD EPYC threads to itself, and the two releases took turns, 4.1.0 first. Its host had other tenants. *Stolen* is the core-seconds that the host took during the timed part, by `/proc/stat`.
+
+Release 5's `bench` drove both releases, through `--build`. To fit the runs into the time, our copy of it had three small patches, which are not kept: it could play a second paced run with `--kill leader` on the same cluster, play several audiences on one loaded crowded field, and leave the verifier out of a crowded run.
+Every run of `bench` that gives a wait or a rate compared each subscriber with the plain stream, and all were right. *Verified* means that the verifier saw exposures too. Where a table has the collector's figures, the nodes ran with `-Xlog:gc`.
+
+## Why a backlog is slower than in 4.1.0
+
+We [had suspected](a-row-from-upload-to-reader.md#beside-410-in-turn) the bound on the young generation, and the fixed threshold for marking. **Neither is the cause.** These are single runs of `bench rate --exposures 30 --shape 3x8 --verify 0` at 7930d3a8. Collections are those of all three nodes.
+
+| build | rows a second | core-µs a row | full collections; their pauses | the collector's core-seconds |
+| --- | --- | --- | --- | --- |
+| 4.1.0 | 1,074,000 | 19.0 | 3; 0.4 s | 36 |
+| 4.1.0 | 1,101,000 | 16.5 | 5; 0.6 s | 34 |
+| release 5 | 851,000 | 22.4 | 31; 3.9 s | 61 |
+| without the bound | 889,000 | 21.7 | 25; 3.1 s | 58 |
+| with the adaptive threshold | 846,000 | 22.5 | 30; 3.9 s | 64 |
+
+**The heap is too full.** After a young collection, both releases hold about 1,600 of their 2,048 MiB, and half of that is garbage that outlived two collections. Dumps in mid-run had 717 MiB alive in 4.1.0, and 824 and 921 in release 5.
+What is new is about 130 MiB of head pages, 90 of walked alerts and 30 of stored hits, all of which live for a second or two. So release 5 tips over into full collections where 4.1.0 just does not.
+The collector is about half of the extra cost. Most of the rest is in the threads of delivery, which make the heads: 79 core-seconds for 57 and 66.
+
+We tried these settings, once each and unchecked, on a day when the host was restless. Two more runs, of the usual settings and of regions of 32 MiB, lost hundreds of core-seconds to the host and were cut off.
+
+| setting | seconds for the backlog | full collections | the collector's core-seconds |
+| --- | --- | --- | --- |
+| six marking threads | 14.5 | 17 | 56 |
+| all old regions in one mixed collection | 15.8 | 38 | 68 |
+| both, and marking from 35% | 17.1 | 40 | 76 |
+| a young generation of at least 512 MiB (43 stolen) | 21.9 | 48 | 72 |
+| a fixed one of 682 MiB, and promotion after eight collections (15 stolen) | 15.1 | 54 | 64 |
+| the parallel collector | 20.8 | 130 | 87 |
+| **regions of 4 MiB,** for 16 | 12.8 | 14 | 45 |
+
+A heap of 4 GiB, with the limit on direct memory left as it was, made streams fail and was cut off. The caches are sized from the heap, so that was our mistake, and says nothing of a larger `memory-mib`.
+
+Small regions won, probably since an exposure's columns then lie outside the young generation and are never copied. In three pairs at fe0897e7 the backlog took 12.1, 17.5 and 15.4 s with them, and 13.6, 18.9 and 14.8 s without. The threads that pause took 34, 26 and 33 core-seconds, for 39, 36 and 44.
+**We did not adopt them.** The gain is less than the spread of the runs, [small regions have lost before](streaming.md#the-collector), and the runs under faults and with the largest exposures had 16 MiB. `java-options=-XX:G1HeapRegionSize=4m` gives them. The better cure is to keep head pages and walked alerts outside the heap.
+
+A lone crowded exposure (`paced --detections 400000 --per-second 0.5 --seconds 12 --filtered 0 --mean-history 4`) has no full collection, and pauses for about 30 ms a node and exposure. Its median and worst waits were 0.60 and 0.67 s, for 0.50 and 0.60 in 4.1.0. With small regions they were 0.57 and 0.73, and 0.65 and 0.81. **It still waits a fifth to a third longer than in 4.1.0.**
+
+## The uneven subscribers and the backlog
+
+Release 5 is here fe0897e7 **with regions of 4 MiB,** since we then expected to adopt them. It also lacks "Wake a stream when its waiting chunk is begun".
+The load is `paced --shape 3x8 --history hit --seconds 16 --patience 60`. Sixty more exposures then went to new subscribers, and the leader was killed halfway. So that second run's field was warm.
+
+| run | wait: median; 99th percentile, s | core-seconds | stolen | the leader dies: median; 99th percentile, s | stolen |
+| --- | --- | --- | --- | --- | --- |
+| 4.1.0 | 36.3; 41.7 | 1,074 | 8 | 49.9; 54.2 | 2 |
+| release 5 | 0.77; 1.69 | 303 | 0 | 13.7; 15.1 | 0 |
+| 4.1.0 | 37.9; 43.4 | 1,120 | 7 | 63.1; 67.2 | 19 |
+| release 5 | 5.30; 5.72 | 301 | 36 | 9.8; 11.7 | 56 |
+| 4.1.0 | 37.8; 42.8 | 1,082 | 9 | 45.2; 49.5 | 0 |
+| release 5, with one exposure of each run verified | 1.02; 1.66 | 300 | 23 | 9.7; 12.2 | 2 |
+
+With 80 exposures, the 99th percentile is the worst. After each death, both releases refused 1,500 to 1,700 attempts to resume, and took every subscriber in the end.
+An earlier run at 7930d3a8, from which the host took 246 core-seconds, waited 24.7 and 26.8 s.
+
+| `rate --exposures 30 --shape 3x8` | published a second | delivered a second | core-µs a row | stolen |
+| --- | --- | --- | --- | --- |
+| 4.1.0 | 1,950,000 | 955,000 | 18.1 | 0 |
+| release 5 | 1,713,000 | 990,000 | 20.6 | 0 |
+| 4.1.0 | 2,086,000 | 1,065,000 | 16.7 | 0 |
+| release 5 | 1,362,000 | 685,000 | 23.7 | 58 |
+| 4.1.0 | 1,974,000 | 960,000 | 18.0 | 12 |
+| release 5 | 1,570,000 | 778,000 | 23.0 | 0 |
+
+Right after each of those, release 5 with its own regions delivered 880,000, 634,000 and 811,000 a second. Those three are by timestamps, and were not checked.
