@@ -15,4 +15,7 @@ Its offsets stay: no exposure before the fork has a value in a column that the f
 That alone left a moment in which the old counter could enter the new timeline, and store wrong counts for it. So a counter's reading of the timelines now ends only after the topics have been checked.
 Making the topic anew at such a fork was the other option. It needs no such order, but gives every consumer the whole topic again.
 
+The test then failed once in a full run, with the topic still unknown after the mirror listed its column. A mirror can learn a column from its rows, before the notice that makes it look at its topics again. It now compares the columns too.
+We had seen that failure while writing the test, and had wrongly mended the test's wait.
+
 **Test.** `MirrorTopicsEndToEndTest`, which fails without the fix. It does not force the moment just described.

@@ -6,6 +6,7 @@ import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skytile.cluster.Timeouts;
+import skytile.exposure.Column;
 import skytile.publish.topic.FutureWaits;
 import skytile.save.access.DatedOutlook;
 import skytile.save.access.LedgerClient;
@@ -23,6 +24,9 @@ final class HeardOutlook {
 
   private final LedgerClient ledger;
   private volatile long mark = Outlook.WHOLE;
+
+  /** A mirror can learn them from its rows, before the notice that changes the mark. */
+  private List<Column> columns = List.of();
 
   private String lastFailure = "";
 
@@ -80,9 +84,10 @@ final class HeardOutlook {
     try {
       Outlook outlook =
           ledger.heardOutlook().map(DatedOutlook::outlook).orElseGet(() -> ledger.outlook().join());
-      if (outlook.mark() != mark) {
+      if (outlook.mark() != mark || !outlook.edition().columns().equals(columns)) {
         listener.accept(outlook);
         mark = outlook.mark();
+        columns = outlook.edition().columns();
       }
       result.complete(outlook);
     } catch (RuntimeException e) {
