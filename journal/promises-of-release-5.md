@@ -7,7 +7,7 @@ A tester who wrote none of it listed the promises, recorded clients under faults
 
 ## The promises
 
-They come from the brief, the public contract and the manual. The first record is of 7930d3a8.
+They come from the survey's requirements, the public contract and the manual. The first record is of 7930d3a8.
 
 | | promise | how it was judged | first record |
 | --- | --- | --- | --- |
