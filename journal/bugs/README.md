@@ -7,7 +7,6 @@ Each file says how a bug was found, its cause, its fix and its test. [Some cause
 These are [the known issues](../../README.md#known-issues).
 
 - [overload-lowers-the-rate](overload-lowers-the-rate.md)
-- [late-streams-leave-cores-idle](late-streams-leave-cores-idle.md)
 - [flooding-group-delays-the-others](flooding-group-delays-the-others.md)
 - [slow-outward-link-starves-stock-readers](slow-outward-link-starves-stock-readers.md)
 - [replica-slow-for-another-cause](replica-slow-for-another-cause.md)
@@ -472,6 +471,7 @@ Each file says why no fix can go further.
 - [large-matches-in-json-stop-node](large-matches-in-json-stop-node.md)
 - [late-measure-drops-what-a-newer-chain-needs](late-measure-drops-what-a-newer-chain-needs.md)
 - [late-node-keeps-the-votes-in-one-zone](late-node-keeps-the-votes-in-one-zone.md)
+- [late-streams-leave-cores-idle](late-streams-leave-cores-idle.md)
 - [least-long-is-null](least-long-is-null.md)
 - [light-curve-not-oldest-first](light-curve-not-oldest-first.md)
 - [light-curves-deny-known-object](light-curves-deny-known-object.md)

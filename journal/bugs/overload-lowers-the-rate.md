@@ -6,7 +6,7 @@
 The aim was eight tenths of the best rate, through two minutes at twice the load. [Lost heads, the collector and spare slabs](../catching-up.md#why-being-behind-was-still-dear) had been fixed before.
 
 The rules below did not cure it, and [have gone](../a-reader-is-a-position.md). Its expected failure, `CatchingUpTest.norDoFiltersThatAreOverAMinuteAhead`, now passes unchanged.
-Scattered readers then still had the store read for each of them. `CatchingUpTest.aScatteredCrowdCostsWhatACalmOneDoesAndIsOnTimeWithinAMinute` now guards that, in simulated time and by counted work. No whole night has been run since.
+Scattered readers then still had the store read for each of them. `CatchingUpTest.aScatteredCrowdCostsWhatACalmOneDoesAndIsOnTimeWithinAMinute` now guards that, in simulated time and by counted work. In [three whole nights](../nights-of-release-5.md) with a spool of 4 GB, one node of six stayed behind after a shortage of cores, and some subscribers waited 174 s.
 
 ## What can be counted
 
