@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.openqa.selenium.By;
@@ -47,12 +48,13 @@ record Browser(ChromeDriver driver) implements AutoCloseable {
   }
 
   WebElement find(String selector) {
-    await(selector, found -> !found.isEmpty() && found.getFirst().isDisplayed());
-    return driver.findElement(By.cssSelector(selector));
+    return ask(
+        selector,
+        found -> found.stream().limit(1).filter(WebElement::isDisplayed).findAny().orElse(null));
   }
 
   List<String> texts(String selector) {
-    return driver.findElements(By.cssSelector(selector)).stream().map(WebElement::getText).toList();
+    return ask(selector, found -> found.stream().map(WebElement::getText).toList());
   }
 
   void type(String selector, String text) {
@@ -94,10 +96,15 @@ record Browser(ChromeDriver driver) implements AutoCloseable {
   }
 
   private void await(String selector, Predicate<List<WebElement>> holds) {
-    new WebDriverWait(driver, PATIENCE, Duration.ofMillis(50))
+    var _ = ask(selector, holds::test);
+  }
+
+  /** Asks again while the answer is null or false, or the page replaces what was being read. */
+  private <T> T ask(String selector, Function<List<WebElement>, T> question) {
+    return new WebDriverWait(driver, PATIENCE, Duration.ofMillis(50))
         .ignoring(StaleElementReferenceException.class)
         .withMessage(() -> selector + " in: " + driver.findElement(By.tagName("body")).getText())
-        .until(page -> holds.test(page.findElements(By.cssSelector(selector))));
+        .until(page -> question.apply(page.findElements(By.cssSelector(selector))));
   }
 
   private static File onPath(String program) {
