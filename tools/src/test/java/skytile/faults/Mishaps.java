@@ -2,6 +2,7 @@ package skytile.faults;
 
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.io.InputStream;
@@ -39,6 +40,7 @@ final class Mishaps {
 
   private static final int NODES = 3;
   private static final int IN_FIRST_ENTRY = 16;
+  private static final int HEAD_BYTES = 32;
   private static final Duration PATIENCE = Duration.ofSeconds(90);
 
   private final List<String> dealt = new ArrayList<>();
@@ -117,14 +119,14 @@ final class Mishaps {
     flipBits(node);
     Path log = cluster.dataDir(node).resolve("log", "ratis");
     Set<ByteBuffer> rotten = new HashSet<>();
-    // There is none for a moment whenever the log begins a new segment, or starts again.
+    // There is none with entries for a moment whenever the log begins a new segment, or starts
+    // again.
     await(
-        "an open segment on node " + node,
+        "entries in an open segment on node " + node,
         () -> {
           for (Path file : Folders.liveFilesUnder(log)) {
             if (rotten.isEmpty() && file.getFileName().toString().startsWith("log_inprogress")) {
-              flipBit(log.resolve(file), IN_FIRST_ENTRY, 0);
-              head(log.resolve(file)).ifPresent(rotten::add);
+              rotFirstEntry(log.resolve(file)).ifPresent(rotten::add);
             }
           }
           return !rotten.isEmpty();
@@ -137,10 +139,28 @@ final class Mishaps {
                 .noneMatch(rotten::contains));
   }
 
+  /**
+   * Gives the segment's head as it has rotted. Empty if that is still being written, or has gone.
+   */
+  private static Optional<ByteBuffer> rotFirstEntry(Path segment) throws IOException {
+    try (FileChannel file = FileChannel.open(segment, READ, WRITE)) {
+      ByteBuffer start = ByteBuffer.allocate(2 * HEAD_BYTES);
+      file.read(start, 0);
+      if (start.slice(HEAD_BYTES, HEAD_BYTES).equals(ByteBuffer.allocate(HEAD_BYTES))) {
+        return Optional.empty();
+      }
+      start.put(IN_FIRST_ENTRY, (byte) (start.get(IN_FIRST_ENTRY) ^ 1));
+      file.write(start.slice(IN_FIRST_ENTRY, 1), IN_FIRST_ENTRY);
+      return Optional.of(start.slice(0, HEAD_BYTES));
+    } catch (NoSuchFileException _) {
+      return Optional.empty();
+    }
+  }
+
   /** A segment keeps its first bytes when it is renamed. Empty if the file has gone. */
   private static Optional<ByteBuffer> head(Path file) {
     try (InputStream in = Files.newInputStream(file)) {
-      return Optional.of(ByteBuffer.wrap(in.readNBytes(2 * IN_FIRST_ENTRY)));
+      return Optional.of(ByteBuffer.wrap(in.readNBytes(HEAD_BYTES)));
     } catch (IOException _) {
       return Optional.empty();
     }
@@ -155,6 +175,7 @@ final class Mishaps {
   }
 
   private void flipBits(Path folder, int oneIn) throws IOException {
+    assertThat(folder).isDirectory();
     for (Path file : Folders.liveFilesUnder(folder)) {
       if (random.nextInt(oneIn) == 0) {
         flipBit(folder.resolve(file), random.nextLong(Long.MAX_VALUE), random.nextInt(8));
