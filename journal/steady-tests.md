@@ -40,3 +40,33 @@ So when a simulated bound fails after an unrelated change, run it under ten timi
 
 A note in recipe 3's schema had been reworded for recipe 4, which shares that schema. No alert changed, but the header of every replayed stream did. No other test saw it.
 It also showed that the referee read a coverage table with titles such as `ra1[deg][ICRS]` as one without corners. It now reads those titles, and refuses any other unit.
+
+## The search after two tests failed in CI
+
+Two tests failed in CI on a commit that had passed here. One listed a folder that a node was changing, and the other [asked a node for a topic that it had yet to hear of](bugs/new-topic-called-unknown.md).
+We searched all tests for both kinds, and read nearly all that use real threads or processes. Only the first row below was seen to fail. The others are by reading.
+
+| race | where | change |
+| --- | --- | --- |
+| `consume(7, 60)` of confluent-kafka 2.14 returns after the first 200 ms in which any record came. On its own mock cluster it gave one record after 0.21 s | Two Python tests. One failed in a full run under load | They read until all have come, within the same minute |
+| A voter deletes its set-aside log one tick after it has recovered | `RejoinTest` copied its folder just then. Other tests of the log, of secrets and of faults walked live folders | `Folders` has one walk, which leaves out what vanishes |
+| A log has no open segment while it begins another or starts again | The fault test's rot | It waits for one with entries. Our first version took any, and a second reader saw that it would tend to catch one that is still empty |
+| A scrub mends one copy of a catalogue from another that is yet to be spoilt | `CatalogsEndToEndTest` | The nodes are frozen meanwhile |
+| The status calls a restarted node reachable from its last life | The same | It asks each node too |
+| A slow first connection uses up a stream's two seconds, so the last failure is its cut and not the refusal | The same | The first read must fail, and a second must name the catalogue |
+| The page draws itself anew between finding an element and reading it | `Browser` | It finds and reads again |
+
+### Ways to make a race show
+
+None of these found another. They are scratch changes, and are not in the repository.
+
+| way | what ran | result |
+| --- | --- | --- |
+| Freeze one JVM of the test at random, for up to 0.1 to 0.2 s, half of the time | About 70 classes, most of them once or twice, and half of the Python tests | No race. It spoils tests that freeze a node themselves, since it may wake that node |
+| Let nodes hear of declarations 1.5 s late, and mirrors take each exposure 0.3 to 0.5 s late | Parts or all of 12 classes with topics or mirrors, and 101 Python tests | All passed but one, whose mirror could not take 305 exposures at that pace within its limit |
+| Sum the times of all simulated events, and compare two JVMs | 597 simulated tests, with 16 seeds where they have many | All equal, so none of them was seen to depend on the order of a hash or on a cache's luck |
+| Count the claimed ports through a full run | | At most 555 of 2,200 places, so the search for free ones does not run out |
+
+With about two cores for seven such runs at once, a JVM took over a minute to start, and three tests ran out of time. We changed none of those limits.
+The fault test's record reached 2 GB in a run that such a load had stretched to eight minutes. Three at once filled a disk of 8 GB, and uploads stopped.
+Once a node ended on a SIGHUP, in the second in which the shell that had started the run ended. We did not find out why only the node got it. Nothing in the product or its tests sends one.
