@@ -15,12 +15,12 @@ It was of 7930d3a8, three to ten scripts at a time, on a machine of 32 cores who
 | BROKEN | 6 |
 | NOT TRIED | 52 |
 
-Of those 58, one shows a fault, one needed more cores, one is unexplained, and 55 are outdated. We [changed copies](tests-for-outdated-scripts.md#the-copies-for-release-5) of 50 of the outdated ones, and 49 were kept. The other five have nothing left to break.
+Of those 58, one shows a fault, one depends on the machine, one is unexplained, and 55 are outdated. We [changed copies](tests-for-outdated-scripts.md#the-copies-for-release-5) of 50 of the outdated ones, and 49 were kept. The other five have nothing left to break.
 
 | script | verdict | reason | then |
 | --- | --- | --- | --- |
 | `faults/dense-field-kills-every-leader` | BROKEN | [An open bug](bugs/densest-field-waits-for-more-memory.md): the exposure waits for more memory. No node ends | Kept on 4.1, and at 640 MiB |
-| `mirrors/far-mirror-falls-behind` | BROKEN | Too few cores: an exposure waited 136 s, where 60 s are allowed | Kept on 4 cores of its own, with 36 s |
+| `mirrors/far-mirror-falls-behind` | BROKEN | An exposure waited 136 s on the busy machine, where 60 s are allowed | Kept in four of five runs on 4 cores of its own: see below |
 | `streams/returning-readers-stop-node` | NOT TRIED | Unknown: see below | Kept on 4 cores of its own |
 | `clients/ingest-saves-one-chip-of-many-despite-chips` | NOT TRIED | It writes no manifest | Copy: kept |
 | `clients/rsync-interrupted-saves-a-partial-subfolder` | NOT TRIED | It writes no manifest | Copy: kept |
@@ -90,3 +90,26 @@ A copy that keeps both then filled such a node 25 times on the same commit and t
 
 **Four scripts were kept for a poor reason,** since release 5 refused their seals or folders before their case began: `clients/rsync-interrupted-first-entry-out-of-turn`, `feeding/ingest-takes-one-chips-seal-for-the-exposures`, `feeding/watcher-saves-one-sealed-chip-file-as-the-exposure` and `kafka/skip-file-of-a-chip-gives-up-an-exposure`.
 Their copies, with manifests or `--whole`, were kept too. We found them by searching the output for release 5's refusals and by reading the watcher's scripts, so there may be others.
+
+## The second run
+
+After the fixes we ran 169 of the scripts again, with the copy in place of each outdated one: 143 on 93c04b2a, and 26 on 0a959c33. That took in all that had not been kept, but for the five with no copy and the far mirrors below. There was no time for the rest.
+
+160 were kept. The dense field and the consumer without a route to one node were BROKEN again.
+Seven more failed while the machine's load rose to over 500, and each was then kept on 0a959c33, four at a time on 8 cores of their own.
+
+| script | on the busy machine |
+| --- | --- |
+| `answers/interleaved-times-stall-long-histories` | BROKEN: 48 alerts had not come after 46 s. On its own cores they took 13 s |
+| `files/watcher-appended-parquet` | BROKEN: nothing was saved in the 5 s that it waits |
+| `answers/watchlist-table-not-as-of-one-exposure`, `copies/power-cut-undoes-a-finished-promotion`, `delivery/quoted-least-long-dropped-from-in`, `keeping/ready-mirror-lacks-a-withdrawal`, `suspects/lost-exposures-still-streamed` | NOT TRIED: the set-up was too slow |
+
+**The far mirrors pass, but not always.** These are the longest waits of `mirrors/far-mirror-falls-behind`, each on 4 cores of its own and a disk that others shared.
+
+| build | longest wait, in each run |
+| --- | --- |
+| 7930d3a8 | 36 s |
+| 93c04b2a | **118 s**, and then beside 4.1: 15 s, 18 s, 37 s |
+| 4.1.0 | 19 s, 16 s, 17 s |
+
+As [the bug's file](bugs/far-mirror-falls-behind.md) says, a gap can miss one of the short times in which both mirrors are up, and each miss costs a round. Release 5 seems to have missed in three of five runs, and 4.1 in none of three. Only the last three of each ran side by side, so that may be the machine's load, or a slower start of release 5's mirror. We did not find out which.
