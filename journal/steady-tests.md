@@ -56,6 +56,14 @@ We searched all tests for both kinds, and read nearly all that use real threads 
 | A slow first connection uses up a stream's two seconds, so the last failure is its cut and not the refusal | The same | The first read must fail, and a second must name the catalogue |
 | The page draws itself anew between finding an element and reading it | `Browser` | It finds and reads again |
 
+Three more failed in later full runs, at loads of 250 to 500.
+
+- `MirrorTopicsEndToEndTest` showed [a real delay](bugs/mirror-topic-keeps-lost-columns.md) in the mirror.
+- `RivalHistoriesTest` spoils a lone voter's file as a rival's answer is on its way. The voter's first record of its commit bound falls due at the same tick, and could end the session before the answer came.
+  With the answer delayed by 500 ms, the old test failed 10 times in 10, and one that first waits for that record passed 10 times in 10. A second reader found it as strict in its assertions.
+  It does leave out that order: an answer that comes after its session has ended is dropped, as a lost one would be, and the voter leads again if the rival then stays silent. Waiting for the answer would narrow that, and was not done.
+- In `TopicsEndToEndTest`, `group remove` said that there was no such group. By our reading the command had put its order to a second node after two seconds, and printed the repeat's answer. The test now names one node. A user on a slow cluster can still get those words for a group that the command did remove.
+
 ### Ways to make a race show
 
 None of these found another. They are scratch changes, and are not in the repository.

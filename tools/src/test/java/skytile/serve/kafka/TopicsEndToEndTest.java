@@ -200,7 +200,9 @@ class TopicsEndToEndTest {
     assertRefused(order("DELETE /v1/topics/mine", own), 404, "no topic");
 
     assertThat(order(make, own).status()).isEqualTo(201);
-    assertThat(run("group", "remove", "alerce")).contains("The topic mine is deleted");
+    // Of one node, since a slow order is also put to the next, whose answer may be a repeat's.
+    assertThat(run("group", "remove", "alerce", "--url", cluster.local().urls().getFirst()))
+        .contains("The topic mine is deleted");
     assertThat(run("topic", "list")).contains("alerts: 8").doesNotContain("mine");
     assertThat(run("group", "list")).contains("antares: 256 streams").doesNotContain("alerce");
   }
