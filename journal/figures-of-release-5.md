@@ -71,3 +71,76 @@ An earlier run at 7930d3a8, from which the host took 246 core-seconds, waited 24
 | release 5 | 1,570,000 | 778,000 | 23.0 | 0 |
 
 Right after each of those, release 5 with its own regions delivered 880,000, 634,000 and 811,000 a second. Those three are by timestamps, and were not checked.
+
+One more run of the uneven subscribers, at 4ef89299 with its own settings and with the stream's waking, waited **0.76 and 1.07 s**, for 302 core-seconds, of which 4 were stolen. There was no time to repeat it, or to kill its leader. No backlog was verified.
+
+The sections below are all of 4ef89299. It lacks "Read late streams' light histories where they are wanted" and "Read an announced field once again".
+
+## The steady load
+
+This is the Python load of [release 4](growth-at-full-size.md#the-last-figures), for 20 s after 1,667 visits: 20,000 detections five times a second, to eight parts and 5,000 filters on 3x8. Each run sent 101 GB. Its readers count alerts and replay a few filters, and do not verify.
+
+| pair | 4.1.0: median; 99th percentile, s; busy cores | release 5 | stolen |
+| --- | --- | --- | --- |
+| 1 | 0.59; 0.73; 11.2 | 0.61; **1.14**; 10.7 | 3; 7 |
+| 2 | 0.58; 0.66; 10.3 | 0.58; 0.71; 9.5 | 1; 1 |
+| 3 | 0.57; 0.68; 10.4 | 0.58; 0.66; 9.4 | 0; 2 |
+
+## A crowded exposure
+
+Each run loaded `crowded --history hit` once, on three nodes that shared the 32 cores with their readers. The audiences followed in this order, each with one warm-up and three exposures. **None was verified,** for want of time. A cell has the median wait, the worst, and the median core-seconds. Next to nothing was stolen.
+
+| audience | pair | 4.1.0 | release 5 |
+| --- | --- | --- | --- |
+| `--announce 4` | 1 | 0.72; 0.79; 6.1 | 0.88; 1.02; 7.7 |
+| | 2 | 0.78; 0.85; 6.5 | 0.83; 0.93; 7.3 |
+| | 3 | 0.72; 0.73; 6.0 | 0.92; 0.98; 7.8 |
+| `--full 0 --parts 8` | 1 | 0.44; 0.46; 7.8 | 0.78; 0.82; 9.1 |
+| | 2 | 0.46; 0.49; 7.4 | 0.71; 0.73; 8.4 |
+| | 3 | 0.42; 0.43; 6.9 | 0.72; 0.75; 8.7 |
+| `--announce 4 --full 20 --filtered 280` | 1 | 1.82; 1.82; 35 | 3.74; 3.93; 62 |
+| | 2 | 1.83; 1.90; 36 | 3.83; 4.08; 63 |
+| | 3 | 1.76; 1.80; 34 | 3.43; 3.72; 55 |
+| one reader, with no pointing | 2 | | 1.31; 1.55; 12.2 |
+
+Plain sockets needed 0.31 to 0.43 s, 0.09 to 0.11 s and 0.91 to 0.99 s for the three audiences.
+**Release 5 loses every pair, and takes twice as long for 300 subscribers.** We found that in the last hour, and have no profile. A guess is that 0.85 GB of alerts do not fit the spool's 640 MiB, so that readers who drift apart need files or the store.
+[Release 4's lesson](growth-at-full-size.md#the-plain-cases-had-got-slower) was to time the old loads from the first day of a rewrite, and we learnt it again.
+
+## The peer
+
+Each ran once, right after or before ours on the same machine, and passed its check.
+
+| command | the peer | release 5 | ratio | aim |
+| --- | --- | --- | --- | --- |
+| `peer-bench crowded --history hit --rehearsal 800000 --fetchers 4 --warm-ups 1 --exposures 3` | 1.15, 0.99, 1.05 s; 34 core-seconds | 1.31 s on one connection | **0.8** | 3 |
+| | | 0.71 s in eight parts | **1.5** | 5 |
+| `peer-bench rate --seed 33 --rehearsal 800000 --warm-ups 8 --exposures 20 --connections 64`, and `bench rate --seed 33 --backlog 6 --exposures 20 --verify 0` | 309,000 a second, at 59 core-µs, with 49 stolen | 1,050,000, at 23 | **3.4** | 5 |
+
+All three aims are missed, and the first two by more than [in release 4](peer.md#the-sustained-rate-and-more-connections). That run had every object's history and a worse host, where the peer took 1.79 s. Our single connection came last of its run, with histories a fifth longer than the peer's, and the peer had twelve.
+
+## On the shared machine
+
+These had cores set aside on the development machine, but the whole test suite ran on them too, at loads of 90 to 570. So they are upper bounds, and weak ones.
+
+**The first version.** `bench ordinary --history hit --seed 310` ran on eight cores, in turn with `first-end-to-end` (4f4e8b6c). Each used its own `bench`, and all six runs were verified. Today's load also has coverage.
+
+| pair | the first version: median; worst wait, s; core-seconds | release 5 |
+| --- | --- | --- |
+| 1 | 0.16; 0.29; 1.1 | 0.21; 0.54; 1.5 |
+| 2 | 1.02; 2.23; 1.8 | 1.50; 2.78; 2.8 |
+| 3 | 0.22; 0.31; 0.8 | 0.66; 1.09; 1.5 |
+
+So a lone ordinary exposure is no quicker than in the first build that ran, and was slower in each pair.
+
+**A lost site.** [The rig of three sites](three-sites.md) had six nodes on twelve cores, and twenty exposures of 5,000 rows a second. It cut off a site without the leader, let it return, and then did the same to the leader's.
+
+| run | the longest wait: without the leader; the leader's site | every node's replay had the live bytes |
+| --- | --- | --- |
+| 4.1.0 | 3.4; 3.4 s | yes |
+| 4.1.0 | 10.1; 4.0 s | yes |
+| 4.1.0 | it fell far behind, and was stopped after seven minutes | not reached |
+| release 5 | its subscriber had not caught up 40 s after either loss, and it was stopped after 200 s | not reached |
+
+Three earlier runs of release 5 ended before their first fault, since the rig could not read the new names of exposure files. We took that count out of our copy. A fifth took 56 s to start, and we stopped it.
+On the quiet machine, one run of 4.1.0 failed at its end, since we had not let the last site return. **So release 5 has no figure for a lost site, and its one run is a bad sign.** It needs a quiet machine. Scattered readers were not timed again either.

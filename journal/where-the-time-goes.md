@@ -107,13 +107,15 @@ These are three runs of 16 s for each release, in turn, on 3x8 of the EPYC machi
 | the readers' busy cores, of eight | 5.2 | 2.3 | |
 
 **The nodes are busy, and the worst exposures are the first.** In that run the broad filters waited up to 1.4 s in the first five seconds, and at most 0.83 s afterwards. In the second run the host took 36 core-seconds, and the broad filters stayed 5 s behind for most of it.
+One later run, with "Wake a stream when its waiting chunk is begun" and the collector's usual settings, waited 0.76 s at the median and **1.07 s** at worst, for the same 3.8 core-seconds. Only its first tenth was over a second.
 We did not time the nodes' ends apart, or sample what the idle cores waited for.
 
 ## What stands in the way
 
-- **One second.** The best run was within it after 5 s, and not before. A node is at most nine tenths busy even with a backlog, since a large stream's steps follow one another: counters gave it 25% of its time running, 40% waiting for a thread, 20% for its socket, and the rest for chunks. With so little slack, a host that takes a few percent triples the wait.
+- **One second.** The best run missed it by 0.07 s, in its first tenth. A node is at most nine tenths busy even with a backlog, since a large stream's steps follow one another: counters gave it 25% of its time running, 40% waiting for a thread, 20% for its socket, and the rest for chunks. With so little slack, a host that takes a few percent triples the wait.
 - **Fourteen cores.** It takes 19 over a run of 16 s, and 17.5 once settled. No step but the sockets has over a seventh. The stare is 1.4 GB and the spool 0.56, so a third of the bytes come from files.
 - **A dead node.** Two nodes have 16 cores for those 17.5. Our clients and the benchmark also all move to the *next* node, which then has two thirds of the readers, and it refused 1,483 attempts while it read their filters.
+- **A crowded exposure** to 300 subscribers [takes twice as long](figures-of-release-5.md#a-crowded-exposure) as in 4.1.0, and 55 to 63 core-seconds for 35. It has not been profiled.
 - **A backlog** of crowded exposures [overfills the heap](figures-of-release-5.md#why-a-backlog-is-slower-than-in-410), and is slower than in 4.1.0.
 - **Overload** no longer tips the narrow filters: nine in ten stayed within 1.7 s in every later run without a dead node. An exposure then costs up to a fifth more than usual, where it had cost half as much again.
 
