@@ -143,4 +143,4 @@ So a lone ordinary exposure is no quicker than in the first build that ran, and 
 | release 5 | its subscriber had not caught up 40 s after either loss, and it was stopped after 200 s | not reached |
 
 Three earlier runs of release 5 ended before their first fault, since the rig could not read the new names of exposure files. We took that count out of our copy. A fifth took 56 s to start, and we stopped it.
-On the quiet machine, one run of 4.1.0 failed at its end, since we had not let the last site return. **So release 5 has no figure for a lost site, and its one run is a bad sign.** It needs a quiet machine. Scattered readers were not timed again either.
+On the quiet machine, one run of 4.1.0 failed at its end, since we had not let the last site return. **So release 5 has no figure for a lost site, and the run that fell behind is a bad sign.** A last try at 3c1f76b6 had the machine of 32 threads, but its host withheld 2,300 core-seconds, and it was stopped after 135 s. Scattered readers were not timed again either.
