@@ -280,7 +280,7 @@ These are the newest, and overtake what other entries say of the resolver, of ch
 | [Fault tests](fault-tests.md) | Every run on real machines, with its waits and findings, and each review of a changed test |
 | [Checking the promises of release 4](promises-of-release-4.md) | An independent record of 200 faults, the faults that were planted to try it, and what it does not judge |
 | [Checking the promises of release 4.1](promises-of-release-4.1.md) | Independent records with sites, Kafka and a promotion. Nothing was lost or wrong, and Kafka missed the minute |
-| [Checking the promises of release 5](promises-of-release-5.md) | Independent records against a reference written from the manual. Nothing was lost or wrong, and Kafka's groups missed the minute |
+| [Checking the promises of release 5](promises-of-release-5.md) | Independent records against a reference written from the manual. In 690 faults nothing was lost or wrong, and Kafka's consumers missed the minute |
 | [Features together](features-together.md) | Topics, catalogues, mirrors, forks and the upgrade from 4.1, tried where they meet. Two wrong answers, both mended |
 | [Checking passing errors](passing-errors-check.md) | Three faults that injected disk errors found on real processes, and what held |
 | [Checking exposure files](exposure-files-check.md) | No loss under 123 faults and an upgrade; five faults at the edges, all mended since |
