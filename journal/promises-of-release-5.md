@@ -96,7 +96,7 @@ That is 356 faults, 3,175 exposures, 39 million deliveries over HTTP, 25 million
 Of the faults, 137 hit a leader and 59 a mirror. They include 28 kills, 68 freezes and stutters, 128 cuts of links, of which 41 were one way, and 20 empty, old or flipped disks. A site was lost 9 times.
 Of 69 disks that lost power, 62 came back changed. Consumers and the watcher were killed 39 times more.
 
-The wait of 62 s ran across a power cut of all five nodes, at a load of 237, and most of it was their start. It touched 0.07% of the alerts, and the promise does not count that time. The test's rule does, and was not changed.
+The wait of 62 s ran across a power cut of all five nodes, at a load of 237. They took 34 s to start and be let in, and were well 28 s later. It touched 0.07% of the alerts, where the promise allows 1%. The test's rule allows none, and was not changed.
 
 **A first start of this record failed, and was stopped.** It began beside the full test suite, at a load of 537, and its twenty JVMs got five cores. A node took over a minute to start, and two clusters were not well 120 s after their first fault. It had four faults, and was not judged.
 The record above began again with a larger share of the cores, and with [two changes](#changes-to-the-test).
@@ -131,6 +131,7 @@ Four clusters of the first record got 95, 88, 96 and 89 of them, and those of th
 - Three alarms in trials were the checker's own. A topic that is made after a fork rightly has the new timeline throughout. `reopen` counts from when the command ends. A repeat of a lost exposure may get a 425 until it is back.
 - The last record's Java consumer had the manual's new setting, and a consumer with a `group.instance.id` was added.
 - In the last record the checker also complained of 50 answers of 401, within two seconds. The test had sent the old cluster's token to the promoted node, so they were right.
+- No second reader checked these changes.
 - One trial emptied one of three voters and rebooted another. The cluster waited for an operator, as the manual says, so the records leave out that pair.
 
 ## What was not tried
