@@ -143,4 +143,16 @@ So a lone ordinary exposure is no quicker than in the first build that ran, and 
 | release 5 | its subscriber had not caught up 40 s after either loss, and it was stopped after 200 s | not reached |
 
 Three earlier runs of release 5 ended before their first fault, since the rig could not read the new names of exposure files. We took that count out of our copy. A fifth took 56 s to start, and we stopped it.
-On the quiet machine, one run of 4.1.0 failed at its end, since we had not let the last site return. **So release 5 has no figure for a lost site, and the run that fell behind is a bad sign.** A last try at 3c1f76b6 had the machine of 32 threads, but its host withheld 2,300 core-seconds, and it was stopped after 135 s. Scattered readers were not timed again either.
+On the quiet machine, one run of 4.1.0 failed at its end, since we had not let the last site return. So those runs gave no figure for release 5. A last try at 3c1f76b6 had the machine of 32 threads, but its host withheld 2,300 core-seconds, and it was stopped after 135 s. Scattered readers were not timed again either.
+
+## The leader's site, on a quiet machine
+
+In the end the same load ran on 32 cores of its own, at 6634c9da and in turn with 4.1.0: `SMALL=5000 RATE=20 sites.py 6 fail:near:a:cut-a:back`. Only the leader's site was cut off. Every replay matched, and our copy of the rig did not count missing files.
+
+| the longest wait, s | 4.1.0 | release 5 |
+| --- | --- | --- |
+| for alerts, at the loss | 4.3, 3.5, 3.6 | 10.0, 8.0, 4.1 |
+| for an acknowledgment | 4.0, 2.9, 3.1 | 9.8, 5.5, 3.8 |
+| for alerts, at the return | 1.0, 0.9, 0.7 | 2.4, 1.5, 0.8 |
+
+The runs are not alike. In release 5's two slow ones, and in no other, the rig froze a leader about 6 s before the cut, and 43 shards were then catching up. The processors also waited 4 to 147 s for the host. **The aim of 3 s is missed,** and release 5 was slower in each pair.
