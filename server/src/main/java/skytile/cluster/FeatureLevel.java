@@ -19,6 +19,9 @@ public final class FeatureLevel {
    */
   public static final int TIMELINES = 4;
 
+  /** Release 5.1: the requests, commands and fields that a member of 5.0 must not skip. */
+  public static final int CORRECTIONS = 5;
+
   /**
    * The lowest level at which this release serves. Below it only the log and the heartbeats run, so
    * that a cluster which was stopped under any release can replay its log and rise. The leader
@@ -28,7 +31,7 @@ public final class FeatureLevel {
   public static final int OLDEST_SERVED = RECOVERY;
 
   /** That of this release. */
-  public static final int OWN = TIMELINES;
+  public static final int OWN = CORRECTIONS;
 
   private FeatureLevel() {}
 
