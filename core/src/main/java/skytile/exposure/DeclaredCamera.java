@@ -1,5 +1,6 @@
 package skytile.exposure;
 
+import java.time.Duration;
 import java.util.BitSet;
 import java.util.Optional;
 import skytile.world.BadInput;
@@ -42,6 +43,10 @@ public record DeclaredCamera(
         deadlineSeconds,
         deadlineSeconds.isPresent() ? least : count,
         oneTable);
+  }
+
+  public Optional<Duration> deadline() {
+    return deadlineSeconds.map(seconds -> Duration.ofNanos((long) (seconds * 1e9)));
   }
 
   public BitSet chipSet() {

@@ -13,6 +13,11 @@ import java.util.stream.Stream;
 public record GivenCoverage(Coverage outlines, List<Integer> rejected, List<Integer> incomplete) {
   public static final GivenCoverage NONE = new GivenCoverage(Coverage.NONE, List.of(), List.of());
 
+  /** The outlines that these tables themselves give no cause to leave out. */
+  public Coverage usable() {
+    return outlines.without(chip -> rejected.contains(chip) || incomplete.contains(chip));
+  }
+
   /** With what a later request gives, whose outlines take the place of earlier ones. */
   public GivenCoverage plus(GivenCoverage later, List<Integer> incompleteNow) {
     List<Coverage.Chip> given = later.outlines.chips();

@@ -116,6 +116,27 @@ final class ChipTables {
       spooled.chipTables = Optional.of((BitSet) spooled.present.clone());
     }
     tablesOf(spooled).forEach(ChipTables::checkIsOfItsManifestsChips);
+    spooled.manifests.forEach(it -> spooled.withoutTables.or(withoutTables(spooled, it)));
+    spooled.missingChips.forEach(spooled.withoutTables::clear);
+  }
+
+  /** A table that is not one chip's stands for all of its manifest's. */
+  private BitSet withoutTables(SpooledExposure spooled, ExposureManifest manifest) {
+    BitSet bare = Chips.setOf(manifest.chips());
+    for (int table : spooled.tables) {
+      Source source = reading.sources.get(table);
+      if (source.manifest().filter(it -> it.file().equals(manifest.file())).isPresent()) {
+        BitSet own = chipsOf(spooled, table);
+        boolean isOneChips =
+            own.cardinality() == 1
+                && own.intersects(Chips.setOf(manifest.chips()))
+                && (source.isOfOneChip()
+                    || !source.statesChips()
+                    || FileNames.namedChip(source.file()).equals(own.stream().findFirst()));
+        bare.andNot(isOneChips ? own : Chips.all());
+      }
+    }
+    return bare;
   }
 
   private static void checkIsOfItsManifestsChips(Source table) {

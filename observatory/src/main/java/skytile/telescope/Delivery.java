@@ -172,6 +172,7 @@ record Delivery(Staged staged, Numbering plan, UnitsHistory units) implements Cl
           "%s %s, and nothing says that this is all of it. Write a manifest with 'skytile seal', or add --whole"
               .formatted(group.stamp, group.doubt.get()));
     }
+    group.checkHasTables();
     SurveyCamera camera = to.camera;
     BadInput.require(
         !group.comesByChip() || camera.isDeclared(),

@@ -18,8 +18,18 @@ import skytile.world.BadInput;
 final class ManifestGroups {
   /** The manifests are sound, and none of them says when the exposure was taken. */
   static final class NoRows extends BadInput {
-    NoRows(String message) {
+    private final boolean hasATable;
+
+    NoRows(String message, boolean hasATable) {
       super(message);
+      this.hasATable = hasATable;
+    }
+
+    /** Whether this manifest, read alone, has a table or says that its chips will not come. */
+    boolean mayBeQuiet(ExposureManifest manifest) {
+      return hasATable
+          || manifest.missing().containsAll(manifest.chips())
+          || manifest.hashes().keySet().stream().anyMatch(FileNames::isMissingChip);
     }
   }
 
@@ -50,7 +60,8 @@ final class ManifestGroups {
         BadInput.require(unread.manifest().id() != first.id(), unread.reason());
       }
       throw new NoRows(
-          first.file() + " lists no table of detections; if there are none, list one with no rows");
+          first.file() + " lists no table of detections; if there are none, list one with no rows",
+          false);
     }
     SpooledExposure begun = reading.groups.get(first.id());
     if (begun != null) {
@@ -65,7 +76,8 @@ final class ManifestGroups {
     throw new NoRows(
         first.file()
             + " lists no valid row to say when its exposure was taken; add the lines 'mjd' and"
-            + " 'band'");
+            + " 'band'",
+        true);
   }
 
   private static void checkAgree(SpooledExposure spooled, FileReading reading) {

@@ -9,6 +9,7 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -79,11 +80,13 @@ final class ManifestText {
   }
 
   private static byte[] bytesOf(Path file) throws IOException {
-    if (!Files.isRegularFile(file)) {
-      return new byte[0];
-    }
-    try (InputStream in = Files.newInputStream(file)) {
-      return in.readNBytes(MAX_BYTES + 1);
+    try {
+      if (!Files.readAttributes(file, BasicFileAttributes.class).isRegularFile()) {
+        return new byte[0];
+      }
+      try (InputStream in = Files.newInputStream(file)) {
+        return in.readNBytes(MAX_BYTES + 1);
+      }
     } catch (NoSuchFileException _) {
       return new byte[0];
     }

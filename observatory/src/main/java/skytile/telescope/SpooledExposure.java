@@ -7,6 +7,7 @@ import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeSet;
 import skytile.exposure.Assembly;
+import skytile.exposure.Chips;
 import skytile.exposure.Column;
 import skytile.exposure.Exposure;
 import skytile.exposure.Ids;
@@ -77,6 +78,9 @@ final class SpooledExposure {
 
   /** The chips that have rows, or a table or a manifest of their own. */
   final BitSet present = new BitSet();
+
+  /** Those of them that have nothing but a manifest's word, which release 5.0 took for quiet. */
+  final BitSet withoutTables = new BitSet();
 
   /** Of its first table. */
   final EarlierReadings earlier;
@@ -154,6 +158,17 @@ final class SpooledExposure {
     lacking.andNot(present);
     missingChips.forEach(lacking::clear);
     return lacking;
+  }
+
+  void checkHasTables() {
+    for (ExposureManifest manifest : manifests) {
+      List<Integer> bare = manifest.chips().stream().filter(withoutTables::get).toList();
+      if (!bare.isEmpty()) {
+        throw new BadInput(
+            "%s lists no table of chip %s; list a table with no rows for a quiet chip, or add the line 'missing %2$s'"
+                .formatted(manifest.file(), Chips.format(bare)));
+      }
+    }
   }
 
   void checkCoverageFits() {

@@ -4,12 +4,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import skytile.client.Client;
@@ -27,8 +27,7 @@ import skytile.world.Unavailable;
  *
  * <p>An exposure that has all its chips goes whole. Until then, those that have come are in one
  * open request, which is replaced as more come. The cluster holds that, and alone decides when its
- * deadline has passed. While a chip's files are still being copied or read, the cluster is told so,
- * which holds the deadline off.
+ * deadline has passed, for which it needs the watcher's word ({@link Attendance}).
  */
 final class WatchedExposures {
   private static final Duration PATIENCE = Duration.ofSeconds(30);
@@ -36,22 +35,34 @@ final class WatchedExposures {
   /** Longer than any deadline, which would start again with the next request. */
   private static final Duration PATIENCE_FOR_CHIPS = Duration.ofDays(2);
 
-  /** Some chips of an exposure, which wait at the cluster for the others. */
+  /**
+   * Some chips of an exposure, which wait at the cluster for the others.
+   *
+   * @param look at the exposure's files, from which they were read
+   */
   private record OpenChips(
-      Delivery delivery, Step step, Upload upload, Sender sender, FutureTask<Outcome> outcome) {}
-
-  /** An exposure that has a chip whose files are still being copied or read. */
-  private record Transit(long id, Client client, Thread thread) {}
+      Delivery delivery,
+      Step step,
+      Upload upload,
+      Sender sender,
+      FutureTask<Outcome> outcome,
+      Object look,
+      Destination to) {}
 
   private final IngestSettings settings;
+  private final Attendance attendance;
   private final WatcherReport report;
   private final IngestOutput output;
   private final Set<String> saidLeftOut = new HashSet<>();
   private Optional<OpenChips> open = Optional.empty();
-  private Optional<Transit> transit = Optional.empty();
 
-  WatchedExposures(IngestSettings settings, WatcherReport report, IngestOutput output) {
+  /** By exposure, the look at which it had no chip that could be sent. */
+  private final Map<Long, Object> withNothingSound = new HashMap<>();
+
+  WatchedExposures(
+      IngestSettings settings, Attendance attendance, WatcherReport report, IngestOutput output) {
     this.settings = settings;
+    this.attendance = attendance;
     this.report = report;
     this.output = output;
   }
@@ -59,44 +70,49 @@ final class WatchedExposures {
   /**
    * Returns whether the exposure is saved. If not, some of its chips may now wait at the cluster.
    *
-   * @param areNew false if the same were tried before, since a fault that is met again and again
-   *     must not hold a deadline off
+   * @param look changes with any of these manifests or their files
    */
-  boolean send(List<ExposureManifest> manifests, boolean areNew, Destination to)
+  boolean send(List<ExposureManifest> manifests, Object look, Destination to)
       throws IOException, InterruptedException {
     long id = manifests.getFirst().id();
-    boolean comesByChip =
-        id > to.lastSaved() && manifests.stream().anyMatch(it -> !it.chips().isEmpty());
-    if (comesByChip && areNew) {
-      holdTheDeadlineOff(id, to);
+    if (id > to.lastSaved() && comesByChip(manifests) && !hasNoMore(id, look)) {
+      attendance.expect(Optional.of(id));
     }
-    boolean isBeingCopied = false;
+    withNothingSound.remove(id);
     try {
-      return sendWhatIsSound(id, manifests, to);
-    } catch (FileHashes.Mismatch notCopiedYet) {
-      isBeingCopied = comesByChip;
-      throw notCopiedYet;
+      return sendWhatIsSound(id, manifests, look, to);
     } finally {
-      if (isBeingCopied) {
-        holdTheDeadlineOff(id, to);
-      } else if (isInTransit(id)) {
-        endTransit();
+      if (hasNoMore(id, look)) {
+        attendance.expect(Optional.empty());
+      }
+      if (openOf(id).filter(it -> !manifests.containsAll(it.step.group().manifests)).isPresent()) {
+        closeChips();
       }
     }
   }
 
-  private boolean sendWhatIsSound(long id, List<ExposureManifest> manifests, Destination to)
+  private static boolean comesByChip(List<ExposureManifest> manifests) {
+    return manifests.stream().anyMatch(it -> !it.chips().isEmpty());
+  }
+
+  /** Whether all that is sound of an exposure's files, as they were at this look, is offered. */
+  boolean hasNoMore(long id, Object look) {
+    return chipsThatWait(id, look).isPresent() || look.equals(withNothingSound.get(id));
+  }
+
+  private boolean sendWhatIsSound(
+      long id, List<ExposureManifest> manifests, Object look, Destination to)
       throws IOException, InterruptedException {
     // What was saved once may have remarks that an earlier release let in.
     boolean isNew = id > to.lastSaved() && !to.receipts().has(id);
     IngestSettings own = isNew ? settings : settings.ignoringRemarks();
     IngestSettings rules = own.with(to.columns().units().applyTo(own.mapping()));
-    try (Delivery delivery = read(manifests, isNew, rules, to)) {
+    try (Delivery delivery = read(manifests, look, isNew, rules, to)) {
       Step step = delivery.plan().all().getFirst();
       Sender sender = new Sender(to, PATIENCE, false, settings, output);
       if (step.group().isAPart) {
         if (id > to.lastSaved()) {
-          hold(delivery, sender, to);
+          hold(delivery, sender, look, to);
         } else {
           delivery.reportLeftOut(output);
         }
@@ -116,75 +132,47 @@ final class WatchedExposures {
     }
   }
 
-  private void holdTheDeadlineOff(long id, Destination to) {
-    Client client = to.client().orElseThrow();
-    if (transit.filter(it -> it.id == id && it.client.equals(client)).isEmpty()) {
-      endTransit();
-      Callable<Void> keep =
-          () -> {
-            client.keepComing(id);
-            return null;
-          };
-      Thread thread = Thread.ofVirtual().name("chips-in-transit").start(new FutureTask<>(keep));
-      transit = Optional.of(new Transit(id, client, thread));
-    }
-  }
-
-  private boolean isInTransit(long id) {
-    return transit.filter(it -> it.id == id).isPresent();
-  }
-
-  private void endTransit() {
-    transit.ifPresent(it -> it.thread.interrupt());
-    transit = Optional.empty();
-  }
-
-  /** A chip that has a fault is left out as if its writer had failed. */
   private Delivery read(
-      List<ExposureManifest> manifests, boolean isNew, IngestSettings rules, Destination to)
+      List<ExposureManifest> manifests,
+      Object look,
+      boolean isNew,
+      IngestSettings rules,
+      Destination to)
       throws IOException, InterruptedException {
-    Stager stager = new Stager(Parcel.of(List.of(), manifests), rules);
-    Staged staged;
+    List<ExposureManifest> sound = manifests;
     try {
-      staged = stager.guess(to.columns().all());
-    } catch (BadInput fault) {
-      if (manifests.stream().allMatch(manifest -> manifest.chips().isEmpty())) {
-        throw fault;
-      }
-      List<ExposureManifest> sound = new ArrayList<>();
-      for (ExposureManifest manifest : manifests) {
-        if (isSound(manifest, isNew, rules)) {
-          sound.add(manifest);
+      Stager stager = new Stager(Parcel.of(List.of(), manifests), rules);
+      Staged staged;
+      try {
+        staged = withTables(stager.guess(to.columns().all()), isNew);
+      } catch (BadInput fault) {
+        sound =
+            new SoundChips(isNew, rules, (manifest, why) -> report.leavesOut(manifest.file(), why))
+                .among(manifests);
+        if (sound.isEmpty() || sound.equals(manifests)) {
+          throw fault;
         }
+        stager = new Stager(Parcel.of(List.of(), sound), rules);
+        staged = stager.guess(to.columns().all());
       }
-      if (sound.isEmpty() || sound.equals(manifests)) {
-        throw fault;
+      return Delivery.of(staged, stager, to);
+    } catch (BadInput fault) {
+      if (sound.isEmpty() || (fault instanceof ManifestGroups.NoRows && !comesByChip(sound))) {
+        withNothingSound.put(manifests.getFirst().id(), look);
       }
-      stager = new Stager(Parcel.of(List.of(), sound), rules);
-      staged = stager.guess(to.columns().all());
+      throw fault;
     }
-    return Delivery.of(staged, stager, to);
   }
 
-  /** Any other manifest may be the whole exposure's or its coverage's, which must be waited for. */
-  private boolean isSound(ExposureManifest manifest, boolean isNew, IngestSettings rules)
-      throws IOException {
+  private static Staged withTables(Staged staged, boolean isNew) throws IOException {
     try {
-      if (!manifest.chips().isEmpty()) {
-        Staged.read(Parcel.of(List.of(), List.of(manifest)), rules).close();
-      }
-      return true;
-    } catch (ManifestGroups.NoRows quiet) {
-      return true;
-    } catch (FileHashes.Mismatch notCopiedYet) {
       if (isNew) {
-        // Its writer has finished, so it is in transit, and no deadline may begin without it.
-        throw notCopiedYet;
+        staged.groups().forEach(SpooledExposure::checkHasTables);
       }
-      return false;
+      return staged;
     } catch (BadInput fault) {
-      report.leavesOut(manifest.file(), String.valueOf(fault.getMessage()));
-      return false;
+      staged.close();
+      throw fault;
     }
   }
 
@@ -204,34 +192,58 @@ final class WatchedExposures {
     return false;
   }
 
-  private void hold(Delivery delivery, Sender sender, Destination to) {
+  /** Chips whose {@code previous} gives this exposure up keep their place. */
+  private void hold(Delivery delivery, Sender sender, Object look, Destination to)
+      throws InterruptedException {
     Step step = delivery.plan().fresh().getFirst();
-    Upload upload = sender.uploadOf(delivery.staged(), step);
-    FutureTask<Outcome> outcome =
-        new FutureTask<>(() -> to.client().orElseThrow().save(upload, PATIENCE_FOR_CHIPS));
+    if (open.filter(it -> it.step.id() > step.id() && it.step.previous() == to.lastSaved())
+        .isPresent()) {
+      return;
+    }
+    Client client = to.client().orElseThrow();
+    Upload upload = attendance.offer(sender.uploadOf(delivery.staged(), step), client);
+    FutureTask<Outcome> outcome = new FutureTask<>(() -> client.save(upload, PATIENCE_FOR_CHIPS));
     Thread.ofVirtual().name("chips").start(outcome);
-    closeChips();
-    open = Optional.of(new OpenChips(delivery, step, upload, sender, outcome));
+    open.ifPresent(before -> before.outcome.cancel(true));
+    open = Optional.of(new OpenChips(delivery, step, upload, sender, outcome, look, to));
   }
 
-  private void closeChips() {
+  /** The cluster forgets them too. */
+  void closeChips() {
     open.ifPresent(chips -> chips.outcome.cancel(true));
     open = Optional.empty();
+    attendance.withdraw();
   }
 
   /** Takes back chips whose exposure is not among these, since its manifests are deleted. */
   void keepOnly(Set<Long> ids, long lastSaved) {
-    if (transit.filter(it -> it.id <= lastSaved || !ids.contains(it.id)).isPresent()) {
-      endTransit();
+    if (attendance.expected().filter(id -> id <= lastSaved || !ids.contains(id)).isPresent()) {
+      attendance.expect(Optional.empty());
     }
+    withNothingSound.keySet().removeIf(id -> id <= lastSaved || !ids.contains(id));
     if (open.filter(chips -> !ids.contains(chips.step.id())).isPresent()) {
       closeChips();
     }
   }
 
-  /** The chips of this exposure that wait at the cluster, unless they wait for a copy here. */
-  Optional<String> chipsThatWait(long id) {
-    return open.filter(chips -> chips.step.id() == id && !isInTransit(id))
+  /** Takes back chips that were read under other units, columns or another camera than today's. */
+  void keepOnlyCurrent(Client client) throws InterruptedException {
+    Optional<Destination> to = open.filter(it -> !it.outcome.isDone()).map(OpenChips::to);
+    if (to.isPresent()
+        && !(to.get().columns().equals(SurveyColumns.of(client))
+            && to.get().camera().equals(SurveyCamera.of(client)))) {
+      closeChips();
+    }
+  }
+
+  private Optional<OpenChips> openOf(long id) {
+    return open.filter(chips -> chips.step.id() == id);
+  }
+
+  /** The chips of this exposure that wait at the cluster, if they were read at this look. */
+  Optional<String> chipsThatWait(long id, Object look) {
+    return openOf(id)
+        .filter(chips -> chips.look.equals(look))
         .flatMap(chips -> chips.upload.chips());
   }
 

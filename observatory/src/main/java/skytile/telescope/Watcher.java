@@ -26,7 +26,7 @@ import skytile.world.Unavailable;
  * order of their {@code previous}. It keeps no queue of its own. What is next is whatever follows
  * the cluster's last exposure, so a restart and a restore need no other path.
  */
-public final class Watcher {
+public final class Watcher implements AutoCloseable {
   private static final Duration POLL = Duration.ofMillis(200);
 
   /** How often the cluster, or an exposure that could not go, is tried while nothing changes. */
@@ -42,6 +42,7 @@ public final class Watcher {
   private final IngestOutput output;
   private final ManifestIndex index;
   private final WatcherReport report;
+  private final Attendance attendance;
   private final WatchedExposures exposures;
   private final Map<Long, Failure> failures = new HashMap<>();
 
@@ -57,8 +58,14 @@ public final class Watcher {
   private final Map<Long, Path> rivals = new HashMap<>();
 
   private Optional<Receipts> receipts = Optional.empty();
+  private Set<Long> skipped = Set.of();
+
+  /** The roll calls since which it has looked at the whole folder. */
+  private List<Attendance.Call> lookedFor = List.of();
+
   private long lastSaved;
   private long askedNanos;
+  private long reviewedNanos;
 
   /**
    * Makes a watcher.
@@ -80,7 +87,9 @@ public final class Watcher {
     this.output = output;
     index = new ManifestIndex(folder, nanoTime);
     report = new WatcherReport(folder, nanoTime, output);
-    exposures = new WatchedExposures(settings, report, output);
+    attendance = new Attendance(folder);
+    exposures = new WatchedExposures(settings, attendance, report, output);
+    reviewedNanos = nanoTime.getAsLong();
     new LogFile(log).append("");
   }
 
@@ -107,7 +116,15 @@ public final class Watcher {
   }
 
   void poll() throws IOException, InterruptedException {
-    index.look();
+    attendance.through(connection.get());
+    List<Attendance.Call> calls = attendance.calls();
+    if (lookedFor.containsAll(calls)) {
+      index.look();
+    } else {
+      index.lookAtAll();
+      lookedFor = calls;
+      reviewedNanos = nanoTime.getAsLong() - RETRY.toNanos();
+    }
     report.isWaiting(index.byId.higherKey(lastSaved) != null);
     Optional<Long> answered = exposures.answered();
     if (answered.isPresent()) {
@@ -116,6 +133,9 @@ public final class Watcher {
     exposures.keepOnly(index.byId.keySet(), lastSaved);
     if (receipts.isEmpty() || nanoTime.getAsLong() - askedNanos >= RETRY.toNanos()) {
       askTheCluster();
+    }
+    if (nanoTime.getAsLong() - reviewedNanos >= RETRY.toNanos()) {
+      reviewDeclarations();
     }
     for (long id : index.changed) {
       report.forgetRefusal(id);
@@ -133,6 +153,7 @@ public final class Watcher {
     while (sendNext()) {
       report.saved();
     }
+    answer(calls);
     long endNanos = System.nanoTime() + POLL.toNanos();
     for (Long id = unlogged.floor(lastSaved);
         id != null && System.nanoTime() - endNanos < 0;
@@ -145,6 +166,34 @@ public final class Watcher {
     } else if (oldest != null) {
       unlogged.add(oldest.getKey());
     }
+  }
+
+  /** What waits here may have been skipped, or be read otherwise by now. */
+  private void reviewDeclarations() throws InterruptedException {
+    exposures.keepOnlyCurrent(connection.get());
+    skipped = index.byId.higherKey(lastSaved) == null ? Set.of() : SurveySkips.of(connection.get());
+    reviewedNanos = nanoTime.getAsLong();
+  }
+
+  /** Lets those deadlines pass for which nothing sound can be left in the folder. */
+  private void answer(List<Attendance.Call> calls) throws IOException {
+    List<Attendance.Call> answers = new ArrayList<>();
+    for (Attendance.Call call : index.unreadable.isEmpty() ? calls : List.<Attendance.Call>of()) {
+      long id = call.exposureId();
+      List<ExposureManifest> manifests = read(id);
+      if (manifests.size() == manifestsOf(id).size()
+          && (manifests.isEmpty() || exposures.hasNoMore(id, lookForSending(manifests)))) {
+        answers.add(call);
+      }
+    }
+    attendance.answer(answers);
+    attendance.requireLetIn();
+  }
+
+  @Override
+  public void close() {
+    exposures.closeChips();
+    attendance.close();
   }
 
   private void takeAnswer(long id) throws IOException, InterruptedException {
@@ -190,6 +239,9 @@ public final class Watcher {
   /** Returns whether an exposure was saved. */
   private boolean sendNext() throws IOException, InterruptedException {
     Long head = index.byId.higherKey(lastSaved);
+    while (head != null && skipped.contains(head)) {
+      head = index.byId.higherKey(head);
+    }
     if (head == null) {
       report.isWaiting(false);
       return false;
@@ -198,7 +250,8 @@ public final class Watcher {
     }
     // A later manifest whose 'previous' gives up those before it need not wait for them.
     for (long id : index.byId.tailMap(head, false).keySet()) {
-      if (manifestsOf(id).stream().anyMatch(it -> it.previous() == lastSaved)) {
+      if (!skipped.contains(id)
+          && manifestsOf(id).stream().anyMatch(it -> it.previous() == lastSaved)) {
         return send(id);
       }
     }
@@ -211,11 +264,11 @@ public final class Watcher {
       return false;
     }
     Path file = manifests.getFirst().file();
-    List<Object> look = List.of(lastSaved, lookAt(manifests));
+    List<Object> look = lookForSending(manifests);
     Failure last = failures.get(id);
     boolean isUnchanged = last != null && last.look.equals(look);
-    Optional<String> waiting = exposures.chipsThatWait(id);
-    if (isUnchanged && waiting.isPresent()) {
+    Optional<String> waiting = exposures.chipsThatWait(id, look);
+    if (waiting.isPresent()) {
       report.waitsAt(
           file, "chip " + waiting.get() + " is sent, and the cluster waits for the rest");
       return false;
@@ -236,7 +289,7 @@ public final class Watcher {
       if (previous > lastSaved && !isUnchanged) {
         return false;
       }
-      boolean isSaved = deliver(manifests, !isUnchanged);
+      boolean isSaved = deliver(manifests, look);
       lastSaved = isSaved ? Math.max(lastSaved, id) : lastSaved;
       return isSaved;
     } catch (Sender.OutOfTurn _) {
@@ -295,7 +348,7 @@ public final class Watcher {
     List<Object> look = lookAt(manifests);
     try {
       if (!manifests.isEmpty()) {
-        deliver(manifests, false);
+        deliver(manifests, look);
       }
     } catch (FileHashes.Mismatch | ManifestGroups.NoRows _) {
       uncompared.put(id, look);
@@ -321,6 +374,10 @@ public final class Watcher {
     return manifests;
   }
 
+  private List<Object> lookForSending(List<ExposureManifest> manifests) throws IOException {
+    return List.of(lastSaved, lookAt(manifests));
+  }
+
   private static List<Object> lookAt(List<ExposureManifest> manifests) throws IOException {
     List<Object> look = new ArrayList<>();
     for (ExposureManifest manifest : manifests) {
@@ -332,14 +389,14 @@ public final class Watcher {
     return look;
   }
 
-  private boolean deliver(List<ExposureManifest> manifests, boolean areNew)
+  private boolean deliver(List<ExposureManifest> manifests, Object look)
       throws IOException, InterruptedException {
     Client client = connection.get();
     SurveyColumns columns = SurveyColumns.of(client);
     askTheCluster();
     boolean isSaved =
         exposures.send(
-            manifests, areNew, Delivery.Destination.of(client, lastSaved, columns, receipts()));
+            manifests, look, Delivery.Destination.of(client, lastSaved, columns, receipts()));
     if (isSaved) {
       unlogged.remove(manifests.getFirst().id());
     }

@@ -120,7 +120,12 @@ final class WatcherReport {
     passedOver
         .keySet()
         .removeIf(it -> !index.unsound.containsKey(it) && !index.unreadable.containsKey(it));
-    index.unreadable.forEach((path, reason) -> note(passedOver, path, "cannot read " + reason));
+    index.unreadable.forEach(
+        (path, reason) ->
+            note(
+                passedOver,
+                path,
+                "cannot read " + reason + "; it may hide chips, so no deadline passes"));
     index.unsound.forEach(
         (path, file) -> {
           // A chip's own seal lay in its entry's folder.

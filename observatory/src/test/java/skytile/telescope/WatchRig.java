@@ -80,6 +80,9 @@ final class WatchRig implements AutoCloseable {
   }
 
   void restart() throws IOException {
+    if (watcher != null) {
+      watcher.close();
+    }
     watcher =
         new Watcher(
             inbox,
@@ -181,7 +184,10 @@ final class WatchRig implements AutoCloseable {
       reply(exchange, 200, Map.of("exposures", tail.map(WatchRig::entry).toList()));
     } else if (path.equals("/v1/columns")) {
       reply(exchange, 200, Map.of("columns", List.of()));
-    } else if (exchange.getRequestMethod().equals("GET")) {
+    } else if (path.equals("/v1/skips")) {
+      var skips = Stream.of(skipped).filter(id -> id > 0).map(id -> Map.of("exposureId", id));
+      reply(exchange, 200, Map.of("skips", skips.toList()));
+    } else if (!exchange.getRequestMethod().equals("PUT")) {
       reply(exchange, 404, Map.of("error", "no route"));
     } else if (refusal != 0) {
       reply(exchange, refusal, Map.of("error", "not taken"));
@@ -272,6 +278,9 @@ final class WatchRig implements AutoCloseable {
 
   @Override
   public void close() {
+    if (watcher != null) {
+      watcher.close();
+    }
     connection.close();
     node.close();
   }

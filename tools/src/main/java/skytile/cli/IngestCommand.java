@@ -127,8 +127,9 @@ final class IngestCommand extends Subcommand implements Callable<Integer> {
         "--gaps and --whole have no effect with --watch, since each manifest says what is whole,"
             + " and in its line 'previous' what it follows");
     Path log = sentLog.given().orElse(folder.resolve(".skytile-sent"));
-    try (Connection connection = new Connection(cluster::client)) {
-      Watcher watcher = new Watcher(folder, log, settings, System::nanoTime, connection, output);
+    try (Connection connection = new Connection(cluster::client);
+        Watcher watcher =
+            new Watcher(folder, log, settings, System::nanoTime, connection, output)) {
       if (metrics != null) {
         WatcherMetrics.serve(metrics, watcher);
       }

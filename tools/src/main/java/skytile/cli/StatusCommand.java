@@ -71,11 +71,14 @@ final class StatusCommand extends Subcommand implements Callable<Integer> {
     for (JsonNode one : status.path("waiting")) {
       String chips = one.path("chips").asText();
       out.printf(
-          "waiting    exposure %s, for %s%n",
+          "waiting    exposure %s, for %s%s%n",
           one.path("exposureId"),
           one.hasNonNull("previous")
               ? "exposure " + one.path("previous")
-              : chips.isEmpty() ? "its coverage" : "chips " + chips);
+              : chips.isEmpty() ? "its coverage" : "chips " + chips,
+          one.hasNonNull("deadlineHeld")
+              ? "; its deadline waits, since " + one.path("deadlineHeld").asText()
+              : "");
     }
     JsonNode tiles = status.path("tiles");
     out.printf(

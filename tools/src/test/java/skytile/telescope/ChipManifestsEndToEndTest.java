@@ -54,6 +54,7 @@ class ChipManifestsEndToEndTest {
 
   @AfterEach
   void stop() throws Exception {
+    watcher.close();
     connection.close();
     client.close();
     cluster.close();
@@ -61,6 +62,7 @@ class ChipManifestsEndToEndTest {
 
   private void restartWatcher() throws Exception {
     if (connection != null) {
+      watcher.close();
       connection.close();
     }
     connection = new Connection(cluster::client);

@@ -66,9 +66,15 @@ public record ClusterStatus(
    * @param coverage whether that has yet to come
    * @param seconds for how long its senders have been told that it is early, or how long no chip
    *     has come
+   * @param deadlineHeld why the camera's deadline does not save it
    */
   public record WaitingExposure(
-      long exposureId, Optional<Long> previous, String chips, boolean coverage, double seconds) {
+      long exposureId,
+      Optional<Long> previous,
+      String chips,
+      boolean coverage,
+      double seconds,
+      Optional<String> deadlineHeld) {
     String describe() {
       String start = "Exposure %s has waited %s s for ".formatted(exposureId, (long) seconds);
       if (previous.isPresent()) {
@@ -79,7 +85,8 @@ public record ClusterStatus(
       return start
           + (chips.isEmpty()
               ? "its coverage."
-              : "chips " + chips + (coverage ? " and its coverage." : "."));
+              : "chips " + chips + (coverage ? " and its coverage." : "."))
+          + deadlineHeld.map(why -> " Its deadline waits, since " + why + ".").orElse("");
     }
   }
 

@@ -28,10 +28,7 @@ public record ChipDigest(List<ChipHash> chips, Coverage coverage) {
     return of(ChipRows.of(saved, present), saved.coverage());
   }
 
-  /**
-   * How that exposure differs. A chip that lost a row has lost its outline too, so an exposure with
-   * coverage need not have every outline that was sent.
-   */
+  /** How that exposure differs. Only a chip that it was saved without may lack its outline. */
   Optional<String> differenceFrom(ChipDigest saved) {
     Map<Integer, ContentHash> hashes = new HashMap<>();
     saved.chips.forEach(it -> hashes.put(it.chip(), it.hash()));
@@ -50,9 +47,13 @@ public record ChipDigest(List<ChipHash> chips, Coverage coverage) {
     }
     Map<Integer, Coverage.Chip> outlines = new HashMap<>();
     saved.coverage.chips().forEach(it -> outlines.put(it.chip(), it));
-    return coverage.chips().stream()
-        .filter(own -> !outlines.getOrDefault(own.chip(), own).equals(own))
-        .findFirst()
-        .map(own -> "with other coverage for chip " + own.chip());
+    for (Coverage.Chip own : coverage.chips()) {
+      Coverage.Chip theirs = outlines.get(own.chip());
+      if (theirs == null ? hashes.containsKey(own.chip()) : !theirs.equals(own)) {
+        return Optional.of(
+            (theirs == null ? "without" : "with other") + " coverage for chip " + own.chip());
+      }
+    }
+    return Optional.empty();
   }
 }

@@ -7,6 +7,8 @@ import skytile.exposure.ChipRows;
 import skytile.exposure.GivenCoverage;
 import skytile.exposure.Heading;
 import skytile.save.ledger.Admission;
+import skytile.save.ledger.LoggedDeclaration;
+import skytile.save.ledger.SurveyDeclarations;
 import skytile.save.ledger.Terms;
 
 /**
@@ -18,9 +20,38 @@ public final class ChipRequests {
    * What a sender says of its chips' exposure.
    *
    * @param chips those that its request names, or none if that is for the whole coverage
+   * @param offer if the sender is a watcher
+   * @param units the {@linkplain #unitsIn statement} under which the chips are read
    */
   public record ChipHeading(
-      Heading heading, long previous, boolean jump, Terms terms, List<Integer> chips) {}
+      Heading heading,
+      long previous,
+      boolean jump,
+      Terms terms,
+      List<Integer> chips,
+      Optional<ChipOffer> offer,
+      Optional<String> units) {}
+
+  /** All that one run of a watcher has of an exposure. A higher number takes its place. */
+  public record ChipOffer(long watcher, long number) {}
+
+  /**
+   * A watcher's word that it is there.
+   *
+   * @param latest its offers with lower numbers are void
+   * @param exposureId of which it offers chips under that number, if it offers any
+   * @param folder with its machine, which outlasts a restart
+   * @param answers the roll calls after which it has looked, and found no more than it offers
+   */
+  public record Attend(
+      ChipOffer latest, Optional<Long> exposureId, String folder, List<Long> answers)
+      implements Request<RollCalls> {}
+
+  /** The deadlines whose time is up. */
+  public record RollCalls(List<RollCall> calls) {}
+
+  /** Whoever has more of this exposure is to send it now. */
+  public record RollCall(long exposureId, long number) {}
 
   /**
    * The body of one request.
@@ -40,7 +71,7 @@ public final class ChipRequests {
   public record HandInChips(ChipHeading sent, ChipBody body)
       implements Request.Saving<ChipOutcome> {}
 
-  /** Answers within a few seconds, if only with {@link Pending}. */
+  /** Answers within a second, if only with {@link Pending}. */
   public record AwaitChips(ChipHeading sent, long ticket, ChipDigest digest)
       implements Request.Saving<ChipOutcome> {}
 
@@ -68,6 +99,11 @@ public final class ChipRequests {
 
   /** The leader does not have them, or no longer. They may or may not be saved. */
   public record SendAgain(String reason) implements ChipOutcome {}
+
+  /** The survey's statement of its units, only for telling it from another. */
+  public static String unitsIn(SurveyDeclarations all) {
+    return all.find("units", "").flatMap(LoggedDeclaration::document).orElse("");
+  }
 
   private ChipRequests() {}
 }

@@ -20,6 +20,7 @@ import skytile.exposure.UploadReceipt;
 import skytile.save.access.ClusterLedger;
 import skytile.save.access.ClusterStatus.WaitingExposure;
 import skytile.save.chips.ChipRequests.AnnounceChips;
+import skytile.save.chips.ChipRequests.Attend;
 import skytile.save.chips.ChipRequests.AwaitChips;
 import skytile.save.chips.ChipRequests.ChipHeading;
 import skytile.save.chips.ChipRequests.ChipOutcome;
@@ -79,7 +80,14 @@ public final class ChipService {
             cluster,
             () -> cameraIn.apply(stateMachine.ledger().declarations()),
             leastMemoryMib,
-            turnaways);
+            turnaways,
+            savedChips);
+    peers.handleOnLoop(
+        Attend.class,
+        word ->
+            stateMachine.leads()
+                ? completedFuture(gatherings.attend(word))
+                : LedgerStateMachine.notLeading());
     peers.handleOnLoop(AnnounceChips.class, ask -> announce(ask.sent()));
     peers.handleOnLoop(HandInChips.class, ask -> noting(ask.sent(), handIn(ask)));
     peers.handleOnLoop(AwaitChips.class, ask -> noting(ask.sent(), await(ask)));
@@ -153,7 +161,7 @@ public final class ChipService {
       return LedgerStateMachine.notLeading();
     }
     return gatherings
-        .await(ask.ticket())
+        .await(ask.ticket(), ask.sent())
         .thenCompose(
             ending -> {
               if (ending.isEmpty()) {

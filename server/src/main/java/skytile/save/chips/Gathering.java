@@ -5,9 +5,8 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.TreeMap;
+import java.util.function.Predicate;
 import skytile.cluster.Timeouts;
 import skytile.exposure.Assembly;
 import skytile.exposure.CheckedExposure;
@@ -21,6 +20,7 @@ import skytile.exposure.Heading;
 import skytile.exposure.UploadReceipt;
 import skytile.save.chips.ChipRequests.ChipBody;
 import skytile.save.chips.ChipRequests.ChipHeading;
+import skytile.save.chips.ChipRequests.ChipOffer;
 import skytile.save.ledger.Terms;
 
 /**
@@ -28,9 +28,9 @@ import skytile.save.ledger.Terms;
  * clock and starts nothing.
  *
  * <p>It is due once every chip of the camera has come or is said to be missing. Short of that it is
- * due only with enough chips, after a deadline in which none has come or was expected. If its
- * content is known from a receipt, no deadline applies: chips that have stopped coming are tried
- * against that content, and otherwise wait.
+ * due only with enough chips, once its {@link Deadline} has passed. If its content is known from a
+ * receipt, no deadline applies: chips that have stopped coming are tried against that content, and
+ * otherwise wait.
  */
 final class Gathering {
   /** A chip is expected this long after the last word of it. */
@@ -68,25 +68,20 @@ final class Gathering {
   }
 
   private final Heading first;
-  private final NavigableMap<Integer, ChipRows> chips = new TreeMap<>();
+  private final Piles piles = new Piles();
   private final Map<Integer, Long> expectedUntilNanos = new HashMap<>();
-
-  /** The chips that may have lost a detection, by the chip whose table raised the doubt. */
-  private final Map<Integer, BitSet> doubtsOfChip = new HashMap<>();
-
-  private final BitSet willNotCome = new BitSet();
-  private final BitSet covered = new BitSet();
-  private GivenCoverage coverage = GivenCoverage.NONE;
+  private final Map<Integer, Long> cameNanos = new HashMap<>();
   private Terms terms;
   private boolean jump;
-  private boolean partialCoverage;
   private boolean hasNews;
   private long lastNewsNanos;
+  private long retryNanos;
 
   Gathering(ChipHeading sent, long nowNanos) {
     first = sent.heading();
     terms = new Terms(sent.terms().columns(), Optional.empty(), Optional.empty());
     lastNewsNanos = nowNanos;
+    retryNanos = nowNanos;
   }
 
   /** Its first request's. */
@@ -96,6 +91,12 @@ final class Gathering {
 
   boolean isFor(Heading other) {
     return other.id() == first.id() && other.mjd() == first.mjd() && other.band() == first.band();
+  }
+
+  /** Whether their chips would be one exposure in the hands of one sender. */
+  boolean isNear(Gathering other) {
+    return first.band() == other.first.band()
+        && Math.abs(first.mjd() - other.first.mjd()) <= 1.0 / 86_400;
   }
 
   /** With any receipts that its requests gave. */
@@ -108,11 +109,33 @@ final class Gathering {
   }
 
   int size() {
-    return chips.size();
+    return piles.sum().chips().size();
   }
 
   long bytes() {
-    return chips.values().stream().mapToLong(ChipRows::bytes).sum();
+    return piles.bytes();
+  }
+
+  /** Whether no request stands. */
+  boolean isEmpty() {
+    return piles.isEmpty();
+  }
+
+  boolean holds(ChipOffer offer) {
+    return piles.holds(offer);
+  }
+
+  /** Its chips, but for those that have since come with the time or band of one of these. */
+  int votesAgainst(List<Gathering> rivals) {
+    return (int)
+        present().stream()
+            .filter(chip -> rivals.stream().noneMatch(it -> it.gotLater(chip, this)))
+            .count();
+  }
+
+  private boolean gotLater(int chip, Gathering other) {
+    return piles.sum().chips().containsKey(chip)
+        && cameNanos.getOrDefault(chip, 0L) - other.cameNanos.getOrDefault(chip, 0L) > 0;
   }
 
   /** Notes that chips are on their way. None stands for the whole coverage. */
@@ -124,7 +147,7 @@ final class Gathering {
 
   /** Notes that some sender was told to come back at this time. */
   void expectRetry(long atNanos) {
-    lastNewsNanos = later(lastNewsNanos, atNanos);
+    retryNanos = later(retryNanos, atNanos);
   }
 
   /** Why it cannot take this request. */
@@ -136,54 +159,52 @@ final class Gathering {
   }
 
   /**
-   * Later rows of a chip replace earlier ones. A mere repeat does not restart the deadline, or
-   * senders that keep retrying would put it off for ever.
+   * A mere repeat does not restart the deadline, or senders that keep retrying would put it off for
+   * ever. A watcher makes a new offer only if it has found something, and so that does.
    */
   void add(ChipHeading sent, ChipBody body, long nowNanos) {
-    List<?> before = state();
-    for (ChipRows rows : body.rows()) {
-      chips.put(rows.chip(), rows);
-      doubtsOfChip.put(rows.chip(), Chips.setOf(body.coverage().incomplete()));
-    }
-    BitSet incomplete = new BitSet();
-    doubtsOfChip.values().forEach(incomplete::or);
-    body.covers().forEach(covered::set);
-    coverage = coverage.plus(body.coverage(), incomplete.stream().boxed().toList());
-    sent.heading().missingChips().forEach(willNotCome::set);
+    List<?> before = piles.sum().content();
+    boolean isNewOffer = sent.offer().filter(it -> !holds(it)).isPresent();
+    piles.add(sent, body);
+    body.rows().forEach(it -> cameNanos.put(it.chip(), nowNanos));
     terms =
         new Terms(
             terms.columns(),
             terms.receipt().or(sent.terms()::receipt),
             terms.previousReceipt().or(sent.terms()::previousReceipt));
     jump |= sent.jump();
-    partialCoverage |= body.partialCoverage();
-    if (!state().equals(before)) {
-      hasNews = true;
-      lastNewsNanos = later(lastNewsNanos, nowNanos);
+    if (isNewOffer || !piles.sum().content().equals(before)) {
+      noteNews(nowNanos);
     }
   }
 
-  private List<?> state() {
-    return List.of(
-        chips.values().stream().map(ChipRows::hash).toList(),
-        coverage,
-        covered.clone(),
-        willNotCome.clone());
+  /** Forgets these offers, and returns whether it held any. */
+  boolean withdraw(Predicate<ChipOffer> which, long nowNanos) {
+    boolean heldAny = piles.withdraw(which);
+    if (heldAny) {
+      noteNews(nowNanos);
+    }
+    return heldAny;
+  }
+
+  private void noteNews(long nowNanos) {
+    hasNews = true;
+    lastNewsNanos = nowNanos;
   }
 
   /** The camera's chips that it waits for. */
   BitSet awaited(DeclaredCamera camera) {
     BitSet awaited = camera.without(present());
-    awaited.andNot(willNotCome);
+    awaited.andNot(piles.sum().missing());
     return awaited;
   }
 
   boolean awaitsCoverage(DeclaredCamera camera) {
-    return camera.coverage() && !chips.keySet().stream().allMatch(covered::get);
+    return camera.coverage() && !present().stream().allMatch(piles.sum().covered()::get);
   }
 
   private BitSet present() {
-    return Chips.setOf(chips.keySet());
+    return piles.sum().present();
   }
 
   private boolean isWhole(DeclaredCamera camera) {
@@ -194,12 +215,19 @@ final class Gathering {
     return terms.receipt().map(UploadReceipt::content);
   }
 
+  Duration sinceNews(long nowNanos) {
+    return Duration.ofNanos(nowNanos - lastNewsNanos);
+  }
+
   /** Since anything new came, or was expected. It is negative while something is. */
   Duration quietFor(long nowNanos) {
-    long since = lastNewsNanos;
+    Pile all = piles.sum();
+    long since = later(lastNewsNanos, retryNanos);
     for (Map.Entry<Integer, Long> expected : expectedUntilNanos.entrySet()) {
       int chip = expected.getKey();
-      if (chip == WHOLE_COVERAGE ? !covered.equals(Chips.all()) : !chips.containsKey(chip)) {
+      if (chip == WHOLE_COVERAGE
+          ? !all.covered().equals(Chips.all())
+          : !all.chips().containsKey(chip)) {
         since = later(since, expected.getValue());
       }
     }
@@ -207,33 +235,33 @@ final class Gathering {
   }
 
   /** What should be saved now, if anything. The same is not given twice. */
-  Optional<Batch> due(DeclaredCamera camera, long nowNanos) {
-    if (!hasNews || !(isWhole(camera) || hasWaitedEnough(camera, nowNanos))) {
+  Optional<Batch> due(DeclaredCamera camera, boolean isPastDeadline, long nowNanos) {
+    boolean hasWaitedEnough =
+        content().isPresent()
+            ? quietFor(nowNanos).compareTo(IN_TRANSIT) >= 0
+            : isPastDeadline && mayGoShort(camera);
+    if (!hasNews || !(isWhole(camera) || hasWaitedEnough)) {
       return Optional.empty();
     }
     hasNews = false;
     BitSet missing = camera.chipSet();
-    missing.or(willNotCome);
+    missing.or(piles.sum().missing());
     missing.andNot(present());
     return Optional.of(
         new Batch(
             new Heading(first.id(), first.mjd(), first.band(), missing.stream().boxed().toList()),
-            List.copyOf(chips.values()),
-            coverage,
-            partialCoverage,
+            List.copyOf(piles.sum().chips().values()),
+            piles.sum().coverage(),
+            piles.sum().partialCoverage(),
             isWhole(camera),
             content()));
   }
 
-  private boolean hasWaitedEnough(DeclaredCamera camera, long nowNanos) {
-    Duration quiet = quietFor(nowNanos);
-    if (content().isPresent()) {
-      return quiet.compareTo(IN_TRANSIT) >= 0;
-    }
+  /** Whether a deadline could save it as it is. */
+  boolean mayGoShort(DeclaredCamera camera) {
     BitSet counted = camera.chipSet();
     counted.and(present());
-    return counted.cardinality() >= camera.atLeast()
-        && camera.deadlineSeconds().filter(seconds -> quiet.toNanos() >= seconds * 1e9).isPresent();
+    return content().isEmpty() && counted.cardinality() >= camera.atLeast();
   }
 
   private static long later(long oneNanos, long otherNanos) {

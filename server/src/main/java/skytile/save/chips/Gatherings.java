@@ -3,27 +3,42 @@ package skytile.save.chips;
 import static java.util.Comparator.comparingLong;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BinaryOperator;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import skytile.cluster.Timeouts;
+import skytile.exposure.ChipRows;
 import skytile.exposure.Chips;
+import skytile.exposure.ContentHash;
+import skytile.exposure.Coverage;
 import skytile.exposure.DeclaredCamera;
 import skytile.exposure.Exposure;
 import skytile.exposure.Heading;
 import skytile.limit.MemoryShare;
 import skytile.save.access.ClusterLedger;
 import skytile.save.access.ClusterStatus.WaitingExposure;
+import skytile.save.chips.ChipRequests.Attend;
 import skytile.save.chips.ChipRequests.ChipBody;
 import skytile.save.chips.ChipRequests.ChipHeading;
+import skytile.save.chips.ChipRequests.ChipOffer;
 import skytile.save.chips.ChipRequests.ChipOutcome;
 import skytile.save.chips.ChipRequests.Faulty;
 import skytile.save.chips.ChipRequests.Pending;
+import skytile.save.chips.ChipRequests.RollCall;
+import skytile.save.chips.ChipRequests.RollCalls;
 import skytile.save.chips.ChipRequests.SendAgain;
 import skytile.save.chips.ChipRequests.Settled;
 import skytile.save.ledger.Admission;
@@ -39,7 +54,8 @@ import skytile.world.World;
 /**
  * The leader's open {@link Gathering}s. It saves those that are due, and ends those that have lost
  * their turn, their room or their senders. Several are open only if senders name the same {@code
- * previous} for several ids, or disagree on a time. The control thread owns it.
+ * previous} for several ids, or disagree on a time. Those of one id share a {@link Deadline}, which
+ * saves only the largest. The control thread owns it.
  */
 final class Gatherings {
   /**
@@ -58,6 +74,17 @@ final class Gatherings {
 
   private static final int MAX_OPEN = 16;
 
+  /** A node asks again this often for each request whose sender is still there. */
+  private static final Duration POLL = Timeouts.LATE.dividedBy(2);
+
+  private static final Duration SENDERS_GONE = POLL.plus(Timeouts.LATE);
+
+  /** A roll call's number is exact in any reader of JSON. */
+  private static final long CALL_NUMBERS = 1L << 53;
+
+  private static final String OTHER_UNITS = "the survey's units have changed";
+  private static final String WITHDRAWN = "the leader does not hold this offer";
+
   /** It holds the largest exposure. */
   private static final long MAX_BYTES = MemoryShare.UPLOADS.bytes();
 
@@ -66,13 +93,29 @@ final class Gatherings {
     final long ticket = world.random().nextLong() | 1;
     final long openedNanos = loop.nanoTime();
     final Gathering chips;
-    final long previous;
+    final String units = currentUnits();
+
+    /** As its requests name them, since a skip may come or go while they wait. */
+    final NavigableSet<Long> previous = new TreeSet<>();
+
     long wantedNanos = openedNanos;
+    long awaitedNanos = openedNanos;
     boolean isSaving;
 
     Open(ChipHeading sent) {
       chips = new Gathering(sent, openedNanos);
-      previous = Skips.previousFor(stateMachine.ledger(), sent.previous());
+    }
+
+    boolean hasSenders() {
+      return !loop.hasPassed(SENDERS_GONE, wantedNanos);
+    }
+
+    List<Open> rivals() {
+      return open.stream().filter(it -> it.id() == id() && !it.equals(this)).toList();
+    }
+
+    int votes() {
+      return chips.votesAgainst(rivals().stream().map(it -> it.chips).toList());
     }
 
     long id() {
@@ -87,7 +130,10 @@ final class Gatherings {
   private final Supplier<Optional<DeclaredCamera>> camera;
   private final IntSupplier leastMemoryMib;
   private final Turnaways turnaways;
+  private final SavedChips savedChips;
   private final Watch watch;
+  private final Watchers watchers;
+  private final Map<Long, Deadline> deadlines = new TreeMap<>();
   private final List<Open> open = new ArrayList<>();
   private final Map<Long, Ending> ended = new HashMap<>();
   private boolean isReviewDue;
@@ -98,7 +144,8 @@ final class Gatherings {
       ClusterLedger cluster,
       Supplier<Optional<DeclaredCamera>> camera,
       IntSupplier leastMemoryMib,
-      Turnaways turnaways) {
+      Turnaways turnaways,
+      SavedChips savedChips) {
     this.world = world;
     this.loop = world.loop();
     this.stateMachine = stateMachine;
@@ -106,7 +153,9 @@ final class Gatherings {
     this.camera = camera;
     this.leastMemoryMib = leastMemoryMib;
     this.turnaways = turnaways;
+    this.savedChips = savedChips;
     this.watch = new Watch(loop);
+    this.watchers = new Watchers(loop);
   }
 
   /** Notes that chips are in transit, which the ledger would admit. */
@@ -117,25 +166,82 @@ final class Gatherings {
 
   /** Takes chips that the ledger would admit. */
   ChipOutcome add(ChipHeading sent, ChipBody body) {
+    if (sent.units().filter(it -> !it.equals(currentUnits())).isPresent()) {
+      return new SendAgain(OTHER_UNITS);
+    }
+    sent.offer().ifPresent(watchers::see);
+    if (sent.offer().filter(watchers::isWithdrawn).isPresent()) {
+      return new SendAgain(WITHDRAWN);
+    }
     Open own = openFor(sent);
     Optional<String> objection = own.chips.objection(sent);
     if (objection.isPresent()) {
       return Settled.conflict(objection.get());
     }
     own.chips.add(sent, body, loop.nanoTime());
+    sent.offer()
+        .ifPresent(offer -> dropOffers(it -> it.watcher() == offer.watcher() && !it.equals(offer)));
     makeRoom();
     review();
     return new Pending(own.ticket);
   }
 
-  /** Empty if that gathering is still open after a while. An unknown one has lapsed. */
-  CompletableFuture<Optional<Ending>> await(long ticket) {
-    open.stream().filter(it -> it.ticket == ticket).forEach(it -> it.wantedNanos = loop.nanoTime());
+  /** Takes a watcher's word, and gives the roll calls. */
+  RollCalls attend(Attend word) {
+    watchers.hear(word);
+    // An offer stays until the next is here, for the sake of other senders if that never comes.
+    if (word.exposureId().isEmpty()) {
+      ChipOffer latest = word.latest();
+      dropOffers(it -> it.watcher() == latest.watcher() && it.number() < latest.number());
+    }
+    dropOffers(it -> !watchers.knows(it.watcher()));
+    review();
+    List<RollCall> calls = new ArrayList<>();
+    deadlines.forEach(
+        (id, one) -> one.call().ifPresent(it -> calls.add(new RollCall(id, it.number()))));
+    return new RollCalls(calls);
+  }
+
+  private void dropOffers(Predicate<ChipOffer> which) {
+    for (Open one : List.copyOf(open)) {
+      if (one.chips.withdraw(which, loop.nanoTime()) && one.chips.isEmpty() && !one.isSaving) {
+        end(one, Ending.LAPSED);
+      }
+    }
+  }
+
+  /**
+   * Empty if that gathering is still open after a while, or at a roll call, so that each call shows
+   * a sender that is still there. An unknown one has lapsed.
+   */
+  CompletableFuture<Optional<Ending>> await(long ticket, ChipHeading sent) {
+    long id = sent.heading().id();
+    for (Open one : open) {
+      if (one.ticket == ticket) {
+        if (!one.isSaving && sent.offer().filter(it -> !one.chips.holds(it)).isPresent()) {
+          return completedFuture(Optional.of(Ending.of(new SendAgain(WITHDRAWN))));
+        }
+        sent.offer().ifPresent(watchers::see);
+        one.wantedNanos = loop.nanoTime();
+        one.awaitedNanos = one.wantedNanos;
+      }
+    }
+    Optional<Deadline.Call> known = callFor(id);
+    BooleanSupplier hasEnded = () -> open.stream().noneMatch(it -> it.ticket == ticket);
     return watch
-        .until(() -> open.stream().noneMatch(it -> it.ticket == ticket), Timeouts.ANSWER)
+        .until(() -> hasEnded.getAsBoolean() || !callFor(id).equals(known), POLL)
         .thenApply(
-            hasEnded ->
-                Optional.of(ended.getOrDefault(ticket, Ending.LAPSED)).filter(_ -> hasEnded));
+            _ ->
+                Optional.of(ended.getOrDefault(ticket, Ending.LAPSED))
+                    .filter(_ -> hasEnded.getAsBoolean()));
+  }
+
+  private Optional<Deadline.Call> callFor(long id) {
+    return Optional.ofNullable(deadlines.get(id)).flatMap(Deadline::call);
+  }
+
+  private String currentUnits() {
+    return ChipRequests.unitsIn(stateMachine.ledger().declarations());
   }
 
   List<WaitingExposure> waiting() {
@@ -149,7 +255,34 @@ final class Gatherings {
         Optional.empty(),
         Chips.format(one.chips.awaited(now)),
         one.chips.awaitsCoverage(now),
-        Math.max(0, one.chips.quietFor(loop.nanoTime()).toMillis() / 1e3));
+        one.chips.sinceNews(loop.nanoTime()).toMillis() / 1e3,
+        now.deadline().flatMap(limit -> whatHolds(one, now, limit)));
+  }
+
+  private Optional<String> whatHolds(Open one, DeclaredCamera now, Duration limit) {
+    List<String> folders = awaitedWatchers(one, limit);
+    if (!one.hasSenders()) {
+      return Optional.of("no sender waits for its answer");
+    } else if (!folders.isEmpty()) {
+      return Optional.of(
+          "the watcher of %s has not said that it has no more".formatted(folders.getFirst()));
+    } else if (one.chips.quietFor(loop.nanoTime()).isNegative()) {
+      return Optional.of("a sender has more on its way");
+    }
+    return Optional.of("it has too few chips, or is a resend")
+        .filter(_ -> !one.chips.mayGoShort(now));
+  }
+
+  /** An offer of plainly another time or band is faulty, and holds nothing up. */
+  private List<String> awaitedWatchers(Open one, Duration limit) {
+    Predicate<ChipOffer> hasCome =
+        offer ->
+            one.chips.holds(offer)
+                || one.rivals().stream()
+                    .anyMatch(it -> it.chips.holds(offer) && !it.chips.isNear(one.chips));
+    return callFor(one.id())
+        .map(call -> watchers.awaitedFor(new RollCall(one.id(), call.number()), limit, hasCome))
+        .orElse(List.of());
   }
 
   private Open openFor(ChipHeading sent) {
@@ -157,10 +290,12 @@ final class Gatherings {
     Optional<Open> found = open.stream().filter(it -> it.chips.isFor(sent.heading())).findFirst();
     if (found.isPresent() && found.get().chips.terms().columns().equals(sent.terms().columns())) {
       found.get().wantedNanos = loop.nanoTime();
+      found.get().previous.add(sent.previous());
       return found.get();
     }
     found.ifPresent(stale -> sendAgain(stale, "the survey's columns have changed"));
     open.add(new Open(sent));
+    open.getLast().previous.add(sent.previous());
     reviewSoon();
     return open.getLast();
   }
@@ -194,34 +329,68 @@ final class Gatherings {
 
   private void review() {
     Optional<DeclaredCamera> now = camera.get();
-    for (Open one : List.copyOf(open)) {
-      if (one.isSaving) {
-        continue;
-      }
+    for (Open one : unsaved()) {
       turnaways.retryAtNanos(one.id()).ifPresent(one.chips::expectRetry);
       if (now.isEmpty() || !hasTurn(one) || loop.hasPassed(Timeouts.LOST, one.wantedNanos)) {
         end(one, Ending.LAPSED);
+      } else if (!one.units.equals(currentUnits())) {
+        sendAgain(one, OTHER_UNITS);
       } else {
-        objection(one)
-            .ifPresentOrElse(
-                why -> end(one, Ending.of(Settled.conflict(why))),
-                () -> one.chips.due(now.get(), loop.nanoTime()).ifPresent(it -> save(one, it)));
+        objection(one, now.get()).ifPresent(why -> end(one, Ending.of(Settled.conflict(why))));
       }
     }
+    deadlines.keySet().removeIf(id -> open.stream().noneMatch(it -> it.id() == id));
+    for (Open one : unsaved()) {
+      DeclaredCamera declared = now.orElseThrow();
+      one.chips
+          .due(declared, isPastDeadline(one, declared), loop.nanoTime())
+          .ifPresent(it -> save(one, it));
+    }
+  }
+
+  private List<Open> unsaved() {
+    return open.stream().filter(it -> !it.isSaving).toList();
   }
 
   private boolean hasTurn(Open one) {
     Ledger ledger = stateMachine.ledger();
     return stateMachine.leads()
-        && ledger.lastSaved() == one.previous
+        && one.previous.stream().allMatch(it -> Skips.previousFor(ledger, it) == ledger.lastSaved())
         && Skips.refusal(ledger, one.id()).isEmpty();
   }
 
+  /** The largest of an id's gatherings moves their deadline on. */
+  private boolean isPastDeadline(Open one, DeclaredCamera now) {
+    if (now.deadline().isEmpty()) {
+      deadlines.remove(one.id());
+      return false;
+    } else if (one.rivals().stream().anyMatch(it -> isAhead(it, it.votes(), one, one.votes()))) {
+      return false;
+    }
+    long nowNanos = loop.nanoTime();
+    Duration limit = now.deadline().orElseThrow();
+    Duration quiet =
+        one.rivals().stream()
+            .filter(it -> !isOutvotedBy(one, it, now))
+            .map(it -> it.chips.quietFor(nowNanos))
+            .reduce(one.chips.quietFor(nowNanos), BinaryOperator.minBy(Duration::compareTo));
+    Optional<Deadline.Call> before = callFor(one.id());
+    deadlines
+        .computeIfAbsent(
+            one.id(), _ -> new Deadline(() -> world.random().nextLong(CALL_NUMBERS), nowNanos))
+        .step(nowNanos, limit, quiet, one.hasSenders(), one.chips.mayGoShort(now));
+    if (!callFor(one.id()).equals(before)) {
+      loop.execute(watch::signal);
+    }
+    return callFor(one.id()).filter(it -> one.awaitedNanos - it.nanos() > 0).isPresent()
+        && awaitedWatchers(one, limit).isEmpty();
+  }
+
   /** One sender with a wrong time must not have the others refused, so most chips decide. */
-  private Optional<String> objection(Open one) {
+  private Optional<String> objection(Open one, DeclaredCamera now) {
     Heading own = one.chips.heading();
-    return open.stream()
-        .filter(it -> it.id() == one.id() && isAhead(it, one))
+    return one.rivals().stream()
+        .filter(it -> it.hasSenders() && isOutvotedBy(it, one, now))
         .filter(_ -> loop.hasPassed(Timeouts.SILENT, one.openedNanos))
         .findFirst()
         .map(it -> it.chips.heading())
@@ -236,9 +405,14 @@ final class Gatherings {
                         own.band().letter()));
   }
 
-  private static boolean isAhead(Open one, Open other) {
-    int lead = one.chips.size() - other.chips.size();
-    return lead > 0 || (lead == 0 && one.openedNanos - other.openedNanos < 0);
+  /** Whether the other would stay behind even with every chip that has yet to come. */
+  private static boolean isOutvotedBy(Open rival, Open other, DeclaredCamera now) {
+    int most = now.chipSet().cardinality() - other.rivals().stream().mapToInt(Open::votes).sum();
+    return isAhead(rival, rival.votes(), other, Math.max(most, other.votes()));
+  }
+
+  private static boolean isAhead(Open one, int votes, Open other, int otherVotes) {
+    return votes > otherVotes || (votes == otherVotes && one.openedNanos - other.openedNanos < 0);
   }
 
   private void save(Open one, Gathering.Batch batch) {
@@ -274,15 +448,26 @@ final class Gatherings {
 
   private CompletableFuture<Ending> save(Open one, Gathering.Batch batch, Exposure whole) {
     return cluster
-        .save(whole, one.previous, one.chips.jump(), one.chips.terms())
+        .save(whole, one.previous.last(), one.chips.jump(), one.chips.terms())
         .thenApply(
             admission ->
                 new Ending(
                     Optional.of(new Settled(admission, whole.missingChips())),
                     admission instanceof Admission.Saved
                             || admission instanceof Admission.AlreadySaved
-                        ? Optional.of(ChipDigest.of(batch.chips(), whole.coverage()))
+                        ? Optional.of(ChipDigest.of(batch.chips(), outlinesOf(batch, whole)))
                         : Optional.empty()));
+  }
+
+  /** A chip that lost a row has lost its outline, by no fault of whoever sent that. */
+  private Coverage outlinesOf(Gathering.Batch batch, Exposure whole) {
+    BitSet taken = Chips.setOf(batch.chips().stream().map(ChipRows::chip).toList());
+    batch.coverage().rejected().forEach(taken::clear);
+    Coverage given = batch.coverage().outlines().without(chip -> !taken.get(chip));
+    if (!given.equals(whole.coverage())) {
+      savedChips.noteOutlines(ContentHash.of(whole), given);
+    }
+    return given;
   }
 
   private void sendAgain(Open one, String reason) {

@@ -8,6 +8,7 @@ import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import skytile.exposure.ContentHash;
+import skytile.exposure.Coverage;
 import skytile.exposure.Exposure;
 import skytile.exposure.ExposureRecord;
 import skytile.exposure.Heading;
@@ -34,6 +35,9 @@ final class SavedChips {
   private final SequencedMap<ContentHash, CompletableFuture<ChipDigest>> digests =
       new LinkedHashMap<>();
 
+  /** Those that lately came for an exposure's chips, where a skipped row has taken some away. */
+  private final SequencedMap<ContentHash, Coverage> givenOutlines = new LinkedHashMap<>();
+
   /** Exposures are read one at a time, so that only one is in memory for this. */
   private CompletableFuture<?> lastRead = completedFuture(null);
 
@@ -48,13 +52,24 @@ final class SavedChips {
     this.cluster = cluster;
   }
 
+  void noteOutlines(ContentHash exposure, Coverage given) {
+    givenOutlines.putLast(exposure, given);
+    if (givenOutlines.size() > MAX_DIGESTS) {
+      givenOutlines.pollFirstEntry();
+    }
+  }
+
   CompletableFuture<ChipOutcome> answer(ChipHeading sent, ChipDigest own, ExposureRecord saved) {
     if (!isOfTime(sent, saved)) {
       return completedFuture(
           conflict(sent, "with mjd %s and band %s".formatted(saved.mjd(), saved.band().letter())));
     }
+    Optional<Coverage> given = Optional.ofNullable(givenOutlines.get(saved.hash()));
     CompletableFuture<Optional<ChipOutcome>> conflict =
-        digestOf(saved).thenApply(all -> conflict(sent, own, all));
+        digestOf(saved)
+            .thenApply(
+                all ->
+                    conflict(sent, own, new ChipDigest(all.chips(), given.orElse(all.coverage()))));
     return Futures.handOver(
         world.loop(),
         conflict.thenCompose(

@@ -75,6 +75,7 @@ final class Turnaways {
         Optional.of(Skips.previousFor(ledger, one.previous())),
         "",
         false,
-        Duration.ofNanos(one.lastNanos() - one.firstNanos()).toMillis() / 1e3);
+        Duration.ofNanos(one.lastNanos() - one.firstNanos()).toMillis() / 1e3,
+        Optional.empty());
   }
 }

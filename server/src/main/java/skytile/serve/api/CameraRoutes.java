@@ -36,6 +36,26 @@ public final class CameraRoutes {
     return CAMERA.showing(ledger);
   }
 
+  /** For senders, who would otherwise wait for a skipped exposure, or give its id to another. */
+  static Route skips(LedgerClient ledger) {
+    return Route.get(
+            "/v1/skips",
+            _ -> {
+              List<Map<String, Long>> all =
+                  SKIP.all(Call.await(ledger.declarations())).entrySet().stream()
+                      .map(
+                          it ->
+                              Map.of(
+                                  "exposureId",
+                                  Long.valueOf(it.getKey()),
+                                  "previous",
+                                  it.getValue()))
+                      .toList();
+              return Response.json(200, Map.of("skips", all));
+            })
+        .asVital();
+  }
+
   public static List<Route> orders(ClusterLedger ledger) {
     return List.of(
         CAMERA.setting(

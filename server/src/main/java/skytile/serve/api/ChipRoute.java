@@ -21,6 +21,7 @@ import skytile.exposure.Exposure;
 import skytile.exposure.Ids;
 import skytile.save.access.ClusterLedger;
 import skytile.save.chips.ChipDigest;
+import skytile.save.chips.ChipRequests;
 import skytile.save.chips.ChipRequests.AnnounceChips;
 import skytile.save.chips.ChipRequests.AwaitChips;
 import skytile.save.chips.ChipRequests.ChipBody;
@@ -96,7 +97,7 @@ final class ChipRoute {
             "/v1/exposures/{exposureId}/chips/{chips}",
             call -> new Response.Later(new Put(call).answer()))
         .needing(Route.Access.INGEST)
-        .taking(IngestParameters.names())
+        .taking(IngestParameters.names("offer"))
         .withBody()
         .withQueryUnchecked();
   }
@@ -156,7 +157,9 @@ final class ChipRoute {
           parameters.previous(),
           parameters.jump(),
           terms,
-          listed.stream().boxed().toList());
+          listed.stream().boxed().toList(),
+          WatcherRoute.offerIn(call.query()),
+          Optional.of(ChipRequests.unitsIn(declared)));
     }
 
     /** Asks again while the leader corrects what this node has heard of the survey. */
@@ -240,8 +243,7 @@ final class ChipRoute {
                 parameters.partialCoverage());
         ChipOutcome outcome =
             Call.await(ledger.askLeader(new HandInChips(underAnyDeclarations(), read)));
-        List<ChipDigest> digests =
-            new ArrayList<>(List.of(ChipDigest.of(chips, checked.givenCoverage().outlines())));
+        List<ChipDigest> digests = new ArrayList<>(List.of(digestOf(chips, checked)));
         if (outcome.equals(ALREADY_SAVED)) {
           digests.addAll(underEarlierUnits(tables));
         }
@@ -258,12 +260,21 @@ final class ChipRoute {
           List<ChipRows> chips =
               ChipRows.of(
                   checked.exposure(), tables.detections().isEmpty() ? new BitSet() : listed);
-          digests.add(ChipDigest.of(chips, checked.givenCoverage().outlines()));
+          digests.add(digestOf(chips, checked));
         } catch (BadInput _) {
           // Then it was not saved under those.
         }
       }
       return digests;
+    }
+
+    /** No outline is saved for a chip that the camera lacks. */
+    private ChipDigest digestOf(List<ChipRows> chips, CheckedExposure checked) {
+      BitSet known =
+          CameraRoutes.cameraIn(declared).map(DeclaredCamera::chipSet).orElseGet(BitSet::new);
+      known.or(listed);
+      return ChipDigest.of(
+          chips, checked.givenCoverage().usable().without(chip -> !known.get(chip)));
     }
 
     private ChipHeading underAnyDeclarations() {

@@ -29,6 +29,7 @@ public final class PublicApi {
     return List.of(
         new IngestRoute(saver, id -> ledger.exposures(id, 0, 1), context).route(),
         new ChipRoute(ledger, context).route(),
+        WatcherRoute.of(ledger),
         coming(ledger));
   }
 
@@ -67,6 +68,7 @@ public final class PublicApi {
             List.of(
                 ColumnRoutes.listing(ledger),
                 CameraRoutes.showing(ledger),
+                CameraRoutes.skips(ledger),
                 UnitsRoutes.showing(ledger)),
             new LookupRoutes(lookups).routes(),
             new ObjectRoutes(objects).routes(),

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -109,13 +110,15 @@ class GatheringTest {
                   && held.size() >= camera.atLeast()
                   && now - since >= deadline.get() * SECOND);
 
-      Optional<Gathering.Batch> batch = gathering.due(camera, now);
+      Duration quiet = gathering.quietFor(now);
+      boolean isPast = camera.deadline().filter(it -> quiet.compareTo(it) >= 0).isPresent();
+      Optional<Gathering.Batch> batch = gathering.due(camera, isPast, now);
       assertThat(batch.isPresent()).as("due at step %s", step).isEqualTo(isDue);
       if (isDue) {
         Exposure saved = batch.orElseThrow().assemble(Exposure.MAX_DETECTIONS).orElseThrow();
         assertThat(ContentHash.of(saved)).isEqualTo(ContentHash.of(oneUpload(held, absent)));
         assertOnlyItsOwnChipsPass(saved, held, count, random);
-        assertThat(gathering.due(camera, now)).isEmpty();
+        assertThat(gathering.due(camera, true, now)).isEmpty();
         return;
       }
     }
@@ -157,7 +160,7 @@ class GatheringTest {
           sent(new Terms(COLUMNS, own, Optional.empty())), body(chip, tables.get(chip)), now);
       now += 3600 * SECOND;
       gathering
-          .due(camera, now)
+          .due(camera, true, now)
           .flatMap(it -> it.assemble(Exposure.MAX_DETECTIONS))
           .ifPresent(saved::add);
     }
@@ -227,11 +230,11 @@ class GatheringTest {
 
   private static ChipDigest digest(int chip, Table table) {
     ChipBody body = body(chip, table);
-    return ChipDigest.of(body.rows(), body.coverage().outlines());
+    return ChipDigest.of(body.rows(), body.coverage().usable());
   }
 
   private static ChipHeading sent(Terms terms) {
-    return new ChipHeading(HEADING, 7, false, terms, List.of());
+    return new ChipHeading(HEADING, 7, false, terms, List.of(), Optional.empty(), Optional.empty());
   }
 
   private static ByteBuffer bytes(String text) {
