@@ -96,6 +96,10 @@ public final class Backup implements AutoCloseable {
     }
   }
 
+  public boolean isOfEarlierRelease() {
+    return contents.isOfEarlierRelease();
+  }
+
   private static List<RegisterRow> pageOf(List<RegisterRow> rows, long after) {
     int first = Bisection.first(rows.size(), row -> rows.get(row).id() > after);
     return rows.subList(first, Math.min(rows.size(), first + RegisterStore.PAGE_ROWS));

@@ -102,7 +102,8 @@ public record Promotion(
   }
 
   private void setUp(StoppedMirror mirror) throws IOException {
-    Charter charter = mirror.inspect();
+    StoppedMirror.Survey survey = mirror.inspect();
+    Charter charter = survey.charter();
     Map<String, String> values = new HashMap<>(Settings.valuesOf(charter));
     values.putAll(settings);
     List<Settings> draft = cluster.draft(List.of(address), values);
@@ -113,7 +114,7 @@ public record Promotion(
     BadInput.require(
         !settings.containsKey(Setting.DATA_DIR.key()),
         "a promotion puts the data under --dir, so leave out data-dir");
-    KafkaHandover.require(draft.getFirst(), mirrorDir);
+    KafkaHandover.require(draft.getFirst(), survey.isOfEarlierRelease());
     mirror.requireMovableTo(cluster.dir());
     if (cluster.exists()) {
       requireSameOptions(mirror);

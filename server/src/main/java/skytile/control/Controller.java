@@ -35,9 +35,11 @@ import skytile.save.files.LocalFiles;
 import skytile.save.ledger.Command;
 import skytile.save.ledger.Forks;
 import skytile.save.ledger.LedgerStateMachine;
+import skytile.save.ledger.Outlook;
 import skytile.save.ledger.Payload;
 import skytile.save.ledger.PlannedFork;
 import skytile.save.ledger.TimelineService;
+import skytile.save.ledger.Timelines;
 import skytile.save.ledger.Watermarks;
 import skytile.save.log.ReplicatedLog;
 import skytile.wire.Wire;
@@ -62,8 +64,11 @@ public final class Controller {
           loaded.isEmpty()
               ? entry.base().map(it -> it.last().id()).orElse(0L)
               : loaded.getLast().id();
+      Timelines before = entry.restored().orElse(Outlook.EARLIER).timelines();
       return entry.map().has(FeatureLevel.TIMELINES)
-          ? entry.with(Forks.founding(entry.restored(), fork, last, id, millis, reboots))
+          ? entry.with(
+              Forks.founding(entry.restored(), fork, last, id, millis, reboots)
+                  .begunUnder(entry.map(), before))
           : entry;
     }
   }

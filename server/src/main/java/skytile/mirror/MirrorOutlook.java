@@ -114,7 +114,9 @@ final class MirrorOutlook {
    * @param recipe that of the upstream's next exposure, which may be newer than its outlook
    */
   boolean hear(int recipe, DatedOutlook told, long lastHeld) {
-    Outlook theirs = told.outlook();
+    Outlook theirs =
+        told.outlook()
+            .with(told.outlook().timelines().ruledAsIn(latest.orElse(told.outlook()).timelines()));
     long last = Math.max(lastHeld, lastExpected.map(ExposureRecord::id).orElse(0L));
     int newest = Math.max(recipe, lastExpected.map(ExposureRecord::recipe).orElse(0));
     // The upstream was not held against rows that are being written.

@@ -141,6 +141,11 @@ public final class Settlement {
     return IntStream.range(0, charter.shards()).boxed().toList();
   }
 
+  /** Whether the survey has yet to run release 5, as far as this mirror can show. */
+  public boolean isOfEarlierRelease() {
+    return outlook.flatMap(Outlook::begun).isEmpty();
+  }
+
   public Charter charter() {
     return charter;
   }

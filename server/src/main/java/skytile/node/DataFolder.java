@@ -33,6 +33,7 @@ import skytile.world.Invariants;
 public final class DataFolder implements AutoCloseable {
   static final int FORMAT = 7;
 
+  private static final int FORMAT_OF_RELEASE_5 = 7;
   private static final String LOG = "log";
   private static final String SHARDS = "shards";
   private static final String LOADING = "loading";
@@ -128,7 +129,7 @@ public final class DataFolder implements AutoCloseable {
             .mapToInt(label -> Integer.parseInt(label.group(1)))
             .max()
             .orElse(FORMAT)
-        < FORMAT;
+        < FORMAT_OF_RELEASE_5;
   }
 
   private static Optional<Matcher> mirrorLabel(Path root) throws IOException {

@@ -26,15 +26,10 @@ public final class KafkaHandover {
   private KafkaHandover() {}
 
   public static void require(Settings node) throws IOException {
-    require(node, node.path(Setting.DATA_DIR));
+    require(node, DataFolder.isOfEarlierRelease(node.path(Setting.DATA_DIR)));
   }
 
-  /** The folder is the node's own, or that of a mirror which becomes this node. */
-  public static void require(Settings node, Path data) throws IOException {
-    require(node, DataFolder.isOfEarlierRelease(data));
-  }
-
-  /** For a restore, whose empty folder cannot show which release the survey ran. */
+  /** For a restore or a promotion, where no folder shows which release the survey ran. */
   public static void require(Settings node, boolean isOfEarlierRelease) {
     if (published(node.get(Setting.KAFKA), isOfEarlierRelease)
         && node.find(Setting.KAFKA_HANDOVER).isEmpty()) {

@@ -30,6 +30,13 @@ import skytile.world.ReadOnlyDisk;
  * with, and the steps that remain need nothing else.
  */
 public final class StoppedMirror implements AutoCloseable {
+  /**
+   * What a mirror follows.
+   *
+   * @param isOfEarlierRelease whether that has yet to run release 5, whatever the mirror runs
+   */
+  public record Survey(Charter charter, boolean isOfEarlierRelease) {}
+
   private final Path root;
   private final DataFolder folder;
   private final boolean despiteDamage;
@@ -55,9 +62,9 @@ public final class StoppedMirror implements AutoCloseable {
   }
 
   /** The survey's charter. It refuses a mirror that cannot be promoted, and changes nothing. */
-  public Charter inspect() throws IOException {
+  public Survey inspect() throws IOException {
     if (folder.isRetired()) {
-      return contents().charter();
+      return new Survey(contents().charter(), contents().isOfEarlierRelease());
     }
     Mirror.Storage own = MirrorServer.storage(folder);
     Store unchanging = new SegmentStore(new ReadOnlyDisk(new FolderDisk(folder.shards())));
@@ -65,7 +72,7 @@ public final class StoppedMirror implements AutoCloseable {
         settlement(new Mirror.Storage(own.notes(), own.register(), own.exposures(), unchanging));
     settlement.requireWholeRegister();
     settlement.requireWholeShards();
-    return settlement.charter();
+    return new Survey(settlement.charter(), settlement.isOfEarlierRelease());
   }
 
   private Settlement settlement(Mirror.Storage storage) {

@@ -1,6 +1,7 @@
 package skytile.cli;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
@@ -37,6 +38,7 @@ import skytile.serve.backup.BackupRoutes;
 import skytile.serve.backup.SurveySnapshot;
 import skytile.serve.catalogs.CatalogBackups;
 import skytile.serve.topics.CountBackups;
+import skytile.store.CorruptData;
 import skytile.world.BadInput;
 import skytile.world.Futures;
 
@@ -82,10 +84,22 @@ abstract class BackupCommands extends Subcommand implements Callable<Integer> {
     @Mixin private NewNodesOptions options = new NewNodesOptions();
     @Mixin private ReopenOption reopen = new ReopenOption();
 
+    /** Before any folder is labelled, so that the earlier release can still restore into it. */
+    private void requireHandover(Settings node) {
+      boolean isOfEarlierRelease;
+      try (Backup backup = new Backup(folder)) {
+        isOfEarlierRelease = backup.isOfEarlierRelease();
+      } catch (BadInput | CorruptData | UncheckedIOException _) {
+        // The restore meets that failure again, once no node can start empty.
+        return;
+      }
+      KafkaHandover.require(node, isOfEarlierRelease);
+    }
+
     @Override
     String run() throws IOException {
       PlannedFork fork = new PlannedFork(SurveyTimeline.Cause.RESTORE, reopen.isGiven);
-      options.announce();
+      options.announce(this::requireHandover);
       try (Backup backup = new Backup(folder)) {
         SurveySnapshot snapshot = backup.snapshot(options.place());
         DetectionCounts.require(snapshot);
@@ -98,8 +112,7 @@ abstract class BackupCommands extends Subcommand implements Callable<Integer> {
               "this backup needs a new cluster with %s=%s, since its objects were decided so"
                   .formatted(Setting.MATCH_RADIUS_ARCSEC.key(), radiusArcsec));
         }
-        boolean isOfEarlierRelease = contents.outlook().flatMap(Outlook::begun).isEmpty();
-        nodes.forEach(node -> KafkaHandover.require(node, isOfEarlierRelease));
+        nodes.forEach(node -> KafkaHandover.require(node, contents.isOfEarlierRelease()));
         if (contents.endsInEarlierRelease()) {
           err().println(EarlierRelease.WARNING);
         }

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import skytile.archive.Preload;
@@ -44,6 +45,11 @@ final class NewNodesOptions {
    * which may fail or be cut short.
    */
   void announce() throws IOException {
+    announce(_ -> {});
+  }
+
+  /** The same, unless a check refuses a node that is set up already. */
+  void announce(Consumer<Settings> check) throws IOException {
     if (dir.isPresent() == settings.isPresent()) {
       throw new BadInput(
           "give either --dir DIR for a whole cluster, or --settings FILE for a node");
@@ -55,6 +61,7 @@ final class NewNodesOptions {
       Settings node = Settings.read(settings.get());
       BadInput.require(!LocalSetup.runs(node), "node " + node.nodeId() + " runs. Stop it first.");
       Refounding.requireNewCluster(node);
+      check.accept(node);
       Preload.announce(List.of(node));
     } else if (new ClusterFolder(dir.get()).exists()) {
       List<Settings> all = new ClusterFolder(dir.get()).nodes();
@@ -67,7 +74,12 @@ final class NewNodesOptions {
       if (Refounding.isNeeded(all)) {
         LocalSetup.requireStopped(dir.get(), all, "without its log");
       }
-      Preload.announce(all);
+      // Opening a folder of release 4 asks for the handover, which may only now be given.
+      Map<String, String> handover = new HashMap<>(chosen.values);
+      handover.keySet().retainAll(List.of(Setting.KAFKA.key(), Setting.KAFKA_HANDOVER.key()));
+      List<Settings> next = all.stream().map(it -> it.with(handover)).toList();
+      next.forEach(check);
+      Preload.announce(next);
     }
   }
 

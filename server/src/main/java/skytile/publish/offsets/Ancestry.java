@@ -13,8 +13,9 @@ public record Ancestry(List<Start> timelines) {
    * Where a timeline began. Every node must have the same values.
    *
    * @param afterExposure the last exposure that it took over, or 0
+   * @param isDrawn false if release 5.0 began it, whose ranges follow from the time alone
    */
-  public record Start(long id, long afterExposure, long millis) {}
+  public record Start(long id, long afterExposure, long millis, boolean isDrawn) {}
 
   public long current() {
     return timelines.getLast().id();
@@ -24,6 +25,14 @@ public record Ancestry(List<Start> timelines) {
   public Map<Long, Long> firstOffsets() {
     return OffsetRange.of(TopicOrigin.FOUNDING, this).stream()
         .collect(Collectors.toMap(OffsetRange::timeline, OffsetRange::firstOffset));
+  }
+
+  /** As release 5.0 sees it. */
+  public Ancestry byTimeAlone() {
+    return new Ancestry(
+        timelines.stream()
+            .map(it -> new Start(it.id, it.afterExposure, it.millis, false))
+            .toList());
   }
 
   /** The last exposure of a timeline that no fork has replaced. Empty for an unknown timeline. */

@@ -1,5 +1,6 @@
 package skytile.publish.offsets;
 
+import java.time.Duration;
 import java.util.List;
 
 /**
@@ -7,4 +8,10 @@ import java.util.List;
  *
  * @param millis when the exposure was taken
  */
-public record ExposureCount(long exposureId, long millis, List<Integer> byPart) {}
+public record ExposureCount(long exposureId, long millis, List<Integer> byPart) {
+  private static final double MJD_OF_1970 = 40_587;
+
+  public static long millisOf(double mjd) {
+    return Math.round((mjd - MJD_OF_1970) * Duration.ofDays(1).toMillis());
+  }
+}

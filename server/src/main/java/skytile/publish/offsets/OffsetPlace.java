@@ -16,15 +16,18 @@ public sealed interface OffsetPlace {
   /** Nothing, now or ever. The offset was lost at a fork, or is an earlier topic's. */
   record InGap(long nextOffset) implements OffsetPlace {
     /**
-     * Whether an offset so far past the end of a range is surely one that the range has lost. No
-     * other range begins within 64 ms of it. Any other is from a timeline or a topic that the
-     * survey has never heard of, which may have forked anywhere, so its reader must get all again.
+     * Whether an offset so far past the end of a range is one that the range has lost. Any other is
+     * from a timeline or a topic that the survey has never heard of, which may have forked
+     * anywhere, so its reader must get all again. The less there is to get, the sooner it is told
+     * to.
+     *
+     * @param kept how many records the range still has
      */
-    public static boolean isOfRange(long pastEnd) {
-      return pastEnd < 1L << 28;
+    public static boolean isOfRange(long pastEnd, long kept) {
+      return pastEnd < Math.clamp(kept, 1L << 21, 1L << 28);
     }
   }
 
-  /** Nothing yet. The reader may have come from a node that has counted further, so it waits. */
+  /** Nothing, as far as this node has counted. */
   record PastEnd() implements OffsetPlace {}
 }

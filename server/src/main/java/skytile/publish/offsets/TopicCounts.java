@@ -84,6 +84,10 @@ record TopicCounts(CountFiles files, int fullPages, CountPage tail) {
     return tail.through();
   }
 
+  boolean isEmpty() {
+    return tail.last(EXPOSURE) == 0;
+  }
+
   long total(int part) {
     return tail.last(FIRST_PART + part);
   }

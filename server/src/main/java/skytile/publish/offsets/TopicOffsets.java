@@ -18,13 +18,19 @@ import skytile.world.Invariants;
  * range's history. A gap leads it to the same or a lower rank, up to which both histories agree.
  */
 public final class TopicOffsets implements PartitionOffsets {
+  /** Only a range that begins at 0, or one of release 5.0, has offsets below this. */
+  public static final long LOWEST_DRAWN = RangeStarts.LOWEST << RangeStarts.SLOT_BITS;
+
   private final TopicCounts counts;
+  private final TopicOrigin origin;
   private final List<OffsetRange> ranges;
 
   /** For each range whose fork the counts have reached, the rank at which each part enters it. */
   private final List<long[]> firstRanks;
 
-  private TopicOffsets(TopicCounts counts, List<OffsetRange> ranges, List<long[]> known) {
+  private TopicOffsets(
+      TopicCounts counts, TopicOrigin origin, List<OffsetRange> ranges, List<long[]> known) {
+    this.origin = origin;
     this.counts = counts;
     this.ranges = ranges;
     firstRanks = new ArrayList<>(known);
@@ -40,8 +46,8 @@ public final class TopicOffsets implements PartitionOffsets {
   public static TopicOffsets open(
       CountFiles files, int parts, TopicOrigin origin, Ancestry ancestry) {
     List<OffsetRange> ranges = OffsetRange.of(origin, ancestry);
-    TopicCounts counts = TopicCounts.open(files, parts, origin.fromExposure(), ancestry);
-    return new TopicOffsets(counts, ranges, List.of(new long[parts]));
+    TopicCounts counts = TopicCounts.open(files, parts, origin.firstExposureIn(ancestry), ancestry);
+    return new TopicOffsets(counts, origin, ranges, List.of(new long[parts]));
   }
 
   /**
@@ -50,7 +56,10 @@ public final class TopicOffsets implements PartitionOffsets {
    * @param through the last exposure that has now been counted, with or without alerts
    */
   public TopicOffsets plus(List<ExposureCount> more, long through) {
-    return new TopicOffsets(counts.plus(more, through), ranges, firstRanks);
+    long fromMillis =
+        counts.isEmpty() ? origin.fromMillis().orElse(Long.MIN_VALUE) : Long.MIN_VALUE;
+    List<ExposureCount> due = more.stream().dropWhile(it -> it.millis() < fromMillis).toList();
+    return new TopicOffsets(counts.plus(due, through), origin, ranges, firstRanks);
   }
 
   /** The next pages from this one on, with the one in memory if they reach it. */
@@ -73,7 +82,7 @@ public final class TopicOffsets implements PartitionOffsets {
       before = known.through();
       known = known.withCopies(source.apply(known.fullPages()), ancestry);
     }
-    return new TopicOffsets(known, ranges, firstRanks);
+    return new TopicOffsets(known, origin, ranges, firstRanks);
   }
 
   /** Whether they must be opened again, so that counting goes on from a page that was damaged. */
@@ -119,7 +128,8 @@ public final class TopicOffsets implements PartitionOffsets {
     if (next >= firstRanks.size()) {
       return new OffsetPlace.PastEnd();
     }
-    long sharedRanks = InGap.isOfRange(offset - endOf(range, part)) ? endRank(range, part) : 0;
+    long kept = endRank(range, part);
+    long sharedRanks = InGap.isOfRange(offset - endOf(range, part), kept) ? kept : 0;
     return new InGap(offsetOf(next, sharedRanks));
   }
 

@@ -10,6 +10,8 @@ public interface CountFolders {
   /** It is made if it is missing. */
   Disk of(UUID topic);
 
+  boolean has(UUID topic);
+
   /** Deletes the folders of all other topics. */
   void keepOnly(Set<UUID> topics);
 

@@ -37,7 +37,6 @@ final class CountedTopic implements ServedTopic, AutoCloseable {
   static final Duration SAVE_EVERY = Duration.ofMinutes(5);
 
   private static final int PEERS_ASKED = 2;
-  private static final double MJD_OF_1970 = 40_587;
 
   private final TopicDefinition definition;
   private final UUID id;
@@ -45,6 +44,7 @@ final class CountedTopic implements ServedTopic, AutoCloseable {
   private final Subscriptions subscriptions;
   private final CountFolders folders;
   private final Duration meanRest;
+  private final Runnable onRead;
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
   private final Thread counter;
   private volatile Optional<TopicOffsets> offsets = Optional.empty();
@@ -61,7 +61,9 @@ final class CountedTopic implements ServedTopic, AutoCloseable {
       SurveyHistory survey,
       Subscriptions subscriptions,
       CountFolders folders,
-      Duration meanRest) {
+      Duration meanRest,
+      Runnable onRead) {
+    this.onRead = onRead;
     this.meanRest = meanRest;
     this.definition = definition;
     id = definition.id();
@@ -122,6 +124,7 @@ final class CountedTopic implements ServedTopic, AutoCloseable {
 
   @Override
   public RecordReader reader(int partition, Holder client) {
+    onRead.run();
     return new PartitionReader(this, partition, subscriptions, client);
   }
 
@@ -190,6 +193,9 @@ final class CountedTopic implements ServedTopic, AutoCloseable {
       return;
     }
     Ancestry ancestry = read.join();
+    if (!survey.isOn(ancestry.current())) {
+      throw new Unavailable("this node has yet to hear of the last fork");
+    }
     long dueThrough = survey.lastHeard();
     CountFiles files = new CountFiles(folders.of(id), CountFiles.PAGE_CELLS);
     TopicOffsets known = TopicOffsets.open(files, partitions(), definition.origin(), ancestry);
@@ -254,8 +260,7 @@ final class CountedTopic implements ServedTopic, AutoCloseable {
   }
 
   private static ExposureCount countOf(PartCounts counts) {
-    double days = counts.exposure().exposure().mjd() - MJD_OF_1970;
-    long millis = Math.round(days * Duration.ofDays(1).toMillis());
+    long millis = ExposureCount.millisOf(counts.exposure().exposure().mjd());
     return new ExposureCount(counts.exposure().id(), millis, counts.byPart());
   }
 

@@ -40,6 +40,11 @@ public final class NodeCountFolders implements CountFolders {
   }
 
   @Override
+  public boolean has(UUID topic) {
+    return Files.isDirectory(root.resolve(topic.toString()));
+  }
+
+  @Override
   public void keepOnly(Set<UUID> topics) {
     keepOnly(root, topics);
   }

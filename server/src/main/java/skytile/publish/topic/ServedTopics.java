@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import skytile.publish.pull.Subscriptions;
 
 /** The topics of a node or a mirror. Any thread may use it. */
@@ -20,6 +21,7 @@ public final class ServedTopics implements AutoCloseable {
   private final CompletableFuture<Void> loaded = new CompletableFuture<>();
   private Map<UUID, CountedTopic> counted = Map.of();
   private volatile Map<String, ServedTopic> byName = Map.of();
+  private volatile Consumer<TopicDefinition> onRead = _ -> {};
 
   /**
    * Starts with none.
@@ -43,11 +45,12 @@ public final class ServedTopics implements AutoCloseable {
     counted = new HashMap<>();
     for (TopicDefinition wanted : definitions) {
       CountedTopic kept = gone.remove(wanted.id());
-      counted.put(
-          wanted.id(),
-          kept == null
-              ? new CountedTopic(wanted, survey, subscriptions, folders, CountedTopic.SAVE_EVERY)
-              : kept);
+      if (kept != null && !kept.definition().origin().equals(wanted.origin())) {
+        // The next takes over its folder.
+        kept.close();
+        kept = null;
+      }
+      counted.put(wanted.id(), kept == null ? start(wanted) : kept);
     }
     Map<String, ServedTopic> next = new TreeMap<>();
     counted.values().forEach(it -> next.put(it.name(), it));
@@ -55,6 +58,16 @@ public final class ServedTopics implements AutoCloseable {
     byName = next;
     loaded.complete(null);
     gone.values().forEach(CountedTopic::close);
+  }
+
+  private CountedTopic start(TopicDefinition topic) {
+    return new CountedTopic(
+        topic, survey, subscriptions, folders, CountedTopic.SAVE_EVERY, () -> onRead.accept(topic));
+  }
+
+  /** The listener is told before a connection first reads a partition, and may block. */
+  public void onRead(Consumer<TopicDefinition> listener) {
+    onRead = listener;
   }
 
   /** Whether it has been told its topics. Until then, none may be called unknown. */
@@ -91,6 +104,11 @@ public final class ServedTopics implements AutoCloseable {
   /** As in {@link SurveyHistory#lastDecided}. */
   public CompletableFuture<Long> lastDecided() {
     return survey.lastDecided();
+  }
+
+  /** As in {@link SurveyHistory#lastGivenOut}. */
+  public CompletableFuture<Long> lastGivenOut() {
+    return survey.lastGivenOut();
   }
 
   @Override

@@ -17,6 +17,12 @@ public interface SurveyHistory {
   /** No node has served an exposure past this one. */
   CompletableFuture<Long> lastDecided();
 
-  /** The same as this node has last heard it. */
+  /**
+   * The same, also for the cluster that a mirror follows. It ends once this node has the timelines
+   * and topics of that moment, so an offset that is then past the end was never given out.
+   */
+  CompletableFuture<Long> lastGivenOut();
+
+  /** The last that was decided, as this node has heard. */
   long lastHeard();
 }

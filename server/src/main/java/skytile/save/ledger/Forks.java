@@ -2,6 +2,8 @@ package skytile.save.ledger;
 
 import java.util.List;
 import java.util.Optional;
+import skytile.cluster.ClusterMap;
+import skytile.cluster.FeatureLevel;
 import skytile.save.ledger.SurveyTimeline.Cause;
 import skytile.wire.Tag;
 
@@ -55,6 +57,13 @@ public record Forks(Timelines timelines, Breaks noted) {
             .after(losses, begin.id(), lastSaved)
             .forked(begin.id(), Cause.UPGRADE, lastSaved, begin.millis()),
         begin.breaks());
+  }
+
+  /** From the level of corrections on, a timeline that begins draws its Kafka offsets. */
+  public Forks begunUnder(ClusterMap map, Timelines before) {
+    return map.has(FeatureLevel.CORRECTIONS)
+        ? new Forks(timelines.drawingSince(before), noted)
+        : this;
   }
 
   boolean accountFor(Breaks breaks) {

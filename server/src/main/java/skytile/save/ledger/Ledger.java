@@ -433,7 +433,8 @@ public final class Ledger {
           Optional.of(
               forks
                   .map(it -> it.after(begin, lastSaved()))
-                  .orElseGet(() -> Forks.upgraded(begin, losses.known(), lastSaved())));
+                  .orElseGet(() -> Forks.upgraded(begin, losses.known(), lastSaved()))
+                  .begunUnder(map.orElseThrow(), timelines()));
     }
   }
 

@@ -9,8 +9,11 @@ import java.util.HexFormat;
  * @param id random, so that no other stretch has it, even after another restore of the same backup
  * @param forkedAfter the last exposure that it has from the timeline before it, or 0
  * @param forkedMillis when it began, by the leader's clock. It rises from each timeline to the next
+ * @param drawsOffsets whether its Kafka offsets are drawn from its id. Those of release 5.0 follow
+ *     from that time alone
  */
-public record SurveyTimeline(long id, Cause cause, long forkedAfter, long forkedMillis) {
+public record SurveyTimeline(
+    long id, Cause cause, long forkedAfter, long forkedMillis, boolean drawsOffsets) {
   /** Why a timeline began. */
   public enum Cause {
     /** The survey did. */
@@ -30,6 +33,14 @@ public record SurveyTimeline(long id, Cause cause, long forkedAfter, long forked
 
   /** The first timeline of every survey that release 4 or an earlier one founded. */
   static final SurveyTimeline EARLIER = new SurveyTimeline(0, Cause.FOUNDING, 0, 0);
+
+  public SurveyTimeline(long id, Cause cause, long forkedAfter, long forkedMillis) {
+    this(id, cause, forkedAfter, forkedMillis, false);
+  }
+
+  SurveyTimeline drawing(boolean offsets) {
+    return new SurveyTimeline(id, cause, forkedAfter, forkedMillis, offsets);
+  }
 
   /** As users see an id. */
   public static String text(long id) {

@@ -1,7 +1,10 @@
 package skytile.save.ledger;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import skytile.save.ledger.SurveyTimeline.Cause;
@@ -40,6 +43,33 @@ public record Timelines(List<SurveyTimeline> all, boolean awaitsReopen) {
     boolean isOrdered = List.of(Cause.RESTORE, Cause.PROMOTION, Cause.GO_ON).contains(cause);
     return new Timelines(
         Stream.concat(all.stream(), Stream.of(next)).toList(), awaitsReopen || isOrdered);
+  }
+
+  /**
+   * With each timeline's rule for offsets as an earlier copy has it, since that may have served
+   * them. Release 5.0 passes timelines on without their rule.
+   */
+  public Timelines ruledAsIn(Timelines earlier) {
+    return ruled(earlier, SurveyTimeline::drawsOffsets);
+  }
+
+  /** Those that have begun since an earlier copy draw their offsets. */
+  Timelines drawingSince(Timelines earlier) {
+    return ruled(earlier, _ -> true);
+  }
+
+  private Timelines ruled(Timelines earlier, Predicate<SurveyTimeline> drawsIfNew) {
+    Map<Long, Boolean> rules =
+        earlier.all.stream()
+            .filter(it -> it.cause() != Cause.UNHEARD)
+            .collect(
+                Collectors.toMap(
+                    SurveyTimeline::id, SurveyTimeline::drawsOffsets, (first, _) -> first));
+    return new Timelines(
+        all.stream()
+            .map(it -> it.drawing(rules.getOrDefault(it.id(), drawsIfNew.test(it))))
+            .toList(),
+        awaitsReopen);
   }
 
   public Timelines reopened() {

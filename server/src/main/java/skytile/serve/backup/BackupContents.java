@@ -197,4 +197,9 @@ public record BackupContents(
         alerts().published(),
         through());
   }
+
+  /** Whether its survey had yet to run release 5. */
+  public boolean isOfEarlierRelease() {
+    return outlook.flatMap(Outlook::begun).isEmpty();
+  }
 }

@@ -1,6 +1,7 @@
 package skytile.serve.kafka;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
@@ -14,6 +15,7 @@ import skytile.publish.offsets.PartitionOffsets;
 import skytile.publish.topic.NumberedRecord;
 import skytile.publish.topic.RecordReader;
 import skytile.publish.topic.ServedTopic;
+import skytile.world.Unavailable;
 
 /** What one fetch gathers of one partition. */
 final class FetchedPartition {
@@ -30,13 +32,15 @@ final class FetchedPartition {
   }
 
   private final Fetching fetch;
+  private final FreshOffsets givenOut;
   private final String name;
   private final int partition;
   private final PartitionData response;
   private final RecordBatches batches;
   private long offset;
 
-  FetchedPartition(Fetching fetch, String name, FetchPartition asked) {
+  FetchedPartition(Fetching fetch, FreshOffsets givenOut, String name, FetchPartition asked) {
+    this.givenOut = givenOut;
     this.fetch = fetch;
     this.name = name;
     partition = asked.partition();
@@ -55,14 +59,16 @@ final class FetchedPartition {
     try {
       ServedTopic topic = fetch.front().led(name, partition);
       reader = fetch.open().reader(topic, partition);
-      if (offset < 0) {
-        throw Errors.OFFSET_OUT_OF_RANGE.exception();
-      }
       CompletableFuture<?> counted = topic.changed();
       PartitionOffsets offsets = topic.offsetsThrough(0, fetch.deadlineNanos());
+      if (offset > offsets.end(partition)) {
+        // It may have come from a node that has counted further.
+        offsets = givenOut.of(topic);
+      }
       // A reader that stops at the end must not take the end of what is counted for it.
       long end = offsets.end(partition) + (topic.isBehind(offsets) ? 1 : 0);
       response.setHighWatermark(end).setLastStableOffset(end).setLogStartOffset(offsets.start());
+      requireInRange(topic, offsets);
       return switch (offsets.find(partition, offset)) {
         case OffsetPlace.PastEnd _ -> new Step.AtEnd(counted);
         case OffsetPlace.InGap gap -> bridge(gap);
@@ -77,6 +83,21 @@ final class FetchedPartition {
         response.setErrorCode(PartitionErrors.codeOf(e));
       }
       return new Step.Stopped();
+    }
+  }
+
+  /** To wait past the end would skip the alerts that fill the difference. */
+  private void requireInRange(ServedTopic topic, PartitionOffsets offsets) {
+    Optional<Long> reset =
+        offset < 0 || offset > offsets.end(partition)
+            ? Optional.of(Resumption.ofRefused(offsets, partition, offset))
+            : Optional.empty();
+    if (reset.isPresent() && !topic.equals(fetch.front().led(name, partition))) {
+      throw new Unavailable("the topic has just been made again");
+    }
+    fetch.open().resetTo(topic, partition, reset);
+    if (reset.isPresent()) {
+      throw Errors.OFFSET_OUT_OF_RANGE.exception();
     }
   }
 

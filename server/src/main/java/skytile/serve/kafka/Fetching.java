@@ -44,12 +44,13 @@ record Fetching(
       return response.setErrorCode(Errors.FETCH_SESSION_ID_NOT_FOUND.code());
     }
     List<FetchedPartition> partitions = new ArrayList<>();
+    var givenOut = new FreshOffsets(front.topics()::lastGivenOut);
     Set<TopicPartition> seen = new HashSet<>();
     for (var topic : request.topics()) {
       var ofTopic = new FetchableTopicResponse().setTopic(topic.topic());
       for (var asked : topic.partitions()) {
         if (seen.add(new TopicPartition(topic.topic(), asked.partition()))) {
-          partitions.add(new FetchedPartition(this, topic.topic(), asked));
+          partitions.add(new FetchedPartition(this, givenOut, topic.topic(), asked));
           ofTopic.partitions().add(partitions.getLast().response());
         }
       }

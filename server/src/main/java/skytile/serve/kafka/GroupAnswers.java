@@ -37,7 +37,6 @@ import org.apache.kafka.common.requests.RequestContext;
 import org.apache.kafka.common.requests.SyncGroupRequest;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
 import org.apache.kafka.coordinator.group.GroupCoordinator;
-import skytile.publish.offsets.OffsetPlace;
 import skytile.publish.topic.FutureWaits;
 import skytile.serve.coordinator.ConsumerGroups;
 import skytile.serve.coordinator.GroupAdmission;
@@ -205,24 +204,11 @@ final class GroupAnswers {
     }
     for (var topic : found.topics()) {
       for (var it : topic.partitions()) {
-        it.setCommittedOffset(pastGap(topic.name(), it.partitionIndex(), it.committedOffset()));
+        it.setCommittedOffset(
+            Resumption.ofCommit(front, topic.name(), it.partitionIndex(), it.committedOffset()));
       }
     }
     return found.setGroupId(asked.groupId());
-  }
-
-  /** An offset in a gap means the same as the gap's end, but tools would count the gap as lag. */
-  private long pastGap(String topic, int partition, long offset) {
-    try {
-      return front
-          .find(topic, partition)
-          .filter(_ -> offset >= 0)
-          .map(it -> it.offsetsThrough(0, System.nanoTime()).find(partition, offset))
-          .map(place -> place instanceof OffsetPlace.InGap gap ? gap.nextOffset() : offset)
-          .orElse(offset);
-    } catch (Unavailable notCounted) {
-      return offset;
-    }
   }
 
   /** A client asks every node, and joins the answers. */

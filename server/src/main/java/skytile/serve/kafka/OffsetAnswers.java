@@ -1,8 +1,5 @@
 package skytile.serve.kafka;
 
-import java.time.Duration;
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
 import org.apache.kafka.common.message.ListOffsetsResponseData;
@@ -10,23 +7,21 @@ import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartit
 import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsTopicResponse;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
-import org.jspecify.annotations.Nullable;
-import skytile.publish.offsets.PartitionOffsets;
-import skytile.publish.topic.FutureWaits;
 import skytile.publish.topic.ServedTopic;
-import skytile.world.Unavailable;
 
 /** Answers one request for offsets. */
 final class OffsetAnswers {
-  /** For the counts to catch up. Clients' own timeouts begin at 5 s. */
-  private static final Duration PATIENCE = Duration.ofSeconds(3);
-
   private final KafkaFront front;
-  private final long deadlineNanos = System.nanoTime() + PATIENCE.toNanos();
-  private @Nullable CompletableFuture<Long> lastDecided;
+  private final OpenPartitions open;
+  private final long deadlineNanos = System.nanoTime() + FreshOffsets.PATIENCE.toNanos();
 
-  OffsetAnswers(KafkaFront front) {
+  /** With all that any node had served before the request, so that a lag is never understated. */
+  private final FreshOffsets fresh;
+
+  OffsetAnswers(KafkaFront front, OpenPartitions open) {
     this.front = front;
+    this.open = open;
+    fresh = new FreshOffsets(front.topics()::lastDecided);
   }
 
   ListOffsetsResponseData list(ListOffsetsRequest request) {
@@ -61,25 +56,14 @@ final class OffsetAnswers {
     if (asked.timestamp() == ListOffsetsRequest.EARLIEST_TIMESTAMP) {
       found.setOffset(topic.offsetsThrough(0, deadlineNanos).start());
     } else if (asked.timestamp() == ListOffsetsRequest.LATEST_TIMESTAMP) {
-      found.setOffset(fresh(topic).end(partition));
+      found.setOffset(open.reset(topic, partition).orElseGet(() -> fresh.of(topic).end(partition)));
     } else if (asked.timestamp() >= 0) {
-      fresh(topic)
+      fresh
+          .of(topic)
           .firstFrom(partition, asked.timestamp())
           .ifPresent(place -> found.setOffset(place.firstOffset()).setTimestamp(place.millis()));
     } else {
       throw Errors.UNSUPPORTED_VERSION.exception();
     }
-  }
-
-  /** With all that any node had served before the request, so that a lag is never understated. */
-  private PartitionOffsets fresh(ServedTopic topic) {
-    if (lastDecided == null) {
-      lastDecided = front.topics().lastDecided();
-      FutureWaits.forAny(List.of(lastDecided), deadlineNanos - System.nanoTime());
-    }
-    if (!lastDecided.isDone()) {
-      throw new Unavailable("the leader has not answered");
-    }
-    return topic.offsetsThrough(lastDecided.join(), deadlineNanos);
   }
 }

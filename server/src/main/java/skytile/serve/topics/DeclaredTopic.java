@@ -4,18 +4,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import skytile.catalog.CatalogLabel;
 import skytile.publish.offsets.TopicOrigin;
+import skytile.publish.topic.LedgerHistory;
 import skytile.publish.topic.TopicDefinition;
 import skytile.publish.topic.ValueFormat;
 import skytile.save.ledger.Notices;
 import skytile.save.ledger.Outlook;
 import skytile.save.ledger.SurveyDeclarations;
-import skytile.save.ledger.SurveyTimeline;
 import skytile.serve.api.DeclarationKind;
 import skytile.serve.api.StoredFilter;
 import skytile.serve.api.Vocabulary;
@@ -52,9 +53,6 @@ record DeclaredTopic(
           0,
           Map.of());
 
-  /** How far a topic's first offset lies above that of whatever came before it. */
-  private static final long LEAD_MILLIS = 1000;
-
   DeclaredTopic {
     catalogs = new TreeMap<>(Objects.requireNonNullElse(catalogs, Map.of()));
   }
@@ -70,20 +68,35 @@ record DeclaredTopic(
   /** What its maker chose, apart from its start. */
   record Content(int partitions, ValueFormat format, boolean history, StoredFilter filter) {}
 
-  /**
-   * For a topic that is made now. Its offsets lie above those of an earlier one of its name, even
-   * if this node's clock is behind that of the node which made that one.
-   */
+  /** For a topic that the survey makes now. */
   static TopicOrigin originOf(String name, long fromExposure, Outlook outlook) {
-    SurveyTimeline timeline = outlook.timelines().current();
-    long earlierMillis =
-        KIND.allKept(new SurveyDeclarations(outlook.declarations()), name).stream()
-            .mapToLong(it -> it.origin.madeMillis())
-            .reduce(timeline.forkedMillis(), Math::max);
-    return new TopicOrigin(
-        fromExposure,
-        Math.max(System.currentTimeMillis(), earlierMillis + LEAD_MILLIS),
-        OptionalLong.of(timeline.id()));
+    return TopicOrigin.of(making(outlook), fromExposure, earlier(name, outlook), Optional.empty());
+  }
+
+  static TopicOrigin.Making making(Outlook outlook) {
+    return new TopicOrigin.Making(
+        LedgerHistory.ancestryOf(outlook.timelines()),
+        outlook.lastSaved(),
+        System.currentTimeMillis(),
+        ThreadLocalRandom.current().nextLong());
+  }
+
+  /** Those of the topics that the survey has had under a name. */
+  static List<TopicOrigin> earlier(String name, Outlook outlook) {
+    return Stream.concat(
+            Stream.of(ALERTS).filter(_ -> name.equals(TopicList.ALERTS)),
+            KIND.allKept(new SurveyDeclarations(outlook.declarations()), name).stream())
+        .map(DeclaredTopic::origin)
+        .toList();
+  }
+
+  DeclaredTopic with(TopicOrigin other) {
+    return new DeclaredTopic(group, content, other, chars, catalogs);
+  }
+
+  static DeclaredTopic alertsIn(Outlook outlook) {
+    return KIND.find(new SurveyDeclarations(outlook.declarations()), TopicList.ALERTS)
+        .orElse(ALERTS);
   }
 
   /** By name, with {@code alerts}. */

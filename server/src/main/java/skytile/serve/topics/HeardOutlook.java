@@ -10,6 +10,7 @@ import skytile.exposure.Column;
 import skytile.publish.topic.FutureWaits;
 import skytile.save.access.DatedOutlook;
 import skytile.save.access.LedgerClient;
+import skytile.save.ledger.EarlierLoss;
 import skytile.save.ledger.Outlook;
 import skytile.serve.http.Call;
 import skytile.world.Futures;
@@ -27,6 +28,9 @@ final class HeardOutlook {
 
   /** A mirror can learn them from its rows, before the notice that changes the mark. */
   private List<Column> columns = List.of();
+
+  /** They are no part of the mark, and a mirror hears of them without a timeline. */
+  private volatile List<EarlierLoss> losses = List.of();
 
   private String lastFailure = "";
 
@@ -53,9 +57,21 @@ final class HeardOutlook {
 
   /** Hears of the leader's {@link Outlook#mark}. It does not block. */
   void hearOf(long newest) {
-    if (newest != mark) {
+    if (newest != mark || !knowsLosses()) {
       var _ = refresh();
     }
+  }
+
+  /**
+   * Whether the listener has had all losses of release 4. A mirror that has been rewound knows of
+   * the loss only once it has heard its upstream.
+   */
+  boolean knowsLosses() {
+    return ledger.heardOutlook().stream()
+        .allMatch(
+            it ->
+                it.outlook().begun().isPresent()
+                    || (it.asOfNanos().isPresent() && it.outlook().losses().equals(losses)));
   }
 
   /** Blocks until the listener has had all that was declared before this call. */
@@ -84,10 +100,13 @@ final class HeardOutlook {
     try {
       Outlook outlook =
           ledger.heardOutlook().map(DatedOutlook::outlook).orElseGet(() -> ledger.outlook().join());
-      if (outlook.mark() != mark || !outlook.edition().columns().equals(columns)) {
+      if (outlook.mark() != mark
+          || !outlook.edition().columns().equals(columns)
+          || !outlook.losses().equals(losses)) {
         listener.accept(outlook);
         mark = outlook.mark();
         columns = outlook.edition().columns();
+        losses = outlook.losses();
       }
       result.complete(outlook);
     } catch (RuntimeException e) {

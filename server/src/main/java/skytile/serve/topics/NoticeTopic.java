@@ -61,7 +61,7 @@ final class NoticeTopic implements ServedTopic {
       CompletableFuture<?> news = changed;
       NumberedNotices known = known();
       List<ObjectNode> found =
-          known.after(cursor).keySet().stream().limit(limit).map(known::jsonAt).toList();
+          known.after(cursor).stream().limit(limit).map(known::jsonOf).toList();
       long leftNanos = deadlineNanos - System.nanoTime();
       if (!found.isEmpty() || leftNanos <= 0) {
         String next = found.isEmpty() ? cursor : found.getLast().get("cursor").asText();

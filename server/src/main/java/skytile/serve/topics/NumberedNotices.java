@@ -1,6 +1,7 @@
 package skytile.serve.topics;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.Collection;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -10,6 +11,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
 import org.apache.kafka.common.record.internal.RecordBatch;
+import skytile.publish.offsets.Ancestry;
 import skytile.publish.offsets.OffsetPlace;
 import skytile.publish.offsets.OffsetPlace.InExposure;
 import skytile.publish.offsets.PartitionOffsets;
@@ -25,24 +27,43 @@ import skytile.world.BadInput;
  * range that its timeline has in {@code alerts}. A reader from an unknown timeline gets the earlier
  * notices again, at the offsets just below the next fork's.
  *
- * <p>A cursor is a timeline and the next offset. After a fork it ends with the same for the last
- * notice before that, which is where a survey that does not know the fork resumes it.
+ * <p>A cursor is a timeline and the next position, which is the offset that release 5.0 gives.
+ * After a fork it ends with the same for the last notice before that, which is where a survey that
+ * does not know the fork resumes it.
  */
-record NumberedNotices(Timelines timelines, NavigableMap<Long, Notice> byOffset)
+record NumberedNotices(
+    Timelines timelines,
+    NavigableMap<Long, Notice> byOffset,
+    NavigableMap<Long, Notice> byPosition,
+    Map<Long, Long> firstPositions)
     implements PartitionOffsets {
   private static final Pattern CURSOR =
       Pattern.compile("\\p{XDigit}{16}-\\p{XDigit}{1,16}(\\.\\p{XDigit}{16}-\\p{XDigit}{1,16})?");
 
   static NumberedNotices of(Timelines timelines, List<Notice> stored) {
-    Map<Long, Long> starts = LedgerHistory.ancestryOf(timelines).firstOffsets();
+    Ancestry ancestry = LedgerHistory.ancestryOf(timelines);
+    Ancestry byTime = ancestry.byTimeAlone();
+    return new NumberedNotices(
+        timelines,
+        numbered(timelines, stored, ancestry),
+        numbered(timelines, stored, byTime),
+        byTime.firstOffsets());
+  }
+
+  private static NavigableMap<Long, Notice> numbered(
+      Timelines timelines, List<Notice> stored, Ancestry ancestry) {
+    Map<Long, Long> starts = ancestry.firstOffsets();
     NavigableMap<Long, Notice> byOffset = new TreeMap<>();
     for (Notice notice : Notices.withForks(stored, timelines)) {
-      // No fork began the first timeline.
-      long skipped = notice.timeline() == timelines.all().getFirst().id() ? 1 : 0;
-      long start = Objects.requireNonNull(starts.get(notice.timeline()));
-      byOffset.put(start + notice.number() - skipped, notice);
+      byOffset.put(numberOf(notice, timelines, starts), notice);
     }
-    return new NumberedNotices(timelines, byOffset);
+    return byOffset;
+  }
+
+  private static long numberOf(Notice notice, Timelines timelines, Map<Long, Long> starts) {
+    // No fork began the first timeline.
+    long skipped = notice.timeline() == timelines.all().getFirst().id() ? 1 : 0;
+    return Objects.requireNonNull(starts.get(notice.timeline())) + notice.number() - skipped;
   }
 
   /** That of a reader who has had no notice. */
@@ -51,25 +72,28 @@ record NumberedNotices(Timelines timelines, NavigableMap<Long, Notice> byOffset)
   }
 
   /** Those that a reader may lack. */
-  NavigableMap<Long, Notice> after(String cursor) {
+  Collection<Notice> after(String cursor) {
     BadInput.require(
         CURSOR.matcher(cursor).matches(), "after '%s' is not a notice's cursor".formatted(cursor));
     for (String position : cursor.split("\\.", -1)) {
       String[] parts = position.split("-", -1);
       if (timelines.named(parts[0]).isPresent()) {
-        return byOffset.tailMap(HexFormat.fromHexDigitsToLong(parts[1]), true);
+        return byPosition.tailMap(HexFormat.fromHexDigitsToLong(parts[1]), true).values();
       }
     }
-    return byOffset;
+    return byPosition.values();
   }
 
   /** Of the notice at an offset, or of the one that is repeated there. */
   ObjectNode jsonAt(long offset) {
-    long own = ownOffset(offset);
-    Notice notice = at(own);
+    return jsonOf(at(offset));
+  }
+
+  ObjectNode jsonOf(Notice notice) {
+    long own = numberOf(notice, timelines, firstPositions);
     String cursor = cursorAt(notice.timeline(), own + 1);
     if (notice.timeline() != timelines.all().getFirst().id()) {
-      var before = byOffset.lowerEntry(own - notice.number());
+      var before = byPosition.lowerEntry(own - notice.number());
       cursor +=
           "."
               + (before == null
@@ -110,7 +134,7 @@ record NumberedNotices(Timelines timelines, NavigableMap<Long, Notice> byOffset)
       return new OffsetPlace.PastEnd();
     }
     Long last = byOffset.floorKey(offset);
-    boolean isKnown = last == null || OffsetPlace.InGap.isOfRange(offset - last);
+    boolean isKnown = last == null || OffsetPlace.InGap.isOfRange(offset - last, byOffset.size());
     long first = isKnown ? next : next - repeatedBefore(next).size();
     return offset >= first ? placeOf(offset) : new OffsetPlace.InGap(first);
   }

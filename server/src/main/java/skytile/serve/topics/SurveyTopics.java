@@ -10,6 +10,7 @@ import skytile.publish.pull.Subscriptions;
 import skytile.publish.topic.CountFolders;
 import skytile.publish.topic.LedgerHistory;
 import skytile.publish.topic.ServedTopics;
+import skytile.publish.topic.TopicDefinition;
 import skytile.save.access.ClusterLedger;
 import skytile.save.access.LedgerClient;
 import skytile.save.ledger.SurveyDeclarations;
@@ -26,6 +27,7 @@ public final class SurveyTopics {
   private final NoticeTopic notices;
   private final ServedTopics served;
   private final TopicList list;
+  private final CountFolders folders;
   private final CatalogShelf shelf;
   private final Runnable onChange;
 
@@ -36,6 +38,7 @@ public final class SurveyTopics {
       CountFolders folders,
       CatalogShelf shelf,
       Runnable onChange) {
+    this.folders = folders;
     this.shelf = shelf;
     this.onChange = onChange;
     outlook = new HeardOutlook(ledger);
@@ -43,7 +46,10 @@ public final class SurveyTopics {
     notices = new NoticeTopic(outlook);
     served =
         new ServedTopics(
-            new LedgerHistory(ledger, outlook::refresh), alerts, folders, List.of(notices));
+            new LedgerHistory(ledger, outlook::refresh, outlook::knowsLosses),
+            alerts,
+            folders,
+            List.of(notices));
     list = new TopicList(outlook, served, folders);
   }
 
@@ -53,7 +59,9 @@ public final class SurveyTopics {
 
   /** The disk is the mirror's folder. */
   public void startOnMirror(Disk disk, TopicSettings settings) {
-    start(new MirrorTopics(disk, settings));
+    var source = new MirrorTopics(disk, settings, folders.has(TopicDefinition.ALERTS.id()));
+    served.onRead(source::isRead);
+    start(source);
   }
 
   private void start(TopicSource source) {

@@ -5,7 +5,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
@@ -14,9 +13,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skytile.exposure.Column;
 import skytile.publish.topic.CountFolders;
+import skytile.publish.topic.LedgerHistory;
 import skytile.publish.topic.ServedTopics;
 import skytile.publish.topic.TopicDefinition;
 import skytile.publish.topic.ValueFormat;
+import skytile.save.ledger.Outlook;
 import skytile.serve.api.Vocabulary;
 import skytile.serve.http.HttpError;
 import skytile.serve.http.Response;
@@ -47,7 +48,7 @@ final class TopicList {
       Optional<String> where,
       Set<String> parts,
       Map<String, String> catalogs) {
-    static View of(String name, DeclaredTopic topic) {
+    static View of(String name, DeclaredTopic topic, Outlook outlook) {
       DeclaredTopic.Content content = topic.content();
       return new View(
           name,
@@ -55,7 +56,7 @@ final class TopicList {
           content.partitions(),
           content.format().name().toLowerCase(Locale.ROOT),
           content.history(),
-          topic.origin().fromExposure(),
+          topic.origin().firstExposureIn(LedgerHistory.ancestryOf(outlook.timelines())),
           content.filter().where(),
           content.filter().parts().keySet(),
           topic.catalogs());
@@ -126,9 +127,9 @@ final class TopicList {
           try {
             next.put(
                 id,
-                Objects.requireNonNullElseGet(
-                    built.get(id),
-                    () -> new Built(topic.definition(name, known), known.columns())));
+                Optional.ofNullable(built.get(id))
+                    .filter(it -> it.definition.origin().equals(topic.origin()))
+                    .orElseGet(() -> new Built(topic.definition(name, known), known.columns())));
           } catch (BadInput unreadable) {
             LOG.warn("topic {} is not served for now: {}", name, unreadable.getMessage());
           }
@@ -144,7 +145,7 @@ final class TopicList {
   }
 
   private Stream<View> freshViews() {
-    var _ = outlook.fresh();
-    return declared.entrySet().stream().map(it -> View.of(it.getKey(), it.getValue()));
+    Outlook now = outlook.fresh();
+    return declared.entrySet().stream().map(it -> View.of(it.getKey(), it.getValue(), now));
   }
 }

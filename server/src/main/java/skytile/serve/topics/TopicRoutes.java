@@ -7,10 +7,13 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import skytile.catalog.CatalogShelf;
+import skytile.cluster.FeatureLevel;
 import skytile.cluster.security.Tokens;
 import skytile.exposure.ExposureRecord;
 import skytile.exposure.Ids;
 import skytile.limit.BytePace;
+import skytile.publish.offsets.ExposureCount;
+import skytile.publish.offsets.TopicOrigin;
 import skytile.publish.topic.ValueFormat;
 import skytile.save.access.ClusterLedger;
 import skytile.save.ledger.Outlook;
@@ -96,26 +99,39 @@ final class TopicRoutes {
     DeclaredTopic.Content content = contentOf(call.query(), read.filter());
     Outlook now = outlook.fresh();
     Optional<Long> from = start(call.query(), now.lastSaved());
+    TopicOrigin origin = DeclaredTopic.originOf(name, from.orElse(now.lastSaved() + 1), now);
+    Optional<Long> fromMillis =
+        call.query().decimal("fromMjd", 0, 1e6).map(ExposureCount::millisOf);
+    // A member of release 5.0 would count the exposures before that time.
+    if (fromMillis.isPresent()
+        && origin.fromExposure() > now.lastSaved()
+        && Call.await(ledger.freshMap()).has(FeatureLevel.CORRECTIONS)) {
+      origin = origin.notBefore(fromMillis.get());
+    }
     var wanted =
         new DeclaredTopic(
             group.map(it -> it.allowance().name()),
             content,
-            DeclaredTopic.originOf(name, from.orElse(now.lastSaved() + 1), now),
+            origin,
             read.chars(),
             DeclaredTopic.pinsOf(read.catalogs()));
     DeclaredTopic standing =
         DeclaredTopic.KIND
             .find(new SurveyDeclarations(now.declarations()), name)
             .orElseGet(() -> declare(name, wanted, group, now));
+    boolean startsAlike =
+        standing.origin().fromMillis().stream().anyMatch(it -> fromMillis.equals(Optional.of(it)))
+            || from.stream().allMatch(it -> it == standing.origin().fromExposure());
     if (!standing.group().equals(wanted.group())
         || !standing.content().equals(content)
-        || from.filter(it -> it != standing.origin().fromExposure()).isPresent()) {
+        || !startsAlike) {
       throw new HttpError(
           409,
           "there is another topic '%s', and a topic never changes; choose another name, or delete it"
               .formatted(name));
     }
-    return Response.json(standing.equals(wanted) ? 201 : 200, TopicList.View.of(name, standing));
+    return Response.json(
+        standing.equals(wanted) ? 201 : 200, TopicList.View.of(name, standing, now));
   }
 
   /** Gives the topic that then has the name, which another request may have made. */
@@ -173,8 +189,7 @@ final class TopicRoutes {
           403, "the topic '%s' is not of the group %s".formatted(name, group.get()));
     }
     DeclaredTopic.KIND.replace(ledger, all, name, Optional.empty());
-    var _ = outlook.fresh();
-    return Response.json(200, TopicList.View.of(name, topic));
+    return Response.json(200, TopicList.View.of(name, topic, outlook.fresh()));
   }
 
   /** Empty for the operator. */

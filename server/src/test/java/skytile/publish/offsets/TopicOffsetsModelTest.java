@@ -3,6 +3,7 @@ package skytile.publish.offsets;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -18,6 +19,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import skytile.publish.offsets.OffsetPlace.InExposure;
 import skytile.world.SimulatedDisk;
@@ -27,10 +29,19 @@ import skytile.world.Unavailable;
  * A survey grows, forks, and is restored or promoted from copies of any branch, while nodes count
  * it at their own pace, lose power and rot. Every offset that any node gives out is held against
  * all the others, and consumers that stop anywhere must never skip an alert.
+ *
+ * <p>Half of the surveys begin under release 5.0, with a right clock. After that the clock may be
+ * anything, the survey may be founded anew, and consumers move between its topic and a mirror's own
+ * of that name, which begins at another exposure as after a handover.
  */
 class TopicOffsetsModelTest {
   private static final int PARTS = 3;
   private static final int PAGE_CELLS = 4 * (CountPage.FIRST_PART + PARTS);
+
+  private static final List<Duration> CLOCK_ERRORS =
+      Stream.of(0, 0, 1, -1, 24, -24, 60 * 8766, -57 * 8766, 200 * 8766)
+          .map(Duration::ofHours)
+          .toList();
 
   /** An exposure as one timeline saved it. */
   private record Saved(long timeline, ExposureCount count) {}
@@ -59,7 +70,14 @@ class TopicOffsetsModelTest {
 
   private SplittableRandom random = new SplittableRandom(0);
   private long millis = Instant.parse("2027-01-01T00:00:00Z").toEpochMilli();
-  private History history = new History(List.of(new Ancestry.Start(1, 0, millis)), List.of());
+  private History history = founded(1, false);
+  private boolean isUpgraded;
+  private long clockError;
+  private final List<TopicOrigin> mirrors = new ArrayList<>();
+
+  /** When each topic was made that must have every later exposure. */
+  private final Map<TopicOrigin, Long> madeAt = new HashMap<>();
+
   private TopicOrigin origin = TopicOrigin.FOUNDING;
   private final Map<List<Long>, Alert> named = new HashMap<>();
   private final List<Stopped> consumers = new ArrayList<>();
@@ -75,11 +93,13 @@ class TopicOffsetsModelTest {
   void offsetsAreTheSameEverywhereDenseNeverReusedAndResumeAtTheFork(int seed) {
     random = new SplittableRandom(seed);
     List<Counter> nodes = Stream.generate(Counter::new).limit(3).toList();
+    history = founded(random.nextLong(), seed % 2 == 0);
     List<Copy> copies = new ArrayList<>(List.of(new Copy(history, origin)));
-    for (int step = 0; step < 120; step++) {
+    for (int step = 0; step < 150; step++) {
       millis += random.nextInt(1000, 100_000);
+      isUpgraded = seed % 2 == 0 || step > 40;
       Counter node = nodes.get(random.nextInt(nodes.size()));
-      switch (random.nextInt(20)) {
+      switch (random.nextInt(isUpgraded ? 24 : 20)) {
         case 0 -> fork(history, random.nextInt(history.exposures.size() + 1));
         case 1, 15 -> copies.add(new Copy(history, origin));
         case 2 -> {
@@ -100,6 +120,15 @@ class TopicOffsetsModelTest {
         }
         case 8, 9, 10, 11, 12 -> expose();
         case 13, 14 -> node.copyFrom(nodes.get(random.nextInt(nodes.size())));
+        case 20 -> clockError = CLOCK_ERRORS.get(random.nextInt(CLOCK_ERRORS.size())).toMillis();
+        case 21 -> moveToAMirror();
+        case 22 -> {
+          if (random.nextInt(8) == 0) {
+            history = founded(random.nextLong(), true);
+            origin = TopicOrigin.FOUNDING;
+          }
+        }
+        case 23 -> makeAgain();
         default -> node.countAndCheck(random.nextLong(history.last() + 1) + 3);
       }
     }
@@ -151,6 +180,55 @@ class TopicOffsetsModelTest {
   }
 
   @Test
+  void underARightClockEachRestoreOfAnyBackupJumpsHigherAndADoubleHoldsEveryOffset() {
+    history = founded(7, true);
+    isUpgraded = true;
+    List<History> backups = new ArrayList<>(List.of(history));
+    long highest = 0;
+    for (long wait = 10_000; wait < Duration.ofDays(3650).toMillis(); wait += wait / 4) {
+      millis += wait;
+      History backup = backups.get(random.nextInt(backups.size()));
+      fork(backup, backup.exposures.size());
+      backups.add(history);
+      assertThat(lastRange()).isGreaterThan(highest).isLessThan(1L << 53);
+      highest = lastRange();
+    }
+  }
+
+  /** No rule can do more, since nothing tells such restores apart but their random ids. */
+  @ParameterizedTest
+  @CsvSource({"3600000, 1", "-3600000, 256"})
+  void restoresOfOneBackupAtTheSameTimeDrawFromManyRanges(long clockAhead, int thousands) {
+    History backup = founded(7, true);
+    isUpgraded = true;
+    clockError = clockAhead;
+    Set<Long> ranges = new HashSet<>();
+    for (int restores = 0; restores < 1000 * thousands; restores++) {
+      fork(backup, 0);
+      ranges.add(lastRange());
+    }
+    assertThat(ranges).hasSizeGreaterThan(600 * thousands);
+  }
+
+  /** Consumers keep these, so no release may change them. */
+  @Test
+  void rangesKeepTheirPlaces() {
+    millis += 5000;
+    fork(history, 0);
+    assertThat(lastRange()).isEqualTo((millis - 1_735_689_600_000L) << 22);
+
+    List<Ancestry.Start> drawn =
+        List.of(
+            new Ancestry.Start(11, 0, millis, true),
+            new Ancestry.Start(12, 9, millis + 60_000, true),
+            new Ancestry.Start(13, 5, millis + 60_001, true));
+    assertThat(
+            OffsetRange.of(TopicOrigin.FOUNDING, new Ancestry(drawn)).stream()
+                .map(OffsetRange::slot))
+        .containsExactly(87_800_685L, 88_055_460L, 88_155_232L);
+  }
+
+  @Test
   void aTopicOfATimelineThatIsNotKnownHasNoOffsets() {
     origin = new TopicOrigin(1, millis, OptionalLong.of(77));
     assertThatThrownBy(new Counter()::current).isInstanceOf(Unavailable.class);
@@ -166,14 +244,55 @@ class TopicOffsetsModelTest {
 
   private void fork(History from, int kept) {
     History cut = new History(from.timelines, from.exposures.subList(0, kept));
-    var start = new Ancestry.Start(random.nextLong(), cut.last(), millis);
+    var start =
+        new Ancestry.Start(
+            random.nextLong(),
+            cut.last(),
+            Math.max(millis + clockError, from.timelines.getLast().millis() + 1),
+            isUpgraded);
     history = new History(plus(from.timelines, start), cut.exposures);
   }
 
+  private History founded(long id, boolean isDrawn) {
+    return new History(List.of(new Ancestry.Start(id, 0, millis + clockError, isDrawn)), List.of());
+  }
+
+  private long lastRange() {
+    return OffsetRange.of(origin, new Ancestry(history.timelines)).getLast().firstOffset();
+  }
+
   private void makeAgain() {
-    origin =
-        new TopicOrigin(
-            1 + random.nextLong(history.last() + 2), millis, OptionalLong.of(history.current()));
+    long from = 1 + random.nextLong(history.last() + 2);
+    if (!isUpgraded) {
+      origin = new TopicOrigin(from, millis, OptionalLong.of(history.current()));
+      return;
+    }
+    long before = lastRange();
+    origin = made(from, List.of(origin), Optional.empty());
+    assertThat(lastRange()).as("a topic that is made again").isGreaterThan(before);
+  }
+
+  private void moveToAMirror() {
+    var apart = TopicOrigin.Apart.after(history.current(), random.nextLong());
+    mirrors.add(made(1 + random.nextLong(history.last() + 1), List.of(), Optional.of(apart)));
+    List<TopicOrigin> serving =
+        mirrors.stream().filter(it -> knows(it.madeIn().orElseThrow())).toList();
+    origin = serving.get(random.nextInt(serving.size()));
+  }
+
+  private TopicOrigin made(
+      long from, List<TopicOrigin> earlier, Optional<TopicOrigin.Apart> apart) {
+    var now =
+        new TopicOrigin.Making(
+            new Ancestry(history.timelines),
+            history.last(),
+            millis + clockError,
+            random.nextLong());
+    TopicOrigin made = TopicOrigin.of(now, from, earlier, apart);
+    if (from <= history.last() + 1) {
+      madeAt.put(made, millis);
+    }
+    return made;
   }
 
   private boolean knows(long timeline) {
@@ -182,7 +301,8 @@ class TopicOffsetsModelTest {
 
   private List<Alert> expected(int part, long through) {
     return history.exposures.stream()
-        .filter(it -> it.count.exposureId() >= origin.fromExposure())
+        .filter(
+            it -> it.count.exposureId() >= origin.firstExposureIn(new Ancestry(history.timelines)))
         .filter(it -> it.count.exposureId() <= through)
         .flatMap(
             it ->
@@ -296,6 +416,12 @@ class TopicOffsetsModelTest {
     List<Alert> read = new ArrayList<>();
     long end = read(offsets, part, offsets.start(), Integer.MAX_VALUE, Set.of(), read);
     assertThat(read).isEqualTo(all);
+    assertThat(history.exposures)
+        .as("what was saved after the topic was made")
+        .filteredOn(it -> it.count.millis() >= madeAt.getOrDefault(origin, Long.MAX_VALUE))
+        .filteredOn(it -> it.count.exposureId() <= offsets.countedThrough())
+        .filteredOn(it -> it.count.byPart().get(part) > 0)
+        .allMatch(it -> read.contains(new Alert(origin, it, 0)));
     assertThat(end).as("a reader's lag ends at 0").isEqualTo(offsets.end(part));
 
     long time = all.isEmpty() ? 0 : all.get(random.nextInt(all.size())).exposure.count.millis();
@@ -315,6 +441,8 @@ class TopicOffsetsModelTest {
   /** It would get all that it lacks, and no more if its past is known. It may stop again midway. */
   private Stopped resume(Stopped consumer, TopicOffsets offsets, List<Alert> all) {
     List<Alert> rest = new ArrayList<>();
+    long held = RoundedOffsets.lowestMeant((long) (consumer.offset - 1.0 + 1));
+    assertThat(held).as("as a double keeps it").isBetween(consumer.offset - 2048, consumer.offset);
     assertThat(
             read(offsets, consumer.part, consumer.offset, Integer.MAX_VALUE, consumer.read, rest))
         .isEqualTo(offsets.end(consumer.part));
@@ -354,7 +482,10 @@ class TopicOffsetsModelTest {
     while (into.size() < most) {
       switch (offsets.find(part, offset)) {
         case OffsetPlace.PastEnd _ -> {
-          return offset;
+          if (offset == offsets.end(part)) {
+            return offset;
+          }
+          offset = offsets.start();
         }
         case OffsetPlace.InGap(long next) -> {
           assertThat(next).isGreaterThan(offset);

@@ -88,7 +88,8 @@ class CountedTopicTest {
     void start(Path root) {
       var folders = new NodeCountFolders(root.resolve("" + id), peers, () -> live);
       topic.complete(
-          new CountedTopic(TopicDefinition.ALERTS, survey, this, folders, Duration.ofMillis(20)));
+          new CountedTopic(
+              TopicDefinition.ALERTS, survey, this, folders, Duration.ofMillis(20), () -> {}));
     }
 
     Object[] pages() {

@@ -4,15 +4,20 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.math.BigDecimal;
 import java.nio.ByteBuffer;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -20,6 +25,8 @@ import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import skytile.publish.offsets.TopicOrigin;
 import skytile.publish.topic.TopicDefinition;
 import skytile.publish.topic.ValueFormat;
@@ -153,6 +160,7 @@ class KafkaConsumersTest {
     expose(1);
     int ahead = survey.values(0, PARTS, 1).size() + 3;
     int behind = ALL.size() - 2; // its partition has the same leader, so they share their fetches
+    survey.othersHaveServed(5);
     try (var consumer = fronts.consumer(NO_RESET)) {
       consumer.assign(List.of(ALL.getFirst(), ALL.get(behind)));
       consumer.seek(ALL.getFirst(), ahead);
@@ -161,6 +169,67 @@ class KafkaConsumersTest {
       expose(4);
       List<ByteBuffer> all = survey.values(0, PARTS, 1);
       assertThat(got.readToEnd(consumer).values(0)).isEqualTo(all.subList(ahead, all.size()));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"latest", "earliest"})
+  void aConsumerWhoseOffsetWasNeverGivenOutSkipsNothing(String reset) throws Exception {
+    expose(3);
+    List<ByteBuffer> all = survey.values(0, PARTS, 1);
+    try (var consumer = fronts.consumer(Map.of("auto.offset.reset", reset))) {
+      consumer.assign(List.of(ALL.getFirst()));
+      consumer.seek(ALL.getFirst(), all.size() + 1L);
+      var got = new ConsumedRecords().readAtLeast(all.size(), consumer).readToEnd(consumer);
+      assertThat(got.values(0)).isEqualTo(all);
+    }
+    String[] resume = {
+      "-C", "-t", "alerts", "-p", "0", "-o", "999", "-X", "auto.offset.reset=" + reset
+    };
+    assertThat(Kcat.values(Kcat.toEnd(fronts.addresses(), resume), 0)).isEqualTo(all);
+  }
+
+  @Test
+  void aConsumerThatResetsNothingIsToldOfAnOffsetThatWasNeverGivenOut() {
+    expose(1);
+    try (var consumer = fronts.consumer(NO_RESET)) {
+      consumer.assign(List.of(ALL.getFirst()));
+      consumer.seek(ALL.getFirst(), 999);
+      assertThatThrownBy(() -> new ConsumedRecords().readAtLeast(1, consumer))
+          .isInstanceOf(OffsetOutOfRangeException.class);
+    }
+  }
+
+  /** JavaScript's clients commit {@code Number(offset) + 1}, as it is or in its shortest digits. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aGroupThatRoundsTheHighOffsetsOfReleaseFiveSkipsNothing(boolean asText) throws Exception {
+    fronts.serve(madeAt(1_800_000_000_000L, 1));
+    TopicPartition only = new TopicPartition("own", 0);
+    Set<ByteBuffer> all = new HashSet<>();
+    for (int restarts = 0; restarts < 8; restarts++) {
+      survey.expose(29, 20);
+      try (var consumer = fronts.consumer(Map.of("group.id", "g", "enable.auto.commit", false))) {
+        consumer.assign(List.of(only));
+        ConsumedRecords got = new ConsumedRecords().readToEnd(consumer);
+        all.addAll(got.values(0));
+        double next = (double) got.of(0).getLast().offset() + 1;
+        long rounded = asText ? BigDecimal.valueOf(next).longValue() : (long) next;
+        consumer.commitSync(Map.of(only, new OffsetAndMetadata(rounded)));
+      }
+    }
+    assertThat(all).hasSameElementsAs(survey.values(0, 1, 1));
+  }
+
+  @Test
+  void aTopicFromATimeThatIsYetToComeBeginsWithTheExposureThatReachesIt() throws Exception {
+    var origin = madeAt(1_800_000_000_000L, 1).origin().notBefore(MadeUpSurvey.millisOf(4));
+    fronts.serve(new TopicDefinition("own", 1, origin, Optional.empty(), true, ValueFormat.AVRO));
+    expose(6);
+    try (var consumer = fronts.consumer(Map.of())) {
+      consumer.assign(List.of(new TopicPartition("own", 0)));
+      assertThat(new ConsumedRecords().readToEnd(consumer).values(0))
+          .isEqualTo(survey.values(0, 1, 4));
     }
   }
 

@@ -33,7 +33,7 @@ public final class MadeUpSurvey implements SurveyHistory, Subscriptions {
 
   private final SplittableRandom random = new SplittableRandom(1);
   private final List<Ancestry.Start> timelines =
-      new ArrayList<>(List.of(new Ancestry.Start(0xa, 0, 0)));
+      new ArrayList<>(List.of(new Ancestry.Start(0xa, 0, 0, false)));
 
   /** Exposure N is at index N - 1. */
   private final List<List<PulledAlert.InMemory>> exposures = new ArrayList<>();
@@ -41,6 +41,7 @@ public final class MadeUpSurvey implements SurveyHistory, Subscriptions {
   private CompletableFuture<Void> news = new CompletableFuture<>();
   private int openPulls;
   private int alertPulls;
+  private long servedByOthers;
 
   static long millisOf(long exposureId) {
     return (61_000 + exposureId - 40_587) * 86_400_000;
@@ -66,7 +67,7 @@ public final class MadeUpSurvey implements SurveyHistory, Subscriptions {
   /** Returns the new timeline's id. */
   synchronized long forkAfter(int exposureId) {
     long id = timelines.getLast().id() + 1;
-    timelines.add(new Ancestry.Start(id, exposureId, FIRST_MILLIS + id * 60_000));
+    timelines.add(new Ancestry.Start(id, exposureId, FIRST_MILLIS + id * 60_000, false));
     exposures.subList(exposureId, exposures.size()).clear();
     return id;
   }
@@ -85,6 +86,11 @@ public final class MadeUpSurvey implements SurveyHistory, Subscriptions {
                     .put(it.bytes())
                     .flip())
         .toList();
+  }
+
+  /** Says that these nodes are behind. */
+  synchronized void othersHaveServed(long exposureId) {
+    servedByOthers = exposureId;
   }
 
   synchronized int openPulls() {
@@ -114,6 +120,11 @@ public final class MadeUpSurvey implements SurveyHistory, Subscriptions {
   @Override
   public synchronized CompletableFuture<Long> lastDecided() {
     return CompletableFuture.completedFuture((long) exposures.size());
+  }
+
+  @Override
+  public synchronized CompletableFuture<Long> lastGivenOut() {
+    return CompletableFuture.completedFuture(Math.max(servedByOthers, exposures.size()));
   }
 
   @Override

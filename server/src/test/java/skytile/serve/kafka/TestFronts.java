@@ -50,6 +50,11 @@ public final class TestFronts implements AutoCloseable {
     }
 
     @Override
+    public boolean has(UUID topic) {
+      return disks.containsKey(topic);
+    }
+
+    @Override
     public void keepOnly(Set<UUID> topics) {
       disks.keySet().retainAll(topics);
     }

@@ -78,9 +78,9 @@ class NumberedNoticesTest {
   }
 
   private void read(Reader reader, NumberedNotices known, int most) {
-    for (long offset : known.after(reader.cursor).keySet().stream().limit(most).toList()) {
-      reader.overHttp.add(known.at(offset));
-      reader.cursor = known.jsonAt(offset).get("cursor").asText();
+    for (Notice notice : known.after(reader.cursor).stream().limit(most).toList()) {
+      reader.overHttp.add(notice);
+      reader.cursor = known.jsonOf(notice).get("cursor").asText();
     }
     for (int steps = 0; steps < most && reader.offset < known.end(0); steps++) {
       if (known.find(0, reader.offset) instanceof OffsetPlace.InGap(long next)) {
