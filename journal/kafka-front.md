@@ -16,6 +16,8 @@ With `kafka=embedded` every node also binds the old address with `SO_REUSEPORT`,
 
 ## Offsets
 
+Release 5.1 [places the ranges otherwise](kafka-offsets-without-a-clock.md), and refuses an offset past the end. This section is about 5.0.
+
 An offset is a function of three things that every node has: the topic's origin, the timelines, and the count of each exposure and part. So nodes agree on offsets without a message.
 
 Each timeline has a range. It begins at its fork's milliseconds since 2025, times 2^22, and has every alert of that timeline's history at its rank in the partition, as far as no later fork has replaced it. A reader from the start enters it at the fork's rank. A topic's first range begins likewise at the time when it was made, and that of `alerts` at 0.

@@ -259,6 +259,18 @@ class MirrorOutlookTest {
     assertThat(synced(0).timelines()).isEqualTo(sibling);
   }
 
+  /** Its consumers would otherwise get lower offsets within one timeline. */
+  @Test
+  void aTimelineKeepsTheRuleForOffsetsWithWhichItWasFirstHeard() {
+    hear(waiting(0).with(FORKED), 0);
+    var drawn = new SurveyTimeline(1, SurveyTimeline.Cause.GO_ON, 0, 1000, true);
+    var later = new SurveyTimeline(2, SurveyTimeline.Cause.GO_ON, 0, 2000, true);
+
+    hear(waiting(0).with(new Timelines(List.of(FORKED.all().getFirst(), drawn, later), true)), 0);
+
+    assertThat(synced(0).timelines().all()).endsWith(FORKED.current(), later);
+  }
+
   private static List<RegisterRow> firstRowIn(long timeline) {
     var first = new DecidedExposure(row(1, 61_000).savedIn(timeline), HistoryDigest.origin(2));
     return List.of(new RegisterRow(first, true, new int[0], Coverage.NONE));

@@ -27,6 +27,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import skytile.cli.CommandRun;
 import skytile.client.Client;
 import skytile.client.Endpoints;
@@ -234,11 +235,20 @@ class FolderStatesTest {
   }
 
   /** Without one, the topic would give out the old broker's offsets again, for other alerts. */
-  @Test
-  void anEarlierReleasesBackupIsRestoredBehindEmbeddedKafkaOnlyWithAHandover() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anEarlierReleasesBackupIsRestoredBehindEmbeddedKafkaOnlyWithAHandover(boolean hasItsLabel)
+      throws IOException {
     LocalSetup.create(dir, 1, Ports.freeBase(1), Map.of("kafka", "embedded", "shards", "2"));
+    Path data = Files.createDirectories(dir.resolve("node-0/data"));
+    if (hasItsLabel) {
+      Object cluster = new ClusterFolder(dir).node(0).get(Setting.CLUSTER_ID);
+      Files.createFile(data.resolve("skytile-format-6-cluster-" + cluster + "-node-0"));
+    }
+    List<String> before = new FolderDisk(data).list();
 
     assertThat(fails("restore", backup, "--dir", dir)).contains("kafka-handover");
+    assertThat(new FolderDisk(data).list()).isEqualTo(before);
     succeeds("restore", backup, "--dir", dir, "--set", "kafka-handover=1");
 
     assertThat(new ClusterFolder(dir).node(0).topics().handover()).contains(1L);

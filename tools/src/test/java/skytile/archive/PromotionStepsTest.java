@@ -22,6 +22,8 @@ import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import skytile.cli.CommandRun;
 import skytile.deployment.ClusterFolder;
 import skytile.deployment.LocalSetup;
@@ -129,8 +131,12 @@ class PromotionStepsTest {
     return process.exitValue() == KILLED;
   }
 
-  @Test
-  void itTakesTheOldBrokersPortOnlyWithAHandover() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void itTakesTheOldBrokersPortOnlyWithAHandover(boolean isMirrorUpgraded) throws IOException {
+    if (isMirrorUpgraded) {
+      DataFolder.ofMirror(mirror).close();
+    }
     String embedded = "--set=kafka=embedded";
     assertThat(fails(promote(mirror, cluster, port, embedded))).contains("kafka-handover");
     succeeds(promote(mirror, cluster, port, embedded, "--set=kafka-handover=1"));

@@ -59,6 +59,9 @@ final class FetchedPartition {
     try {
       ServedTopic topic = fetch.front().led(name, partition);
       reader = fetch.open().reader(topic, partition);
+      if (offset < 0) {
+        throw Errors.OFFSET_OUT_OF_RANGE.exception();
+      }
       CompletableFuture<?> counted = topic.changed();
       PartitionOffsets offsets = topic.offsetsThrough(0, fetch.deadlineNanos());
       if (offset > offsets.end(partition)) {
@@ -89,7 +92,7 @@ final class FetchedPartition {
   /** To wait past the end would skip the alerts that fill the difference. */
   private void requireInRange(ServedTopic topic, PartitionOffsets offsets) {
     Optional<Long> reset =
-        offset < 0 || offset > offsets.end(partition)
+        offset > offsets.end(partition)
             ? Optional.of(Resumption.ofRefused(offsets, partition, offset))
             : Optional.empty();
     if (reset.isPresent() && !topic.equals(fetch.front().led(name, partition))) {

@@ -10,7 +10,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
-import org.apache.kafka.common.record.internal.RecordBatch;
 import skytile.publish.offsets.Ancestry;
 import skytile.publish.offsets.OffsetPlace;
 import skytile.publish.offsets.OffsetPlace.InExposure;
@@ -162,9 +161,10 @@ record NumberedNotices(
         .toList();
   }
 
+  /** Clients refuse a record without a time, so a notice has that at which it is served. */
   private InExposure placeOf(long offset) {
     Notice notice = at(offset);
     return new InExposure(
-        notice.timeline(), notice.afterExposure(), RecordBatch.NO_TIMESTAMP, offset, offset + 1);
+        notice.timeline(), notice.afterExposure(), System.currentTimeMillis(), offset, offset + 1);
   }
 }

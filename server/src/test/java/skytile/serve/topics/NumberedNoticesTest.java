@@ -10,10 +10,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import skytile.publish.offsets.OffsetPlace;
 import skytile.save.ledger.Notice;
+import skytile.save.ledger.SurveyTimeline;
 import skytile.save.ledger.SurveyTimeline.Cause;
 import skytile.save.ledger.Timelines;
 
@@ -40,7 +42,7 @@ class NumberedNoticesTest {
   void noReaderSkipsANoticeAndNoOffsetNamesTwo(int seed) {
     var random = new SplittableRandom(seed);
     long millis = 1_800_000_000_000L;
-    Survey survey = new Survey(Timelines.founded(1, millis), List.of(), 0);
+    Survey survey = new Survey(drawing(Timelines.founded(1, millis), seed % 2 == 0), List.of(), 0);
     List<Survey> copies = new ArrayList<>(List.of(survey));
     List<Reader> readers = List.of(new Reader(), new Reader(), new Reader());
     for (int step = 0; step < 100; step++) {
@@ -51,7 +53,12 @@ class NumberedNoticesTest {
         case 1 -> {
           Survey copy = copies.get(random.nextInt(copies.size()));
           survey =
-              new Survey(copy.timelines.forked(step + 2, Cause.RESTORE, 0, millis), copy.all, 0);
+              new Survey(
+                  drawing(
+                      copy.timelines.forked(step + 2, Cause.RESTORE, 0, millis),
+                      seed % 2 == 0 || step > 50),
+                  copy.all,
+                  0);
         }
         case 2, 3, 4 -> {
           long number = survey.lastNumber + 1;
@@ -77,11 +84,33 @@ class NumberedNoticesTest {
     }
   }
 
+  @Test
+  void aSeekByTimeFindsTheFirstNoticeWithATimeThatClientsTake() {
+    var known =
+        NumberedNotices.of(Timelines.founded(1, 5).forked(2, Cause.RESTORE, 0, 9), List.of());
+
+    var found = known.firstFrom(0, 77).orElseThrow();
+
+    assertThat(found.firstOffset()).isEqualTo(known.start());
+    assertThat(found.millis()).isGreaterThanOrEqualTo(77);
+  }
+
+  /** With that rule for the offsets of the last. */
+  private static Timelines drawing(Timelines known, boolean offsets) {
+    SurveyTimeline last = known.current();
+    List<SurveyTimeline> all = new ArrayList<>(known.all());
+    all.set(
+        all.size() - 1,
+        new SurveyTimeline(last.id(), last.cause(), 0, last.forkedMillis(), offsets));
+    return new Timelines(all, false);
+  }
+
   private void read(Reader reader, NumberedNotices known, int most) {
     for (Notice notice : known.after(reader.cursor).stream().limit(most).toList()) {
       reader.overHttp.add(notice);
       reader.cursor = known.jsonOf(notice).get("cursor").asText();
     }
+    reader.offset = reader.offset > known.end(0) ? known.start() : reader.offset;
     for (int steps = 0; steps < most && reader.offset < known.end(0); steps++) {
       if (known.find(0, reader.offset) instanceof OffsetPlace.InGap(long next)) {
         reader.offset = next;

@@ -271,8 +271,9 @@ class TopicsEndToEndTest {
         StarField.PATIENCE,
         () -> {
           List<JsonNode> records = new ArrayList<>();
-          for (Kcat.Read read : Kcat.toEnd(brokers, "-C", "-t", "notices")) {
-            assertThat(read.offset()).isEqualTo(records.size());
+          List<Kcat.Read> got = Kcat.toEnd(brokers, "-C", "-t", "notices");
+          for (Kcat.Read read : got) {
+            assertThat(read.offset()).isEqualTo(got.getFirst().offset() + records.size());
             records.add(JSON.readTree(UTF_8.decode(read.value()).toString()));
           }
           assertThat(records).containsExactlyElementsOf(all);

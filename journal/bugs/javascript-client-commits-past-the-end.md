@@ -1,0 +1,13 @@
+# A client that holds offsets as doubles skipped alerts at each restart
+
+`javascript-client-commits-past-the-end`. **Found by** an independent test of Kafka's clients.
+
+**How it showed.** A consumer that commits `Number(offset) + 1` missed 81 of 8,000 alerts over three clean restarts, with no error.
+
+**Cause.** Offsets were near 2.7e17, where doubles lie 32 apart. Half of the commits were rounded up, and a fetch there waited or began too late.
+
+**Fix.** Under [the new rule](../kafka-offsets-without-a-clock.md) new topics, and new forks of low ones, stay below 2^53. The high offsets of 5.0.0 keep their meaning. A commit among them that equals a double, or a double's shortest digits, is handed back as the lowest offset that rounds to it.
+
+**Cost.** In those topics about one exact commit in 16 looks rounded, and repeats up to 32 alerts. Both figures follow the spacing of doubles. A program that stores such an offset as a double by itself, and seeks to it once more alerts have come, can still miss up to 16: see the rule's last part.
+
+**Test.** `KafkaConsumersTest.aGroupThatRoundsTheHighOffsetsOfReleaseFiveSkipsNothing`, and `TopicOffsetsModelTest.underARightClockEachRestoreOfAnyBackupJumpsHigherAndADoubleHoldsEveryOffset`. The real JavaScript client was not run, only its arithmetic.
