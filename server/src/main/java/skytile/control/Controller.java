@@ -346,7 +346,7 @@ public final class Controller {
                     newer,
                     stateMachine.ledger().watermarks(),
                     current.syncThrough(),
-                    stateMachine.ledger().custody().deleteWatermark(),
+                    stateMachine.ledger().deletableThrough(),
                     stateMachine.ledger().custody().incarnation(report.node()),
                     current.timeliness(),
                     current.absencesFor(report.node()),

@@ -59,8 +59,7 @@ final class LostFiles {
   CompletableFuture<String> giveUp(GivenUp without) {
     ClusterMap map = stateMachine.ledger().map().orElseThrow();
     int cuts = stateMachine.ledger().cuts();
-    List<FileName> logged =
-        stateMachine.ledger().custody().files().map(Payload.InFile::name).toList();
+    List<FileName> logged = stateMachine.ledger().neededFiles().map(Payload.InFile::name).toList();
     List<Integer> nodes = map.members().stream().map(Member::id).toList();
     return Futures.all(nodes.stream().map(node -> find(node, logged)).toList())
         .thenComposeAsync(

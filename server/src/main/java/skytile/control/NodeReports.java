@@ -152,14 +152,16 @@ final class NodeReports {
     return loop.hasPassed(duration, sinceNanos);
   }
 
-  /** The last published exposure that has a file which none of its keepers can get; or 0. */
+  /** The watermark that would pass every published file which no keeper can get or keeps; or 0. */
   long lastWithoutFiles(Ledger ledger) {
     ClusterMap map = ledger.map().orElseThrow();
-    return unobtainable.stream()
-        .filter(name -> name.exposureId() <= ledger.lastPublished())
-        .flatMap(name -> ledger.custody().find(name).stream())
-        .filter(file -> noKeeperGets(map, file))
-        .mapToLong(file -> file.name().exposureId())
+    LongStream lost =
+        unobtainable.stream()
+            .flatMap(name -> ledger.custody().find(name).stream())
+            .filter(file -> noKeeperGets(map, file))
+            .mapToLong(file -> file.name().exposureId());
+    return LongStream.concat(lost, ledger.lastStranded().stream())
+        .flatMap(id -> ledger.watermarkFrom(id).stream())
         .max()
         .orElse(0);
   }

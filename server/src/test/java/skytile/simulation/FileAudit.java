@@ -12,6 +12,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import skytile.cluster.ClusterMap;
 import skytile.save.files.FileName;
+import skytile.save.ledger.HeldExposure;
 import skytile.save.ledger.Ledger;
 import skytile.save.ledger.LedgerStateMachine;
 import skytile.save.ledger.Payload;
@@ -140,6 +141,17 @@ final class FileAudit {
   }
 
   private void check() {
+    for (HeldExposure held :
+        ledger().held(0, Long.MAX_VALUE, Integer.MAX_VALUE, Integer.MAX_VALUE)) {
+      for (Payload.InFile file : held.files()) {
+        if (file.name().exposureId() < held.exposure().id()
+            || ledger().custody().find(file.name()).isEmpty()) {
+          throw new AssertionError(
+              "exposure %s lies in %s, which would go before it"
+                  .formatted(held.exposure().id(), file));
+        }
+      }
+    }
     for (Payload.InFile file : ledger().custody().files().toList()) {
       List<Integer> keepers = file.home().isEmpty() ? mapSeen.voters() : owing.get(file);
       List<Integer> holders =

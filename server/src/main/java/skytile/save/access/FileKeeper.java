@@ -202,11 +202,13 @@ public final class FileKeeper {
     }
   }
 
-  /** Whether the ledger kept all of a file from before a go-on. A cut may have split a group. */
+  /**
+   * Whether the ledger kept all of a file from before a go-on. A cut may have split a group,
+   * whatever its name.
+   */
   private boolean wentOn(FileName name) {
     return loggedAtRejoin.contains(name)
-        && (name.kind() != FileName.Kind.GROUP
-            || name.exposureId() <= stateMachine.ledger().timelines().current().forkedAfter());
+        && (name.kind() != FileName.Kind.GROUP || stateMachine.ledger().cuts() == 0);
   }
 
   private void noteMissing() {

@@ -6,7 +6,7 @@ import java.util.HexFormat;
 import skytile.exposure.ContentHash;
 
 /**
- * Names an exposure file by its kind, its last exposure and the first 128 bits of the SHA-256 of
+ * Names an exposure file by its kind, its highest exposure and the first 128 bits of the SHA-256 of
  * its bytes. So equal names mean equal bytes. Names sort by exposure.
  */
 public record FileName(Kind kind, long exposureId, long high, long low)

@@ -74,7 +74,7 @@ public final class Custody {
         List.copyOf(files.values()));
   }
 
-  /** Any node may delete the files of the exposures up to this one. */
+  /** The exposures up to this one are synced in the tiles, and need no file. */
   public long deleteWatermark() {
     return deleteWatermark;
   }

@@ -8,6 +8,7 @@ import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import skytile.cluster.ClusterClock.Timestamp;
 import skytile.cluster.ClusterMap;
 import skytile.cluster.FeatureLevel;
@@ -18,6 +19,7 @@ import skytile.exposure.HistoryDigest;
 import skytile.exposure.Rider;
 import skytile.exposure.UploadReceipt;
 import skytile.save.consumers.CoordinatorState;
+import skytile.save.files.FileName;
 import skytile.save.files.Receipt;
 import skytile.wire.Tag;
 import skytile.world.Invariants;
@@ -72,6 +74,7 @@ public final class Ledger {
   private final Notices notices = new Notices();
   private final CoordinatorState consumers = new CoordinatorState();
   private final NavigableMap<Long, HeldExposure> held = new TreeMap<>();
+  private final MisnamedFiles misnamed = new MisnamedFiles();
 
   private final NavigableMap<Long, Appended> appendedAt = new TreeMap<>();
 
@@ -95,7 +98,7 @@ public final class Ledger {
     register.decide(snapshot.watermarks().lastDecided());
     resetPublished(snapshot.watermarks().lastPublished());
     snapshot.custody().ifPresent(custody::restore);
-    snapshot.held().forEach(one -> held.put(one.exposure().id(), one));
+    snapshot.held().forEach(this::hold);
     snapshot.appended().forEach(one -> appendedAt.put(one.exposureId(), one));
     cuts = snapshot.cuts();
     riders.putBack(snapshot.waiting());
@@ -275,6 +278,11 @@ public final class Ledger {
     return batch;
   }
 
+  /** The files in which the held exposures lie. */
+  public Stream<Payload.InFile> neededFiles() {
+    return held.values().stream().flatMap(one -> one.files().stream()).distinct();
+  }
+
   int heldCount() {
     return held.size();
   }
@@ -302,7 +310,9 @@ public final class Ledger {
     long deleteWatermark = 0;
     for (HeldExposure one : held.descendingMap().values()) {
       long cost = Math.max(one.bytes() + OVERHEAD_BYTES, slackBytes / MAX_SLACK_EXPOSURES);
-      if (one.exposure().id() > atMost || keptBytes < slackBytes) {
+      if (one.exposure().id() > atMost
+          || keptBytes < slackBytes
+          || (deleteWatermark == 0 && !mayEndAt(one))) {
         keptBytes += cost;
       } else {
         freedBytes += cost;
@@ -310,6 +320,37 @@ public final class Ledger {
       }
     }
     return freedBytes > slackBytes / 8 ? OptionalLong.of(deleteWatermark) : OptionalLong.empty();
+  }
+
+  /**
+   * Whether the watermark may come to rest at this exposure. Not within a batch of decisions, since
+   * a lost one can be worked out again only from all of its rows.
+   */
+  private boolean mayEndAt(HeldExposure one) {
+    long id = one.exposure().id();
+    return one.files().stream()
+            .map(Payload.InFile::name)
+            .noneMatch(name -> name.kind() == FileName.Kind.DECISIONS && name.exposureId() > id)
+        && !misnamed.wouldStrand(custody.deleteWatermark(), id);
+  }
+
+  /** The lowest published exposure, from this id on, at which the watermark may come to rest. */
+  public OptionalLong watermarkFrom(long id) {
+    return held.tailMap(id, true).values().stream()
+        .takeWhile(one -> one.exposure().id() <= lastPublished)
+        .filter(this::mayEndAt)
+        .mapToLong(one -> one.exposure().id())
+        .findFirst();
+  }
+
+  /** Any node may delete the files that are named for the exposures up to this one. */
+  public long deletableThrough() {
+    return misnamed.deletableThrough(custody.deleteWatermark());
+  }
+
+  /** The last published exposure that is held, though nobody keeps its file any more. */
+  public OptionalLong lastStranded() {
+    return misnamed.lastStranded(custody.deleteWatermark(), lastPublished);
   }
 
   /** Whether the command would take effect now. */
@@ -490,8 +531,13 @@ public final class Ledger {
       save.appendedAt()
           .ifPresent(
               time -> appendedAt.put(exposure.id(), new Appended(exposure.id(), time, false)));
-      held.put(exposure.id(), new HeldExposure(exposure, rows.payload(), Optional.empty()));
+      hold(new HeldExposure(exposure, rows.payload(), Optional.empty()));
     }
+  }
+
+  private void hold(HeldExposure one) {
+    held.put(one.exposure().id(), one);
+    misnamed.note(one);
   }
 
   /** The exposure with this content, if its rows lie in a group. */
@@ -504,9 +550,7 @@ public final class Ledger {
   void refile(Command.Refile refile) {
     Optional<HeldExposure> old = inGroup(refile.exposureId(), refile.hash());
     if (old.isPresent() && custody.log(refile.rows(), map.orElseThrow())) {
-      held.put(
-          refile.exposureId(),
-          new HeldExposure(old.get().exposure(), refile.rows().payload(), old.get().decision()));
+      hold(new HeldExposure(old.get().exposure(), refile.rows().payload(), old.get().decision()));
     }
   }
 
@@ -592,6 +636,7 @@ public final class Ledger {
   void release(long through) {
     custody.raiseWatermark(through);
     held.headMap(through, true).clear();
+    misnamed.keepOnly(through, Long.MAX_VALUE);
   }
 
   void cut(Command.Cut cut) {
@@ -614,14 +659,12 @@ public final class Ledger {
       register.cutAfter(cut.lastKept());
       riders.putBack(stranded);
       held.tailMap(cut.lastKept(), false).clear();
+      misnamed.keepOnly(0, cut.lastKept());
       appendedAt.tailMap(cut.lastKept(), false).clear();
       resetPublished(Math.min(lastPublished, lastSaved()));
     }
     custody.keepOnly(
-        held.values().stream()
-            .flatMap(one -> one.files().stream())
-            .map(Payload.InFile::name)
-            .collect(Collectors.toSet()),
+        neededFiles().map(Payload.InFile::name).collect(Collectors.toSet()),
         map.orElseThrow().members());
   }
 }

@@ -62,8 +62,8 @@ public final class PayloadWrites {
   }
 
   /** Stores rows. A failure is not held against this leader, since the disks may be full. */
-  CompletableFuture<Stored> rows(FileName.Kind kind, long lastId, byte[] bytes) {
-    return store(kind, lastId, bytes, UnaryOperator.identity());
+  CompletableFuture<Stored> rows(FileName.Kind kind, long highestId, byte[] bytes) {
+    return store(kind, highestId, bytes, UnaryOperator.identity());
   }
 
   private CompletableFuture<Stored> store(

@@ -135,10 +135,12 @@ final class SaveGroups {
     }
     ByteArrayOutputStream file = new ByteArrayOutputStream();
     sharing.forEach(member -> file.writeBytes(member.toStore().orElseThrow()));
+    // The ids need not rise: a late upload may join a group, only to be refused when it is applied.
+    long highest = sharing.stream().mapToLong(it -> it.save().exposure().id()).max().orElseThrow();
     return writes
         .rows(
             sharing.size() == 1 ? FileName.Kind.ROWS : FileName.Kind.GROUP,
-            sharing.getLast().save().exposure().id(),
+            highest,
             file.toByteArray())
         .thenApply(shared -> placesIn(shared, group));
   }

@@ -2,10 +2,12 @@ package skytile.save.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import skytile.cluster.Charter;
@@ -24,6 +26,7 @@ class CustodyTest {
   private static final List<Member> MEMBERS =
       IntStream.range(0, 5).mapToObj(id -> new Member(id, "a", id, "", true)).toList();
   private static final List<Integer> FIRST = List.of(0, 1, 2);
+  private static final FileName MISNAMED = new FileName(FileName.Kind.GROUP, 2, 0, 0);
 
   private Ledger ledger = new Ledger();
 
@@ -235,6 +238,55 @@ class CustodyTest {
     assertThat(decide(2, receipts(0, 1))).as("a decision from before the cut").isFalse();
   }
 
+  @Test
+  void theWatermarkKeepsClearOfAGroupThatRelease5Misnamed() {
+    publishWithMisnamedGroup();
+
+    assertThat(LongStream.rangeClosed(1, 6).map(id -> ledger.dueWatermark(id, 0).orElse(0)))
+        .containsExactly(1L, 1L, 1L, 1L, 5L, 6L);
+    assertThat(ledger.watermarkFrom(2)).hasValue(5);
+    ledger.raiseWatermark(new Command.RaiseWatermark(tiles(5, 0, 1, 2), false, List.of()));
+    assertThat(ledger.deletableThrough()).isEqualTo(5);
+    assertThat(ledger.lastStranded()).isEmpty();
+  }
+
+  @Test
+  void oneThatItsWatermarkHasPassedIsNotDeletedUntilItsExposuresAreSynced() {
+    publishWithMisnamedGroup();
+    ledger.raiseWatermark(new Command.RaiseWatermark(tiles(3, 0, 1, 2), false, List.of()));
+    ledger = new Ledger(ledger.snapshot().orElseThrow());
+
+    assertThat(ledger.deletableThrough()).isEqualTo(1);
+    assertThat(ledger.lastStranded()).hasValue(5);
+    assertThat(ledger.neededFiles().map(Payload.InFile::name)).contains(MISNAMED);
+    ledger.raiseWatermark(new Command.RaiseWatermark(tiles(4, 0, 1, 2), false, List.of()));
+    assertThat(ledger.deletableThrough()).isEqualTo(1);
+    ledger.raiseWatermark(new Command.RaiseWatermark(tiles(5, 0, 1, 2), false, List.of()));
+    assertThat(ledger.deletableThrough()).isEqualTo(5);
+  }
+
+  @Test
+  void theWatermarkDoesNotSplitABatchOfDecisions() {
+    publish(1);
+    LongStream.of(2, 3).forEach(id -> save(id, receipts(0, 1)));
+    decide(3, receipts(0, 1));
+    ledger.publish(new Command.Publish(3, List.of()));
+
+    assertThat(ledger.dueWatermark(2, 0)).hasValue(1);
+    assertThat(ledger.dueWatermark(3, 0)).hasValue(3);
+  }
+
+  /** Exposures 1 to 6, of which 4 and 5 lie in a file that is named for 2. */
+  private void publishWithMisnamedGroup() {
+    LongStream.of(1, 2, 3).forEach(this::publish);
+    for (long id : List.of(4L, 5L)) {
+      Payload rows = new Payload.InGroup(new Payload.InFile(MISNAMED, 20), 0, 10);
+      ledger.save(command(id), new Stored(rows, receipts(0, 1)));
+      decide(id, receipts(0, 1));
+    }
+    publish(6);
+  }
+
   private void publish(long id) {
     save(id, receipts(0, 1));
     decide(id, receipts(0, 1));
@@ -253,17 +305,19 @@ class CustodyTest {
   }
 
   private boolean decide(long id, List<Receipt> receipts) {
-    Stored file = Stored.inFile(new FileName(FileName.Kind.DECISIONS, id, 0, 0), 10, receipts);
+    int count = (int) (id - ledger.lastDecided());
+    Stored file =
+        Stored.inFile(new FileName(FileName.Kind.DECISIONS, id, 0, 0), 10 * count, receipts);
     ledger.decide(
         new Command.Decide(
-            id - 1,
+            id - count,
             id,
             0,
             2,
             Optional.of(file),
-            new int[] {10},
-            List.of(new DecisionHash(1, 2)),
-            new int[] {1},
+            IntStream.range(0, count).map(_ -> 10).toArray(),
+            Collections.nCopies(count, new DecisionHash(1, 2)),
+            IntStream.range(0, count).map(_ -> 1).toArray(),
             Optional.empty()),
         file);
     return ledger.lastDecided() == id;
