@@ -19,6 +19,7 @@ import skytile.save.rejoin.HighWaterMark;
 import skytile.save.rejoin.Inquiry;
 import skytile.save.rejoin.LogPosition;
 import skytile.save.rejoin.LogStanding;
+import skytile.save.rejoin.Sightings;
 import skytile.save.rejoin.Verdict;
 import skytile.save.rejoin.Voter;
 import skytile.save.rejoin.VoterReport;
@@ -58,7 +59,6 @@ final class LogLifecycle implements Inquiry.Subject {
   private volatile @Nullable LogStanding outside;
   private volatile String waitingFor = "reading the log";
   private volatile OptionalLong termJoined = OptionalLong.empty();
-  private List<Voter> rivals = List.of();
   private boolean needsPatience;
   private boolean hasWaited;
   private boolean hasLeadersSnapshot;
@@ -105,7 +105,6 @@ final class LogLifecycle implements Inquiry.Subject {
   private void awaitEntry() throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
     context.highWater().load();
-    rememberRivals();
     LogFolder.Inspection found = context.folder().inspect();
     long readNanos = System.nanoTime() - startNanos;
     long rereadNanos = System.nanoTime() + Math.max(MIN_REREAD_NANOS, REREAD_FACTOR * readNanos);
@@ -164,14 +163,14 @@ final class LogLifecycle implements Inquiry.Subject {
 
   /** The voters that a node knows may all have been replaced, so one that waits asks further. */
   private Verdict judge(LogFolder.Inspection found) {
+    rememberRivals(found.standing());
     List<Voter> witnesses =
         found.standing().isLoneVoter()
             ? context.roster().witnesses()
             : hasWaited ? context.roster().readableWitnesses() : List.of();
     Guard guard = inquiry.askAll(found.standing(), context.highWater().get(), witnesses).join();
     outside = guard.standing();
-    rivals = guard.forgotten();
-    rememberRivals();
+    rememberRivals(found.standing());
     long free = context.folder().freeBytes() + found.redundantBytes();
     if (free < LogFolder.MIN_FREE_BYTES && guard.dismissal().isEmpty()) {
       return new Verdict.Wait("the log's disk is full: it needs 32 MiB free");
@@ -191,15 +190,16 @@ final class LogLifecycle implements Inquiry.Subject {
   }
 
   /**
-   * Otherwise a lone voter would lead alone again as soon as its rivals are silent. Each reading
+   * Otherwise a lone voter would lead alone again as soon as its rivals are silent. Each verdict
    * begins here, so it stays out until its disk has taken their names.
    */
-  private void rememberRivals() {
-    if (!rivals.isEmpty()) {
+  private void rememberRivals(LogStanding own) {
+    Sightings.Batch seen = inquiry.sightings().soFar();
+    if (seen.rivalry(own).isPresent()) {
       context.highWater().set(HighWaterMark.NONE);
-      context.roster().add(rivals);
-      rivals = List.of();
     }
+    context.roster().add(seen.forgottenBy(own));
+    seen.settle();
   }
 
   private void takePart(LogFolder.Inspection found, Verdict.Enter entry)
@@ -243,10 +243,8 @@ final class LogLifecycle implements Inquiry.Subject {
     Session running = new Session(context, entry, base, needsPatience);
     running.start(stranded ? base.position() : log);
     begin(running, entry);
-    Watchdog watchdog = new Watchdog(running, inquiry, this::say);
-    watchdog.run();
+    new Watchdog(running, inquiry, this::say).run();
     session = null;
-    rivals = watchdog.forgotten();
     needsPatience = running.candidacy().isFruitless();
     Session.Ending ending = running.ending().join();
     hasLeadersSnapshot = ending.replacement().isPresent();
@@ -254,7 +252,6 @@ final class LogLifecycle implements Inquiry.Subject {
       context.folder().install(ending.replacement().orElseThrow());
     }
     running.recordCommitBound();
-    rememberRivals();
   }
 
   private synchronized void begin(Session running, Verdict.Enter entry) {

@@ -11,6 +11,9 @@ import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.util.ProtoUtils;
 import org.jspecify.annotations.Nullable;
 import skytile.cluster.GivenUp;
 import skytile.cluster.Member;
@@ -128,10 +131,10 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     inquiry.answerFor(lifecycle);
     peers.handle(
         RaftCalls.Entries.class,
-        call -> fromLeader(call.from(), call.descent(), it -> it.entries(call)));
+        call -> fromLeader(call.from(), call.descent(), call.request(), it -> it.entries(call)));
     peers.handle(
         RaftCalls.Heartbeat.class,
-        call -> fromLeader(call.from(), call.descent(), it -> it.heartbeat(call)));
+        call -> fromLeader(call.from(), call.descent(), call.request(), it -> it.heartbeat(call)));
     peers.handle(RaftCalls.Vote.class, call -> within(call.descent(), it -> it.vote(call)));
     peers.handle(RaftCalls.Stand.class, call -> within(call.descent(), it -> it.stand(call)));
     peers.handle(RaftCalls.Install.class, call -> within(call.descent(), it -> it.install(call)));
@@ -164,12 +167,22 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
   private CompletableFuture<byte[]> fromLeader(
       Voter leader,
       Optional<Descent> descent,
+      byte[] request,
       Function<InboundCalls, CompletableFuture<byte[]>> call) {
     if (session().map(Session::isLoneVoter).orElse(true)) {
       peers.learn(List.of(leader.asPeer()));
+      descent.ifPresent(theirs -> noteLeader(leader, theirs, request));
       requireNonNull(started).lifecycle().wanted();
     }
     return within(descent, call);
+  }
+
+  private void noteLeader(Voter leader, Descent descent, byte[] request) {
+    var append = Protos.parse(AppendEntriesRequestProto.parser(), request);
+    RaftGroupId group = ProtoUtils.toRaftGroupId(append.getServerRequest().getRaftGroupId());
+    if (group.getUuid().equals(settings.cluster())) {
+      inquiry.sightings().noteLeader(leader, append.getLeaderTerm(), descent);
+    }
   }
 
   private <T> CompletableFuture<T> within(

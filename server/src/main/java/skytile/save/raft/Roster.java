@@ -74,6 +74,9 @@ final class Roster {
 
   /** Adds witnesses that neither the settings nor the map have named. */
   synchronized void add(List<Voter> voters) {
+    if (voters.isEmpty()) {
+      return;
+    }
     List<Member> stored = read();
     List<Member> more = merged(stored, voters.stream().map(Voter::asMember).toList());
     if (!more.equals(stored)) {

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeoutException;
@@ -13,6 +14,7 @@ import java.util.function.Consumer;
 import skytile.cluster.Timeouts;
 import skytile.save.rejoin.Inquiry;
 import skytile.save.rejoin.LogPosition;
+import skytile.save.rejoin.Sightings;
 import skytile.save.rejoin.Voter;
 import skytile.world.Futures;
 import skytile.world.Network.Lane;
@@ -26,7 +28,7 @@ final class Watchdog {
   private final Session session;
   private final Inquiry inquiry;
   private final Consumer<String> say;
-  private volatile List<Voter> forgotten = List.of();
+  private CompletableFuture<?> judging = CompletableFuture.completedFuture(true);
 
   /** It says what the log waits for, or nothing. */
   Watchdog(Session session, Inquiry inquiry, Consumer<String> say) {
@@ -50,15 +52,11 @@ final class Watchdog {
     }
   }
 
-  /** The voters of a rival history that this lone voter has heard of. */
-  List<Voter> forgotten() {
-    return forgotten;
-  }
-
   private void watch() {
     lookAround(); // so that the others know of this start
     for (long tick = 0; !session.ending().isDone(); tick++) {
       session.checkHealth();
+      judgeSightings();
       session.leadership().tick();
       session.standIfDue();
       if (!session.isLeaderless()) {
@@ -82,14 +80,24 @@ final class Watchdog {
     }
   }
 
-  /** A lone voter never misses a leader, so only this tells it of voters that it has forgotten. */
+  /** A rival's is left for the next reading of the folder, which records its voters. */
+  private void judgeSightings() {
+    Sightings.Batch seen = inquiry.sightings().soFar();
+    if (!session.isLoneVoter()) {
+      seen.settle();
+    } else if (!seen.isEmpty() && judging.isDone()) {
+      judging =
+          session
+              .standing()
+              .thenAccept(own -> seen.rivalry(own).ifPresentOrElse(session::end, seen::settle));
+    }
+  }
+
+  /** A lone voter never misses a leader, so it asks even while it leads. */
   private void lookAround() {
     Futures.listen(
         session.standing().thenCompose(inquiry::askAll),
         guard -> {
-          if (!guard.forgotten().isEmpty()) {
-            forgotten = guard.forgotten();
-          }
           guard.reasonToLeave().ifPresent(session::end);
           var _ = session.inbound().admits(guard.descent());
           if (session.isLeaderless() && !session.ending().isDone()) {

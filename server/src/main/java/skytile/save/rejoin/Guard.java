@@ -147,16 +147,6 @@ public final class Guard {
     return rivalry.filter(_ -> own.isLoneVoter()).map(Rivalry::advice);
   }
 
-  /** The voters of a rival history, if this node took itself for the only one. */
-  public List<Voter> forgotten() {
-    return rivalry.stream()
-        .filter(_ -> own.isLoneVoter())
-        .flatMap(pair -> Stream.of(pair.one(), pair.other()))
-        .flatMap(it -> it.voters().stream())
-        .filter(it -> it.id() != own.node())
-        .toList();
-  }
-
   /** This node's descent, with the breaks that it has merely missed. */
   public Descent descent() {
     return rivalry.isPresent() ? own.descent() : allBreaks();

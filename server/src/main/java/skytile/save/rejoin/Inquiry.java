@@ -46,11 +46,17 @@ public final class Inquiry {
   private final Voter self;
   private final RandomGenerator random = new SecureRandom();
   private final Map<Integer, Long> startsSeen = new ConcurrentHashMap<>();
+  private final Sightings sightings = new Sightings();
 
   public Inquiry(Peers peers, String cluster, Voter self) {
     this.peers = peers;
     this.cluster = cluster;
     this.self = self;
+  }
+
+  /** It has every standing that a call or an answer brings. */
+  public Sightings sightings() {
+    return sightings;
   }
 
   public void answerFor(Subject subject) {
@@ -64,6 +70,7 @@ public final class Inquiry {
       return Futures.unavailable("node " + self.id() + " belongs to another cluster");
     }
     peers.learn(List.of(ask.from().asPeer()));
+    sightings.note(ask.standing());
     if (ask.standing().hasLog() && ask.standing().counts(self.id())) {
       subject.wanted();
     }
@@ -79,12 +86,22 @@ public final class Inquiry {
       LogStanding own, HighWaterMark highWater, List<Voter> witnesses) {
     learnNew(own.voters());
     learnNew(witnesses);
-    return fromAll(node -> peers.call(node, new Ask(cluster, self, own), Timeouts.SILENT))
+    return fromAll(node -> ask(node, own))
         .thenApply(
             reports -> {
               Guard guard = new Guard(own, highWater, reports, witnesses, random);
               learnNew(guard.voters());
               return guard;
+            });
+  }
+
+  private CompletableFuture<VoterReport> ask(int node, LogStanding own) {
+    return peers
+        .call(node, new Ask(cluster, self, own), Timeouts.SILENT)
+        .thenApply(
+            report -> {
+              sightings.note(report.standing());
+              return report;
             });
   }
 

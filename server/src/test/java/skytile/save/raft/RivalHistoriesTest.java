@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -101,12 +102,11 @@ class RivalHistoriesTest {
     try (Voters voters = new Voters(root, 1)) {
       growAndRollBack(voters, 0, 1, 2);
       Node first = voters.start(0);
-      // Or that write could fail first, and end the session before it had heard of anybody.
-      voters.awaitRecordOf(voters.leader());
+      voters.leader();
       Path file = voters.folder(0).resolve(failing);
 
       voters.lose(call -> call.from() == 0 && !first.log().waitingFor().isEmpty());
-      voters.delayReplies(call -> call.from() == 0 && call.to() == 1 ? spoil(file) : Duration.ZERO);
+      voters.delayReplies(call -> call.from() + call.to() == 1 ? spoil(file) : Duration.ZERO);
       voters.start(1);
       voters.await("the error", () -> first.log().waitingFor().contains("disk fails"));
       voters.delayReplies(_ -> Duration.ZERO);
@@ -115,6 +115,68 @@ class RivalHistoriesTest {
 
       voters.await("the wait", () -> first.log().waitingFor().contains("waiting for node 1"));
       voters.assertNoLeader();
+    }
+  }
+
+  @Test
+  void norIfItsDiskFailsAllTheTimeThatTheyCall() throws IOException {
+    try (Voters voters = new Voters(root, 1)) {
+      growAndRollBack(voters, 0, 1, 2);
+      Node first = voters.start(0);
+      Path file = voters.folder(0).resolve("members");
+      voters.leader();
+      spoil(file);
+      first.log().hearOf(Voters.members(0));
+      voters.await("the error", () -> first.log().waitingFor().contains("disk fails"));
+
+      AtomicInteger calls = new AtomicInteger();
+      voters.delayReplies(
+          call -> {
+            calls.addAndGet(
+                call.from() == 1 && call.to() == 0 && call.kind().endsWith("Ask") ? 1 : 0);
+            return Duration.ZERO;
+          });
+      voters.start(1);
+      voters.await("its calls", () -> calls.get() > 1);
+      voters.stop(1);
+      Files.delete(file);
+
+      voters.await("the wait", () -> first.log().waitingFor().contains("waiting for node 1"));
+      voters.assertNoLeader();
+    }
+  }
+
+  @Test
+  void aLoneVoterThatCannotCallOutStopsWhenARivalAsks() throws IOException {
+    try (Voters voters = new Voters(root, 1)) {
+      growAndRollBack(voters, 0, 1, 2);
+      Node first = voters.start(0);
+      voters.leader();
+
+      voters.lose(call -> call.from() == 0);
+      voters.start(1);
+
+      voters.await("the wait", () -> first.log().waitingFor().contains("waiting for node 1"));
+      voters.stop(1);
+      voters.assertNoLeader();
+    }
+  }
+
+  /** The others never lacked a leader, so none of them asks anything. */
+  @Test
+  void orWhenTheirLeaderCalls() throws IOException {
+    try (Voters voters = new Voters(root, 1)) {
+      grow(voters, 0, 1, 2);
+      voters.stop(0);
+      voters.assertNothingLost(1, 2);
+      rollBack(voters);
+      voters.lose(call -> call.from() == 0 || call.to() == 0);
+      Node first = voters.start(0);
+      voters.await("it to lead", () -> first.copy().term() > 0);
+
+      voters.lose(call -> call.from() == 0 || (call.to() == 0 && call.kind().endsWith("Ask")));
+
+      voters.await("the wait", () -> first.log().waitingFor().contains("waiting for node"));
     }
   }
 
@@ -216,6 +278,13 @@ class RivalHistoriesTest {
   }
 
   private void growAndRollBack(Voters voters, int... ids) throws IOException {
+    grow(voters, ids);
+    voters.stop(ids);
+    IntStream.of(ids).forEach(voters::reboot);
+    rollBack(voters);
+  }
+
+  private void grow(Voters voters, int... ids) throws IOException {
     voters.save("before the copy", 10);
     voters.stop(0);
     Folders.copy(voters.folder(0), root.resolve("older"));
@@ -224,8 +293,10 @@ class RivalHistoriesTest {
     voters.node(0).log().trim(trim, voters.node(0).copy().snapshot(trim));
     voters.changeTo(ids);
     voters.assertNothingLost(ids);
-    voters.stop(ids);
-    IntStream.of(ids).forEach(voters::reboot);
+  }
+
+  private void rollBack(Voters voters) throws IOException {
+    voters.reboot(0);
     Folders.copy(root.resolve("older"), voters.folder(0));
   }
 

@@ -29,7 +29,6 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.apache.commons.io.function.Uncheck;
 import org.apache.ratis.util.FileUtils;
 import skytile.cluster.GivenUp;
 import skytile.cluster.Member;
@@ -221,19 +220,8 @@ final class Voters implements AutoCloseable {
 
   /** How often the node has been let in. */
   long starts(int id) throws IOException {
-    return owner(id).starts();
-  }
-
-  /** Waits until a leader has written its last entry into its file {@code voter}. */
-  void awaitRecordOf(Node leader) {
-    await(
-        "the record of its commit bound",
-        () -> Uncheck.get(() -> owner(leader.id())).commitBound().term() == leader.copy().term());
-  }
-
-  private LogFolder.Owner owner(int id) throws IOException {
     byte[] owner = Files.readAllBytes(folder(id).resolve("voter"));
-    return Envelope.decode(LogFolder.Owner.class, owner, "voter").orElseThrow();
+    return Envelope.decode(LogFolder.Owner.class, owner, "voter").orElseThrow().starts();
   }
 
   /** Waits until some node is stopped, and gives the reason. */
