@@ -220,10 +220,7 @@ public final class SaveRequests {
   }
 
   private boolean isOutdated(Command.Save save) {
-    return save.given()
-        .declarations()
-        .filter(it -> it != stateMachine.ledger().declarations().mark())
-        .isPresent();
+    return save.given().areOutdatedBy(stateMachine.ledger().declarations());
   }
 
   private Clearance clearance(Command.Save save) {

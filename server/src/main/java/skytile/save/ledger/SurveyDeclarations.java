@@ -17,6 +17,8 @@ import java.util.stream.Stream;
 public record SurveyDeclarations(List<LoggedDeclaration> changes) {
   public static final SurveyDeclarations NONE = new SurveyDeclarations(List.of());
 
+  private static final Set<String> OF_SUBSCRIBERS = Set.of(Notices.GROUP, Notices.TOPIC);
+
   static final int MAX_CHARS = 256 << 10;
   static final int MAX_STANDING_CHARS = 4 << 20;
 
@@ -34,6 +36,13 @@ public record SurveyDeclarations(List<LoggedDeclaration> changes) {
         .flatMap(it -> Stream.of(it.kind(), it.name(), it.document().orElse("")))
         .mapToLong(String::hashCode)
         .reduce(last(), (mark, next) -> 1_000_003 * mark + next);
+  }
+
+  /** The same, of those that bear on how an upload is read. No subscriber can change it. */
+  public long markForUploads() {
+    return new SurveyDeclarations(
+            standing().stream().filter(it -> !OF_SUBSCRIBERS.contains(it.kind())).toList())
+        .mark();
   }
 
   /** The one that stands under this name. */

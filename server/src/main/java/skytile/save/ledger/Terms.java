@@ -16,12 +16,15 @@ import skytile.exposure.UploadReceipt;
  * @param previousReceipt that of the exposure that it follows
  * @param declarations the {@linkplain SurveyDeclarations#mark mark} of those that it was read
  *     under. Only the leader checks it, and no replay does
+ * @param uploadDeclarations their {@linkplain SurveyDeclarations#markForUploads mark for uploads},
+ *     which counts instead. Release 5.0 neither sends nor reads it
  */
 public record Terms(
     List<Column> columns,
     Optional<UploadReceipt> receipt,
     Optional<UploadReceipt> previousReceipt,
-    Optional<Long> declarations) {
+    Optional<Long> declarations,
+    Optional<Long> uploadDeclarations) {
   public static final Terms NONE = new Terms(List.of(), Optional.empty(), Optional.empty());
 
   private static final String REMEDY =
@@ -32,7 +35,24 @@ public record Terms(
       List<Column> columns,
       Optional<UploadReceipt> receipt,
       Optional<UploadReceipt> previousReceipt) {
-    this(columns, receipt, previousReceipt, Optional.empty());
+    this(columns, receipt, previousReceipt, Optional.empty(), Optional.empty());
+  }
+
+  /** The same, of an upload that was read under these. */
+  public Terms under(SurveyDeclarations declared) {
+    return new Terms(
+        columns,
+        receipt,
+        previousReceipt,
+        Optional.of(declared.mark()),
+        Optional.of(declared.markForUploads()));
+  }
+
+  /** Whether the upload must be read again under these. */
+  boolean areOutdatedBy(SurveyDeclarations declared) {
+    return uploadDeclarations
+        .map(mark -> mark != declared.markForUploads())
+        .orElseGet(() -> declarations.filter(mark -> mark != declared.mark()).isPresent());
   }
 
   /** What is declared once an upload is admitted does not count for it. */

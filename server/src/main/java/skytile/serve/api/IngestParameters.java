@@ -73,7 +73,7 @@ record IngestParameters(
 
   /** Those of an upload that was read under these. */
   Terms terms(List<Column> counted, SurveyDeclarations declared) {
-    return new Terms(counted, receipt, previousReceipt, Optional.of(declared.mark()));
+    return new Terms(counted, receipt, previousReceipt).under(declared);
   }
 
   private static List<Column> columnsIn(String list) {

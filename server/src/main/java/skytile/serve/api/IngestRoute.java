@@ -162,7 +162,7 @@ final class IngestRoute {
         requireWhole(parameters, tables, checked, exposure, declared);
       } catch (BadInput fault) {
         SurveyDeclarations fresh = Call.await(context.freshDeclarations());
-        if (!fresh.equals(declared)) {
+        if (fresh.markForUploads() != declared.markForUploads()) {
           declared = fresh;
           continue;
         }

@@ -25,6 +25,22 @@ class SurveyDeclarationsTest {
           .withFeatureLevel(FeatureLevel.TIMELINES);
 
   @Test
+  void onlyWhatBearsOnAnUploadMakesItStartAgain() {
+    Random random = new Random(2);
+    SurveyDeclarations all = SurveyDeclarations.NONE;
+    for (long number = 1; number <= 2000; number++) {
+      String kind = List.of("camera", "units", "group", "topic", "topic").get(random.nextInt(5));
+      boolean bears = kind.equals("camera") || kind.equals("units");
+      Optional<String> document =
+          Optional.of("x".repeat(random.nextInt(9000))).filter(_ -> bears || random.nextBoolean());
+      Terms terms = Terms.NONE.under(all);
+      all = all.plus(new LoggedDeclaration(number, 0, kind, "n" + random.nextInt(3), document));
+
+      assertThat(terms.areOutdatedBy(all)).as("change %s, of a %s", number, kind).isEqualTo(bears);
+    }
+  }
+
+  @Test
   void throughAnyChangesTheLastOfEachNameStandsAndAllStayBounded() {
     Random random = new Random(1);
     SurveyDeclarations all = SurveyDeclarations.NONE;
