@@ -16,33 +16,29 @@ public final class Catalog {
    */
   public static final int BYTES_AN_OBJECT = 72;
 
-  // An object's values lie together. Its count is written last, and publishes the others.
+  // An object's values lie together. The first is written last, and publishes the others. Were it
+  // exactly 0, the object would only be worked out again.
   private static final int CENTROID_EAST = 3;
   private static final int CENTROID_NORTH = 4;
-  private static final int LAST_EXPOSURE = 5;
-  private static final int COUNT = 6;
-  private static final int VALUES = 7;
+  private static final int VALUES = 5;
   private static final VarHandle VALUE = MethodHandles.arrayElementVarHandle(double[].class);
 
+  private static final long[] SPENT = {};
+
+  /** Its columns are shared and not copied. Once every object is worked out, it has no sums. */
   private final KnownObjects known;
+
   private final Scale scale;
-  private final long[] ids;
   private final CellIndex index;
   private final double[] values;
 
   Catalog(KnownObjects known, Scale scale) {
-    this(
-        known,
-        scale,
-        known.ids(),
-        new CellIndex(known.ids(), scale),
-        new double[VALUES * known.size()]);
+    this(known, scale, new CellIndex(known.ids(), scale), new double[VALUES * known.size()]);
   }
 
-  private Catalog(KnownObjects known, Scale scale, long[] ids, CellIndex index, double[] values) {
+  private Catalog(KnownObjects known, Scale scale, CellIndex index, double[] values) {
     this.known = known;
     this.scale = scale;
-    this.ids = ids;
     this.index = index;
     this.values = values;
   }
@@ -53,11 +49,12 @@ public final class Catalog {
     for (int object = 0; object < known.size(); object++) {
       all.workOut(object);
     }
-    return new Catalog(KnownObjects.NONE, all.scale, all.ids, all.index, all.values);
+    var rest = new KnownObjects(known.ids(), known.counts(), SPENT, SPENT, known.lastExposures());
+    return new Catalog(rest, all.scale, all.index, all.values);
   }
 
   public int size() {
-    return ids.length;
+    return known.size();
   }
 
   Scale scale() {
@@ -65,7 +62,7 @@ public final class Catalog {
   }
 
   long[] ids() {
-    return ids;
+    return known.ids();
   }
 
   CellIndex index() {
@@ -74,7 +71,7 @@ public final class Catalog {
 
   /** The object's anchor. The methods below may be called only for an object that came here. */
   Vector visit(int object) {
-    if ((double) VALUE.getAcquire(values, VALUES * object + COUNT) == 0) {
+    if ((double) VALUE.getAcquire(values, VALUES * object) == 0) {
       workOut(object);
     }
     return anchor(object);
@@ -95,11 +92,11 @@ public final class Catalog {
   }
 
   double count(int object) {
-    return values[VALUES * object + COUNT];
+    return (double) known.counts()[object];
   }
 
   long lastExposure(int object) {
-    return (long) values[VALUES * object + LAST_EXPOSURE];
+    return known.lastExposures()[object];
   }
 
   /**
@@ -109,26 +106,25 @@ public final class Catalog {
   void prefetch(int[] objects, int from, int to) {
     double sum = 0;
     for (int at = from; at < to; at++) {
-      sum += values[VALUES * objects[at]] + values[VALUES * objects[at] + COUNT];
+      int object = objects[at];
+      sum += values[VALUES * object] + values[VALUES * object + CENTROID_NORTH] + count(object);
     }
     Invariants.check(!Double.isNaN(sum), "anchors and counts are numbers"); // keeps the reads
   }
 
   /** Threads that race write the same. */
   private void workOut(int object) {
-    Vector anchor = Healpix.centreVector(ids[object]);
-    double count = (double) known.counts()[object];
+    Vector anchor = Healpix.centreVector(known.ids()[object]);
+    double count = count(object);
     double east = known.eastSums()[object] / count / scale.unitMicroarcsec();
     double north = known.northSums()[object] / count / scale.unitMicroarcsec();
     double away = east * east + north * north;
     double kept = away <= Scale.REACH * Scale.REACH ? 1 : Scale.REACH / Math.sqrt(away);
     int at = VALUES * object;
-    values[at] = anchor.x();
     values[at + 1] = anchor.y();
     values[at + 2] = anchor.z();
     values[at + CENTROID_EAST] = east * kept;
     values[at + CENTROID_NORTH] = north * kept;
-    values[at + LAST_EXPOSURE] = (double) known.lastExposures()[object]; // ids have 35 bits
-    VALUE.setRelease(values, at + COUNT, count);
+    VALUE.setRelease(values, at, anchor.x());
   }
 }

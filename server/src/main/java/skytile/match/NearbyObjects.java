@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.stream.Stream;
 import skytile.association.KnownObjects;
 import skytile.association.SearchArea;
 import skytile.association.Seekers;
@@ -35,7 +36,7 @@ public final class NearbyObjects {
    */
   public record Room(int piece, long whole, long detections) {
     private static final long PIECE_BYTES_AN_OBJECT = 336;
-    private static final long BYTES_AN_OBJECT = 124;
+    private static final long BYTES_AN_OBJECT = 108;
     private static final long BYTES_A_DETECTION = 200;
 
     /** Rather than leave an exposure waiting, a decision takes most of the heap from the caches. */
@@ -63,7 +64,8 @@ public final class NearbyObjects {
   private final Room room;
 
   // One step at a time uses these.
-  private final List<KnownObjects> kept = new ArrayList<>();
+  private final List<KnownObjects> whole = new ArrayList<>();
+  private final List<KnownObjects> thin = new ArrayList<>();
   private List<Map<Integer, Seekers>> seekersByShard = List.of();
 
   /**
@@ -150,15 +152,32 @@ public final class NearbyObjects {
     }
     rest.replaceAll((shard, patches) -> new Patches(shard, patches.area(), seekersOf(shard)));
     // A few dense tiles also need a second read, and thinning costs a third as much as the rule.
-    boolean fits = objectsOf(kept) + objectsOf(answers) <= room.piece();
-    kept.addAll(
-        isThin || fits ? answers : List.of(Seekers.thinned(KnownObjects.sum(answers), seekers)));
-    if (objectsOf(kept) > room.whole()) {
+    boolean fits = objectsKept() + objectsOf(answers) <= room.piece();
+    if (isThin) {
+      thin.addAll(answers);
+    } else if (fits) {
+      whole.addAll(answers);
+    } else {
+      keepThinned(answers);
+    }
+    if (objectsKept() > room.whole() && !whole.isEmpty()) {
+      keepThinned(whole);
+      whole.clear();
+    }
+    if (objectsKept() > room.whole()) {
       throw new TooDense(
           "%s detections lie near over %s objects, which is more than memory-mib=%s can decide. Start the voters with more"
               .formatted(room.detections(), room.whole(), MemoryShare.PROCESS_MIB));
     }
     return rest;
+  }
+
+  private void keepThinned(List<KnownObjects> parts) {
+    thin.add(Seekers.thinned(KnownObjects.sum(parts), seekers));
+  }
+
+  private long objectsKept() {
+    return objectsOf(whole) + objectsOf(thin);
   }
 
   private List<Seekers> seekersOf(int shard) {
@@ -170,8 +189,9 @@ public final class NearbyObjects {
   }
 
   private KnownObjects sum() {
-    KnownObjects all = kept.size() == 1 ? kept.getFirst() : KnownObjects.sum(kept);
-    kept.clear();
-    return all;
+    List<KnownObjects> kept = Stream.concat(whole.stream(), thin.stream()).toList();
+    whole.clear();
+    thin.clear();
+    return kept.size() == 1 ? kept.getFirst() : KnownObjects.sum(kept);
   }
 }

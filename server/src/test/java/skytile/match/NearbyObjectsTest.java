@@ -25,7 +25,6 @@ import skytile.limit.MemoryShare;
 import skytile.sky.Healpix;
 import skytile.sky.Position;
 import skytile.store.replica.AnchorService.Patches;
-import skytile.world.KnownBug;
 import skytile.world.Unavailable;
 
 class NearbyObjectsTest {
@@ -89,6 +88,20 @@ class NearbyObjectsTest {
   }
 
   @Test
+  void whatWasKeptWholeIsThinnedBeforeAFieldIsCalledTooDense() {
+    SplittableRandom random = new SplittableRandom(1);
+    KnownObjects field = seen(scattered(PLACES[0], 40_000, random), random);
+    ExposureBatch batch =
+        batchOf(List.of(Scenes.exposure(scattered(PLACES[0], DETECTIONS, random), _ -> 9)));
+    int all = batch.area().select(field).size();
+
+    KnownObjects read = read(batch, field, new NearbyObjects.Room(all, all - 1, DETECTIONS));
+
+    assertThat(encoded(batch.judge(read).decisions()))
+        .containsExactlyElementsOf(encoded(batch.judge(field).decisions()));
+  }
+
+  @Test
   void whatCannotFitIsUnavailableAndNamesTheSetting() {
     SplittableRandom random = new SplittableRandom(1);
     KnownObjects field = seen(scattered(PLACES[0], 40_000, random), random);
@@ -102,9 +115,8 @@ class NearbyObjectsTest {
         .hasMessageContaining("memory-mib");
   }
 
-  /** The rule reads at most eight objects for a detection, so this would hold for any field. */
+  /** The rule reads at most eight objects for a detection, so this holds for any field. */
   @Test
-  @KnownBug(value = "densest-field-waits-for-more-memory", fails = "objects that fit")
   void theLeastMemoryDecidesItsLargestExposureOverAnyField() {
     int detections = MemoryShare.maxDetections(512);
 
