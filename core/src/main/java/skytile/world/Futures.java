@@ -60,21 +60,29 @@ public final class Futures {
                         futures.stream().takeWhile(it -> !it.isCompletedExceptionally()).toList()));
   }
 
-  /** Calls back on whichever thread ends the future. */
+  /**
+   * Calls back on whichever thread ends the future. What a callback throws goes to that thread's
+   * handler of uncaught exceptions, which stops a node.
+   */
   public static <T> void listen(
       CompletableFuture<T> future, Consumer<? super T> onValue, Consumer<Throwable> onFailure) {
     var _ =
         future.whenComplete(
             (value, failure) -> {
-              if (failure == null) {
-                onValue.accept(value);
-              } else {
-                onFailure.accept(cause(failure));
+              try {
+                if (failure == null) {
+                  onValue.accept(value);
+                } else {
+                  onFailure.accept(cause(failure));
+                }
+              } catch (Throwable bug) { // it would otherwise stay in a future that nobody reads
+                Thread thread = Thread.currentThread();
+                thread.getUncaughtExceptionHandler().uncaughtException(thread, bug);
               }
             });
   }
 
-  /** Calls back on the control thread, so a callback that throws stops the node. */
+  /** The same, but on the control thread. */
   public static <T> void listen(
       Scheduler loop,
       CompletableFuture<T> future,

@@ -1,6 +1,8 @@
 package skytile.simulation;
 
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
@@ -27,6 +29,7 @@ final class Timeline {
 
   private final PriorityQueue<Event> events = new PriorityQueue<>();
   private final StringBuilder story = new StringBuilder();
+  private final List<Throwable> uncaught = new ArrayList<>();
   private long now;
   private long sequence;
   private long trace;
@@ -51,7 +54,17 @@ final class Timeline {
 
   /** Runs events until the condition holds, and says whether it came to within the limit. */
   boolean runUntil(BooleanSupplier condition, Duration limit) {
-    long end = now + limit.toNanos();
+    Thread thread = Thread.currentThread();
+    Thread.UncaughtExceptionHandler before = thread.getUncaughtExceptionHandler();
+    thread.setUncaughtExceptionHandler((_, bug) -> uncaught.add(bug));
+    try {
+      return runEvents(condition, now + limit.toNanos());
+    } finally {
+      thread.setUncaughtExceptionHandler(before);
+    }
+  }
+
+  private boolean runEvents(BooleanSupplier condition, long end) {
     while (!condition.getAsBoolean()) {
       if (events.isEmpty() || events.peek().nanos() > end) {
         return false;
@@ -60,6 +73,9 @@ final class Timeline {
       now = event.nanos();
       trace = trace * 31 + now;
       event.task().run();
+      if (!uncaught.isEmpty()) {
+        throw new AssertionError("a callback threw, which stops a node", uncaught.getFirst());
+      }
     }
     return true;
   }
