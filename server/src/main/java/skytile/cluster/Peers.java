@@ -2,6 +2,7 @@ package skytile.cluster;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import java.io.UncheckedIOException;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
 import java.nio.ByteBuffer;
@@ -81,6 +82,9 @@ public final class Peers {
   private static final byte ANSWERED = 0;
   private static final byte UNAVAILABLE = 1;
   private static final byte BAD_INPUT = 2;
+
+  /** Release 5.0 takes it for {@link #UNAVAILABLE}. */
+  private static final byte FAULT = 3;
 
   private static final ClassValue<Type> REPLY_TYPES =
       new ClassValue<>() {
@@ -304,6 +308,7 @@ public final class Peers {
           return switch (reply[0]) {
             case ANSWERED -> Wire.decode(replyType, reply, 1, came.enclosures());
             case BAD_INPUT -> throw new BadInput((String) Wire.decode(String.class, reply, 1));
+            case FAULT -> throw new HandlerFault((String) Wire.decode(String.class, reply, 1));
             default -> throw protocol.explain(node, reply);
           };
         });
@@ -358,7 +363,11 @@ public final class Peers {
                 case BadInput mistake -> mistake;
                 case Throwable other -> {
                   LOG.error("answering {} failed", name, other);
-                  yield new Unavailable("node " + self + " failed: " + other);
+                  String words = "node " + self + " failed: " + other;
+                  yield other instanceof RuntimeException
+                          && !(other instanceof UncheckedIOException)
+                      ? new HandlerFault(words)
+                      : new Unavailable(words);
                 }
               };
             });
@@ -385,7 +394,12 @@ public final class Peers {
   }
 
   private static Reply refusal(Throwable why) {
-    byte outcome = why instanceof BadInput ? BAD_INPUT : UNAVAILABLE;
+    byte outcome =
+        switch (why) {
+          case BadInput _ -> BAD_INPUT;
+          case HandlerFault _ -> FAULT;
+          default -> UNAVAILABLE;
+        };
     return new Reply(
         Wire.encode(new byte[] {outcome}, String.class, String.valueOf(why.getMessage())));
   }

@@ -21,6 +21,7 @@ import java.util.stream.Stream;
 import skytile.world.BadInput;
 import skytile.world.Futures;
 import skytile.world.Scheduler;
+import skytile.world.Unavailable;
 
 /**
  * Hedged requests: gets an answer for each shard from any one of its replicas, with one batch for
@@ -164,6 +165,7 @@ public final class ReplicaCalls {
     private final Function<List<Integer>, ? extends Request<R>> request;
     private final Set<Integer> answered = ConcurrentHashMap.newKeySet();
     private final Set<Integer> stranded = ConcurrentHashMap.newKeySet();
+    private final Set<Integer> faulty = ConcurrentHashMap.newKeySet();
     private final boolean prefersSelf;
     private final long startNanos = loop.nanoTime();
     private volatile String lastRefusal = "none answered";
@@ -193,6 +195,12 @@ public final class ReplicaCalls {
       Optional<ClusterMap> known = map.get();
       for (int shard : shards) {
         Optional<Integer> next = known.flatMap(m -> best(holders.apply(m, shard), asked));
+        if (next.isEmpty()
+            && known.filter(m -> faulty.containsAll(holders.apply(m, shard))).isPresent()) {
+          // To ask on until the limit would keep the caller's turn from others.
+          result.completeExceptionally(new Unavailable("no replica can answer: " + lastRefusal));
+          return;
+        }
         if (next.isEmpty()) {
           narrowLastCall(stillOpen(asked), shards);
           Futures.unlessDone(loop, pause(), result, () -> round(shards, stillOpen(asked), result));
@@ -246,6 +254,9 @@ public final class ReplicaCalls {
               result.completeExceptionally(failure);
             } else if (!result.isDone()) {
               lastRefusal = String.valueOf(failure.getMessage());
+              if (failure instanceof HandlerFault) {
+                faulty.add(node);
+              }
               passOver.run();
             }
           });

@@ -119,6 +119,11 @@ public record AlertKeys(long[] objectIds, long[] alertIds, int[] curveBytes) {
     return Bisection.first(size(), row -> compare(row, objectId, alertId) >= 0);
   }
 
+  /** The first row that is after an alert, or else the number of rows. */
+  int firstAfter(long objectId, long alertId) {
+    return Bisection.first(size(), row -> compare(row, objectId, alertId) > 0);
+  }
+
   /** The shard of each row. */
   int[] shards(Charter charter) {
     int[] shards = new int[size()];

@@ -7,12 +7,13 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import skytile.cluster.Charter;
 import skytile.heads.HeadLog;
 import skytile.heads.HeadPage;
 import skytile.heads.HeadSet;
 import skytile.world.Futures;
-import skytile.world.Invariants;
 
 /**
  * Takes the heads of some alerts from the head log, still packed. It holds one whole page at a
@@ -24,6 +25,8 @@ import skytile.world.Invariants;
 record HeadLookup(List<HeadPage.Packed> pages, AlertKeys lacking) {
   /** The rows that one page should have. */
   private record Part(int[] rows, CompletableFuture<Optional<HeadPage.Packed>> page) {}
+
+  private static final Logger LOG = LoggerFactory.getLogger(HeadLookup.class);
 
   /** It blocks while it reads files, but not for pages that are yet to be made. */
   static CompletableFuture<HeadLookup> run(
@@ -37,7 +40,7 @@ record HeadLookup(List<HeadPage.Packed> pages, AlertKeys lacking) {
         int[] rows = takeRows(entry.set(), index, keys, shards, left);
         if (rows.length > 0) {
           var page = entry.page(index, rows.length);
-          parts.add(new Part(rows, page.thenApply(its -> its.map(it -> cut(it, keys, rows)))));
+          parts.add(new Part(rows, page.thenApply(its -> its.flatMap(it -> cut(it, keys, rows)))));
         }
       }
     }
@@ -56,7 +59,7 @@ record HeadLookup(List<HeadPage.Packed> pages, AlertKeys lacking) {
   private static int[] takeRows(HeadSet set, int index, AlertKeys keys, int[] shards, BitSet left) {
     HeadSet.PageBounds page = set.pages().get(index);
     int from = keys.firstFrom(page.firstObjectId(), page.firstAlertId());
-    int to = keys.firstFrom(page.lastObjectId(), page.lastAlertId() + 1);
+    int to = keys.firstAfter(page.lastObjectId(), page.lastAlertId());
     IntArrayList rows = new IntArrayList();
     for (int row = from; row < to; row++) {
       if (left.get(row) && set.has(shards[row])) {
@@ -67,13 +70,19 @@ record HeadLookup(List<HeadPage.Packed> pages, AlertKeys lacking) {
     return rows.toIntArray();
   }
 
-  private static HeadPage.Packed cut(HeadPage page, AlertKeys keys, int[] rows) {
+  /** Empty if the page lacks a row, which is then walked: the log is only a cache. */
+  private static Optional<HeadPage.Packed> cut(HeadPage page, AlertKeys keys, int[] rows) {
     int[] places = new int[rows.length];
     for (int at = 0, place = -1; at < rows.length; at++) {
       place = page.find(keys.objectIds()[rows[at]], keys.alertIds()[rows[at]], place + 1);
-      Invariants.check(place >= 0, "a page has every alert of its shards between its bounds");
+      if (place < 0) {
+        LOG.error(
+            "a page of heads lacks alert {}, which is within its bounds",
+            keys.alertIds()[rows[at]]);
+        return Optional.empty();
+      }
       places[at] = place;
     }
-    return page.packed(places);
+    return Optional.of(page.packed(places));
   }
 }

@@ -2,6 +2,8 @@ package skytile.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -47,6 +49,23 @@ class ReplicaCallsTest {
     clock.advance(Duration.ofSeconds(20));
     assertThat(replies.getNow(List.of()))
         .containsExactlyInAnyOrder(List.of(0, 1), List.of(2), List.of(3));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, true, true", "true, false, false", "false, false, false"})
+  void aRequestFailsAtOnceOnlyIfEveryReplicaMeetsABug(boolean first, boolean second, boolean ends) {
+    ReplicaCalls replicas = replicas(0, 1);
+    for (int node : List.of(0, 1)) {
+      RuntimeException failure =
+          (node == 0 ? first : second)
+              ? new IllegalStateException("a bug")
+              : new UncheckedIOException(new IOException("a passing error"));
+      peers(node).handle(Read.class, _ -> CompletableFuture.failedFuture(failure));
+    }
+    var replies = replicas.ask(List.of(0), Read::new);
+    clock.advance(Duration.ofSeconds(1));
+
+    assertThat(replies.isCompletedExceptionally()).isEqualTo(ends);
   }
 
   /** Node 1 is slow too, or has too little of it, or nobody is dead. */

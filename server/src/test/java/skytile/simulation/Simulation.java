@@ -62,11 +62,14 @@ final class Simulation {
   private Watermarks seen = Watermarks.NONE;
 
   private Simulation(
-      Timeline timeline, List<Optional<Filter>> filters, Function<Timeline, Site> siteOf) {
+      Timeline timeline,
+      List<Optional<Filter>> filters,
+      Function<Timeline, Site> siteOf,
+      boolean isAtLimits) {
     this.filters = filters;
     this.timeline = timeline;
     site = siteOf.apply(timeline);
-    telescope = new Telescope(site, UNDER_FAULTS + AFTERWARDS);
+    telescope = new Telescope(site, UNDER_FAULTS + AFTERWARDS, isAtLimits);
     lastId = telescope.exposures.getLast().id();
     verifier = new Verifier(site.first.charter().matchRadiusArcsec());
     for (Exposure e : telescope.exposures) {
@@ -101,6 +104,11 @@ final class Simulation {
     return run(seed, List.of(Optional.empty()), Site::large, 5);
   }
 
+  /** The same with the lowest and highest ids, and with these filters, if any. */
+  static Outcome runAtLimits(long seed, List<Optional<Filter>> filters) {
+    return run(seed, timeline -> new Simulation(timeline, filters, Site::new, true).play(1));
+  }
+
   private static Outcome run(long seed, List<Optional<Filter>> filters, Consumer<Site> setUp) {
     return run(
         seed,
@@ -115,9 +123,13 @@ final class Simulation {
 
   private static Outcome run(
       long seed, List<Optional<Filter>> filters, Function<Timeline, Site> siteOf, int burst) {
+    return run(seed, timeline -> new Simulation(timeline, filters, siteOf, false).play(burst));
+  }
+
+  private static Outcome run(long seed, Function<Timeline, Outcome> play) {
     Timeline timeline = new Timeline(seed);
     try {
-      return NodeLogs.heard(timeline, () -> new Simulation(timeline, filters, siteOf).play(burst));
+      return NodeLogs.heard(timeline, () -> play.apply(timeline));
     } catch (RuntimeException | AssertionError e) {
       throw new AssertionError(
           "seed " + seed + " failed: " + e.getMessage() + "\n" + timeline.story(), e);

@@ -3,8 +3,11 @@ package skytile.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import skytile.filter.Filter;
+import skytile.filter.Where;
 import skytile.save.files.FileName;
 
 /** {@code -Dsimulation.from=SEED -Dsimulation.seeds=COUNT} runs other seeds. */
@@ -52,6 +55,21 @@ class SimulationTest {
     assertThat(outcomes)
         .filteredOn(it -> it.files().stream().anyMatch(file -> file.home().isPresent()))
         .hasSizeGreaterThanOrEqualTo(outcomes.size() / 4);
+  }
+
+  @Test
+  void andWithTheLowestAndHighestIds() {
+    List<Optional<Filter>> whole = List.of(Optional.empty());
+    List<Optional<Filter>> halves =
+        List.of(
+            Optional.of(Where.parse("flux > 0")),
+            Optional.of(Where.parse("flux <= 0 OR flux IS NULL")));
+    assertThat(
+            LongStream.range(0, FILTERED_SEEDS / 4)
+                .parallel()
+                .mapToObj(seed -> Simulation.runAtLimits(seed, seed % 2 == 0 ? whole : halves))
+                .toList())
+        .allMatch(outcome -> outcome.alerts() > 0);
   }
 
   @Test

@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 import skytile.exposure.Band;
 import skytile.exposure.Coverage;
 import skytile.exposure.Exposure;
+import skytile.exposure.Ids;
 import skytile.save.ledger.Admission;
 import skytile.sky.AwkwardSky;
 import skytile.sky.Pointing;
@@ -34,6 +35,16 @@ final class Telescope {
   private int allowed;
 
   Telescope(Site site, int count) {
+    this(site, count, false);
+  }
+
+  /**
+   * Plans the survey.
+   *
+   * @param isAtLimits whether it has the lowest and highest chip, source and object, and jumps so
+   *     as to end with the highest exposure
+   */
+  Telescope(Site site, int count, boolean isAtLimits) {
     this.site = site;
     this.random = site.timeline.random;
     window = random.nextInt(1, 6);
@@ -44,8 +55,30 @@ final class Telescope {
     }
     for (long id = 0; exposures.size() < count; ) {
       id += random.nextInt(1, 3);
-      exposures.add(observe(id, sources).with(coverage(id, sources)));
+      Exposure next = observe(id, sources);
+      int left = count - 1 - exposures.size();
+      exposures.add(
+          (isAtLimits ? atLimits(next, left < count / 2 ? Ids.MAX_EXPOSURE - left : id) : next)
+              .with(coverage(id, sources)));
     }
+  }
+
+  /** Adds a detection of the sky's first cell, and twins of its last with the highest keys. */
+  private Exposure atLimits(Exposure usual, long id) {
+    int size = usual.size() + 4;
+    Exposure next = Exposure.blank(id, usual.mjd(), usual.band(), size);
+    for (int row = 0; row < size; row++) {
+      boolean isUsual = row > 0 && row <= usual.size();
+      next.keys()[row] = row <= usual.size() ? row : Ids.keyOf(Long.MAX_VALUE) - (size - 1 - row);
+      next.ra()[row] = isUsual ? usual.ra()[row - 1] : row == 0 ? 45 : 315;
+      next.dec()[row] = isUsual ? usual.dec()[row - 1] : row == 0 ? 1e-9 : -1e-9;
+      next.flux()[row] = random.nextInt(-500, 500);
+      next.fluxErr()[row] = 10;
+    }
+    if (random.nextBoolean()) { // so that the highest id is not always the exposure's last alert
+      next.ra()[size - 1] = next.ra()[size - 2] = 100;
+    }
+    return next;
   }
 
   /** An exposure of 1 MiB, along the equator, for a test that sends its own. */
@@ -151,7 +184,7 @@ final class Telescope {
     site.insist(
         services -> {
           requests.merge(index, 1, Integer::sum);
-          return services.ledger().save(exposures.get(index), previous(index), false);
+          return services.ledger().save(exposures.get(index), previous(index), jumps(index));
         },
         admission -> {
           switch (admission) {
@@ -192,12 +225,16 @@ final class Telescope {
               saved.fluxErr(),
               saved.flags());
       site.insist(
-          services -> services.ledger().save(other, previous(index), false),
+          services -> services.ledger().save(other, previous(index), jumps(index)),
           admission ->
               assertThat(admission)
                   .as("what is saved is never overwritten")
                   .isInstanceOf(Admission.Conflict.class));
     }
+  }
+
+  private boolean jumps(int index) {
+    return exposures.get(index).id() - previous(index) > Ids.MAX_STEP;
   }
 
   private long previous(int index) {

@@ -4,24 +4,29 @@ import java.util.Comparator;
 import skytile.exposure.Ids;
 import skytile.owner.AlertKeys;
 
-/** A place in the stream's order. What lies at it or after it is still to come. */
-public record StreamPoint(long exposureId, long objectId, long alertId)
+/**
+ * A place in the stream's order. What lies at it or after it is still to come.
+ *
+ * @param key a detection's within its exposure, or one more than the highest, which no id could
+ *     hold
+ */
+public record StreamPoint(long exposureId, long objectId, int key)
     implements Comparable<StreamPoint> {
   private static final Comparator<StreamPoint> IN_ORDER =
       Comparator.comparingLong(StreamPoint::exposureId)
           .thenComparingLong(StreamPoint::objectId)
-          .thenComparingLong(StreamPoint::alertId);
+          .thenComparingInt(StreamPoint::key);
 
   public static StreamPoint startOf(long exposureId) {
     return new StreamPoint(exposureId, -1, -1);
   }
 
   public static StreamPoint at(long objectId, long alertId) {
-    return new StreamPoint(Ids.exposureOf(alertId), objectId, alertId);
+    return new StreamPoint(Ids.exposureOf(alertId), objectId, Ids.keyOf(alertId));
   }
 
   public static StreamPoint after(long objectId, long alertId) {
-    return new StreamPoint(Ids.exposureOf(alertId), objectId, alertId + 1);
+    return new StreamPoint(Ids.exposureOf(alertId), objectId, Ids.keyOf(alertId) + 1);
   }
 
   public static StreamPoint at(AlertKeys keys, int row) {
@@ -52,6 +57,6 @@ public record StreamPoint(long exposureId, long objectId, long alertId)
       return exposureId > keys.exposureId(row);
     }
     long object = keys.objectIds()[row];
-    return objectId != object ? objectId > object : alertId > keys.alertIds()[row];
+    return objectId != object ? objectId > object : key > Ids.keyOf(keys.alertIds()[row]);
   }
 }
