@@ -14,6 +14,7 @@ import skytile.save.raft.LogState;
 import skytile.save.register.RegisterStore;
 import skytile.serve.backup.BackupContents;
 import skytile.serve.backup.LoadCheck;
+import skytile.serve.coordinator.CommitCopy;
 import skytile.store.shard.SegmentStore;
 import skytile.store.shard.Store;
 import skytile.world.BadInput;
@@ -172,6 +173,11 @@ public final class Preload implements AutoCloseable {
 
   private List<Disk> disks() {
     return folders.stream().<Disk>map(folder -> new FolderDisk(folder.loading())).toList();
+  }
+
+  /** Gives the nodes the offsets that Kafka's consumers have committed. */
+  public void add(CommitCopy commits) {
+    disks().forEach(commits::write);
   }
 
   public void commit(BackupContents contents) throws IOException {

@@ -111,6 +111,7 @@ final class Frontend {
             BackupRoutes.routes(ledger, replicas),
             new FeedRoutes(follower.feed(), ledger, replicas, subscribers).routes(catalogFiles),
             List.of(catalogFiles),
+            kafka.commitRoutes(),
             reads.apply(List.of(CatalogRoutes.listing(ledger))),
             new RegistryRoutes(survey::inAvro, ledger::freshRecipe).routes(),
             survey.readingRoutes(),

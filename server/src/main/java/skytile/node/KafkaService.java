@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import skytile.cluster.Timeouts;
 import skytile.follow.SurveyFollower;
@@ -15,11 +16,15 @@ import skytile.publish.topic.NodeCountFolders;
 import skytile.publish.topic.ServedTopics;
 import skytile.save.access.LedgerClient;
 import skytile.save.ledger.LedgerStateMachine;
+import skytile.serve.coordinator.CommitRoutes;
 import skytile.serve.coordinator.ConsumerGroups;
 import skytile.serve.coordinator.CoordinatorStore;
 import skytile.serve.coordinator.FileCoordinatorStore;
+import skytile.serve.coordinator.LoggedCommits;
 import skytile.serve.coordinator.LoggedCoordinatorStore;
+import skytile.serve.coordinator.MirroredCommits;
 import skytile.serve.http.Guests;
+import skytile.serve.http.Route;
 import skytile.serve.kafka.BrokerRoster;
 import skytile.serve.kafka.BrokerView;
 import skytile.serve.kafka.HeardView;
@@ -35,15 +40,18 @@ final class KafkaService {
 
   private final KafkaFront front;
   private final LedgerClient ledger;
+  private final CommitRoutes commits;
 
   private KafkaService(
       SurveyFollower follower,
       NodeCountFolders counts,
       Supplier<BrokerView> view,
       CoordinatorStore store,
+      CommitRoutes commits,
       BooleanSupplier leads,
       Runnable onDeclared) {
 
+    this.commits = commits;
     ledger = follower.ledger();
     topics =
         new SurveyTopics(ledger, follower.subscriptions(), counts, follower.catalogs(), onDeclared);
@@ -84,6 +92,7 @@ final class KafkaService {
             new NodeCountFolders(data.counts(), services.peers(), live),
             view::current,
             new LoggedCoordinatorStore(world, log),
+            new CommitRoutes(new LoggedCommits(services.peers(), log, services.ledger()), it -> it),
             () -> log.term() != 0,
             onDeclared);
     services
@@ -109,6 +118,7 @@ final class KafkaService {
       SurveyFollower follower,
       MirrorServer.Options options,
       DataFolder data,
+      Function<String, byte[]> upstream,
       Runnable onDeclared) {
     int self = follower.peers().self();
     Address address =
@@ -117,12 +127,17 @@ final class KafkaService {
             .orElse(new Address(BrokerView.AS_REACHED, options.address().getPort()));
     var only = new BrokerView.Broker(self, address.host(), address.port(), true);
     var view = new BrokerView(data.owner().toString(), List.of(only), self);
+    var store = new FileCoordinatorStore(() -> new FolderDisk(data.consumers()));
+    var copied =
+        new MirroredCommits(new FolderDisk(data.root()), upstream, follower.ledger()::lastTimeline);
+    copied.start();
     var kafka =
         new KafkaService(
             follower,
             new NodeCountFolders(data.counts(), follower.peers(), List::of),
             () -> view,
-            new FileCoordinatorStore(() -> new FolderDisk(data.consumers())),
+            store,
+            new CommitRoutes(copied, store::addTo),
             () -> true,
             onDeclared);
     kafka.topics.startOnMirror(new FolderDisk(data.root()), options.topics());
@@ -138,6 +153,10 @@ final class KafkaService {
 
   SurveyTopics topics() {
     return topics;
+  }
+
+  List<Route> commitRoutes() {
+    return commits.routes();
   }
 
   /** Throws {@link Unavailable} unless consumers get new alerts from here. */

@@ -123,7 +123,8 @@ public final class MirrorServer {
             System::nanoTime);
     catalogs.start();
     KafkaService kafka =
-        KafkaService.ofMirror(world, mirror.follower(), options, folder, catalogs::wake);
+        KafkaService.ofMirror(
+            world, mirror.follower(), options, folder, upstream::file, catalogs::wake);
     Frontend frontend =
         new Frontend(
             world, mirror.follower(), metrics, folder, kafka, options.warmsUp(), Optional.empty());

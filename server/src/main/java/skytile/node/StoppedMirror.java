@@ -16,6 +16,8 @@ import skytile.save.ledger.PlannedFork;
 import skytile.save.register.RegisterStore;
 import skytile.serve.backup.BackupContents;
 import skytile.serve.backup.PromotedContents;
+import skytile.serve.coordinator.CommitCopy;
+import skytile.serve.coordinator.FileCoordinatorStore;
 import skytile.store.CorruptData;
 import skytile.store.shard.SegmentStore;
 import skytile.store.shard.Store;
@@ -72,6 +74,7 @@ public final class StoppedMirror implements AutoCloseable {
         settlement(new Mirror.Storage(own.notes(), own.register(), own.exposures(), unchanging));
     settlement.requireWholeRegister();
     settlement.requireWholeShards();
+    var _ = commits();
     return new Survey(settlement.charter(), settlement.isOfEarlierRelease());
   }
 
@@ -136,8 +139,17 @@ public final class StoppedMirror implements AutoCloseable {
       RegisterStore.open(new FolderDisk(folder.register())).closeAt(contents.through());
       FolderDisk.move(folder.register(), folder.shards().resolve(RegisterStore.FOLDER));
     }
+    commits().write(new FolderDisk(folder.shards()));
     contents.write(new FolderDisk(folder.shards()));
     return folder.shards();
+  }
+
+  /** The survey's, and those of the mirror's own consumers. */
+  private CommitCopy commits() throws IOException {
+    CommitCopy copied = CommitCopy.read(new FolderDisk(root)).orElse(CommitCopy.NONE);
+    return FolderDisk.exists(folder.consumers())
+        ? new FileCoordinatorStore(() -> new FolderDisk(folder.consumers())).addTo(copied)
+        : copied;
   }
 
   private BackupContents settle() {

@@ -14,6 +14,7 @@ import skytile.match.MatchSizes;
 import skytile.node.settings.Setting;
 import skytile.node.settings.Settings;
 import skytile.save.access.HistoryCheck;
+import skytile.save.consumers.CoordinatorState;
 import skytile.save.files.FileSettings;
 import skytile.save.ledger.BacklogBound;
 import skytile.save.ledger.Command;
@@ -21,6 +22,7 @@ import skytile.save.raft.LogSettings;
 import skytile.save.raft.LogState;
 import skytile.save.raft.RatisLog;
 import skytile.serve.backup.BackupContents;
+import skytile.serve.coordinator.CommitCopy;
 import skytile.store.replica.TileSettings;
 import skytile.store.shard.SegmentStore;
 import skytile.world.BadInput;
@@ -77,7 +79,8 @@ public final class Wiring {
                 .map(
                     it ->
                         new Controller.Founding(
-                            new Command.Found(firstMap(settings), it.base(), it.outlook()),
+                            new Command.Found(firstMap(settings), it.base(), it.outlook())
+                                .with(commitsOf(it, shards)),
                             it.register(),
                             it.fork()))
                 .orElseGet(() -> emptyFounding(settings, shards)),
@@ -100,6 +103,14 @@ public final class Wiring {
         StreamLimits.at(MemoryShare.PROCESS_MIB),
         MatchSizes.USUAL,
         MemoryShare.PROCESS_MIB);
+  }
+
+  private static List<CoordinatorState.Entry> commitsOf(BackupContents contents, Disk shards) {
+    return contents.fork().isEmpty()
+        ? List.of()
+        : CommitCopy.read(shards)
+            .orElse(CommitCopy.NONE)
+            .toFound(contents.through(), System.currentTimeMillis());
   }
 
   /** Without {@code contents}, a load would otherwise found an empty survey for good. */

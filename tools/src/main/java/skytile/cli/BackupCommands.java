@@ -37,9 +37,12 @@ import skytile.serve.backup.BackupContents;
 import skytile.serve.backup.BackupRoutes;
 import skytile.serve.backup.SurveySnapshot;
 import skytile.serve.catalogs.CatalogBackups;
+import skytile.serve.coordinator.CommitCopy;
+import skytile.serve.coordinator.CommitRoutes;
 import skytile.serve.topics.CountBackups;
 import skytile.store.CorruptData;
 import skytile.world.BadInput;
+import skytile.world.FolderDisk;
 import skytile.world.Futures;
 
 /** The commands that take a whole survey out of a cluster, or put one back. */
@@ -72,7 +75,13 @@ abstract class BackupCommands extends Subcommand implements Callable<Integer> {
         SurveySnapshot snapshot = BackupRoutes.snapshot(new AdminPost(admin));
         Outlook outlook = snapshot.contents().outlook().orElseThrow();
         BackupWriter.write(
-            snapshot, folder, () -> CatalogBackups.update(folder, outlook, new AdminPost(admin)));
+            snapshot,
+            folder,
+            () -> {
+              CatalogBackups.update(folder, outlook, new AdminPost(admin));
+              CommitRoutes.forBackup(new AdminPost(admin))
+                  .ifPresent(it -> it.write(new FolderDisk(folder)));
+            });
         CountBackups.update(folder, outlook, new AdminPost(admin));
         return "Backed up " + snapshot.contents().describe();
       }
@@ -104,6 +113,7 @@ abstract class BackupCommands extends Subcommand implements Callable<Integer> {
         SurveySnapshot snapshot = backup.snapshot(options.place());
         DetectionCounts.require(snapshot);
         BackupContents contents = snapshot.contents();
+        CommitCopy commits = CommitCopy.read(new FolderDisk(folder)).orElse(CommitCopy.NONE);
         List<Settings> nodes = options.get(Settings.valuesOf(contents.charter()));
         Charter charter = nodes.getFirst().charter();
         double radiusArcsec = contents.charter().matchRadiusArcsec();
@@ -146,7 +156,7 @@ abstract class BackupCommands extends Subcommand implements Callable<Integer> {
             CountBackups.restore(folder, node.path(Setting.DATA_DIR));
             CatalogBackups.restore(folder, contents.outlook(), node.path(Setting.DATA_DIR));
           }
-
+          preload.add(commits);
           preload.commit(contents.withCharter(charter).forking(fork));
         }
         return "Restored "

@@ -6,7 +6,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.net.URLEncoder;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -77,11 +79,21 @@ final class GroupCommand extends Subcommand {
   @Command(description = "Remove a group, and delete its topics.")
   void remove(@Parameters(paramLabel = "NAME") String name, @Mixin ClusterOptions cluster)
       throws InterruptedException {
+    // A slow order is also put to another node, and a repeat's answer says that nothing was there.
+    boolean existed =
+        cluster.order("GET", PATH, Optional.empty()).findValuesAsText("name").contains(name);
+    Set<String> topics = new TreeSet<>();
+    for (JsonNode topic : cluster.order("GET", "/v1/topics", Optional.empty()).path("topics")) {
+      if (name.equals(topic.path("group").textValue())) {
+        topics.add(topic.path("name").asText());
+      }
+    }
     JsonNode answer = order(cluster, name, "remove");
-    answer.path("topics").forEach(it -> out().printf("The topic %s is deleted.%n", it.asText()));
+    answer.path("topics").forEach(it -> topics.add(it.asText()));
+    topics.forEach(it -> out().printf("The topic %s is deleted.%n", it));
     out()
         .printf(
-            answer.path("removed").asBoolean()
+            existed || answer.path("removed").asBoolean()
                 ? "The group %s is removed.%n"
                 : "There is no group %s.%n",
             name);

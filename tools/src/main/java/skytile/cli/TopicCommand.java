@@ -13,6 +13,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import skytile.client.Client;
 import skytile.client.QueryString;
+import skytile.world.BadInput;
 
 @Command(
     name = "topic",
@@ -45,7 +46,19 @@ final class TopicCommand extends Subcommand {
   @Command(description = "Delete a topic. It needs its group's or the admin token.")
   void remove(@Parameters(paramLabel = "NAME") String name, @Mixin ClusterOptions cluster)
       throws InterruptedException {
-    var _ = cluster.order("DELETE", pathOf(name), Optional.empty());
+    // A slow order is also put to another node, and the repeat finds no such topic.
+    boolean existed =
+        cluster
+            .order("GET", "/v1/topics", Optional.empty())
+            .findValuesAsText("name")
+            .contains(name);
+    try {
+      var _ = cluster.order("DELETE", pathOf(name), Optional.empty());
+    } catch (BadInput refusal) {
+      if (!existed || !String.valueOf(refusal.getMessage()).contains("there is no topic")) {
+        throw refusal;
+      }
+    }
     out().printf("The topic %s is deleted.%n", name);
   }
 

@@ -78,6 +78,10 @@ public final class CoordinatorState {
     return write.epoch == epoch && write.number <= lastWrite;
   }
 
+  public Optional<byte[]> find(byte[] key) {
+    return Optional.ofNullable(entries.get(ByteBuffer.wrap(key))).flatMap(Entry::value);
+  }
+
   public long bytes() {
     return bytes;
   }

@@ -27,23 +27,29 @@ public sealed interface Command {
    *     the {@link FoundingBulk} has its rows instead
    * @param restored the backup's
    * @param forks empty before release 5
+   * @param commits of Kafka's consumers, after a restore or a promotion
    */
   record Found(
       ClusterMap map,
       Optional<Register.Base> base,
       Optional<Outlook> restored,
-      Optional<Forks> forks)
+      Optional<Forks> forks,
+      List<CoordinatorState.Entry> commits)
       implements Command {
     public Found(ClusterMap map, Optional<Register.Base> base) {
       this(map, base, Optional.empty());
     }
 
     public Found(ClusterMap map, Optional<Register.Base> base, Optional<Outlook> restored) {
-      this(map, base, restored, Optional.empty());
+      this(map, base, restored, Optional.empty(), List.of());
     }
 
     public Found with(Forks first) {
-      return new Found(map, base, restored, Optional.of(first));
+      return new Found(map, base, restored, Optional.of(first), commits);
+    }
+
+    public Found with(List<CoordinatorState.Entry> copied) {
+      return new Found(map, base, restored, forks, copied);
     }
   }
 

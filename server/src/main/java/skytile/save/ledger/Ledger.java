@@ -445,6 +445,7 @@ public final class Ledger {
             new EarlierLosses.State(restored.losses(), OptionalInt.of(0), 0, List.of(), false));
       }
       forks = first.forks();
+      consumers.put(first.commits());
       for (Rider rider : riders.all()) {
         if (hasRecovery()
             && forks.isEmpty()

@@ -50,6 +50,9 @@ public record BackupContents(
     Optional<PlannedFork> fork) {
   public static final String FILE = "contents";
 
+  /** Beside it, with the commits of Kafka's consumers. */
+  public static final String COMMITS_FILE = "commits";
+
   public static BackupContents empty(Charter charter) {
     return new BackupContents(
         charter, Optional.empty(), 0, 0, List.of(), Optional.empty(), List.of(), Optional.empty());

@@ -162,6 +162,7 @@ public final class LoadCheck {
                     stamp(Lineage.of(loaded.through(), digest.orElseThrow()));
                   }
                   folder.delete(BackupContents.FILE);
+                  folder.delete(BackupContents.COMMITS_FILE);
                   folder.syncFolder();
                 },
                 world.background()),

@@ -12,9 +12,9 @@ import org.apache.kafka.common.requests.RequestContext;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.security.auth.KafkaPrincipal;
 import org.apache.kafka.common.security.auth.SecurityProtocol;
-import org.apache.kafka.coordinator.group.GroupCoordinator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import skytile.limit.BytePace;
 import skytile.publish.topic.FutureWaits;
 import skytile.publish.topic.ServedTopics;
 import skytile.save.consumers.CoordinatorState;
@@ -26,19 +26,21 @@ import skytile.world.Unavailable;
  * client asks for it.
  *
  * <p>One write is in flight at a time, and a pause follows each, so however many consumers commit,
- * the store sees a bounded trickle. After a write whose outcome is unknown, the coordinator's
- * memory may be ahead of the store. It is then dropped, and a new claim loads what is true.
+ * the store sees a bounded trickle. A change of members cuts that pause short, at a pace of its
+ * own, since kafka-python loses an assignment that outlasts its poll. After a write whose outcome
+ * is unknown, the coordinator's memory may be ahead of the store. It is then dropped, and a new
+ * claim loads what is true.
  */
 public final class ConsumerGroups implements AutoCloseable {
-  /** Kafka's coordinator, and what a request that may store something must pass first. */
-  public record Claimed(GroupCoordinator service, GroupAdmission admission) {}
-
   /** Every voter keeps this much in memory at most. */
   public static final long USUAL_MAX_BYTES = 32 << 20;
 
   private static final Logger LOG = LoggerFactory.getLogger(ConsumerGroups.class);
 
   private static final Duration WRITE_PAUSE = Duration.ofMillis(50);
+  private static final int HURRIED_WRITES_A_SECOND = 20;
+  private static final int HURRIED_WRITES_AT_ONCE = 200;
+  private static final Duration SWEEP = Duration.ofMinutes(10);
   private static final Duration RECHECK = Duration.ofMillis(200);
   private static final Duration STORE_PATIENCE = Duration.ofSeconds(5);
 
@@ -52,7 +54,7 @@ public final class ConsumerGroups implements AutoCloseable {
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
   private final Thread thread;
   private volatile CompletableFuture<Void> asked = new CompletableFuture<>();
-  private volatile CompletableFuture<Claimed> claimed = new CompletableFuture<>();
+  private volatile CompletableFuture<RunningCoordinator> claimed = new CompletableFuture<>();
 
   /**
    * Starts its virtual thread.
@@ -71,8 +73,8 @@ public final class ConsumerGroups implements AutoCloseable {
   }
 
   /** Empty unless this node has a claim. It blocks briefly for one that it could get. */
-  public Optional<Claimed> coordinator() {
-    CompletableFuture<Claimed> next = claimed;
+  public Optional<RunningCoordinator> coordinator() {
+    CompletableFuture<RunningCoordinator> next = claimed;
     if (!next.isDone() && isChosen.getAsBoolean()) {
       asked.complete(null);
       FutureWaits.forAny(List.of(next), START_PATIENCE.toNanos());
@@ -130,19 +132,21 @@ public final class ConsumerGroups implements AutoCloseable {
   private void coordinate(CoordinatorState.Write claim) {
     GroupAdmission admission = new GroupAdmission(System::nanoTime);
     CoordinatorLog log = new CoordinatorLog(claim, maxStateBytes, admission);
-    try (var running = new RunningCoordinator(log, List.copyOf(topics.all()))) {
-      claimed.complete(new Claimed(running.service(), admission));
+    BytePace hurried = new BytePace(HURRIED_WRITES_A_SECOND, HURRIED_WRITES_AT_ONCE);
+    try (var running = new RunningCoordinator(log, admission, List.copyOf(topics.all()), SWEEP)) {
+      claimed.complete(running);
       while (!closed.isDone() && isChosen.getAsBoolean()) {
         running.tellIfChanged(List.copyOf(topics.all()));
-        running.deleteNowAndThen(admission::expired);
+        running.tidyNowAndThen();
         FutureWaits.forAny(List.of(log.hasQueued(), closed), RECHECK.toNanos());
         if (log.hasQueued().isDone()) {
-          CoordinatorState.Write write = log.nextWrite();
-          if (!await(store.write(write))) {
+          if (!await(store.write(log.nextWrite()))) {
             throw new Unavailable("another node has claimed them");
           }
-          log.stored(write);
-          FutureWaits.forAny(List.of(closed), WRITE_PAUSE.toNanos());
+          log.stored();
+          CompletableFuture<?> hurry = hurried.waitNanos() == 0 ? log.hasQueuedMembers() : closed;
+          FutureWaits.forAny(List.of(hurry, closed), WRITE_PAUSE.toNanos());
+          var _ = hurried.charge(hurry.isDone() ? 1 : 0);
         }
       }
     } finally {

@@ -1,9 +1,6 @@
 package skytile.serve.coordinator;
 
-import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -19,8 +16,6 @@ import org.apache.kafka.coordinator.common.runtime.CoordinatorLoader;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorPlayback;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.common.runtime.PartitionWriter;
-import org.apache.kafka.coordinator.group.GroupCoordinatorRecordSerde;
-import org.apache.kafka.coordinator.group.generated.GroupMetadataValue;
 import org.apache.kafka.storage.internals.log.LogConfig;
 import org.apache.kafka.storage.internals.log.VerificationGuard;
 import skytile.save.consumers.CoordinatorState;
@@ -32,32 +27,22 @@ import skytile.save.consumers.CoordinatorState.Write;
  * append is only queued. The coordinator holds back its answers until {@link #stored} is called.
  */
 final class CoordinatorLog implements PartitionWriter, CoordinatorLoader<CoordinatorRecord> {
-  /** Of one write, and so of the record of one group's members. */
-  static final int MAX_WRITE_BYTES = 256 << 10;
-
   private static final int MAX_QUEUED_BYTES = 4 << 20;
-
-  /**
-   * The longest session of a classic member that is loaded, until it joins again. One that has gone
-   * holds up its group for that long under each new coordinator. Stock clients call every 3 s.
-   */
-  private static final int LOADED_SESSION_MILLIS = 10_000;
 
   private final Write claim;
   private final long maxStateBytes;
   private final GroupAdmission admission;
   private final LogConfig config =
-      new LogConfig(Map.of(TopicConfig.MAX_MESSAGE_BYTES_CONFIG, MAX_WRITE_BYTES));
+      new LogConfig(Map.of(TopicConfig.MAX_MESSAGE_BYTES_CONFIG, WriteQueue.USUAL_BYTES));
 
   /** As the store will be once the queue is written. */
   private final CoordinatorState expected = new CoordinatorState();
 
-  private final Deque<List<Entry>> queue = new ArrayDeque<>();
-  private long queuedBytes;
+  private final List<Entry> loaded;
+  private final WriteQueue queue;
   private long writes;
-  private long appendedEnd;
+  private long takenEnd;
   private long storedEnd;
-  private CompletableFuture<Void> hasQueued = new CompletableFuture<>();
   private volatile Runnable onStored = () -> {};
 
   CoordinatorLog(Write claim, long maxStateBytes, GroupAdmission admission) {
@@ -65,36 +50,52 @@ final class CoordinatorLog implements PartitionWriter, CoordinatorLoader<Coordin
     this.claim = claim;
     this.maxStateBytes = maxStateBytes;
     expect(claim.entries());
-    appendedEnd = claim.entries().size();
-    storedEnd = appendedEnd;
+    admission.noteLoaded();
+    loaded = claim.entries().stream().filter(GroupEntries::isKafkas).toList();
+    queue = new WriteQueue(loaded.size());
+    storedEnd = loaded.size();
   }
 
   /** Is done while {@link #nextWrite} has something. */
   synchronized CompletableFuture<?> hasQueued() {
-    return hasQueued;
+    return queue.hasAny();
   }
 
-  /** As many whole appends as fit. */
+  /** The same, if a group may be waiting for it to form. */
+  synchronized CompletableFuture<?> hasQueuedMembers() {
+    return queue.hasMembers();
+  }
+
   synchronized Write nextWrite() {
-    List<Entry> entries = new ArrayList<>();
-    long bytes = 0;
-    while (!queue.isEmpty()
-        && (bytes == 0 || bytes + bytesOf(queue.element()) <= MAX_WRITE_BYTES)) {
-      bytes += bytesOf(queue.element());
-      entries.addAll(queue.remove());
-    }
-    queuedBytes -= bytes;
-    if (queue.isEmpty()) {
-      hasQueued = new CompletableFuture<>();
-    }
-    return new Write(claim.epoch(), ++writes, entries);
+    WriteQueue.Piece next = queue.take();
+    takenEnd = next.endOffset();
+    return new Write(claim.epoch(), ++writes, next.entries());
   }
 
-  void stored(Write write) {
+  /** Says that the last write has counted. */
+  void stored() {
     synchronized (this) {
-      storedEnd += write.entries().size();
+      if (storedEnd == takenEnd) {
+        return;
+      }
+      storedEnd = takenEnd;
     }
     onStored.run();
+  }
+
+  /** The value of a key, once the queue is written. */
+  synchronized Optional<byte[]> find(byte[] key) {
+    return expected.find(key);
+  }
+
+  synchronized long growthBy(List<Entry> entries) {
+    return expected.growthBy(entries);
+  }
+
+  /** Queues an entry that is not Kafka's, in place of one that is there. */
+  synchronized void put(Entry own) {
+    var _ = queue.add(List.of(own));
+    expect(List.of(own));
   }
 
   @Override
@@ -113,16 +114,13 @@ final class CoordinatorLog implements PartitionWriter, CoordinatorLoader<Coordin
       entries.add(new Entry(Utils.toArray(record.key()), value));
     }
     long growth = expected.growthBy(entries);
-    if (queuedBytes > MAX_QUEUED_BYTES
+    if (queue.bytes() > MAX_QUEUED_BYTES
         || (growth > 0 && expected.bytes() + growth > maxStateBytes)) {
       throw new CoordinatorNotAvailableException("the store of consumer groups has no room");
     }
+    long end = queue.add(entries);
     expect(entries);
-    queue.add(entries);
-    queuedBytes += bytesOf(entries);
-    hasQueued.complete(null);
-    appendedEnd += entries.size();
-    return appendedEnd;
+    return end;
   }
 
   @Override
@@ -163,34 +161,22 @@ final class CoordinatorLog implements PartitionWriter, CoordinatorLoader<Coordin
   }
 
   private LoadSummary replay(CoordinatorPlayback<CoordinatorRecord> coordinator) {
-    var serde = new GroupCoordinatorRecordSerde();
     long offset = 0;
-    for (Entry entry : claim.entries()) {
-      CoordinatorRecord record =
-          serde.deserialize(
-              ByteBuffer.wrap(entry.key()), ByteBuffer.wrap(entry.value().orElseThrow()));
-      if (record.value().message() instanceof GroupMetadataValue group) {
-        // A static member that comes back takes its own place, so nobody waits for it.
-        group.members().stream()
-            .filter(it -> it.groupInstanceId() == null)
-            .forEach(
-                it -> it.setSessionTimeout(Math.min(it.sessionTimeout(), LOADED_SESSION_MILLIS)));
-      }
+    for (Entry entry : loaded) {
       coordinator.replay(
-          offset++, RecordBatch.NO_PRODUCER_ID, RecordBatch.NO_PRODUCER_EPOCH, record);
+          offset++,
+          RecordBatch.NO_PRODUCER_ID,
+          RecordBatch.NO_PRODUCER_EPOCH,
+          LoadedRecords.of(entry));
     }
     if (offset > 0) {
       coordinator.updateLastWrittenOffset(offset);
       coordinator.updateLastCommittedOffset(offset);
     }
-    return new LoadSummary(0, 0, 0, offset, bytesOf(claim.entries()));
+    return new LoadSummary(0, 0, 0, offset, WriteQueue.bytesOf(loaded));
   }
 
   private synchronized long storedEnd() {
     return storedEnd;
-  }
-
-  private static long bytesOf(List<Entry> entries) {
-    return entries.stream().mapToLong(Entry::bytes).sum();
   }
 }

@@ -15,7 +15,7 @@ import skytile.world.Disk;
 /**
  * A mirror's store: one synced file with the whole state, and one for each later write. Those name
  * their epoch and their turn, so any that a crash has left from before that file are void. Its
- * calls block, and one thread makes them.
+ * calls block.
  */
 public final class FileCoordinatorStore implements CoordinatorStore {
   private static final String WHOLE = "whole";
@@ -32,20 +32,16 @@ public final class FileCoordinatorStore implements CoordinatorStore {
   }
 
   @Override
-  public CompletableFuture<Write> claim() {
+  public synchronized CompletableFuture<Write> claim() {
     Disk disk = folder.get();
-    state = new CoordinatorState();
-    read(disk, WHOLE).ifPresent(state::restore);
-    for (int at = 0; disk.has(WRITE + at); at++) {
-      read(disk, WRITE + at).ifPresent(state::apply);
-    }
+    state = load(disk);
     state.apply(Write.claim(ThreadLocalRandom.current().nextLong()));
     compact(disk);
     return completedFuture(state.whole());
   }
 
   @Override
-  public CompletableFuture<Boolean> write(Write write) {
+  public synchronized CompletableFuture<Boolean> write(Write write) {
     Disk disk = folder.get();
     disk.write(WRITE + writes++, Envelope.encode(write));
     state.apply(write);
@@ -53,6 +49,20 @@ public final class FileCoordinatorStore implements CoordinatorStore {
       compact(disk);
     }
     return completedFuture(state.hasCounted(write));
+  }
+
+  /** A copy of the survey's commits, with those that are stored here. It changes no file. */
+  public synchronized CommitCopy addTo(CommitCopy copy) {
+    return copy.plus(load(folder.get()).whole().entries());
+  }
+
+  private static CoordinatorState load(Disk disk) {
+    CoordinatorState stored = new CoordinatorState();
+    read(disk, WHOLE).ifPresent(stored::restore);
+    for (int at = 0; disk.has(WRITE + at); at++) {
+      read(disk, WRITE + at).ifPresent(stored::apply);
+    }
+    return stored;
   }
 
   private void compact(Disk disk) {

@@ -1,12 +1,13 @@
 package skytile.serve.coordinator;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.apache.kafka.common.protocol.Errors;
 import skytile.limit.BytePace;
@@ -16,17 +17,23 @@ import skytile.save.consumers.CoordinatorState.Entry;
 /**
  * Bounds what each login adds to one coordinator, before that sees the request. A refusal there
  * would fail other logins' requests in the same batch. A group's stored id is {@code LOGIN/ID}, and
- * all anonymous clients share the empty login. Any thread may use it.
+ * all anonymous clients share the empty login. So each stored group keeps some room and a pace of
+ * its own, which no other group can use up. Any thread may use it.
  */
 public final class GroupAdmission {
-  /** What one login may have stored. */
-  record Cap(int groups, long bytes) {}
+  /**
+   * What one login may have stored.
+   *
+   * @param slackBytes by which each group's offsets may still grow once strangers have filled that
+   * @param life a group that nobody has used for this long is deleted
+   */
+  record Cap(int groups, long bytes, long slackBytes, Duration life) {}
 
-  static final Cap ANONYMOUS = new Cap(2048, 8 << 20);
-  static final Cap DECLARED = new Cap(256, 2 << 20);
+  static final Cap ANONYMOUS = new Cap(2048, 8 << 20, 2 << 10, Duration.ofDays(7));
+  static final Cap DECLARED = new Cap(256, 2 << 20, 0, Duration.ofDays(90));
 
-  /** An anonymous group that nobody has used for this long is deleted. */
-  static final Duration ANONYMOUS_LIFE = Duration.ofDays(7);
+  /** For the members of a group that had none when its login became full. */
+  private static final int MEMBERS_SLACK_BYTES = 2 << 10;
 
   /** What a request costs beside its bytes. */
   private static final int OVERHEAD_BYTES = 512;
@@ -34,19 +41,43 @@ public final class GroupAdmission {
   /** A request that would wait longer for its login's turn is told to come again. */
   private static final Duration LONGEST_WAIT = Duration.ofSeconds(2);
 
+  /**
+   * The paces of a login or a group.
+   *
+   * @param joins a member that is joining takes memory for up to half an hour
+   */
+  private record Paces(BytePace joins, BytePace writes) {
+    /** A login's members that are joining so take 22 MiB at most. */
+    static Paces shareOf(int sharers) {
+      return new Paces(
+          new BytePace((8 << 10) / (double) sharers, (8 << 20) / sharers),
+          new BytePace((1 << 20) / (double) sharers, (4 << 20) / sharers));
+    }
+  }
+
   private static final class StoredGroup {
+    final Paces paces = Paces.shareOf(ANONYMOUS.groups());
     long bytes;
+
+    /** What it had when its login last had room. */
+    long keptBytes;
+
     long usedNanos;
   }
 
   private static final class Account {
+    final Cap cap;
     final Map<String, StoredGroup> groups = new HashMap<>();
+    final Paces paces = Paces.shareOf(1);
 
-    /** A member that is joining takes memory for up to half an hour: 14 MiB at this pace. */
-    final BytePace joins = new BytePace(8 << 10, 8 << 20);
+    /** The largest join of each member that has joined lately, by a hash of its ids. */
+    final SequencedMap<String, Integer> joinBytes = new LinkedHashMap<>();
 
-    final BytePace writes = new BytePace(512 << 10, 4 << 20);
     long bytes;
+
+    Account(String login) {
+      cap = login.isEmpty() ? ANONYMOUS : DECLARED;
+    }
   }
 
   private final LongSupplier nanoTime;
@@ -56,72 +87,147 @@ public final class GroupAdmission {
     this.nanoTime = nanoTime;
   }
 
-  /** For a request that may add a member. It blocks, or throws the client's answer. */
-  public void admitJoin(String group, int requestBytes) {
-    await(withRoomFor(group).joins, requestBytes);
-  }
-
-  /** The same for any other that may store something. */
-  public void admitWrite(String group, int requestBytes) {
-    await(withRoomFor(group).writes, requestBytes);
-  }
-
-  /** Keeps an anonymous group from expiring. */
-  public synchronized void noteUse(String group) {
-    StoredGroup stored = accountOf(group).groups.get(group);
-    if (stored != null) {
-      stored.usedNanos = nanoTime.getAsLong();
+  /**
+   * For a request that may add a member. It blocks, or throws the client's answer. A member that
+   * joins again, as all do at each rebalance, replaces what it held.
+   *
+   * @param member empty if it has no id yet
+   */
+  public void admitJoin(String group, String member, int requestBytes) {
+    requireRoomForMembers(group, requestBytes);
+    int held = member.isEmpty() ? 0 : joinedBytes(group, member);
+    if (requestBytes <= held) {
+      await(group, Paces::writes, requestBytes);
+    } else {
+      await(group, Paces::joins, requestBytes - held);
+      noteJoin(group, member, requestBytes);
     }
+  }
+
+  /** The same for any other that may change what is stored of a group's members. */
+  public void admitMembers(String group, int requestBytes) {
+    requireRoomForMembers(group, requestBytes);
+    await(group, Paces::writes, requestBytes);
+  }
+
+  /** The same for a commit that writes so many bytes, of which so many are new to the store. */
+  void admitCommit(String group, long writtenBytes, long growth) {
+    requireRoomForOffsets(group, growth);
+    await(group, Paces::writes, writtenBytes);
+  }
+
+  /** Keeps a group from expiring. */
+  public synchronized void noteUse(String group) {
+    find(group).ifPresent(it -> it.usedNanos = nanoTime.getAsLong());
   }
 
   /** Hears that an entry has changed the stored bytes by so much. */
   synchronized void noteGrowth(Entry entry, long growth) {
-    // Every key of Kafka's coordinator begins with its type, and then the group's id.
-    ByteBuffer key = ByteBuffer.wrap(entry.key());
-    String group = new String(entry.key(), 2 * Short.BYTES, key.getShort(Short.BYTES), UTF_8);
+    String group = GroupEntries.groupOf(entry);
     Account account = accountOf(group);
     StoredGroup stored = account.groups.computeIfAbsent(group, _ -> new StoredGroup());
     stored.usedNanos = nanoTime.getAsLong();
     stored.bytes += growth;
     account.bytes += growth;
+    if (account.bytes <= account.cap.bytes()) {
+      stored.keptBytes = stored.bytes;
+    }
     if (stored.bytes == 0) {
       account.groups.remove(group);
     }
   }
 
+  /** Lets every group keep what it was loaded with, in whatever order that came. */
+  synchronized void noteLoaded() {
+    accounts.values().forEach(it -> it.groups.values().forEach(one -> one.keptBytes = one.bytes));
+  }
+
   /** The time counts from this coordinator's start at the earliest. */
   synchronized List<String> expired() {
     long nowNanos = nanoTime.getAsLong();
-    return accountOf("/").groups.entrySet().stream()
-        .filter(it -> nowNanos - it.getValue().usedNanos > ANONYMOUS_LIFE.toNanos())
+    return accounts.values().stream()
+        .flatMap(
+            account ->
+                account.groups.entrySet().stream()
+                    .filter(
+                        it -> nowNanos - it.getValue().usedNanos > account.cap.life().toNanos()))
         .map(Map.Entry::getKey)
         .toList();
   }
 
-  private synchronized Account withRoomFor(String group) {
+  /** Members are stored in place of those before them, so they may take that much again. */
+  private synchronized void requireRoomForMembers(String group, int requestBytes) {
+    if (find(group)
+        .filter(it -> it.bytes + requestBytes <= 2 * it.keptBytes + MEMBERS_SLACK_BYTES)
+        .isEmpty()) {
+      requireRoomInLogin(group, requestBytes);
+    }
+  }
+
+  private synchronized void requireRoomForOffsets(String group, long growth) {
+    long slack = accountOf(group).cap.slackBytes();
+    if (find(group)
+        .filter(it -> growth <= Math.max(0, it.keptBytes + slack - it.bytes))
+        .isEmpty()) {
+      requireRoomInLogin(group, growth);
+    }
+  }
+
+  private void requireRoomInLogin(String group, long growth) {
     Account account = accountOf(group);
-    Cap cap = group.startsWith("/") ? ANONYMOUS : DECLARED;
-    boolean isOneTooMany =
-        !account.groups.containsKey(group) && account.groups.size() >= cap.groups();
-    if (isOneTooMany || account.bytes >= cap.bytes()) {
+    Cap cap = account.cap;
+    boolean isOneTooMany = find(group).isEmpty() && account.groups.size() >= cap.groups();
+    if (isOneTooMany || account.bytes + growth > cap.bytes()) {
       throw Errors.GROUP_AUTHORIZATION_FAILED.exception(
           "one login may store %s consumer groups, of %s bytes in all; delete some"
               .formatted(cap.groups(), cap.bytes()));
     }
-    return account;
+  }
+
+  private synchronized int joinedBytes(String group, String member) {
+    return accountOf(group).joinBytes.getOrDefault(keyOf(group, member), 0);
+  }
+
+  private synchronized void noteJoin(String group, String member, int requestBytes) {
+    SequencedMap<String, Integer> recent = accountOf(group).joinBytes;
+    recent.putLast(keyOf(group, member), requestBytes);
+    if (recent.size() > RunningCoordinator.MAX_MEMBERS) {
+      recent.pollFirstEntry();
+    }
+  }
+
+  /** A client chooses both, at any length. */
+  private static String keyOf(String group, String member) {
+    return SealedCommits.tagOf(group.length() + group + member);
+  }
+
+  private Optional<StoredGroup> find(String group) {
+    return Optional.ofNullable(accountOf(group).groups.get(group));
   }
 
   private Account accountOf(String group) {
-    return accounts.computeIfAbsent(group.substring(0, group.indexOf('/')), _ -> new Account());
+    return accounts.computeIfAbsent(group.substring(0, group.indexOf('/')), Account::new);
   }
 
-  private static void await(BytePace pace, int requestBytes) {
-    if (pace.waitNanos() > LONGEST_WAIT.toNanos()) {
+  /** The login's, or while that is busy the group's own, if that has a turn to spare. */
+  private synchronized BytePace paceOf(String group, Function<Paces, BytePace> kind, long bytes) {
+    BytePace shared = kind.apply(accountOf(group).paces);
+    return find(group)
+        .filter(it -> shared.waitNanos() > 0 && bytes <= 2 * it.keptBytes + MEMBERS_SLACK_BYTES)
+        .map(it -> kind.apply(it.paces))
+        .filter(own -> own.waitNanos() == 0)
+        .orElse(shared);
+  }
+
+  private void await(String group, Function<Paces, BytePace> kind, long bytes) {
+    BytePace pace = paceOf(group, kind, bytes);
+    long waitNanos = pace.waitNanos();
+    if (waitNanos > LONGEST_WAIT.toNanos()) {
       throw Errors.COORDINATOR_LOAD_IN_PROGRESS.exception();
     }
-    long waitNanos = pace.charge(OVERHEAD_BYTES + (long) requestBytes);
+    var _ = pace.charge(OVERHEAD_BYTES + bytes);
     if (waitNanos > 0) {
-      FutureWaits.forAny(List.of(), Math.min(waitNanos, LONGEST_WAIT.toNanos()));
+      FutureWaits.forAny(List.of(), waitNanos);
     }
   }
 }

@@ -1,8 +1,10 @@
 package skytile.serve.kafka;
 
 import java.nio.ByteBuffer;
+import java.util.Collection;
 import java.util.EnumMap;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
@@ -11,13 +13,16 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.protocol.Message;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.ApiVersionsRequest;
 import org.apache.kafka.common.requests.DescribeConfigsRequest;
 import org.apache.kafka.common.requests.FetchRequest;
+import org.apache.kafka.common.requests.JoinGroupRequest;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.requests.OffsetCommitRequest;
 import org.apache.kafka.common.requests.RequestHeader;
+import org.apache.kafka.common.requests.SyncGroupRequest;
 import skytile.world.BadInput;
 
 /** A decoded request, of a kind and a version that is served. */
@@ -38,6 +43,9 @@ record KafkaRequest(RequestHeader header, AbstractRequest body) {
       return Math.min(super.remaining(), KafkaLimits.MAX_ELEMENTS);
     }
   }
+
+  /** What the objects of one element of an array take, beside their bytes. */
+  private static final int ELEMENT_BYTES = 512;
 
   private static final Map<ApiKeys, Versions> SERVED = new EnumMap<>(ApiKeys.class);
 
@@ -105,6 +113,26 @@ record KafkaRequest(RequestHeader header, AbstractRequest body) {
 
   short version() {
     return body.version();
+  }
+
+  /**
+   * What it takes in memory, with its copies, if it waits for the other members of its group. Under
+   * the bound for any request, those who came first would keep the rest out.
+   */
+  OptionalLong bytesWhileWaiting(int sentBytes) {
+    Collection<? extends Message> elements;
+    switch (body) {
+      case JoinGroupRequest it -> elements = it.data().protocols();
+      case SyncGroupRequest it -> elements = it.data().assignments();
+      default -> {
+        return OptionalLong.empty();
+      }
+    }
+    long objects =
+        Stream.concat(Stream.of(header.data(), body.data()), elements.stream())
+            .mapToLong(it -> 1L + it.unknownTaggedFields().size())
+            .sum();
+    return OptionalLong.of(4L * sentBytes + ELEMENT_BYTES * objects);
   }
 
   /** The names of the topics whose records, offsets or settings it is about. */

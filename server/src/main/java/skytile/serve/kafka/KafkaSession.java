@@ -57,6 +57,7 @@ final class KafkaSession implements AutoCloseable {
   private final String reachedAt;
   private final CompletableFuture<Void> abandoned = new CompletableFuture<>();
   private final SaslLogin login;
+  private final IgnoredAssignment ignored;
   private Holder client;
   private OpenPartitions partitions;
   private Limiter.Permit slot;
@@ -74,6 +75,7 @@ final class KafkaSession implements AutoCloseable {
     this.connection = connection;
     this.address = address;
     login = new SaslLogin(front.logins());
+    ignored = new IgnoredAssignment(front);
     client = connection;
     partitions = new OpenPartitions(client);
     slot = limits.connections().take(client, 1);
@@ -84,14 +86,20 @@ final class KafkaSession implements AutoCloseable {
     front.requireServing();
     long decodedBytes = (long) bytes.remaining() * KafkaLimits.DECODED_BYTES_A_BYTE;
     KafkaAnswer answer = new KafkaAnswer(limits.unsent(), client);
-    try (var _ = limits.input().await(client, decodedBytes, 0, limits.stall())) {
+    try (var input = limits.input().await(client, decodedBytes, 0, limits.stall())) {
       if (login.awaitsBareToken()) {
         SaslAuthenticateResponseData reply = authenticate(Utils.toArray(bytes));
         BadInput.require(reply.errorCode() == Errors.NONE.code(), "the login has failed");
         answer.set(reply.authBytes());
       } else {
         KafkaRequest request = KafkaRequest.decode(bytes);
-        answer.set(request.header().toResponseHeader(), handle(request, answer), request.version());
+        request
+            .bytesWhileWaiting(bytes.limit())
+            .ifPresent(it -> input.resize(Math.min(it, decodedBytes)));
+        answer.set(
+            request.header().toResponseHeader(),
+            ignored.amend(handle(request, answer)),
+            request.version());
       }
       return answer;
     } catch (RuntimeException e) {
@@ -146,7 +154,7 @@ final class KafkaSession implements AutoCloseable {
       case ListOffsetsRequest it -> new OffsetAnswers(front, partitions).list(it);
       case FetchRequest it -> fetch(it.data(), answer);
       case ProduceRequest it -> ToolAnswers.refuse(it.data());
-      case DescribeConfigsRequest it -> ToolAnswers.configs(it.data(), front);
+      case DescribeConfigsRequest it -> ToolAnswers.configs(it.data(), front, limits);
       case DescribeAclsRequest _ -> ToolAnswers.acls();
       default ->
           new GroupAnswers(

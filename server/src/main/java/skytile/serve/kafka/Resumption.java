@@ -29,6 +29,9 @@ final class Resumption {
 
   /** Of an offset past the end, which the survey never gave out. */
   static long ofRefused(PartitionOffsets offsets, int partition, long offset) {
+    if (StandIns.include(offset)) {
+      return StandIns.endFor(offset, offsets, partition);
+    }
     long meant = RoundedOffsets.lowestMeant(offset);
     return meant <= offsets.end(partition) ? Math.max(meant, offsets.start()) : offsets.start();
   }

@@ -6,18 +6,24 @@ import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.message.DescribeAclsResponseData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.message.DescribeConfigsResponseData;
+import org.apache.kafka.common.message.DescribeConfigsResponseData.DescribeConfigsResourceResult;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.DescribeConfigsResponse;
+import org.apache.kafka.common.requests.DescribeConfigsResponse.ConfigType;
 import skytile.world.BadInput;
 
 /** Answers what Kafka's tools and MirrorMaker ask of a broker, and a node does not have. */
 final class ToolAnswers {
+  /** For a record's key and header, and its batch. */
+  private static final int FRAMING_BYTES = 64 << 10;
+
   private ToolAnswers() {}
 
-  /** A topic has one setting, which MirrorMaker then gives its copy. */
-  static DescribeConfigsResponseData configs(DescribeConfigsRequestData request, KafkaFront front) {
+  /** A topic has two settings, which MirrorMaker then gives its copy. */
+  static DescribeConfigsResponseData configs(
+      DescribeConfigsRequestData request, KafkaFront front, KafkaLimits limits) {
     var answer = new DescribeConfigsResponseData();
     for (var asked : request.resources()) {
       boolean isTopic = asked.resourceType() == ConfigResource.Type.TOPIC.id();
@@ -28,7 +34,7 @@ final class ToolAnswers {
               new DescribeConfigsResponseData.DescribeConfigsResult()
                   .setResourceType(asked.resourceType())
                   .setResourceName(asked.resourceName())
-                  .setConfigs(isTopic && !isUnknown ? List.of(anyTimestamp()) : List.of())
+                  .setConfigs(isTopic && !isUnknown ? settings(limits) : List.of())
                   .setErrorCode(
                       (isUnknown ? Errors.UNKNOWN_TOPIC_OR_PARTITION : Errors.NONE).code()));
     }
@@ -36,14 +42,24 @@ final class ToolAnswers {
   }
 
   /**
-   * A simulated survey's exposures lie in the future, and brokers refuse such records by default.
+   * By default brokers refuse a record of over a megabyte, and one from the future, as those of a
+   * simulated survey are.
    */
-  private static DescribeConfigsResponseData.DescribeConfigsResourceResult anyTimestamp() {
-    return new DescribeConfigsResponseData.DescribeConfigsResourceResult()
-        .setName(TopicConfig.MESSAGE_TIMESTAMP_AFTER_MAX_MS_CONFIG)
-        .setValue(Long.toString(Long.MAX_VALUE))
+  private static List<DescribeConfigsResourceResult> settings(KafkaLimits limits) {
+    return List.of(
+        setting(TopicConfig.MESSAGE_TIMESTAMP_AFTER_MAX_MS_CONFIG, Long.MAX_VALUE, ConfigType.LONG),
+        setting(
+            TopicConfig.MAX_MESSAGE_BYTES_CONFIG,
+            limits.maxAlertBytes() + FRAMING_BYTES,
+            ConfigType.INT));
+  }
+
+  private static DescribeConfigsResourceResult setting(String name, long value, ConfigType type) {
+    return new DescribeConfigsResourceResult()
+        .setName(name)
+        .setValue(Long.toString(value))
         .setConfigSource(DescribeConfigsResponse.ConfigSource.TOPIC_CONFIG.id())
-        .setConfigType(DescribeConfigsResponse.ConfigType.LONG.id());
+        .setConfigType(type.id());
   }
 
   /** As a broker without an authorizer does, which MirrorMaker takes calmly. */

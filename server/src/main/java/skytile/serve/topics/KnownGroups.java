@@ -25,7 +25,15 @@ public final class KnownGroups implements KafkaLogins {
 
   private static final double MIB = 1 << 20;
 
-  record Known(DeclaredGroup declared, GroupAllowance allowance) {}
+  record Known(DeclaredGroup declared, GroupAllowance allowance) {
+    /** Whether its token is still valid by these. */
+    boolean standsIn(SurveyDeclarations all) {
+      return DeclaredGroup.KIND
+          .find(all, allowance.name())
+          .filter(it -> it.secret().equals(declared.secret()))
+          .isPresent();
+    }
+  }
 
   private final HeardOutlook outlook;
   private volatile Map<String, Known> byName = Map.of();

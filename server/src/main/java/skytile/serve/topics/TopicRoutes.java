@@ -98,6 +98,10 @@ final class TopicRoutes {
     }
     DeclaredTopic.Content content = contentOf(call.query(), read.filter());
     Outlook now = outlook.fresh();
+    // The token may have been taken back while the body came.
+    if (hasLostToken(group, new SurveyDeclarations(now.declarations()))) {
+      throw KnownGroups.unauthorized();
+    }
     Optional<Long> from = start(call.query(), now.lastSaved());
     TopicOrigin origin = DeclaredTopic.originOf(name, from.orElse(now.lastSaved() + 1), now);
     Optional<Long> fromMillis =
@@ -159,6 +163,10 @@ final class TopicRoutes {
             .map(Map.Entry::getValue)
             .toList();
     DeclaredTopic standing = Objects.requireNonNull(all.get(name));
+    if (standing.equals(wanted) && hasLostToken(group, after)) {
+      DeclaredTopic.KIND.replace(ledger, after, name, Optional.empty());
+      throw KnownGroups.unauthorized();
+    }
     objection =
         TopicRoom.objection(wanted, earlier, most)
             .or(() -> lostCatalog(wanted, after))
@@ -171,6 +179,10 @@ final class TopicRoutes {
     return standing;
   }
 
+  private static boolean hasLostToken(Optional<KnownGroups.Known> group, SurveyDeclarations all) {
+    return group.filter(it -> !it.standsIn(all)).isPresent();
+  }
+
   /** Once a topic stands beside its catalogues, they cannot be removed. */
   private static Optional<String> lostCatalog(DeclaredTopic topic, SurveyDeclarations all) {
     long standing = Vocabulary.CATALOGS.all(all).values().stream().filter(topic::pins).count();
@@ -179,9 +191,13 @@ final class TopicRoutes {
   }
 
   private Response delete(Call call) {
-    Optional<String> group = groupOf(call).map(it -> it.allowance().name());
+    Optional<KnownGroups.Known> caller = groupOf(call);
+    Optional<String> group = caller.map(it -> it.allowance().name());
     String name = requireOwnName(call.pathText());
     SurveyDeclarations all = Call.await(ledger.declarations());
+    if (hasLostToken(caller, all)) {
+      throw KnownGroups.unauthorized();
+    }
     DeclaredTopic topic =
         DeclaredTopic.KIND.find(all, name).orElseThrow(() -> TopicList.noSuchTopic(name));
     if (group.isPresent() && !topic.group().equals(group)) {

@@ -2,6 +2,7 @@ package skytile.serve.coordinator;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.ByteBuffer;
@@ -26,40 +27,76 @@ class GroupAdmissionTest {
   void aLoginAtItsCapGoesOnInItsGroupsAndTakesNothingFromOthers() {
     IntStream.range(0, GroupAdmission.ANONYMOUS.groups()).forEach(it -> store("/" + it, 200));
 
-    assertThatThrownBy(() -> admission.admitJoin("/new", 0))
+    assertThatThrownBy(() -> admission.admitJoin("/new", "", 0))
         .isInstanceOf(GroupAuthorizationException.class);
-    assertThatThrownBy(() -> admission.admitWrite("/new", 0))
+    assertThatThrownBy(() -> admission.admitMembers("/new", 0))
         .isInstanceOf(GroupAuthorizationException.class);
-    admission.admitWrite("/7", 0);
-    admission.admitJoin("fink/new", 0);
+    admission.admitMembers("/7", 0);
+    admission.admitJoin("fink/new", "", 0);
     store("/7", -200);
-    admission.admitJoin("/new", 0);
+    admission.admitJoin("/new", "", 0);
 
     store("fink/wide", GroupAdmission.DECLARED.bytes());
-    assertThatThrownBy(() -> admission.admitWrite("fink/wide", 0))
+    assertThatThrownBy(() -> admission.admitCommit("fink/wide", 200, 1))
         .isInstanceOf(GroupAuthorizationException.class);
-    admission.admitWrite("lasair/wide", 0);
+    assertThatThrownBy(() -> admission.admitJoin("fink/new", "", 100))
+        .isInstanceOf(GroupAuthorizationException.class);
+    admission.admitCommit("fink/wide", 200, 0);
+    admission.admitJoin("fink/wide", "", 100);
+    admission.admitCommit("lasair/wide", 200, 200);
+  }
+
+  @Test
+  void aStrangerWhoUsesUpAllRoomAndPaceLocksOutNoGroupThatExists() {
+    store("/mine", 1000);
+    store("/theirs", GroupAdmission.ANONYMOUS.bytes() - 1000);
+    assertThatThrownBy(
+            () -> IntStream.range(0, 40).forEach(_ -> admission.admitJoin("/theirs", "", 2 << 20)))
+        .isInstanceOf(CoordinatorLoadInProgressException.class);
+    admission.admitCommit("/theirs", 20 << 20, 0);
+    assertThatThrownBy(() -> admission.admitCommit("/new", 100, 0))
+        .isInstanceOf(CoordinatorLoadInProgressException.class);
+
+    admission.admitJoin("/mine", "", 200);
+    admission.admitJoin("/mine", "member", 200);
+    admission.admitMembers("/mine", 200);
+    store("/mine", 600);
+    admission.admitCommit("/mine", 1500, 1000);
+    assertThatThrownBy(() -> admission.admitCommit("/mine", 1500, 1500))
+        .isInstanceOf(GroupAuthorizationException.class);
+  }
+
+  @Test
+  void aMemberThatJoinsAgainAtEachRebalanceUsesUpNoPaceOfJoins() {
+    IntStream.range(0, 4).forEach(_ -> admission.admitJoin("/other", "", 1_500_000));
+    IntStream.range(0, 15).forEach(_ -> admission.admitJoin("/g", "member", 250_000));
+
+    assertThatCode(() -> admission.admitJoin("/g", "", 250_000)).doesNotThrowAnyException();
   }
 
   @Test
   void aFloodOfJoinsIsToldToComeAgainAndOtherLoginsAreNot() {
     assertThatThrownBy(
-            () -> IntStream.range(0, 40).forEach(_ -> admission.admitJoin("/g", 250_000)))
+            () -> IntStream.range(0, 40).forEach(_ -> admission.admitJoin("/g", "", 250_000)))
         .isInstanceOf(CoordinatorLoadInProgressException.class);
 
-    admission.admitJoin("fink/g", 250_000);
-    admission.admitWrite("/g", 100);
+    admission.admitJoin("fink/g", "", 250_000);
+    admission.admitMembers("/g", 100);
   }
 
   @Test
-  void onlyAnonymousGroupsThatNobodyUsesExpire() {
+  void groupsThatNobodyUsesExpireAndAnonymousOnesSooner() {
     List.of("/left", "/read", "fink/left").forEach(it -> store(it, 200));
-    nowNanos += GroupAdmission.ANONYMOUS_LIFE.toNanos();
+    nowNanos += GroupAdmission.ANONYMOUS.life().toNanos();
     admission.noteUse("/read");
     assertThat(admission.expired()).isEmpty();
 
     nowNanos++;
     assertThat(admission.expired()).containsExactly("/left");
+
+    nowNanos = GroupAdmission.DECLARED.life().toNanos() + 1;
+    admission.noteUse("/read");
+    assertThat(admission.expired()).containsExactlyInAnyOrder("/left", "fink/left");
   }
 
   /** An upgrade of Kafka's library must not change that. */
@@ -76,7 +113,7 @@ class GroupAdmissionTest {
           new GroupCoordinatorRecordSerde().serializeKey(CoordinatorRecord.tombstone(key));
       admission.noteGrowth(new CoordinatorState.Entry(bytes, Optional.empty()), 1);
     }
-    nowNanos += 2 * GroupAdmission.ANONYMOUS_LIFE.toNanos();
+    nowNanos += 2 * GroupAdmission.ANONYMOUS.life().toNanos();
 
     assertThat(admission.expired())
         .containsExactlyInAnyOrderElementsOf(

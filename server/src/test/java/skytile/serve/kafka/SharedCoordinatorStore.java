@@ -1,18 +1,28 @@
 package skytile.serve.kafka;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import skytile.save.consumers.CoordinatorState;
+import skytile.save.log.ReplicatedLog;
 import skytile.serve.coordinator.CoordinatorStore;
+import skytile.wire.Envelope;
 import skytile.world.Futures;
 
 /** One state in memory, which stands in for the replicated one. */
 final class SharedCoordinatorStore implements CoordinatorStore {
-  private final CoordinatorState state = new CoordinatorState();
+  private CoordinatorState state = new CoordinatorState();
   private boolean losesNextWrite;
   private int writes;
 
   synchronized void loseNextWrite() {
     losesNextWrite = true;
+  }
+
+  /** As a restore leaves it, which deposes any coordinator. */
+  synchronized void found(List<CoordinatorState.Entry> entries) {
+    long epoch = state.whole().epoch();
+    state = new CoordinatorState();
+    state.restore(new CoordinatorState.Write(epoch + 1, 0, entries));
   }
 
   synchronized int writes() {
@@ -27,6 +37,9 @@ final class SharedCoordinatorStore implements CoordinatorStore {
 
   @Override
   public synchronized CompletableFuture<Boolean> write(CoordinatorState.Write write) {
+    if (Envelope.encode(write).length > ReplicatedLog.MAX_ENTRY_BYTES) {
+      throw new IllegalStateException("no entry of the log holds this write");
+    }
     writes++;
     boolean isLost = losesNextWrite;
     losesNextWrite = false;

@@ -88,13 +88,24 @@ public final class TestFronts implements AutoCloseable {
       Supplier<KafkaLimits> limits,
       Optional<SslContext> tls,
       KafkaLogins logins) {
+    this(count, survey, alerts, limits, tls, logins, MAX_GROUP_BYTES);
+  }
+
+  TestFronts(
+      int count,
+      SurveyHistory survey,
+      Subscriptions alerts,
+      Supplier<KafkaLimits> limits,
+      Optional<SslContext> tls,
+      KafkaLogins logins,
+      long maxGroupBytes) {
     view = new BrokerView("test", List.of(), 0);
     List<Broker> brokers = new ArrayList<>();
     for (int id = 0; id < count; id++) {
       var topics = new ServedTopics(survey, alerts, new InMemory(), List.of());
       int self = id;
       var groups =
-          new ConsumerGroups(store, MAX_GROUP_BYTES, topics, () -> view.coordinator() == self);
+          new ConsumerGroups(store, maxGroupBytes, topics, () -> view.coordinator() == self);
       KafkaFront front =
           new KafkaFront(
               id, () -> view, topics, () -> unheard.ifPresent(topics::serve), groups, logins);

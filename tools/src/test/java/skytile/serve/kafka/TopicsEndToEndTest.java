@@ -29,6 +29,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import skytile.cli.CommandRun;
 import skytile.client.AlertStream;
 import skytile.client.Client;
@@ -200,11 +202,40 @@ class TopicsEndToEndTest {
     assertRefused(order("DELETE /v1/topics/mine", own), 404, "no topic");
 
     assertThat(order(make, own).status()).isEqualTo(201);
-    // Of one node, since a slow order is also put to the next, whose answer may be a repeat's.
-    assertThat(run("group", "remove", "alerce", "--url", cluster.local().urls().getFirst()))
-        .contains("The topic mine is deleted");
+    assertThat(run("group", "remove", "alerce")).contains("The topic mine is deleted");
     assertThat(run("topic", "list")).contains("alerts: 8").doesNotContain("mine");
     assertThat(run("group", "list")).contains("antares: 256 streams").doesNotContain("alerce");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"remove", "token"})
+  void aTokenThatIsTakenBackWhileTheBodyComesMakesNoTopic(String order) throws Exception {
+    String name = "late-" + order;
+    String bearer = "Authorization: Bearer " + run("group", "add", name).strip();
+    String watchlist =
+        """
+        --b
+        Content-Disposition: form-data; name="watchlist"; filename="w.csv"
+
+        name,ra,dec
+        star,10,10
+        --b--
+        """
+            .replace("\n", "\r\n");
+    try (RawClient slow = new RawClient(port(1))) {
+      slow.head(
+          "PUT /v1/topics/" + name + "?radius=1",
+          bearer,
+          "Content-Type: multipart/form-data; boundary=b",
+          "Expect: 100-continue",
+          "Content-Length: " + watchlist.length());
+      assertThat(slow.answer().status()).isEqualTo(100);
+
+      run("group", order, name);
+
+      assertRefused(slow.write(watchlist).answer(), 401, "group's valid token");
+    }
+    assertThat(run("topic", "list")).doesNotContain(name);
   }
 
   @Test

@@ -1,0 +1,132 @@
+package skytile.serve.coordinator;
+
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toList;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import skytile.save.consumers.CoordinatorState.Entry;
+import skytile.serve.backup.BackupContents;
+import skytile.store.CorruptData;
+import skytile.wire.Envelope;
+import skytile.wire.Tag;
+import skytile.world.Disk;
+
+/**
+ * A survey's committed offsets, as a backup or a mirror holds them. It has no members, since those
+ * join again. An old copy only makes consumers repeat alerts.
+ *
+ * @param timeline the survey's, when the copy was made
+ * @param knownThrough a group that is missing here began after this exposure was decided
+ */
+public record CommitCopy(
+    long timeline, long knownThrough, List<GroupCommits> groups, List<SealedCommits> sealed) {
+  /** In a backup, in a mirror's folder, and beside the contents of shards that are restored. */
+  public static final String FILE = BackupContents.COMMITS_FILE;
+
+  /** Stands in for a copy that was never made, as in a backup of release 5.0. */
+  public static final CommitCopy NONE = new CommitCopy(0, 0, List.of(), List.of());
+
+  /** Those of the group with this stored id. */
+  public record GroupCommits(String id, List<Commit> commits) {
+    boolean isAnonymous() {
+      return id.startsWith("/");
+    }
+  }
+
+  /** One partition's. */
+  @Tag("CopiedCommit")
+  public record Commit(String topic, int partition, long offset, String metadata) {}
+
+  /** From the entries of a store, at a moment when this exposure was the last decided one. */
+  static CommitCopy of(long timeline, long lastDecided, List<Entry> entries) {
+    long knownThrough =
+        entries.stream()
+            .filter(it -> Arrays.equals(it.key(), GroupEntries.DOUBT_KEY))
+            .map(it -> Inheritance.Doubt.of(it.value().orElseThrow()).afterExposure())
+            .reduce(lastDecided, Math::min);
+    var sealed = entries.stream().filter(GroupEntries::isSealed).map(GroupEntries::sealedOf);
+    return new CommitCopy(timeline, knownThrough, List.of(), sealed.toList()).plus(entries);
+  }
+
+  /** Empty if the folder has none. */
+  public static Optional<CommitCopy> read(Disk folder) {
+    return folder.read(FILE).map(bytes -> decode(bytes, "the file " + FILE));
+  }
+
+  static CommitCopy decode(byte[] bytes, String name) {
+    return Envelope.decode(CommitCopy.class, bytes, name)
+        .orElseThrow(
+            () ->
+                new CorruptData(
+                    name
+                        + " fails its checksum. Without it, Kafka's consumer groups read their"
+                        + " topics again: delete it if that will do"));
+  }
+
+  public void write(Disk folder) {
+    folder.write(FILE, Envelope.encode(this));
+  }
+
+  /** With the offsets among another store's entries. Of two for one partition, the lower stays. */
+  CommitCopy plus(List<Entry> entries) {
+    Map<String, List<Commit>> open =
+        entries.stream()
+            .filter(GroupEntries::isOffset)
+            .collect(
+                groupingBy(
+                    GroupEntries::groupOf,
+                    TreeMap::new,
+                    mapping(GroupEntries::commitOf, toList())));
+    Map<String, SealedCommits> unopened = new TreeMap<>();
+    sealed.forEach(it -> unopened.put(it.tag(), it));
+    groups.forEach(
+        it -> open.computeIfAbsent(it.id(), _ -> new ArrayList<>()).addAll(it.commits()));
+    List<GroupCommits> all = new ArrayList<>();
+    open.forEach(
+        (id, commits) -> {
+          Optional.ofNullable(unopened.remove(SealedCommits.tagOf(id)))
+              .ifPresent(it -> commits.addAll(it.open(id).commits()));
+          all.add(new GroupCommits(id, lowestOf(commits)));
+        });
+    return new CommitCopy(timeline, knownThrough, all, List.copyOf(unopened.values()));
+  }
+
+  private static List<Commit> lowestOf(List<Commit> commits) {
+    Map<Commit, Commit> lowest =
+        new TreeMap<>(Comparator.comparing(Commit::topic).thenComparingInt(Commit::partition));
+    commits.forEach(it -> lowest.merge(it, it, (a, b) -> a.offset() <= b.offset() ? a : b));
+    return List.copyOf(lowest.values());
+  }
+
+  /** What anybody may have. Anonymous groups are open to all as it is. */
+  CommitCopy forStrangers() {
+    Stream<SealedCommits> ofLogins =
+        groups.stream().filter(it -> !it.isAnonymous()).map(SealedCommits::of);
+    return new CommitCopy(
+        timeline,
+        knownThrough,
+        groups.stream().filter(GroupCommits::isAnonymous).toList(),
+        Stream.concat(sealed.stream(), ofLogins)
+            .sorted(Comparator.comparing(SealedCommits::tag))
+            .toList());
+  }
+
+  /** What the store of a cluster begins with that is restored or promoted at this exposure. */
+  public List<Entry> toFound(long lastExposure, long nowMillis) {
+    List<Entry> entries = new ArrayList<>();
+    for (GroupCommits group : groups) {
+      group.commits().forEach(it -> entries.add(GroupEntries.entryOf(group.id(), it, nowMillis)));
+    }
+    sealed.forEach(it -> entries.add(GroupEntries.entryOf(it)));
+    entries.add(Inheritance.Doubt.fresh(Math.min(knownThrough, lastExposure)).entry());
+    return entries;
+  }
+}
