@@ -44,7 +44,7 @@ class WriteQueueTest {
         assertThat(Envelope.encode(new Write(1, 1, piece.entries())).length)
             .isLessThan(ReplicatedLog.MAX_ENTRY_BYTES);
         assertThat(end).isIn(ends).isLessThanOrEqualTo(taken.size());
-        assertThat(taken.getLast() == OFFSET || end == taken.size()).isTrue();
+        assertThat(GroupEntries.isOffset(taken.getLast()) || end == taken.size()).isTrue();
       }
       assertThat(taken).isEqualTo(added).hasSize((int) end);
       assertThat(queue.bytes()).isZero();
