@@ -4,6 +4,8 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.BitSet;
+import java.util.Optional;
 
 /**
  * Names an exposure's content, with all NaNs alike: the first 128 bits of the SHA-256 of its time,
@@ -18,26 +20,50 @@ public record ContentHash(long high, long low) {
   private static final byte MISSING_CHIPS = 2;
   private static final byte EXTRAS = 3;
 
-  public static ContentHash of(Exposure exposure) {
-    MessageDigest digest = sha256();
-    digest.update(buffer(1).putDouble(exposure.mjd()).putInt(exposure.band().code()).flip());
-    Stripe.of(exposure.size()).map(rows -> hash(exposure, rows)).toList().forEach(digest::update);
-    if (!exposure.coverage().isEmpty()) {
-      addPart(digest, COVERAGE, exposure.coverage().bytes());
+  /** An exposure's rows, hashed once, so that many coverages and missing chips can be tried. */
+  public static final class OfRows {
+    private final MessageDigest start = sha256();
+    private final Optional<byte[]> extras;
+
+    public OfRows(Exposure exposure) {
+      start.update(buffer(1).putDouble(exposure.mjd()).putInt(exposure.band().code()).flip());
+      Stripe.of(exposure.size()).map(rows -> hash(exposure, rows)).toList().forEach(start::update);
+      extras = Optional.of(exposure).filter(it -> !it.extras().isEmpty()).map(OfRows::hashExtras);
     }
-    if (!exposure.missingChips().isEmpty()) {
-      addPart(digest, MISSING_CHIPS, Chips.setOf(exposure.missingChips()).toByteArray());
-    }
-    if (!exposure.extras().isEmpty()) {
+
+    private static byte[] hashExtras(Exposure exposure) {
       MessageDigest all = sha256();
       Stripe.of(exposure.size())
           .map(it -> hash(exposure.extras(), it))
           .toList()
           .forEach(all::update);
-      addPart(digest, EXTRAS, all.digest());
+      return all.digest();
     }
-    ByteBuffer hash = ByteBuffer.wrap(digest.digest());
-    return new ContentHash(hash.getLong(), hash.getLong());
+
+    public ContentHash with(Coverage coverage, BitSet missingChips) {
+      MessageDigest digest = copyOf(start);
+      if (!coverage.isEmpty()) {
+        addPart(digest, COVERAGE, coverage.bytes());
+      }
+      if (!missingChips.isEmpty()) {
+        addPart(digest, MISSING_CHIPS, missingChips.toByteArray());
+      }
+      extras.ifPresent(it -> addPart(digest, EXTRAS, it));
+      ByteBuffer hash = ByteBuffer.wrap(digest.digest());
+      return new ContentHash(hash.getLong(), hash.getLong());
+    }
+
+    private static MessageDigest copyOf(MessageDigest digest) {
+      try {
+        return (MessageDigest) digest.clone();
+      } catch (CloneNotSupportedException e) {
+        throw new IllegalStateException(e);
+      }
+    }
+  }
+
+  public static ContentHash of(Exposure exposure) {
+    return new OfRows(exposure).with(exposure.coverage(), Chips.setOf(exposure.missingChips()));
   }
 
   /** The mark keeps it from being taken for another part, or for one more stripe. */

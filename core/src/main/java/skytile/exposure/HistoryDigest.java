@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.joining;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Optional;
 import skytile.world.BadInput;
 
@@ -44,17 +45,27 @@ public record HistoryDigest(long high, long low) {
     return then(next, Optional.empty());
   }
 
+  /** The same from a receipt, if that spells out all its riders. */
+  HistoryDigest thenUndecided(UploadReceipt next) {
+    return then(next.exposureId(), next.content(), next.recipe(), next.riders(), Optional.empty());
+  }
+
   private HistoryDigest then(ExposureRecord next, Optional<DecisionHash> decision) {
-    byte[] riders =
-        next.riders().stream().map(it -> it.label() + '\0').collect(joining()).getBytes(US_ASCII);
+    List<String> labels = next.riders().stream().map(Rider::label).toList();
+    return then(next.id(), next.hash(), next.recipe(), labels, decision);
+  }
+
+  private HistoryDigest then(
+      long id, ContentHash hash, int recipe, List<String> labels, Optional<DecisionHash> decision) {
+    byte[] riders = labels.stream().map(it -> it + '\0').collect(joining()).getBytes(US_ASCII);
     ByteBuffer fields =
         ByteBuffer.allocate(7 * Long.BYTES + Integer.BYTES + riders.length)
             .putLong(high)
             .putLong(low)
-            .putLong(next.id())
-            .putLong(next.hash().high())
-            .putLong(next.hash().low())
-            .putInt(next.recipe());
+            .putLong(id)
+            .putLong(hash.high())
+            .putLong(hash.low())
+            .putInt(recipe);
     decision.ifPresent(decided -> fields.putLong(decided.sum()).putLong(decided.shifts()));
     return link(fields.put(riders));
   }

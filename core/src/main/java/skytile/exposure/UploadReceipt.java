@@ -92,6 +92,16 @@ public record UploadReceipt(
     return bare().equals(other.bare());
   }
 
+  /**
+   * False if its exposure was surely not saved straight after that one. A receipt before recipe 3,
+   * or with a bundle, does not tell the past that follows it.
+   */
+  public boolean mayFollow(UploadReceipt before) {
+    return before.recipe < 3
+        || before.riders.stream().anyMatch(it -> RiderLabels.Bundle.in(it).isPresent())
+        || before.past.thenUndecided(before).equals(past);
+  }
+
   private UploadReceipt bare() {
     return new UploadReceipt(exposureId, recipe, content, past, riders);
   }

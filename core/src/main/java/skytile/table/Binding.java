@@ -148,8 +148,14 @@ public final class Binding {
    * column, the table's parameters, the file's path, and the parameters of the whole file.
    */
   public static Binding ofFile(Table table, Mapping mapping, Map<Field, String> pathValues) {
+    return ofFile(table, mapping, pathValues, Field.OF_FILE);
+  }
+
+  /** The same for only these fields, whatever is wrong with the others. */
+  public static Binding ofFile(
+      Table table, Mapping mapping, Map<Field, String> pathValues, List<Field> fields) {
     Binding binding = new Binding(table, mapping);
-    for (Field field : Field.OF_FILE) {
+    for (Field field : fields) {
       int column = binding.findMapped(field);
       String given = mapping.values().get(field);
       if (column != Row.ABSENT && given != null) {

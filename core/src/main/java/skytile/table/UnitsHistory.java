@@ -24,6 +24,13 @@ public record UnitsHistory(String stated, List<String> earlier) {
     return mapping.with(SurveyUnits.parse(stated));
   }
 
+  /** All that a saved exposure may have been read under, the latest first. */
+  public List<Mapping> resendMappings(Mapping mapping) {
+    return Stream.concat(
+            Stream.of(applyTo(mapping).ignoringRemarks()), earlierMappings(mapping).stream())
+        .toList();
+  }
+
   /** Those for a resend. Its text raises no doubt, since its saved content shows what is right. */
   public List<Mapping> earlierMappings(Mapping mapping) {
     return earlier.stream()

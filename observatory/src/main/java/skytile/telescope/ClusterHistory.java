@@ -8,13 +8,16 @@ import java.util.Set;
 /**
  * A cluster's line of descent, oldest first, by which a sender knows which of its receipts are of
  * this survey, and which of those the cluster knows to be lost.
+ *
+ * @param mayHaveLostItsName whether it may come from a mirror that was promoted without its
+ *     timelines, and so has the id of a survey from before release 5 in place of its own
  */
-record ClusterHistory(List<Timeline> all) {
+record ClusterHistory(List<Timeline> all, boolean mayHaveLostItsName) {
   /** The id of every survey that a release before 5 founded. */
   static final String UNNAMED = "0".repeat(16);
 
   /** At any other fork, such as a lone node's reboot, nobody has accepted a loss. */
-  private static final Set<String> ORDERED = Set.of("restore", "promotion", "go-on");
+  private static final Set<String> ORDERED = Set.of("restore", "promotion", "go-on", "unheard");
 
   record Timeline(String id, long forkedAfter) {}
 
@@ -26,7 +29,10 @@ record ClusterHistory(List<Timeline> all) {
         listed.add(new Timeline(each.required("id").asText(), each.path("forkedAfter").asLong()));
       }
     }
-    return new ClusterHistory(listed.isEmpty() ? List.of(new Timeline(UNNAMED, 0)) : listed);
+    return new ClusterHistory(
+        listed.isEmpty() ? List.of(new Timeline(UNNAMED, 0)) : listed,
+        status.at("/timelines/0/id").asText().equals(UNNAMED)
+            && Set.of("promotion", "unheard").contains(status.at("/timelines/1/cause").asText()));
   }
 
   String survey() {

@@ -4,6 +4,8 @@ import static java.util.stream.Collectors.groupingBy;
 
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -156,6 +158,17 @@ final class CoverageFiles {
           }
           found.getFirst().coverage.add(chain);
         });
+  }
+
+  List<BitSet> chipsOfEach(SpooledExposure exposure) {
+    return exposure.coverage.stream()
+        .map(
+            chain ->
+                Arrays.stream(spool.indexes(chain))
+                    .mapToInt(index -> spool.get(index).detection().chip())
+                    .filter(chip -> chip >= 0)
+                    .collect(BitSet::new, BitSet::set, BitSet::or))
+        .toList();
   }
 
   /** Once the spool can be read. */

@@ -4,7 +4,6 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.util.BitSet;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -16,7 +15,6 @@ import skytile.exposure.Column;
 import skytile.table.UnitsHistory;
 import skytile.telescope.IngestSettings.Option;
 import skytile.telescope.Numbering.Step;
-import skytile.telescope.Receipts.Sent;
 import skytile.telescope.SpooledExposure.Limits;
 import skytile.world.BadInput;
 
@@ -70,8 +68,7 @@ record Delivery(Staged staged, Numbering plan, UnitsHistory units) implements Cl
               ? SavedExposures.around(staged.groups(), to.lastSaved, to.client.get())
               : Collections.emptyNavigableMap();
       Numbering plan = Numbering.of(staged.groups(), saved);
-      List<Step> news =
-          plan.fresh().stream().filter(step -> lost(step, to.receipts).isEmpty()).toList();
+      List<Step> news = Resends.newsIn(plan, to.receipts);
       if (!settings.has(Option.SAME_TIME)) {
         SameTimes.check(plan, news, saved);
       }
@@ -80,7 +77,7 @@ record Delivery(Staged staged, Numbering plan, UnitsHistory units) implements Cl
       }
       for (Step step : plan.repeats()) {
         SavedExposure same = saved.get(step.id());
-        if (same != null && step.group().isAt(same.mjd())) {
+        if (same != null && step.group().isAtInSomeScale(same.mjd(), same.missingChips())) {
           step.group().restore(same.mjd(), same.missingChips());
           step.group().isAPart = lacksChips(step.group(), to);
         }
@@ -96,20 +93,13 @@ record Delivery(Staged staged, Numbering plan, UnitsHistory units) implements Cl
     return group.comesByChip() && !group.lacking(to.camera.chips()).isEmpty();
   }
 
-  private static Optional<Sent> lost(Step step, Receipts receipts) {
-    return receipts.of(step.id(), step.group().stamp.mjd());
-  }
-
   private Delivery checked(IngestSettings settings, Destination to) throws IOException {
     try {
-      checkPassesNoLoss(to);
-      for (Step step : plan.fresh()) {
-        Optional<Sent> lost = lost(step, to.receipts);
-        if (lost.isEmpty()) {
-          checkIsWhole(step.group(), settings, to);
-        } else if (!canBeAsSaved(step, lost.get(), to)) {
-          throw new BadInput(to.receipts.describe(lost.get()));
-        }
+      Resends resends = new Resends(staged, plan, to);
+      resends.checkShutsNothingOut();
+      resends.makeAsSaved();
+      for (Step step : Resends.newsIn(plan, to.receipts)) {
+        checkIsWhole(step.group(), settings, to);
       }
       return this;
     } catch (IOException | RuntimeException e) {
@@ -118,52 +108,21 @@ record Delivery(Staged staged, Numbering plan, UnitsHistory units) implements Cl
     }
   }
 
-  /** No exposure may overtake one that the cluster has lost unawares, or be one under a new id. */
-  private void checkPassesNoLoss(Destination to) {
-    Map<Long, Step> byId = plan.freshById();
-    long lastId = plan.fresh().isEmpty() ? 0 : plan.fresh().getLast().id();
-    for (Sent lost : to.receipts.unnoticedAfter(to.lastSaved)) {
-      BadInput.require(
-          lost.id() > lastId || byId.containsKey(lost.id()), to.receipts.describe(lost));
-    }
-    Map<Double, Step> newByTime = new HashMap<>();
-    plan.fresh().stream()
-        .filter(step -> lost(step, to.receipts).isEmpty())
-        .forEach(step -> newByTime.put(step.group().stamp.mjd(), step));
-    for (Sent lost : to.receipts.lostAfter(to.lastSaved)) {
-      if (newByTime.containsKey(lost.mjd()) && !byId.containsKey(lost.id())) {
-        throw new BadInput(to.receipts.describe(lost));
-      }
-    }
-  }
-
-  /** What was saved and lost can only go again as it was, and so needs no other check. */
-  private boolean canBeAsSaved(Step step, Sent lost, Destination to) throws IOException {
-    SpooledExposure group = step.group();
-    if (!group.isAt(lost.mjd())) {
-      return false;
-    }
-    group.restore(lost.mjd(), lost.missingChips());
-    // The cluster holds some chips against their receipt, once it has the others.
-    group.isAPart = lacksChips(group, to);
-    for (Limits limits : Limits.values()) {
-      group.limits = limits;
-      if (group.isAPart
-          || lost.hash().isEmpty()
-          || lost.hash().get().equals(Sent.hashOf(staged.exposure(group, step.id())))) {
-        return true;
-      }
-    }
-    return staged.tryEarlierUnits(group, units) && canBeAsSaved(step, lost, to);
-  }
-
   /** Moves a repeat on to another way in which it may have been saved, if there is any. */
   boolean tryEarlierReading(Step repeat) throws IOException {
-    if (repeat.group().tryEarlierLimits()) {
+    SpooledExposure group = repeat.group();
+    if (group.tryEarlierLimits()) {
       return true;
     }
-    repeat.group().limits = Limits.AS_TODAY;
-    return staged.tryEarlierUnits(repeat.group(), units);
+    group.limits = Limits.AS_TODAY;
+    if (staged.tryEarlierUnits(group, units)) {
+      return true;
+    } else if (group.isAPart || !group.comesByChip()) {
+      return false;
+    }
+    // The camera of its time may have had chips that other senders sent.
+    group.isAPart = true;
+    return staged.readUnder(group, staged.units());
   }
 
   private void checkIsWhole(SpooledExposure group, IngestSettings settings, Destination to) {

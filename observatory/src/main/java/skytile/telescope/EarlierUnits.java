@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.Optional;
 import org.apache.commons.io.IOUtils;
 import org.apache.commons.io.function.IOFunction;
-import skytile.exposure.Exposure;
 import skytile.table.Mapping;
 import skytile.world.BadInput;
 
@@ -22,7 +21,8 @@ final class EarlierUnits implements Closeable {
   private final Map<SpooledExposure, Integer> tried = new HashMap<>();
   private final Map<SpooledExposure, Twin> chosen = new HashMap<>();
 
-  private record Twin(Staged staged, SpooledExposure group) {}
+  /** The same exposure in another reading. */
+  record Twin(Staged staged, SpooledExposure group) {}
 
   EarlierUnits(IOFunction<Mapping, Staged> reader) {
     this.reader = reader;
@@ -32,14 +32,25 @@ final class EarlierUnits implements Closeable {
   boolean tryNext(SpooledExposure group, List<SpooledExposure> all, List<Mapping> mappings)
       throws IOException {
     for (int at; (at = tried.merge(group, 1, Integer::sum) - 1) < mappings.size(); ) {
-      Optional<Staged> staged =
-          read(mappings.get(at)).filter(it -> it.groups().size() == all.size());
-      if (staged.isPresent()) {
-        chosen.put(group, new Twin(staged.get(), staged.get().groups().get(all.indexOf(group))));
+      if (choose(group, all, mappings.get(at))) {
         return true;
       }
     }
     return false;
+  }
+
+  /** Returns false if the files cannot be read under that mapping. */
+  boolean choose(SpooledExposure group, List<SpooledExposure> all, Mapping mapping)
+      throws IOException {
+    Optional<Staged> staged = read(mapping).filter(it -> it.groups().size() == all.size());
+    staged.ifPresent(it -> chosen.put(group, new Twin(it, it.groups().get(all.indexOf(group)))));
+    return staged.isPresent();
+  }
+
+  /** Takes the group back to its first reading. */
+  void forget(SpooledExposure group) {
+    chosen.remove(group);
+    tried.remove(group);
   }
 
   private Optional<Staged> read(Mapping mapping) throws IOException {
@@ -53,18 +64,16 @@ final class EarlierUnits implements Closeable {
     return readings.getOrDefault(mapping, Optional.empty());
   }
 
-  /** Empty unless the group has been moved on. */
-  Optional<Exposure> exposure(SpooledExposure group, long id) {
-    return Optional.ofNullable(chosen.get(group))
-        .map(
-            twin -> {
-              // Another time scale gives another time.
-              SpooledExposure timed = twin.group.isAt(group.stamp.mjd()) ? group : twin.group;
-              twin.group.restore(timed.stamp.mjd(), group.missingChips);
-              twin.group.limits = group.limits;
-              twin.group.isAPart = group.isAPart;
-              return twin.staged.exposure(twin.group, id);
-            });
+  /** Empty unless the group has been moved on. The twin is to be sent as the group is. */
+  Optional<Twin> twinOf(SpooledExposure group) {
+    Optional<Twin> found = Optional.ofNullable(chosen.get(group));
+    found.ifPresent(
+        twin -> {
+          twin.group.restore(group.savedMjd.orElse(group.stamp.mjd()), group.missingChips);
+          twin.group.limits = group.limits;
+          twin.group.isAPart = group.isAPart;
+        });
+    return found;
   }
 
   @Override

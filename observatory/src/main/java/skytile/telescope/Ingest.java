@@ -66,20 +66,16 @@ public final class Ingest {
       Optional<Staged> early = readEarly(plain, asked);
       SurveyColumns columns = asked.await();
       while (true) {
-        Stager stager = new Stager(inputs.parcel(), settings).under(columns.units());
-        try (Staged guessed = early.isPresent() ? early.get() : stager.guess(columns.all())) {
-          Client.Status status = client.status();
-          Receipts receipts = sentLog.of(status);
-          var to = Destination.of(client, status.lastSaved(), columns, receipts);
-          try (Delivery delivery = Delivery.of(guessed, stager, to)) {
-            checkOrder(delivery, inputs, settings);
-            delivery.reportLeftOut(output);
-            delivery.staged().leftOut().forEach(output::note);
-            inputs.awaitStillness();
-            new Sender(to, patience, true, settings, output).deliver(delivery, withdrawing);
-            output.result(delivery.summary("saved"));
-            return;
-          }
+        Client.Status status = client.status();
+        var to = Destination.of(client, status.lastSaved(), columns, sentLog.of(status));
+        try (Delivery delivery = read(inputs.parcel(), early, settings, to)) {
+          checkOrder(delivery, inputs, settings);
+          delivery.reportLeftOut(output);
+          delivery.staged().leftOut().forEach(output::note);
+          inputs.awaitStillness();
+          new Sender(to, patience, true, settings, output).deliver(delivery, withdrawing);
+          output.result(delivery.summary("saved"));
+          return;
         } catch (Sender.OtherColumns refusal) {
           SurveyColumns before = columns;
           columns = SurveyColumns.of(client);
@@ -96,13 +92,31 @@ public final class Ingest {
     }
   }
 
+  /** Files that a new exposure could not have may yet be those of saved ones. */
+  private static Delivery read(
+      Parcel parcel, Optional<Staged> early, IngestSettings settings, Destination to)
+      throws IOException, InterruptedException {
+    Stager stager = new Stager(parcel, settings).under(to.columns().units());
+    try {
+      Staged guessed = early.isPresent() ? early.get() : stager.guess(to.columns().all());
+      return Delivery.of(guessed, stager, to);
+    } catch (BadInput fault) {
+      Resends.Reader reader =
+          (rules, _) -> {
+            Stager asBefore = new Stager(parcel, rules);
+            return Delivery.of(asBefore.guess(to.columns().all()), asBefore, to);
+          };
+      return Resends.readAsBefore(settings, to, reader).orElseThrow(() -> fault);
+    }
+  }
+
   private static <T> FutureTask<T> start(String name, Callable<T> work) {
     FutureTask<T> task = new FutureTask<>(work);
     Thread.ofPlatform().daemon().name(name).start(task);
     return task;
   }
 
-  /** Empty if the survey's columns or units may give another reading, or end the refusal. */
+  /** Empty if the survey's columns, units or saved exposures may give another reading. */
   private static Optional<Staged> readEarly(FutureTask<Staged> plain, SurveyColumns.Asked asked)
       throws IOException, InterruptedException, ExecutionException {
     try {
@@ -112,7 +126,7 @@ public final class Ingest {
       }
       staged.close();
     } catch (ExecutionException fault) {
-      if (!asked.statesUnits()) {
+      if (!(fault.getCause() instanceof BadInput && asked.isAnswered())) {
         throw fault;
       }
     } catch (CancellationException _) {

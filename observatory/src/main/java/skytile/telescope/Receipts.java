@@ -1,11 +1,14 @@
 package skytile.telescope;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static skytile.telescope.LogFile.ID;
 import static skytile.telescope.LogFile.MJD;
 
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
+import java.net.URLDecoder;
+import java.net.URLEncoder;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -25,8 +28,6 @@ import skytile.client.Outcome;
 import skytile.client.Upload;
 import skytile.exposure.Chips;
 import skytile.exposure.Column;
-import skytile.exposure.ContentHash;
-import skytile.exposure.Exposure;
 import skytile.exposure.Rider;
 
 /**
@@ -41,34 +42,13 @@ import skytile.exposure.Rider;
  *   <li>{@code NAME MJD CHIPS without} gives an exposure's missing chips.
  *   <li>{@code NAME ID MJD HASH content} is an exposure. Up to release 3.0 there was only {@code
  *       NAME FINGERPRINT ID MJD saved}.
+ *   <li>{@code NAME ID =UNITS units} gives the survey's units under which its chips were read.
  *   <li>{@code NAME ID RECEIPT receipt} is the cluster's receipt.
  *   <li>{@code NAME ID DIGESTS manifests} names the manifests that need not be read again. Release
  *       4 wrote {@code NAME DIGEST HAS-COVERAGE sealed}.
  * </ul>
  */
 public final class Receipts {
-  /** An exposure that was saved. The oldest logs have no hash of it, and no receipt. */
-  record Sent(
-      String name,
-      long id,
-      double mjd,
-      Optional<String> hash,
-      List<Integer> missingChips,
-      Optional<String> receipt) {
-    static String hashOf(Exposure exposure) {
-      ContentHash hash = ContentHash.of(exposure);
-      return HexFormat.of().toHexDigits(hash.high()) + HexFormat.of().toHexDigits(hash.low());
-    }
-
-    Sent with(Optional<String> given) {
-      return new Sent(name, id, mjd, hash, missingChips, given);
-    }
-
-    boolean isAt(double time) {
-      return Math.abs(mjd - time) < SpooledExposure.SAME_TIME_DAYS;
-    }
-  }
-
   /** The sender of some chips knows the exposure's content only by this. */
   private static final Pattern CONTENT_IN_RECEIPT = Pattern.compile("[0-9a-f]{32}");
 
@@ -114,9 +94,23 @@ public final class Receipts {
         .filter(id -> id.matches("[0-9a-f]+") && !id.equals(ClusterHistory.UNNAMED));
   }
 
+  /** Of these logs, the one that a survey which has lost its id wrote before that. */
+  public static Optional<Path> formerLogAmong(List<Path> logs, Client.Status cluster)
+      throws IOException {
+    ClusterHistory history = ClusterHistory.in(cluster.json());
+    for (Path log : history.mayHaveLostItsName() ? logs : List.<Path>of()) {
+      if (runsIn(new LogFile(log).open()).stream()
+          .flatMap(run -> Stream.concat(Stream.of(run.survey), run.timeline.stream()))
+          .anyMatch(id -> !id.equals(ClusterHistory.UNNAMED) && history.includes(id))) {
+        return Optional.of(log);
+      }
+    }
+    return Optional.empty();
+  }
+
   static Receipts none() {
     return new Receipts(
-        Optional.empty(), new ClusterHistory(List.of(new ClusterHistory.Timeline("", 0))));
+        Optional.empty(), new ClusterHistory(List.of(new ClusterHistory.Timeline("", 0)), false));
   }
 
   /** Returns whether the cluster is now another, or on another timeline. */
@@ -147,7 +141,8 @@ public final class Receipts {
     for (Run run : runs) {
       String timeline = run.timeline.orElse(timelines.current());
       isInUse |= run.timeline.equals(Optional.of(timelines.current()));
-      if (run.survey.equals(timelines.survey()) && (timelines.includes(timeline) || !isInUse)) {
+      boolean mayBeOurs = run.survey.equals(timelines.survey()) || timelines.mayHaveLostItsName();
+      if (mayBeOurs && (timelines.includes(timeline) || !isInUse)) {
         load(run.lines, timelines.sharedThrough(timeline));
       }
     }
@@ -190,11 +185,17 @@ public final class Receipts {
             line ->
                 all.computeIfPresent(
                     idIn(line), (_, sent) -> sent.with(Optional.of(line.group("receipt")))));
+    LogFile.matching(lines, "units", ID + " =(?<units>(?:[^%\\s]|%[0-9A-F]{2})*+)")
+        .forEach(
+            line ->
+                all.computeIfPresent(
+                    idIn(line),
+                    (_, sent) -> sent.readUnder(URLDecoder.decode(line.group("units"), UTF_8))));
     for (Sent sent : all.values()) {
-      if (sent.id <= standsThrough) {
-        standing.put(sent.id, sent);
+      if (sent.id() <= standsThrough) {
+        standing.put(sent.id(), sent);
       } else {
-        forked.computeIfAbsent(sent.id, _ -> new ArrayList<>()).addFirst(sent);
+        forked.computeIfAbsent(sent.id(), _ -> new ArrayList<>()).addFirst(sent);
       }
     }
     LogFile.matching(lines, "manifests", ID + " (?<digests>(?:[0-9a-f]{16})++)")
@@ -224,15 +225,40 @@ public final class Receipts {
         Double.parseDouble(line.group("mjd")),
         hash,
         missing.getOrDefault(line.group("name") + " " + line.group("mjd"), List.of()),
+        Optional.empty(),
         Optional.empty());
   }
 
-  /** What was saved under this id. After a fork, one of another time is a new exposure. */
+  /**
+   * What was saved under this id. After a fork, one of another time is a new exposure, unless the
+   * two differ just as time scales do.
+   */
   Optional<Sent> of(long id, double mjd) {
+    List<Sent> lost = forked.getOrDefault(id, List.of());
     return Optional.ofNullable(standing.get(id))
-        .or(
-            () ->
-                forked.getOrDefault(id, List.of()).stream().filter(it -> it.isAt(mjd)).findFirst());
+        .or(() -> lost.stream().filter(it -> it.isAt(mjd)).findFirst())
+        .or(() -> lost.stream().filter(it -> it.isAtInSomeScale(mjd)).findFirst());
+  }
+
+  /**
+   * A lost exposure that could not come back after a new one of this id and time, since it was
+   * saved without that before it. After a fork, one that is older than the new one counts as given
+   * up.
+   */
+  Optional<Sent> shutOutBy(long id, double mjd, long lastSaved) {
+    NavigableMap<Long, List<Sent>> lost = lostByIdAfter(lastSaved);
+    Map.Entry<Long, List<Sent>> next = lost.ceilingEntry(id);
+    if (next == null || next.getKey() == id) {
+      return Optional.empty();
+    }
+    List<Sent> before =
+        Optional.ofNullable(lost.lowerEntry(id))
+            .map(Map.Entry::getValue)
+            .orElse(Stream.ofNullable(standing.get(lastSaved)).toList());
+    return next.getValue().stream()
+        .filter(it -> standing.containsKey(it.id()) || mjd < it.mjd())
+        .filter(it -> before.isEmpty() || before.stream().anyMatch(it::mayFollow))
+        .findFirst();
   }
 
   /** Whether anything was ever saved under this id. */
@@ -247,9 +273,13 @@ public final class Receipts {
 
   /** All that it has lost, by rising id. */
   Collection<Sent> lostAfter(long lastSaved) {
+    return lostByIdAfter(lastSaved).values().stream().flatMap(List::stream).toList();
+  }
+
+  private NavigableMap<Long, List<Sent>> lostByIdAfter(long lastSaved) {
     NavigableMap<Long, List<Sent>> lost = new TreeMap<>(forked.tailMap(lastSaved, false));
-    unnoticedAfter(lastSaved).forEach(sent -> lost.put(sent.id, List.of(sent)));
-    return lost.values().stream().flatMap(List::stream).toList();
+    unnoticedAfter(lastSaved).forEach(sent -> lost.put(sent.id(), List.of(sent)));
+    return lost;
   }
 
   /** An upload that follows this id, with the receipts that are known of it and of that. */
@@ -277,9 +307,14 @@ public final class Receipts {
 
   /** Notes an exposure that was acknowledged, until the next {@link #sync}. */
   public void add(String name, Upload upload, Outcome.Saved saved) {
+    add(name, upload, saved, Optional.empty());
+  }
+
+  /** The same with the units that it was read under, which no hash tells of only some chips. */
+  void add(String name, Upload upload, Outcome.Saved saved, Optional<String> units) {
     Matcher hash = CONTENT_IN_RECEIPT.matcher(saved.receipt().orElse(""));
     Sent known = standing.get(upload.exposureId());
-    if (!hash.find() || (known != null && known.receipt.equals(saved.receipt()))) {
+    if (!hash.find() || (known != null && known.receipt().equals(saved.receipt()))) {
       return;
     }
     // A node of release 4 does not repeat the missing chips in its answer.
@@ -294,14 +329,17 @@ public final class Receipts {
             upload.mjd(),
             Optional.of(hash.group()),
             missing,
-            saved.receipt());
-    standing.put(sent.id, sent);
-    if (!sent.missingChips.isEmpty()) {
-      unsynced.append(
-          LogFile.line(sent.name, sent.mjd, Chips.format(sent.missingChips), "without"));
+            saved.receipt(),
+            units);
+    standing.put(sent.id(), sent);
+    if (!missing.isEmpty()) {
+      unsynced.append(LogFile.line(name, sent.mjd(), Chips.format(missing), "without"));
     }
-    unsynced.append(LogFile.line(sent.name, sent.id, sent.mjd, sent.hash.orElseThrow(), "content"));
-    sent.receipt.ifPresent(it -> unsynced.append(LogFile.line(sent.name, sent.id, it, "receipt")));
+    unsynced.append(LogFile.line(name, sent.id(), sent.mjd(), hash.group(), "content"));
+    sent.units()
+        .map(it -> LogFile.line(name, sent.id(), "=" + URLEncoder.encode(it, UTF_8), "units"))
+        .ifPresent(unsynced::append);
+    sent.receipt().ifPresent(it -> unsynced.append(LogFile.line(name, sent.id(), it, "receipt")));
   }
 
   /** Notes that the exposure of these manifests is saved, until the next {@link #sync}. */
@@ -344,7 +382,7 @@ public final class Receipts {
             + " what was saved. Send those files again as they were, with the same options, and"
             + " repeat any 'skytile units' that was lost too. If an earlier release read them"
             + " otherwise, send them with that.%s")
-        .formatted(lost.id, lost.name, lost.mjd, lastResort());
+        .formatted(lost.id(), lost.name(), lost.mjd(), lastResort());
   }
 
   /** The refusal, with the way on if these receipts are what stands in the way. */

@@ -140,12 +140,12 @@ public record Sealer(
     Path file = FileNames.manifestOf(entry.path);
     List<Integer> own = chips.isEmpty() ? chipOf(entry).stream().boxed().toList() : chips;
     Optional<ExposureStamp> stamp = entry.firstRow.map(FirstRow::stamp);
+    Optional<Long> stated =
+        stamp.isPresent()
+            ? stamp.map(ExposureStamp::id)
+            : FirstRow.idOf(List.copyOf(entry.hashes.keySet()), mapping);
     Optional<Long> known =
-        id.or(
-            () ->
-                stamp
-                    .map(ExposureStamp::id)
-                    .filter(it -> it != ExposureStamp.NO_ID && it <= Ids.MAX_EXPOSURE));
+        id.or(() -> stated.filter(it -> it != ExposureStamp.NO_ID && it <= Ids.MAX_EXPOSURE));
     boolean isAPart = !own.isEmpty() || FileNames.isCoverage(entry.path);
     BadInput.require(
         !isAPart || known.isPresent() || (counter.isPresent() && stamp.isPresent()),

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -14,9 +15,9 @@ import java.util.function.Function;
 import skytile.client.Client;
 import skytile.client.Outcome;
 import skytile.client.Upload;
-import skytile.exposure.Chips;
 import skytile.exposure.Exposure;
 import skytile.telescope.Numbering.Step;
+import skytile.telescope.SpooledExposure.Limits;
 import skytile.world.BadInput;
 import skytile.world.Unavailable;
 
@@ -104,8 +105,7 @@ final class Sender {
     BiConsumer<Request, Outcome.Saved> witness =
         (request, saved) -> {
           SpooledExposure group = request.step.group();
-          receipts.add(FileNames.nameOf(staged.fileOf(group)), request.upload, saved);
-          receipts.add(group.manifests);
+          note(staged, group, request.upload, saved);
         };
     try {
       for (List<Step> repeats = delivery.plan().repeats(); !repeats.isEmpty(); ) {
@@ -125,16 +125,28 @@ final class Sender {
     }
   }
 
+  /** Notes an acknowledgment among the receipts, until their next sync. */
+  void note(Staged staged, SpooledExposure group, Upload upload, Outcome.Saved saved) {
+    Optional<String> units =
+        Optional.of(staged.unitsOf(group).toString()).filter(_ -> group.comesByChip());
+    receipts.add(FileNames.nameOf(staged.fileOf(group)), upload, saved, units);
+    receipts.add(group.manifests);
+  }
+
   Upload uploadOf(Staged staged, Step step) {
     SpooledExposure group = step.group();
     Exposure exposure = staged.exposure(group, step.id());
     group.detections = exposure.size(); // Late chips are left out by now.
+    boolean hasCoverage = !group.coverage.isEmpty() && group.limits != Limits.NONE;
+    Upload rows =
+        group.isAPart
+            ? Uploads.ofChips(
+                exposure, group.columns, group.present, staged.givenCoverage(group), hasCoverage)
+            : camera.whole(Uploads.checked(exposure, group.columns, hasCoverage));
     // A receipt shows that its time was admitted once, and no jump gets other alerts past it.
-    Upload upload =
-        receipts
-            .attach(Uploads.checked(exposure, group.columns), step.previous())
-            .with("jump", jump || receipts.receiptOf(step.id(), exposure.mjd()).isPresent());
-    return group.isAPart ? upload.ofChips(Chips.format(group.present)) : camera.whole(upload);
+    return receipts
+        .attach(rows, step.previous())
+        .with("jump", jump || receipts.receiptOf(step.id(), exposure.mjd()).isPresent());
   }
 
   /**

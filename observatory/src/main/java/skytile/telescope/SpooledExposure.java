@@ -9,6 +9,7 @@ import java.util.TreeSet;
 import skytile.exposure.Assembly;
 import skytile.exposure.Chips;
 import skytile.exposure.Column;
+import skytile.exposure.Coverage;
 import skytile.exposure.Exposure;
 import skytile.exposure.Ids;
 import skytile.table.ExposureStamp;
@@ -55,6 +56,12 @@ final class SpooledExposure {
   List<Integer> lateChips = List.of();
 
   Limits limits = Limits.AS_TODAY;
+
+  /** If it was saved. Under today's time scale, it may have another. */
+  Optional<Double> savedMjd = Optional.empty();
+
+  /** What it was saved with, where none of the {@link Limits} gives that. */
+  Optional<Coverage> savedCoverage = Optional.empty();
 
   /** Whether it is sent as only some chips, which the cluster joins with the others. */
   boolean isAPart;
@@ -123,9 +130,10 @@ final class SpooledExposure {
    * come too late.
    */
   void restore(double savedMjd, List<Integer> savedWithout) {
-    if (!savedWithout.isEmpty() || !manifests.isEmpty()) {
+    if (isAt(savedMjd) && (!savedWithout.isEmpty() || !manifests.isEmpty())) {
       stamp = new ExposureStamp(stamp.id(), savedMjd, stamp.band());
     }
+    this.savedMjd = Optional.of(savedMjd);
     lateChips = savedWithout.stream().filter(chips::get).toList();
     missingChips = savedWithout;
   }
@@ -141,6 +149,10 @@ final class SpooledExposure {
 
   boolean isAt(double mjd) {
     return Math.abs(stamp.mjd() - mjd) < SAME_TIME_DAYS;
+  }
+
+  boolean isAtInSomeScale(double savedMjd, List<Integer> savedWithout) {
+    return isAt(savedMjd) || Sent.differAsScalesDo(stamp.mjd(), savedMjd, savedWithout);
   }
 
   /** Whether manifests speak only for some of its chips, or for its coverage. */

@@ -22,10 +22,12 @@ import skytile.exposure.Column;
 import skytile.exposure.Coverage;
 import skytile.exposure.Detection;
 import skytile.exposure.Exposure;
+import skytile.exposure.GivenCoverage;
 import skytile.exposure.Heading;
 import skytile.exposure.Ids;
 import skytile.exposure.RowBatch;
 import skytile.table.Mapping;
+import skytile.table.SurveyUnits;
 import skytile.table.UnitsHistory;
 import skytile.telescope.FileReading.Source;
 import skytile.world.BadInput;
@@ -189,8 +191,42 @@ final class Staged implements Closeable {
     return earlierUnits.tryNext(spooled, groups(), units.earlierMappings(mapping));
   }
 
+  /** The survey's units that the files were read under. */
+  SurveyUnits units() {
+    return mapping.surveyUnits();
+  }
+
+  /** Those that an exposure is read under by now. */
+  SurveyUnits unitsOf(SpooledExposure spooled) {
+    return readingOf(spooled).staged().units();
+  }
+
+  /** Reads a saved exposure under these units from now on. Returns false if it cannot be. */
+  boolean readUnder(SpooledExposure spooled, SurveyUnits units) throws IOException {
+    earlierUnits.forget(spooled);
+    return units.equals(units())
+        || earlierUnits.choose(spooled, groups(), mapping.ignoringRemarks().with(units));
+  }
+
+  private EarlierUnits.Twin readingOf(SpooledExposure spooled) {
+    return earlierUnits.twinOf(spooled).orElse(new EarlierUnits.Twin(this, spooled));
+  }
+
   Exposure exposure(SpooledExposure spooled, long id) {
-    return earlierUnits.exposure(spooled, id).orElseGet(() -> asRead(spooled, id));
+    EarlierUnits.Twin read = readingOf(spooled);
+    Exposure exposure = read.staged().asRead(read.group(), id);
+    return spooled.savedCoverage.map(exposure::with).orElse(exposure);
+  }
+
+  /** What its files say of its coverage, and which of its chips may have lost a row. */
+  GivenCoverage givenCoverage(SpooledExposure spooled) {
+    EarlierUnits.Twin read = readingOf(spooled);
+    return read.staged().check(read.group(), 1).givenCoverage();
+  }
+
+  /** For each of its tables of coverage, the chips that it has. */
+  List<BitSet> chipsOfCoverages(SpooledExposure spooled) {
+    return reading.coverage.chipsOfEach(spooled);
   }
 
   private Exposure asRead(SpooledExposure spooled, long id) {

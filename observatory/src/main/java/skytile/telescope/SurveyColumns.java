@@ -72,13 +72,18 @@ public record SurveyColumns(List<Column> all, List<Long> firstIds, UnitsHistory 
       }
     }
 
-    /** False if there is no answer, so that a file's fault is still told. */
-    boolean statesUnits() throws InterruptedException {
+    /** Without an answer, a file's fault is still told. */
+    boolean isAnswered() throws InterruptedException {
       try {
-        return !answer.get().units().stated().isEmpty();
+        answer.get();
+        return true;
       } catch (ExecutionException _) {
         return false;
       }
+    }
+
+    boolean statesUnits() throws InterruptedException {
+      return isAnswered() && !await().units().stated().isEmpty();
     }
 
     @Override

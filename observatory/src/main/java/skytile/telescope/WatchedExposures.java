@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -17,6 +18,8 @@ import skytile.client.Client.SavedExposure;
 import skytile.client.Outcome;
 import skytile.client.Upload;
 import skytile.exposure.Chips;
+import skytile.table.Mapping;
+import skytile.table.UnitsHistory;
 import skytile.telescope.Delivery.Destination;
 import skytile.telescope.Numbering.Step;
 import skytile.world.BadInput;
@@ -78,7 +81,6 @@ final class WatchedExposures {
     if (id > to.lastSaved() && comesByChip(manifests) && !hasNoMore(id, look)) {
       attendance.expect(Optional.of(id));
     }
-    withNothingSound.remove(id);
     try {
       return sendWhatIsSound(id, manifests, look, to);
     } finally {
@@ -103,11 +105,8 @@ final class WatchedExposures {
   private boolean sendWhatIsSound(
       long id, List<ExposureManifest> manifests, Object look, Destination to)
       throws IOException, InterruptedException {
-    // What was saved once may have remarks that an earlier release let in.
-    boolean isNew = id > to.lastSaved() && !to.receipts().has(id);
-    IngestSettings own = isNew ? settings : settings.ignoringRemarks();
-    IngestSettings rules = own.with(to.columns().units().applyTo(own.mapping()));
-    try (Delivery delivery = read(manifests, look, isNew, rules, to)) {
+    Resends.Reader reader = (rules, isNew) -> read(manifests, look, isNew, rules, to);
+    try (Delivery delivery = Resends.read(id, settings, to, reader)) {
       Step step = delivery.plan().all().getFirst();
       Sender sender = new Sender(to, PATIENCE, false, settings, output);
       if (step.group().isAPart) {
@@ -139,6 +138,7 @@ final class WatchedExposures {
       IngestSettings rules,
       Destination to)
       throws IOException, InterruptedException {
+    withNothingSound.remove(manifests.getFirst().id());
     List<ExposureManifest> sound = manifests;
     try {
       Stager stager = new Stager(Parcel.of(List.of(), manifests), rules);
@@ -177,15 +177,25 @@ final class WatchedExposures {
   }
 
   /** Whether any of these is plainly of another exposure than the one that is saved. */
-  boolean areOfAnotherTime(List<ExposureManifest> manifests, List<SavedExposure> saved)
+  boolean areOfAnotherTime(
+      List<ExposureManifest> manifests, List<SavedExposure> saved, UnitsHistory units)
       throws IOException {
     for (ExposureManifest manifest : manifests) {
       List<Path> files = manifest.hashes().keySet().stream().filter(Files::isRegularFile).toList();
-      Optional<Double> mjd =
-          FirstRow.of(files, settings.mapping()).map(row -> row.stamp().mjd()).or(manifest::mjd);
-      if (mjd.isPresent()
+      List<Double> times = new ArrayList<>();
+      for (Mapping mapping : units.resendMappings(settings.mapping())) {
+        FirstRow.of(files, mapping)
+            .map(row -> row.stamp().mjd())
+            .or(manifest::mjd)
+            .ifPresent(times::add);
+      }
+      if (!times.isEmpty()
           && saved.stream()
-              .anyMatch(it -> Math.abs(it.mjd() - mjd.get()) > SpooledExposure.SAME_TIME_DAYS)) {
+              .anyMatch(
+                  it ->
+                      times.stream()
+                          .allMatch(
+                              mjd -> Math.abs(it.mjd() - mjd) > SpooledExposure.SAME_TIME_DAYS))) {
         return true;
       }
     }
@@ -258,8 +268,7 @@ final class WatchedExposures {
     closeChips();
     try {
       Outcome.Saved saved = chips.sender.saved(chips.step, chips.outcome.get());
-      receipts.add(FileNames.nameOf(fileOf(chips.delivery)), chips.upload, saved);
-      receipts.add(chips.step.group().manifests);
+      chips.sender.note(chips.delivery.staged(), chips.step.group(), chips.upload, saved);
       receipts.sync();
       say(
           chips.delivery,

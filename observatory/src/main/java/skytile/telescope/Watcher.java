@@ -17,7 +17,6 @@ import java.util.TreeSet;
 import java.util.function.LongSupplier;
 import skytile.client.Client;
 import skytile.telescope.FileHashes.Version;
-import skytile.telescope.Receipts.Sent;
 import skytile.world.BadInput;
 import skytile.world.Unavailable;
 
@@ -249,9 +248,11 @@ public final class Watcher implements AutoCloseable {
       return true;
     }
     // A later manifest whose 'previous' gives up those before it need not wait for them.
+    // Nor need a lost exposure that was saved without them.
     for (long id : index.byId.tailMap(head, false).keySet()) {
       if (!skipped.contains(id)
-          && manifestsOf(id).stream().anyMatch(it -> it.previous() == lastSaved)) {
+          && (manifestsOf(id).stream().anyMatch(it -> it.previous() == lastSaved)
+              || (receipts().has(id) && !receipts().has(head)))) {
         return send(id);
       }
     }
@@ -358,7 +359,9 @@ public final class Watcher implements AutoCloseable {
           manifests.stream().filter(it -> !receipts().hasManifest(it.digest())).toList();
       Path file = (unsent.isEmpty() ? manifests : unsent).getFirst().file();
       report.refuse(id, file, String.valueOf(e.getMessage()));
-      if (exposures.areOfAnotherTime(unsent, connection.get().exposures(id, id))) {
+      Client client = connection.get();
+      if (exposures.areOfAnotherTime(
+          unsent, client.exposures(id, id), SurveyColumns.of(client).units())) {
         rivals.put(id, file);
       }
     }

@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import skytile.table.Mapping;
 
 class SealerTest {
@@ -64,6 +66,19 @@ class SealerTest {
     assertThat(number("vela.csv")).as("mended").isOne();
     write(dir, "vela.csv", table(0, 3, 0));
     assertThat(number("vela.csv")).as("the name is used again").isEqualTo(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "exposureId,mjd,band,ra,dec,flux[count],fluxErr[count]\n501,60001,r,1,1,1,1\n",
+        "exposureId,ra,dec,flux,fluxErr\n501,1,1,1,1\n",
+        "exposureId,mjd,band,ra,dec,flux,fluxErr\n501,2460001.5,r,1,1,1,1\n",
+        "exposureId,mjd,band,east,north,light,noise\n501,60001,r,1,1,1,1\n"
+      })
+  void aTableThatOnlyTheSendersOptionsMakeReadableKeepsItsId(String table) throws Exception {
+    write(dir, "vela.csv", table);
+    assertThat(number("vela.csv")).isEqualTo(501);
   }
 
   @Test

@@ -218,7 +218,7 @@ final class WatchRig implements AutoCloseable {
                 "exposureId",
                 id,
                 "receipt",
-                "r3." + id + "." + Receipts.Sent.hashOf(sent)));
+                "r3." + id + "." + Sent.hashOf(sent)));
       } else {
         reply(exchange, 409, Map.of("error", "other content"));
       }

@@ -26,6 +26,7 @@ import skytile.save.ledger.Lineage;
 import skytile.save.ledger.Outlook;
 import skytile.save.ledger.RowQuery;
 import skytile.save.ledger.StoredHistory;
+import skytile.save.ledger.SurveyTimeline.Cause;
 import skytile.save.ledger.Timelines;
 import skytile.save.register.RegisterStore;
 import skytile.save.register.RegisterSummary;
@@ -125,7 +126,7 @@ public final class Settlement {
         outlook.isPresent(),
         "this mirror's file register/outlook and its spare are missing, damaged or unreadable. They"
             + " have the withdrawals and columns that await an exposure, and the survey's"
-            + " timelines."
+            + " timelines, camera, units, skips, catalogues, groups and topics."
             + remedy);
   }
 
@@ -286,15 +287,24 @@ public final class Settlement {
             .filter(Rider.Carried::isColumn)
             .toList();
     // Where the survey forked is lost too, so a fork is taken to lie before all of its rows.
-    long timeline =
-        register.exposures(RowQuery.latest(through, 1)).getFirst().exposure().timeline();
+    // The first timeline that a row names is nearly always the founding one, by which senders find
+    // their receipts.
+    long first =
+        rowsAfter(0)
+            .takeWhile(row -> row.id() <= through)
+            .mapToLong(row -> row.exposure().timeline())
+            .filter(id -> id != 0)
+            .findFirst()
+            .orElse(0);
+    long last = register.exposures(RowQuery.latest(through, 1)).getFirst().exposure().timeline();
+    Timelines known = Timelines.EARLIER.holding(0, through, first);
     return new Outlook(
             through,
             Edition.of(Recipe.NEWEST, declared.stream().map(Rider.Carried::rider)),
             declared,
             List.of(),
             List.of())
-        .with(Timelines.EARLIER.holding(0, through, timeline));
+        .with(last == first ? known : known.forked(last, Cause.UNHEARD, 0, 0));
   }
 
   private boolean isHeld(Rider.Withdrawal order) {

@@ -241,6 +241,7 @@ public final class Services {
                 ledger,
                 storedExposures::read,
                 CameraRoutes::cameraIn,
+                CameraRoutes::allCamerasIn,
                 heartbeat::leastMemoryMib)
             ::waiting);
     new Membership(stateMachine, peers, config.replication(), controller::needFor);

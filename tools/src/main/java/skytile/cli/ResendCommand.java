@@ -147,8 +147,9 @@ final class ResendCommand extends Subcommand implements Callable<Integer> {
         ("exposure %s has values in columns that do not count for it here. Send any earlier"
                 + " exposures, and declare the lost columns again, in the same order")
             .formatted(id));
+    SurveyCamera camera = SurveyCamera.of(client);
     Upload upload =
-        SurveyCamera.of(client).whole(receipts.attach(Uploads.checked(rows, columns), previous));
+        camera.whole(receipts.attach(Uploads.checked(rows, columns, camera.coverage()), previous));
     Outcome outcome = Reopening.waitOut(client::save, upload, PATIENCE, err()::println);
     // Its time and id were admitted once, so only other bytes need the operator's word.
     if (outcome instanceof Outcome.Refused refused

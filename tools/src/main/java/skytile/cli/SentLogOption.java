@@ -5,8 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import skytile.client.Client;
@@ -17,6 +20,8 @@ import skytile.telescope.Receipts;
  * must outlast its being put back to an older copy.
  */
 final class SentLogOption {
+  private static final String PREFIX = ".skytile-sent-";
+
   @Option(
       names = "--sent-log",
       paramLabel = "FILE",
@@ -47,7 +52,20 @@ final class SentLogOption {
     String survey =
         Receipts.surveyOf(status)
             .orElse(UUID.nameUUIDFromBytes(address.getBytes(UTF_8)).toString());
-    return Receipts.in(folder(dir).resolve(".skytile-sent-" + survey), status);
+    Path folder = folder(dir);
+    return Receipts.in(
+        Receipts.formerLogAmong(logsIn(folder), status).orElse(folder.resolve(PREFIX + survey)),
+        status);
+  }
+
+  /** Those of surveys that have an id. */
+  private static List<Path> logsIn(Path folder) {
+    return Stream.ofNullable(folder.toAbsolutePath().toFile().list())
+        .flatMap(Stream::of)
+        .filter(name -> name.matches(Pattern.quote(PREFIX) + "[0-9a-f]{16}"))
+        .sorted()
+        .map(folder::resolve)
+        .toList();
   }
 
   /** A service's account may have no home. */

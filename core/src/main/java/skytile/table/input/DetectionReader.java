@@ -50,6 +50,14 @@ public final class DetectionReader {
 
   /** Reads which exposure a file's row belongs to. */
   public ExposureStamp stamp(Row row) {
+    long id = exposureId(row);
+    double mjd = Heading.checkMjd(real(row, Field.MJD));
+    reading = Field.BAND;
+    return new ExposureStamp(id, mjd, Band.parse(Row.shortened(binding.text(row, reading))));
+  }
+
+  /** Or {@link ExposureStamp#NO_ID}, if nothing gives one. */
+  public long exposureId(Row row) {
     readingOwn = null;
     reading = null;
     row.checkShape();
@@ -58,9 +66,7 @@ public final class DetectionReader {
     if (binding.has(reading) && id < 1) {
       throw new BadInput("exposure ids start at 1, and this is " + id);
     }
-    double mjd = Heading.checkMjd(real(row, Field.MJD));
-    reading = Field.BAND;
-    return new ExposureStamp(id, mjd, Band.parse(Row.shortened(binding.text(row, reading))));
+    return id;
   }
 
   public Detection read(Row row) {

@@ -82,6 +82,11 @@ public record ClusterStatus(
             + "exposure %1$s. Send that, or give it up with 'skytile skip %1$s'."
                 .formatted(previous.get());
       }
+      if (chips.isEmpty() && !coverage) {
+        return start
+            + "what its receipt names. Send all its chips as they were, and repeat any 'skytile"
+            + " camera' or 'skytile units' that was lost.";
+      }
       return start
           + (chips.isEmpty()
               ? "its coverage."

@@ -58,9 +58,34 @@ public final class ChipRequests {
    *
    * @param covers the chips whose coverage it settles
    * @param partialCoverage whether the coverage may miss most of the detections
+   * @param earlier of a request with a receipt: what it gives under earlier units, where that
+   *     differs
    */
   public record ChipBody(
-      List<ChipRows> rows, GivenCoverage coverage, List<Integer> covers, boolean partialCoverage) {}
+      List<ChipRows> rows,
+      GivenCoverage coverage,
+      List<Integer> covers,
+      boolean partialCoverage,
+      List<EarlierReading> earlier) {
+    public ChipBody(
+        List<ChipRows> rows,
+        GivenCoverage coverage,
+        List<Integer> covers,
+        boolean partialCoverage) {
+      this(rows, coverage, covers, partialCoverage, List.of());
+    }
+
+    public ChipBody with(List<EarlierReading> readings) {
+      return new ChipBody(rows, coverage, covers, partialCoverage, readings);
+    }
+
+    public long bytes() {
+      return rows.stream().mapToLong(ChipRows::bytes).sum();
+    }
+  }
+
+  /** The same body under units that the survey stated before. */
+  public record EarlierReading(String units, ChipBody body) {}
 
   /**
    * These chips are in transit, for the next second. The answer is the refusal of any rows for

@@ -68,6 +68,7 @@ public final class ChipService {
       ClusterLedger cluster,
       Function<ExposureRecord, CompletableFuture<Exposure>> fromShards,
       Function<SurveyDeclarations, Optional<DeclaredCamera>> cameraIn,
+      Function<SurveyDeclarations, List<DeclaredCamera>> allCamerasIn,
       IntSupplier leastMemoryMib) {
     this.stateMachine = stateMachine;
     this.saves = saves;
@@ -79,6 +80,7 @@ public final class ChipService {
             stateMachine,
             cluster,
             () -> cameraIn.apply(stateMachine.ledger().declarations()),
+            () -> allCamerasIn.apply(stateMachine.ledger().declarations()),
             leastMemoryMib,
             turnaways,
             savedChips);
@@ -139,7 +141,7 @@ public final class ChipService {
 
   private boolean isEarly(ChipHeading sent) {
     return stateMachine.leads()
-        && Skips.previousFor(stateMachine.ledger(), sent.previous())
+        && Skips.previousFor(stateMachine.ledger(), sent.previous(), sent.terms())
             > stateMachine.ledger().lastSaved();
   }
 

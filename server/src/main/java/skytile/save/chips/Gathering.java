@@ -12,12 +12,10 @@ import skytile.exposure.Assembly;
 import skytile.exposure.CheckedExposure;
 import skytile.exposure.ChipRows;
 import skytile.exposure.Chips;
-import skytile.exposure.ContentHash;
 import skytile.exposure.DeclaredCamera;
 import skytile.exposure.Exposure;
 import skytile.exposure.GivenCoverage;
 import skytile.exposure.Heading;
-import skytile.exposure.UploadReceipt;
 import skytile.save.chips.ChipRequests.ChipBody;
 import skytile.save.chips.ChipRequests.ChipHeading;
 import skytile.save.chips.ChipRequests.ChipOffer;
@@ -29,8 +27,7 @@ import skytile.save.ledger.Terms;
  *
  * <p>It is due once every chip of the camera has come or is said to be missing. Short of that it is
  * due only with enough chips, once its {@link Deadline} has passed. If its content is known from a
- * receipt, no deadline applies: chips that have stopped coming are tried against that content, and
- * otherwise wait.
+ * receipt, the rule is that of {@link ResentChips}.
  */
 final class Gathering {
   /** A chip is expected this long after the last word of it. */
@@ -39,27 +36,13 @@ final class Gathering {
   /** Stands for the coverage among the chips that are expected. */
   private static final int WHOLE_COVERAGE = -1;
 
-  /**
-   * What has come, at one moment. Any thread may use it.
-   *
-   * @param content what it must add up to, if that is known
-   */
+  /** What has come, at one moment. Any thread may use it. */
   record Batch(
-      Heading heading,
-      List<ChipRows> chips,
-      GivenCoverage coverage,
-      boolean partialCoverage,
-      boolean isWhole,
-      Optional<ContentHash> content) {
-    /** Empty if it is not yet the content that is known. Throws what a whole upload would. */
-    Optional<Exposure> assemble(int maxRows) {
+      Heading heading, List<ChipRows> chips, GivenCoverage coverage, boolean partialCoverage)
+      implements DueChips {
+    @Override
+    public Optional<Exposure> assemble(int maxRows) {
       CheckedExposure checked = Assembly.join(heading, chips, coverage, maxRows);
-      if (content.filter(it -> it.equals(ContentHash.of(checked.exposure()))).isPresent()) {
-        return Optional.of(checked.exposure());
-      }
-      if (content.isPresent() && !isWhole) {
-        return Optional.empty();
-      }
       if (checked.misfit().isPresent() && !partialCoverage) {
         throw checked.misfitRefusal();
       }
@@ -71,6 +54,7 @@ final class Gathering {
   private final Piles piles = new Piles();
   private final Map<Integer, Long> expectedUntilNanos = new HashMap<>();
   private final Map<Integer, Long> cameNanos = new HashMap<>();
+  private final ResentChips resent = new ResentChips();
   private Terms terms;
   private boolean jump;
   private boolean hasNews;
@@ -113,7 +97,7 @@ final class Gathering {
   }
 
   long bytes() {
-    return piles.bytes();
+    return piles.bytes() + resent.bytes();
   }
 
   /** Whether no request stands. */
@@ -166,6 +150,7 @@ final class Gathering {
     List<?> before = piles.sum().content();
     boolean isNewOffer = sent.offer().filter(it -> !holds(it)).isPresent();
     piles.add(sent, body);
+    resent.add(sent, body);
     body.rows().forEach(it -> cameNanos.put(it.chip(), nowNanos));
     terms =
         new Terms(
@@ -189,6 +174,7 @@ final class Gathering {
 
   private void noteNews(long nowNanos) {
     hasNews = true;
+    resent.noteNews();
     lastNewsNanos = nowNanos;
   }
 
@@ -207,12 +193,12 @@ final class Gathering {
     return piles.sum().present();
   }
 
-  private boolean isWhole(DeclaredCamera camera) {
+  boolean isWhole(DeclaredCamera camera) {
     return awaited(camera).isEmpty() && !awaitsCoverage(camera);
   }
 
-  private Optional<ContentHash> content() {
-    return terms.receipt().map(UploadReceipt::content);
+  boolean isResend() {
+    return terms.receipt().isPresent();
   }
 
   Duration sinceNews(long nowNanos) {
@@ -236,32 +222,35 @@ final class Gathering {
 
   /** What should be saved now, if anything. The same is not given twice. */
   Optional<Batch> due(DeclaredCamera camera, boolean isPastDeadline, long nowNanos) {
-    boolean hasWaitedEnough =
-        content().isPresent()
-            ? quietFor(nowNanos).compareTo(IN_TRANSIT) >= 0
-            : isPastDeadline && mayGoShort(camera);
-    if (!hasNews || !(isWhole(camera) || hasWaitedEnough)) {
+    if (!hasNews || !(isWhole(camera) || (isPastDeadline && mayGoShort(camera)))) {
       return Optional.empty();
     }
     hasNews = false;
-    BitSet missing = camera.chipSet();
+    return Optional.of(batch(camera.chipSet()));
+  }
+
+  /** The same for a resend, under all the cameras that the survey has had. */
+  Optional<DueChips> dueAsResend(List<DeclaredCamera> cameras, long nowNanos) {
+    return resent.due(this, cameras, quietFor(nowNanos));
+  }
+
+  /** What has come so far, from a camera of these chips. */
+  Batch batch(BitSet ofCamera) {
+    BitSet missing = (BitSet) ofCamera.clone();
     missing.or(piles.sum().missing());
     missing.andNot(present());
-    return Optional.of(
-        new Batch(
-            new Heading(first.id(), first.mjd(), first.band(), missing.stream().boxed().toList()),
-            List.copyOf(piles.sum().chips().values()),
-            piles.sum().coverage(),
-            piles.sum().partialCoverage(),
-            isWhole(camera),
-            content()));
+    return new Batch(
+        new Heading(first.id(), first.mjd(), first.band(), missing.stream().boxed().toList()),
+        List.copyOf(piles.sum().chips().values()),
+        piles.sum().coverage(),
+        piles.sum().partialCoverage());
   }
 
   /** Whether a deadline could save it as it is. */
   boolean mayGoShort(DeclaredCamera camera) {
     BitSet counted = camera.chipSet();
     counted.and(present());
-    return content().isEmpty() && counted.cardinality() >= camera.atLeast();
+    return !isResend() && counted.cardinality() >= camera.atLeast();
   }
 
   private static long later(long oneNanos, long otherNanos) {

@@ -128,6 +128,7 @@ final class Gatherings {
   private final LedgerStateMachine stateMachine;
   private final ClusterLedger cluster;
   private final Supplier<Optional<DeclaredCamera>> camera;
+  private final Supplier<List<DeclaredCamera>> allCameras;
   private final IntSupplier leastMemoryMib;
   private final Turnaways turnaways;
   private final SavedChips savedChips;
@@ -143,6 +144,7 @@ final class Gatherings {
       LedgerStateMachine stateMachine,
       ClusterLedger cluster,
       Supplier<Optional<DeclaredCamera>> camera,
+      Supplier<List<DeclaredCamera>> allCameras,
       IntSupplier leastMemoryMib,
       Turnaways turnaways,
       SavedChips savedChips) {
@@ -151,6 +153,7 @@ final class Gatherings {
     this.stateMachine = stateMachine;
     this.cluster = cluster;
     this.camera = camera;
+    this.allCameras = allCameras;
     this.leastMemoryMib = leastMemoryMib;
     this.turnaways = turnaways;
     this.savedChips = savedChips;
@@ -246,7 +249,12 @@ final class Gatherings {
 
   List<WaitingExposure> waiting() {
     List<Open> begun = open.stream().filter(it -> !it.isSaving && it.chips.size() > 0).toList();
-    return begun.stream().flatMap(it -> camera.get().map(now -> waitOf(it, now)).stream()).toList();
+    return begun.stream().flatMap(it -> cameraOf(it).map(now -> waitOf(it, now)).stream()).toList();
+  }
+
+  /** Today's does not bind a resend. */
+  private Optional<DeclaredCamera> cameraOf(Open one) {
+    return one.chips.isResend() ? Optional.of(ResentChips.widest(allCameras.get())) : camera.get();
   }
 
   private WaitingExposure waitOf(Open one, DeclaredCamera now) {
@@ -328,8 +336,8 @@ final class Gatherings {
   }
 
   private void review() {
-    Optional<DeclaredCamera> now = camera.get();
     for (Open one : unsaved()) {
+      Optional<DeclaredCamera> now = cameraOf(one);
       turnaways.retryAtNanos(one.id()).ifPresent(one.chips::expectRetry);
       if (now.isEmpty() || !hasTurn(one) || loop.hasPassed(Timeouts.LOST, one.wantedNanos)) {
         end(one, Ending.LAPSED);
@@ -341,11 +349,16 @@ final class Gatherings {
     }
     deadlines.keySet().removeIf(id -> open.stream().noneMatch(it -> it.id() == id));
     for (Open one : unsaved()) {
-      DeclaredCamera declared = now.orElseThrow();
-      one.chips
-          .due(declared, isPastDeadline(one, declared), loop.nanoTime())
-          .ifPresent(it -> save(one, it));
+      due(one).ifPresent(it -> save(one, it));
     }
+  }
+
+  private Optional<? extends DueChips> due(Open one) {
+    if (one.chips.isResend()) {
+      return one.chips.dueAsResend(allCameras.get(), loop.nanoTime());
+    }
+    DeclaredCamera now = camera.get().orElseThrow();
+    return one.chips.due(now, isPastDeadline(one, now), loop.nanoTime());
   }
 
   private List<Open> unsaved() {
@@ -355,7 +368,8 @@ final class Gatherings {
   private boolean hasTurn(Open one) {
     Ledger ledger = stateMachine.ledger();
     return stateMachine.leads()
-        && one.previous.stream().allMatch(it -> Skips.previousFor(ledger, it) == ledger.lastSaved())
+        && one.previous.stream()
+            .allMatch(it -> Skips.previousFor(ledger, it, one.chips.terms()) == ledger.lastSaved())
         && Skips.refusal(ledger, one.id()).isEmpty();
   }
 
@@ -390,7 +404,7 @@ final class Gatherings {
   private Optional<String> objection(Open one, DeclaredCamera now) {
     Heading own = one.chips.heading();
     return one.rivals().stream()
-        .filter(it -> it.hasSenders() && isOutvotedBy(it, one, now))
+        .filter(it -> !one.chips.isResend() && it.hasSenders() && isOutvotedBy(it, one, now))
         .filter(_ -> loop.hasPassed(Timeouts.SILENT, one.openedNanos))
         .findFirst()
         .map(it -> it.chips.heading())
@@ -415,7 +429,7 @@ final class Gatherings {
     return votes > otherVotes || (votes == otherVotes && one.openedNanos - other.openedNanos < 0);
   }
 
-  private void save(Open one, Gathering.Batch batch) {
+  private void save(Open one, DueChips batch) {
     one.isSaving = true;
     int memoryMib = leastMemoryMib.getAsInt();
     Futures.listen(
@@ -446,7 +460,7 @@ final class Gatherings {
     return Ending.of(new Faulty(String.valueOf(fault.getMessage()), isTooLarge));
   }
 
-  private CompletableFuture<Ending> save(Open one, Gathering.Batch batch, Exposure whole) {
+  private CompletableFuture<Ending> save(Open one, DueChips batch, Exposure whole) {
     return cluster
         .save(whole, one.previous.last(), one.chips.jump(), one.chips.terms())
         .thenApply(
@@ -460,7 +474,7 @@ final class Gatherings {
   }
 
   /** A chip that lost a row has lost its outline, by no fault of whoever sent that. */
-  private Coverage outlinesOf(Gathering.Batch batch, Exposure whole) {
+  private Coverage outlinesOf(DueChips batch, Exposure whole) {
     BitSet taken = Chips.setOf(batch.chips().stream().map(ChipRows::chip).toList());
     batch.coverage().rejected().forEach(taken::clear);
     Coverage given = batch.coverage().outlines().without(chip -> !taken.get(chip));

@@ -149,7 +149,9 @@ public final class SaveRequests {
 
   private Command.Save commandOf(CheckSave request) {
     maxBacklog = bound.inExposures(stateMachine.ledger());
-    long previous = Skips.previousFor(stateMachine.ledger(), request.previous());
+    long previous =
+        Skips.previousFor(
+            stateMachine.ledger(), request.previous(), request.terms().orElse(Terms.NONE));
     return new Command.Save(
         request.exposure(), previous, request.jump(), maxBacklog, request.terms());
   }

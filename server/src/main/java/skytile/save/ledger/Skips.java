@@ -1,6 +1,7 @@
 package skytile.save.ledger;
 
 import java.util.Optional;
+import skytile.exposure.UploadReceipt;
 
 /**
  * The exposures that an operator has given up. Each is a declaration that is named by its id, and
@@ -15,6 +16,19 @@ public final class Skips {
   /** What an upload follows that names this {@code previous}. */
   public static long previousFor(Ledger ledger, long previous) {
     return previousFor(ledger.declarations(), ledger.lastSaved(), previous);
+  }
+
+  /**
+   * The same under these terms. A receipt whose past is all that is saved shows that the ids
+   * between were given up, though the skips may be lost.
+   */
+  public static long previousFor(Ledger ledger, long previous, Terms terms) {
+    boolean comesNext =
+        previous > ledger.lastSaved()
+            && terms.receipt().isPresent()
+            && ledger.map().isPresent()
+            && ledger.register().nextPast().equals(terms.receipt().map(UploadReceipt::past));
+    return comesNext ? ledger.lastSaved() : previousFor(ledger, previous);
   }
 
   public static long previousFor(SurveyDeclarations all, long lastSaved, long previous) {

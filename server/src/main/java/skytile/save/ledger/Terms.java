@@ -119,7 +119,8 @@ public record Terms(
         .map(
             _ ->
                 ("the receipt of exposure %s names other content: its time, band, rows, coverage"
-                        + " or missing chips differ. Send just what was saved at first")
+                        + " or missing chips differ. Send just what was saved at first, and repeat"
+                        + " any 'skytile units' or 'skytile camera' that was lost")
                     .formatted(next.id()));
   }
 

@@ -32,6 +32,19 @@ public final class CameraRoutes {
     return CAMERA.find(all, DeclarationKind.ONLY);
   }
 
+  /** The last that was declared before this exposure was saved, or else today's. */
+  static Optional<DeclaredCamera> cameraFor(SurveyDeclarations all, long exposureId) {
+    return cameraIn(
+            new SurveyDeclarations(
+                all.changes().stream().filter(it -> it.afterExposure() < exposureId).toList()))
+        .or(() -> cameraIn(all));
+  }
+
+  /** With those that were replaced or removed. */
+  public static List<DeclaredCamera> allCamerasIn(SurveyDeclarations all) {
+    return CAMERA.allKept(all, DeclarationKind.ONLY);
+  }
+
   static Route showing(LedgerClient ledger) {
     return CAMERA.showing(ledger);
   }

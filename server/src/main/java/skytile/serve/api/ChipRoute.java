@@ -65,12 +65,11 @@ final class ChipRoute {
   /**
    * What is kept of a body that the leader has.
    *
-   * @param digests of its rows, and then of those that it gave under the survey's earlier units
+   * @param readings the first, and then what it gave under the survey's earlier units
    */
-  private record HandedIn(
-      ChipOutcome outcome, List<ChipDigest> digests, UploadAnswers.Counts counts) {
+  private record HandedIn(ChipOutcome outcome, List<ChipReadings.Summary> readings) {
     HandedIn asReadBefore() {
-      return new HandedIn(outcome, digests.subList(1, digests.size()), counts);
+      return new HandedIn(outcome, readings.subList(1, readings.size()));
     }
   }
 
@@ -183,17 +182,26 @@ final class ChipRoute {
       return context.freshDeclarations().thenAccept(fresh -> declared = fresh);
     }
 
+    /** A resend was judged by the camera of its own time. */
     private CompletableFuture<Void> requireCamera() {
       return misfit().isEmpty()
           ? completedFuture(null)
           : refresh()
-              .thenRun(
-                  () ->
-                      misfit()
-                          .ifPresent(
-                              why -> {
-                                throw new BadInput(why);
-                              }));
+              .thenCompose(_ -> isResend())
+              .thenAccept(
+                  isResend ->
+                      BadInput.require(isResend || misfit().isEmpty(), misfit().orElse("")));
+    }
+
+    private CompletableFuture<Boolean> isResend() {
+      return parameters.receipt().isPresent() ? completedFuture(true) : isSaved();
+    }
+
+    private CompletableFuture<Boolean> isSaved() {
+      long id = parameters.heading().id();
+      return ledger
+          .exposures(id, 0, 1)
+          .thenApply(rows -> rows.stream().anyMatch(it -> it.id() == id));
     }
 
     private Optional<String> misfit() {
@@ -229,49 +237,44 @@ final class ChipRoute {
     private HandedIn handIn() {
       try (body) {
         UploadTables tables = receive();
-        CheckedExposure checked = tables.read(parameters.heading(), columns, declared, context);
-        Exposure rows = parameters.skipBadRows() ? checked.exposure() : checked.whole();
-        requireListed(tables, checked);
-        List<ChipRows> chips =
-            ChipRows.of(rows, tables.detections().isEmpty() ? new BitSet() : listed);
-        body.hold(tables.heapBytes() + 3 * chips.stream().mapToLong(ChipRows::bytes).sum());
+        ChipReadings readings =
+            new ChipReadings(
+                UnitsRoutes.unitsIn(declared),
+                columns,
+                mapping -> read(tables, mapping),
+                bytes -> body.hold(tables.heapBytes() + 3 * bytes));
         ChipBody read =
-            new ChipBody(
-                chips,
-                checked.givenCoverage(),
-                covers(tables, checked),
-                parameters.partialCoverage());
+            parameters.receipt().isPresent()
+                ? readings.withEarlier()
+                : readings.first(() -> Call.await(isResend()));
         ChipOutcome outcome =
             Call.await(ledger.askLeader(new HandInChips(underAnyDeclarations(), read)));
-        List<ChipDigest> digests = new ArrayList<>(List.of(digestOf(chips, checked)));
-        if (outcome.equals(ALREADY_SAVED)) {
-          digests.addAll(underEarlierUnits(tables));
-        }
-        return new HandedIn(outcome, digests, UploadAnswers.Counts.of(rows, checked));
+        return new HandedIn(outcome, readings.summaries(outcome.equals(ALREADY_SAVED)));
       }
     }
 
-    private List<ChipDigest> underEarlierUnits(UploadTables tables) {
-      List<ChipDigest> digests = new ArrayList<>();
-      for (Mapping earlier :
-          UnitsRoutes.unitsIn(declared).earlierMappings(Mapping.NONE.with(columns))) {
-        try {
-          CheckedExposure checked = tables.read(parameters.heading(), earlier, context);
-          List<ChipRows> chips =
-              ChipRows.of(
-                  checked.exposure(), tables.detections().isEmpty() ? new BitSet() : listed);
-          digests.add(digestOf(chips, checked));
-        } catch (BadInput _) {
-          // Then it was not saved under those.
-        }
-      }
-      return digests;
+    private ChipReadings.Reading read(UploadTables tables, Mapping mapping) {
+      CheckedExposure checked = tables.read(parameters.heading(), mapping, context);
+      Exposure rows = parameters.skipBadRows() ? checked.exposure() : checked.whole();
+      requireListed(tables, checked);
+      List<ChipRows> chips =
+          ChipRows.of(rows, tables.detections().isEmpty() ? new BitSet() : listed);
+      return new ChipReadings.Reading(
+          new ChipBody(
+              chips,
+              checked.givenCoverage(),
+              covers(tables, checked),
+              parameters.partialCoverage()),
+          new ChipReadings.Summary(
+              digestOf(chips, checked), UploadAnswers.Counts.of(rows, checked)));
     }
 
-    /** No outline is saved for a chip that the camera lacks. */
+    /** No outline is saved for a chip that the camera of its time lacked. */
     private ChipDigest digestOf(List<ChipRows> chips, CheckedExposure checked) {
       BitSet known =
-          CameraRoutes.cameraIn(declared).map(DeclaredCamera::chipSet).orElseGet(BitSet::new);
+          CameraRoutes.cameraFor(declared, parameters.heading().id())
+              .map(DeclaredCamera::chipSet)
+              .orElseGet(BitSet::new);
       known.or(listed);
       return ChipDigest.of(
           chips, checked.givenCoverage().usable().without(chip -> !known.get(chip)));
@@ -335,7 +338,8 @@ final class ChipRoute {
         case Pending(long ticket) ->
             Futures.listen(
                 ledger.askLeader(
-                    new AwaitChips(underAnyDeclarations(), ticket, handed.digests().getFirst())),
+                    new AwaitChips(
+                        underAnyDeclarations(), ticket, handed.readings().getFirst().digest())),
                 next -> poll(handed, next, answer),
                 answer::completeExceptionally);
         case Faulty(String reason, boolean isTooLarge) ->
@@ -343,8 +347,11 @@ final class ChipRoute {
                 isTooLarge ? new BadInput.TooLarge(reason) : new BadInput(reason));
         case SendAgain(String reason) ->
             answer.completeExceptionally(new Unavailable(reason + "; send the chips again"));
-        case Settled(Admission.Conflict _, _) when handed.digests().size() > 1 ->
-            poll(handed.asReadBefore(), ALREADY_SAVED, answer);
+        case Settled(Admission.Conflict _, _) when handed.readings().size() > 1 ->
+            Futures.listen(
+                isSaved(),
+                isSaved -> poll(handed.asReadBefore(), isSaved ? ALREADY_SAVED : last, answer),
+                answer::completeExceptionally);
         case Settled settled ->
             answer.completeAsync(() -> answerTo(settled, handed), Runnable::run);
       }
@@ -358,7 +365,10 @@ final class ChipRoute {
         context.savedUnder(columns);
       }
       return UploadAnswers.of(
-          settled.admission(), parameters, handed.counts(), settled.missingChips());
+          settled.admission(),
+          parameters,
+          handed.readings().getFirst().counts(),
+          settled.missingChips());
     }
   }
 

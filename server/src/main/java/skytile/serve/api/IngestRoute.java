@@ -116,9 +116,7 @@ final class IngestRoute {
     } catch (BadInput | HttpError refusal) {
       if (!(refusal instanceof BadInput.TooLarge) && isResend(parameters)) {
         UnitsHistory units = UnitsRoutes.unitsIn(Call.await(context.freshDeclarations()));
-        List<Mapping> readings = new ArrayList<>(units.earlierMappings(Mapping.NONE));
-        readings.addFirst(units.applyTo(Mapping.NONE).ignoringRemarks());
-        for (Mapping earlier : readings) {
+        for (Mapping earlier : units.resendMappings(Mapping.NONE)) {
           try {
             body.hold(tables.heapBytes());
             return save(parameters, tables, body, Optional.of(earlier));
@@ -131,6 +129,7 @@ final class IngestRoute {
     }
   }
 
+  /** The ledger takes such an upload only if it has the content that was saved. */
   private boolean isResend(IngestParameters parameters) {
     long id = parameters.heading().id();
     return parameters.receipt().isPresent()
@@ -159,7 +158,7 @@ final class IngestRoute {
         checked = check(parameters, tables, mapping.with(columns));
         body.hold(tables.heapBytes() + savingBytes(checked.exposure()));
         exposure = toSave(parameters, checked);
-        requireWhole(parameters, tables, checked, exposure, declared);
+        requireWhole(parameters, tables, checked, declared);
       } catch (BadInput fault) {
         SurveyDeclarations fresh = Call.await(context.freshDeclarations());
         if (fresh.markForUploads() != declared.markForUploads()) {
@@ -232,23 +231,24 @@ final class IngestRoute {
         && wasSaved(ofVersion3, parameters.receipt())) {
       return ofVersion3;
     }
-    if (misfit.isPresent() && !wasSaved(exposure, parameters.receipt())) {
+    if (misfit.isPresent()
+        && parameters.receipt().isEmpty()
+        && !wasSaved(exposure, Optional.empty())) {
       throw checked.misfitRefusal();
     }
     return exposure;
   }
 
-  /** What was saved before the camera was declared, or at its deadline, is still a repeat. */
+  /** A resend was judged by the camera of its own time. */
   private void requireWhole(
       IngestParameters parameters,
       UploadTables tables,
       CheckedExposure checked,
-      Exposure exposure,
       SurveyDeclarations declared) {
     Optional<String> lack =
         CameraRoutes.cameraIn(declared)
             .flatMap(camera -> lack(camera, parameters, tables, checked));
-    if (lack.isPresent() && !wasSaved(exposure, parameters.receipt())) {
+    if (lack.isPresent() && !isResend(parameters)) {
       throw new BadInput(lack.get());
     }
   }

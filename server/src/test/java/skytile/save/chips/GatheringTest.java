@@ -160,7 +160,7 @@ class GatheringTest {
           sent(new Terms(COLUMNS, own, Optional.empty())), body(chip, tables.get(chip)), now);
       now += 3600 * SECOND;
       gathering
-          .due(camera, true, now)
+          .dueAsResend(List.of(camera), now)
           .flatMap(it -> it.assemble(Exposure.MAX_DETECTIONS))
           .ifPresent(saved::add);
     }
