@@ -3,6 +3,9 @@ package skytile.decide;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import skytile.cluster.Peers;
+import skytile.cluster.Request;
 import skytile.cluster.Timeouts;
 import skytile.match.MatchBatch;
 import skytile.match.MatchedBatch;
@@ -12,6 +15,7 @@ import skytile.save.ledger.HeldExposure;
 import skytile.save.ledger.Ledger;
 import skytile.save.ledger.LedgerStateMachine;
 import skytile.world.Futures;
+import skytile.world.Network.Lane;
 import skytile.world.Unavailable;
 import skytile.world.World;
 
@@ -21,20 +25,44 @@ import skytile.world.World;
  * file's name, so no decision is ever revised. The control thread owns this.
  */
 public final class LostDecisions {
+  /** Asks the leader to do it for a keeper that does not vote, and so has no ledger. */
+  public record RedoDecisions(FileName name) implements Request<byte[]> {
+    @Override
+    public Lane lane() {
+      return Lane.SAVING;
+    }
+  }
+
   private final World world;
   private final LedgerStateMachine stateMachine;
   private final Matcher matcher;
+  private final Function<RedoDecisions, CompletableFuture<byte[]>> askLeader;
   private long triedNanos;
 
-  public LostDecisions(World world, LedgerStateMachine stateMachine, Matcher matcher) {
+  public LostDecisions(
+      World world,
+      Peers peers,
+      LedgerStateMachine stateMachine,
+      Matcher matcher,
+      Function<RedoDecisions, CompletableFuture<byte[]>> askLeader) {
+    this.askLeader = askLeader;
     this.world = world;
     this.stateMachine = stateMachine;
     this.matcher = matcher;
     this.triedNanos = world.loop().nanoTime();
+    peers.handleOnLoop(RedoDecisions.class, request -> redoHere(request.name()));
   }
 
-  /** The file's bytes. It rests after a try that fails, since each costs as much as deciding. */
+  /** The file's bytes. */
   public CompletableFuture<byte[]> redo(FileName name) {
+    return name.kind() == FileName.Kind.DECISIONS
+            && stateMachine.ledger().custody().find(name).isEmpty()
+        ? askLeader.apply(new RedoDecisions(name))
+        : redoHere(name);
+  }
+
+  /** It rests after a try that fails, since each costs as much as deciding. */
+  private CompletableFuture<byte[]> redoHere(FileName name) {
     Ledger ledger = stateMachine.ledger();
     List<HeldExposure> held =
         ledger.held(0, name.exposureId(), Integer.MAX_VALUE, Integer.MAX_VALUE);

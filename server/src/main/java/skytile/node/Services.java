@@ -211,7 +211,7 @@ public final class Services {
             stateMachine,
             files,
             reads,
-            new LostDecisions(world, stateMachine, matcher)::redo,
+            new LostDecisions(world, peers, stateMachine, matcher, ledger::askLeader)::redo,
             follower.tiles());
     controller =
         new Controller(

@@ -6,6 +6,7 @@ import static skytile.simulation.Timeline.SECOND;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.LongStream;
@@ -151,6 +152,31 @@ class HomesTest {
     rest(10);
     assertThat(status().nodes()).allMatch(ClusterStatus.Node::reachable);
     assertThat(wiped.exposures.list()).isNotEmpty().containsAll(before);
+  }
+
+  @Test
+  void aLostDecisionIsWorkedOutAgainForAHomeWithoutAVoter() {
+    send(96);
+    awaitPublished();
+    Payload.InFile lost =
+        homed().stream()
+            .filter(file -> file.name().kind() == FileName.Kind.DECISIONS)
+            .filter(file -> Collections.disjoint(file.keepers(map()), map().voters()))
+            .findFirst()
+            .orElseThrow();
+    List<Machine> keepers = holders(lost);
+    audit.excuse(keepers::contains);
+    for (Machine keeper : keepers) {
+      keeper.life.kill();
+      keeper.disk.fillUp(0); // or it would flush, and the watermark could pass the file
+      keeper.exposures.list().stream()
+          .filter(name -> name.startsWith(lost.name().toString()))
+          .forEach(keeper.exposures::delete);
+    }
+    site.restartAll();
+    rest(20);
+
+    assertThat(holders(lost)).isEqualTo(keepers);
   }
 
   @Test
