@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.slf4j.LoggerFactory;
+import skytile.cluster.Timeouts;
 import skytile.exposure.Band;
 import skytile.exposure.CheckedExposure;
 import skytile.exposure.Chips;
@@ -62,6 +64,8 @@ final class IngestRoute {
 
   private static final Heading ANY_HEADING = new Heading(1, 60_000, Band.R);
 
+  private final UploadTrace trace =
+      new UploadTrace(Timeouts.LASTING, LoggerFactory.getLogger(IngestRoute.class)::warn);
   private final Saver saver;
   private final Finder finder;
   private final UploadContext context;
@@ -73,7 +77,7 @@ final class IngestRoute {
   }
 
   Route route() {
-    return Route.of("PUT", "/v1/exposures/{exposureId}", this::put)
+    return Route.of("PUT", "/v1/exposures/{exposureId}", call -> trace.watch(() -> put(call)))
         .needing(Route.Access.INGEST)
         .taking(IngestParameters.names("chips"))
         .withBody()
