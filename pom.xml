@@ -21,7 +21,7 @@
   </modules>
 
   <properties>
-    <revision>5.0.0</revision>
+    <revision>5.1.0</revision>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <build.folder>target</build.folder>

@@ -21,8 +21,8 @@
 
 **The same mistake elsewhere.** Rows of one exposure are named for their own id, and decisions for the last of exposures that are all saved. `SaveRequests.newest`, `noteArrival` and the resolver's offers also take ids from requests that may be refused, but only as guesses that the ledger checks.
 
-**A suspect that held.** The watermark could rest within a batch of decisions. A lost one could then never be worked out again, since the batch's first rows were gone. It now rests only at a batch's end. That costs at most one batch of files more on a full disk.
+**A suspect that held,** and that an independent test then showed as `lost-decision-across-the-watermark`. The watermark could rest within a batch of decisions. A lost one could then never be worked out again, since the batch's first rows were gone. It now rests only at a batch's end. That costs at most one batch of files more on a full disk.
 
 **Why the simulation missed it.** Its telescope sent no rival under an id that might still be saved, and `FileAudit` checked only the files that `Custody` listed, which is just what the bug corrupted. It now starts from the held exposures.
 
-**Tests.** `RivalSendersTest` sends bursts with gaps, and late, repeated and rival uploads, with no slack and with crashes. With 5.0.0's naming it fails, at seed 59 for one. `CustodyTest` has the files that were misnamed before, and the batch.
+**Tests.** `RivalSendersTest` sends bursts with gaps, and late, repeated and rival uploads, with no slack and with crashes. With 5.0.0's naming it fails, at seed 59 for one. `CustodyTest` has the files that were misnamed before, and the batch. `StoredFolderTest.aMisnamedGroupGoesOnlyOnceACrashCannotLoseIt` opens a folder in which 5.0.0 had made this very mistake.

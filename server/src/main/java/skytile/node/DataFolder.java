@@ -31,7 +31,7 @@ import skytile.world.Invariants;
  * content, so a torn write or a bad sector cannot change it.
  */
 public final class DataFolder implements AutoCloseable {
-  static final int FORMAT = 7;
+  static final int FORMAT = 8;
 
   private static final int FORMAT_OF_RELEASE_5 = 7;
   private static final String LOG = "log";

@@ -169,7 +169,7 @@ class MirrorAloneEndToEndTest {
   @Test
   void itsFolderKeepsItsIdAndIsClosedToTheEarlierRelease() {
     assertThat(mirror.dir().toFile().list((_, name) -> name.startsWith("skytile-mirror-format")))
-        .containsExactly("skytile-mirror-format-7-a8c974ab-6b8f-4a2a-9bad-4ef4716f2e3b");
+        .containsExactly("skytile-mirror-format-8-a8c974ab-6b8f-4a2a-9bad-4ef4716f2e3b");
   }
 
   @Test

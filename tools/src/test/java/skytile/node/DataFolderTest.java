@@ -38,20 +38,20 @@ class DataFolderTest {
     Settings node = clusterSharingOneFolder().get(0);
     Files.createFile(
         Files.createDirectories(node.path(Setting.DATA_DIR))
-            .resolve("skytile-format-8-cluster-" + node.get(Setting.CLUSTER_ID) + "-node-0"));
+            .resolve("skytile-format-9-cluster-" + node.get(Setting.CLUSTER_ID) + "-node-0"));
     assertThatThrownBy(() -> DataFolder.open(node))
-        .hasMessageContaining("format 8, and this release reads formats 1 to 7");
+        .hasMessageContaining("format 9, and this release reads formats 1 to 8");
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7})
   void aFolderOfAnEarlierFormatOpensAndIsClosedToItsOldRelease(int format) throws IOException {
     Settings node = clusterSharingOneFolder().get(0);
     Path root = Files.createDirectories(node.path(Setting.DATA_DIR));
     String owner = "-cluster-" + node.get(Setting.CLUSTER_ID) + "-node-0";
     Files.createFile(root.resolve("skytile-format-" + format + owner));
     DataFolder.open(node).close();
-    assertThat(root.resolve("skytile-format-7" + owner)).exists();
+    assertThat(root.resolve("skytile-format-8" + owner)).exists();
   }
 
   private List<Settings> clusterSharingOneFolder() {

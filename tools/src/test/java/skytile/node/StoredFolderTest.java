@@ -30,6 +30,7 @@ import skytile.save.ledger.Lineage;
 import skytile.store.shard.OldLayouts;
 import skytile.store.shard.SegmentStore;
 import skytile.store.shard.Store;
+import skytile.world.Await;
 import skytile.world.Disk;
 import skytile.world.FolderDisk;
 import skytile.world.Folders;
@@ -102,7 +103,7 @@ class StoredFolderTest {
   @Test
   @Timeout(300)
   void soDoesOneWhoseLogStillHasItsFounding(@TempDir Path dir) throws Exception {
-    unpack("format-1-young.zip", dir, Map.of());
+    unpack("format-1-young.zip", CLUSTER_ID, dir, Map.of());
     try (LocalCluster cluster = LocalCluster.open(dir, LocalCluster.Lifetime.THIS_PROCESS)) {
       cluster.start();
       assertThat(digest(cluster.urls().getFirst().resolve("/v1/alerts?from=1&until=5")))
@@ -110,12 +111,34 @@ class StoredFolderTest {
     }
   }
 
-  /** Makes a cluster of one node, which has the fixture as its data folder. */
-  static void unpack(Path dir, Map<String, String> more) throws IOException {
-    unpack("format-1.zip", dir, more);
+  /**
+   * Release 5.0 put exposures 9 to 12 into a file that it named for exposure 1, which it refused.
+   * Its watermark had passed that name, and no tile had synced them.
+   */
+  @Test
+  @Timeout(300)
+  void aMisnamedGroupGoesOnlyOnceACrashCannotLoseIt(@TempDir Path dir) throws Exception {
+    unpack("format-7-misnamed-group.zip", "b8a09549-b72f-423e-9b0d-02feea5a9a05", dir, Map.of());
+    Disk files = new FolderDisk(dir.resolve("node-0/stored/exposures"));
+    try (LocalCluster cluster = LocalCluster.open(dir, LocalCluster.Lifetime.THIS_PROCESS)) {
+      cluster.start();
+      Await.until(
+          "the file is deleted",
+          () -> files.list().stream().noneMatch(name -> name.startsWith("rows-of-group-1-")));
+      cluster.kill();
+      cluster.start();
+
+      assertThat(digest(cluster.urls().getFirst().resolve("/v1/alerts?from=9&until=12")))
+          .isEqualTo("36c88f0644fb6cc10fc3bf9bd5a0bf4fdb312358986972461b414ecda090ee2c");
+    }
   }
 
-  private static void unpack(String fixture, Path dir, Map<String, String> more)
+  /** Makes a cluster of one node, which has the fixture as its data folder. */
+  static void unpack(Path dir, Map<String, String> more) throws IOException {
+    unpack("format-1.zip", CLUSTER_ID, dir, more);
+  }
+
+  private static void unpack(String fixture, String clusterId, Path dir, Map<String, String> more)
       throws IOException {
     Map<String, String> all = new HashMap<>(more);
     all.putAll(Map.of("shards", "4", "warm-up", "false", "marks-dir", "marks"));
@@ -123,7 +146,7 @@ class StoredFolderTest {
     Path settings = dir.resolve("node-0/node.properties");
     Files.writeString(
         settings,
-        Files.readString(settings).replaceAll("cluster-id=.*", "cluster-id=" + CLUSTER_ID)
+        Files.readString(settings).replaceAll("cluster-id=.*", "cluster-id=" + clusterId)
             + "data-dir=stored\n");
     Folders.unzip(
         StoredFolderTest.class.getResourceAsStream(fixture), dir.resolve("node-0/stored"));
