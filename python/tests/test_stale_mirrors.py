@@ -13,15 +13,24 @@ from cluster import field
 
 pytestmark = pytest.mark.filterwarnings("error::UserWarning")
 
+ORDERS = {
+    "notices": lambda client: list(client.notices(follow=False)),
+    "columns": skytile.Client.columns,
+    "catalogs": skytile.Client.catalogs,
+    "topics": skytile.Client.topics,
+}
+
 
 @contextmanager
 def lister(last, headers):
-    """Lists one exposure with these headers, and serves no stream."""
+    """Lists one exposure, notice or the like with these headers, and serves no stream."""
 
     class Handler(BaseHTTPRequestHandler):
         def do_GET(self):
-            body = json.dumps({"exposures": [{"exposureId": last}], "next": None}).encode()
-            self.send_response(200 if self.path.startswith("/v1/exposures") else 503)
+            kind = self.path.removeprefix("/v1/").split("?")[0]
+            found = [] if "after=" in self.path else [{"exposureId": last}]
+            body = json.dumps({kind: found, "next": "end" if kind == "notices" else None}).encode()
+            self.send_response(200 if kind in ("exposures", *ORDERS) else 503)
             for name, value in (headers | {"Content-Length": len(body)}).items():
                 self.send_header(name, value)
             self.end_headers()
@@ -52,6 +61,14 @@ def _clients_begin_at_their_first_url(monkeypatch):
 def test_a_stale_mirror_is_left_for_a_node():
     with stale(2) as mirror, lister(5, {}) as node:
         assert last_listed(skytile.Client([mirror, "http://127.0.0.1:1", node])) == 5
+
+
+@pytest.mark.parametrize("kind", ORDERS)
+def test_what_a_stale_mirror_has_heard_is_asked_of_a_node_or_comes_with_a_warning(kind):
+    with stale(2) as mirror, lister(5, {}) as node:
+        assert ORDERS[kind](skytile.Client([mirror, node])) == [{"exposureId": 5}]
+        with pytest.warns(UserWarning, match="is behind the survey"):
+            assert ORDERS[kind](skytile.Client(mirror)) == [{"exposureId": 2}]
 
 
 def test_with_no_better_answer_the_newest_comes_with_a_warning():

@@ -323,11 +323,11 @@ class Client:
 
     def columns(self) -> list[dict[str, Any]]:
         """The survey's own columns, each with its ``name``, ``type`` and ``history``."""
-        return cast(list[dict[str, Any]], self._get_any("/v1/columns", json.load)["columns"])
+        return cast(list[dict[str, Any]], self._get_orders("/v1/columns")["columns"])
 
     def catalogs(self) -> list[dict[str, Any]]:
         """What ``near()`` can name, each with its ``name``, ``hash``, ``rows`` and ``columns``."""
-        return cast(list[dict[str, Any]], self._get_any("/v1/catalogs", json.load)["catalogs"])
+        return cast(list[dict[str, Any]], self._get_orders("/v1/catalogs")["catalogs"])
 
     def make_topic(
         self,
@@ -351,7 +351,7 @@ class Client:
 
     def topics(self) -> list[dict[str, Any]]:
         """The topics of alerts, each with its ``name``, ``partitions``, ``from`` and ``where``."""
-        return cast(list[dict[str, Any]], self._get_any("/v1/topics", json.load)["topics"])
+        return cast(list[dict[str, Any]], self._get_orders("/v1/topics")["topics"])
 
     def notices(self, after: str | None = None, *, follow: bool = True) -> Iterator[dict[str, Any]]:
         """Withdrawals, declarations, skips and forks, in order.
@@ -362,7 +362,7 @@ class Client:
         """
         while True:
             query = {"after": after, "wait": min(self._silence / 2, 60) if follow else 0}
-            page = self._get_any(target_of("/v1/notices", query), json.load)
+            page = self._get_orders(target_of("/v1/notices", query))
             yield from page["notices"]
             if not (follow or page["notices"]):
                 return
@@ -392,6 +392,15 @@ class Client:
         if isinstance(query.get("next"), str):  # It is as of the first page's exposure.
             return self._get_any(target_of(path, query), read)
         return self._look_ups.ask(ask)
+
+    def _get_orders(self, target: str) -> Any:
+        """For what the survey has declared or withdrawn, which a stale mirror may lack."""
+
+        def ask(node: Node) -> tuple[Any, Headers]:
+            answer = self._nodes.get(node, target)
+            return json.loads(answer.data), answer.headers
+
+        return self._look_ups.ask(ask, of_alerts=False)
 
     def _get_any(self, target: str, read: Callable[[io.BytesIO], T]) -> T:
         """For an answer that is whole however far its source has come."""

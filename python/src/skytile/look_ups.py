@@ -40,9 +40,12 @@ class LookUps:
         self._patience = patience
         self._next_search = time.monotonic()
 
-    def ask(self, request: Callable[[Node], tuple[T, Headers]]) -> T:
-        """With no better one, it gives the newest short answer, and a warning."""
-        needed = self._nodes.streamed.exposure
+    def ask(self, request: Callable[[Node], tuple[T, Headers]], *, of_alerts: bool = True) -> T:
+        """With no better one, it gives the newest short answer, and a warning.
+
+        What is not ``of_alerts``, such as a notice, is short only if it is stale.
+        """
+        needed = self._nodes.streamed.exposure if of_alerts else 0
 
         def judged(node: Node) -> _Answer[T]:
             value, headers = request(node)

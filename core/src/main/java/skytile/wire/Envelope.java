@@ -63,6 +63,11 @@ public final class Envelope {
     return isIntact(bytes) && bytes[FORMAT_AT] == format;
   }
 
+  /** Of bytes that are intact. */
+  public static byte formatOf(byte[] bytes) {
+    return bytes[FORMAT_AT];
+  }
+
   private static int checksum(byte[] bytes) {
     return Checksum.of(bytes, FORMAT_AT, bytes.length - FORMAT_AT);
   }

@@ -60,7 +60,7 @@ public final class BackupWriter {
       BadInput.require(lock != null, "another backup is being written into " + folder);
       writer.write(writer.requireFit());
       addition.run();
-      from.contents().write(writer.top);
+      from.contents().supersede(writer.top);
     }
   }
 

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletionException;
@@ -36,6 +37,7 @@ import skytile.exposure.Footprint;
 import skytile.exposure.RandomColumns;
 import skytile.exposure.Rider;
 import skytile.exposure.Visit;
+import skytile.save.ledger.LoggedDeclaration;
 import skytile.save.ledger.Outlook;
 import skytile.save.ledger.SurveyTimeline;
 import skytile.save.ledger.Timelines;
@@ -48,6 +50,8 @@ import skytile.store.shard.OldLayouts;
 import skytile.store.shard.SegmentStore;
 import skytile.store.shard.ShardStore;
 import skytile.store.shard.Store;
+import skytile.wire.Envelope;
+import skytile.wire.StoredFormat;
 import skytile.wire.Wire;
 import skytile.world.BadInput;
 import skytile.world.Disk;
@@ -139,6 +143,67 @@ class BackupWriterTest {
     assertThat(open(folder).contents().outlook().orElseThrow().timelines().all()).hasSize(3);
     assertRefused(forked(plain, 1, 2), forked(plain, 1), "a timeline that its source");
     assertRefused(forked(plain, 1), forked(plain, 3), "a timeline that its source");
+  }
+
+  @Test
+  void aDeclarationWhoseNumberAForkHasUsedAgainIsNotOverwritten() throws IOException {
+    SurveySnapshot plain = survey(1, 4);
+    SurveySnapshot held = declaring(forked(plain, 1), "galaxies");
+
+    assertRefused(held, declaring(forked(plain, 1, 2), "stars"), "the catalog galaxies");
+
+    write(held, root.resolve("repeated"));
+    write(declaring(forked(plain, 1, 2), "stars", "galaxies"), root.resolve("repeated"));
+    assertThat(open(root.resolve("repeated")).contents().outlook().orElseThrow().declarations())
+        .hasSize(2);
+  }
+
+  private SurveySnapshot declaring(SurveySnapshot survey, String... catalogs) {
+    Outlook from = survey.contents().outlook().orElseThrow();
+    List<LoggedDeclaration> changes =
+        IntStream.range(0, catalogs.length)
+            .mapToObj(
+                at -> new LoggedDeclaration(at + 1, 4, "catalog", catalogs[at], Optional.of("{}")))
+            .toList();
+    return with(
+        survey,
+        survey
+            .contents()
+            .with(
+                new Outlook(
+                    4,
+                    from.edition(),
+                    List.of(),
+                    List.of(),
+                    List.of(),
+                    from.begun(),
+                    changes,
+                    List.of(),
+                    Outlook.WHOLE)));
+  }
+
+  @Test
+  void anEarlierReleaseKeepsEveryFileOfItsBackupAndWhatItWritesLaterIsTheNewest()
+      throws IOException {
+    Path folder = root.resolve("backup");
+    Disk disk = new FolderDisk(folder);
+    SurveySnapshot old = survey(1, 3);
+    write(old, folder);
+    disk.write(
+        BackupContents.FILE, Envelope.encode(old.contents(), StoredFormat.NOT_FOR_RELEASE_3));
+    Map<Path, ByteBuffer> before = files(folder);
+
+    for (SurveySnapshot next : List.of(survey(1, 4), survey(1, 6))) {
+      write(next, folder);
+      assertThat(restored(folder)).isEqualTo(restored(next));
+      assertThat(files(folder)).containsAllEntriesOf(before);
+    }
+    assertThat(disk.list()).filteredOn(it -> it.startsWith(BackupContents.FILE)).hasSize(2);
+
+    disk.write(
+        BackupContents.FILE,
+        Envelope.encode(survey(1, 4).contents(), StoredFormat.NOT_FOR_RELEASE_3));
+    assertThat(restored(folder)).isEqualTo(restored(survey(1, 4)));
   }
 
   private SurveySnapshot forked(SurveySnapshot survey, long... ids) {

@@ -76,8 +76,9 @@ record FeedInbox(
   }
 
   private void wasCompleteAt(long nanos) {
-    freshness.hasOrdersAsOf(nanos);
-
+    if (!register.isTimelineInferred()) {
+      freshness.hasOrdersAsOf(nanos);
+    }
     register.watch().signal();
   }
 

@@ -88,6 +88,11 @@ final class Freshness {
     ordersNanos = Optional.of(ordersNanos.filter(before -> before - nanos > 0).orElse(nanos));
   }
 
+  /** Hears that the outlook on disk may no longer be the one that was heard. */
+  void forgetOrders() {
+    ordersNanos = Optional.empty();
+  }
+
   Optional<Long> ordersNanos() {
     return ordersNanos;
   }

@@ -102,6 +102,12 @@ public final class Mirror {
     files = new MirrorFiles(world, storage.exposures(), writes, register);
     history = storage.shards().history();
     freshness = new Freshness(loop, writes);
+    register.onOutlook(
+        () -> {
+          if (register.isTimelineInferred()) {
+            freshness.forgetOrders();
+          }
+        });
     ledger =
         new MirrorLedger(
             loop,

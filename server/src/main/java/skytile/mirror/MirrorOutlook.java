@@ -10,12 +10,15 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import skytile.exposure.Column;
 import skytile.exposure.Edition;
 import skytile.exposure.ExposureRecord;
 import skytile.exposure.RegisterRow;
 import skytile.exposure.Rider;
 import skytile.save.access.DatedOutlook;
+import skytile.save.ledger.Divergence;
 import skytile.save.ledger.EarlierLoss;
 import skytile.save.ledger.EarlierRelease;
 import skytile.save.ledger.Outlook;
@@ -28,8 +31,8 @@ import skytile.world.Scheduler;
 
 /**
  * A mirror's copy of the {@link Outlook}. Upstreams may lag behind each other, so it adds up what
- * they say: a rider waits until this mirror has the row that carries it. The control thread owns
- * it, but any thread may read it.
+ * they say: a rider waits until this mirror has the row that carries it, or {@linkplain
+ * MirrorWithdrawals a fork has lost it}. The control thread owns it, but any thread may read it.
  *
  * <p>Its rows are always the start of the timeline that it names. So it takes the timelines of an
  * upstream only if that has all of its rows, and each new row may take it to another timeline.
@@ -42,6 +45,8 @@ import skytile.world.Scheduler;
  * an upstream gives one that is as new as its rows.
  */
 final class MirrorOutlook {
+  private static final Logger LOG = LoggerFactory.getLogger(MirrorOutlook.class);
+
   private final Scheduler loop;
   private final long startNanos;
   private final Disk disk;
@@ -53,12 +58,19 @@ final class MirrorOutlook {
   /** It had heard of its timeline by then. */
   private long timelineHeardNanos;
 
+  /** Whether a row has taken it to another timeline, and no upstream has named one since. */
+  private boolean isTimelineInferred;
+
+  /** It had heard of all its declarations and notices by then. */
+  private long listsHeardNanos;
+
   /** It had heard of all its columns by then. */
   private long columnsHeardNanos;
 
   /** The date of the last outlook that took a column back. An older one may still list that. */
   private Optional<Long> takenBackNanos = Optional.empty();
 
+  private final MirrorWithdrawals withdrawals = new MirrorWithdrawals();
   private final List<Runnable> listeners = new ArrayList<>();
   private Optional<ExposureRecord> lastExpected = Optional.empty();
   private CompletableFuture<Void> written = CompletableFuture.completedFuture(null);
@@ -69,6 +81,7 @@ final class MirrorOutlook {
     startNanos = loop.nanoTime();
     columnsHeardNanos = startNanos;
     timelineHeardNanos = startNanos;
+    listsHeardNanos = startNanos;
     this.disk = disk;
     this.writes = writes;
     latest = OutlookFiles.read(disk, register);
@@ -94,6 +107,10 @@ final class MirrorOutlook {
 
   Optional<Long> timeline() {
     return stored.map(it -> it.timelines().current().id());
+  }
+
+  boolean isTimelineInferred() {
+    return isTimelineInferred;
   }
 
   /** Calls back as soon as readers get another outlook, before any row that waits for it. */
@@ -135,10 +152,19 @@ final class MirrorOutlook {
     Outlook own = latest.orElse(theirs);
     // One from before this mirror's last exposure may list riders that have left since, and lack
     // the columns of rows that are being written.
-    Outlook current =
-        theirs.lastSaved() >= lastHeld && theirs.declared().containsAll(own.declaredThrough(last))
-            ? theirs
-            : own;
+    boolean fitsRows =
+        theirs.lastSaved() >= lastHeld && theirs.declared().containsAll(own.declaredThrough(last));
+    Outlook history =
+        withLaterHistory(own, fitsRows || isOneTimeline(own, theirs) ? theirs : own, told);
+    if (!isOneTimeline(own, history)) {
+      withdrawals.enterTimeline();
+      new Divergence(own, history)
+          .declarations()
+          .forEach(it -> LOG.warn("a fork has lost a declaration of the {}", it.describe()));
+    }
+    boolean isOfItsTimeline = isOneTimeline(history, theirs);
+    isTimelineInferred &= !isOfItsTimeline;
+    Outlook current = fitsRows && isOfItsTimeline ? theirs : own;
     boolean takesBack = !hasColumnsOf(current, own);
     boolean isNews =
         current.forkedMillis() > own.forkedMillis()
@@ -152,17 +178,23 @@ final class MirrorOutlook {
       waiting = waiting.filter(it -> !(it instanceof Rider.NewColumn));
     }
     Outlook newer = isNews ? current : own;
+    List<Rider> added = withdrawals.hear(own, current, history);
     keep(
         new Edition(Math.max(newest, own.edition().recipe()), newer.edition().columns()),
         newer.declared(),
-        union(waiting, current),
-        withLaterHistory(own, current, told));
-    return hasColumnsOf(newer, current);
+        withdrawals.standing(union(waiting, added, predatesALoss(theirs)), lastHeld).stream(),
+        history);
+    return hasColumnsOf(newer, current) && isOfItsTimeline && !withdrawals.isInDoubt();
+  }
+
+  private static boolean isOneTimeline(Outlook one, Outlook other) {
+    return one.timelines().current().id() == other.timelines().current().id();
   }
 
   /**
    * With the timelines, declarations and notices of the later. Their numbers are used again after a
-   * fork, so they are compared only within a timeline.
+   * fork, so they are compared only within a timeline. A row may have taken the mirror back to an
+   * earlier timeline with the lists of a later one, so an outlook that is surely newer also counts.
    */
   private Outlook withLaterHistory(Outlook own, Outlook theirs, DatedOutlook told) {
     SurveyTimeline mine = own.timelines().current();
@@ -174,7 +206,8 @@ final class MirrorOutlook {
     boolean declaresMore =
         new SurveyDeclarations(theirs.declarations()).last()
                 > new SurveyDeclarations(own.declarations()).last()
-            || theirs.lastNoticeNumber() > own.lastNoticeNumber();
+            || theirs.lastNoticeNumber() > own.lastNoticeNumber()
+            || told.isAsOf(listsHeardNanos + 1);
     Outlook fuller = isLater && (declaresMore || !other.equals(mine)) ? theirs : own;
     return new Outlook(
         0,
@@ -194,12 +227,11 @@ final class MirrorOutlook {
   }
 
   /** Their reason for a withdrawal counts, unless it may be one that a loss has taken since. */
-  private Stream<Rider> union(Stream<Rider> own, Outlook theirs) {
+  private static List<Rider> union(Stream<Rider> own, List<Rider> theirs, boolean areOld) {
     Map<String, Rider> all = new LinkedHashMap<>();
     own.forEach(it -> all.put(it.identity(), it));
-    boolean isOld = predatesALoss(theirs);
-    theirs.waiting().forEach(it -> all.merge(it.identity(), it, (kept, _) -> isOld ? kept : it));
-    return all.values().stream();
+    theirs.forEach(it -> all.merge(it.identity(), it, (kept, _) -> areOld ? kept : it));
+    return List.copyOf(all.values());
   }
 
   private boolean predatesALoss(Outlook theirs) {
@@ -247,6 +279,10 @@ final class MirrorOutlook {
       timelines = timelines.holding(previous, next.id(), next.timeline());
       previous = next.id();
     }
+    if (timelines.current().id() != own.timelines().current().id()) {
+      isTimelineInferred = true;
+      withdrawals.enterTimeline();
+    }
     if (recipe > own.edition().recipe()
         || !timelines.equals(own.timelines())
         || !declared.equals(own.declaredThrough(last.id()))) {
@@ -261,16 +297,23 @@ final class MirrorOutlook {
     }
   }
 
-  /** The mirror now has those rows, so their riders wait no longer. */
-  void took(List<RegisterRow> rows) {
+  /** The mirror now has those rows after that exposure, so their riders wait no longer. */
+  void took(long previous, List<RegisterRow> rows) {
+    if (latest.isEmpty() || rows.isEmpty()) {
+      return;
+    }
+    Outlook own = latest.get();
     Set<String> labels = ridersOf(rows).map(it -> it.rider().label()).collect(Collectors.toSet());
-    latest.ifPresent(
-        own ->
-            keep(
-                own.edition(),
-                own.declared(),
-                own.waiting().stream().filter(it -> !labels.contains(it.label())),
-                own));
+    List<Rider> left =
+        own.waiting().stream()
+            .filter(it -> !labels.contains(it.label()))
+            .filter(it -> !MirrorWithdrawals.isReplaced(it, previous, rows))
+            .toList();
+    keep(
+        own.edition(),
+        own.declared(),
+        withdrawals.standing(left, rows.getLast().id()).stream(),
+        own);
   }
 
   private static Stream<Rider.Carried> ridersOf(List<RegisterRow> rows) {
@@ -314,6 +357,9 @@ final class MirrorOutlook {
         .filter(own -> own.timelines().current().equals(next.timelines().current()))
         .isEmpty()) {
       timelineHeardNanos = loop.nanoTime();
+    }
+    if (latest.filter(own -> own.mark() == next.mark()).isEmpty()) {
+      listsHeardNanos = loop.nanoTime();
     }
     latest = Optional.of(next);
     isKeptTwice = true;

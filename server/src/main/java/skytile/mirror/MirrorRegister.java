@@ -102,6 +102,11 @@ final class MirrorRegister {
     return outlook.timeline();
   }
 
+  /** Whether only its rows name its timeline, which may then not be the cluster's. */
+  boolean isTimelineInferred() {
+    return outlook.isTimelineInferred();
+  }
+
   void onOutlook(Runnable listener) {
     outlook.onStored(listener);
   }
@@ -246,10 +251,11 @@ final class MirrorRegister {
           lostTail.note();
           store().appendSynced(rows);
         };
+    long previous = end().exposureId();
     return outlook
-        .expect(end().exposureId(), rows)
+        .expect(previous, rows)
         .thenCompose(_ -> writes.persist(append))
-        .thenRun(() -> outlook.took(rows))
+        .thenRun(() -> outlook.took(previous, rows))
         .thenRun(keeper::noteAppended)
         .thenRun(this::settleLostTail);
   }

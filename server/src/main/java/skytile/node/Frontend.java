@@ -114,7 +114,7 @@ final class Frontend {
             kafka.commitRoutes(),
             reads.apply(List.of(CatalogRoutes.listing(ledger))),
             new RegistryRoutes(survey::inAvro, ledger::freshRecipe).routes(),
-            survey.readingRoutes(),
+            reads.apply(survey.readingRoutes()),
             reads.apply(
                 new StreamRoutes(
                         follower.streams(),

@@ -24,6 +24,7 @@ import skytile.exposure.RegisterRow;
 import skytile.exposure.Rider;
 import skytile.save.access.DatedOutlook;
 import skytile.save.ledger.LoggedDeclaration;
+import skytile.save.ledger.Notice;
 import skytile.save.ledger.Outlook;
 import skytile.save.ledger.SurveyTimeline;
 import skytile.save.ledger.Timelines;
@@ -64,7 +65,7 @@ class MirrorOutlookTest {
   void anotherHistoryCannotTakeAwayTheColumnsOfItsAlerts() {
     hear(Outlook.EARLIER, 0);
     var _ = outlook.expect(0, firstRowWith(REAL));
-    outlook.took(firstRowWith(REAL));
+    outlook.took(0, firstRowWith(REAL));
     hear(waiting(5, WHOLE), 1);
     assertThat(synced(1).edition()).isEqualTo(Edition.of(3, Stream.of(REAL)));
     assertThat(synced(1).waiting()).isEmpty();
@@ -168,6 +169,114 @@ class MirrorOutlookTest {
             .noneMatch(it -> dropped.contains(List.of(at, it)));
       }
     }
+  }
+
+  /** Each step is an order, a restore, a restart, or news from the cluster or a sister. */
+  @Test
+  void throughAnyLossesAMirrorThatHasHeardTheClusterHasJustItsWithdrawals() {
+    for (int seed = 0; seed < 100; seed++) {
+      SplittableRandom random = new SplittableRandom(seed);
+      List<SimulatedDisk> disks = Stream.generate(() -> new SimulatedDisk(1)).limit(3).toList();
+      List<MirrorOutlook> sisters = new ArrayList<>(disks.stream().map(this::startOn).toList());
+      List<Outlook> past = new ArrayList<>(List.of(waiting(0).with(Timelines.founded(99, 0))));
+      sisters.forEach(it -> it.hear(3, current(past.getFirst()), 0));
+      for (int step = 1; step < 60; step++) {
+        clock.advance(Duration.ofSeconds(1));
+        int at = random.nextInt(3);
+        Outlook cluster = past.getLast();
+        Outlook before = sisters.get(at).asOf(0).orElseThrow();
+        Outlook other = sisters.get(random.nextInt(3)).asOf(0).orElseThrow();
+        boolean hearsCluster = false;
+        switch (random.nextInt(8)) {
+          case 0, 1 -> past.add(withdrawing(cluster, random.nextInt(4)));
+          case 2 -> {
+            Outlook backup = past.get(random.nextInt(past.size()));
+            past.add(
+                backup.with(
+                    backup.timelines().forked(step, SurveyTimeline.Cause.RESTORE, 1, step)));
+          }
+          case 3 -> sisters.set(at, startOn(disks.get(at)));
+          case 4, 5 -> {
+            hearsCluster = true;
+            assertThat(sisters.get(at).hear(3, current(cluster), 0)).isTrue();
+          }
+          default -> sisters.get(at).hear(3, new DatedOutlook(other, Optional.empty()), 0);
+        }
+        clock.advance(Duration.ofSeconds(1));
+
+        if (hearsCluster || before.equals(cluster)) {
+          assertThat(sisters.get(at).asOf(0).orElseThrow().waiting())
+              .as("seed %s, step %s", seed, step)
+              .containsExactlyInAnyOrderElementsOf(cluster.waiting());
+        }
+      }
+    }
+  }
+
+  /** As a ledger has it once one chip of exposure 1 is withdrawn. */
+  private static Outlook withdrawing(Outlook from, int chip) {
+    Rider order = Rider.Withdrawal.of(row(1, 61_000), List.of(chip), "clouds");
+    Notice notice =
+        new Notice(
+            from.timelines().current().id(),
+            from.lastNoticeNumber() + 1,
+            1,
+            new Notice.Withdrawn(1, List.of(chip), "clouds"));
+    return from.waiting().contains(order)
+        ? from
+        : new Outlook(
+            0,
+            from.edition(),
+            List.of(),
+            Stream.concat(from.waiting().stream(), Stream.of(order)).toList(),
+            List.of(),
+            from.begun(),
+            List.of(),
+            Stream.concat(from.notices().stream(), Stream.of(notice)).toList(),
+            Outlook.WHOLE);
+  }
+
+  @Test
+  void aWithdrawalWithoutANoticeIsKeptWhileAnExposureThatItLacksMayCarryIt() {
+    Rider order = Rider.Withdrawal.of(row(1, 61_000), List.of(), "clouds");
+    hear(waiting(0, order), 0);
+
+    assertThat(hear(waiting(1).with(FORKED), 0)).as("it knows all").isFalse();
+    assertThat(synced(0).waiting()).containsExactly(order);
+
+    outlook.took(0, firstRowIn(1));
+    assertThat(synced(1).waiting()).isEmpty();
+    assertThat(hear(waiting(1).with(FORKED), 1)).isTrue();
+  }
+
+  @Test
+  void aWithdrawalLeavesOnceAnotherExposureTakesItsId() {
+    Rider ofThis = Rider.Withdrawal.of(row(1, 61_000), List.of(), "clouds");
+    hear(waiting(0, ofThis, Rider.Withdrawal.of(row(1, 61_001), List.of(), "frost")), 0);
+
+    outlook.took(0, firstRowIn(0));
+
+    assertThat(synced(1).waiting()).containsExactly(ofThis);
+  }
+
+  @Test
+  void anOutlookFromJustBeforeItsLastRowStillBringsDeclarations() {
+    hear(declaring(1), 0);
+    assertThat(hear(declaring(2), 1)).isTrue();
+    assertThat(synced(1).declarations()).isEqualTo(declaring(2).declarations());
+  }
+
+  @Test
+  void aRowThatTakesItBackToAnEarlierTimelineLeavesItNoneOfTheLatersDeclarations() {
+    hear(declaring(2).with(FORKED), 0);
+    var _ = outlook.expect(0, firstRowIn(0));
+    assertThat(outlook.isTimelineInferred()).isTrue();
+    clock.advance(Duration.ofSeconds(1));
+
+    hear(declaring(1), 1);
+
+    assertThat(synced(1).declarations()).isEqualTo(declaring(1).declarations());
+    assertThat(outlook.isTimelineInferred()).isFalse();
   }
 
   private MirrorOutlook startOn(SimulatedDisk own) {

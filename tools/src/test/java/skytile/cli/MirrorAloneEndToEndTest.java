@@ -136,6 +136,23 @@ class MirrorAloneEndToEndTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
+        "notices",
+        "topics",
+        "catalogs",
+        "columns",
+        "camera",
+        "units",
+        "withdrawals",
+        "exposures",
+        "waits"
+      })
+  void whateverItHasHeardIsMarkedAsStale(String kind) throws Exception {
+    assertThat(served("/v1/" + kind).headers().firstValue("Skytile-Stale")).contains("true");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
         "/readyz",
         "/v1/status",
         "/v1/objects/12345",

@@ -58,11 +58,6 @@ public record SurveyDeclarations(List<LoggedDeclaration> changes) {
     return standing().stream().filter(it -> it.kind().equals(kind)).toList();
   }
 
-  /** The changes past this number that are still kept, in order. */
-  public List<LoggedDeclaration> after(long number) {
-    return changes.stream().filter(it -> it.number() > number).toList();
-  }
-
   private List<LoggedDeclaration> standing() {
     Set<List<String>> seen = new HashSet<>();
     List<LoggedDeclaration> standing = new ArrayList<>();

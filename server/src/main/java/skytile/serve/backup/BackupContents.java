@@ -1,10 +1,8 @@
 package skytile.serve.backup;
 
-import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.Stream;
 import skytile.alert.Recipe;
 import skytile.cluster.Charter;
@@ -14,13 +12,12 @@ import skytile.exposure.HistoryDigest;
 import skytile.exposure.Premises;
 import skytile.exposure.Rider;
 import skytile.save.ledger.AlertCounts;
+import skytile.save.ledger.Divergence;
 import skytile.save.ledger.EarlierRelease;
 import skytile.save.ledger.Lineage;
 import skytile.save.ledger.Outlook;
 import skytile.save.ledger.PlannedFork;
 import skytile.save.ledger.Register;
-import skytile.save.ledger.SurveyDeclarations;
-import skytile.store.CorruptData;
 import skytile.wire.Envelope;
 import skytile.wire.StoredFormat;
 import skytile.world.Disk;
@@ -58,19 +55,24 @@ public record BackupContents(
         charter, Optional.empty(), 0, 0, List.of(), Optional.empty(), List.of(), Optional.empty());
   }
 
+  /** The newest that the folder has. */
   public static Optional<BackupContents> read(Disk folder) {
-    return folder
-        .read(FILE)
-        .map(
-            bytes ->
-                Envelope.decode(BackupContents.class, bytes, "the file " + FILE)
-                    .orElseThrow(
-                        () -> new CorruptData("the file " + FILE + " fails its checksum")));
+    return ContentsFile.newestIn(folder).map(ContentsFile::decode);
   }
 
   public void write(Disk folder) {
-    byte format = outlook.orElse(Outlook.EARLIER).formatOr(StoredFormat.NOT_FOR_RELEASE_3);
-    folder.write(FILE, Envelope.encode(this, format));
+    folder.write(FILE, encode());
+  }
+
+  /** Makes it the folder's newest, and leaves an earlier release the backup that it can read. */
+  public void supersede(Disk folder) {
+    ContentsFile.supersede(folder, encode());
+  }
+
+  /** Release 4 cannot read the runs that this release writes, whatever the outlook has. */
+  private byte[] encode() {
+    return Envelope.encode(
+        this, outlook.orElse(Outlook.EARLIER).formatOr(StoredFormat.NOT_FOR_RELEASE_4));
   }
 
   public long through() {
@@ -154,23 +156,17 @@ public record BackupContents(
 
   /** An order, in words, that is declared or awaits an exposure here, and is unknown there. */
   public Optional<String> orderLackedBy(BackupContents other) {
-    Set<String> known = new HashSet<>();
-    other.waiting().forEach(it -> known.add(it.label()));
-    other.base.ifPresent(rows -> rows.riders().forEach(it -> known.add(it.rider().label())));
-    return waiting().stream()
-        .map(Rider::label)
-        .filter(it -> !known.contains(it))
-        .findFirst()
-        .map(Rider::describe)
-        .or(
-            () ->
-                declarations().after(other.declarations().last()).stream()
-                    .findFirst()
-                    .map(it -> "a declaration of the " + it.describe()));
+    Divergence lacked = against(other.outlook.orElse(Outlook.EARLIER));
+    Stream<Rider> carried =
+        other.base.stream().flatMap(it -> it.riders().stream()).map(Rider.Carried::rider);
+    return Stream.concat(
+            lacked.riders(carried).stream().map(it -> Rider.describe(it.label())),
+            lacked.declarations().stream().map(it -> "a declaration of the " + it.describe()))
+        .findFirst();
   }
 
-  SurveyDeclarations declarations() {
-    return new SurveyDeclarations(outlook.map(Outlook::declarations).orElse(List.of()));
+  Divergence against(Outlook other) {
+    return new Divergence(outlook.orElse(Outlook.EARLIER), other);
   }
 
   public List<Rider> waiting() {

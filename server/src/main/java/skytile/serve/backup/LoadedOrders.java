@@ -12,6 +12,7 @@ import skytile.save.ledger.DeclarationService.Declare;
 import skytile.save.ledger.LoggedDeclaration;
 import skytile.save.ledger.Outlook;
 import skytile.save.ledger.SurveyDeclarations;
+import skytile.world.Unavailable;
 
 /**
  * The orders that one machine was loaded with. Backups of the same exposures differ if an order
@@ -23,15 +24,23 @@ record LoadedOrders(ClusterLedger ledger, BackupContents loaded) {
     if (loaded.outlook().isEmpty()) {
       return completedFuture(null);
     }
-    return standing(loaded.waiting()).thenCompose(this::add).thenCompose(this::declareAfter);
+    return standing(loaded.waiting()).thenCompose(this::add).thenCompose(this::declare);
   }
 
-  private CompletableFuture<?> declareAfter(Outlook theirs) {
+  private CompletableFuture<?> declare(Outlook theirs) {
     CompletableFuture<?> done = completedFuture(null);
-    for (LoggedDeclaration it :
-        loaded.declarations().after(new SurveyDeclarations(theirs.declarations()).last())) {
-      var order = new Declare(it.kind(), it.name(), it.document(), Optional.empty());
-      done = done.thenCompose(_ -> ledger.declare(order));
+    SurveyDeclarations read = new SurveyDeclarations(theirs.declarations());
+    for (LoggedDeclaration it : loaded.against(theirs).declarationsToRepeat()) {
+      long standing = read.find(it.kind(), it.name()).map(LoggedDeclaration::number).orElse(0L);
+      var order = new Declare(it.kind(), it.name(), it.document(), Optional.of(standing));
+      done =
+          done.thenCompose(_ -> ledger.declare(order))
+              .thenAccept(
+                  all -> {
+                    if (!order.isMetBy(all)) {
+                      throw new Unavailable("the " + it.describe() + " has just changed");
+                    }
+                  });
     }
     return done;
   }

@@ -62,7 +62,9 @@ public final class MirrorRoutes {
   private static Response answer(LedgerClient ledger, long asOf, Route route, Call call) {
     Response made = UnheardColumns.vouching(ledger, () -> route.handler().handle(call));
     Response named = with(made, AS_OF, Long.toString(asOf));
-    return ledger.isStale(asOf) ? with(named, STALE, "true") : named;
+    // Notices are waited for, so they are of the end of that wait, and lack no exposure.
+    boolean isStale = route.path().equals("/v1/notices") ? ledger.isBehind() : ledger.isStale(asOf);
+    return isStale ? with(named, STALE, "true") : named;
   }
 
   /** A range that the survey's present ends would be short unless the mirror has all of that. */
