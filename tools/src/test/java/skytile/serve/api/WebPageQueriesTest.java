@@ -28,6 +28,7 @@ import skytile.sky.Healpix;
 class WebPageQueriesTest {
   private static final String MARKUP = "<img src=x onerror=alert(1)>";
   private static final String LONG = "9007199254740993";
+  private static final String HOSTS = "ra,dec,z\n10,10.001,0.0375\n";
   private static final long STAR = Healpix.index(29, 150, 2);
   private static final long GHOST = Healpix.index(29, 150, 2.01);
 
@@ -94,7 +95,7 @@ class WebPageQueriesTest {
 
   @Test
   void bothConditionsKnowTheCatalogsAndAlertsShowTheirRows() throws IOException {
-    Path table = Files.writeString(folder.resolve("hosts.csv"), "ra,dec,z\n10,10.001,0.0375\n");
+    Path table = Files.writeString(folder.resolve("hosts.csv"), HOSTS);
     CommandRun.succeeding(cluster.local().dir(), "catalog", "add", "hosts", table);
     open("#night");
     browser.awaitText("#feed-catalogs", "hosts has ra, dec, z.");
@@ -179,6 +180,54 @@ class WebPageQueriesTest {
     assertThat(browser.complaints()).singleElement().asString().contains("400");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {390, 1024, 1366, 1440})
+  void noTableIsCutByItsPanel(int width) throws IOException {
+    Path table = Files.writeString(folder.resolve("hosts.csv"), HOSTS);
+    CommandRun.succeeding(cluster.local().dir(), "catalog", "add", "hosts", table);
+    Map.of(
+            "#night",
+            "#feed",
+            "#night?where=near(hosts,5) AND hosts.z<1",
+            "#feed",
+            "#object/" + STAR,
+            "#points")
+        .forEach(
+            (address, id) -> {
+              browser.open("about:blank", width);
+              browser.open(proxy.url() + address, width, 768);
+              browser.find(id + " tbody a");
+              browser.awaitTrue(
+                  "const panel = document.querySelector('%s').parentElement;".formatted(id)
+                      + " return panel.scrollWidth <= panel.clientWidth + 1");
+              browser.awaitText(id + " thead", "Mag");
+            });
+  }
+
+  @Test
+  void onAPhoneTheNextPageStaysUnderTheFingerAndALightCurveHasTwoTimes() {
+    String place =
+        "const box = document.querySelector('[rel=next]').getBoundingClientRect();"
+            + " return [box.x, box.y]";
+    browser.open(proxy.url() + "#objects", 390);
+    browser.awaitText("#query-note", "the first 100 objects");
+    Object first = browser.run(place);
+    browser.find("#query-links [rel=next]").click();
+    browser.awaitText("#query-note", "the next 100 objects");
+    assertThat(browser.run(place)).isEqualTo(first);
+
+    for (int days = 1; days < 10; days++) {
+      String span = "?from=61400.1&until=%s.9".formatted(61400 + days);
+      browser.open("about:blank", 390);
+      browser.open(proxy.url() + "#object/" + STAR + span, 390);
+      browser.find("#curve .axis");
+      assertThat(browser.texts("#curve text"))
+          .as(span)
+          .filteredOn(it -> it.matches("614\\d\\d(\\.\\d+)?"))
+          .hasSizeGreaterThan(1);
+    }
+  }
+
   /** Each view is open as an order is given, and no exposure follows any of them. */
   @Test
   void everyViewMarksAWithdrawalAsItIsGiven() throws Exception {
@@ -204,7 +253,8 @@ class WebPageQueriesTest {
       browser.open(page + "#night?span=recent", 1400);
       browser.awaitCount("#feed tbody tr", 12);
       browser.find("#pause").click();
-      withdraw.accept("6?chips=130&");
+      withdraw.accept("6?chips=7,8,100-130&");
+      browser.awaitText("#night-withdrawn", "in chips 7, 8, 100-130: dew");
       browser.awaitText("#feed tr.withdrawn", STAR + "\nwithdrawn");
       assertThat(browser.texts("#feed tr.withdrawn")).hasSize(1);
 
@@ -241,6 +291,44 @@ class WebPageQueriesTest {
       browser.awaitText("#summary", "First night\n–\nLast night\n–\nLatest scores\n–");
       assertThat(browser.complaints()).isEmpty();
       browser.open("about:blank", 1400);
+    }
+  }
+
+  @Test
+  void aRestoreTakesALostWithdrawalOffThePageAndDownloadsAreSaidToLackANewOne() throws Exception {
+    Path backup = folder.resolve("backup");
+    try (TestCluster own = TestCluster.start(folder.resolve("restored"), 1);
+        PrefixProxy front = new PrefixProxy(own.local().urls().getFirst())) {
+      Path dir = own.local().dir();
+      IOConsumer<Integer> observe =
+          id ->
+              send(
+                  own,
+                  "PUT /v1/exposures/%s?band=r&mjd=%s".formatted(id, 61400.25 + id),
+                  "ra,dec,flux,fluxErr\n150,2,1000,50\n",
+                  own.local().ingestToken());
+      observe.accept(1);
+      observe.accept(2);
+      CommandRun.succeeding(dir, "backup", backup);
+      RawClient.send(SmallSurvey.port(own, 0), "GET /v1/alerts?from=2&until=2", new byte[0]);
+      browser.open(front.url() + "#object/" + STAR, 1400);
+      browser.awaitCount("#curve circle", 2);
+      CommandRun.succeeding(dir, "withdraw", 1, "--reason=dew");
+      browser.awaitCount("#curve .withdrawn", 1);
+      browser.awaitText("#object-orders", "do not show the withdrawal of exposure 1");
+
+      own.wipe(0);
+      CommandRun.succeeding(dir, "restore", backup, "--reopen");
+      own.local().start();
+      browser.awaitCount("#curve circle", 2);
+      CommandRun.succeeding(dir, "withdraw", 1, "--reason=frost");
+      browser.awaitText("#object-withdrawn", "Exposure 1 is withdrawn: frost");
+
+      observe.accept(3);
+      browser.awaitCount("#object-orders[hidden]", 1);
+      browser.awaitCount("#curve .withdrawn", 1);
+      browser.open("about:blank", 1400);
+      var _ = browser.complaints(); // of the requests while the node was away
     }
   }
 

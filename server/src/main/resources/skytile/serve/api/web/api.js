@@ -30,6 +30,19 @@ export function messageOf(error) {
   return isLost(error) ? "No whole answer came from this node." : error.message;
 }
 
+let timeline = null;
+
+/**
+ * Every view keeps what it has read, by ids and counts that a fork uses again. So the page is loaded
+ * anew once any answer is of another timeline. The address keeps the reader's choices.
+ */
+export function noteTimeline(named) {
+  if (named && timeline && named !== timeline) {
+    location.reload();
+  }
+  timeline = named ?? timeline;
+}
+
 /** A path is relative to the page, which a proxy may serve under a prefix. */
 async function request(path, query, accept, { signal, ...init } = {}) {
   const response = await fetch(`${path}?${new URLSearchParams(query)}`, {
@@ -37,6 +50,7 @@ async function request(path, query, accept, { signal, ...init } = {}) {
     headers: { Accept: accept },
     signal: AbortSignal.any([AbortSignal.timeout(PATIENCE_MS), ...(signal ? [signal] : [])]),
   });
+  noteTimeline(response.headers.get("Skytile-Timeline"));
   if (!response.ok) {
     const ofProxy = () => ({ error: `a proxy answered ${response.status}` });
     throw new Refusal(response.status, await response.json().catch(ofProxy));

@@ -2,7 +2,7 @@
 
 import { getJson } from "./api.js";
 import { cellOf } from "./declared.js";
-import { html, patch } from "./dom.js";
+import { html, minor, patch } from "./dom.js";
 
 /** Lists them under a condition's box. It is only a hint, so a failure leaves it as it was. */
 export async function showCatalogs(element) {
@@ -30,9 +30,11 @@ export function hasMatches(where) {
 export function catalogColumns(alerts, where) {
   const words = new Set(where.toLowerCase().match(/[\w.]+/g));
   const found = alerts.flatMap((alert) => Object.entries(alert.catalogs ?? {}));
-  return [...new Map(found.filter(([, row]) => row))].flatMap(([name, row]) =>
-    Object.keys(row)
-      .filter((key) => key === "separationArcsec" || words.has(`${name}.${key}`.toLowerCase()))
-      .map((key) => [`${name}.${key}`, (alert) => cellOf(key)(alert.catalogs?.[name] ?? {})]),
-  );
+  return [...new Map(found.filter(([, row]) => row))].flatMap(([name, row]) => {
+    const isNamed = (key) => words.has(`${name}.${key}`.toLowerCase());
+    const cell = (key) => (alert) => cellOf(key)(alert.catalogs?.[name] ?? {});
+    return Object.keys(row)
+      .filter((key) => key === "separationArcsec" || isNamed(key))
+      .map((key) => [`${name}.${key}`, isNamed(key) ? cell(key) : minor(cell(key))]);
+  });
 }

@@ -73,6 +73,48 @@ export const spare = marked("spare");
 export const minor = marked("minor");
 
 /**
+ * The style sheet drops columns by the panel's width, but a survey's own may be of any width, and a
+ * number that the panel's edge cuts reads as another. So the columns move closer, and then more
+ * go, from the right, until it fits.
+ */
+function fit(table) {
+  const panel = table.parentElement;
+  const { paddingLeft, paddingRight } = getComputedStyle(panel);
+  const padding = Number.parseFloat(paddingLeft) + Number.parseFloat(paddingRight);
+  table.classList.remove("tight");
+  for (const cell of table.querySelectorAll("[hidden]")) {
+    cell.hidden = false;
+  }
+  const excessNow = () => panel.clientWidth && table.offsetWidth - (panel.clientWidth - padding);
+  table.classList.toggle("tight", excessNow() > 1);
+  let excess = excessNow();
+  const dropped = [];
+  for (const rank of ["extra", "spare", "minor"]) {
+    for (const heading of [...table.querySelectorAll(`th.${rank}`)].reverse()) {
+      if (excess > 1) {
+        excess -= heading.offsetWidth;
+        dropped.push(heading.cellIndex);
+      }
+    }
+  }
+  for (const row of table.rows) {
+    for (const column of dropped) {
+      row.cells[column].hidden = true;
+    }
+  }
+}
+
+/** A catalogue's column may wrap after the catalogue's name. */
+const wrappable = (name) =>
+  name.split(/(?<=\.)/).flatMap((part, at) => (at > 0 ? [html("wbr"), part] : part));
+
+const panels = new ResizeObserver((entries) => {
+  for (const { target } of entries) {
+    requestAnimationFrame(() => fit(target.querySelector("table")));
+  }
+});
+
+/**
  * Each of the columns, in an object or a list, is a heading and a function from an item to its cell.
  * The attributes of an item's row include its data-key.
  */
@@ -89,17 +131,11 @@ export function fillTable(table, columns, items, attributesOf) {
     );
   patch(
     table,
-    html(
-      "thead",
-      {},
-      html(
-        "tr",
-        {},
-        cells("th", (name) => name),
-      ),
-    ),
+    html("thead", {}, html("tr", {}, cells("th", wrappable))),
     html("tbody", {}, items.map(row)),
   );
+  panels.observe(table.parentElement);
+  fit(table);
 }
 
 /** Each of the values is a figure, or a figure and a note. */

@@ -40,19 +40,30 @@ function magnitudeTicks(y) {
   return ticks;
 }
 
+/** One label gives no scale. Finer ones might overlap, so only their ends are taken. */
+function timeTicks(x, wanted) {
+  let count = wanted;
+  while (x.ticks(count).length < 2 && count < 4 * wanted) {
+    count += 1;
+  }
+  const ticks = x.ticks(count);
+  return { ticks: count > wanted ? d3.extent(ticks) : ticks, format: x.tickFormat(count, "f") };
+}
+
 function addAxes(picture, x, y, scale) {
   const [[left, right], [bottom, top]] = [x.range(), y.range()];
-  const times = Math.max(2, Math.floor((right - left) / 110));
+  const times = timeTicks(x, Math.max(2, Math.floor((right - left) / 110)));
   addAxis(
     picture,
     d3
       .axisBottom(x)
-      .ticks(times, "f")
+      .tickValues(times.ticks)
+      .tickFormat(times.format)
       .tickSize(top - bottom),
     0,
     bottom,
   );
-  for (const mjd of x.ticks(times)) {
+  for (const mjd of times.ticks) {
     addLabel(picture, x(mjd), bottom + 32, dateOf(mjd), "middle");
   }
   if (scale === "mag") {

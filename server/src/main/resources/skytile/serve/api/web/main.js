@@ -102,7 +102,7 @@ async function navigate(event) {
 async function checkOrders() {
   if (!isReadingOrders && servesReads(status)) {
     isReadingOrders = true;
-    await readOrders().catch(() => {});
+    await readOrders(undefined, status).catch(() => {});
     isReadingOrders = false;
   }
 }

@@ -3,10 +3,10 @@ import { getJson, isPassing } from "./api.js";
 import { chart } from "./chart.js";
 import { inDegrees, inSexagesimal } from "./coordinates.js";
 import { allDigitsOf, cellOf, declaredIn } from "./declared.js";
-import { byId, figures, fillTable, html, minor, patch, spare } from "./dom.js";
+import { byId, figures, fillTable, html, minor, patch, showMessage, spare } from "./dom.js";
 import { BANDS, band, brightness, count, magErrOf, magnitude, magOf, number } from "./format.js";
 import { drawLightCurve, spanOf } from "./lightcurve.js";
-import { ordersEdition, readOrders, recentExposure, withOrders } from "./orders.js";
+import { ordersEdition, readOrders, recentExposure, withdrawnAfter, withOrders } from "./orders.js";
 import { FIRST_MJD, LAST_MJD, momentOf, nightDateOf } from "./time.js";
 import { exposureOf, firstPrimary, lastPrimary } from "./twins.js";
 import { countWithdrawn, newest, showReasons, withdrawnMark } from "./withdrawn.js";
@@ -120,6 +120,17 @@ function showSummary({ objectId, detections, limits, ...anchor }, latest) {
   patch(byId("summary"), figures(values));
 }
 
+/** A download is a look-up, and so heeds an order only once a later exposure is published. */
+function showUnmarked({ unmarked }) {
+  const exposures = `${unmarked.length > 1 ? "exposures" : "exposure"} ${unmarked.join(", ")}`;
+  showMessage(
+    byId("object-orders"),
+    unmarked.length > 0
+      ? `The downloads do not show the withdrawal of ${exposures} until another exposure is published.`
+      : "",
+  );
+}
+
 function showCurve({ detections, limits }, { hide = "", scale, from, until }) {
   const present = new Set([...detections, ...limits].map((point) => point.band));
   const button = (letter) =>
@@ -187,8 +198,8 @@ function showAlert(alert, wantedId, { detections }) {
 }
 
 const has = ({ detections }, alertId) => detections.some((d) => d.detectionId === alertId);
-const sizeOf = ({ detections, limits }) =>
-  `${detections.length} ${limits.length} ${countWithdrawn(detections)}`;
+const sizeOf = ({ detections, limits, unmarked }) =>
+  `${detections.length} ${limits.length} ${countWithdrawn(detections)} ${unmarked}`;
 
 /** An alert never changes, so those in hand are not asked for. */
 const alertOf = (id, signal) =>
@@ -212,7 +223,11 @@ async function load(id, signal) {
   const withdrawn = await Promise.all(
     newest(exposureIds).map((exposureId) => getJson(`v1/exposures/${exposureId}`, {}, signal)),
   );
-  return { id, object: { ...rest, limits: kept, detections }, latest, withdrawn, edition };
+  const unmarked = withdrawnAfter(rest.asOf)
+    .map((exposure) => exposure.exposureId)
+    .filter((exposureId) => exposureIds.includes(exposureId));
+  const object = { ...rest, limits: kept, detections, unmarked };
+  return { id, object, latest, withdrawn, edition };
 }
 
 async function choose(loaded, { alert: wanted }, signal) {
@@ -233,6 +248,7 @@ function show(options) {
   const { object, latest, alert, withdrawn } = shown;
   byId("object").hidden = false;
   showSummary(object, latest);
+  showUnmarked(object);
   showCurve(object, options);
   showReasons(byId("object-withdrawn"), withdrawn);
   showPoints(object, alert);

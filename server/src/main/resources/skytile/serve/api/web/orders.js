@@ -14,17 +14,30 @@ let after = null;
 /** From the id of each exposure with later orders to their count, and to the exposure. */
 const recent = new Map();
 
-/** It rises with each new order, so that a view can tell when to draw again. */
+/** It rises with each change of the orders, so that a view can tell when to draw again. */
 let edition = 0;
 export const ordersEdition = () => edition;
 
-export async function readOrders(signal) {
+/** An order may await its own exposure's return, or the exposure that it takes effect with. */
+const isWaiting = (exposure) => exposure?.withdrawn?.orders.some(({ since }) => !since) ?? true;
+
+let lastSaved = null;
+
+/** A status tells when the orders that were waiting are worth reading again. */
+export async function readOrders(signal, status = null) {
+  lastSaved = status?.lastSaved ?? lastSaved;
   const answer = await getJson("v1/withdrawals", after === null ? {} : { after }, signal);
   after ??= answer.after;
-  for (const { exposureId, orders } of answer.exposures) {
-    if (orders > (recent.get(exposureId)?.orders ?? 0)) {
+  const listed = new Map(answer.exposures.map(({ exposureId, orders }) => [exposureId, orders]));
+  for (const exposureId of [...recent.keys()].filter((id) => !listed.has(id))) {
+    recent.delete(exposureId);
+    edition += 1;
+  }
+  for (const [exposureId, orders] of listed) {
+    const [old, readAt] = [recent.get(exposureId), lastSaved];
+    if (orders !== old?.orders || (readAt !== old.readAt && isWaiting(old.exposure))) {
       // An order may be of a lost exposure, and only the exposure that has its id now can tell.
-      recent.set(exposureId, { orders, exposure: await exposureOrNull(exposureId) });
+      recent.set(exposureId, { orders, readAt, exposure: await exposureOrNull(exposureId) });
       edition += 1;
     }
   }

@@ -59,15 +59,21 @@ let followed = "";
 /** The exposure that the table is as of. */
 let shownAsOf = Infinity;
 
-/** A page whose address came from elsewhere leads back to the first. */
+/**
+ * A page whose address came from elsewhere leads back to the first. A link that leads nowhere keeps
+ * its place, so that the other never moves under a finger.
+ */
 function pageLinks(present, next) {
   const link = (rel, token, text) => html("a", { rel, href: linkWith({ next: token }) }, text);
   const back = earlierPages.has(present) ? "‹ Previous page" : "‹ First page";
   earlierPages.set(`${next}`, present);
-  return [
-    ...(present ? [link("prev", earlierPages.get(present), back)] : []),
-    ...(next === null ? [] : [link("next", next, "Next page ›")]),
-  ];
+  const unused = (text) => html("span", { class: "unused" }, text);
+  return present || next !== null
+    ? [
+        present ? link("prev", earlierPages.get(present), back) : unused("‹ Previous page"),
+        next === null ? unused("Next page ›") : link("next", next, "Next page ›"),
+      ]
+    : [];
 }
 
 function showOrders() {

@@ -1,6 +1,8 @@
-// Every view keeps what it has read, since a survey's past never changes. But another cluster may
-// take this one's address, with the same ids. So one exposure is remembered, and read again.
+// Every view keeps what it has read, since a timeline's past never changes. But a history can change
+// with no new timeline, as when all voters boot on old copies. So one exposure is remembered, and
+// read again.
 
+import { noteTimeline } from "./api.js";
 import { exposureOrNull } from "./exposures.js";
 
 let witness = null;
@@ -29,7 +31,8 @@ async function isReplaced(id) {
 }
 
 /** Loads the page anew if the survey is another. The address keeps the reader's choices. */
-export async function checkSurvey({ lastSaved, lastPublished }) {
+export async function checkSurvey({ lastSaved, lastPublished, timeline }) {
+  noteTimeline(timeline);
   if (!isChecking) {
     isChecking = true;
     // After a failure, the next status brings another try.

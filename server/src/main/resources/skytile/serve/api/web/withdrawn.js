@@ -10,13 +10,19 @@ export const countWithdrawn = (detections) => d3.sum(detections, (d) => (d.withd
 /** The newest of these ids, whose reasons a list has room for. */
 export const newest = (exposureIds) => d3.sort(new Set(exposureIds)).slice(-LISTED);
 
+/** Rising chips, with each run of three or more as its ends. */
+function inRanges(chips) {
+  const runs = d3.groups(chips, (chip, at) => chip - at).map(([, run]) => run);
+  return runs.flatMap((run) => (run.length > 2 ? `${run[0]}-${run.at(-1)}` : run)).join(", ");
+}
+
 const itemsOf = ({ exposureId, withdrawn }) =>
   (withdrawn?.orders ?? []).map(({ reason, chips }) =>
     html(
       "li",
       {},
       `Exposure ${exposureId} is withdrawn`,
-      chips ? ` in ${chips.length > 1 ? "chips" : "chip"} ${chips.join(", ")}` : "",
+      chips ? ` in ${chips.length > 1 ? "chips" : "chip"} ${inRanges(chips)}` : "",
       `: ${reason}`,
     ),
   );
