@@ -40,7 +40,7 @@ import skytile.world.FolderDisk;
  * </ol>
  *
  * @param address the node's
- * @param despiteDamage whether the operator does without a lost tail or outlook
+ * @param despiteDamage whether the operator does without a lost tail or outlook, or a tile
  */
 public record Promotion(
     Path mirrorDir,

@@ -52,7 +52,7 @@ public record ExportedFiles(List<Path> paths, List<PastWithdrawal> withdrawals) 
         Path file = found.toAbsolutePath().normalize();
         if (ParquetExport.isShardFile(file)
             || file.endsWith(Path.of("coverage", ParquetExport.CHIPS))) {
-          Optional<Path> list = listAbove(file);
+          Optional<Path> list = above(file, WITHDRAWALS);
           if (list.isPresent()) {
             lists.add(list.get());
           } else {
@@ -85,11 +85,11 @@ public record ExportedFiles(List<Path> paths, List<PastWithdrawal> withdrawals) 
             .orElse(path));
   }
 
-  private static Optional<Path> listAbove(Path file) throws IOException {
+  /** A file at the top of the export that has this one. */
+  static Optional<Path> above(Path file, String name) throws IOException {
     for (Path at = file.getParent(); at != null; at = at.getParent()) {
-      if (TABLES.stream().anyMatch(at::endsWith)
-          && FolderDisk.exists(at.resolveSibling(WITHDRAWALS))) {
-        return Optional.of(at.resolveSibling(WITHDRAWALS));
+      if (TABLES.stream().anyMatch(at::endsWith) && FolderDisk.exists(at.resolveSibling(name))) {
+        return Optional.of(at.resolveSibling(name));
       }
     }
     return Optional.empty();

@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.regex.Pattern;
 import skytile.alert.ObjectSchema;
 import skytile.alert.ObjectWalk;
@@ -48,6 +50,7 @@ public final class ParquetExport {
   private final List<Column> columns;
   private final Withdrawals withdrawals;
   private final RecipeSpans recipes;
+  private final SortedMap<Long, List<Integer>> missingChips = new TreeMap<>();
 
   private ParquetExport(SurveySnapshot snapshot, int servers, Path folder) {
     this.servers = servers;
@@ -117,6 +120,7 @@ public final class ParquetExport {
     coverage.syncFolder();
     empty.syncFolder();
     new FolderDisk(folder).write(ExportedFiles.WITHDRAWALS, ExportedFiles.encode(orders()));
+    ExportedGaps.write(missingChips, new FolderDisk(folder));
   }
 
   /** All withdrawals, with those that await an exposure. A backup may list one as both. */
@@ -141,6 +145,9 @@ public final class ParquetExport {
     Invariants.check(recipes.of(exposure.id()) == exposure.recipe(), "recipes never fall");
     if (exposure.detections() == 0 && !row.coverage().isEmpty()) {
       writeEmpty(exposure, empty);
+    }
+    if (!exposure.missingChips().isEmpty()) {
+      missingChips.put(exposure.id(), exposure.missingChips());
     }
     table.write(exposure, row.coverage(), chips);
   }

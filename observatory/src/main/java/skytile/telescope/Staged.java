@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.commons.io.IOUtils;
+import skytile.export.ExportedGaps;
 import skytile.exposure.Assembly;
 import skytile.exposure.BadRow;
 import skytile.exposure.CheckedExposure;
@@ -119,14 +120,16 @@ final class Staged implements Closeable {
   }
 
   /** A chip whose detections may not all be here gives no limits. */
-  private void countChips(Parcel parcel, boolean isSaidToBeWhole) {
+  private void countChips(Parcel parcel, boolean isSaidToBeWhole) throws IOException {
     reading.coverage.assign(groups(), spooled -> firstSource(spooled).file());
     BitSet ownerless = (BitSet) reading.withStrayRows.clone();
     groups().forEach(spooled -> spooled.tables.forEach(ownerless::clear));
     ChipTables chipTables = new ChipTables(reading);
     reading.empty.stream().forEach(table -> chipTables.placeQuietTable(table, isSaidToBeWhole));
     parcel.loose().stream().filter(FileNames::isMissingChip).forEach(chipTables::placeMark);
+    ExportedGaps exported = new ExportedGaps();
     for (SpooledExposure spooled : groups()) {
+      exported.of(firstSource(spooled).file(), spooled.stamp.id()).forEach(spooled.uncovered::set);
       chipTables.count(spooled);
       if (spooled.manifests.isEmpty() && !isSaidToBeWhole) {
         spooled.doubt = chipTables.doubt(spooled);

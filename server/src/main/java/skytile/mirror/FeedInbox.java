@@ -65,6 +65,9 @@ record FeedInbox(
   public void expect(FeedNews news, long sentNanos) {
     Optional<Outlook> told = news.outlook();
     boolean hasAll = kinship.hasAllOfRegister(news);
+    news.standing()
+        .flatMap(FeedNews.Standing::level)
+        .ifPresent(it -> freshness.clusterHas(it.featureLevel()));
     if (hasAll && told.isPresent()) {
       Optional<Long> asOfNanos = news.outlookAge().map(age -> sentNanos - age.toNanos());
       Futures.listen(

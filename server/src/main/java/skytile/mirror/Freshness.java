@@ -53,6 +53,7 @@ final class Freshness {
   /** The same for columns, withdrawals and forks, which may come without an exposure. */
   private volatile Optional<Long> ordersNanos = Optional.empty();
 
+  private volatile int clusterLevel;
   private volatile long movedNanos;
   private volatile long published;
   private long lastSaved;
@@ -95,6 +96,15 @@ final class Freshness {
 
   Optional<Long> ordersNanos() {
     return ordersNanos;
+  }
+
+  void clusterHas(int featureLevel) {
+    clusterLevel = featureLevel;
+  }
+
+  /** As an upstream has last told it, or 0. */
+  int clusterLevel() {
+    return clusterLevel;
   }
 
   /** Hears what is wrong with an upstream. */

@@ -32,6 +32,7 @@ import skytile.save.ledger.LoggedWithdrawal;
 import skytile.save.ledger.Outlook;
 import skytile.save.ledger.RegisterView;
 import skytile.save.ledger.RowQuery;
+import skytile.save.ledger.SurveyDeclarations;
 import skytile.save.ledger.Timelines;
 import skytile.save.ledger.Watermarks;
 import skytile.world.Futures;
@@ -109,6 +110,12 @@ final class MirrorLedger implements LedgerClient {
     replayThrough = Math.min(replayThrough, exposureId);
   }
 
+  /** Its own map has this release's level, and a mirror is upgraded before its cluster. */
+  @Override
+  public boolean surveyHas(int featureLevel) {
+    return freshness.clusterLevel() >= featureLevel;
+  }
+
   @Override
   public boolean mayTrail() {
     return true;
@@ -150,8 +157,14 @@ final class MirrorLedger implements LedgerClient {
   private CompletableFuture<Void> hearOfTimeline(LastSaved saved) {
     return await(
         register.watch(),
-        () -> lastTimeline().equals(Optional.of(saved.timeline())),
-        "the cluster's timeline");
+        () ->
+            register.outlook().stream()
+                .filter(it -> it.timelines().current().id() == saved.timeline())
+                .anyMatch(
+                    it ->
+                        new SurveyDeclarations(it.declarations()).last()
+                            >= saved.lastDeclaration()),
+        "the cluster's timeline and declarations");
   }
 
   private static CompletableFuture<Void> await(Watch changes, BooleanSupplier hasIt, String what) {

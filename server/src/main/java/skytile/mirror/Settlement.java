@@ -32,6 +32,7 @@ import skytile.save.register.RegisterStore;
 import skytile.save.register.RegisterSummary;
 import skytile.store.CorruptData;
 import skytile.store.replica.Tiling;
+import skytile.store.shard.RunCheck;
 import skytile.store.shard.ShardStore;
 import skytile.wire.Wire;
 import skytile.world.BadInput;
@@ -136,6 +137,23 @@ public final class Settlement {
    */
   public void requireWholeShards() {
     forEach(allShards(), shard -> open(shard).close());
+  }
+
+  /** Reads every byte of the tiles. A lone node could mend none. */
+  public void requireSoundTiles() {
+    forEach(
+        allShards(),
+        shard -> {
+          try (ShardStore store = open(shard)) {
+            RunCheck.require(store);
+          } catch (CorruptData e) {
+            throw new BadInput(
+                ("this mirror's shard %s is damaged: %s.%s It fetches that file again if you first"
+                        + " move it away. To go on without the alerts that need it, add"
+                        + " --despite-damage.")
+                    .formatted(shard, e.getMessage(), REMEDY));
+          }
+        });
   }
 
   private List<Integer> allShards() {

@@ -46,7 +46,7 @@ public final class StoppedMirror implements AutoCloseable {
   /**
    * Changes nothing, so the release that wrote the folder can still run on it.
    *
-   * @param despiteDamage whether the operator does without a lost tail or outlook
+   * @param despiteDamage whether the operator does without a lost tail or outlook, or a tile
    */
   public StoppedMirror(Path root, boolean despiteDamage) throws IOException {
     this.despiteDamage = despiteDamage;
@@ -75,6 +75,9 @@ public final class StoppedMirror implements AutoCloseable {
     settlement.requireWholeRegister();
     settlement.requireWholeShards();
     var _ = commits();
+    if (!despiteDamage) {
+      settlement.requireSoundTiles();
+    }
     return new Survey(settlement.charter(), settlement.isOfEarlierRelease());
   }
 

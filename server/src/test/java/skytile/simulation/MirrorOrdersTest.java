@@ -217,6 +217,21 @@ class MirrorOrdersTest {
     second.close();
   }
 
+  @Test
+  void andEveryAcknowledgedDeclaration() {
+    for (int round = 0; round < 6; round++) {
+      site.timeline.rest(PATIENCE);
+      LedgerClient ledger = mirror.mirror().ledger();
+      Declare order = new Declare("topic", "t" + round, Optional.of("{}"), Optional.empty());
+      CompletableFuture<SurveyDeclarations> declared = new CompletableFuture<>();
+      site.insist(node -> node.ledger().declare(order), declared::complete);
+      answer(declared);
+
+      answer(ledger.catchUpPast(0).exceptionallyCompose(_ -> ledger.catchUpPast(0)));
+      assertThat(answer(ledger.declarations())).matches(order::isMetBy);
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {EXPOSURES, EXPOSURES + 2})
   void anotherHistoryLeavesNoOrderBehindAndDisplacesNone(int exposures) {

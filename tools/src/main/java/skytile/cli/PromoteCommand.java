@@ -50,7 +50,8 @@ final class PromoteCommand extends Subcommand implements Callable<Integer> {
       names = "--despite-damage",
       description =
           "Go on though the mirror has lost the tail of its register, or the orders that awaited an"
-              + " exposure. Repeat the lost orders before the next exposure.")
+              + " exposure, and do not check its tiles. Repeat the lost orders before the next"
+              + " exposure.")
   private boolean despiteDamage;
 
   @Mixin private SetOption settings = new SetOption();

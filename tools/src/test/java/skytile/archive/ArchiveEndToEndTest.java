@@ -91,7 +91,9 @@ class ArchiveEndToEndTest {
       Exposure cloudy = SURVEY.observe(22).exposure();
       Exposure empty = Exposure.blank(22, cloudy.mjd(), cloudy.band(), 0).with(cloudy.coverage());
       assertThat(client.save(Uploads.avro(empty), PATIENCE)).isInstanceOf(Outcome.Saved.class);
-      play(client, 23, 29);
+      play(client, 23, 28);
+      Exposure lacking = SURVEY.observe(29).exposure().withMissing(List.of(254, 255));
+      assertThat(client.save(Uploads.avro(lacking), PATIENCE)).isInstanceOf(Outcome.Saved.class);
       pastAnEmptyVisit = stream(client, 29);
       succeeds("export", folder.resolve("export"), "--dir", loaded);
     }
@@ -109,6 +111,8 @@ class ArchiveEndToEndTest {
         Client client = clientOf(again)) {
       assertThat(stream(client, 21)).isEqualTo(whole);
       assertThat(stream(client, 29)).isEqualTo(pastAnEmptyVisit);
+      assertThat(client.json("/v1/exposures/29").get("missingChips")).hasToString("[254,255]");
+      assertThat(client.json("/v1/exposures/28").get("missingChips")).isEmpty();
     }
   }
 

@@ -152,6 +152,46 @@ class CatalogsEndToEndTest {
     }
   }
 
+  @Test
+  void aPositionOutlivesItsCatalogsRemovalOnlyIfTheSameTableComesBack() throws Exception {
+    Path dir = folder.resolve("cluster");
+    try (TestCluster cluster = TestCluster.start(dir, 1, Map.of("shards", "2"));
+        Client client = cluster.client();
+        TestMirror mirror = new TestMirror(folder.resolve("mirror"))) {
+      mirror.start(cluster.endpoints().nodes());
+      addRow(dir, "hosts", "0,-70");
+      addRow(dir, "stars", "0,-70");
+      observe(client);
+      Subscription near = Subscription.range(1, 1).with("where", "near(hosts, 2)");
+      String digest = digestOf(client, near);
+      mirror.awaitReady();
+      assertThat(digestOf(mirror.client(), near)).isEqualTo(digest);
+      Subscription resumed = near.with("digest", digest);
+
+      succeeding(dir, "catalog", "remove", "hosts");
+      addRow(dir, "hosts", "9,9");
+      assertThatThrownBy(() -> count(client, resumed)).hasMessageContaining("catalog hosts");
+      assertThat(count(client, resumed.with("where", "near(stars, 2)"))).isOne();
+      assertThat(count(client, resumed.with("where", "flux >= 0"))).isEqualTo(ROWS / STEP);
+
+      succeeding(dir, "catalog", "remove", "hosts");
+      addRow(dir, "hosts", "0,-70");
+      assertThat(count(client, resumed)).isOne();
+    }
+  }
+
+  private void addRow(Path dir, String name, String place) throws IOException {
+    Path table = Files.writeString(folder.resolve("row.csv"), "ra,dec\n" + place + "\n");
+    succeeding(dir, "catalog", "add", name, table);
+  }
+
+  private static String digestOf(Client client, Subscription wanted) throws Exception {
+    try (AlertStream stream = client.alerts(wanted.givingUpAfter(PATIENCE))) {
+      while (stream.next().isPresent()) {}
+      return stream.position().get("digest");
+    }
+  }
+
   private void add(Path dir) throws IOException {
     Path table = folder.resolve("grid.csv");
     Files.writeString(table, table("ra,dec,n", 1, 0));

@@ -223,6 +223,25 @@ class PromotionStepsTest {
   }
 
   @Test
+  void aFlippedBitAnywhereInATileIsGivenUpOnlyAtTheOperatorsWord() throws Exception {
+    Disk shards = new FolderDisk(mirror.resolve("shards"));
+    String name = shards.list().stream().filter(it -> it.contains(".run")).findAny().orElseThrow();
+    byte[] whole = shards.read(name).orElseThrow();
+    for (int eighth = 1; eighth < 8; eighth++) {
+      byte[] damaged = whole.clone();
+      damaged[whole.length * eighth / 8] ^= 4;
+      shards.write(name, damaged);
+      Map<Path, FileTime> before = files();
+      assertThat(fails(promote(mirror, cluster, port))).contains(name, "Nothing was promoted");
+      assertThat(files()).isEqualTo(before);
+    }
+    byte[] damaged = whole.clone();
+    damaged[whole.length / 4] ^= 4;
+    shards.write(name, damaged);
+    succeeds(promote(mirror, cluster, port, "--despite-damage"));
+  }
+
+  @Test
   void aLostTailIsGivenUpOnlyAtTheOperatorsWord() throws Exception {
     for (boolean isMissing : List.of(true, false)) {
       unpack();

@@ -51,7 +51,7 @@ public record FeedNews(
    * @param decided its history, up to {@link #last}
    * @param outlookAgeMillis the outlook has all that the cluster had acknowledged so long before
    *     this answer. It is empty if the sender cannot tell
-   * @param level that of its cluster, which only release 4.1 tells
+   * @param level that its cluster has reached. Release 5.0 never tells it
    */
   @Tag("FeedStanding")
   public record Standing(

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import skytile.cluster.ClusterMap;
+import skytile.cluster.FeatureLevel;
 import skytile.exposure.DecidedExposure;
 import skytile.exposure.ExposureRecord;
 import skytile.save.access.DatedOutlook;
@@ -103,7 +104,9 @@ final class NewsDesk {
                       ledger.decided().lineage(),
                       told.flatMap(DatedOutlook::asOfNanos)
                           .map(nanos -> NANOSECONDS.toMillis(loop.nanoTime() - nanos) + 1),
-                      Optional.empty())));
+                      Optional.of(FeatureLevel.CORRECTIONS)
+                          .filter(ledger::surveyHas)
+                          .map(FeedNews.SurveyLevel::new))));
         },
         loop);
   }

@@ -97,7 +97,7 @@ public record ArrowStream(
     Map<String, String> metadata =
         Map.of(
             "completeThrough", Long.toString(mark.completeThrough()),
-            "digest", mark.digest().toString(),
+            "digest", mark.digest(),
             "isLast", Boolean.toString(mark.isLast()));
     return shared().encoder.batch(new byte[0], 0, metadata);
   }

@@ -185,7 +185,7 @@ public record AvroContainer(
   @Override
   public List<ByteBuffer> progress(ProgressMark mark, boolean isPadded) {
     int padding = isPadded ? PADDING_BYTES : 0;
-    byte[] digest = mark.digest().toString().getBytes(US_ASCII);
+    byte[] digest = mark.digest().getBytes(US_ASCII);
     byte[] fields = new byte[digest.length + 24];
     int before = BinaryData.encodeInt(1, fields, 0);
     before += BinaryData.encodeLong(mark.completeThrough(), fields, before);

@@ -101,12 +101,7 @@ final class BlockWriter implements Subscriber {
             () -> executor.execute(this::rewind));
     progress =
         new ProgressWriter(
-            outbox,
-            stream.start(),
-            formats,
-            framing.hasCheckpoints(),
-            sender::takeMarkTurn,
-            this::after);
+            outbox, stream.start(), formats, framing, sender::takeMarkTurn, this::after);
   }
 
   private void after(Duration delay, Runnable step) {

@@ -7,14 +7,23 @@ import skytile.world.BadInput;
  * the stripes in turn, from stripe 0, and every stripe gets progress marks of its own.
  *
  * @param hasCheckpoints whether progress also comes before an exposure's alerts, and at the end
+ * @param digestEnding follows the digest in each mark
  */
-public record Framing(boolean hasCheckpoints, int stripe, int stripes) {
+public record Framing(boolean hasCheckpoints, int stripe, int stripes, String digestEnding) {
   public static final int MAX_STRIPES = 32;
 
   public Framing {
     BadInput.require(
         stripe >= 0 && stripe < stripes && stripes <= MAX_STRIPES,
         "stripe %s/%s is not I/N with 0 <= I < N <= %s".formatted(stripe, stripes, MAX_STRIPES));
+  }
+
+  public Framing(boolean hasCheckpoints, int stripe, int stripes) {
+    this(hasCheckpoints, stripe, stripes, "");
+  }
+
+  public Framing endingDigests(String ending) {
+    return new Framing(hasCheckpoints, stripe, stripes, ending);
   }
 
   /** Whether the block of alerts with this number, from 0, goes on this connection. */

@@ -1,7 +1,5 @@
 package skytile.publish.send;
 
-import skytile.publish.range.ResumeDigest;
-
 /**
  * What a {@code Progress} record says.
  *
@@ -9,4 +7,4 @@ import skytile.publish.range.ResumeDigest;
  * @param digest as of the last exposure that the stream has begun or passed
  * @param isLast whether the stream ends here
  */
-public record ProgressMark(long completeThrough, ResumeDigest digest, boolean isLast) {}
+public record ProgressMark(long completeThrough, String digest, boolean isLast) {}

@@ -11,14 +11,16 @@ import skytile.publish.range.StreamRange;
 /** Knows what one stream's next {@link ProgressMark} says. */
 final class ProgressTracker {
   private final StreamRange range;
+  private final String digestEnding;
   private List<DecidedExposure> ahead = List.of();
   private int next;
   private long completeThrough;
   private ResumeDigest digest;
   private Recipe recipe;
 
-  ProgressTracker(StreamRange range) {
+  ProgressTracker(StreamRange range, String digestEnding) {
     this.range = range;
+    this.digestEnding = digestEnding;
     recipe = range.recipe();
     completeThrough = range.from() - 1;
     digest = range.digest();
@@ -62,6 +64,6 @@ final class ProgressTracker {
   }
 
   ProgressMark mark(boolean isLast) {
-    return new ProgressMark(completeThrough, digest, isLast);
+    return new ProgressMark(completeThrough, digest + digestEnding, isLast);
   }
 }

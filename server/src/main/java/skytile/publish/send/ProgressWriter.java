@@ -49,15 +49,15 @@ final class ProgressWriter {
       Outbox outbox,
       StreamRange start,
       Function<AlertSchema, StreamFormat> formats,
-      boolean hasCheckpoints,
+      Framing framing,
       Supplier<Duration> turns,
       BiConsumer<Duration, Runnable> timer) {
     this.outbox = outbox;
     this.formats = formats;
-    this.hasCheckpoints = hasCheckpoints;
+    hasCheckpoints = framing.hasCheckpoints();
     this.turns = turns;
     this.timer = timer;
-    progress = new ProgressTracker(start);
+    progress = new ProgressTracker(start, framing.digestEnding());
     lastOldId = start.lastPublished();
     format = formats.apply(start.schema());
   }

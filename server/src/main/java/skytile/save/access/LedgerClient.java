@@ -85,6 +85,11 @@ public interface LedgerClient {
     return List.of();
   }
 
+  /** Whether all of the cluster's members are known to have a {@code FeatureLevel}. */
+  default boolean surveyHas(int featureLevel) {
+    return map().filter(it -> it.has(featureLevel)).isPresent();
+  }
+
   /** Whether the cluster may have more than a read gives, if only for a moment, as for a mirror. */
   default boolean mayTrail() {
     return false;

@@ -18,8 +18,11 @@ import java.util.stream.Stream;
 import org.apache.avro.Schema;
 import org.apache.commons.lang3.ArrayUtils;
 import skytile.alert.AlertSchema;
+import skytile.catalog.CatalogLabel;
 import skytile.catalog.CatalogShelf;
+import skytile.cluster.FeatureLevel;
 import skytile.exposure.Ids;
+import skytile.filter.Filter;
 import skytile.filter.Matching;
 import skytile.limit.MemoryShare;
 import skytile.owner.StreamPart;
@@ -113,7 +116,7 @@ public final class StreamRoutes {
     }
   }
 
-  private record Opened(OpenStream stream, Optional<Schema> catalogRows) {}
+  private record Opened(OpenStream stream, Optional<Schema> catalogRows, String digestEnding) {}
 
   private Response stream(Call call, boolean hasBody) {
     Query query = call.query();
@@ -138,11 +141,15 @@ public final class StreamRoutes {
               WatchlistOptions.of(query),
               matches,
               filter -> {
-                filter.ifPresent(it -> it.catalogs().forEach(shelf::requirePresent));
+                List<CatalogLabel> read = filter.map(Filter::catalogs).orElse(List.of());
+                String pin =
+                    CatalogPin.ending(
+                        read, query.text("digest"), ledger.surveyHas(FeatureLevel.CORRECTIONS));
+                read.forEach(shelf::requirePresent);
                 Optional<Schema> rows =
                     matches ? new Matching(filter).rowsSchema() : Optional.empty();
                 Selection selection = new Selection(bounds, share, filter, history);
-                return new Opened(open(call, selection, describe(call, parts)), rows);
+                return new Opened(open(call, selection, describe(call, parts)), rows, pin);
               });
     }
     OpenStream subscription = opened.stream();
@@ -166,7 +173,9 @@ public final class StreamRoutes {
         format.mediaType(),
         headers,
         subscription.isLive(),
-        body -> sender.connect(subscription, formatOfSchema, framing, body));
+        body ->
+            sender.connect(
+                subscription, formatOfSchema, framing.endingDigests(opened.digestEnding()), body));
   }
 
   /** For an operator: the parameters that were given, and the size of each part of the body. */
@@ -231,7 +240,7 @@ public final class StreamRoutes {
         query.whole("from", 0, Ids.MAX_EXPOSURE + 1),
         query.decimal("fromMjd", 0, MAX_MJD),
         query.whole("after", 0, Long.MAX_VALUE),
-        query.text("digest").map(ResumeDigest::parse),
+        query.text("digest").map(CatalogPin::without).map(ResumeDigest::parse),
         query.text("timeline").filter(it -> !it.isEmpty()),
         query.whole("until", 0, Ids.MAX_EXPOSURE).orElse(Long.MAX_VALUE),
         query.decimal("untilMjd", 0, MAX_MJD).orElse(Double.POSITIVE_INFINITY),

@@ -1,14 +1,16 @@
 package skytile.serve.api;
 
-import java.util.List;
 import java.util.function.Supplier;
-import skytile.exposure.Column;
+import skytile.catalog.CatalogShelf;
 import skytile.filter.Where;
 import skytile.save.access.LedgerClient;
 import skytile.serve.http.Call;
 import skytile.world.Unavailable;
 
-/** A mirror may not have heard of a column, and a 400 would keep its client from asking a node. */
+/**
+ * A mirror may not have heard of a column or a catalogue, and a 400 would keep its client from
+ * asking a node.
+ */
 public final class UnheardColumns {
   private UnheardColumns() {}
 
@@ -17,7 +19,7 @@ public final class UnheardColumns {
     if (!ledger.mayTrail()) {
       return answer.get();
     }
-    List<Column> known = columns(ledger);
+    Vocabulary known = names(ledger);
     try {
       return answer.get();
     } catch (Where.UnknownName mistake) {
@@ -25,16 +27,17 @@ public final class UnheardColumns {
         Call.await(ledger.catchUpPast(0));
       } catch (Unavailable why) {
         throw new Unavailable(
-            "%s (But the cluster may have more columns: %s)"
+            "%s (But the cluster may have more columns or catalogs: %s)"
                 .formatted(mistake.getMessage(), why.getMessage()));
       }
-      throw columns(ledger).equals(known)
+      throw names(ledger).equals(known)
           ? mistake
-          : new Unavailable("this mirror has just heard of a column; send the request again");
+          : new Unavailable(
+              "this mirror has just heard of a column or a catalog; send the request again");
     }
   }
 
-  private static List<Column> columns(LedgerClient ledger) {
-    return Call.await(ledger.outlook()).edition().columns();
+  private static Vocabulary names(LedgerClient ledger) {
+    return Vocabulary.of(Call.await(ledger.outlook()), CatalogShelf.EMPTY);
   }
 }

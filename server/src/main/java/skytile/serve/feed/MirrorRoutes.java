@@ -5,7 +5,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import skytile.exposure.Ids;
+import skytile.save.access.DatedOutlook;
 import skytile.save.access.LedgerClient;
+import skytile.save.ledger.Outlook;
 import skytile.serve.api.UnheardColumns;
 import skytile.serve.http.Call;
 import skytile.serve.http.HttpError;
@@ -43,12 +45,12 @@ public final class MirrorRoutes {
     } else if (List.of("/v1/exposures", "/v1/coverage").contains(route.path())) {
       vouchForTime(ledger, call.query(), asOf);
     }
-    Optional<Long> timeline = ledger.lastTimeline();
+    Optional<Outlook> heard = heardBy(ledger);
     try {
       return answer(ledger, asOf, route, call);
     } catch (HttpError denial) {
       if ((denial.status() != NOT_FOUND && denial.status() != OTHER_HISTORY)
-          || (!Call.await(ledger.catchUpPast(asOf)) && timeline.equals(ledger.lastTimeline()))) {
+          || (!Call.await(ledger.catchUpPast(asOf)) && mark(heard).equals(mark(heardBy(ledger))))) {
         throw denial;
       }
       if (!route.method().equals("GET")) {
@@ -56,6 +58,14 @@ public final class MirrorRoutes {
       }
       return answer(ledger, Call.await(ledger.freshDecided()), route, call);
     }
+  }
+
+  private static Optional<Outlook> heardBy(LedgerClient ledger) {
+    return ledger.heardOutlook().map(DatedOutlook::outlook);
+  }
+
+  private static Optional<Long> mark(Optional<Outlook> heard) {
+    return heard.map(Outlook::mark);
   }
 
   /** Judges the answer's age last, since it grows while the answer is made. */

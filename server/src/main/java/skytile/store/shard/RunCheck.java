@@ -30,7 +30,7 @@ public final class RunCheck {
     this.file = file;
   }
 
-  /** Throws {@code CorruptData} unless all runs of a shard that a copy has filled are sound. */
+  /** Throws {@code CorruptData} unless all runs of a shard, which are packed, are sound. */
   public static void require(ShardStore shard) {
     try (Layers layers = ((SegmentShard) shard).snapshot()) {
       layers.runs().forEach(run -> require(run.file, run.label()));

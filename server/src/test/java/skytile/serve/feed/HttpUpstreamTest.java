@@ -95,7 +95,7 @@ class HttpUpstreamTest {
         ServerSocket cluster = listen()) {
       upstream.prefer(List.of(url(sibling), url(cluster)), List.of());
       CompletableFuture<Long> saved = upstream.lastSaved().thenApply(LastSaved::exposureId);
-      answer(cluster, new LastSaved(42, Optional.empty(), 0));
+      answer(cluster, new LastSaved(42, Optional.empty(), 0, 0));
 
       assertThat(saved).succeedsWithin(Duration.ofMillis(PATIENCE_MILLIS)).isEqualTo(42L);
     }

@@ -38,7 +38,7 @@ class PresentHistoryTest {
       int history, long last, Optional<QuorumContact> word, List<String> addresses) {
     Optional<Record> answer(String path) {
       if (path.endsWith("/saved")) {
-        return word.map(_ -> new LastSaved(SAVED, Optional.empty(), 0));
+        return word.map(_ -> new LastSaved(SAVED, Optional.empty(), 0, 0));
       }
       if (path.endsWith("/news")) {
         Charter charter = new Charter(6, 1, 4, 1);
