@@ -4,6 +4,8 @@
 
 **How it showed.** A consumer that commits `Number(offset) + 1` missed 81 of 8,000 alerts over three clean restarts, with no error.
 
+**Open in part:** groups are safe, but not a program that keeps a high offset of 5.0.0 by itself. `KafkaConsumersTest.aProgramThatKeepsAHighOffsetAsADoubleSkipsNothing` shows that.
+
 **Cause.** Offsets were near 2.7e17, where doubles lie 32 apart. Half of the commits were rounded up, and a fetch there waited or began too late.
 
 **Fix.** Under [the new rule](../kafka-offsets-without-a-clock.md) new topics, and new forks of low ones, stay below 2^53. The high offsets of 5.0.0 keep their meaning. A commit among them that equals a double, or a double's shortest digits, is handed back as the lowest offset that rounds to it.

@@ -109,7 +109,8 @@ final class Frontend {
             List.of(metrics.route(subscribers::refreshMetrics)),
             own,
             BackupRoutes.routes(ledger, replicas),
-            new FeedRoutes(follower.feed(), ledger, replicas, subscribers).routes(catalogFiles),
+            new FeedRoutes(follower.feed(), ledger, replicas, subscribers)
+                .routes(catalogFiles, survey.countPages()),
             List.of(catalogFiles),
             kafka.commitRoutes(),
             reads.apply(List.of(CatalogRoutes.listing(ledger))),
@@ -123,7 +124,7 @@ final class Frontend {
                         ledger,
                         follower.catalogs())
                     .routes().stream().map(survey.groups()::counting).toList()),
-            reads.apply(PublicApi.reading(ledger, lookups)))
+            reads.apply(PublicApi.reading(ledger, lookups, kafka::problems)))
         .flatMap(List::stream)
         .toList();
   }

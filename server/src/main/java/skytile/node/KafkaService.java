@@ -12,6 +12,7 @@ import skytile.follow.SurveyFollower;
 import skytile.node.settings.Address;
 import skytile.node.settings.Setting;
 import skytile.node.settings.Settings;
+import skytile.publish.topic.CountingProgress;
 import skytile.publish.topic.NodeCountFolders;
 import skytile.publish.topic.ServedTopics;
 import skytile.save.access.LedgerClient;
@@ -108,7 +109,7 @@ final class KafkaService {
                             .pagesOf(UUID.fromString(ask.topic()), ask.firstPage()),
                     world.queries()));
     kafka.topics.startOnNode(services.ledger(), settings.topics());
-    world.loop().execute(() -> view.start(kafka::isFit, kafka.topics::hearOf));
+    world.loop().execute(() -> view.start(kafka::asNow, kafka.topics::hearOf));
     return kafka;
   }
 
@@ -163,10 +164,38 @@ final class KafkaService {
   void requireReady() {
     ledger.requireFitToStream(Long.MAX_VALUE);
     front.requireServing();
+    Optional<CountingProgress.Trouble> trouble = topics.served().trouble();
+    if (trouble.isPresent()) {
+      throw new Unavailable("this node " + trouble.get().why());
+    }
+  }
+
+  /** For the status, as this node has heard them. */
+  List<String> problems() {
+    try {
+      return front.view().get().brokers().stream()
+          .map(it -> it.id() == front.self() ? asNow(it) : it)
+          .filter(it -> !it.trouble().isEmpty())
+          .map(
+              it ->
+                  "Node %s %s, so it gives Kafka's consumers no new alerts of that."
+                      .formatted(it.id(), it.trouble()))
+          .toList();
+    } catch (Unavailable noLeader) {
+      return List.of();
+    }
   }
 
   Guests guests() {
     return new Guests(topics.groups()::allowanceOf, Optional.of(front));
+  }
+
+  /** A node that cannot count gives up its partitions. */
+  private BrokerView.Broker asNow(BrokerView.Broker self) {
+    Optional<CountingProgress.Trouble> trouble = topics.served().trouble();
+    return self.reporting(
+        isFit() && trouble.filter(CountingProgress.Trouble::isStuck).isEmpty(),
+        trouble.map(CountingProgress.Trouble::why).orElse(""));
   }
 
   private boolean isFit() {

@@ -34,6 +34,7 @@ import skytile.serve.feed.PresentHistory;
 import skytile.serve.http.HttpLimits;
 import skytile.serve.http.HttpServer;
 import skytile.serve.http.Route;
+import skytile.serve.topics.CopiedCounts;
 import skytile.serve.topics.SurveyTopics;
 import skytile.serve.topics.TopicSettings;
 import skytile.store.replica.TileSettings;
@@ -122,6 +123,7 @@ public final class MirrorServer {
             folder.root().toFile()::getUsableSpace,
             System::nanoTime);
     catalogs.start();
+    CopiedCounts.keep(mirror.ledger(), folder.counts(), upstream::file);
     KafkaService kafka =
         KafkaService.ofMirror(
             world, mirror.follower(), options, folder, upstream::file, catalogs::wake);

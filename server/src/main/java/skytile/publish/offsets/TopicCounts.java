@@ -77,7 +77,7 @@ record TopicCounts(CountFiles files, int fullPages, CountPage tail) {
   }
 
   void save() {
-    files.write(fullPages, tail);
+    files.offer(fullPages, tail);
   }
 
   long through() {

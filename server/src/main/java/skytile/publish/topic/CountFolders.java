@@ -3,16 +3,16 @@ package skytile.publish.topic;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
-import skytile.world.Disk;
+import skytile.publish.offsets.PageFolder;
 
 /** Where topics' counts are kept: a folder for each topic's id. Calls block. */
 public interface CountFolders {
-  /** It is made if it is missing. */
-  Disk of(UUID topic);
+  /** It is made with its first page. */
+  PageFolder of(UUID topic);
 
   boolean has(UUID topic);
 
-  /** Deletes the folders of all other topics. */
+  /** Deletes the folders of all other topics, as far as the disk lets it. */
   void keepOnly(Set<UUID> topics);
 
   /** Whether this is the one node that counts the topic while nobody reads it. */

@@ -12,6 +12,7 @@ import skytile.limit.Holder;
 import skytile.publish.offsets.Ancestry;
 import skytile.publish.offsets.CountFiles;
 import skytile.publish.offsets.ExposureCount;
+import skytile.publish.offsets.PageFolder;
 import skytile.publish.offsets.PartitionOffsets;
 import skytile.publish.offsets.TopicOffsets;
 import skytile.publish.pull.PartCounts;
@@ -33,8 +34,8 @@ final class CountedTopic implements ServedTopic, AutoCloseable {
   /** How soon it tries again after a failure. */
   private static final Duration RECHECK = Duration.ofMillis(500);
 
-  /** After a crash or a rest, the exposures of about this much time are left to count. */
-  static final Duration SAVE_EVERY = Duration.ofMinutes(5);
+  /** A counter rests for about this long, once nobody has read for as long. */
+  static final Duration REST = Duration.ofMinutes(5);
 
   private static final int PEERS_ASKED = 2;
 
@@ -44,6 +45,8 @@ final class CountedTopic implements ServedTopic, AutoCloseable {
   private final Subscriptions subscriptions;
   private final CountFolders folders;
   private final Duration meanRest;
+  private final CountingProgress progress;
+  private final PageFolder pages;
   private final Runnable onRead;
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
   private final Thread counter;
@@ -54,7 +57,7 @@ final class CountedTopic implements ServedTopic, AutoCloseable {
   /** A reader has found that the offsets must be opened again. */
   private volatile CompletableFuture<Void> outdated = new CompletableFuture<>();
 
-  private volatile long askedNanos = System.nanoTime() - SAVE_EVERY.toNanos();
+  private volatile long askedNanos = System.nanoTime() - REST.toNanos();
 
   CountedTopic(
       TopicDefinition definition,
@@ -62,7 +65,9 @@ final class CountedTopic implements ServedTopic, AutoCloseable {
       Subscriptions subscriptions,
       CountFolders folders,
       Duration meanRest,
+      CountingProgress progress,
       Runnable onRead) {
+    this.progress = progress;
     this.onRead = onRead;
     this.meanRest = meanRest;
     this.definition = definition;
@@ -70,6 +75,7 @@ final class CountedTopic implements ServedTopic, AutoCloseable {
     this.survey = survey;
     this.subscriptions = subscriptions;
     this.folders = folders;
+    pages = folders.of(id);
     counter = Thread.ofVirtual().name("count-" + definition.name()).start(this::keepCounting);
   }
 
@@ -99,6 +105,9 @@ final class CountedTopic implements ServedTopic, AutoCloseable {
 
   @Override
   public PartitionOffsets offsetsThrough(long exposureId, long deadlineNanos) {
+    if (!isWanted()) {
+      progress.woke();
+    }
     askedNanos = System.nanoTime();
     asked.complete(null);
     while (true) {
@@ -128,15 +137,20 @@ final class CountedTopic implements ServedTopic, AutoCloseable {
     return new PartitionReader(this, partition, subscriptions, client);
   }
 
-  /** Blocks until the counts are stored. */
+  /** Blocks until the counter has stopped. */
   @Override
   public void close() {
     closed.complete(null);
     try {
       counter.join();
+      pages.close();
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
+  }
+
+  Optional<CountingProgress.Trouble> trouble() {
+    return progress.trouble(survey.lastHeard()).filter(_ -> isWanted());
   }
 
   /** It leaves a counter at rest. */
@@ -145,8 +159,7 @@ final class CountedTopic implements ServedTopic, AutoCloseable {
         .map(it -> it.copies(firstPage))
         .orElseGet(
             () ->
-                new CountFiles(folders.of(id), CountFiles.PAGE_CELLS)
-                    .copies(firstPage, Integer.MAX_VALUE));
+                new CountFiles(pages, CountFiles.PAGE_CELLS).copies(firstPage, Integer.MAX_VALUE));
   }
 
   /** Asked after a pull has given something, it shows that this was of the offsets' history. */
@@ -155,7 +168,7 @@ final class CountedTopic implements ServedTopic, AutoCloseable {
   }
 
   private boolean isWanted() {
-    return definition.filter().isPresent() || System.nanoTime() - askedNanos < SAVE_EVERY.toNanos();
+    return definition.filter().isPresent() || System.nanoTime() - askedNanos < REST.toNanos();
   }
 
   private void keepCounting() {
@@ -165,8 +178,11 @@ final class CountedTopic implements ServedTopic, AutoCloseable {
         countOneTimeline();
       } catch (RuntimeException e) {
         Throwable why = Futures.cause(e);
-        if (!(why instanceof Unavailable) && !why.toString().equals(lastFailure)) {
-          LOG.warn("topic {} cannot be counted on this node for now", name(), why);
+        if (!(why instanceof Unavailable)) {
+          progress.failed();
+          if (!why.toString().equals(lastFailure)) {
+            LOG.warn("topic {} cannot be counted on this node for now", name(), why);
+          }
         }
         lastFailure = why.toString();
         show(Optional.empty());
@@ -197,38 +213,37 @@ final class CountedTopic implements ServedTopic, AutoCloseable {
       throw new Unavailable("this node has yet to hear of the last fork");
     }
     long dueThrough = survey.lastHeard();
-    CountFiles files = new CountFiles(folders.of(id), CountFiles.PAGE_CELLS);
+    CountFiles files = new CountFiles(pages, CountFiles.PAGE_CELLS);
     TopicOffsets known = TopicOffsets.open(files, partitions(), definition.origin(), ancestry);
-    long savedThrough = known.countedThrough();
-    long savedNanos = System.nanoTime();
+    CountSaves saves = new CountSaves(known.countedThrough(), System::nanoTime);
     known = withPeersPages(known, ancestry, dueThrough);
     if (!isWanted() && !folders.countsForAll(id)) {
-      saveIfPast(savedThrough, known);
+      saveIfPast(saves, known);
       return;
     }
     long from = known.countedThrough() + 1;
     try (Pull<PartCounts> pull =
         subscriptions.counts(definition.filter(), partitions(), from, Holder.NODE).join()) {
+      progress.reached(known.countedThrough(), survey.lastHeard());
       show(Optional.of(known));
       while (!closed.isDone()
           && !outdated.isDone()
           && isCurrent(known)
           && (isWanted() || known.countedThrough() < dueThrough)) {
         known = countMore(known, pull);
-        if (known.countedThrough() > savedThrough
-            && System.nanoTime() - savedNanos > SAVE_EVERY.toNanos()) {
+        progress.reached(known.countedThrough(), survey.lastHeard());
+        if (saves.isDue(known.countedThrough())) {
           known.save();
-          savedThrough = known.countedThrough();
-          savedNanos = System.nanoTime();
+          saves = new CountSaves(known.countedThrough(), System::nanoTime);
         }
       }
     } finally {
-      saveIfPast(savedThrough, known);
+      saveIfPast(saves, known);
     }
   }
 
-  private static void saveIfPast(long savedThrough, TopicOffsets known) {
-    if (known.countedThrough() > savedThrough) {
+  private static void saveIfPast(CountSaves saves, TopicOffsets known) {
+    if (saves.lacks(known.countedThrough())) {
       known.save();
     }
   }
@@ -244,7 +259,7 @@ final class CountedTopic implements ServedTopic, AutoCloseable {
 
   private TopicOffsets countMore(TopicOffsets known, Pull<PartCounts> pull) {
     CompletableFuture<?> ready = pull.ready();
-    FutureWaits.forAny(List.of(ready, closed, outdated), SAVE_EVERY.toNanos());
+    FutureWaits.forAny(List.of(ready, closed, outdated), CountingProgress.LOOK_EVERY.toNanos());
     if (!ready.isDone()) {
       return known;
     }

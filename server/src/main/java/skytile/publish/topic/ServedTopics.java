@@ -2,6 +2,7 @@ package skytile.publish.topic;
 
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,6 +11,8 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
+import skytile.publish.offsets.CountFiles;
 import skytile.publish.pull.Subscriptions;
 
 /** The topics of a node or a mirror. Any thread may use it. */
@@ -61,8 +64,15 @@ public final class ServedTopics implements AutoCloseable {
   }
 
   private CountedTopic start(TopicDefinition topic) {
+    var progress = new CountingProgress(topic.name(), isLoaded(), System::nanoTime);
     return new CountedTopic(
-        topic, survey, subscriptions, folders, CountedTopic.SAVE_EVERY, () -> onRead.accept(topic));
+        topic,
+        survey,
+        subscriptions,
+        folders,
+        CountedTopic.REST,
+        progress,
+        () -> onRead.accept(topic));
   }
 
   /** The listener is told before a connection first reads a partition, and may block. */
@@ -98,7 +108,17 @@ public final class ServedTopics implements AutoCloseable {
 
   /** Some pages of a topic's counts from this number on, for a peer or a backup. It blocks. */
   public List<byte[]> pagesOf(UUID id, int firstPage) {
-    return find(id).orElse(null) instanceof CountedTopic topic ? topic.pages(firstPage) : List.of();
+    return find(id).orElse(null) instanceof CountedTopic topic
+        ? topic.pages(firstPage)
+        : new CountFiles(folders.of(id), CountFiles.PAGE_CELLS)
+            .copies(firstPage, Integer.MAX_VALUE);
+  }
+
+  /** The worst that any topic has. It does not block. */
+  public Optional<CountingProgress.Trouble> trouble() {
+    return all().stream()
+        .flatMap(it -> it instanceof CountedTopic topic ? topic.trouble().stream() : Stream.empty())
+        .max(Comparator.comparing(CountingProgress.Trouble::isStuck));
   }
 
   /** As in {@link SurveyHistory#lastDecided}. */

@@ -3,6 +3,7 @@ package skytile.serve.api;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import skytile.cluster.FeatureLevel;
 import skytile.exposure.Ids;
@@ -60,11 +61,12 @@ public final class PublicApi {
     return answer;
   }
 
-  /** All but ingest, as a mirror serves them. */
-  public static List<Route> reading(LedgerClient ledger, Lookups lookups) {
+  /** All but ingest, as a mirror serves them. The supplier gives problems that the ledger lacks. */
+  public static List<Route> reading(
+      LedgerClient ledger, Lookups lookups, Supplier<List<String>> problems) {
     ObjectAnswers objects = new ObjectAnswers(ledger, lookups);
     return Stream.of(
-            new StatusRoutes(ledger).routes(),
+            new StatusRoutes(ledger, problems).routes(),
             List.of(
                 ColumnRoutes.listing(ledger),
                 CameraRoutes.showing(ledger),

@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import skytile.exposure.ExposureRecord;
 import skytile.exposure.Footprint;
 import skytile.save.access.ClusterStatus;
@@ -73,6 +74,7 @@ final class StatusRoutes {
       @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Lapse> lapses) {
     static StatusView of(
         ClusterStatus status,
+        List<String> otherProblems,
         Optional<Timelines> timelines,
         List<Lapse> lapses,
         Optional<String> error) {
@@ -81,7 +83,7 @@ final class StatusRoutes {
           status.watermarks(),
           timelines.map(TimelineRoutes.View::of),
           status.flow().oldestWaitSeconds(),
-          status.problems(),
+          Stream.concat(status.problems().stream(), otherProblems.stream()).toList(),
           status.waiting(),
           Optional.of(status.leader()).filter(leader -> leader >= 0),
           status.nodes().stream().map(NodeView::of).toList(),
@@ -125,11 +127,13 @@ final class StatusRoutes {
   record WaitView(long exposureId, double seconds) {}
 
   private final LedgerClient ledger;
+  private final Supplier<List<String>> otherProblems;
 
   private final HandlerLimiter statusTurns = new HandlerLimiter("status requests", 32);
   private final HandlerLimiter registerTurns = new HandlerLimiter("requests for exposures", 8);
 
-  StatusRoutes(LedgerClient ledger) {
+  StatusRoutes(LedgerClient ledger, Supplier<List<String>> otherProblems) {
+    this.otherProblems = otherProblems;
     this.ledger = ledger;
   }
 
@@ -153,12 +157,17 @@ final class StatusRoutes {
       return Response.json(
           200,
           StatusView.of(
-              fresh.getKey(), Optional.of(fresh.getValue()), ledger.lapses(), Optional.empty()));
+              fresh.getKey(),
+              otherProblems.get(),
+              Optional.of(fresh.getValue()),
+              ledger.lapses(),
+              Optional.empty()));
     } catch (Unavailable why) {
       return Response.json(
               503,
               StatusView.of(
                   ledger.lastStatus(),
+                  List.of(),
                   Optional.empty(),
                   ledger.lapses(),
                   Optional.ofNullable(why.getMessage())))

@@ -57,8 +57,8 @@ public final class FeedRoutes {
     followers = new Followers(subscribers, ledger);
   }
 
-  /** With that of a backup which gives the files of catalogues. */
-  public List<Route> routes(Route catalogFiles) {
+  /** With those of a backup which give the files of catalogues, and topics' counts. */
+  public List<Route> routes(Route... files) {
     List<Route> routes = new ArrayList<>();
     routes.add(Route.get(PATH, FeedRoutes::refuseOlderMirror).withQueryUnchecked());
     routes.add(
@@ -66,8 +66,9 @@ public final class FeedRoutes {
     routes.add(Route.get(PATH + SliceRoute.PATH, this::slices).taking(SliceRoute.PARAMETERS));
     routes.add(Route.get(PATH + "/saved", _ -> answer(Call.await(feed.lastSaved()))));
     routes.add(Route.get(PATH + "/digest/{exposureId}", this::digest));
-    Stream.concat(BackupRoutes.routes(ledger, replicas).stream(), Stream.of(catalogFiles))
-        .filter(route -> route.path().matches(".*(\\{shard}|\\{hash}|/rows|/offer|/runs)"))
+    Stream.concat(BackupRoutes.routes(ledger, replicas).stream(), Stream.of(files))
+        .filter(
+            route -> route.path().matches(".*(\\{shard}|\\{hash}|\\{topicId}|/rows|/offer|/runs)"))
         .map(
             page ->
                 Route.get(PATH + pageTarget(page.path()), call -> inTurn(call, page.handler()))

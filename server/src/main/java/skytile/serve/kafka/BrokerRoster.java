@@ -102,6 +102,10 @@ public final class BrokerRoster {
     List<Broker> brokers =
         stateMachine.ledger().map().orElseThrow().members().stream().map(this::brokerOf).toList();
     if (brokers.stream().noneMatch(Broker::isLive)) {
+      // Nodes that all fail at one topic still serve the others, unlike one that is silent.
+      brokers = brokers.stream().map(it -> it.asLive(!it.trouble().isEmpty())).toList();
+    }
+    if (brokers.stream().noneMatch(Broker::isLive)) {
       brokers = brokers.stream().map(it -> it.asLive(true)).toList();
     }
     view = new BrokerView(view.clusterId(), brokers, view.coordinator());
@@ -124,7 +128,7 @@ public final class BrokerRoster {
       return new Broker(member.id(), member.host(), member.port(), false);
     }
     return loop.hasPassed(Timeouts.SILENT, last.atNanos())
-        ? last.broker().asLive(false)
+        ? last.broker().reporting(false, "")
         : last.broker();
   }
 }

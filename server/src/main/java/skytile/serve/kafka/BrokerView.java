@@ -16,11 +16,23 @@ public record BrokerView(String clusterId, List<Broker> brokers, int coordinator
   /** Stands for the address at which each client has reached this node. */
   public static final String AS_REACHED = "";
 
-  /** One node, at the address that it advertises. */
+  /**
+   * One node, at the address that it advertises.
+   *
+   * @param trouble why some of its consumers get no new alerts, or empty
+   */
   @Tag("KafkaBroker")
-  public record Broker(int id, String host, int port, boolean isLive) {
+  public record Broker(int id, String host, int port, boolean isLive, String trouble) {
+    public Broker(int id, String host, int port, boolean isLive) {
+      this(id, host, port, isLive, "");
+    }
+
+    public Broker reporting(boolean live, String why) {
+      return new Broker(id, host, port, live, why);
+    }
+
     Broker asLive(boolean live) {
-      return new Broker(id, host, port, live);
+      return reporting(live, trouble);
     }
   }
 

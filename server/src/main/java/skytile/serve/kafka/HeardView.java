@@ -1,8 +1,8 @@
 package skytile.serve.kafka;
 
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
+import java.util.function.UnaryOperator;
 import skytile.cluster.FeatureLevel;
 import skytile.cluster.Timeouts;
 import skytile.save.access.ClusterLedger;
@@ -31,16 +31,16 @@ public final class HeardView {
   /**
    * Reports from now on, once every member has release 5.
    *
+   * @param asNow says whether this node is fit to serve
    * @param onOutlook is given the outlook's mark with each answer, on the control thread
    */
-  public void start(BooleanSupplier isFit, LongConsumer onOutlook) {
-    Runnable again = () -> start(isFit, onOutlook);
+  public void start(UnaryOperator<Broker> asNow, LongConsumer onOutlook) {
+    Runnable again = () -> start(asNow, onOutlook);
     if (ledger.map().filter(it -> it.has(FeatureLevel.TIMELINES)).isEmpty()) {
       loop.schedule(Timeouts.HEARTBEAT, again);
       return;
     }
-    var report =
-        new BrokerReport(self.asLive(isFit.getAsBoolean()), last.viewMark(), last.outlookMark());
+    var report = new BrokerReport(asNow.apply(self), last.viewMark(), last.outlookMark());
     Futures.listen(
         loop,
         ledger.askLeader(report),

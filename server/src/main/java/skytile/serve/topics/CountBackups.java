@@ -3,7 +3,6 @@ package skytile.serve.topics;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -25,7 +24,6 @@ import skytile.serve.http.Route;
 import skytile.store.CorruptData;
 import skytile.wire.Envelope;
 import skytile.world.BadInput;
-import skytile.world.Disk;
 import skytile.world.FolderDisk;
 
 /**
@@ -72,21 +70,27 @@ public final class CountBackups {
     }
     Ancestry ancestry = LedgerHistory.ancestryOf(outlook.timelines());
     Map<String, DeclaredTopic> topics = DeclaredTopic.allIn(outlook);
-    Set<UUID> ids = new HashSet<>();
-    topics.forEach(
-        (name, topic) -> {
-          UUID id = TopicDefinition.idOf(name, topic.origin());
-          ids.add(id);
-          Disk disk = new FolderDisk(backup.resolve(FOLDER).resolve(id.toString()));
-          var files = new CountFiles(disk, CountFiles.PAGE_CELLS);
-          TopicOffsets held =
-              TopicOffsets.open(files, topic.content().partitions(), topic.origin(), ancestry);
-          TopicOffsets more = held.withCopies(page -> fetch(post, id, page), ancestry);
-          if (more.countedThrough() > held.countedThrough()) {
-            more.save();
-          }
-        });
-    NodeCountFolders.keepOnly(backup.resolve(FOLDER), ids);
+    topics.forEach((name, topic) -> update(backup.resolve(FOLDER), name, topic, ancestry, post));
+    NodeCountFolders.keepOnly(backup.resolve(FOLDER), DeclaredTopic.idsOf(topics));
+  }
+
+  /** The same for one topic, in any folder of counts. It gives the last exposure that they have. */
+  static long update(
+      Path counts,
+      String name,
+      DeclaredTopic topic,
+      Ancestry ancestry,
+      Function<String, byte[]> post) {
+    UUID id = TopicDefinition.idOf(name, topic.origin());
+    var files =
+        new CountFiles(new FolderDisk(counts.resolve(id.toString())), CountFiles.PAGE_CELLS);
+    TopicOffsets held =
+        TopicOffsets.open(files, topic.content().partitions(), topic.origin(), ancestry);
+    TopicOffsets more = held.withCopies(page -> fetch(post, id, page), ancestry);
+    if (more.countedThrough() > held.countedThrough()) {
+      more.save();
+    }
+    return more.countedThrough();
   }
 
   /** Gives a node that has yet to start the counts of a backup, in place of any that it has. */

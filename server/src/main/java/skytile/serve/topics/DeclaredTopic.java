@@ -4,7 +4,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -92,6 +94,12 @@ record DeclaredTopic(
 
   DeclaredTopic with(TopicOrigin other) {
     return new DeclaredTopic(group, content, other, chars, catalogs);
+  }
+
+  static Set<UUID> idsOf(Map<String, DeclaredTopic> topics) {
+    return topics.entrySet().stream()
+        .map(it -> TopicDefinition.idOf(it.getKey(), it.getValue().origin))
+        .collect(Collectors.toSet());
   }
 
   static DeclaredTopic alertsIn(Outlook outlook) {

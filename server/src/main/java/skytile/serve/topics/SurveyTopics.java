@@ -1,7 +1,10 @@
 package skytile.serve.topics;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
 import java.util.stream.Stream;
 import skytile.catalog.CatalogLabel;
 import skytile.catalog.CatalogShelf;
@@ -13,6 +16,7 @@ import skytile.publish.topic.ServedTopics;
 import skytile.publish.topic.TopicDefinition;
 import skytile.save.access.ClusterLedger;
 import skytile.save.access.LedgerClient;
+import skytile.save.ledger.Outlook;
 import skytile.save.ledger.SurveyDeclarations;
 import skytile.serve.api.Vocabulary;
 import skytile.serve.http.Route;
@@ -50,7 +54,7 @@ public final class SurveyTopics {
             alerts,
             folders,
             List.of(notices));
-    list = new TopicList(outlook, served, folders);
+    list = new TopicList(outlook, served);
   }
 
   public void startOnNode(ClusterLedger ledger, TopicSettings settings) {
@@ -70,8 +74,21 @@ public final class SurveyTopics {
           onChange.run();
           groups.hear(new SurveyDeclarations(next.declarations()));
           notices.hear(next);
-          source.topicsAt(next).ifPresent(all -> list.serve(all, Vocabulary.of(next, shelf)));
+          source.topicsAt(next).ifPresent(all -> serve(all, next));
         });
+  }
+
+  /** A mirror also keeps the counts of the survey's topics that it does not serve. */
+  private void serve(Map<String, DeclaredTopic> all, Outlook known) {
+    list.serve(all, Vocabulary.of(known, shelf));
+    Set<UUID> kept = new HashSet<>(DeclaredTopic.idsOf(all));
+    kept.addAll(DeclaredTopic.idsOf(CopiedCounts.topicsOf(known)));
+    folders.keepOnly(kept);
+  }
+
+  /** Of a backup, which a mirror also follows. */
+  public Route countPages() {
+    return CountBackups.route(served);
   }
 
   /** Hears that the outlook has this {@link Outlook#mark}. It does not block. */
@@ -107,9 +124,7 @@ public final class SurveyTopics {
 
   /** Those that a mirror has too. */
   public List<Route> readingRoutes() {
-    return Stream.concat(
-            list.routes().stream(), Stream.of(notices.route(), CountBackups.route(served)))
-        .toList();
+    return Stream.concat(list.routes().stream(), Stream.of(notices.route(), countPages())).toList();
   }
 
   public static List<Route> refusingOrders() {

@@ -1,7 +1,6 @@
 package skytile.serve.topics;
 
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -12,7 +11,6 @@ import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skytile.exposure.Column;
-import skytile.publish.topic.CountFolders;
 import skytile.publish.topic.LedgerHistory;
 import skytile.publish.topic.ServedTopics;
 import skytile.publish.topic.TopicDefinition;
@@ -76,14 +74,12 @@ final class TopicList {
 
   private final HeardOutlook outlook;
   private final ServedTopics served;
-  private final CountFolders folders;
   private Map<UUID, Built> built = new HashMap<>();
   private volatile Map<String, DeclaredTopic> declared = Map.of(ALERTS, DeclaredTopic.ALERTS);
 
-  TopicList(HeardOutlook outlook, ServedTopics served, CountFolders folders) {
+  TopicList(HeardOutlook outlook, ServedTopics served) {
     this.outlook = outlook;
     this.served = served;
-    this.folders = folders;
   }
 
   static HttpError noSuchTopic(String name) {
@@ -119,11 +115,9 @@ final class TopicList {
       serveBuilt();
     }
     Map<UUID, Built> next = new HashMap<>();
-    Set<UUID> ids = new HashSet<>();
     all.forEach(
         (name, topic) -> {
           UUID id = TopicDefinition.idOf(name, topic.origin());
-          ids.add(id);
           try {
             next.put(
                 id,
@@ -137,7 +131,6 @@ final class TopicList {
     built = next;
     declared = all;
     serveBuilt();
-    folders.keepOnly(ids);
   }
 
   private void serveBuilt() {

@@ -75,6 +75,7 @@ class CountedTopicTest {
     final AtomicInteger calls = new AtomicInteger();
     final CompletableFuture<CountedTopic> topic = new CompletableFuture<>();
     final Peers peers;
+    NodeCountFolders folders;
     Function<byte[], CompletableFuture<Reply>> handler;
 
     Node(int id) {
@@ -86,10 +87,16 @@ class CountedTopicTest {
     }
 
     void start(Path root) {
-      var folders = new NodeCountFolders(root.resolve("" + id), peers, () -> live);
+      folders = new NodeCountFolders(root.resolve("" + id), peers, () -> live);
       topic.complete(
           new CountedTopic(
-              TopicDefinition.ALERTS, survey, this, folders, Duration.ofMillis(20), () -> {}));
+              TopicDefinition.ALERTS,
+              survey,
+              this,
+              folders,
+              Duration.ofMillis(20),
+              new CountingProgress("alerts", false, System::nanoTime),
+              () -> {}));
     }
 
     Object[] pages() {
@@ -144,6 +151,7 @@ class CountedTopicTest {
   void close() {
     pastIsListed.complete(null);
     nodes.forEach(it -> it.topic.join().close());
+    nodes.forEach(it -> it.folders.close());
   }
 
   @Test

@@ -23,6 +23,7 @@ import org.apache.kafka.common.serialization.ByteBufferDeserializer;
 import org.apache.kafka.common.serialization.LongDeserializer;
 import skytile.cluster.security.Tokens;
 import skytile.limit.Limiter;
+import skytile.publish.offsets.PageFolder;
 import skytile.publish.pull.Subscriptions;
 import skytile.publish.topic.CountFolders;
 import skytile.publish.topic.ServedTopics;
@@ -45,8 +46,8 @@ public final class TestFronts implements AutoCloseable {
     private final Map<UUID, Disk> disks = new ConcurrentHashMap<>();
 
     @Override
-    public Disk of(UUID topic) {
-      return disks.computeIfAbsent(topic, _ -> new SimulatedDisk(1));
+    public PageFolder of(UUID topic) {
+      return PageFolder.direct(disks.computeIfAbsent(topic, _ -> new SimulatedDisk(1)));
     }
 
     @Override

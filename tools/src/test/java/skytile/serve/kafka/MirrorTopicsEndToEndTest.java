@@ -7,9 +7,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.common.Uuid;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import skytile.cli.CommandRun;
@@ -65,6 +67,31 @@ class MirrorTopicsEndToEndTest {
         run("catalog", "remove", "hosts");
         awaitTopics(mirror, "sure");
       }
+    }
+  }
+
+  @Test
+  void itKeepsTheCountsOfTheSurveysOwnTopicsForAPromotion() throws Exception {
+    try (TestCluster cluster = TestCluster.start(dir.resolve("cluster"), 1, Map.of("shards", "2"));
+        Client client = cluster.client();
+        TestMirror mirror = new TestMirror(dir.resolve("mirror"))) {
+      run("topic", "add", "theirs", "--where", "snr > 0");
+      new StarField(client, 40).expose(1, 30);
+      UUID id;
+      try (Admin admin =
+          Admin.create(
+              Map.of("bootstrap.servers", cluster.local().urls().getFirst().getAuthority()))) {
+        Uuid told =
+            admin.describeTopics(List.of("theirs")).allTopicNames().get().get("theirs").topicId();
+        id = new UUID(told.getMostSignificantBits(), told.getLeastSignificantBits());
+      }
+      assertThat(Kcat.toEnd(cluster.local().urls().getFirst().getAuthority(), "-C", "-t", "theirs"))
+          .isNotEmpty();
+
+      mirror.start(cluster.local().urls());
+
+      Path page = dir.resolve("mirror/counts/" + id + "/counts-0000000000");
+      Await.passing(StarField.PATIENCE, () -> assertThat(page).isNotEmptyFile());
     }
   }
 
