@@ -31,6 +31,7 @@ import skytile.publish.offsets.TopicOrigin;
 import skytile.publish.topic.TopicDefinition;
 import skytile.publish.topic.ValueFormat;
 import skytile.world.Await;
+import skytile.world.KnownBug;
 
 /** Stock consumers read a made-up survey from three fronts, through forks and lost nodes. */
 class KafkaConsumersTest {
@@ -219,6 +220,27 @@ class KafkaConsumersTest {
       }
     }
     assertThat(all).hasSameElementsAs(survey.values(0, 1, 1));
+  }
+
+  @Test
+  @KnownBug(value = "javascript-client-commits-past-the-end", fails = "alerts after it has resumed")
+  void aProgramThatKeepsAHighOffsetAsADoubleSkipsNothing() throws Exception {
+    fronts.serve(madeAt(1_800_000_000_000L, 1));
+    TopicPartition only = new TopicPartition("own", 0);
+    survey.expose(29, 20);
+    double kept;
+    try (var consumer = fronts.consumer(Map.of())) {
+      consumer.assign(List.of(only));
+      kept = (double) new ConsumedRecords().readToEnd(consumer).of(0).getLast().offset() + 1;
+    }
+    survey.expose(29, 20);
+    try (var consumer = fronts.consumer(Map.of())) {
+      consumer.assign(List.of(only));
+      consumer.seek(only, (long) kept);
+      assertThat(new ConsumedRecords().readToEnd(consumer).values(0))
+          .as("alerts after it has resumed")
+          .containsAll(survey.values(0, 1, 2));
+    }
   }
 
   @Test
