@@ -33,6 +33,8 @@ A mirror of 5.0.0 drops the flag, and serves other offsets. Once upgraded, it ke
 
 Our first form believed any clock above the last fork. The model found that one 200 years fast put a high topic at the last slot, where no later topic could lie above it.
 
+The model passes 2,000 seeds. Of its 158 cases, 21 fail without the random draw, 39 if a fork does not move a topic's start, 140 if a new topic lies only above the old one's first range, and 1 without a mirror's lead at forks.
+
 ## An offset that was never given out
 
 In a gap it leads to rank 0 of the next range, as before. What counts as lost at a fork was anything within 2²⁸ of a range's end. Ranges now lie closer, so it is at most as much as the range has kept, and at least 2²¹.
