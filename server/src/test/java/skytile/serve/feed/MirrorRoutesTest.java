@@ -27,7 +27,7 @@ class MirrorRoutesTest {
                     switch (method.getName()) {
                       case "isStale" -> (long) arguments[0] < held;
                       case "mayTrail" -> true;
-                      case "lastTimeline" -> Optional.empty();
+                      case "heardOutlook" -> Optional.empty();
                       case "outlook" -> CompletableFuture.completedFuture(Outlook.EARLIER);
                       default -> CompletableFuture.completedFuture(held);
                     });
