@@ -73,6 +73,12 @@ public final class CoordinatorState {
     }
   }
 
+  /** Adds an entry that no coordinator has written, and so deposes the one that lacks it. */
+  public void impose(Entry entry) {
+    epoch++;
+    put(List.of(entry));
+  }
+
   /** False also for a write that counted before its coordinator was deposed. */
   public boolean hasCounted(Write write) {
     return write.epoch == epoch && write.number <= lastWrite;

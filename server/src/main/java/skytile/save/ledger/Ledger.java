@@ -19,6 +19,7 @@ import skytile.exposure.HistoryDigest;
 import skytile.exposure.Rider;
 import skytile.exposure.UploadReceipt;
 import skytile.save.consumers.CoordinatorState;
+import skytile.save.consumers.Doubt;
 import skytile.save.files.FileName;
 import skytile.save.files.Receipt;
 import skytile.wire.Tag;
@@ -471,12 +472,19 @@ public final class Ledger {
 
   void beginTimeline(Command.BeginTimeline begin) {
     if (begin.breaks().cuts() == cuts && !hasLossToNote(begin.breaks().goOns())) {
+      long before = timelines().current().id();
       forks =
           Optional.of(
               forks
                   .map(it -> it.after(begin, lastSaved()))
                   .orElseGet(() -> Forks.upgraded(begin, losses.known(), lastSaved()))
                   .begunUnder(map.orElseThrow(), timelines()));
+      SurveyTimeline now = timelines().current();
+      if (has(FeatureLevel.CORRECTIONS)
+          && now.id() != before
+          && now.cause() == SurveyTimeline.Cause.GO_ON) {
+        consumers.impose(Doubt.of(consumers, lastDecided()).entry());
+      }
     }
   }
 

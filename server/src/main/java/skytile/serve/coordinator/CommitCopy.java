@@ -5,14 +5,15 @@ import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toList;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import skytile.save.consumers.CoordinatorState;
 import skytile.save.consumers.CoordinatorState.Entry;
+import skytile.save.consumers.Doubt;
 import skytile.serve.backup.BackupContents;
 import skytile.store.CorruptData;
 import skytile.wire.Envelope;
@@ -47,11 +48,9 @@ public record CommitCopy(
 
   /** From the entries of a store, at a moment when this exposure was the last decided one. */
   static CommitCopy of(long timeline, long lastDecided, List<Entry> entries) {
-    long knownThrough =
-        entries.stream()
-            .filter(it -> Arrays.equals(it.key(), GroupEntries.DOUBT_KEY))
-            .map(it -> Inheritance.Doubt.of(it.value().orElseThrow()).afterExposure())
-            .reduce(lastDecided, Math::min);
+    var state = new CoordinatorState();
+    state.put(entries.stream().filter(it -> !GroupEntries.isKafkas(it)).toList());
+    long knownThrough = Doubt.of(state, lastDecided).afterExposure();
     var sealed = entries.stream().filter(GroupEntries::isSealed).map(GroupEntries::sealedOf);
     return new CommitCopy(timeline, knownThrough, List.of(), sealed.toList()).plus(entries);
   }
@@ -126,7 +125,7 @@ public record CommitCopy(
       group.commits().forEach(it -> entries.add(GroupEntries.entryOf(group.id(), it, nowMillis)));
     }
     sealed.forEach(it -> entries.add(GroupEntries.entryOf(it)));
-    entries.add(Inheritance.Doubt.fresh(Math.min(knownThrough, lastExposure)).entry());
+    entries.add(Doubt.begun(Math.min(knownThrough, lastExposure)).entry());
     return entries;
   }
 }

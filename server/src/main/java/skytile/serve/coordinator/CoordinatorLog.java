@@ -21,6 +21,7 @@ import org.apache.kafka.storage.internals.log.VerificationGuard;
 import skytile.save.consumers.CoordinatorState;
 import skytile.save.consumers.CoordinatorState.Entry;
 import skytile.save.consumers.CoordinatorState.Write;
+import skytile.save.consumers.Doubt;
 
 /**
  * Stands in for the partition that Kafka's coordinator loads and appends to, for one claim. An
@@ -86,6 +87,10 @@ final class CoordinatorLog implements PartitionWriter, CoordinatorLoader<Coordin
   /** The value of a key, once the queue is written. */
   synchronized Optional<byte[]> find(byte[] key) {
     return expected.find(key);
+  }
+
+  synchronized Optional<Doubt> doubt() {
+    return Doubt.in(expected);
   }
 
   synchronized long growthBy(List<Entry> entries) {

@@ -33,7 +33,7 @@ public final class GroupAdmission {
   static final Cap DECLARED = new Cap(256, 2 << 20, 0, Duration.ofDays(90));
 
   /** For the members of a group that had none when its login became full. */
-  private static final int MEMBERS_SLACK_BYTES = 2 << 10;
+  private static final int MEMBERS_SLACK_BYTES = 4 << 10;
 
   /** What a request costs beside its bytes. */
   private static final int OVERHEAD_BYTES = 512;
@@ -61,6 +61,9 @@ public final class GroupAdmission {
 
     /** What it had when its login last had room. */
     long keptBytes;
+
+    /** Of members that have joined since its members were last stored. */
+    long joiningBytes;
 
     long usedNanos;
   }
@@ -94,14 +97,20 @@ public final class GroupAdmission {
    * @param member empty if it has no id yet
    */
   public void admitJoin(String group, String member, int requestBytes) {
-    requireRoomForMembers(group, requestBytes);
-    int held = member.isEmpty() ? 0 : joinedBytes(group, member);
-    if (requestBytes <= held) {
+    int more = requestBytes - (member.isEmpty() ? 0 : joinedBytes(group, member));
+    requireRoomForMembers(group, Math.max(0, more));
+    if (more <= 0) {
       await(group, Paces::writes, requestBytes);
     } else {
-      await(group, Paces::joins, requestBytes - held);
-      noteJoin(group, member, requestBytes);
+      await(group, Paces::joins, more);
+      noteJoin(group, member, requestBytes, more);
     }
+  }
+
+  /** The same for a join that is only given an id, with which it will come again. */
+  public void admitNaming(String group, int headerBytes) {
+    requireRoomForMembers(group, 0);
+    await(group, Paces::joins, headerBytes);
   }
 
   /** The same for any other that may change what is stored of a group's members. */
@@ -128,6 +137,7 @@ public final class GroupAdmission {
     StoredGroup stored = account.groups.computeIfAbsent(group, _ -> new StoredGroup());
     stored.usedNanos = nanoTime.getAsLong();
     stored.bytes += growth;
+    stored.joiningBytes = GroupEntries.isOffset(entry) ? stored.joiningBytes : 0;
     account.bytes += growth;
     if (account.bytes <= account.cap.bytes()) {
       stored.keptBytes = stored.bytes;
@@ -155,12 +165,18 @@ public final class GroupAdmission {
         .toList();
   }
 
-  /** Members are stored in place of those before them, so they may take that much again. */
+  /**
+   * Members are stored in place of those before them, and send more than is stored, so a group may
+   * ask for some times what it had. Once that has doubled its login, only the slack is left.
+   */
   private synchronized void requireRoomForMembers(String group, int requestBytes) {
+    Account account = accountOf(group);
+    int times = account.bytes < 2 * account.cap.bytes() ? 4 : 1;
+    long joining = requestBytes + find(group).map(it -> it.joiningBytes).orElse(0L);
     if (find(group)
-        .filter(it -> it.bytes + requestBytes <= 2 * it.keptBytes + MEMBERS_SLACK_BYTES)
+        .filter(it -> it.bytes + joining <= times * it.keptBytes + MEMBERS_SLACK_BYTES)
         .isEmpty()) {
-      requireRoomInLogin(group, requestBytes);
+      requireRoomInLogin(group, joining);
     }
   }
 
@@ -188,7 +204,8 @@ public final class GroupAdmission {
     return accountOf(group).joinBytes.getOrDefault(keyOf(group, member), 0);
   }
 
-  private synchronized void noteJoin(String group, String member, int requestBytes) {
+  private synchronized void noteJoin(String group, String member, int requestBytes, int more) {
+    find(group).ifPresent(it -> it.joiningBytes += more);
     SequencedMap<String, Integer> recent = accountOf(group).joinBytes;
     recent.putLast(keyOf(group, member), requestBytes);
     if (recent.size() > RunningCoordinator.MAX_MEMBERS) {

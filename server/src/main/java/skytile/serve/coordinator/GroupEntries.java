@@ -19,17 +19,14 @@ import skytile.save.consumers.CoordinatorState.Entry;
 /**
  * Reads and makes the entries of the coordinator's store. Every key begins with its type, and then
  * its group's id. Kafka's types are not negative. Ours are, and Kafka never sees those. Only a
- * founding brings them into a store, so no coordinator of release 5.0 meets one.
+ * founding or a go-on of a later release brings them into a store, so no coordinator of release 5.0
+ * meets one.
  */
 final class GroupEntries {
   /** Stands for the login in our own keys. No group of subscribers can have this name. */
   static final String NOBODY = "?/";
 
   private static final short SEALED = -1;
-  private static final short DOUBT = -2;
-
-  /** The key of the one {@link Inheritance.Doubt}. */
-  static final byte[] DOUBT_KEY = keyOf(DOUBT, NOBODY);
 
   private static final GroupCoordinatorRecordSerde SERDE = new GroupCoordinatorRecordSerde();
 
@@ -54,7 +51,12 @@ final class GroupEntries {
   }
 
   static byte[] sealedKey(String tag) {
-    return keyOf(SEALED, NOBODY + tag);
+    byte[] id = (NOBODY + tag).getBytes(UTF_8);
+    return ByteBuffer.allocate(2 * Short.BYTES + id.length)
+        .putShort(SEALED)
+        .putShort((short) id.length)
+        .put(id)
+        .array();
   }
 
   static Entry entryOf(SealedCommits group) {
@@ -97,14 +99,5 @@ final class GroupEntries {
 
   private static short typeOf(Entry entry) {
     return ByteBuffer.wrap(entry.key()).getShort();
-  }
-
-  private static byte[] keyOf(short type, String group) {
-    byte[] id = group.getBytes(UTF_8);
-    return ByteBuffer.allocate(2 * Short.BYTES + id.length)
-        .putShort(type)
-        .putShort((short) id.length)
-        .put(id)
-        .array();
   }
 }

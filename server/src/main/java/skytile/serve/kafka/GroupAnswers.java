@@ -65,13 +65,20 @@ record GroupAnswers(
   /** Requests are copied before an id is changed, since a refusal is made from the original. */
   private ApiMessage handle(KafkaRequest request, LoginsGroups groups) {
     short version = request.version();
-    int bytes = request.body().data().size(new ObjectSerializationCache(), version);
+    // The header has the client's id, which is stored with a member.
+    int bytes =
+        request.header().size()
+            + request.body().data().size(new ObjectSerializationCache(), version);
     GroupCoordinator service = groups.service();
     GroupAdmission admission = groups.coordinator().admission();
     return switch (request.body()) {
       case JoinGroupRequest it -> {
         var own = it.data().duplicate().setGroupId(groups.used(it.data().groupId()));
-        admission.admitJoin(own.groupId(), own.memberId(), bytes);
+        if (JoinGroupRequest.requiresKnownMemberId(own, version)) {
+          admission.admitNaming(own.groupId(), request.header().size());
+        } else {
+          admission.admitJoin(own.groupId(), own.memberId(), bytes);
+        }
         var joined = groups.await(service.joinGroup(context, own, BUFFERS));
         yield new JoinGroupResponse(joined, version).data();
       }

@@ -67,6 +67,23 @@ class GroupAdmissionTest {
   }
 
   @Test
+  void manySmallJoinsCannotGrowAGroupOfAFullLoginPastItsRoom() {
+    store("/small", 1000);
+    store("/theirs", GroupAdmission.ANONYMOUS.bytes() - 1000);
+    IntStream.range(0, 14).forEach(it -> admission.admitJoin("/small", "m" + it, 500));
+
+    assertThatThrownBy(() -> admission.admitJoin("/small", "another", 500))
+        .isInstanceOf(GroupAuthorizationException.class);
+    admission.admitJoin("/small", "m0", 500);
+
+    store("/theirs", GroupAdmission.ANONYMOUS.bytes());
+    assertThatThrownBy(() -> admission.admitJoin("/theirs", "", 500))
+        .isInstanceOf(GroupAuthorizationException.class);
+    store("/small", 0);
+    admission.admitJoin("/small", "another", 500);
+  }
+
+  @Test
   void aMemberThatJoinsAgainAtEachRebalanceUsesUpNoPaceOfJoins() {
     IntStream.range(0, 4).forEach(_ -> admission.admitJoin("/other", "", 1_500_000));
     IntStream.range(0, 15).forEach(_ -> admission.admitJoin("/g", "member", 250_000));
