@@ -1,0 +1,18 @@
+# A stranger can make an anonymous consumer group skip alerts
+
+**Open.** **Found by** an independent reading of the manual, which said so.
+
+**How it shows.** Anybody who uses the same `group.id` without a login commits for that group, or deletes it. Its owner then goes on from there, with no error.
+
+**Cause.** An anonymous client has nothing but the group's id, so its owner on a new machine and a stranger send the same requests.
+
+| tried on paper | why it fails |
+| --- | --- |
+| A group belongs to the address that made it | Members on several machines, and a restart at a new address, are locked out |
+| Only members may move a commit forward | A stranger joins, and stock tools could no longer reset a group |
+| Each address goes on from its own last commit | A member that takes a partition back rereads all that the others have read since. A stranger who joins still takes half the partitions |
+| Ids are secret, and no anonymous group is listed | Stock tools list nothing, and the ids that people choose are easily guessed |
+
+A login ends it, and [a stranger can no longer lock a group out](full-login-refuses-its-groups.md).
+
+**Test.** `WideGroupsTest.aStrangerCannotMakeAnAnonymousGroupSkipAlerts` is expected to fail.
