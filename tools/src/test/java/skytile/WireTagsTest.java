@@ -37,7 +37,7 @@ class WireTagsTest {
           save.ledger.Ledger$Snapshot save.ledger.Register$Rows save.ledger.FoundingBulk store.manifest.Manifest store.manifest.FlushList
           store.layer.PackedRun$Footer save.register.PageFile$Index save.register.PageFile$Heads save.register.PageFile$Details serve.backup.BackupContents serve.backup.RunRoutes$RunsOnOffer
           heads.HeadFile$Directory store.objects.StretchFile$Footer archive.CopyGoal archive.Increment$IncrementRows
-          serve.coordinator.CommitCopy save.consumers.Doubt
+          serve.coordinator.CommitCopy save.consumers.GroupDoubt
           serve.backup.BackupRoutes$Head serve.backup.BackupRoutes$Curves serve.backup.BackupRoutes$Visits
           serve.backup.BackupRoutes$RegisterRows serve.topics.CountBackups$CountPages serve.topics.MirrorTopics$Kept
           exposure.DecisionOffsets$CodedDecision publish.feed.FeedNews publish.feed.FileHead serve.feed.HttpUpstream$KnownNodes\

@@ -19,7 +19,7 @@ import skytile.exposure.HistoryDigest;
 import skytile.exposure.Rider;
 import skytile.exposure.UploadReceipt;
 import skytile.save.consumers.CoordinatorState;
-import skytile.save.consumers.Doubt;
+import skytile.save.consumers.GroupDoubt;
 import skytile.save.files.FileName;
 import skytile.save.files.Receipt;
 import skytile.wire.Tag;
@@ -483,7 +483,7 @@ public final class Ledger {
       if (has(FeatureLevel.CORRECTIONS)
           && now.id() != before
           && now.cause() == SurveyTimeline.Cause.GO_ON) {
-        consumers.impose(Doubt.of(consumers, lastDecided()).entry());
+        consumers.impose(GroupDoubt.of(consumers, lastDecided()).entry());
       }
     }
   }

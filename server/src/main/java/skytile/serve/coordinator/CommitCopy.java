@@ -13,7 +13,7 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import skytile.save.consumers.CoordinatorState;
 import skytile.save.consumers.CoordinatorState.Entry;
-import skytile.save.consumers.Doubt;
+import skytile.save.consumers.GroupDoubt;
 import skytile.serve.backup.BackupContents;
 import skytile.store.CorruptData;
 import skytile.wire.Envelope;
@@ -50,7 +50,7 @@ public record CommitCopy(
   static CommitCopy of(long timeline, long lastDecided, List<Entry> entries) {
     var state = new CoordinatorState();
     state.put(entries.stream().filter(it -> !GroupEntries.isKafkas(it)).toList());
-    long knownThrough = Doubt.of(state, lastDecided).afterExposure();
+    long knownThrough = GroupDoubt.of(state, lastDecided).afterExposure();
     var sealed = entries.stream().filter(GroupEntries::isSealed).map(GroupEntries::sealedOf);
     return new CommitCopy(timeline, knownThrough, List.of(), sealed.toList()).plus(entries);
   }
@@ -125,7 +125,7 @@ public record CommitCopy(
       group.commits().forEach(it -> entries.add(GroupEntries.entryOf(group.id(), it, nowMillis)));
     }
     sealed.forEach(it -> entries.add(GroupEntries.entryOf(it)));
-    entries.add(Doubt.begun(Math.min(knownThrough, lastExposure)).entry());
+    entries.add(GroupDoubt.begun(Math.min(knownThrough, lastExposure)).entry());
     return entries;
   }
 }

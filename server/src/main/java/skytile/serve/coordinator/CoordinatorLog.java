@@ -21,7 +21,7 @@ import org.apache.kafka.storage.internals.log.VerificationGuard;
 import skytile.save.consumers.CoordinatorState;
 import skytile.save.consumers.CoordinatorState.Entry;
 import skytile.save.consumers.CoordinatorState.Write;
-import skytile.save.consumers.Doubt;
+import skytile.save.consumers.GroupDoubt;
 
 /**
  * Stands in for the partition that Kafka's coordinator loads and appends to, for one claim. An
@@ -89,8 +89,8 @@ final class CoordinatorLog implements PartitionWriter, CoordinatorLoader<Coordin
     return expected.find(key);
   }
 
-  synchronized Optional<Doubt> doubt() {
-    return Doubt.in(expected);
+  synchronized Optional<GroupDoubt> doubt() {
+    return GroupDoubt.in(expected);
   }
 
   synchronized long growthBy(List<Entry> entries) {

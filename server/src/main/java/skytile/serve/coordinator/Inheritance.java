@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import skytile.save.consumers.CoordinatorState.Entry;
-import skytile.save.consumers.Doubt;
+import skytile.save.consumers.GroupDoubt;
 import skytile.serve.coordinator.CommitCopy.GroupCommits;
 
 /**
@@ -40,7 +40,7 @@ public final class Inheritance {
     }
   }
 
-  public Optional<Doubt> doubt() {
+  public Optional<GroupDoubt> doubt() {
     return log.doubt();
   }
 

@@ -10,7 +10,7 @@ import skytile.cluster.FeatureLevel;
 import skytile.cluster.Member;
 import skytile.cluster.Placement;
 import skytile.save.consumers.CoordinatorState.Write;
-import skytile.save.consumers.Doubt;
+import skytile.save.consumers.GroupDoubt;
 
 /** A go-on may lose the log's last entries, and with them all that was stored of a group. */
 class ForgottenGroupsTest {
@@ -24,14 +24,14 @@ class ForgottenGroupsTest {
 
     ledger.beginTimeline(GO_ON);
 
-    assertThat(Doubt.in(ledger.consumers())).contains(Doubt.begun(0));
+    assertThat(GroupDoubt.in(ledger.consumers())).contains(GroupDoubt.begun(0));
     Write late = new Write(7, 1, List.of());
     ledger.consumers().apply(late);
     assertThat(ledger.consumers().hasCounted(late)).isFalse();
 
-    ledger.consumers().put(List.of(Doubt.begun(0).anHourLater().entry()));
+    ledger.consumers().put(List.of(GroupDoubt.begun(0).anHourLater().entry()));
     ledger.beginTimeline(GO_ON);
-    assertThat(Doubt.in(ledger.consumers())).contains(Doubt.begun(0).anHourLater());
+    assertThat(GroupDoubt.in(ledger.consumers())).contains(GroupDoubt.begun(0).anHourLater());
   }
 
   @Test

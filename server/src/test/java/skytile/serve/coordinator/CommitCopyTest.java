@@ -13,7 +13,7 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import skytile.save.consumers.CoordinatorState;
 import skytile.save.consumers.CoordinatorState.Entry;
-import skytile.save.consumers.Doubt;
+import skytile.save.consumers.GroupDoubt;
 import skytile.serve.coordinator.CommitCopy.Commit;
 import skytile.store.CorruptData;
 import skytile.wire.Envelope;
@@ -80,8 +80,8 @@ class CommitCopyTest {
     CoordinatorLog log = logOf(CommitCopy.of(2, 9, first).toFound(9, 0));
     Inheritance inheritance = new Inheritance(log, _ -> {});
 
-    for (int hour = 0; hour < Doubt.LIFE.toHours(); hour++) {
-      assertThat(inheritance.doubt()).map(Doubt::afterExposure).contains(5L);
+    for (int hour = 0; hour < GroupDoubt.LIFE.toHours(); hour++) {
+      assertThat(inheritance.doubt()).map(GroupDoubt::afterExposure).contains(5L);
       inheritance.passAnHour(List.of());
     }
 

@@ -14,7 +14,7 @@ import skytile.wire.Wire;
  * @param hoursLeft counted down by the coordinators that run, so that no clock ends it
  */
 @Tag("CommitsInDoubt")
-public record Doubt(long afterExposure, long hoursLeft) {
+public record GroupDoubt(long afterExposure, long hoursLeft) {
   /** A stopped consumer has a weekend to come back. New groups repeat at most that much. */
   public static final Duration LIFE = Duration.ofDays(3);
 
@@ -23,25 +23,27 @@ public record Doubt(long afterExposure, long hoursLeft) {
     return new byte[] {-1, -2, 0, 2, '?', '/'};
   }
 
-  public static Optional<Doubt> in(CoordinatorState state) {
-    return state.find(key()).map(it -> Wire.decode(Doubt.class, it));
+  public static Optional<GroupDoubt> in(CoordinatorState state) {
+    return state.find(key()).map(it -> Wire.decode(GroupDoubt.class, it));
   }
 
   /** That of a survey which goes on from this state, and so also has any doubt of it. */
-  public static Doubt of(CoordinatorState state, long lastDecided) {
-    return begun(Math.min(lastDecided, in(state).map(Doubt::afterExposure).orElse(lastDecided)));
+  public static GroupDoubt of(CoordinatorState state, long lastDecided) {
+    return begun(
+        Math.min(lastDecided, in(state).map(GroupDoubt::afterExposure).orElse(lastDecided)));
   }
 
-  public static Doubt begun(long afterExposure) {
-    return new Doubt(afterExposure, LIFE.toHours());
+  public static GroupDoubt begun(long afterExposure) {
+    return new GroupDoubt(afterExposure, LIFE.toHours());
   }
 
-  public Doubt anHourLater() {
-    return new Doubt(afterExposure, hoursLeft - 1);
+  public GroupDoubt anHourLater() {
+    return new GroupDoubt(afterExposure, hoursLeft - 1);
   }
 
   /** It removes a doubt that has no time left. */
   public Entry entry() {
-    return new Entry(key(), Optional.of(Wire.encode(Doubt.class, this)).filter(_ -> hoursLeft > 0));
+    return new Entry(
+        key(), Optional.of(Wire.encode(GroupDoubt.class, this)).filter(_ -> hoursLeft > 0));
   }
 }
