@@ -12,3 +12,12 @@ A stale file that rsync never replaces, a copied marker and a gap without `.skip
 **Test.** `ChipDeadlineTest.whateverIsLeftOfASavedEntryHoldsNothingUp`.
 
 **A second reader** found no fix for the waits that stay. A stale file's right bytes are not there, a copied marker looks the same over whole and short files, and a gap looks like a late exposure.
+
+## Under manifests
+
+Markers and `.skip` files no longer steer the watcher, so the argument above is outdated. Two waits remain, and the contract demands both: only a sender's `previous` or the operator's `skip` may give up a whole exposure.
+
+- A listed file does not have its manifest's bytes. The writer has said that they exist, and a copy that is stuck looks like one that is slow.
+- The exposure before has no manifest, which looks like one that is late.
+
+What could be mended was the way out. [`skip` did not free the watcher](skip-leaves-the-watcher-waiting.md), and [one chip of another band](one-faulty-file-loses-sound-chips.md) held all the others. No second reader has yet tried to find a fix for the two waits.

@@ -67,7 +67,11 @@ record Delivery(Staged staged, Numbering plan, UnitsHistory units) implements Cl
           to.client.isPresent()
               ? SavedExposures.around(staged.groups(), to.lastSaved, to.client.get())
               : Collections.emptyNavigableMap();
-      Numbering plan = Numbering.of(staged.groups(), saved);
+      SurveySkips skips =
+          to.client.isPresent() && Numbering.mayMeetASkip(staged.groups(), to.lastSaved)
+              ? SurveySkips.of(to.client.get())
+              : SurveySkips.NONE;
+      Numbering plan = Numbering.of(staged.groups(), saved, skips);
       List<Step> news = Resends.newsIn(plan, to.receipts);
       if (!settings.has(Option.SAME_TIME)) {
         SameTimes.check(plan, news, saved);

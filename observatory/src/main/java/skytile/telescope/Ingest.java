@@ -75,6 +75,7 @@ public final class Ingest {
           inputs.awaitStillness();
           new Sender(to, patience, true, settings, output).deliver(delivery, withdrawing);
           output.result(delivery.summary("saved"));
+          delivery.staged().groups().forEach(SpooledExposure::checkNothingIsLeftOut);
           return;
         } catch (Sender.OtherColumns refusal) {
           SurveyColumns before = columns;

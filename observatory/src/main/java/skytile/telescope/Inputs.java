@@ -148,7 +148,7 @@ record Inputs(
     return listing.named();
   }
 
-  private static String unfinished(Path temporary) {
+  static String unfinished(Path temporary) {
     return "%s has the name of an unfinished file; if it was abandoned, delete it, or add %s to its name"
         .formatted(temporary, FileNames.SKIP);
   }

@@ -122,7 +122,7 @@ record Listing(List<Path> named, List<Path> temporary) {
             || UNCOMMITTED.matcher(name).matches());
   }
 
-  private static String finalName(Path temporary) {
+  static String finalName(Path temporary) {
     String name = RSYNC.matcher(nameOf(temporary)).replaceFirst("$1").replaceFirst("^[._]", "");
     return ENDING.matcher(name).replaceFirst("");
   }

@@ -49,6 +49,25 @@ final class ManifestGroups {
       spooled.tables.addAll(tables);
       checkAgree(spooled, reading);
     }
+    checkNoneIsUnlisted(reading);
+  }
+
+  /** A table without an id joins no manifest's exposure, although it may be a part of it. */
+  private static void checkNoneIsUnlisted(FileReading reading) {
+    List<SpooledExposure> listed =
+        reading.groups.values().stream().filter(it -> !it.manifests.isEmpty()).toList();
+    for (SpooledExposure loose : reading.groups.values()) {
+      for (SpooledExposure other : loose.mayKeepItsId() ? List.<SpooledExposure>of() : listed) {
+        if (other.isAt(loose.stamp.mjd()) && other.stamp.band() == loose.stamp.band()) {
+          throw new BadInput(
+              "%s has the time and band of exposure %s, but is not in %s; seal them anew, or delete it"
+                  .formatted(
+                      reading.sources.get(loose.tables.first()).file(),
+                      other.stamp.id(),
+                      other.manifests.getFirst().file()));
+        }
+      }
+    }
   }
 
   /** A table with no rows cannot say when its exposure was taken, so a manifest may have to. */

@@ -28,7 +28,7 @@ import skytile.world.BadInput;
  * @param repeats those that seem to be saved, and are sent again only to compare their content
  * @param fresh the others, in order
  */
-record Numbering(List<Step> repeats, List<Step> fresh) {
+record Numbering(List<Step> repeats, List<Step> fresh, SurveySkips skips) {
   /** Time scales differ by less. */
   static final double MINUTE_DAYS = 60 * SpooledExposure.SAME_TIME_DAYS;
 
@@ -42,8 +42,9 @@ record Numbering(List<Step> repeats, List<Step> fresh) {
     }
   }
 
-  static Numbering of(List<SpooledExposure> spooled, NavigableMap<Long, SavedExposure> saved) {
-    Numbering plan = new Numbering(new ArrayList<>(), new ArrayList<>());
+  static Numbering of(
+      List<SpooledExposure> spooled, NavigableMap<Long, SavedExposure> saved, SurveySkips skips) {
+    Numbering plan = new Numbering(new ArrayList<>(), new ArrayList<>(), skips);
     long lastSaved = saved.isEmpty() ? 0 : saved.lastKey();
     if (keepsIds(spooled)) {
       plan.keepIds(spooled, saved, lastSaved);
@@ -54,16 +55,23 @@ record Numbering(List<Step> repeats, List<Step> fresh) {
     return plan;
   }
 
+  /** No skip bears on exposures whose own ids follow the last saved without a gap. */
+  static boolean mayMeetASkip(List<SpooledExposure> spooled, long lastSaved) {
+    long fresh = spooled.stream().filter(it -> it.stamp.id() > lastSaved).count();
+    return spooled.stream().anyMatch(it -> !it.mayKeepItsId() || it.stamp.id() > lastSaved + fresh);
+  }
+
   private static boolean keepsIds(List<SpooledExposure> spooled) {
+    boolean allFit = spooled.stream().allMatch(SpooledExposure::mayKeepItsId);
+    BadInput.require(
+        allFit || spooled.stream().allMatch(group -> group.manifests.isEmpty()),
+        "some tables have a manifest, and others would be numbered on; if those are other"
+            + " exposures, ingest them separately");
     long without =
         spooled.stream().filter(group -> group.stamp.id() == ExposureStamp.NO_ID).count();
     if (without > 0 && without < spooled.size()) {
       throw new BadInput("some tables give an exposureId and some do not; ingest them separately");
     }
-    boolean allFit = spooled.stream().allMatch(SpooledExposure::mayKeepItsId);
-    BadInput.require(
-        allFit || spooled.stream().allMatch(group -> group.manifests.isEmpty()),
-        "some tables have a manifest, and others would be numbered on; ingest them separately");
     return allFit;
   }
 
@@ -104,7 +112,7 @@ record Numbering(List<Step> repeats, List<Step> fresh) {
     }
     // An exposure has its earliest chip's time, which moves if that chip came late or is gone.
     for (SpooledExposure group : inOrder) {
-      long previous = lastSaved + fresh.size();
+      long previous = fresh.isEmpty() ? lastSaved : fresh.getLast().id();
       boolean hasAnId = group.stamp.id() != ExposureStamp.NO_ID;
       Optional.ofNullable(exact.get(group))
           .or(
@@ -114,7 +122,8 @@ record Numbering(List<Step> repeats, List<Step> fresh) {
                       unclaimed,
                       SpooledExposure.SAME_TIME_DAYS,
                       one -> hasAnId || !one.missingChips().isEmpty()))
-          .ifPresentOrElse(repeats::add, () -> fresh.add(new Step(group, previous + 1, previous)));
+          .ifPresentOrElse(
+              repeats::add, () -> fresh.add(new Step(group, skips.after(previous), previous)));
     }
   }
 
@@ -151,7 +160,7 @@ record Numbering(List<Step> repeats, List<Step> fresh) {
     for (int at = 1; at < fresh.size(); at++) {
       Step step = fresh.get(at);
       long before = fresh.get(at - 1).id();
-      if (step.previous() != before) {
+      if (step.previous() != before && skips.before(step.previous()) != before) {
         throw new BadInput(
             "%s follows exposure %s by its manifest, but the one before it here is %s; give all that come between, or correct its line 'previous'"
                 .formatted(step.group().stamp, step.previous(), before));
@@ -162,7 +171,7 @@ record Numbering(List<Step> repeats, List<Step> fresh) {
   /**
    * Throws if sending these would give up an id, which could then never be saved. A gap is no loss
    * where a manifest states it, inside one table, before a survey's first id, or where each missing
-   * id has its own {@code .skip}.
+   * id has its own {@code .skip} or is skipped by the operator.
    */
   void checkNoGap(Set<Long> givenUp) {
     Step before = repeats.isEmpty() ? null : repeats.getLast();
@@ -172,12 +181,13 @@ record Numbering(List<Step> repeats, List<Step> fresh) {
               && before.id() == step.previous()
               && !Collections.disjoint(before.group().tables, step.group().tables);
       long missing = step.previous() + 1;
-      while (givenUp.contains(missing)) {
+      while (givenUp.contains(missing) || skips.contains(missing)) {
         missing++;
       }
       if (missing < step.id()
           && step.previous() != 0
           && !inOneTable
+          && skips.before(step.id() - 1) != step.previous()
           && step.group().manifests.isEmpty()) {
         throw new BadInput(
             "%s would overtake exposure %s, which could then never be saved; send that first. If it will never come, create %2$s.skip in the folder, or allow all gaps with --gaps"

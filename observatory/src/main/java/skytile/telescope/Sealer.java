@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.UUID;
+import java.util.function.Predicate;
 import skytile.exposure.Band;
 import skytile.exposure.Ids;
 import skytile.table.ExposureStamp;
@@ -107,14 +108,19 @@ public record Sealer(
     if (!stem.equals(FileNames.folderOf(entry).toString())
         && !FileNames.namesAChip(entry)
         && chips.isEmpty()) {
-      for (Path other : Listing.of(FileNames.folderOf(entry)).named()) {
-        if (!other.equals(entry)
-            && (FileNames.isCoverage(other) ? !FileNames.isCoverage(entry) : !exists)
-            && FileNames.standsForAChip(other)
-            && FileNames.stem(other).equals(stem)) {
-          paths.add(other);
-        }
+      Predicate<Path> belongs =
+          other ->
+              !other.equals(entry)
+                  && (FileNames.isCoverage(other) ? !FileNames.isCoverage(entry) : !exists)
+                  && FileNames.standsForAChip(other)
+                  && FileNames.stem(other).equals(stem);
+      Path folder = FileNames.folderOf(entry);
+      Listing siblings = Listing.of(folder);
+      for (Path other : siblings.temporary()) {
+        BadInput.require(
+            !belongs.test(folder.resolve(Listing.finalName(other))), Inputs.unfinished(other));
       }
+      siblings.named().stream().filter(belongs).forEach(paths::add);
     }
     if (!exists && paths.stream().noneMatch(FileNames::namesAChip)) {
       throw new NoSuchFileException(entry.toString());

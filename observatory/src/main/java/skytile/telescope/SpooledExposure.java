@@ -183,6 +183,22 @@ final class SpooledExposure {
     }
   }
 
+  /** For a sender whose success says that all of its files are saved. */
+  void checkNothingIsLeftOut() {
+    List<Integer> late =
+        missingChips.stream()
+            .filter(
+                it ->
+                    chips.get(it)
+                        || (present.get(it) && !uncovered.get(it) && !withoutTables.get(it)))
+            .toList();
+    if (!late.isEmpty() || limits == Limits.NONE) {
+      throw new BadInput(
+          "%s was saved without %s, which can never be added. All that could be saved is, so set those files aside"
+              .formatted(stamp, late.isEmpty() ? "its coverage" : "chip " + Chips.format(late)));
+    }
+  }
+
   void checkCoverageFits() {
     if (misfit.isPresent()) {
       throw new BadInput(

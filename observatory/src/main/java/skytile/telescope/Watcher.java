@@ -57,7 +57,7 @@ public final class Watcher implements AutoCloseable {
   private final Map<Long, Path> rivals = new HashMap<>();
 
   private Optional<Receipts> receipts = Optional.empty();
-  private Set<Long> skipped = Set.of();
+  private SurveySkips skipped = SurveySkips.NONE;
 
   /** The roll calls since which it has looked at the whole folder. */
   private List<Attendance.Call> lookedFor = List.of();
@@ -170,7 +170,10 @@ public final class Watcher implements AutoCloseable {
   /** What waits here may have been skipped, or be read otherwise by now. */
   private void reviewDeclarations() throws InterruptedException {
     exposures.keepOnlyCurrent(connection.get());
-    skipped = index.byId.higherKey(lastSaved) == null ? Set.of() : SurveySkips.of(connection.get());
+    skipped =
+        index.byId.higherKey(lastSaved) == null
+            ? SurveySkips.NONE
+            : SurveySkips.of(connection.get());
     reviewedNanos = nanoTime.getAsLong();
   }
 
@@ -285,9 +288,8 @@ public final class Watcher implements AutoCloseable {
       return false;
     }
     try {
-      // Only the cluster knows whether its previous was skipped, and it reports an upload that
-      // waits.
-      if (previous > lastSaved && !isUnchanged) {
+      // The cluster has the last word on skips, and it reports an upload that waits.
+      if (previous > lastSaved && skipped.before(previous) > lastSaved && !isUnchanged) {
         return false;
       }
       boolean isSaved = deliver(manifests, look);

@@ -77,7 +77,7 @@ class NumberingTest {
   void groupsWithoutIdsAreKnownByTimeAndBandAndNumberedOn() {
     List<SpooledExposure> spooled =
         List.of(at(60_021, Band.G), at(60_020, Band.Y), at(60_020, Band.R), at(60_010, Band.R));
-    Numbering plan = Numbering.of(spooled, saved(10, 20));
+    Numbering plan = Numbering.of(spooled, saved(10, 20), SurveySkips.NONE);
     assertThat(plan.repeats()).extracting(Numbering.Step::id).containsExactly(10L, 20L);
     assertThat(plan.fresh())
         .extracting(Numbering.Step::group)
@@ -89,14 +89,15 @@ class NumberingTest {
   @CsvSource({"-0.5, 0", "0.5, 0", "-1.5, 1", "1.5, 1"})
   void aVisitIsTheSameOneThoughItsEarliestChipCameOrWent(double seconds, int fresh) {
     var visit = new ExposureStamp(2027010500100L, 60_010 + seconds / 86_400, Band.R);
-    Numbering plan = Numbering.of(List.of(new SpooledExposure(visit, 0)), saved(10, 20));
+    Numbering plan =
+        Numbering.of(List.of(new SpooledExposure(visit, 0)), saved(10, 20), SurveySkips.NONE);
     assertThat(plan.fresh()).hasSize(fresh);
   }
 
   @Test
   void noJumpLetsRowsWithoutAnIdInWithinASecondOfAnyExposure() {
     List<SpooledExposure> late = List.of(at(60_010 - 0.5 / 86_400, Band.R));
-    assertThatThrownBy(() -> Numbering.of(late, saved(10, 20)))
+    assertThatThrownBy(() -> Numbering.of(late, saved(10, 20), SurveySkips.NONE))
         .hasMessageContaining("under a second");
   }
 
@@ -116,7 +117,7 @@ class NumberingTest {
 
   private static List<String> fresh(
       List<SpooledExposure> spooled, NavigableMap<Long, SavedExposure> saved) {
-    Numbering plan = Numbering.of(spooled, saved);
+    Numbering plan = Numbering.of(spooled, saved, SurveySkips.NONE);
     plan.checkNoJump(plan.fresh(), saved);
     return plan.fresh().stream().map(step -> step.id() + " after " + step.previous()).toList();
   }
@@ -128,7 +129,8 @@ class NumberingTest {
             .map(Path::of)
             .flatMap(it -> FileNames.skippedId(it).stream())
             .collect(toSet());
-    Throwable refusal = catchThrowable(() -> Numbering.of(spooled, saved).checkNoGap(givenUp));
+    Throwable refusal =
+        catchThrowable(() -> Numbering.of(spooled, saved, SurveySkips.NONE).checkNoGap(givenUp));
     return refusal == null ? "" : refusal.getMessage();
   }
 

@@ -54,6 +54,20 @@ class SealerTest {
   }
 
   @Test
+  void looseFilesAreNotSealedWhileOneOfThemIsBeingWritten() throws Exception {
+    write(dir, "e7-chip0.csv", table(7, 7, 0));
+    write(dir, "e8-chip1.csv.part", "");
+    for (String name :
+        List.of("e7-chip1.csv.part", ".e7-chip1.csv.Ab12Cd", "e7-coverage.csv.tmp")) {
+      Path unfinished = write(dir, name, "");
+      assertThatThrownBy(() -> number("e7"))
+          .hasMessageContaining(name + " has the name of an unfinished");
+      Files.delete(unfinished);
+    }
+    assertThat(number("e7")).isEqualTo(7);
+  }
+
+  @Test
   void exposuresAreNumberedByTheirTimesAndKeepTheirNumbers() throws Exception {
     Path vela = write(dir, "vela.csv", table(0, 1, 0));
     Path orion = write(dir, "orion.csv", table(2027010500002L, 2, 0));

@@ -185,7 +185,10 @@ final class WatchRig implements AutoCloseable {
     } else if (path.equals("/v1/columns")) {
       reply(exchange, 200, Map.of("columns", List.of()));
     } else if (path.equals("/v1/skips")) {
-      var skips = Stream.of(skipped).filter(id -> id > 0).map(id -> Map.of("exposureId", id));
+      var skips =
+          Stream.of(skipped)
+              .filter(id -> id > 0)
+              .map(id -> Map.of("exposureId", id, "previous", id - 1));
       reply(exchange, 200, Map.of("skips", skips.toList()));
     } else if (!exchange.getRequestMethod().equals("PUT")) {
       reply(exchange, 404, Map.of("error", "no route"));

@@ -69,6 +69,39 @@ class WatcherTest extends WatchedInbox {
   }
 
   @Test
+  void aSkipFreesTheWatcherOfAManifestThatCannotGo() throws Exception {
+    for (int id = 1; id <= 3; id++) {
+      observe("e" + id, id, "exposure " + id);
+    }
+    Files.delete(inbox.resolve("e2.csv"));
+    assertThat(rig.settle()).containsExactly(1);
+    rig.skipped = 2;
+    assertThat(rig.settle()).containsExactly(1, 3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void plainIngestPassesOverASkippedId(int ownId) throws Exception {
+    rig.ingest(writeSealed(dir, "e1.csv", table(1, 1, 0)));
+    rig.skipped = 2;
+    rig.ingest(write(dir, "next.csv", table(ownId, 3, 0)));
+    assertThat(rig.saved).containsOnlyKeys(1L, 3L);
+  }
+
+  @Test
+  void plainIngestFailsIfItLeavesOutWhatItIsGiven() throws Exception {
+    write(inbox, "e1/0.csv", table(0, 1, 0));
+    rig.ingest(manifest(inbox, "e1", "exposure 1\\nmissing 1", "e1/*"));
+    write(inbox, "e1/1.csv", table(0, 1, 1));
+    assertThatThrownBy(() -> rig.ingest(inbox))
+        .hasMessageContainingAll("1.csv has the time", "is not in");
+    manifest(inbox, "e1", "exposure 1", "e1/*");
+    observe("e2", 2, "exposure 2");
+    assertThatThrownBy(() -> rig.ingest(inbox)).hasMessageContaining("without chip 1, which");
+    assertThat(rig.numbers()).containsExactly(1, 2);
+  }
+
+  @Test
   void otherRowsForASavedIdAreReportedAndHoldNothingUp() throws Exception {
     observe("e1", 1, "exposure 1");
     assertThat(rig.settle()).containsExactly(1);

@@ -108,8 +108,9 @@ class ChipDeadlineEndToEndTest {
       assertThat(firstSeenOn(client, 18).get("limits")).hasSize(last - 1);
       assertThat(said).content().doesNotContain("holding the queue");
 
-      assertThat(IngestRun.ingest("--dir", home, inbox).results().getLast())
-          .endsWith("skipped " + last + " already saved");
+      IngestRun again = IngestRun.ingest("--dir", home, inbox);
+      assertThat(again.out().strip()).endsWith("skipped " + last + " already saved");
+      assertThat(again.refusal()).contains("without chip 17, which can never be added");
     }
   }
 

@@ -554,7 +554,7 @@ class FilesTest {
     IngestSettings settings = new IngestSettings(mapping, Set.of(), new BitSet());
     try (Staged staged = Staged.read(Parcel.of(List.of(file)), settings)) {
       var saved = new TreeMap<>(Map.of(1L, new SavedExposure(1, savedMjd, "r", 1)));
-      Numbering plan = Numbering.of(staged.groups(), saved);
+      Numbering plan = Numbering.of(staged.groups(), saved, SurveySkips.NONE);
       SameTimes.check(plan, plan.fresh(), saved);
       return plan;
     }

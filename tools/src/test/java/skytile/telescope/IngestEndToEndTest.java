@@ -151,8 +151,9 @@ class IngestEndToEndTest {
         Files.delete(mark);
       }
       if (chip <= 1) {
-        assertThat(IngestRun.ingest("--dir", home, "--whole", visit).results())
-            .contains("renumbered 2027010500100 -> 5");
+        IngestRun run = IngestRun.ingest("--dir", home, "--whole", visit);
+        assertThat(run.out().lines()).contains("renumbered 2027010500100 -> 5");
+        assertThat(run.exitCode()).as(run.err()).isEqualTo(chip == 0 ? 1 : 0);
       }
     }
     assertThat(IngestRun.ingest("--dir", home, visit.resolve("3.csv")).refusal())

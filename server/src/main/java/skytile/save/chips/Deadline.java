@@ -15,6 +15,12 @@ import skytile.cluster.Timeouts;
  * Anything that takes the count back voids the call.
  */
 final class Deadline {
+  /** A node asks again this often for each request whose sender is still there. */
+  static final Duration POLL = Timeouts.LATE.dividedBy(2);
+
+  /** It takes this long to notice that none is. */
+  static final Duration SENDERS_GONE = POLL.plus(Timeouts.LATE);
+
   /** A longer gap between two steps is a stall of the leader. */
   private static final long STALL_NANOS = Timeouts.LATE.dividedBy(2).toNanos();
 
@@ -32,6 +38,7 @@ final class Deadline {
   private final LongSupplier numbers;
   private long steppedNanos;
   private long countedNanos;
+  private boolean wasAwaited;
   private Optional<Call> call = Optional.empty();
 
   Deadline(LongSupplier numbers, long nowNanos) {
@@ -54,8 +61,13 @@ final class Deadline {
     } else if (isAwaited) {
       countedNanos += Math.min(gapNanos, MAX_STEP_NANOS);
     } else {
-      leaveAtMost(Math.max(0, limit.toNanos() - AFTER_AN_ABSENCE_NANOS));
+      long unnoticedNanos = wasAwaited ? SENDERS_GONE.toNanos() : 0;
+      leaveAtMost(
+          Math.max(
+              0,
+              Math.min(countedNanos - unnoticedNanos, limit.toNanos() - AFTER_AN_ABSENCE_NANOS)));
     }
+    wasAwaited = isAwaited;
     leaveAtMost(Math.max(0, quiet.toNanos()));
     call =
         hasEnough && countedNanos >= limit.toNanos()

@@ -74,11 +74,6 @@ final class Gatherings {
 
   private static final int MAX_OPEN = 16;
 
-  /** A node asks again this often for each request whose sender is still there. */
-  private static final Duration POLL = Timeouts.LATE.dividedBy(2);
-
-  private static final Duration SENDERS_GONE = POLL.plus(Timeouts.LATE);
-
   /** A roll call's number is exact in any reader of JSON. */
   private static final long CALL_NUMBERS = 1L << 53;
 
@@ -107,7 +102,7 @@ final class Gatherings {
     }
 
     boolean hasSenders() {
-      return !loop.hasPassed(SENDERS_GONE, wantedNanos);
+      return !loop.hasPassed(Deadline.SENDERS_GONE, wantedNanos);
     }
 
     List<Open> rivals() {
@@ -232,7 +227,7 @@ final class Gatherings {
     Optional<Deadline.Call> known = callFor(id);
     BooleanSupplier hasEnded = () -> open.stream().noneMatch(it -> it.ticket == ticket);
     return watch
-        .until(() -> hasEnded.getAsBoolean() || !callFor(id).equals(known), POLL)
+        .until(() -> hasEnded.getAsBoolean() || !callFor(id).equals(known), Deadline.POLL)
         .thenApply(
             _ ->
                 Optional.of(ended.getOrDefault(ticket, Ending.LAPSED))

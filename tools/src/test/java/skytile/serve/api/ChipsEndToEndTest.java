@@ -189,6 +189,32 @@ class ChipsEndToEndTest {
   }
 
   @Test
+  void coverageGetsASuccessOnlyIfItIsSavedOrASkippedRowHasCostIt() throws Exception {
+    run(0, "camera", "--chips", "0-1", "--coverage", "--deadline", "0.1");
+    Upload own = upload(id, rows(0, 1)).ofChips("0-1");
+    assertThat(client.save(own.withCoverage(outlines(0).getBytes(UTF_8)), PATIENCE))
+        .isInstanceOf(Outcome.Saved.class);
+    assertRefused(
+        put(1, id + "/chips/coverage", "", outlines(0, 1)), 409, "without coverage for chip 1");
+    assertThat(client.save(own.withCoverage(outlines(0, 1).getBytes(UTF_8)), PATIENCE))
+        .isInstanceOf(Outcome.Refused.class);
+
+    run(0, "camera", "--chips", "0-1", "--coverage");
+    Future<Answer> skipping =
+        WORKERS.submit(
+            () ->
+                put(
+                    0,
+                    (id + 1) + "/chips/0-1",
+                    "&badRows=skip",
+                    rows(0, 1) + "1,11.5,0.5,bad,5\n"));
+    awaitWaiting(id + 1, "coverage", "true");
+    assertThat(put(1, (id + 1) + "/chips/coverage", "", outlines(0, 1, 2)).status()).isEqualTo(201);
+    assertThat(skipping.get().status()).isEqualTo(201);
+    assertThat(put(2, (id + 1) + "/chips/coverage", "", outlines(0, 1, 2)).status()).isEqualTo(200);
+  }
+
+  @Test
   void onlyASkipOrASendersPreviousGivesUpAnExposure() throws Exception {
     run(0, "camera", "--chips", "0-1");
     Future<Answer> half = later(0, id, "0", rows(0));

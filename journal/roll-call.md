@@ -1,0 +1,43 @@
+# A deadline that asks before it gives up
+
+## The problem
+
+Seven bugs of 5.0.0 lost sound chips in one way. The deadline ran unless something held it off, and the watcher held it off for the two faults that I had thought of: a copy in progress, and a slow reading.
+A kill, a pause, a blind spot in its search, an I/O error and a bad coverage all looked like writers that had failed. Each new kind of fault needed new code to be safe.
+
+## The options
+
+Only the last was built, so the others have reasons and no numbers.
+
+| option | why not, or why |
+| --- | --- |
+| Hold it off for each further fault | A killed or frozen watcher can hold nothing off |
+| Let the watcher time the deadline itself | It cannot see other senders' chips, and two watchers would each save short |
+| A lease: the deadline runs for a second after each "no more" | The word may be old when it arrives, as after a pause. And the watcher would have to look at everything every second |
+| **A roll call when the time is up** | Chosen. The leader draws a number, and the watcher returns it after a look that began later. No delay makes that wrong, and the whole look is needed only when chips really are missing |
+
+Every fault now holds the deadline by doing nothing, and only one place in the watcher lets it pass (`Watcher.answer`).
+
+## The parts
+
+- **Waiting senders.** A node already checks that its client is there before it asks the leader again. So each such question proves a sender, and nodes of 5.0.0 give the proof too. The leader now answers after half a second, and at once at a roll call.
+  My first version counted the 1.5 s that it takes to notice an absence. The simulation then lost a chip in one seed of 200, and that time is now taken back.
+- **Watchers report even with nothing to send,** four times a second. Otherwise one that is blind to an exposure's first chip would be unknown, and other senders would let the deadline pass.
+- **A watcher that stays away** must not stop the others for ever. It counts as dead 15 s after the deadline's time, or two minutes later while its request is open, since a machine without power closes no connection. If it is the only sender, the exposure waits for it without limit.
+- **Each run has its own number, and its folder a name.** A restarted watcher thus releases its predecessor after 2 s. The name alone would have two watchers of one folder replace each other's chips without end.
+- **An offer** is all that a watcher has. It replaces the one before, so a deleted or retracted chip is gone. An answer counts only while the leader holds that very offer.
+- **A mixed cluster** answers the watcher's report with 404. The watcher then holds the deadline off in the old way, for every fault that it survives.
+
+## The whole look
+
+It compares the size and time of every folder and manifest, on all cores, and reads what has changed. Folders alone would be quicker, but miss a manifest that is written again in place, as when each night uses the same names.
+The kernel's notices of changes miss what other machines write to a share.
+
+LOOKTIME
+
+## What is left
+
+- Two watchers whose earliest chips differ by under a second send different times. The smaller group now holds the deadline, where it used to be lost. The manual asks for the line `mjd` there.
+- A watcher that has only the coverage cannot send it, and lets the deadline pass. It cannot be told from one whose writers are all dead.
+- A share's client may cache a folder's times, and then hides new files from any look.
+- A watcher notices new `units` within 2 s, and always before a deadline. If other senders complete the exposure sooner than that, its chips keep the earlier units.

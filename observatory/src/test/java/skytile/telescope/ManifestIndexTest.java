@@ -1,0 +1,112 @@
+package skytile.telescope;
+
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+import static java.util.stream.Collectors.toMap;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class ManifestIndexTest {
+  @TempDir Path dir;
+  private final AtomicLong nanos = new AtomicLong();
+
+  static IntStream seeds() {
+    return IntStream.range(0, 30);
+  }
+
+  private static Path seal(Path folder, String name, long id) throws IOException {
+    Path file = TestFiles.write(folder, name + ".done", "exposure " + id + "\nmissing 0\nend\n");
+    return Files.setLastModifiedTime(file, FileTime.fromMillis(id * 1000));
+  }
+
+  private static Map<Path, Long> found(ManifestIndex index) {
+    return index.byId.values().stream()
+        .flatMap(it -> it.entrySet().stream())
+        .collect(toMap(Map.Entry::getKey, it -> it.getValue().id()));
+  }
+
+  /** Links come before their folders, folders replace files, and the inbox moves into the next. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aWholeLookFindsWhatANewWatcherWould(int seed) throws IOException {
+    Random random = new Random(seed);
+    Path inbox = Files.createDirectory(dir.resolve("inbox"));
+    ManifestIndex index = new ManifestIndex(inbox, nanos::get);
+    for (int step = 1; step <= 40; step++) {
+      String name = "host" + random.nextInt(4);
+      Path place = inbox.resolve(name);
+      boolean isFree = !Files.exists(place, NOFOLLOW_LINKS);
+      switch (random.nextInt(8)) {
+        case 0, 1 -> {
+          if (isFree) {
+            Files.createSymbolicLink(place, random.nextInt(4) == 0 ? inbox : dir.resolve(name));
+          }
+        }
+        case 2 -> seal(dir.resolve(name), "e" + random.nextInt(3), step);
+        case 3 -> {
+          if (isFree) {
+            Files.createFile(place);
+          }
+        }
+        case 4 -> {
+          if (random.nextInt(3) == 0) {
+            Path aside = Files.move(inbox, dir.resolve("aside"));
+            Files.move(aside, Files.createDirectory(inbox).resolve("night" + step));
+          }
+        }
+        default -> {
+          if (!Files.isDirectory(place)) {
+            Files.deleteIfExists(place);
+          }
+          seal(place, "e" + random.nextInt(3), step);
+        }
+      }
+      if (random.nextBoolean()) {
+        index.look();
+      }
+      if (random.nextBoolean()) {
+        index.lookAtAll();
+        ManifestIndex fresh = new ManifestIndex(inbox, nanos::get);
+        fresh.look();
+        assertThat(found(index)).as("step %s", step).isEqualTo(found(fresh));
+        assertThat(index.unreadable).isEmpty();
+      }
+    }
+  }
+
+  @Test
+  void amongOldManifestsANewOneIsFoundAtOnceAndAChangedOneByAWholeLook() throws IOException {
+    Map<Path, Long> all = new HashMap<>();
+    for (long id = 1; id <= 9000; id++) {
+      all.put(seal(dir.resolve("host" + id % 3), "e" + id, id), id);
+    }
+    ManifestIndex index = new ManifestIndex(dir, nanos::get);
+    for (int look = 0; look < 3; look++) {
+      nanos.addAndGet(Duration.ofMinutes(3).toNanos());
+      index.look();
+    }
+    for (int host = 0; host < 3; host++) {
+      all.put(seal(dir.resolve("host" + host), "new", 9001), 9001L);
+    }
+    index.look();
+    assertThat(index.byId.get(9001L)).hasSize(3);
+    for (long id = 1; id <= 9000; id += 301) {
+      all.put(seal(dir.resolve("host" + id % 3), "e" + id, 9002), 9002L);
+    }
+    index.lookAtAll();
+    assertThat(found(index).equals(all)).isTrue();
+  }
+}

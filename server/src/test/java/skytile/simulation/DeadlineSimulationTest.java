@@ -1,0 +1,224 @@
+package skytile.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static skytile.simulation.Timeline.MILLI;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import skytile.exposure.Band;
+import skytile.exposure.Chips;
+import skytile.exposure.DeclaredCamera;
+import skytile.exposure.ExposureRecord;
+import skytile.save.chips.ChipRequests.Attend;
+import skytile.save.chips.ChipRequests.ChipOffer;
+import skytile.save.chips.ChipRequests.RollCall;
+import skytile.save.ledger.DeclarationService.Declare;
+import skytile.save.ledger.Skips;
+import skytile.serve.api.DeclarationKind;
+import skytile.simulation.Site.Machine;
+
+/** The leader's side of a deadline, with workers that send a chip each. */
+class DeadlineSimulationTest {
+  private static final int CHIPS = 9;
+  private static final Duration A_WHILE = Duration.ofSeconds(90);
+
+  private Site site;
+  private Machine client;
+
+  static IntStream seeds() {
+    return IntStream.rangeClosed(1, Integer.getInteger("simulation.deadlineSeeds", 30));
+  }
+
+  private void start(int seed, double deadlineSeconds, int atLeast) {
+    site = new Site(new Timeline(seed));
+    site.timeline.rest(Duration.ofSeconds(10));
+    client = site.machines.getFirst();
+    DeclaredCamera camera =
+        DeclaredCamera.of(
+            Chips.parse("0-" + (CHIPS - 1)),
+            false,
+            Optional.of(deadlineSeconds),
+            Optional.of(atLeast),
+            false);
+    declare(
+        "camera",
+        "",
+        Optional.of(new DeclarationKind<>("camera", DeclaredCamera.class).write(camera)));
+  }
+
+  @AfterEach
+  void stop() {
+    site.close();
+  }
+
+  /**
+   * Each writer that lives is ready within the deadline of the one before. Whatever happens to the
+   * senders and the leader meanwhile, just the dead, the wrong and the retracted chips are missing.
+   */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void onlySilentWritersAreGivenUp(int seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    int deadlineMillis = random.nextInt(3000, 12_000);
+    start(seed, deadlineMillis / 1e3, random.nextInt(1, 5));
+    for (long id = 1; id <= 3; id++) {
+      Machine leader = site.machines.get(site.log.leader().orElseThrow());
+      client = site.machines.get(leader.member.id() == 0 && site.machines.size() > 1 ? 1 : 0);
+      int alive = random.nextInt(7, CHIPS + 1);
+      int wrong = random.nextInt(2 * alive);
+      int troubled = random.nextInt(1, alive);
+      List<Integer> retracted =
+          alive < CHIPS && random.nextInt(3) == 0 && wrong != alive - 1 ? List.of(0) : List.of();
+      Map<Integer, ChipWorker> workers = new TreeMap<>();
+      for (int chip = 0; chip < alive; chip++) {
+        rest(random.nextInt(deadlineMillis * 2 / 5));
+        ChipWorker next =
+            new ChipWorker(
+                site,
+                client,
+                id,
+                chip,
+                chip == wrong ? Band.G : Band.R,
+                chip == alive - 1 ? retracted : List.of());
+        if (chip == troubled && retracted.isEmpty()) {
+          trouble(
+              random.nextInt(3),
+              random.nextInt(20_000),
+              leader,
+              List.copyOf(workers.values()),
+              next);
+        } else {
+          next.send();
+        }
+        workers.put(chip, next);
+      }
+      await(() -> workers.values().stream().allMatch(it -> it.answer.isPresent()));
+      List<Integer> missing =
+          IntStream.range(0, CHIPS)
+              .filter(it -> it >= alive || it == wrong || retracted.contains(it))
+              .boxed()
+              .toList();
+      assertThat(saved(id).missingChips()).as(site.timeline::story).isEqualTo(missing);
+      workers.forEach((chip, it) -> assertThat(it.isSaved()).isEqualTo(!missing.contains(chip)));
+      await(() -> leader.life.isRunning());
+      rest(5000);
+    }
+  }
+
+  /** The next chip is ready as it begins. */
+  private void trouble(
+      int kind, int millis, Machine leader, List<ChipWorker> waiting, ChipWorker next) {
+    site.timeline.note("trouble %s for %s ms".formatted(kind, millis));
+    switch (kind) {
+      case 0 -> {
+        leader.life.pause(true);
+        site.timeline.after(millis * MILLI, () -> leader.life.pause(false));
+        rest(500);
+        next.send();
+      }
+      case 1 -> {
+        waiting.forEach(ChipWorker::leave);
+        rest(millis);
+        waiting.forEach(ChipWorker::send);
+        rest(500);
+        next.send();
+      }
+      default -> {
+        leader.life.kill();
+        if (leader.equals(client)) {
+          waiting.forEach(ChipWorker::send); // Their connections are reset.
+        }
+        next.send();
+        site.timeline.after(millis * MILLI, () -> site.start(leader));
+      }
+    }
+  }
+
+  @Test
+  void aCancelledSkipHoldsTheChipsThatWereToFollowIt() {
+    start(1, 5, 1);
+    declare(Skips.KIND, "1", Optional.of("0"));
+    ChipWorker early = sending(2);
+    rest(2000);
+    declare(Skips.KIND, "1", Optional.empty());
+    rest(30_000);
+    assertThat(early.answer).isEmpty();
+    ChipWorker late = sending(1);
+    await(() -> late.isSaved() && early.isSaved());
+  }
+
+  @Test
+  void aWatcherHoldsTheDeadlineOfOtherSendersUntilItAnswersOrStaysAway() {
+    start(1, 2, 1);
+    attend(List.of());
+    ChipWorker first = sending(1);
+    for (int turn = 0; turn < 60; turn++) {
+      rest(1000);
+      attend(List.of());
+    }
+    assertThat(first.answer).isEmpty();
+    List<String> problems = new ArrayList<>();
+    site.insist(it -> it.ledger().status(), it -> problems.add(it.waiting().toString()));
+    await(() -> !problems.isEmpty());
+    assertThat(problems.getFirst()).contains("the watcher of host:/inbox");
+    attend(attend(List.of()).stream().map(RollCall::number).toList());
+    rest(1500);
+    assertThat(first.isSaved()).isTrue();
+
+    ChipWorker second = sending(2);
+    rest(12_000);
+    assertThat(second.answer).isEmpty();
+    rest(6000);
+    assertThat(second.isSaved()).isTrue();
+  }
+
+  private List<RollCall> attend(List<Long> answers) {
+    Attend word = new Attend(new ChipOffer(7, 0), Optional.empty(), "host:/inbox", answers);
+    List<List<RollCall>> calls = new ArrayList<>();
+    site.insist(it -> it.ledger().askLeader(word), it -> calls.add(it.calls()));
+    await(() -> !calls.isEmpty());
+    return calls.getFirst();
+  }
+
+  private ChipWorker sending(long id) {
+    ChipWorker worker = new ChipWorker(site, client, id, 0, Band.R, List.of());
+    worker.send();
+    return worker;
+  }
+
+  private void declare(String kind, String name, Optional<String> document) {
+    List<Object> done = new ArrayList<>();
+    site.insist(
+        it -> it.ledger().declare(new Declare(kind, name, document, Optional.empty())), done::add);
+    await(() -> !done.isEmpty());
+  }
+
+  private ExposureRecord saved(long id) {
+    List<ExposureRecord> rows = new ArrayList<>();
+    await(() -> client.services.ledger().lastWatermarks().lastPublished() >= id);
+    site.insist(it -> it.ledger().exposures(id, 0, 1), rows::addAll);
+    await(() -> !rows.isEmpty());
+    return rows.getFirst();
+  }
+
+  private void rest(int millis) {
+    List<Object> over = new ArrayList<>();
+    site.timeline.after(millis * MILLI, () -> over.add(millis));
+    await(() -> !over.isEmpty());
+  }
+
+  private void await(BooleanSupplier condition) {
+    assertThat(site.timeline.runUntil(condition, A_WHILE)).as(site.timeline::story).isTrue();
+  }
+}
