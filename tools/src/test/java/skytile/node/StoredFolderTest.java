@@ -118,7 +118,7 @@ class StoredFolderTest {
   @Test
   @Timeout(300)
   void aMisnamedGroupGoesOnlyOnceACrashCannotLoseIt(@TempDir Path dir) throws Exception {
-    unpack("format-7-misnamed-group.zip", "b8a09549-b72f-423e-9b0d-02feea5a9a05", dir, Map.of());
+    unpack("format-7-misnamed-group.zip", "5728e409-4c56-4c56-9b46-9f1e3334f1ad", dir, Map.of());
     Disk files = new FolderDisk(dir.resolve("node-0/stored/exposures"));
     try (LocalCluster cluster = LocalCluster.open(dir, LocalCluster.Lifetime.THIS_PROCESS)) {
       cluster.start();
