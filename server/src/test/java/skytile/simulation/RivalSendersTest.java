@@ -11,6 +11,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import skytile.cluster.Timeouts;
 import skytile.exposure.Exposure;
 import skytile.save.access.ClusterStatus;
 import skytile.save.files.FileName;
@@ -80,6 +81,9 @@ class RivalSendersTest {
         if (random.nextInt(5) == 0) {
           send(id, previous, rows + random.nextInt(2), start + timeline.delay(60 * MILLI));
         }
+        if (id > first + 1 && random.nextInt(10) == 0) {
+          send(id, id - 2, rows, start + timeline.delay(60 * MILLI));
+        }
       }
       for (long late = last + 1; late < first; late++) {
         send(late, last, random.nextInt(1, 40), start + timeline.delay(60 * MILLI));
@@ -88,6 +92,7 @@ class RivalSendersTest {
 
     private void send(long id, long previous, int rows, long delayNanos) {
       Exposure exposure = Drill.allSky(id, rows);
+      long sentNanos = timeline.now() + delayNanos;
       open++;
       timeline.after(
           delayNanos,
@@ -96,6 +101,11 @@ class RivalSendersTest {
                   node -> node.ledger().save(exposure, previous, false),
                   answer -> {
                     open--;
+                    if (answer instanceof Admission.TooEarly) {
+                      assertThat(Duration.ofNanos(timeline.now() - sentNanos))
+                          .as("the wait for exposure " + previous)
+                          .isGreaterThanOrEqualTo(Timeouts.SILENT);
+                    }
                     if (answer instanceof Admission.Saved
                         || answer instanceof Admission.AlreadySaved) {
                       assertThat(acknowledged.computeIfAbsent(id, _ -> rows))

@@ -331,6 +331,9 @@ public final class SaveRequests {
     return id <= stateMachine.ledger().lastSaved()
         || (save.previous() <= newestId()
             && !inFlight.containsKey(id)
+            // One that cannot follow those in flight is judged only once its previous is saved.
+            && (save.previous() <= stateMachine.ledger().lastSaved()
+                || save.refusal(newest(), expectedBacklog()).isEmpty())
             && !lacksPremises()
             && !stateMachine.oneZoneCommitsAlone());
   }
@@ -395,7 +398,10 @@ public final class SaveRequests {
         });
     return recorded
         .thenCompose(isApplied -> isApplied ? refusal(save) : completedFuture(Optional.empty()))
-        .thenApply(why -> why.map(SaveRequests::verdict));
+        // One whose previous was refused in flight is tried again, and so gets its wait.
+        .thenApply(
+            why ->
+                why.filter(it -> !(it instanceof Admission.TooEarly)).map(SaveRequests::verdict));
   }
 
   private static Admission verdict(Admission refusal) {
