@@ -13,6 +13,9 @@ public final class StoredFormat {
   /** The same for release 4. */
   public static final byte NOT_FOR_RELEASE_4 = 7;
 
+  /** The same for release 5.0. */
+  public static final byte NOT_FOR_RELEASE_5_0 = 8;
+
   private StoredFormat() {}
 
   /**
@@ -23,12 +26,18 @@ public final class StoredFormat {
   public static <T> T decode(byte format, Class<T> type, byte[] bytes, int offset, String name) {
     return switch (format) {
       case 1 -> Format1.decode(type, bytes, offset);
-      case CURRENT, NOT_FOR_RELEASE_3, NOT_FOR_RELEASE_4 ->
+      case CURRENT, NOT_FOR_RELEASE_3, NOT_FOR_RELEASE_4, NOT_FOR_RELEASE_5_0 ->
           type.cast(Wire.decode(type, bytes, offset));
       default ->
           throw new BadInput(
-              "%s is in format %s, and this release reads formats 1, %s, %s and %s"
-                  .formatted(name, format, CURRENT, NOT_FOR_RELEASE_3, NOT_FOR_RELEASE_4));
+              "%s is in format %s, and this release reads formats 1, %s, %s, %s and %s"
+                  .formatted(
+                      name,
+                      format,
+                      CURRENT,
+                      NOT_FOR_RELEASE_3,
+                      NOT_FOR_RELEASE_4,
+                      NOT_FOR_RELEASE_5_0));
     };
   }
 }

@@ -29,6 +29,8 @@ import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import skytile.cluster.Charter;
 import skytile.exposure.Band;
 import skytile.exposure.ContentHash;
@@ -182,15 +184,15 @@ class BackupWriterTest {
                     Outlook.WHOLE)));
   }
 
-  @Test
-  void anEarlierReleaseKeepsEveryFileOfItsBackupAndWhatItWritesLaterIsTheNewest()
+  @ParameterizedTest
+  @ValueSource(bytes = {StoredFormat.NOT_FOR_RELEASE_3, StoredFormat.NOT_FOR_RELEASE_4})
+  void anEarlierReleaseKeepsEveryFileOfItsBackupAndWhatItWritesLaterIsTheNewest(byte format)
       throws IOException {
     Path folder = root.resolve("backup");
     Disk disk = new FolderDisk(folder);
     SurveySnapshot old = survey(1, 3);
     write(old, folder);
-    disk.write(
-        BackupContents.FILE, Envelope.encode(old.contents(), StoredFormat.NOT_FOR_RELEASE_3));
+    disk.write(BackupContents.FILE, Envelope.encode(old.contents(), format));
     Map<Path, ByteBuffer> before = files(folder);
 
     for (SurveySnapshot next : List.of(survey(1, 4), survey(1, 6))) {
@@ -200,9 +202,7 @@ class BackupWriterTest {
     }
     assertThat(disk.list()).filteredOn(it -> it.startsWith(BackupContents.FILE)).hasSize(2);
 
-    disk.write(
-        BackupContents.FILE,
-        Envelope.encode(survey(1, 4).contents(), StoredFormat.NOT_FOR_RELEASE_3));
+    disk.write(BackupContents.FILE, Envelope.encode(survey(1, 4).contents(), format));
     assertThat(restored(folder)).isEqualTo(restored(survey(1, 4)));
   }
 

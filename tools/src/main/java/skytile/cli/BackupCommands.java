@@ -3,6 +3,7 @@ package skytile.cli;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -44,6 +45,7 @@ import skytile.store.CorruptData;
 import skytile.world.BadInput;
 import skytile.world.FolderDisk;
 import skytile.world.Futures;
+import skytile.world.Unavailable;
 
 /** The commands that take a whole survey out of a cluster, or put one back. */
 abstract class BackupCommands extends Subcommand implements Callable<Integer> {
@@ -74,16 +76,22 @@ abstract class BackupCommands extends Subcommand implements Callable<Integer> {
       try (Client admin = cluster.admin()) {
         SurveySnapshot snapshot = BackupRoutes.snapshot(new AdminPost(admin));
         Outlook outlook = snapshot.contents().outlook().orElseThrow();
+        List<String> lacks = new ArrayList<>();
         BackupWriter.write(
             snapshot,
             folder,
             () -> {
-              CatalogBackups.update(folder, outlook, new AdminPost(admin));
+              lacks.addAll(CatalogBackups.update(folder, outlook, new AdminPost(admin)));
               CommitRoutes.forBackup(new AdminPost(admin))
                   .ifPresent(it -> it.write(new FolderDisk(folder)));
             });
         CountBackups.update(folder, outlook, new AdminPost(admin));
-        return "Backed up " + snapshot.contents().describe();
+        String done = "Backed up " + snapshot.contents().describe();
+        if (!lacks.isEmpty()) {
+          throw new Unavailable(
+              done + ", but " + String.join(" Also, ", lacks) + " All else restores.");
+        }
+        return done;
       }
     }
   }
@@ -154,7 +162,8 @@ abstract class BackupCommands extends Subcommand implements Callable<Integer> {
           indexed.join();
           for (Settings node : nodes) {
             CountBackups.restore(folder, node.path(Setting.DATA_DIR));
-            CatalogBackups.restore(folder, contents.outlook(), node.path(Setting.DATA_DIR));
+            CatalogBackups.restore(folder, contents.outlook(), node.path(Setting.DATA_DIR))
+                .forEach(err()::println);
           }
           preload.add(commits);
           preload.commit(contents.withCharter(charter).forking(fork));

@@ -61,18 +61,16 @@ public record BackupContents(
   }
 
   public void write(Disk folder) {
-    folder.write(FILE, encode());
+    byte format = outlook.orElse(Outlook.EARLIER).formatOr(StoredFormat.NOT_FOR_RELEASE_3);
+    folder.write(FILE, Envelope.encode(this, format));
   }
 
-  /** Makes it the folder's newest, and leaves an earlier release the backup that it can read. */
+  /**
+   * Makes it a backup's newest, and leaves an earlier release the one that it took. Release 5.0
+   * would restore this one without its commits, and with other offsets.
+   */
   public void supersede(Disk folder) {
-    ContentsFile.supersede(folder, encode());
-  }
-
-  /** Release 4 cannot read the runs that this release writes, whatever the outlook has. */
-  private byte[] encode() {
-    return Envelope.encode(
-        this, outlook.orElse(Outlook.EARLIER).formatOr(StoredFormat.NOT_FOR_RELEASE_4));
+    ContentsFile.supersede(folder, Envelope.encode(this, StoredFormat.NOT_FOR_RELEASE_5_0));
   }
 
   public long through() {

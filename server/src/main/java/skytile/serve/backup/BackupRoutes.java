@@ -21,6 +21,7 @@ import skytile.save.access.LedgerClient;
 import skytile.save.ledger.Lineage;
 import skytile.save.ledger.Outlook;
 import skytile.save.ledger.Register;
+import skytile.save.ledger.SurveyTimeline;
 import skytile.save.register.RegisterSource;
 import skytile.serve.http.Call;
 import skytile.serve.http.Query;
@@ -175,12 +176,17 @@ public final class BackupRoutes {
         .needing(Route.Access.ADMIN);
   }
 
-  /** A mirror or a backup of release 3 would leave out what it does not know, so it must refuse. */
+  /**
+   * An earlier release's mirror or backup would leave out what it does not know, so it must refuse.
+   */
   static byte[] encode(Record answer) {
-    byte format = StoredFormat.NOT_FOR_RELEASE_3;
+    Outlook outlook =
+        answer instanceof Head it ? it.outlook().orElse(Outlook.EARLIER) : Outlook.EARLIER;
     return Envelope.encode(
         answer,
-        answer instanceof Head it ? it.outlook().orElse(Outlook.EARLIER).formatOr(format) : format);
+        outlook.timelines().all().stream().anyMatch(SurveyTimeline::drawsOffsets)
+            ? StoredFormat.NOT_FOR_RELEASE_5_0
+            : outlook.formatOr(StoredFormat.NOT_FOR_RELEASE_3));
   }
 
   static Charter charter(LedgerClient ledger) {
