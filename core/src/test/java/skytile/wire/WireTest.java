@@ -129,7 +129,7 @@ public class WireTest {
     assertThat(StoredFormat.decode((byte) 1, Widened.class, stored, 0, "it"))
         .isEqualTo(new Widened(9, Optional.empty(), 3));
     assertThatThrownBy(() -> StoredFormat.decode((byte) 3, Widened.class, stored, 0, "it"))
-        .hasMessage("it is in format 3, and this release reads formats 1, 2, 5 and 7");
+        .hasMessage("it is in format 3, and this release reads formats 1, 2, 5, 7 and 8");
   }
 
   @Test

@@ -6,9 +6,11 @@ metadata:
   name: skytile
 spec:
   serviceName: skytile
-  # No node is ready before a majority runs. An update still replaces one pod at a time, and waits
-  # until that is ready, which is after the others have let it back into the log.
+  # No node is ready before a majority runs.
   podManagementPolicy: Parallel
+  # Under that policy a rolling update deletes a pod though another is down. So pods are replaced
+  # by evicting them, which the disruption budget allows only while all others are ready.
+  updateStrategy: {type: OnDelete}
   selector:
     matchLabels: {app.kubernetes.io/name: skytile}
   template:

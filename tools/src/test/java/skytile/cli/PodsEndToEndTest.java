@@ -76,6 +76,9 @@ class PodsEndToEndTest {
       assertThat(volume(node).resolve("found")).doesNotExist();
     }
 
+    assertThat(read("kubernetes.yaml").at("/spec/updateStrategy/type").asText())
+        .as("only an eviction waits for all other pods, as this loop does")
+        .isEqualTo("OnDelete");
     for (int turn = 2 * NODES - 1; turn >= 0; turn--) {
       delete(turn % NODES);
       saveOne();
