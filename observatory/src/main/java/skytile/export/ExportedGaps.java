@@ -15,7 +15,10 @@ import skytile.exposure.Detection;
 import skytile.world.BadInput;
 import skytile.world.Disk;
 
-/** The {@code missingChips} of exported exposures, of which their tables have no trace. */
+/**
+ * What an exported survey lacked, and its tables have no trace of: the {@code missingChips} of its
+ * exposures, and the ids that it passed over.
+ */
 public final class ExportedGaps {
   /** At the top of an export that has any, from release 5.1 on. It lists them by exposure. */
   private static final String FILE = "missing-chips.json";
@@ -39,6 +42,14 @@ public final class ExportedGaps {
       byFolder.put(folder, list.isPresent() ? read(list.get()) : Map.of());
     }
     return byFolder.getOrDefault(folder, Map.of()).getOrDefault(exposureId, List.of());
+  }
+
+  /**
+   * Whether a table lies in an export, so that an id before it which has no table is no mistake.
+   */
+  public static boolean areMeantBefore(Path table) {
+    Path file = table.toAbsolutePath().normalize();
+    return Uncheck.get(() -> ExportedFiles.above(file, ExportedFiles.WITHDRAWALS)).isPresent();
   }
 
   private static Map<Long, List<Integer>> read(Path list) throws IOException {

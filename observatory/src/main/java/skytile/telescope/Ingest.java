@@ -17,6 +17,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import skytile.client.Client;
 import skytile.export.ExportedFiles;
+import skytile.export.ExportedGaps;
 import skytile.exposure.Band;
 import skytile.exposure.ContentHash;
 import skytile.exposure.Exposure;
@@ -139,7 +140,12 @@ public final class Ingest {
   private static void checkOrder(Delivery delivery, Inputs inputs, IngestSettings settings) {
     delivery.plan().checkEachFollowsTheLast();
     if (!settings.has(Option.GAPS)) {
-      delivery.plan().checkNoGap(inputs.givenUp(delivery.staged().foldersOfParts()));
+      Staged staged = delivery.staged();
+      delivery
+          .plan()
+          .checkNoGap(
+              inputs.givenUp(staged.foldersOfParts()),
+              it -> ExportedGaps.areMeantBefore(staged.fileOf(it)));
     }
   }
 

@@ -170,10 +170,10 @@ record Numbering(List<Step> repeats, List<Step> fresh, SurveySkips skips) {
 
   /**
    * Throws if sending these would give up an id, which could then never be saved. A gap is no loss
-   * where a manifest states it, inside one table, before a survey's first id, or where each missing
-   * id has its own {@code .skip} or is skipped by the operator.
+   * where a manifest states it, inside one table or an export, before a survey's first id, or where
+   * each missing id has its own {@code .skip} or is skipped by the operator.
    */
-  void checkNoGap(Set<Long> givenUp) {
+  void checkNoGap(Set<Long> givenUp, Predicate<SpooledExposure> isExported) {
     Step before = repeats.isEmpty() ? null : repeats.getLast();
     for (Step step : fresh) {
       boolean inOneTable =
@@ -188,7 +188,10 @@ record Numbering(List<Step> repeats, List<Step> fresh, SurveySkips skips) {
           && step.previous() != 0
           && !inOneTable
           && skips.before(step.id() - 1) != step.previous()
-          && step.group().manifests.isEmpty()) {
+          && step.group().manifests.isEmpty()
+          && !(before != null
+              && isExported.test(before.group())
+              && isExported.test(step.group()))) {
         throw new BadInput(
             "%s would overtake exposure %s, which could then never be saved; send that first. If it will never come, create %2$s.skip in the folder, or allow all gaps with --gaps"
                 .formatted(step.group().stamp, missing));

@@ -130,7 +130,8 @@ class NumberingTest {
             .flatMap(it -> FileNames.skippedId(it).stream())
             .collect(toSet());
     Throwable refusal =
-        catchThrowable(() -> Numbering.of(spooled, saved, SurveySkips.NONE).checkNoGap(givenUp));
+        catchThrowable(
+            () -> Numbering.of(spooled, saved, SurveySkips.NONE).checkNoGap(givenUp, _ -> false));
     return refusal == null ? "" : refusal.getMessage();
   }
 

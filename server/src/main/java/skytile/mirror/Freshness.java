@@ -53,6 +53,10 @@ final class Freshness {
   /** The same for columns, withdrawals and forks, which may come without an exposure. */
   private volatile Optional<Long> ordersNanos = Optional.empty();
 
+  /** It had the files of all catalogues that it had heard of at this time. */
+  private volatile OptionalLong catalogsNanos = OptionalLong.empty();
+
+  private volatile String lackOfCatalogs = "";
   private volatile int clusterLevel;
   private volatile long movedNanos;
   private volatile long published;
@@ -96,6 +100,18 @@ final class Freshness {
 
   Optional<Long> ordersNanos() {
     return ordersNanos;
+  }
+
+  /** Hears which catalogue it lacks, in words; or an empty text. */
+  void lacksCatalogs(String words) {
+    if (words.isEmpty()) {
+      catalogsNanos = OptionalLong.of(loop.nanoTime());
+    }
+    lackOfCatalogs = words;
+  }
+
+  private boolean hasRecentCatalogs() {
+    return lackOfCatalogs.isEmpty() || catalogsNanos.stream().anyMatch(this::isRecent);
   }
 
   void clusterHas(int featureLevel) {
@@ -186,7 +202,10 @@ final class Freshness {
 
   /** Whether it holds all that the cluster had 15 s ago. */
   boolean isReady() {
-    return isInTouch() && hasRecentExposures() && ordersNanos.filter(this::isRecent).isPresent();
+    return isInTouch()
+        && hasRecentExposures()
+        && ordersNanos.filter(this::isRecent).isPresent()
+        && hasRecentCatalogs();
   }
 
   private boolean hasRecentExposures() {
@@ -227,8 +246,15 @@ final class Freshness {
         .or(() -> lackOfMemory.map(why -> "this mirror waits for more memory: " + why))
         .orElse(
             isInTouch()
-                ? "this mirror is " + (hasRecentExposures() ? AWAITS_ORDERS : progress)
+                ? "this mirror is " + whatItAwaits()
                 : "this mirror has lost touch with the cluster: " + trouble);
+  }
+
+  private String whatItAwaits() {
+    if (!hasRecentExposures()) {
+      return progress;
+    }
+    return hasRecentCatalogs() ? AWAITS_ORDERS : "catching up: " + lackOfCatalogs;
   }
 
   /** Whether a live stream may stay. */

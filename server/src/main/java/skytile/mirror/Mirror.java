@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import skytile.catalog.CatalogShelf;
@@ -83,6 +84,7 @@ public final class Mirror {
   private final SurveyFollower follower;
   private final FeedReader reader;
   private final List<Runnable> mapListeners = new ArrayList<>();
+  private Supplier<String> lackOfCatalogs = () -> "";
   private boolean isChecking;
   private String reported = "starting";
 
@@ -212,7 +214,13 @@ public final class Mirror {
             });
   }
 
+  /** Before the start: it is ready only while this has lately said that it lacks no catalogue. */
+  public void awaitCatalogs(Supplier<String> lack) {
+    lackOfCatalogs = lack;
+  }
+
   private void observe() {
+    freshness.lacksCatalogs(lackOfCatalogs.get());
     freshness.shardsRefused(follower.tiles().diskFailure());
     ledger.observe(
         ledger.decided().isKnown() ? follower.tiles().replicas() : List.of(),

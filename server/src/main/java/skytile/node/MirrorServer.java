@@ -112,9 +112,6 @@ public final class MirrorServer {
                 StreamLimits.at(MemoryShare.PROCESS_MIB),
                 Version.NUMBER,
                 options.address()));
-    mirror.start();
-    Tiling.labelOnceProved(
-        world, mirror.ledger(), mirror.follower().tiles(), new FolderDisk(folder.shards()));
     var catalogs =
         new CatalogKeeper(
             mirror.follower().catalogs(),
@@ -122,6 +119,10 @@ public final class MirrorServer {
             file -> upstream.file(CatalogRoutes.COPIES + file),
             folder.root().toFile()::getUsableSpace,
             System::nanoTime);
+    mirror.awaitCatalogs(catalogs::waitingFor);
+    mirror.start();
+    Tiling.labelOnceProved(
+        world, mirror.ledger(), mirror.follower().tiles(), new FolderDisk(folder.shards()));
     catalogs.start();
     CopiedCounts.keep(mirror.ledger(), folder.counts(), upstream::file);
     KafkaService kafka =

@@ -36,6 +36,21 @@ class FreshnessTest {
   }
 
   @Test
+  void aCatalogMayBeOnItsWayForAsLongAsAnExposure() {
+    learn(1, 1);
+    freshness.lacksCatalogs("it has yet to check its catalogs");
+    assertThat(freshness.isReady()).isFalse();
+    freshness.lacksCatalogs("");
+    freshness.lacksCatalogs("it lacks the catalog hosts");
+    assertThat(freshness.isReady()).isTrue();
+
+    clock.advance(LedgerClient.IN_TOUCH.plusSeconds(1));
+    learn(1, 1);
+
+    assertThat(freshness.waitingFor()).contains("lacks the catalog hosts");
+  }
+
+  @Test
   void aSlowAnswerStaysFreshWhileNothingIsSaved() {
     learn(1, 1);
     clock.advance(Duration.ofSeconds(60));

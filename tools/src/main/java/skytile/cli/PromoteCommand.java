@@ -12,11 +12,13 @@ import skytile.cluster.security.Tokens;
 import skytile.deployment.ClusterFolder;
 import skytile.deployment.LocalSetup;
 import skytile.node.settings.Address;
+import skytile.node.settings.Setting;
 import skytile.node.settings.Settings;
 import skytile.save.ledger.EarlierRelease;
 import skytile.save.ledger.PlannedFork;
 import skytile.save.ledger.SurveyTimeline;
 import skytile.serve.backup.BackupContents;
+import skytile.serve.catalogs.CatalogBackups;
 
 @Command(
     name = "promote",
@@ -84,6 +86,8 @@ final class PromoteCommand extends Subcommand implements Callable<Integer> {
             contents.through(), cluster.tokens().file(Tokens.Role.INGEST));
     out().println(reopen.outcome());
     Settings node = cluster.nodes().getFirst();
+    CatalogBackups.lackedBy(node.path(Setting.DATA_DIR), contents.outlook())
+        .forEach(err()::println);
     out()
         .println(
             "Start it with: skytile "

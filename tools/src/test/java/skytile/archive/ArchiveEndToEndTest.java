@@ -91,7 +91,8 @@ class ArchiveEndToEndTest {
       Exposure cloudy = SURVEY.observe(22).exposure();
       Exposure empty = Exposure.blank(22, cloudy.mjd(), cloudy.band(), 0).with(cloudy.coverage());
       assertThat(client.save(Uploads.avro(empty), PATIENCE)).isInstanceOf(Outcome.Saved.class);
-      play(client, 23, 28);
+      succeeds("skip", 23, "--dir", loaded);
+      play(client, 24, 28);
       Exposure lacking = SURVEY.observe(29).exposure().withMissing(List.of(254, 255));
       assertThat(client.save(Uploads.avro(lacking), PATIENCE)).isInstanceOf(Outcome.Saved.class);
       pastAnEmptyVisit = stream(client, 29);

@@ -21,6 +21,8 @@ import skytile.world.Unavailable;
  * file says that the lack is known.
  */
 public final class CatalogBackups {
+  private static final String REMEDY = " Add its table again, or remove it.";
+
   private CatalogBackups() {}
 
   /**
@@ -40,7 +42,7 @@ public final class CatalogBackups {
         }
       } catch (Unavailable e) {
         top.write(noteOf(catalog), new byte[0]);
-        lacks.add(notWhole(catalog, e));
+        lacks.add(notWhole("backup", catalog, e));
       }
     }
     return lacks;
@@ -60,8 +62,22 @@ public final class CatalogBackups {
         BadInput.require(
             Files.exists(note),
             "%s To restore without it, make the empty file %s"
-                .formatted(notWhole(catalog, e), note));
-        lacks.add(notWhole(catalog, e) + " Add its table again, or remove it.");
+                .formatted(notWhole("backup", catalog, e), note));
+        lacks.add(notWhole("backup", catalog, e) + REMEDY);
+      }
+    }
+    return lacks;
+  }
+
+  /** Reads those in a node's data, and gives a sentence for each that is not whole. */
+  public static List<String> lackedBy(Path data, Optional<Outlook> outlook) {
+    List<String> lacks = new ArrayList<>();
+    for (CatalogLabel catalog : outlook.map(Vocabulary::catalogsIn).orElse(List.of())) {
+      CatalogShelf shelf = shelfIn(data);
+      try {
+        shelf.filesOf(catalog.hash()).forEach(shelf::read);
+      } catch (Unavailable e) {
+        lacks.add(notWhole("mirror", catalog, e) + REMEDY);
       }
     }
     return lacks;
@@ -71,8 +87,9 @@ public final class CatalogBackups {
     return "catalog-lacking-" + catalog.hash();
   }
 
-  private static String notWhole(CatalogLabel catalog, Unavailable why) {
-    return "the backup's catalog %s is not whole: %s.".formatted(catalog.name(), why.getMessage());
+  private static String notWhole(String owner, CatalogLabel catalog, Unavailable why) {
+    return "the %s's catalog %s is not whole: %s."
+        .formatted(owner, catalog.name(), why.getMessage());
   }
 
   private static CatalogShelf shelfIn(Path folder) {

@@ -90,11 +90,17 @@ public final class MirrorRoutes {
     }
   }
 
-  /** A list that a time ends is whole once the mirror has an exposure from after that time. */
-  private static void vouchForTime(LedgerClient ledger, Query query, long asOf) {
+  /**
+   * Times may be saved out of order, so only the cluster can vouch for a list that a time ends. A
+   * stale mirror, whose answer says so, still gives one if it has an exposure from after that time.
+   */
+  static void vouchForTime(LedgerClient ledger, Query query, long asOf) {
     query
         .decimal("untilMjd", 0, 100_000)
-        .filter(until -> Call.await(ledger.exposures(0, Math.nextUp(until), 1)).isEmpty())
+        .filter(
+            until ->
+                !ledger.isStale(asOf)
+                    || Call.await(ledger.exposures(0, Math.nextUp(until), 1)).isEmpty())
         .ifPresent(_ -> Call.await(ledger.catchUpPast(asOf)));
   }
 

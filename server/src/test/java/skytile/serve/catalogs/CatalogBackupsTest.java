@@ -37,6 +37,7 @@ class CatalogBackupsTest {
         .singleElement()
         .asString()
         .contains("hosts", "Add its table again");
+    assertThat(CatalogBackups.lackedBy(data, Optional.of(outlook))).hasSize(1);
   }
 
   private static Outlook declaring(CatalogLabel catalog) {

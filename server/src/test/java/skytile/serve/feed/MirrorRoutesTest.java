@@ -1,6 +1,8 @@
 package skytile.serve.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.lang.reflect.Proxy;
 import java.util.List;
@@ -8,10 +10,15 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import skytile.exposure.Band;
+import skytile.exposure.Exposure;
+import skytile.exposure.ExposureRecord;
 import skytile.save.access.LedgerClient;
 import skytile.save.ledger.Outlook;
+import skytile.serve.http.Query;
 import skytile.serve.http.Response;
 import skytile.serve.http.Route;
+import skytile.world.Futures;
 
 class MirrorRoutesTest {
   private long held = 1;
@@ -46,6 +53,28 @@ class MirrorRoutesTest {
     assertThat(headersOf(route))
         .containsEntry("Skytile-As-Of", "2")
         .doesNotContainKey("Skytile-Stale");
+  }
+
+  @Test
+  void onlyAStaleAnswerEndsAtATimeWithoutAskingTheCluster() {
+    var later = List.of(ExposureRecord.of(Exposure.blank(1, 61_100, Band.R, 0), 3));
+    LedgerClient cutOff =
+        (LedgerClient)
+            Proxy.newProxyInstance(
+                LedgerClient.class.getClassLoader(),
+                new Class<?>[] {LedgerClient.class},
+                (_, method, arguments) ->
+                    switch (method.getName()) {
+                      case "isStale" -> (long) arguments[0] < held;
+                      case "exposures" -> CompletableFuture.completedFuture(later);
+                      default -> Futures.unavailable("the cluster does not answer");
+                    });
+    Query query = new Query(Map.of("untilMjd", List.of("61050")), List.of("untilMjd"));
+
+    assertThatThrownBy(() -> MirrorRoutes.vouchForTime(cutOff, query, 1))
+        .hasMessageContaining("does not answer");
+    held = 2;
+    assertThatCode(() -> MirrorRoutes.vouchForTime(cutOff, query, 1)).doesNotThrowAnyException();
   }
 
   private static Map<String, String> headersOf(Route route) {
