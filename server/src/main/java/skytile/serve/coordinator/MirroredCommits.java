@@ -71,7 +71,7 @@ public final class MirroredCommits implements Supplier<Optional<CommitCopy>> {
         hasFailed = false;
       } catch (RuntimeException e) {
         if (!hasFailed) {
-          LOG.info("the commits of Kafka's consumers are not copied for now: {}", e.getMessage());
+          LOG.info("the commits of Kafka's consumers are not fetched for now: {}", e.getMessage());
         }
         hasFailed = true;
       }
