@@ -13,6 +13,8 @@ We built only the chosen options. The others were judged on paper.
 | Each node hands them in, as it does withdrawals | A consumer may ask first, be told of no commit, and skip |
 | The founding entry carries them | Chosen. Nothing is served before it |
 
+A backup first replaced one file of commits each day. That broke its promise only to add files, as `BackupGuideEndToEndTest` showed, so each backup now adds its own.
+
 Only offsets are copied. Members would make each group wait for sessions that have ended. An old copy only repeats alerts, unless the group has since been moved back on purpose.
 
 ## Mirrors
@@ -45,6 +47,8 @@ We chose the last. The client fetches at the stand-in, is refused, and asks that
 Only a group with members gets one, so tools see no commit.
 
 The doubt must end, or new groups would start ever further back. It lasts three days, which coordinators count down by the hour. Exposure ids can jump, and clocks be wrong.
+
+A recorded fault run on three nodes, with a restore, a promotion and wrong clocks, then passed. No consumer waited over 5 s by its count.
 
 ## What remains
 

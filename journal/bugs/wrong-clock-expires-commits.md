@@ -10,6 +10,8 @@
 
 We thought of a time that goes on from the newest stored stamp, which would keep ages across leaders. But release 5.0 has stored wrong stamps, and in a rolling upgrade it would believe ours.
 
+The script demands that the commits add up to 1,200, and a new survey's offsets no longer begin at 0. Our copy subtracts each partition's earliest offset, and changes nothing else. It fails on 5.0.0, and passes now.
+
 **Cost.** An unused group lasts until one leader has led for its 90 or 7 days, which may be never. A group in use keeps its offsets of topics that it has left.
 
 **Test.** `WrongClocksTest.aSweepKeepsCommitsThatWereMadeIn1970`, and `GroupAdmissionTest` for the expiry.

@@ -38,12 +38,11 @@ import skytile.serve.backup.BackupContents;
 import skytile.serve.backup.BackupRoutes;
 import skytile.serve.backup.SurveySnapshot;
 import skytile.serve.catalogs.CatalogBackups;
+import skytile.serve.coordinator.CommitBackups;
 import skytile.serve.coordinator.CommitCopy;
-import skytile.serve.coordinator.CommitRoutes;
 import skytile.serve.topics.CountBackups;
 import skytile.store.CorruptData;
 import skytile.world.BadInput;
-import skytile.world.FolderDisk;
 import skytile.world.Futures;
 import skytile.world.Unavailable;
 
@@ -82,8 +81,7 @@ abstract class BackupCommands extends Subcommand implements Callable<Integer> {
             folder,
             () -> {
               lacks.addAll(CatalogBackups.update(folder, outlook, new AdminPost(admin)));
-              CommitRoutes.forBackup(new AdminPost(admin))
-                  .ifPresent(it -> it.write(new FolderDisk(folder)));
+              CommitBackups.update(folder, snapshot.contents().through(), new AdminPost(admin));
             });
         CountBackups.update(folder, outlook, new AdminPost(admin));
         String done = "Backed up " + snapshot.contents().describe();
@@ -121,7 +119,7 @@ abstract class BackupCommands extends Subcommand implements Callable<Integer> {
         SurveySnapshot snapshot = backup.snapshot(options.place());
         DetectionCounts.require(snapshot);
         BackupContents contents = snapshot.contents();
-        CommitCopy commits = CommitCopy.read(new FolderDisk(folder)).orElse(CommitCopy.NONE);
+        CommitCopy commits = CommitBackups.read(folder, contents.through());
         List<Settings> nodes = options.get(Settings.valuesOf(contents.charter()));
         Charter charter = nodes.getFirst().charter();
         double radiusArcsec = contents.charter().matchRadiusArcsec();

@@ -29,7 +29,7 @@ import skytile.world.Disk;
  */
 public record CommitCopy(
     long timeline, long knownThrough, List<GroupCommits> groups, List<SealedCommits> sealed) {
-  /** In a backup, in a mirror's folder, and beside the contents of shards that are restored. */
+  /** In a mirror's folder, and beside the contents of restored shards. A backup has a folder. */
   public static final String FILE = BackupContents.COMMITS_FILE;
 
   /** Stands in for a copy that was never made, as in a backup of release 5.0. */
@@ -66,8 +66,8 @@ public record CommitCopy(
             () ->
                 new CorruptData(
                     name
-                        + " fails its checksum. Without it, Kafka's consumer groups read their"
-                        + " topics again: delete it if that will do"));
+                        + " fails its checksum. Without it, Kafka's consumer groups get alerts"
+                        + " again: delete it if that will do"));
   }
 
   public void write(Disk folder) {

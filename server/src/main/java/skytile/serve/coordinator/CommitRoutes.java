@@ -57,7 +57,7 @@ public final class CommitRoutes {
    *
    * @param post as for {@link BackupRoutes#snapshot}
    */
-  public static Optional<CommitCopy> forBackup(Function<String, byte[]> post) {
+  static Optional<CommitCopy> forBackup(Function<String, byte[]> post) {
     try {
       return decode(post.apply(PATH));
     } catch (BadInput refusal) {

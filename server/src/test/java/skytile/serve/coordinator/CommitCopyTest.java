@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -11,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import skytile.save.consumers.CoordinatorState;
 import skytile.save.consumers.CoordinatorState.Entry;
 import skytile.save.consumers.GroupDoubt;
@@ -101,6 +103,19 @@ class CommitCopyTest {
     var _ = mirror.fetch();
 
     assertThat(mirror.get()).contains(upstream.getFirst());
+  }
+
+  @Test
+  void aBackupGivesItsNewestCopyAndNoneOfOneThatNeverEnded(@TempDir Path backup) throws Exception {
+    assertThat(CommitBackups.read(backup, 9)).isEqualTo(CommitCopy.NONE);
+    for (long through : List.of(9L, 10L, 30L)) {
+      CommitCopy copy = CommitCopy.of(1, through, List.of(entry("/g", 0, through)));
+      CommitBackups.update(backup, through, _ -> Envelope.encode(copy));
+    }
+    CommitBackups.update(backup, 20, _ -> new byte[0]);
+
+    assertThat(CommitBackups.read(backup, 20).knownThrough()).isEqualTo(10);
+    assertThat(CommitBackups.read(backup, 30).knownThrough()).isEqualTo(30);
   }
 
   private CoordinatorLog logOf(List<Entry> entries) {
