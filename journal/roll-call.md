@@ -21,7 +21,7 @@ Every fault now holds the deadline by doing nothing, and only one place in the w
 ## The parts
 
 - **Waiting senders.** A node already checks that its client is there before it asks the leader again. So each such question proves a sender, and nodes of 5.0.0 give the proof too. The leader now answers after half a second, and at once at a roll call.
-  My first version counted the 1.5 s that it takes to notice an absence. The simulation then lost a chip in one seed of 200, and that time is now taken back.
+  My first version counted the 1.5 s that it takes to notice an absence, and that time is now taken back. I saw that while reading one failed seed of 200, whose model also let writers be too slow by up to 0.2 s. I corrected both.
 - **Watchers report even with nothing to send,** four times a second. Otherwise one that is blind to an exposure's first chip would be unknown, and other senders would let the deadline pass.
 - **A watcher that stays away** must not stop the others for ever. It counts as dead 15 s after the deadline's time, or two minutes later while its request is open, since a machine without power closes no connection. If it is the only sender, the exposure waits for it without limit.
 - **Each run has its own number, and its folder a name.** A restarted watcher thus releases its predecessor after 2 s. The name alone would have two watchers of one folder replace each other's chips without end.
@@ -33,7 +33,15 @@ Every fault now holds the deadline by doing nothing, and only one place in the w
 It compares the size and time of every folder and manifest, on all cores, and reads what has changed. Folders alone would be quicker, but miss a manifest that is written again in place, as when each night uses the same names.
 The kernel's notices of changes miss what other machines write to a share.
 
-LOOKTIME
+With 438,000 manifests in 365 folders, a year of whole exposures, five exposures under a deadline of 2 s were saved 3.4 to 3.7 s after their chips were sealed. The node and the watcher shared three cores of a busy machine. The first took 25 s, for the watcher's start.
+The look grows with the number of manifests, as the watcher's memory does. A year with one for each of 200 chips was not tried.
+
+## What was checked
+
+Against 5.0.0, `DeadlineSimulationTest` failed in 21 of 30 seeds, and `ManifestIndexTest` in 29 of 30. Run one trouble at a time, `WayInModelEndToEndTest` failed there for 12 of the 16 that it then had. A faulty chip, a stalled copy and a killed leader were already safe, and the pause of the leader is shown only by the simulation.
+
+On real processes, two watchers fed three nodes under a deadline of 3 s. One was frozen for 25 s, or killed for 9 s, and lost no chip. Killed for good, it held the other for 18 s. A new watcher worked with a node of 5.0.0, and the reverse.
+Replacing the token in mid-exposure lost nothing, but showed a hang: the open request went on retrying with the client that had been closed. The watcher now sends it anew.
 
 ## What is left
 

@@ -236,11 +236,15 @@ final class WatchedExposures {
     }
   }
 
-  /** Takes back chips that were read under other units, columns or another camera than today's. */
+  /**
+   * Takes back chips that were read under other units, columns or another camera than today's, or
+   * whose client has been closed and would never get an answer.
+   */
   void keepOnlyCurrent(Client client) throws InterruptedException {
     Optional<Destination> to = open.filter(it -> !it.outcome.isDone()).map(OpenChips::to);
     if (to.isPresent()
-        && !(to.get().columns().equals(SurveyColumns.of(client))
+        && !(to.get().client().equals(Optional.of(client))
+            && to.get().columns().equals(SurveyColumns.of(client))
             && to.get().camera().equals(SurveyCamera.of(client)))) {
       closeChips();
     }

@@ -45,7 +45,7 @@ import skytile.world.Folders;
 class WayInModelEndToEndTest {
   private static final int CHIPS = 8;
   private static final Duration PATIENCE = Duration.ofMinutes(2);
-  private static final Duration TROUBLE = Duration.ofMillis(900);
+  private static final Duration TROUBLE = Duration.ofMillis(1800);
 
   /** The last chip comes over HTTP, comes with the others, or has a dead writer. */
   private static final int LAST = CHIPS - 1;
@@ -66,12 +66,17 @@ class WayInModelEndToEndTest {
     FILE_CANNOT_BE_READ,
     LINK_COMES_BEFORE_ITS_FOLDER,
     UNITS_CHANGE,
+    TOKEN_IS_READ_AGAIN,
     EXPOSURE_IS_SKIPPED
   }
 
   /** After these, it would depend on timing whether a worker's chip is in time. */
   private static final Set<Trouble> WITHOUT_A_WORKER =
-      Set.of(Trouble.LEADER_IS_KILLED, Trouble.UNITS_CHANGE, Trouble.EXPOSURE_IS_SKIPPED);
+      Set.of(
+          Trouble.LEADER_IS_KILLED,
+          Trouble.UNITS_CHANGE,
+          Trouble.TOKEN_IS_READ_AGAIN,
+          Trouble.EXPOSURE_IS_SKIPPED);
 
   @TempDir Path dir;
   private Path home;
@@ -258,14 +263,18 @@ class WayInModelEndToEndTest {
         write(share, "4.csv", sound);
         manifest(share, "4", lines(id, "chip 4"), "4.csv");
       }
-      case UNITS_CHANGE -> {
+      case UNITS_CHANGE, TOKEN_IS_READ_AGAIN -> {
         // The watcher has read the first chips, and has no more to read.
         for (int chip = 4; chip < CHIPS; chip++) {
           Files.deleteIfExists(inbox.resolve(nameOf(id, chip) + ".done"));
           lacks.add(chip);
         }
-        succeeds("units", "flux=uJy", "--dir", home);
-        unit = 1000;
+        if (trouble == Trouble.UNITS_CHANGE) {
+          succeeds("units", "flux=uJy", "--dir", home);
+          unit = 1000;
+        } else {
+          connection.reopen();
+        }
       }
       case EXPOSURE_IS_SKIPPED -> {
         Files.delete(own);
@@ -364,7 +373,7 @@ class WayInModelEndToEndTest {
   }
 
   private void watchForAWhile() throws Exception {
-    long endNanos = System.nanoTime() + 2 * TROUBLE.toNanos();
+    long endNanos = System.nanoTime() + TROUBLE.toNanos();
     watchUntil("the trouble is over", () -> System.nanoTime() - endNanos > 0);
   }
 
